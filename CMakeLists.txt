@@ -1,0 +1,33 @@
+cmake_minimum_required(VERSION 3.25)
+project(driftwell VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+
+# A step must give the same bits on every CPU, so the compiler may not fuse arithmetic on its own.
+add_compile_options(-ffp-contract=off -fno-math-errno)
+
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+enable_testing()
+
+# Each folder may use only those listed before it.
+driftwell_module(base USES fmt::fmt spdlog::spdlog PkgConfig::xxhash TBB::tbb)
+driftwell_module(world USES base PkgConfig::hwy)
+driftwell_module(gravity USES world)
+driftwell_module(dynamics USES gravity)
+driftwell_module(balance USES world)
+# No input or output above this line.
+driftwell_module(formats USES dynamics hdf5::hdf5)
+driftwell_module(env USES base)
+driftwell_module(store USES env dynamics driftwell_proto)
+driftwell_module(cluster USES store balance)
+driftwell_module(query USES cluster formats nlohmann_json::nlohmann_json PNG::PNG)
+driftwell_module(platform USES query PkgConfig::grpc OpenSSL::SSL Boost::url prometheus-cpp::core)
+driftwell_module(cli USES platform PkgConfig::tomlplusplus)
+
+add_executable(driftwell src/cli/main.cpp)
+target_link_libraries(driftwell PRIVATE driftwell_cli)

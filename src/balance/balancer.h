@@ -1,0 +1,91 @@
+// Costs and speeds in, a plan out. Deterministic, with no clock of its own.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "balance/plan.h"
+
+namespace driftwell {
+
+struct ServerTraits {
+  ServerId id = 0;
+  std::string lab;
+  std::string machine;
+  uint32_t threads = 1;
+  uint64_t memory_bytes = 0;  // Limits; 0 for none.
+  uint64_t disk_bytes = 0;
+  bool voter = false;
+  bool draining = false;  // Takes part, but must be relieved of all slices and relaying, soon.
+};
+
+// The servers that can take part now.
+struct Crew {
+  std::vector<ServerTraits> servers;
+  ServerId leader = 0;
+  uint32_t copies = 2;  // Of each slice. Fewer only if there are fewer machines, and never fewer than two.
+};
+
+struct SliceLoad {
+  SliceId id = 0;
+  std::vector<Piece> profile;
+  uint64_t migrants = 0;  // Departures and arrivals.
+};
+
+// One server's account of one step.
+struct ServerLoad {
+  ServerId id = 0;
+  double busy_s = 0;  // Wall time in which it had work for the step, so longer if other duties took its cores.
+  std::vector<SliceLoad> slices;
+};
+
+// A slice of the step that an epoch starts from, as the roll call found it.
+struct FoundSlice {
+  SliceId id = 0;
+  Key from;
+  uint64_t count = 0;
+  std::vector<ServerId> holders;  // At least one, all in the crew.
+};
+
+enum class BalanceMode {
+  adaptive,
+  fixed,      // An equal split that changes only when servers come or go; for comparison.
+  scrambled,  // Arbitrary legal changes at every step; for tests.
+};
+
+// The crew must span at least two machines.
+class Balancer {
+ public:
+  Balancer(BalanceMode mode, uint64_t seed);
+  ~Balancer();
+
+  // A plan for `count` particles that do not exist yet, of which `sample` is a fair sample, sorted.
+  Plan first_plan(const Crew& crew, const std::vector<Key>& sample, uint64_t count);
+
+  // A plan that keeps exactly the `found` slices (sorted by `from`), each owned by one of its holders, and that copies
+  // as little as it can. `previous` is the last plan known, which may be old or empty.
+  Plan recover(const Crew& crew, const std::vector<FoundSlice>& found, const Plan& previous);
+
+  // The loads of a finished step, and the plan that it ran under. Servers without slices do not report.
+  void observe(const Plan& plan, const std::vector<ServerLoad>& loads);
+  // News from the middle of a step: this server now runs at `factor` times the speed that it had.
+  void slowed(ServerId server, double factor);
+
+  // The plan for the step after the one that `current` is for. Loads lag: `current` has not been observed yet. The
+  // crew holds every server of `current` that has slices, and perhaps new ones.
+  Plan revise(const Crew& crew, const Plan& current);
+
+  // Cost units a second, or 0 if not known.
+  double speed(ServerId server) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// How many pieces each slice's profile should have.
+size_t profile_pieces(const Plan& plan);
+
+}  // namespace driftwell

@@ -1,0 +1,35 @@
+// Who does what in one step: the cuts, the holders of each slice, and the relay tree.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/ids.h"
+#include "world/curve.h"
+
+namespace driftwell {
+
+struct SlicePlan {
+  SliceId id = 0;
+  Key from;  // The slice runs to the next one's `from`.
+  ServerId owner = 0;
+  std::vector<ServerId> followers;  // The owner and the followers are all on different machines.
+
+  bool operator==(const SlicePlan&) const = default;
+};
+
+// From one step's plan to the next:
+//  - Cuts may move anywhere. Particles follow by ordinary migration.
+//  - A slice with a new ID starts empty, and one that is no longer listed gives all of its particles away.
+//  - A slice's new owner must have been its owner or follower in the step before.
+//  - A new follower is sent the whole slice, which holds up that step's commit but not the next steps.
+//  - A server that owned a slice stays in the tree for at least one more step.
+struct Plan {
+  std::vector<SlicePlan> slices;  // `from` rises strictly, from the zero key.
+  // Every server that takes part, whether it has slices or not, and its parent. The leader's parent is 0.
+  std::map<ServerId, ServerId> parents;
+
+  bool operator==(const Plan&) const = default;
+};
+
+}  // namespace driftwell

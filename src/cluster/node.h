@@ -1,0 +1,82 @@
+// One server's whole part in the protocol: it votes, steps, stores, relays, and leads when elected. It touches the
+// outside only through the interfaces of env/, so the same code runs in the simulator. docs/protocol.md explains it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/view.h"
+#include "env/consensus.h"
+#include "env/network.h"
+#include "store/store.h"
+
+namespace driftwell {
+
+struct Environment {
+  Clock& clock;
+  Workers& workers;
+  Network& network;  // The node takes every lane but Lane::query.
+  Consensus& consensus;
+  Disk& disk;
+  Store& store;  // On the same disk.
+};
+
+struct Timing {
+  Duration tick = std::chrono::milliseconds(50);
+  Duration suspicion = std::chrono::milliseconds(900);  // The least; it grows while suspicions turn out wrong.
+  Duration retention = std::chrono::seconds(45);
+  Duration anchor_every = std::chrono::minutes(10);
+  uint64_t anchor_every_steps = 2000;
+  Duration wait_for_holders = std::chrono::seconds(20);  // Before lost slices are recomputed from the anchor.
+  Duration census_every = std::chrono::seconds(30);
+};
+
+struct NodeConfig {
+  pb::Server self;
+  uint64_t pool = 0;
+  uint64_t seed = 0;              // Must differ at every start.
+  std::vector<pb::Server> seeds;  // Whom to ask for the leader when the disk is empty: names and addresses.
+  Timing timing;
+  // Run by the leader on a server that wants to take part: why it is refused, or nothing. May be unset.
+  std::function<std::string(const pb::Server&, const pb::Charter&)> admit;
+
+  // All of these run on the loop, and may be unset.
+  std::function<void(std::shared_ptr<const PoolView>)> on_view;
+  // This server was drained, removed or refused, and should exit.
+  std::function<void(bool refused, const std::string& why)> on_dismissed;
+  // A rare path was taken; for metrics, and for the simulator's coverage.
+  std::function<void(const char* event)> on_event;
+};
+
+// Used on the loop. Destroy it only once the loop and the workers have stopped.
+class Node {
+ public:
+  // Blocks, to read the disk. A server with an empty one asks the seeds, and is enrolled if it is new.
+  Node(Environment environment, NodeConfig config);
+  ~Node();
+
+  // Any thread.
+  std::shared_ptr<const PoolView> view() const;
+
+  // Passes the command to the leader. `done` runs once, on the loop.
+  void command(pb::Command command, std::function<void(pb::Reply)> done);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+// What a stopped server's disk says. For tools that work on folders, and for founding a pool.
+struct Testimony {
+  Epoch promised;
+  pb::Charter charter;
+  History history;  // Each of these was on two machines, and was agreed to by a majority.
+};
+std::optional<Testimony> read_testimony(Disk& disk);
+// To found a pool, or to re-enrol a stopped one, write the same testimony to each member's disk. The charter's epoch
+// must be later than any that was promised before.
+void write_testimony(Disk& disk, const Testimony& testimony);
+
+}  // namespace driftwell

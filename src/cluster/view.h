@@ -1,0 +1,55 @@
+// What the rest of a server may know about the pool. It holds committed steps only, so code that reads the store
+// through it cannot see any other.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "balance/plan.h"
+#include "env/runtime.h"
+#include "proto/pool.pb.h"
+
+namespace driftwell {
+
+// The commits of one run: every recent one, and ever fewer of the older ones. Cheap to copy.
+class History {
+ public:
+  bool empty() const { return chunks_.empty(); }
+  const pb::Commit& newest() const;
+  const pb::Commit* find(Step step) const;
+  // Those from `step` on, rising. The pointers last as long as this object is unchanged.
+  std::vector<const pb::Commit*> since(Step step) const;
+
+  // Ignores a commit that is not newer than all the others.
+  void add(pb::Commit commit);
+  // Bounds the size. Keeps the steps that the charter names, and all from its anchor on.
+  void thin(const pb::Charter& charter);
+
+ private:
+  using Chunk = std::vector<std::shared_ptr<const pb::Commit>>;
+  std::vector<std::shared_ptr<const Chunk>> chunks_;
+};
+
+// An unchanging snapshot.
+struct PoolView {
+  ServerId self = 0;
+  std::shared_ptr<const pb::Charter> charter;  // Never null; empty if none is known yet.
+  // Whether this server has heard from a live majority since it started. Until then its disk may be old, so `history`
+  // is empty, and it must not answer for the pool.
+  bool caught_up = false;
+  History history;  // Of charter->run(). A majority has stored each of these commits.
+  // Steps from here on are still stored, and so are those that the charter names. A step stays at or above the floor
+  // for at least 45 s after the next one is committed.
+  Step floor;
+
+  ServerId leader = 0;               // 0 while there is none.
+  Instant last_heard{};              // From a leader with a majority.
+  std::shared_ptr<const Plan> plan;  // The newest known. Never null, but may be empty.
+  std::string waiting;               // Why the run cannot advance, in words; empty if it can.
+  std::vector<std::string> waiting_for;  // The servers whose return would help.
+};
+
+}  // namespace driftwell

@@ -1,0 +1,62 @@
+// The drift-kick-drift leapfrog on the integer grid, one slice at a time. It is exactly reversible (Rein and Tamayo
+// 2018), and all of it but the kicks is cheap to repeat, so a step is stored and sent as a Change.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "dynamics/diagnostics.h"
+#include "gravity/force_pass.h"
+#include "world/digest.h"
+
+namespace driftwell {
+
+// A particle would leave the position or the velocity grid. The message names it.
+struct OffGridError : Error {
+  using Error::Error;
+};
+
+// The acceleration that a step applies for this force, in the user's units: rounded as a kick is.
+std::array<double, 3> applied_acceleration(const Physics& physics, const Force& force);
+
+// Turns a slice into the same slice one step later, from the bytes that SliceStepper::finish gave. Needs no forces.
+// Throws DataError on bad bytes.
+void apply_change(const Physics& physics, ByteView change, Particles& slice);
+
+// A slice in its owner's memory. A step is `depart`, `arrive`, `finish`, in that order.
+class SliceStepper {
+ public:
+  SliceStepper(const Physics& physics, Particles particles);
+
+  const Particles& particles() const;
+
+  // Drifts half a step and gives up the particles that then lie outside range `home`, by their new range. With no
+  // home the slice is being dissolved, and all of them go. Throws OffGridError, and is then of no further use.
+  std::map<size_t, Particles> depart(const Cuts& cuts, std::optional<size_t> home);
+  void arrive(Particles arrivals);
+
+  struct Finished {
+    Bytes change;  // Departures, arrivals and kicks.
+    Tally tally;
+    GridBox box;
+    Diagnostics diagnostics;
+  };
+  // Kicks, and drifts the second half. Throws OffGridError, and is then of no further use.
+  Finished finish(std::span<const Force> forces);
+
+  // Undoes the unfinished step, if there is one, and `steps` finished ones, to the same bits in the same order.
+  void rewind(size_t steps);
+  // How many finished steps can be undone, and a way to lower that and free the memory.
+  size_t depth() const;
+  void forget(size_t keep);
+
+ private:
+  Physics physics_;
+  Particles particles_;
+};
+
+}  // namespace driftwell

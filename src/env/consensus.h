@@ -1,0 +1,47 @@
+// The commit register: one value, fenced by epoch, replicated by a council of voters (etcd).
+//
+// A council never changes its members, and a voter never comes back to one after a restart, so no vote is ever cast
+// from an old or empty disk. To replace a voter, the leader founds a new council and moves to it.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace driftwell {
+
+struct Council {
+  struct Voter {
+    ServerId server = 0;
+    std::string address;  // The server's own; its voter listens on the two ports after it.
+    bool operator==(const Voter&) const = default;
+  };
+  uint64_t id = 0;
+  uint32_t slot = 0;  // 0 or 1: which of the two ports. The next council takes the other, so both can run at once.
+  std::vector<Voter> voters;
+
+  bool operator==(const Council&) const = default;
+};
+
+// Used on the loop. Only a voter of a council can read or write it. Each callback runs once, on the loop, later, and
+// within about a second.
+class Consensus {
+ public:
+  enum class Outcome { done, fenced, unavailable };  // After `unavailable` a write may or may not have happened.
+
+  virtual ~Consensus() = default;
+
+  // Votes in exactly these councils from now on. One that was ever left, or whose voter died, is not joined again.
+  virtual void sit(const std::vector<Council>& councils) = 0;
+  // Whether this server's voter in that council is still running.
+  virtual bool sitting(uint64_t council) const = 0;
+
+  // The value is empty if none was ever written.
+  virtual void read(uint64_t council, std::function<void(Outcome, Bytes value)> done) = 0;
+  // Atomically: unless a later epoch has written, stores the value.
+  virtual void write(uint64_t council, Epoch epoch, Bytes value, std::function<void(Outcome)> done) = 0;
+};
+
+}  // namespace driftwell

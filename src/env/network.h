@@ -1,0 +1,39 @@
+// Best-effort messages between servers. A packet may be lost, late or repeated, but never altered or forged.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/ids.h"
+
+namespace driftwell {
+
+// In order of priority. A large packet on one lane does not hold up a lane before it.
+enum class Lane : uint8_t { control, step, query, store, chores };
+constexpr size_t kLanes = 5;
+
+struct Packet {
+  Bytes head;        // Small.
+  SharedBytes body;  // May be null, or hundreds of megabytes. Sent without a copy.
+};
+
+// May be called from any thread. Handlers run on the loop.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  virtual void set_address(ServerId server, const std::string& address) = 0;
+
+  // Never blocks. Packets on one lane usually keep their order. They are dropped if the peer cannot be reached, or if
+  // too much is queued for it.
+  virtual void send(ServerId to, Lane lane, Packet packet) = 0;
+
+  virtual void on_packet(Lane lane, std::function<void(ServerId from, Packet)> handler) = 0;
+  // A hint that the peer's process is gone: it closed or refused a connection.
+  virtual void on_hangup(std::function<void(ServerId peer)> handler) = 0;
+
+  // Everything sent so far, framing included.
+  virtual uint64_t bytes_sent() const = 0;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,45 @@
+// Time, chance and background work. A server's state machines all run on one thread, the loop, and never block it.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+
+namespace driftwell {
+
+using Duration = std::chrono::microseconds;
+using Instant = std::chrono::microseconds;  // Since an arbitrary start. Never compared between servers.
+using Task = std::function<void()>;
+
+inline double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+class Clock {
+ public:
+  virtual ~Clock() = default;
+
+  // Never goes back. Any thread.
+  virtual Instant now() const = 0;
+  // Runs `task` on the loop after `delay`. Any thread.
+  virtual void after(Duration delay, Task task) = 0;
+};
+
+// Each queue runs its jobs one at a time, in order. Different queues run side by side.
+enum class Queue {
+  compute,  // The step itself. Jobs may use all compute threads.
+  relay,    // Merging for the relay tree, which others wait for.
+  plan,     // The leader's planning.
+  store,    // Durable writes of slices.
+  witness,  // Small durable writes of promises and commits.
+  chores,   // Folding, scrubbing and copying, which nobody waits for.
+};
+constexpr size_t kQueues = 6;
+
+class Workers {
+ public:
+  virtual ~Workers() = default;
+
+  // Runs `job` off the loop, then `done` on it. Neither may throw. `job` is destroyed before the queue's next starts.
+  virtual void submit(Queue queue, Task job, Task done) = 0;
+};
+
+}  // namespace driftwell

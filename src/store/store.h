@@ -1,0 +1,99 @@
+// A server's copies of slices, on its disk: for each a base, and a log of changes. docs/formats.md has the layout.
+// Every method may be called from any thread. Those marked "blocks" use the disk, and throw DiskError when it is full
+// or failing; the others never wait for it.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/ids.h"
+#include "env/disk.h"
+#include "world/curve.h"
+#include "world/digest.h"
+#include "world/physics.h"
+
+namespace driftwell {
+
+// One computation of one step. The slices of a version are disjoint, and together hold the whole world. Two versions
+// of a step hold the same world, split in different ways.
+struct Version {
+  RunId run = 0;
+  Step step;
+  Epoch epoch;
+
+  auto operator<=>(const Version&) const = default;
+};
+
+struct SliceInfo {
+  SliceId slice = 0;
+  Version version;
+  Key from;  // Where its range began. Ownership follows mid-step positions, so route queries by `box` instead.
+  Tally tally;
+  GridBox box;
+
+  bool operator==(const SliceInfo&) const = default;
+};
+
+struct SliceRecord {
+  SliceInfo info;
+  // With a parent, `payload` is a change (dynamics/leapfrog.h) to the same slice in that version. Without, it is the
+  // packed particles.
+  std::optional<Version> parent;
+  SharedBytes payload;
+};
+
+struct SliceState {
+  SliceInfo info;
+  Particles particles;
+};
+
+// What must stay loadable. The rest may go, and so may all of any other run but step 0 of `incoming_run`.
+struct Retention {
+  Version settled;      // The newest version that is safe on all of its holders. Only its ancestors are folded.
+  Step floor;           // Every version of this and later steps. Never above `settled`.
+  std::set<Step> kept;  // Every version of these steps.
+  RunId incoming_run = 0;
+};
+
+class Store {
+ public:
+  struct Options {
+    bool read_only = false;
+    uint32_t fold_steps = 48;  // A new base after about this many changes.
+  };
+
+  // Blocks. Indexes what is on the disk, and leaves out what is torn or cannot be rebuilt.
+  Store(Disk& disk, Options options);
+  ~Store();
+
+  // Blocks until the records are durable. They are listed only then. Writing one again is harmless. Throws DataError
+  // if a parent is neither held nor earlier in `records`.
+  void write(const std::vector<SliceRecord>& records);
+
+  // Everything that can be rebuilt from this disk alone, as far as is known.
+  bool holds(SliceId slice, const Version& version) const;
+  std::vector<Version> versions(RunId run) const;  // Rising.
+  std::vector<SliceInfo> slices(const Version& version) const;
+
+  // Blocks. Rebuilds a slice and checks it against its digest. If `start` is an ancestor it is rolled forward, which
+  // is much faster. Throws DataError if the copy is missing or damaged; a damaged one is no longer listed.
+  SliceState load(const Physics& physics, SliceId slice, const Version& version,
+                  std::optional<SliceState> start = std::nullopt);
+
+  // Blocks, briefly. Does one piece of folding or deleting, and returns whether there is more to do now.
+  bool tidy(const Physics& physics, const Retention& retention);
+  // Blocks. Checks about `bytes` more of what is stored, going round and round. Damaged copies are no longer listed.
+  void scrub(size_t bytes);
+  // How many times a listed copy has turned out to be damaged or missing.
+  uint64_t losses() const;
+
+  uint64_t bytes_stored() const;
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace driftwell

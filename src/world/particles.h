@@ -1,0 +1,58 @@
+// Particles on the integer grid, stored as columns.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace driftwell {
+
+constexpr int kTypes = 6;  // GADGET's particle types.
+
+using GridVector = std::array<int64_t, 3>;
+
+struct Particle {
+  uint64_t id = 0;
+  uint8_t type = 0;
+  double mass = 0;  // In the user's units, exactly as given.
+  GridVector position{};
+  GridVector velocity{};
+
+  bool operator==(const Particle&) const = default;
+};
+
+// All columns have the same length.
+struct Particles {
+  std::vector<uint64_t> id;
+  std::vector<uint8_t> type;
+  std::vector<double> mass;
+  std::array<std::vector<int64_t>, 3> position;
+  std::array<std::vector<int64_t>, 3> velocity;
+
+  size_t size() const { return id.size(); }
+  bool empty() const { return id.empty(); }
+  Particle get(size_t index) const;
+  void set(size_t index, const Particle& particle);
+  void push_back(const Particle& particle);
+  void append(const Particles& others);
+  void resize(size_t size);
+  void reserve(size_t size);
+
+  bool operator==(const Particles&) const = default;
+};
+
+// Inclusive bounds. Empty when low > high.
+struct GridBox {
+  GridVector low{INT64_MAX, INT64_MAX, INT64_MAX};
+  GridVector high{INT64_MIN, INT64_MIN, INT64_MIN};
+
+  bool operator==(const GridBox&) const = default;
+};
+
+// Lossless and compact, and keeps the order. `unpack` throws DataError on bad bytes.
+Bytes pack(const Particles& particles);
+Particles unpack(ByteView bytes);
+
+}  // namespace driftwell

@@ -1,0 +1,43 @@
+// Everything besides the particles that a step depends on.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "world/particles.h"
+
+namespace driftwell {
+
+// Rises whenever a step would give other bits.
+constexpr uint32_t kPhysicsVersion = 1;
+
+enum class Kernel : uint8_t { spline, plummer };
+
+// Maps integers to the user's units: value = origin + (integer - centre) * unit.
+struct Grid {
+  // A third of the way along each axis, so that a compact system does not straddle the largest cells of the tree.
+  static constexpr int64_t kPositionCentre = 0x1555555555555555;
+
+  std::array<double, 3> position_origin{};
+  double position_unit = 1;
+  double velocity_unit = 1;  // Velocities have no origin and no centre.
+  double mass_scale = 1;     // A power of two near the total mass, which keeps forces in the range of a float.
+
+  double position(int axis, int64_t integer) const;
+  double velocity(int64_t integer) const;
+  bool operator==(const Grid&) const = default;
+};
+
+struct Physics {
+  std::array<double, kTypes> softening{};  // Plummer-equivalent, in the user's units; 0 for a type that is absent.
+  double dt = 0;                           // Negative runs time backward.
+  double G = 1;
+  Kernel kernel = Kernel::spline;
+  double accuracy = 1e-3;  // The median relative force error not to exceed.
+  Grid grid;
+  uint32_t version = kPhysicsVersion;
+
+  bool operator==(const Physics&) const = default;
+};
+
+}  // namespace driftwell
