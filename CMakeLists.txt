@@ -30,4 +30,5 @@ driftwell_module(platform USES query PkgConfig::grpc OpenSSL::SSL Boost::url pro
 driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 
 add_executable(driftwell src/cli/main.cpp)
+target_compile_definitions(driftwell_cli PUBLIC DRIFTWELL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(driftwell PRIVATE driftwell_cli)

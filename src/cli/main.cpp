@@ -1,1 +1,54 @@
-int main() { return 0; }
+// The `driftwell` program: parses the command line, runs one subcommand, and turns a failure into one line and a
+// status.
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "world/physics.h"
+
+namespace driftwell {
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kBadInput = 2;
+
+int fail(int status, std::string_view message) {
+  fmt::print(stderr, "driftwell: {}\n", message);
+  return status;
+}
+
+int run_program(int argc, char** argv) {
+  // Standard output is kept for results.
+  spdlog::set_default_logger(spdlog::stderr_color_mt("driftwell"));
+  spdlog::set_pattern("%H:%M:%S %^%l%$ %v");
+
+  CLI::App app("Driftwell runs one gravity simulation on many servers.", "driftwell");
+  app.set_version_flag("--version", fmt::format("driftwell {} (physics {})", DRIFTWELL_VERSION, kPhysicsVersion));
+  app.require_subcommand(0, 1);
+  add_evolve_command(app);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::Error& error) {
+    return fail(kBadInput, fmt::format("{} (see --help)", error.what()));
+  }
+  return app.get_subcommands().empty() ? fail(kBadInput, "a command is required (see --help)") : 0;
+}
+
+}  // namespace
+}  // namespace driftwell
+
+int main(int argc, char** argv) {
+  try {
+    return driftwell::run_program(argc, argv);
+  } catch (const driftwell::InputError& error) {
+    return driftwell::fail(driftwell::kBadInput, error.what());
+  } catch (const std::exception& error) {
+    return driftwell::fail(driftwell::kFailed, error.what());
+  }
+}

@@ -1,0 +1,11 @@
+// The subcommands of `driftwell`. Each adds its flags, and a callback that does its work. A callback reports failure by
+// throwing: InputError gives status 2, CLI::RuntimeError its own status and no message, and anything else status 1.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace driftwell {
+
+void add_evolve_command(CLI::App& app);
+
+}  // namespace driftwell

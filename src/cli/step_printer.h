@@ -1,0 +1,48 @@
+// Tells the user about each step as it commits: a line of JSON on stdout or a line of text on stderr, and on a terminal
+// a progress line under them.
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "proto/pool.pb.h"
+
+namespace driftwell {
+
+class StepPrinter {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  struct Options {
+    bool json = false;
+    double start_time = 0;  // Of step 0.
+    double dt = 0;
+    std::optional<uint64_t> last_step;
+    Clock::time_point started = Clock::now();  // When the command began.
+  };
+
+  explicit StepPrinter(const Options& options) : options_(options) {}
+  ~StepPrinter() { clear_progress(); }
+  StepPrinter(const StepPrinter&) = delete;
+  StepPrinter& operator=(const StepPrinter&) = delete;
+
+  // Call once for each step, in order. Also warns, seldom, when the step is too coarse for the accelerations.
+  void print(const pb::Commit& commit);
+  // Call before writing anything else to the terminal. The next step draws the line again.
+  void clear_progress();
+
+ private:
+  void warn_if_coarse(const pb::Commit& commit);
+  void draw_progress(const pb::Commit& commit);
+  double time_of(const pb::Commit& commit) const;
+
+  Options options_;
+  std::optional<double> first_energy_;
+  std::optional<double> warned_at_dt_;
+  std::deque<double> recent_wall_s_;
+  bool progress_shown_ = false;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,54 @@
+// Step 0 of a simulation, from a built-in model or from any supported file, checked and placed on its grid.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "dynamics/model.h"
+#include "formats/units.h"
+#include "world/curve.h"
+#include "world/physics.h"
+
+namespace driftwell {
+
+// What the user asked for. Models and Driftwell's own snapshots supply whatever is left out.
+struct PhysicsChoices {
+  std::optional<std::array<double, kTypes>> softening;
+  std::optional<double> dt;
+  std::optional<double> G;
+  std::optional<Kernel> kernel;
+  std::optional<double> accuracy;
+  std::optional<double> unit_length_cm;
+  std::optional<double> unit_mass_g;
+  std::optional<double> unit_velocity_cm_s;
+  bool gas_as_collisionless = false;
+
+  bool operator==(const PhysicsChoices&) const = default;
+};
+
+struct InitialConditions {
+  using Sink = std::function<void(Particles chunk)>;
+  static constexpr size_t kChunkSize = size_t{1} << 18;
+
+  Physics physics;  // With its grid.
+  double start_time = 0;
+  Units units;
+  uint64_t count = 0;
+
+  // Null for a file.
+  std::shared_ptr<const Model> model;
+  // For a file: the keys of up to 65,536 particles drawn evenly from all, rising. Their quantiles are good first cuts.
+  std::vector<Key> sample;
+
+  // Gives every particle once, in chunks of about kChunkSize at most. May be called again. Throws InputError if a file
+  // has changed since it was opened.
+  std::function<void(const Sink&)> read;
+};
+
+// Reads a file through, with bounded memory, and throws InputError for whatever is wrong with it or with the choices.
+InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices);
+
+}  // namespace driftwell

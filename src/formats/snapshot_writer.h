@@ -1,0 +1,56 @@
+// Writes a GADGET HDF5 snapshot from chunks of particles that come in any order, with bounded memory.
+// Debian's HDF5 takes one lock for the whole process, so several threads may each use a writer of their own.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+
+#include "base/ids.h"
+#include "formats/units.h"
+#include "gravity/force_pass.h"
+
+namespace driftwell {
+
+struct SnapshotFields {
+  bool coordinates = true;
+  bool velocities = true;
+  bool masses = true;
+  bool ids = true;
+  bool acceleration = false;
+  bool potential = false;
+  // Whatever float64 cannot hold, so that a run from this snapshot has the same bits. Needs the first four.
+  bool residuals = true;
+};
+
+struct SnapshotOptions {
+  Physics physics;
+  Units units;
+  Step step;
+  double time = 0;
+  SnapshotFields fields;
+  // If not 0, "name.hdf5" is written as "name.0.hdf5", "name.1.hdf5" and so on, each with this many particles at most.
+  uint64_t particles_per_file = 0;
+};
+
+// Nothing appears under its final name before `finish`, and a writer that is destroyed earlier leaves nothing behind.
+// Throws InputError if the path cannot be created, and DiskError after that.
+class SnapshotWriter {
+ public:
+  SnapshotWriter(const std::filesystem::path& path, const SnapshotOptions& options);
+  // One file, built in memory.
+  explicit SnapshotWriter(const SnapshotOptions& options);
+  ~SnapshotWriter();
+
+  // `forces` has one for each particle if the fields need them.
+  void append(const Particles& particles, std::span<const Force> forces = {});
+
+  // Syncs the files and gives them their names. Returns the file's bytes if it was built in memory.
+  Bytes finish();
+
+ private:
+  class Files;
+  std::unique_ptr<Files> files_;
+};
+
+}  // namespace driftwell
