@@ -33,6 +33,9 @@ ForceUnits force_units(const Physics& physics);
 // The whole calculation in one process. The result is in the order of `particles`.
 std::vector<Force> compute_forces(const Physics& physics, const Particles& particles);
 
+// A fingerprint of a small fixed force calculation. Servers that differ in it must not work together.
+uint64_t known_answer();
+
 // Who owns each range of the curve. A server may own any set of ranges, and a range may be empty.
 struct Territory {
   Cuts cuts;
@@ -76,6 +79,21 @@ class ForcePass {
   // and its cost, in at most `pieces` pieces that start at good places for a cut, the first at the range's start.
   // Cost comes from interaction counts, never from a clock, in units of about a nanosecond of one fast core.
   virtual std::vector<Piece> profile(size_t i, size_t pieces) const = 0;
+
+  // Once finished: the inputs and results of a random part of this server's work, `share` of it on average, for
+  // `audit` on another server. Empty when the draw picks nothing.
+  virtual Bytes audit_sample(double share, uint64_t seed) const = 0;
+};
+
+// Repeats the work in a sample, and tells whether it gives the same bits. Bad bytes throw DataError.
+bool audit(const Physics& physics, ByteView sample);
+
+// A test aid for the balancer, which changes timing and costs but never a result: force work is `factor` times dearer
+// in a stretch of the curve that holds `share` of the particles, and that moves by its own width every 20 steps.
+struct DearRegion {
+  double factor = 1;
+  double share = 0;
+  Step step;
 };
 
 // What a server keeps from one pass to the next: memory, and hints that change timing but never a result.
@@ -83,6 +101,9 @@ class Gravity {
  public:
   explicit Gravity(const Physics& physics);
   ~Gravity();
+
+  // Applies to the passes begun from now on.
+  void set_dear_region(const DearRegion& region);
 
   // The pass before must have been destroyed.
   std::unique_ptr<ForcePass> begin(ServerId self, std::shared_ptr<const Territory> territory,
