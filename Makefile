@@ -1,4 +1,39 @@
-.PHONY: all
+# Each target first installs the Debian packages that it lacks (tools/packages.txt).
+JOBS ?= $(shell tools/jobs.sh)
+DEMO_FLAGS ?= --ic merger:n=2e5 --servers 4 --steps 1000
+
+.PHONY: all demo test sanitize sanitize-address sanitize-thread dist clean
+
+# build/bin/driftwell, optimised.
 all:
-	cmake --preset release >/dev/null
-	cmake --build build --target driftwell
+	@tools/install-packages.sh build
+	cmake --preset release --log-level=WARNING
+	cmake --build build --parallel $(JOBS) --target driftwell
+
+# A galaxy merger on a local cluster.
+demo: all
+	rm -rf build/demo
+	build/bin/driftwell run --dir build/demo $(DEMO_FLAGS)
+
+test:
+	@tools/install-packages.sh build test dist
+	cmake --preset release --log-level=WARNING
+	cmake --build build --parallel $(JOBS)
+	@tools/test.sh build $(JOBS) format tidy unit system
+
+# The unit tests and the simulator, under the address and the thread sanitizer.
+sanitize: sanitize-address sanitize-thread
+
+sanitize-address sanitize-thread: sanitize-%:
+	@tools/install-packages.sh build test
+	cmake --preset $* --log-level=WARNING
+	cmake --build build/$* --parallel $(JOBS)
+	@tools/test.sh build/$* $(JOBS) unit
+
+# dist/driftwell/, and a tarball of it that needs nothing but a bare Debian 12.
+dist: all
+	@tools/install-packages.sh dist
+	tools/bundle.sh
+
+clean:
+	rm -rf build dist

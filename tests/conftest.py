@@ -1,0 +1,34 @@
+"""Fixtures for every test that drives the built program. The helpers behind them are in support/."""
+
+import contextlib
+import functools
+
+import pytest
+
+from support import program
+from support.pool import Pool
+
+
+@pytest.fixture(scope="session")
+def binary():
+    return program.BINARY
+
+
+@pytest.fixture(scope="session")
+def driftwell():
+    """driftwell("evolve", "--ic", ..., check=True) runs a command to its end, and returns the CompletedProcess."""
+    return program.driftwell
+
+
+@pytest.fixture(scope="session")
+def reference():
+    """reference(ic, steps, *flags) gives the digests of `evolve` for steps 0 to `steps`."""
+    return functools.cache(program.evolve_digests)
+
+
+@pytest.fixture
+def start_pool(tmp_path):
+    """start_pool(*flags) starts `driftwell run`, and returns its Pool. A second call with the same `name` resumes it.
+    Whatever still runs at the end of the test is killed."""
+    with contextlib.ExitStack() as pools:
+        yield lambda *flags, name="run", env=None: pools.enter_context(Pool(tmp_path / name, *flags, env=env))

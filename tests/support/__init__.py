@@ -1,0 +1,1 @@
+"""Drives the driftwell program from outside, for the tests and the benchmarks."""

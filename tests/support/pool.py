@@ -1,0 +1,171 @@
+"""A `driftwell run` in the background, and its servers."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import threading
+import urllib.error
+import urllib.request
+from collections import namedtuple
+from pathlib import Path
+
+from support.program import BINARY, PATIENCE_S, wait_until
+
+Answer = namedtuple("Answer", "status headers body")
+
+_opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def group_members(group):
+    """The live processes of a process group, as {pid: name}."""
+    members = {}
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            head, _, tail = stat.read_text().rpartition(") ")
+            fields = tail.split()
+            # A process shows as a zombie as soon as its first thread ends, while the others may still hold its files.
+            if fields and int(fields[2]) == group and (fields[0] != "Z" or int(fields[17]) > 1):
+                members[int(stat.parent.name)] = head.partition("(")[2]
+    return members
+
+
+class Server:
+    """An entry of servers.json."""
+
+    def __init__(self, entry, log):
+        self.name, self.lab, self.pid, self.url = entry["name"], entry["lab"], entry["pid"], entry["url"]
+        self.dir, self.command = Path(entry["dir"]), entry["command"]
+        self._log = log
+        self._process = None
+
+    def __repr__(self):
+        return self.name
+
+    def alive(self):
+        return self.pid in group_members(self.pid)
+
+    def signal(self, number):
+        """Signals all of the server's processes."""
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.pid, number)
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        wait_until(lambda: not group_members(self.pid), f"{self.name} to die")
+        if self._process:
+            self._process.wait()
+
+    def start(self, *flags, **options):
+        """Runs the server again, with more flags if given. `options` go to Popen."""
+        with open(self._log, "ab") as log:
+            self._process = subprocess.Popen([*self.command, *map(str, flags)], stdin=subprocess.DEVNULL, stdout=log,
+                                             stderr=log, start_new_session=True, **options)
+        self.pid = self._process.pid
+
+
+class Pool:
+    """Starts `driftwell run --dir FOLDER --json FLAGS`. `lines` grows as steps commit. Use it in a `with`."""
+
+    def __init__(self, folder, *flags, env=None):
+        self.dir = Path(folder)
+        self.log = self.dir.with_name(self.dir.name + ".log")
+        self.lines = []
+        self._servers = None
+        threads = [] if "--threads" in flags else ["--threads", 1]
+        command = [BINARY, "run", "--dir", self.dir, "--json", *threads, *flags]
+        with open(self.log, "ab") as log:
+            self.process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                                            stderr=log, start_new_session=True, env={**os.environ, **(env or {})})
+        self._reader = threading.Thread(target=self._read, daemon=True)
+        self._reader.start()
+
+    def _read(self):
+        for line in self.process.stdout:
+            self.lines.append(json.loads(line))
+
+    @property
+    def step(self):
+        """The newest step printed, or -1."""
+        return self.lines[-1]["step"] if self.lines else -1
+
+    @property
+    def digests(self):
+        return [line["digest"] for line in self.lines]
+
+    @property
+    def token(self):
+        self.wait_for_step(0)
+        return (self.dir / "token").read_text().strip()
+
+    @property
+    def servers(self):
+        if self._servers is None:
+            self.wait_for_step(0)
+            entries = json.loads((self.dir / "servers.json").read_text())
+            self._servers = [Server(entry, self.log.with_suffix(f".{entry['name']}.log")) for entry in entries]
+        return self._servers
+
+    def server(self, name):
+        return next(server for server in self.servers if server.name == name)
+
+    def wait_for_step(self, step, timeout_s=PATIENCE_S):
+        wait_until(lambda: self.step >= step or not self._reader.is_alive(), f"step {step} in {self.dir}", timeout_s)
+        assert self.step >= step, f"the run ended at step {self.step}:\n{self.log.read_text()[-4000:]}"
+
+    def request(self, path, server=None, method="GET", body=None, token=None, timeout_s=PATIENCE_S):
+        """Asks a server, by default the first, and returns an Answer whatever its status."""
+        headers = {"Authorization": f"Bearer {self.token if token is None else token}"}
+        request = urllib.request.Request((server or self.servers[0]).url + path, body, headers, method=method)
+        try:
+            response = _opener.open(request, timeout=timeout_s)
+        except urllib.error.HTTPError as refusal:
+            response = refusal
+        with response:
+            return Answer(response.status, response.headers, response.read())
+
+    def status(self, server=None):
+        """/v1/status from that server, or from the first that answers. None if none does."""
+        for candidate in [server] if server else self.servers:
+            with contextlib.suppress(OSError):
+                answer = self.request("/v1/status", candidate, timeout_s=5)
+                if answer.status == 200:
+                    return json.loads(answer.body)
+        return None
+
+    def wait(self, timeout_s=PATIENCE_S):
+        """Waits for the run to end, and returns its exit status."""
+        self.process.wait(timeout_s)
+        self._reader.join(timeout_s)
+        return self.process.returncode
+
+    def stop(self):
+        """Ends the run as an operator would, and returns its exit status."""
+        self.process.terminate()
+        return self.wait()
+
+    def kill(self):
+        """`kill -9` of the run and of all its servers."""
+        groups = [self.process.pid] if self.process.poll() is None else []
+        with contextlib.suppress(OSError, ValueError):
+            groups += [entry["pid"] for entry in json.loads((self.dir / "servers.json").read_text()) if self._owns(entry)]
+        groups += [server.pid for server in self._servers or [] if server.alive()]
+        for group in groups:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(group, signal.SIGKILL)
+        wait_until(lambda: not any(map(group_members, groups)), "the pool to die")
+        self.wait()
+
+    @staticmethod
+    def _owns(entry):
+        """Whether the entry's pid is still that server's, and has not passed to some other process."""
+        with contextlib.suppress(OSError):
+            return entry["dir"] in Path(f"/proc/{entry['pid']}/cmdline").read_text()
+        return False
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.kill()

@@ -1,0 +1,45 @@
+#!/bin/bash
+# Usage: test.sh BUILD_FOLDER JOBS STAGE...
+# Runs those stages (format, tidy, unit, system), all of them even if one fails, and ends with a summary.
+# shellcheck disable=SC2317 # The stages are called by name.
+set -uo pipefail
+cd "$(dirname "$0")/.." || exit
+
+build=$1
+jobs=$2
+shift 2
+
+sources() {
+  find src tests bench -name '*.cpp' -o -name '*.h' 2>/dev/null | sort
+}
+
+stage_format() {
+  sources | xargs clang-format --dry-run --Werror
+}
+
+stage_tidy() {
+  # The product's own files, largest first. Each is also checked with the headers that it includes.
+  find src -name '*.cpp' ! -name '*_test.cpp' -printf '%s %p\n' | sort -rn | cut -d' ' -f2 |
+    xargs -P "$jobs" -n 1 clang-tidy --quiet -p "$build" --extra-arg=-Wno-error \
+      --extra-arg=-Wno-unknown-warning-option 2>&1 | sed '/warnings\? generated\.$/d'
+}
+
+stage_unit() {
+  ctest --test-dir "$build" --parallel "$jobs" --output-on-failure --no-tests=error
+}
+
+stage_system() {
+  # Most of these tests run a pool of several servers, each with its etcd.
+  DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest --numprocesses $(((jobs + 2) / 3))
+}
+
+summary=
+failed=0
+for stage in "$@"; do
+  echo "== $stage"
+  started=$SECONDS
+  if "stage_$stage"; then verdict=passed; else verdict=FAILED failed=1; fi
+  summary+=$(printf '%-8s %s in %d s' "$stage" "$verdict" $((SECONDS - started)))$'\n'
+done
+printf '\n== summary\n%s' "$summary"
+exit $failed
