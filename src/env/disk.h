@@ -1,4 +1,5 @@
 // One flat folder of files. Calls block, may come from several threads, and throw DiskError.
+// The files that are there when a Disk is opened are durable, even if the process that wrote them died before a sync.
 #pragma once
 
 #include <memory>
@@ -15,6 +16,7 @@ class Disk {
  public:
   // Appends are padded with zeros to a multiple of this, so that they can bypass the page cache.
   static constexpr size_t kBlockBytes = 4096;
+  static constexpr uint64_t padded(uint64_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes; }
 
   class Appender {
    public:

@@ -13,24 +13,27 @@ class Journal {
  public:
   struct Contents {
     std::vector<Bytes> records;  // Up to the first that is torn or damaged.
-    bool damaged = false;        // Something that had been synced is unreadable.
+    // Something that had been synced is unreadable. Damage to the very last record cannot be told from a torn
+    // append, and passes for one.
+    bool damaged = false;
   };
   // Reads the files whose names start with `name`, and changes nothing.
   static Contents read(Disk& disk, const std::string& name);
 
   Journal(Disk& disk, std::string name);
-  ~Journal();
 
   // Atomically and durably replaces all records with this one. Must come before the first `append`.
   void rewrite(ByteView record);
   // Durable on return. After a DiskError only `rewrite` may follow.
   void append(ByteView record);
-  // What has been appended since the last rewrite.
-  uint64_t appended_bytes() const;
+  // What has been appended since the last rewrite, padding included.
+  uint64_t appended_bytes() const { return appended_bytes_; }
 
  private:
-  struct Impl;
-  std::unique_ptr<Impl> impl_;
+  Disk& disk_;
+  std::string name_;
+  std::unique_ptr<Disk::Appender> file_;  // Null before the first rewrite, and after an error.
+  uint64_t appended_bytes_ = 0;
 };
 
 }  // namespace driftwell

@@ -1,0 +1,83 @@
+#include "store/frame.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace driftwell {
+namespace {
+
+constexpr uint32_t kMagic = 0x31465744;  // "DWF1". The digit is the version of the format.
+
+struct Prefix {
+  uint64_t checksum;  // Of the rest of the prefix, and the head.
+  uint32_t magic;
+  uint32_t head_size;
+  uint64_t body_size;
+};
+
+// Far above anything real. It keeps sums of offsets from overflowing.
+constexpr uint64_t kMaxBodyBytes = uint64_t{1} << 48;
+
+uint64_t checksum_of(ByteView prefix_and_head) { return checksum(prefix_and_head.substr(sizeof(Prefix::checksum))); }
+
+}  // namespace
+
+Frame append_frame(Disk::Appender& file, Bytes head, std::span<const ByteView> body) {
+  DW_CHECK(head.size() <= UINT32_MAX);
+  Prefix prefix{0, kMagic, static_cast<uint32_t>(head.size()), 0};
+  for (const ByteView part : body) prefix.body_size += part.size();
+  ByteWriter writer;
+  writer.put(prefix);
+  Bytes front = writer.take() + head;
+  prefix.checksum = checksum_of(front);
+  std::memcpy(front.data(), &prefix, sizeof prefix);
+
+  std::vector<ByteView> parts{front};
+  parts.insert(parts.end(), body.begin(), body.end());
+  const uint64_t offset = file.append(parts);
+  return {offset, std::move(head), offset + front.size(), prefix.body_size};
+}
+
+std::optional<Frame> read_frame(Disk& disk, const std::string& name, uint64_t offset) {
+  Bytes front = disk.read(name, offset, Disk::kBlockBytes);
+  if (front.size() < sizeof(Prefix)) return std::nullopt;
+  const auto prefix = ByteReader(front).get<Prefix>();
+  if (prefix.magic != kMagic || prefix.body_size > kMaxBodyBytes) return std::nullopt;
+
+  const uint64_t size = sizeof prefix + prefix.head_size;
+  if (size > front.size()) {
+    if (offset + size > disk.size(name).value_or(0)) return std::nullopt;
+    front = disk.read(name, offset, size);
+    if (front.size() < size) return std::nullopt;
+  }
+  front.resize(size);
+  if (checksum_of(front) != prefix.checksum) return std::nullopt;
+  return Frame{offset, front.substr(sizeof prefix), offset + size, prefix.body_size};
+}
+
+std::vector<Frame> read_frames(Disk& disk, const std::string& name) {
+  std::vector<Frame> frames;
+  const uint64_t size = disk.size(name).value_or(0);
+  for (uint64_t offset = 0; offset < size;) {
+    auto frame = read_frame(disk, name, offset);
+    offset = frame ? frame->end() : offset + Disk::kBlockBytes;
+    if (frame) frames.push_back(std::move(*frame));
+  }
+  return frames;
+}
+
+std::string numbered_name(const std::string& stem, uint64_t number) { return fmt::format("{}.{:010}", stem, number); }
+
+std::vector<uint64_t> file_numbers(Disk& disk, const std::string& stem) {
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : disk.list()) {
+    if (name.size() <= stem.size()) continue;
+    uint64_t number = 0;
+    std::from_chars(name.data() + stem.size() + 1, name.data() + name.size(), number);
+    if (name == numbered_name(stem, number)) numbers.push_back(number);
+  }
+  std::sort(numbers.begin(), numbers.end());
+  return numbers;
+}
+
+}  // namespace driftwell
