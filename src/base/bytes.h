@@ -38,6 +38,7 @@ class ByteWriter {
     put<uint64_t>(values.size());
     if (!values.empty()) bytes_.append(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(values[0]));
   }
+  void reserve(size_t size) { bytes_.reserve(size); }
   size_t size() const { return bytes_.size(); }
   Bytes take() { return std::move(bytes_); }
 

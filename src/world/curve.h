@@ -19,6 +19,8 @@ struct Key {
 };
 
 Key key_of(const GridVector& position, uint64_t id);
+// The position whose Hilbert index the key starts with.
+GridVector position_of(const Key& key);
 
 // A run of the curve, from `from` to the next piece or to the end of its slice, with what it holds and costs.
 struct Piece {
@@ -30,7 +32,7 @@ struct Piece {
 // Splits the curve into ranges: range i is [starts[i], starts[i + 1]), and the last runs to the end.
 class Cuts {
  public:
-  // `starts` rises strictly, from the zero key.
+  // Throws DataError unless `starts` rises strictly, from the zero key.
   explicit Cuts(std::vector<Key> starts);
 
   const std::vector<Key>& starts() const { return starts_; }
@@ -41,6 +43,7 @@ class Cuts {
     uint32_t range;
   };
   // The particles that lie outside range `home`, by rising index. Much faster than a key for each.
+  // If there is no such range, that is all of them.
   std::vector<Stray> strays(const Particles& particles, size_t home) const;
 
  private:

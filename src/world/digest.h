@@ -39,4 +39,8 @@ struct Tally {
 Tally tally(const Particles& particles);
 GridBox bounds(const Particles& particles);
 
+// The same for the particles in [begin, end), on the calling thread.
+Tally tally(const Particles& particles, size_t begin, size_t end);
+GridBox bounds(const Particles& particles, size_t begin, size_t end);
+
 }  // namespace driftwell

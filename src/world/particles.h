@@ -40,6 +40,16 @@ struct Particles {
   void resize(size_t size);
   void reserve(size_t size);
 
+  // Calls `visit` with each column of `first`, and the same column of each of `rest`.
+  template <class Visit, class First, class... Rest>
+  static void for_columns(const Visit& visit, First& first, Rest&... rest) {
+    visit(first.id, rest.id...);
+    visit(first.type, rest.type...);
+    visit(first.mass, rest.mass...);
+    for (int axis = 0; axis < 3; ++axis) visit(first.position[axis], rest.position[axis]...);
+    for (int axis = 0; axis < 3; ++axis) visit(first.velocity[axis], rest.velocity[axis]...);
+  }
+
   bool operator==(const Particles&) const = default;
 };
 
@@ -48,6 +58,7 @@ struct GridBox {
   GridVector low{INT64_MAX, INT64_MAX, INT64_MAX};
   GridVector high{INT64_MIN, INT64_MIN, INT64_MIN};
 
+  GridBox& operator+=(const GridBox& other);  // Grows to hold both.
   bool operator==(const GridBox&) const = default;
 };
 

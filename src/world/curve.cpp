@@ -1,0 +1,227 @@
+#include "world/curve.h"
+
+#include <algorithm>
+#include <bit>
+#include <span>
+
+#include "world/chunks.h"
+#include "world/hilbert.h"
+
+namespace driftwell {
+namespace {
+
+using hilbert::unsigned_coordinate;
+using Corner = std::array<uint64_t, 3>;
+
+// Sets the three bits of `level` in a key where they are zero. They may straddle two words.
+void set_rank(Key& key, int level, uint64_t rank) {
+  const int word = 3 * level / 64, offset = 3 * level % 64;
+  key.words[word] |= rank << 61 >> offset;
+  if (offset > 61) key.words[word + 1] |= rank << (125 - offset);
+}
+
+unsigned get_rank(const Key& key, int level) {
+  const int word = 3 * level / 64, offset = 3 * level % 64;
+  return key.words[word] << offset >> 61 | (offset > 61 ? key.words[word + 1] >> (125 - offset) : 0);
+}
+
+// The last key of the cell at `level` that starts at `first`.
+Key last_key(Key first, int level) {
+  const int word = 3 * level / 64;
+  first.words[word] |= UINT64_MAX >> (3 * level % 64);
+  std::fill(first.words.begin() + word + 1, first.words.end(), UINT64_MAX);
+  return first;
+}
+
+GridVector position_at(const Particles& particles, size_t i) {
+  return {particles.position[0][i], particles.position[1][i], particles.position[2][i]};
+}
+
+// A table of equal cells over a box, which gives the range of each. A range is a union of whole cells but for the two
+// that hold its ends, so almost every particle is placed by one look-up, with no key.
+class Window {
+ public:
+  // Set in the entry of a cell that holds a cut, beside the cell's number. The outside counts as one more such cell.
+  static constexpr uint32_t kUnsettled = 1U << 31;
+
+  // Covers `box` with at most 2^side_bits cells along each axis.
+  Window(const Cuts& cuts, const GridBox& box, int side_bits)
+      : cuts_(cuts), side_bits_(side_bits), outside_(1U << 3 * side_bits), entries_(outside_ + 1) {
+    for (int axis = 0; axis < 3; ++axis) {
+      const uint64_t low = unsigned_coordinate(box.low[axis]), high = unsigned_coordinate(box.high[axis]);
+      while (((high >> shift_) - (low >> shift_)) >> side_bits != 0) ++shift_;
+    }
+    for (int axis = 0; axis < 3; ++axis) first_[axis] = unsigned_coordinate(box.low[axis]) >> shift_;
+    entries_[outside_] = kUnsettled | outside_;
+    fill({}, 0, hilbert::kRootState, Key{});
+  }
+
+  uint32_t entry(const GridVector& position) const {
+    const uint64_t x = (unsigned_coordinate(position[0]) >> shift_) - first_[0];
+    const uint64_t y = (unsigned_coordinate(position[1]) >> shift_) - first_[1];
+    const uint64_t z = (unsigned_coordinate(position[2]) >> shift_) - first_[2];
+    return entries_[(x | y | z) >> side_bits_ != 0 ? outside_ : cell(x, y, z)];
+  }
+
+ private:
+  uint32_t cell(uint64_t x, uint64_t y, uint64_t z) const { return (z << side_bits_ | y) << side_bits_ | x; }
+
+  // Fills in what the window shows of one cell of the octree.
+  void fill(const Corner& corner, int level, uint8_t state, const Key& first_key) {
+    const uint64_t span = level == hilbert::kLevels ? 0 : UINT64_MAX >> level;
+    Corner low, high;
+    for (int axis = 0; axis < 3; ++axis) {
+      const uint64_t last = (corner[axis] + span) >> shift_;
+      if (last < first_[axis]) return;
+      low[axis] = std::max(corner[axis] >> shift_, first_[axis]) - first_[axis];
+      high[axis] = std::min<uint64_t>(last - first_[axis], (1U << side_bits_) - 1);
+      if (low[axis] > high[axis]) return;
+    }
+    const size_t range = cuts_.range_of(first_key);
+    if (range + 1 == cuts_.starts().size() || last_key(first_key, level) < cuts_.starts()[range + 1]) {
+      for (uint64_t z = low[2]; z <= high[2]; ++z) {
+        for (uint64_t y = low[1]; y <= high[1]; ++y) {
+          std::fill(&entries_[cell(low[0], y, z)], &entries_[cell(high[0], y, z)] + 1, range);
+        }
+      }
+    } else if (level + shift_ == hilbert::kLevels) {
+      entries_[cell(low[0], low[1], low[2])] = kUnsettled | cell(low[0], low[1], low[2]);
+    } else {
+      fill_children(corner, level, state, first_key);
+    }
+  }
+
+  void fill_children(const Corner& corner, int level, uint8_t state, const Key& first_key) {
+    for (uint64_t octant = 0; octant < 8; ++octant) {
+      const hilbert::Child child = hilbert::kChild[state][octant];
+      Corner child_corner = corner;
+      for (int axis = 0; axis < 3; ++axis) child_corner[axis] |= (octant >> axis & 1) << (63 - level);
+      Key child_key = first_key;
+      set_rank(child_key, level, child.rank);
+      fill(child_corner, level + 1, child.state, child_key);
+    }
+  }
+
+  const Cuts& cuts_;
+  int side_bits_;
+  int shift_ = 0;  // A cell is 2^shift_ wide.
+  Corner first_{};
+  uint32_t outside_;
+  std::vector<uint32_t> entries_;
+};
+
+// Below this, keys are cheaper than a window.
+constexpr size_t kFewestForWindow = 96;
+
+// A window for `count` particles, sized by a sample, so that a few outliers do not make its cells coarse.
+template <class PositionOf>
+Window window_for(const Cuts& cuts, size_t count, const PositionOf& position_of) {
+  constexpr size_t kSamples = 256;
+  constexpr int kMostSideBits = 5;  // 128 KB of entries, which stay in cache.
+  GridBox box;
+  for (size_t i = 0; i < count; i += count / kSamples + 1) box += {position_of(i), position_of(i)};
+  return Window(cuts, box, std::min<int>(kMostSideBits, std::bit_width(count) / 3 + 1));
+}
+
+// Finds the range of each of `open`. Those that share an unsettled cell get a finer window of their own.
+void settle(const Cuts& cuts, const Particles& particles, std::span<Cuts::Stray*> open) {
+  std::sort(open.begin(), open.end(), [](const auto* a, const auto* b) { return a->range < b->range; });
+  while (!open.empty()) {
+    const uint32_t cell = open.front()->range;
+    const auto end = std::find_if(open.begin(), open.end(), [&](const auto* stray) { return stray->range != cell; });
+    const std::span<Cuts::Stray*> group(open.begin(), end);
+    open = open.subspan(group.size());
+
+    std::vector<Cuts::Stray*> still_open;
+    if (group.size() >= kFewestForWindow) {
+      const auto position_of = [&](size_t i) { return position_at(particles, group[i]->index); };
+      const Window window = window_for(cuts, group.size(), position_of);
+      for (size_t i = 0; i < group.size(); ++i) {
+        group[i]->range = window.entry(position_of(i));
+        if (group[i]->range & Window::kUnsettled) still_open.push_back(group[i]);
+      }
+      // Coincident particles make no progress: only their IDs tell them apart.
+      if (still_open.size() < group.size()) {
+        settle(cuts, particles, still_open);
+        continue;
+      }
+    }
+    for (Cuts::Stray* stray : group) {
+      stray->range = cuts.range_of(key_of(position_at(particles, stray->index), particles.id[stray->index]));
+    }
+  }
+}
+
+// The particles that one window does not show to be at home.
+std::vector<Cuts::Stray> suspects(const Cuts& cuts, const Particles& particles, size_t home) {
+  std::vector<Cuts::Stray> all;
+  if (particles.size() < kFewestForWindow) {
+    for (uint32_t i = 0; i < particles.size(); ++i) all.push_back({i, Window::kUnsettled});
+    return all;
+  }
+  const Window window = window_for(cuts, particles.size(), [&](size_t i) { return position_at(particles, i); });
+  const auto parts = map_chunks(particles.size(), [&](Chunk chunk) {
+    std::array<Cuts::Stray, kChunkParticles> found;
+    size_t count = 0;
+    for (size_t i = chunk.begin; i < chunk.end; ++i) {
+      const uint32_t entry = window.entry(position_at(particles, i));
+      found[count] = {static_cast<uint32_t>(i), entry};
+      count += entry != home;  // No branch: who strays is unpredictable.
+    }
+    return std::vector(found.begin(), found.begin() + count);
+  });
+  for (const auto& part : parts) all.insert(all.end(), part.begin(), part.end());
+  return all;
+}
+
+}  // namespace
+
+Key key_of(const GridVector& position, uint64_t id) {
+  Key key{{0, 0, 0, id}};
+  uint8_t state = hilbert::kRootState;
+#pragma GCC unroll 64
+  for (int level = 0; level < hilbert::kLevels; ++level) {
+    const hilbert::Child child = hilbert::kChild[state][hilbert::octant(position, level)];
+    set_rank(key, level, child.rank);
+    state = child.state;
+  }
+  return key;
+}
+
+GridVector position_of(const Key& key) {
+  GridVector position{INT64_MIN, INT64_MIN, INT64_MIN};
+  uint8_t state = hilbert::kRootState;
+  for (int level = 0; level < hilbert::kLevels; ++level) {
+    const uint64_t octant = hilbert::kOctant[state][get_rank(key, level)];
+    for (int axis = 0; axis < 3; ++axis) position[axis] ^= static_cast<int64_t>((octant >> axis & 1) << (63 - level));
+    state = hilbert::kChild[state][octant].state;
+  }
+  return position;
+}
+
+Cuts::Cuts(std::vector<Key> starts) : starts_(std::move(starts)) {
+  if (starts_.empty() || starts_.front() != Key{} ||
+      std::adjacent_find(starts_.begin(), starts_.end(), std::greater_equal{}) != starts_.end()) {
+    throw DataError("the cuts do not rise from the start of the curve");
+  }
+}
+
+size_t Cuts::range_of(const Key& key) const {
+  return std::upper_bound(starts_.begin(), starts_.end(), key) - starts_.begin() - 1;
+}
+
+std::vector<Cuts::Stray> Cuts::strays(const Particles& particles, size_t home) const {
+  DW_CHECK(particles.size() <= UINT32_MAX);
+  if (starts_.size() == 1 && home == 0) return {};
+  if (home >= starts_.size()) home = starts_.size();
+  std::vector<Stray> found = suspects(*this, particles, home);
+  std::vector<Stray*> open;
+  for (Stray& stray : found) {
+    if (stray.range & Window::kUnsettled) open.push_back(&stray);
+  }
+  settle(*this, particles, open);
+  std::erase_if(found, [home](const Stray& stray) { return stray.range == home; });
+  return found;
+}
+
+}  // namespace driftwell
