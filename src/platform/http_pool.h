@@ -1,0 +1,24 @@
+// What the command line reads from a live pool. Both throw HttpError and ConnectionError.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/ids.h"
+#include "platform/http_client.h"
+#include "proto/query.pb.h"
+#include "world/particles.h"
+
+namespace driftwell {
+
+// The commits from `from` on, in order; a long list comes in parts. If there is none yet and the run may still advance,
+// waits up to `wait_s` for one.
+pb::HistoryPage fetch_history(const HttpClient& client, Step from, double wait_s);
+
+// Passes a whole step on, slice by slice; the newest if `step` is empty. Returns only if the slices add up to the
+// commit's tally, and throws DataError if not. Refusals (429 and 503) are retried for a while.
+void download_step(const HttpClient& client, std::optional<Step> step,
+                   const std::function<void(const pb::StepHeader&)>& on_header,
+                   const std::function<void(Particles)>& on_slice);
+
+}  // namespace driftwell

@@ -1,0 +1,58 @@
+#include "query/http.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+namespace driftwell {
+namespace {
+
+std::string_view take_segment(std::string_view& path) {
+  path.remove_prefix(1);
+  const std::string_view segment = path.substr(0, path.find('/'));
+  path.remove_prefix(segment.size());
+  return segment;
+}
+
+}  // namespace
+
+std::optional<StringMap> match_path(std::string_view pattern, std::string_view path) {
+  if (!path.starts_with('/')) return std::nullopt;
+  StringMap captures;
+  while (!pattern.empty() && !path.empty()) {
+    const std::string_view wanted = take_segment(pattern);
+    const std::string_view given = take_segment(path);
+    if (wanted.starts_with('{') && !given.empty()) {
+      captures.emplace(wanted.substr(1, wanted.size() - 2), given);
+    } else if (wanted != given) {
+      return std::nullopt;
+    }
+  }
+  if (!pattern.empty() || !path.empty()) return std::nullopt;
+  return captures;
+}
+
+HttpResponse error_response(int status, const std::string& message) {
+  HttpResponse response{.status = status};
+  // The message may quote the request, which need not be UTF-8.
+  response.body = nlohmann::json{{"error", message}}.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  response.body += '\n';
+  if (status == 429 || status == 503) response.headers["Retry-After"] = "1";
+  if (status == 401) response.headers["WWW-Authenticate"] = "Bearer";
+  return response;
+}
+
+HttpResponse respond(const Route& route, const HttpRequest& request) {
+  try {
+    return route.handler(request);
+  } catch (const HttpError& error) {
+    return error_response(error.status, error.what());
+  } catch (const InputError& error) {
+    return error_response(400, error.what());
+  } catch (const std::exception& error) {
+    spdlog::warn("{} {} failed: {}", route.method, route.pattern, error.what());
+    return error_response(500, error.what());
+  }
+}
+
+}  // namespace driftwell

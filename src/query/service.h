@@ -1,0 +1,50 @@
+// One server's part in answering researchers: it takes their requests, and serves its slices to the other servers.
+// It learns of steps from PoolView alone, so it cannot see one that is not committed. docs/api.md describes the routes.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "cluster/view.h"
+#include "env/network.h"
+#include "query/http.h"
+#include "store/store.h"
+
+namespace driftwell {
+
+// Passes a command to the leader, as Node::command does. Called on the loop.
+using CommandSender = std::function<void(pb::Command, std::function<void(pb::Reply)>)>;
+
+struct QueryConfig {
+  unsigned threads = 1;                   // The server's compute threads,
+  double cpu_share = 0.1;                 // and the share of them that queries may take while the run advances.
+  uint64_t memory_bytes = 512U << 20;     // For slices and answers that are kept in memory.
+  std::filesystem::path scratch_folder;   // Large answers are put together here. Made when needed.
+  std::filesystem::path snapshot_folder;  // This server's files of scheduled snapshots. Made when needed.
+};
+
+// All methods may be called from any thread.
+class QueryService {
+ public:
+  // Takes Lane::query.
+  QueryService(Clock& clock, Network& network, Store& store, CommandSender send_command, QueryConfig config);
+  // Only once the loop and the HTTP server have stopped.
+  ~QueryService();
+
+  // To be given every view, as from NodeConfig::on_view. Cheap.
+  void update(std::shared_ptr<const PoolView> view);
+
+  // The API under /v1, and the web page.
+  std::vector<Route> routes();
+
+  // Makes every handler return soon, so that the HTTP server can stop.
+  void stop();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace driftwell
