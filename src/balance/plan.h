@@ -32,4 +32,14 @@ struct Plan {
   bool operator==(const Plan&) const = default;
 };
 
+// Throws DataError unless the cuts rise from the zero key, the IDs are unique, each slice's holders are distinct and in
+// the tree, and the tree has one root and no cycle. A plan without slices is legal: a pool may have no run.
+void validate(const Plan& plan);
+
+// Throws DataError if `next` may not follow `current`, by the rules above.
+void validate_transition(const Plan& current, const Plan& next);
+
+// Whether `server` owns or follows the slice.
+bool holds(const SlicePlan& slice, ServerId server);
+
 }  // namespace driftwell
