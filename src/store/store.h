@@ -51,9 +51,9 @@ struct SliceState {
 
 // What must stay loadable. The rest may go, and so may all of any other run but step 0 of `incoming_run`.
 struct Retention {
-  Version settled;      // The newest version that is safe on all of its holders. Only its ancestors are folded.
+  Version settled;      // The newest version that is safe on all of its holders. It is folded now and then.
   Step floor;           // Every version of this and later steps. Never above `settled`.
-  std::set<Step> kept;  // Every version of these steps.
+  std::set<Step> kept;  // Every version of these steps. They are folded once they are below the floor.
   RunId incoming_run = 0;
 };
 
@@ -61,7 +61,8 @@ class Store {
  public:
   struct Options {
     bool read_only = false;
-    uint32_t fold_steps = 48;  // A new base after about this many changes.
+    uint32_t fold_steps = 48;       // A new base after about this many changes.
+    uint64_t log_bytes = 64 << 20;  // A new log file after this many. Old ones go whole, so this much may be wasted.
   };
 
   // Blocks. Indexes what is on the disk, and leaves out what is torn or cannot be rebuilt.
@@ -69,7 +70,8 @@ class Store {
   ~Store();
 
   // Blocks until the records are durable. They are listed only then. Writing one again is harmless. Throws DataError
-  // if a parent is neither held nor earlier in `records`.
+  // if a parent is neither held nor earlier in `records`, or is not of the step before. A base for a version that is
+  // held as a change serves as a fold, and must have the particles in the same order.
   void write(const std::vector<SliceRecord>& records);
 
   // Everything that can be rebuilt from this disk alone, as far as is known.
@@ -82,7 +84,8 @@ class Store {
   SliceState load(const Physics& physics, SliceId slice, const Version& version,
                   std::optional<SliceState> start = std::nullopt);
 
-  // Blocks, briefly. Does one piece of folding or deleting, and returns whether there is more to do now.
+  // Blocks, briefly. Does one piece of folding or deleting, and returns whether there is more to do now. Does
+  // nothing while `settled` names no run.
   bool tidy(const Physics& physics, const Retention& retention);
   // Blocks. Checks about `bytes` more of what is stored, going round and round. Damaged copies are no longer listed.
   void scrub(size_t bytes);

@@ -1,0 +1,140 @@
+#include "store/catalog.h"
+
+#include <algorithm>
+
+namespace driftwell {
+namespace {
+
+// Reading and unpacking a base costs about as much as applying this many changes, for it has that many more bytes.
+constexpr size_t kChangesPerBase = 6;
+
+}  // namespace
+
+bool follows(const Version& child, const Version& parent) {
+  return child.run == parent.run && child.step > parent.step && child.step == parent.step + 1;
+}
+
+const Catalog::Entry* Catalog::find(SliceId slice, const Version& version) const {
+  const auto slices = versions_.find(version);
+  if (slices == versions_.end()) return nullptr;
+  const auto entry = slices->second.find(slice);
+  return entry == slices->second.end() ? nullptr : &entry->second;
+}
+
+const Catalog::Entry& Catalog::parent_of(const Entry& entry) const {
+  return versions_.at(entry.parent).at(entry.info.slice);
+}
+
+std::vector<Catalog::Entry*> Catalog::children_of(const SliceInfo& parent) {
+  std::vector<Entry*> children;
+  auto next = versions_.lower_bound({parent.version.run, parent.version.step + 1, Epoch{}});
+  for (; next != versions_.end() && follows(next->first, parent.version); ++next) {
+    const auto child = next->second.find(parent.slice);
+    if (child != next->second.end() && child->second.change && child->second.parent == parent.version) {
+      children.push_back(&child->second);
+    }
+  }
+  return children;
+}
+
+void Catalog::place(std::optional<Extent>& slot, const std::optional<Extent>& extent) {
+  if (slot && --extents_in_.at(slot->file) == 0) extents_in_.erase(slot->file);
+  slot = extent;
+  if (slot) ++extents_in_[slot->file];
+}
+
+bool Catalog::add(const StoredRecord& record) {
+  const SliceInfo& info = record.info;
+  if (record.parent && !(follows(info.version, *record.parent) && find(info.slice, *record.parent))) return false;
+  Entry& entry = versions_[info.version][info.slice];
+  entry.info = info;
+  place(record.parent ? entry.change : entry.base, record.extent);
+  if (record.parent) entry.parent = *record.parent;
+  return true;
+}
+
+void Catalog::erase(SliceId slice, Version version) {
+  std::vector<Version> doomed{version};
+  while (!doomed.empty()) {
+    const auto slices = versions_.find(doomed.back());
+    doomed.pop_back();
+    Entry& entry = slices->second.at(slice);
+    for (Entry* child : children_of(entry.info)) {
+      place(child->change, std::nullopt);
+      if (!child->base) doomed.push_back(child->info.version);
+    }
+    place(entry.base, std::nullopt);
+    place(entry.change, std::nullopt);
+    slices->second.erase(slice);
+    if (slices->second.empty()) versions_.erase(slices);
+  }
+}
+
+bool Catalog::drop(const StoredRecord& record) {
+  if (find(record.info.slice, record.info.version) == nullptr) return false;
+  Entry& entry = versions_.at(record.info.version).at(record.info.slice);
+  std::optional<Extent>& slot = record.parent ? entry.change : entry.base;
+  if (slot != record.extent) return false;
+  place(slot, std::nullopt);
+  if (!entry.base && !entry.change) erase(record.info.slice, record.info.version);
+  return true;
+}
+
+void Catalog::erase_unless_needed(const Version& version) {
+  std::vector<SliceId> unneeded;
+  for (const auto& [slice, entry] : versions_.at(version)) {
+    const std::vector<Entry*> children = children_of(entry.info);
+    if (std::all_of(children.begin(), children.end(), [](const Entry* child) { return child->base.has_value(); })) {
+      unneeded.push_back(slice);
+    }
+  }
+  for (const SliceId slice : unneeded) erase(slice, version);
+}
+
+void Catalog::prune(const Retention& retention) {
+  const RunId run = retention.settled.run;
+  const Step floor = std::min(retention.floor, retention.settled.step);
+  std::vector<Version> expired;
+  for (auto at = versions_.begin(); at != versions_.end();) {
+    const Version& version = at->first;
+    if (version.run == run && version.step >= floor) {
+      at = versions_.upper_bound({run, Step{UINT64_MAX}, Epoch{UINT64_MAX}});
+      continue;
+    }
+    const bool wanted = version.run == run ? retention.kept.contains(version.step)
+                                           : version.run == retention.incoming_run && version.step == Step{0};
+    if (!wanted) expired.push_back(version);
+    ++at;
+  }
+  // Children first, so that a whole chain goes at once.
+  std::for_each(expired.rbegin(), expired.rend(), [&](const Version& version) { erase_unless_needed(version); });
+}
+
+size_t Catalog::depth(const Entry& entry) const {
+  size_t depth = 0;
+  for (const Entry* at = &entry; !at->base; at = &parent_of(*at)) ++depth;
+  return depth;
+}
+
+std::vector<StoredRecord> Catalog::recipe(const Entry& entry, const SliceInfo* start) const {
+  std::vector<StoredRecord> records;
+  const Entry* at = &entry;
+  const auto step_back = [&] {
+    records.push_back({at->info, at->parent, *at->change});
+    at = &parent_of(*at);
+  };
+  if (start != nullptr) {
+    const size_t worthwhile = depth(entry) + kChangesPerBase;
+    while (at->info != *start && at->change && records.size() < worthwhile) step_back();
+  }
+  if (start == nullptr || at->info != *start) {
+    records.clear();
+    at = &entry;
+    while (!at->base) step_back();
+    records.push_back({at->info, std::nullopt, *at->base});
+  }
+  std::reverse(records.begin(), records.end());
+  return records;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,72 @@
+// A store's index in memory: which slices it can rebuild, and from which bytes. No input, output or locking here.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "store/store.h"
+
+namespace driftwell {
+
+// Where a record's payload lies.
+struct Extent {
+  uint64_t file = 0;
+  uint64_t frame = 0;  // The offset of the frame that describes it.
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+
+  bool operator==(const Extent&) const = default;
+};
+
+struct StoredRecord {
+  SliceInfo info;
+  std::optional<Version> parent;
+  Extent extent;
+};
+
+// Whether a change can lead from `parent` to `child`.
+bool follows(const Version& child, const Version& parent);
+
+// Invariant: every entry has a base, or a change whose parent is an entry. It may have both.
+class Catalog {
+ public:
+  struct Entry {
+    SliceInfo info;
+    std::optional<Extent> base;
+    std::optional<Extent> change;
+    Version parent;  // Of `change`.
+  };
+  using Slices = std::map<SliceId, Entry>;
+
+  const std::map<Version, Slices>& versions() const { return versions_; }
+  const Entry* find(SliceId slice, const Version& version) const;
+  // Whether any entry has bytes in this file.
+  bool uses(uint64_t file) const { return extents_in_.contains(file); }
+
+  // Replaces an earlier record of the same kind. Returns false, and does nothing, if the parent is missing.
+  bool add(const StoredRecord& record);
+  // Forgets the record and all that depends on it. Returns whether it was there.
+  bool drop(const StoredRecord& record);
+  // Forgets all that need not stay.
+  void prune(const Retention& retention);
+
+  // The records that rebuild an entry, in the order in which to apply them. The first is a base, unless it is quicker
+  // to go on from `start`.
+  std::vector<StoredRecord> recipe(const Entry& entry, const SliceInfo* start) const;
+  // How many changes lie between an entry and its base.
+  size_t depth(const Entry& entry) const;
+
+ private:
+  const Entry& parent_of(const Entry& entry) const;
+  std::vector<Entry*> children_of(const SliceInfo& parent);
+  void place(std::optional<Extent>& slot, const std::optional<Extent>& extent);
+  void erase(SliceId slice, Version version);
+  void erase_unless_needed(const Version& version);
+
+  std::map<Version, Slices> versions_;
+  std::map<uint64_t, size_t> extents_in_;
+};
+
+}  // namespace driftwell

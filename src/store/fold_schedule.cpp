@@ -1,0 +1,76 @@
+#include "store/fold_schedule.h"
+
+#include <algorithm>
+
+namespace driftwell {
+namespace {
+
+constexpr uint64_t kPackedParticleBytes = 40;  // Roughly.
+
+// The first, and as many more as can share its file.
+std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {
+  uint64_t particles = 0;
+  size_t taken = 0;
+  for (; taken < slices.size(); ++taken) {
+    particles += slices[taken].tally.count;
+    if (taken > 0 && particles > kSharedFileBytes / kPackedParticleBytes) break;
+  }
+  slices.resize(taken);
+  return slices;
+}
+
+}  // namespace
+
+std::vector<SliceInfo> FoldSchedule::next(const Catalog& catalog, const Retention& retention) {
+  std::vector<SliceInfo> due = next_settled(catalog, retention.settled);
+  return due.empty() ? next_kept(catalog, retention) : due;
+}
+
+// Always the longest chain, at an even rate. That settles into a round in which each is folded at `fold_steps_`.
+std::vector<SliceInfo> FoldSchedule::next_settled(const Catalog& catalog, const Version& settled) {
+  const auto held = catalog.versions().find(settled);
+  if (held == catalog.versions().end()) return {};
+  const auto slices = static_cast<int64_t>(held->second.size());
+  if (settled.run == last_settled_.run && settled.step > last_settled_.step) {
+    const auto steps =
+        static_cast<int64_t>(std::min<uint64_t>(settled.step.value - last_settled_.step.value, fold_steps_));
+    credit_ = std::min(credit_ + slices * steps, slices * fold_steps_);
+  }
+  last_settled_ = settled;
+
+  std::multimap<int64_t, SliceInfo, std::greater<>> by_depth;
+  for (const auto& [slice, entry] : held->second) {
+    if (!entry.base) by_depth.emplace(catalog.depth(entry), entry.info);
+  }
+  // Credit does not survive a restart, so a chain may also become too long without it.
+  if (by_depth.empty() || (credit_ < fold_steps_ && by_depth.begin()->first < fold_steps_ * 3 / 2)) return {};
+  std::vector<SliceInfo> longest_first;
+  for (const auto& [depth, info] : by_depth) longest_first.push_back(info);
+  std::vector<SliceInfo> due = one_file_of(std::move(longest_first));
+  credit_ = std::max(credit_, fold_steps_) - fold_steps_ * static_cast<int64_t>(due.size());
+  return due;
+}
+
+// A kept step needs a base of its own only once the floor has passed it, when it alone holds on to a log. Most pins
+// end before that. Then one is folded each step, or all at once if that pace does not keep up.
+std::vector<SliceInfo> FoldSchedule::next_kept(const Catalog& catalog, const Retention& retention) {
+  const RunId run = retention.settled.run;
+  const Step floor = std::min(retention.floor, retention.settled.step);
+  for (auto at = catalog.versions().lower_bound({run, Step{}, Epoch{}}); at != catalog.versions().end(); ++at) {
+    const Version& version = at->first;
+    if (version.run != run || version.step >= floor) break;
+    if (!retention.kept.contains(version.step)) continue;
+    std::vector<SliceInfo> unfolded;
+    for (const auto& [slice, entry] : at->second) {
+      if (!entry.base) unfolded.push_back(entry.info);
+    }
+    if (unfolded.empty()) continue;
+    const bool overdue = version.step + fold_steps_ / 2 < floor;
+    if (!overdue && last_kept_fold_ == retention.settled.step) break;
+    last_kept_fold_ = retention.settled.step;
+    return one_file_of(std::move(unfolded));
+  }
+  return {};
+}
+
+}  // namespace driftwell

@@ -1,0 +1,31 @@
+// Chooses which slices get a new base next. Folds are paced by the run's steps, so that every step pays for the same
+// few, and no step for all.
+#pragma once
+
+#include <vector>
+
+#include "store/catalog.h"
+
+namespace driftwell {
+
+// Bases smaller than this share a file and a sync. A sync costs about as much as writing this many bytes.
+constexpr uint64_t kSharedFileBytes = 1 << 20;
+
+class FoldSchedule {
+ public:
+  explicit FoldSchedule(uint32_t fold_steps) : fold_steps_(fold_steps) {}
+
+  // One large slice, or several small ones, or none if no fold is due.
+  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention);
+
+ private:
+  std::vector<SliceInfo> next_kept(const Catalog& catalog, const Retention& retention);
+  std::vector<SliceInfo> next_settled(const Catalog& catalog, const Version& settled);
+
+  int64_t fold_steps_;
+  Version last_settled_;
+  int64_t credit_ = 0;   // Each settled step earns one for each slice, and a fold costs `fold_steps_`.
+  Step last_kept_fold_;  // The settled step at that time.
+};
+
+}  // namespace driftwell

@@ -1,0 +1,320 @@
+#include "store/store.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "dynamics/leapfrog.h"
+#include "store/catalog.h"
+#include "store/fold_schedule.h"
+#include "store/slice_file.h"
+
+namespace driftwell {
+namespace {
+
+using Batch = std::vector<const SliceRecord*>;
+
+std::string name_of(SliceId slice, const Version& version) {
+  return fmt::format("slice {} of step {} (epoch {})", slice, version.step.value, version.epoch.value);
+}
+
+// Applies the records in turn. Returns the first that turned out bad, or null. The digest costs as much as a change,
+// so it is checked after each only when asked.
+const StoredRecord* replay(Disk& disk, const Physics& physics, const std::vector<StoredRecord>& recipe,
+                           Particles& particles, bool check_each) {
+  for (const StoredRecord& record : recipe) {
+    const std::optional<Bytes> payload = read_payload(disk, record.extent);
+    if (!payload) return &record;
+    try {
+      if (record.parent) {
+        apply_change(physics, *payload, particles);
+      } else {
+        particles = unpack(*payload);
+      }
+    } catch (const DataError&) {
+      return &record;
+    }
+    if ((check_each || &record == &recipe.back()) && tally(particles) != record.info.tally) return &record;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+// A record is listed only after it is synced, and a file is removed only after its records are unlisted. So a reader
+// needs no lock while it reads: if it fails on a record that is still listed, the record is damaged.
+struct Store::Impl {
+  struct File {
+    uint64_t size = 0;
+    bool writing = false;  // It may get more records, so it stays even if it has none.
+  };
+
+  Impl(Disk& disk, Options options) : disk(disk), options(options), schedule(options.fold_steps) {}
+
+  void index_disk();
+  Batch select_new(const std::vector<SliceRecord>& records) const;
+  void write_bases(const Batch& bases);
+  void write_changes(const Batch& changes);
+  std::unique_ptr<SliceFileWriter> open_file();
+  void append(SliceFileWriter& file, const Batch& records);
+  void close_file(uint64_t number, uint64_t size);
+  bool remove_unused_files();
+  void condemn(const StoredRecord& record);
+  std::vector<StoredRecord> next_to_scrub();
+
+  Disk& disk;
+  const Options options;
+
+  std::mutex log_mutex;  // Held while changes are written. Taken before `mutex`.
+  std::unique_ptr<SliceFileWriter> log;
+
+  mutable std::mutex mutex;  // Guards all below. Never held while the disk is used.
+  Catalog catalog;
+  std::map<uint64_t, File> files;
+  uint64_t next_file = 1;
+  FoldSchedule schedule;
+  std::optional<std::pair<Version, SliceId>> scrubbed;
+  uint64_t losses = 0;
+};
+
+void Store::Impl::index_disk() {
+  std::vector<StoredRecord> records;
+  for (const uint64_t number : slice_files(disk)) {
+    files[number].size = disk.size(slice_file_name(number)).value_or(0);
+    next_file = number + 1;
+    const std::vector<StoredRecord> found = read_slice_file(disk, number);
+    records.insert(records.end(), found.begin(), found.end());
+  }
+  // Parents first. Of two copies of a record the later wins, as it was written to replace a damaged one.
+  std::stable_sort(records.begin(), records.end(),
+                   [](const StoredRecord& a, const StoredRecord& b) { return a.info.version < b.info.version; });
+  for (const StoredRecord& record : records) catalog.add(record);
+}
+
+Batch Store::Impl::select_new(const std::vector<SliceRecord>& records) const {
+  const std::lock_guard lock(mutex);
+  Batch selected;
+  std::set<std::pair<SliceId, Version>> earlier;
+  for (const SliceRecord& record : records) {
+    const SliceInfo& info = record.info;
+    const auto name = [&] { return name_of(info.slice, info.version); };
+    const Catalog::Entry* held = catalog.find(info.slice, info.version);
+    if (!record.payload) throw DataError("{} has no payload", name());
+    if (held != nullptr && held->info.tally != info.tally) throw DataError("{} is held with another digest", name());
+    if (held != nullptr && (held->base || record.parent)) continue;
+    if (record.parent) {
+      if (!follows(info.version, *record.parent)) throw DataError("{} does not follow its parent", name());
+      if (!catalog.find(info.slice, *record.parent) && !earlier.contains({info.slice, *record.parent})) {
+        throw DataError("the parent of {} is not held", name());
+      }
+    }
+    earlier.emplace(info.slice, info.version);
+    selected.push_back(&record);
+  }
+  return selected;
+}
+
+std::unique_ptr<SliceFileWriter> Store::Impl::open_file() {
+  std::unique_lock lock(mutex);
+  const uint64_t number = next_file++;
+  lock.unlock();
+  auto file = std::make_unique<SliceFileWriter>(disk, number);
+  lock.lock();
+  files[number].writing = true;
+  return file;
+}
+
+void Store::Impl::close_file(uint64_t number, uint64_t size) {
+  const std::lock_guard lock(mutex);
+  files.at(number) = {size, false};
+}
+
+void Store::Impl::append(SliceFileWriter& file, const Batch& records) {
+  const std::vector<StoredRecord> stored = file.append(records);
+  const std::lock_guard lock(mutex);
+  files.at(file.number()).size = file.size();
+  const SliceInfo* orphan = nullptr;
+  for (const StoredRecord& record : stored) {
+    if (!catalog.add(record)) orphan = &record.info;
+  }
+  if (orphan != nullptr) throw DataError("the parent of {} was lost", name_of(orphan->slice, orphan->version));
+}
+
+void Store::Impl::write_bases(const Batch& bases) {
+  for (auto next = bases.begin(); next != bases.end();) {
+    Batch together{*next};
+    uint64_t bytes = (*next)->payload->size();
+    while (++next != bases.end() && (bytes += (*next)->payload->size()) <= kSharedFileBytes) together.push_back(*next);
+
+    const auto file = open_file();
+    try {
+      append(*file, together);
+      file->seal();
+    } catch (const DiskError&) {
+      close_file(file->number(), file->size());
+      throw;
+    }
+    close_file(file->number(), file->size());
+  }
+}
+
+void Store::Impl::write_changes(const Batch& changes) {
+  if (changes.empty()) return;
+  const std::lock_guard lock(log_mutex);
+  if (!log) log = open_file();
+  const auto close_log = [&] {
+    close_file(log->number(), log->size());
+    log.reset();
+  };
+  try {
+    append(*log, changes);
+    if (log->size() < options.log_bytes) return;
+    log->seal();
+  } catch (const DiskError&) {
+    close_log();
+    throw;
+  }
+  close_log();
+}
+
+bool Store::Impl::remove_unused_files() {
+  std::unique_lock lock(mutex);
+  std::vector<uint64_t> unused;
+  for (const auto& [number, file] : files) {
+    if (!file.writing && !catalog.uses(number)) unused.push_back(number);
+  }
+  for (const uint64_t number : unused) {
+    lock.unlock();
+    disk.remove(slice_file_name(number));
+    lock.lock();
+    files.erase(number);
+  }
+  return !unused.empty();
+}
+
+void Store::Impl::condemn(const StoredRecord& record) {
+  const std::lock_guard lock(mutex);
+  if (catalog.drop(record)) ++losses;
+}
+
+// Goes from new to old, or a scrub slower than the run would never get back to the kept steps. None at the round's end.
+std::vector<StoredRecord> Store::Impl::next_to_scrub() {
+  const std::lock_guard lock(mutex);
+  const auto& versions = catalog.versions();
+  auto version = scrubbed ? versions.upper_bound(scrubbed->first) : versions.end();
+  while (version != versions.begin()) {
+    const Catalog::Slices& slices = (--version)->second;
+    auto slice = scrubbed && scrubbed->first == version->first ? slices.lower_bound(scrubbed->second) : slices.end();
+    if (slice == slices.begin()) continue;
+    const Catalog::Entry& entry = (--slice)->second;
+    scrubbed = {version->first, slice->first};
+    std::vector<StoredRecord> records;
+    if (entry.base) records.push_back({entry.info, std::nullopt, *entry.base});
+    if (entry.change) records.push_back({entry.info, entry.parent, *entry.change});
+    return records;
+  }
+  scrubbed.reset();
+  return {};
+}
+
+Store::Store(Disk& disk, Options options) : impl_(std::make_unique<Impl>(disk, options)) { impl_->index_disk(); }
+
+Store::~Store() = default;
+
+void Store::write(const std::vector<SliceRecord>& records) {
+  DW_CHECK(!impl_->options.read_only);
+  Batch bases;
+  Batch changes;
+  for (const SliceRecord* record : impl_->select_new(records)) (record->parent ? changes : bases).push_back(record);
+  impl_->write_bases(bases);
+  impl_->write_changes(changes);
+}
+
+bool Store::holds(SliceId slice, const Version& version) const {
+  const std::lock_guard lock(impl_->mutex);
+  return impl_->catalog.find(slice, version) != nullptr;
+}
+
+std::vector<Version> Store::versions(RunId run) const {
+  const std::lock_guard lock(impl_->mutex);
+  std::vector<Version> versions;
+  for (const auto& [version, slices] : impl_->catalog.versions()) {
+    if (version.run == run) versions.push_back(version);
+  }
+  return versions;
+}
+
+std::vector<SliceInfo> Store::slices(const Version& version) const {
+  const std::lock_guard lock(impl_->mutex);
+  std::vector<SliceInfo> infos;
+  const auto held = impl_->catalog.versions().find(version);
+  if (held == impl_->catalog.versions().end()) return infos;
+  for (const auto& [slice, entry] : held->second) infos.push_back(entry.info);
+  return infos;
+}
+
+SliceState Store::load(const Physics& physics, SliceId slice, const Version& version, std::optional<SliceState> start) {
+  // The first attempt is the quick one. Later ones start from a base and check each record, to blame the right one.
+  for (bool careful = false;; careful = true) {
+    std::unique_lock lock(impl_->mutex);
+    const Catalog::Entry* entry = impl_->catalog.find(slice, version);
+    if (entry == nullptr)
+      throw DataError("{} is {}", name_of(slice, version), careful ? "damaged or gone" : "not held");
+    const std::vector<StoredRecord> recipe = impl_->catalog.recipe(*entry, start ? &start->info : nullptr);
+    SliceState state{entry->info, start ? std::move(start->particles) : Particles()};
+    lock.unlock();
+    start.reset();
+
+    const StoredRecord* bad = replay(impl_->disk, physics, recipe, state.particles, careful);
+    if (bad == nullptr) return state;
+    if (careful) impl_->condemn(*bad);
+  }
+}
+
+bool Store::tidy(const Physics& physics, const Retention& retention) {
+  DW_CHECK(!impl_->options.read_only);
+  if (retention.settled.run == 0) return false;
+  std::unique_lock lock(impl_->mutex);
+  impl_->catalog.prune(retention);
+  lock.unlock();
+  // Before any fold, so that a full disk can get out of it.
+  if (impl_->remove_unused_files()) return true;
+
+  lock.lock();
+  const std::vector<SliceInfo> due = impl_->schedule.next(impl_->catalog, retention);
+  lock.unlock();
+  std::vector<SliceRecord> bases;
+  for (const SliceInfo& info : due) {
+    try {
+      bases.push_back({info, std::nullopt, share(pack(load(physics, info.slice, info.version).particles))});
+    } catch (const DataError&) {
+      continue;  // It is now unlisted, and counted as a loss.
+    }
+  }
+  write(bases);
+  return !due.empty();
+}
+
+void Store::scrub(size_t bytes) {
+  for (uint64_t checked = 0; checked < bytes;) {
+    const std::vector<StoredRecord> records = impl_->next_to_scrub();
+    if (records.empty()) return;
+    for (const StoredRecord& record : records) {
+      if (!is_intact(impl_->disk, record.extent)) impl_->condemn(record);
+      checked += Disk::kBlockBytes + Disk::padded(record.extent.size);
+    }
+  }
+}
+
+uint64_t Store::losses() const {
+  const std::lock_guard lock(impl_->mutex);
+  return impl_->losses;
+}
+
+uint64_t Store::bytes_stored() const {
+  const std::lock_guard lock(impl_->mutex);
+  uint64_t total = 0;
+  for (const auto& [number, file] : impl_->files) total += file.size;
+  return total;
+}
+
+}  // namespace driftwell
