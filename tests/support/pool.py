@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import threading
+import time
 import urllib.error
 import urllib.request
 from collections import namedtuple
@@ -72,6 +73,7 @@ class Pool:
         self.dir = Path(folder)
         self.log = self.dir.with_name(self.dir.name + ".log")
         self.lines = []
+        self.arrivals = []  # When each line came, by time.monotonic.
         self._servers = None
         threads = [] if "--threads" in flags else ["--threads", 1]
         command = [BINARY, "run", "--dir", self.dir, "--json", *threads, *flags]
@@ -83,6 +85,7 @@ class Pool:
 
     def _read(self):
         for line in self.process.stdout:
+            self.arrivals.append(time.monotonic())
             self.lines.append(json.loads(line))
 
     @property

@@ -1,0 +1,83 @@
+#!/usr/bin/python3
+"""Runs a pool of real processes through faults, under query load, and leaves a record for check.py. Needs root.
+
+    tests/faults/campaign.py --out /tmp/record --seed 1 crashes partitions black_out
+"""
+
+import argparse
+import json
+import os
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+
+from faults.catalogue import GROUPS
+from faults.machines import shell
+from faults.record import unix_time
+from faults.stage import Stage
+from support.pool import Pool
+
+# The pool gets a loopback, mounts and processes of its own. However the campaign ends, they end with it.
+UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+FAULTS = {fault.__name__: fault for group in GROUPS.values() for fault in group}
+
+
+def enter_namespaces():
+    if os.getpid() != 1:
+        os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv])
+    shell("ip", "link", "set", "lo", "up")
+
+
+def start_pool(out, ic, *flags):
+    return Pool(out / "run", "--ic", ic, "--servers", 7, "--labs", 3, *flags)
+
+
+def inflict(stage, fault):
+    stage.linger(0, 0.5)
+    stage.note("fault", name=fault.__name__)
+    fault(stage)
+    stage.note("repaired", name=fault.__name__)
+    stage.expect_health()
+
+
+def save_commits(pool, out):
+    """What `run` printed, and when."""
+    lines = [{**line, "at": unix_time(arrival)} for line, arrival in zip(pool.lines, pool.arrivals)]
+    (out / "commits.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("faults", nargs="+", choices=["all", *GROUPS, *FAULTS], metavar="FAULT",
+                        help=f"a fault in catalogue.py, `all`, or a group: {', '.join(GROUPS)}")
+    parser.add_argument("--out", type=Path, required=True, help="a new folder")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--particles", type=int, default=20000)
+    parser.add_argument("--rounds", type=int, default=1, help="how often to go through the faults, in random order")
+    options = parser.parse_args()
+    enter_namespaces()
+
+    sets = {"all": list(FAULTS.values()), **GROUPS}
+    faults = [fault for name in options.faults for fault in sets.get(name) or [FAULTS[name]]]
+    out, ic = options.out.resolve(), f"merger:n={options.particles},seed={options.seed}"
+    out.mkdir(parents=True)
+    with start_pool(out, ic, "--scramble") as pool:
+        stage = Stage(pool, out, options.seed)
+        stage.note("run", ic=ic)
+        try:
+            with stage.clients("--bytes-per-s", 2e6, "--seconds", 36000):
+                stage.expect_health()
+                for _ in range(options.rounds):
+                    for fault in stage.random.sample(faults, len(faults)):
+                        inflict(stage, fault)
+                stage.black_out()
+        except TimeoutError as stall:
+            stage.note("stall", what=str(stall), status=pool.status())
+            raise
+        finally:
+            save_commits(pool, out)
+
+
+if __name__ == "__main__":
+    main()

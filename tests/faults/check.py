@@ -1,0 +1,114 @@
+#!/usr/bin/python3
+"""Compares a record of what clients were told with a fault-free `evolve`, promise by promise.
+
+FOLDER is the output of campaign.py, or holds clients*.jsonl from record.py, and then --ic says what was run. Any other
+flags go to `evolve`. It shares no code with the product, and exits with status 1 if a promise was broken.
+"""
+
+import argparse
+import collections
+import functools
+import statistics
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+
+from faults import answers, promises, reference
+from faults.history import History
+
+COMPLAINTS_SHOWN = 5
+DISKS = "2: each shown step is on the disks, less any one machine"
+
+
+def judge_answer(exchange, particles):
+    complaint = answers.judge(exchange, particles)
+    return (f"3: {exchange['kind']} is exactly the step that it names",
+            complaint and f"{promises.describe(exchange)}, step {exchange['step']}: {complaint}")
+
+
+def judge_disks(disks, absent, step, particles):
+    return DISKS, promises.rebuild_without(disks, absent, step, particles)
+
+
+def tasks_by_step(history):
+    tasks = collections.defaultdict(list)
+    for answer in history.answers:
+        if answer["kind"] != "status":
+            tasks[answer["step"]].append(functools.partial(judge_answer, answer))
+    for event in history.events("disks"):
+        disks, step = history.folder / event["folder"], history.shown.newest_at(event["at"])
+        tasks[step] += [functools.partial(judge_disks, disks, absent, step) for absent in sorted(disks.iterdir())]
+    return dict(tasks)
+
+
+def check(history, ic, flags=()):
+    """Maps each promise to its verdicts."""
+    truth, judged = reference.replay(ic, flags, history.last_step, tasks_by_step(history))
+    verdicts = {
+        "1: every step has N particles": promises.every_step_has_n(history, truth),
+        "2: no server goes back past a commit": promises.no_server_goes_back(history),
+        "3: every answer names the step asked for": promises.answers_name_their_step(history),
+        "4: every digest is that of evolve": promises.digests_match(history, truth),
+        "5: without a majority nothing advances": promises.minorities_stop(history),
+        "latest never goes back for a client": promises.latest_never_goes_back(history),
+        "a named step stays for 30 s": promises.named_steps_stay(history),
+        "refusals are 404, 410, 429 or 503": promises.refusals_are_documented(history),
+        "run prints each step once and in order": promises.lines_come_once_and_in_order(history),
+        "the pool recovers by itself": promises.nothing_stalled(history),
+    }
+    verdicts = collections.defaultdict(list, {promise: list(each) for promise, each in verdicts.items()})
+    for promise, verdict in judged:
+        verdicts[promise].append(verdict)
+    return dict(sorted(verdicts.items()))
+
+
+def print_verdicts(verdicts):
+    print(f"{'checked':>8} {'broken':>7}  promise")
+    for promise, each in verdicts.items():
+        complaints = list(filter(None, each))
+        print(f"{len(each):8} {len(complaints):7}  {promise}")
+        for complaint in complaints[:COMPLAINTS_SHOWN]:
+            print(" " * 20 + complaint)
+
+
+def print_gaps(history):
+    """The waits for a new step. A fault is charged with those that end between its start and the next fault's."""
+    gaps = history.shown.gaps()
+    if not gaps:
+        return
+    lengths = sorted(length for _, length in gaps)
+    print(f"\nSteps {history.shown.steps[0]} to {history.last_step}. Gaps between new steps: median",
+          f"{statistics.median(lengths):.2f} s, 99th percentile {lengths[len(lengths) * 99 // 100]:.2f} s; the longest:")
+    for start, length in sorted(gaps, key=lambda gap: -gap[1])[:10]:
+        print(f"{length:8.2f} s from {start:.2f}, after step {history.shown.newest_at(start)}")
+
+    faults, longest = history.events("fault"), collections.defaultdict(list)
+    for fault, end in zip(faults, [fault["at"] for fault in faults[1:]] + [float("inf")]):
+        during = [length for start, length in gaps if fault["at"] < start + length <= end]
+        longest[fault["name"]].append(max(during, default=0))
+    if longest:
+        print(f"\n{'times':>8} {'median':>7} {'worst':>7}  longest gap in seconds, by fault")
+    for name, each in sorted(longest.items()):
+        print(f"{len(each):8} {statistics.median(each):7.2f} {max(each):7.2f}  {name}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("folder", metavar="FOLDER")
+    parser.add_argument("--ic")
+    options, flags = parser.parse_known_args()
+    history = History(options.folder)
+    if not history.answers or not (options.ic or history.events("run")):
+        parser.error("the folder must hold some answers, and --ic is needed unless it comes from campaign.py")
+
+    verdicts = check(history, options.ic or history.events("run")[0]["ic"], flags)
+    print_verdicts(verdicts)
+    print_gaps(history)
+    statuses = collections.Counter(exchange["status"] for exchange in history.exchanges if exchange["kind"] != "status")
+    print("\nQueries by HTTP status (0 for no answer):", dict(sorted(statuses.items())))
+    return 1 if any(any(each) for each in verdicts.values()) else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

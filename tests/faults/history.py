@@ -1,0 +1,59 @@
+"""A record, as read from its folder, and what it says about when each step was first shown."""
+
+import bisect
+import json
+from pathlib import Path
+
+
+def read_lines(paths):
+    # A recorder that was killed may have left half a line.
+    return [json.loads(line) for path in paths for line in open(path) if line.endswith("\n")]
+
+
+def asked_step(exchange):
+    """The step that a request asked for by number, if it did."""
+    words = exchange["path"].split("/")
+    return int(words[3]) if words[2] == "steps" and len(words) > 3 and words[3].isdigit() else None
+
+
+def told_step(exchange):
+    """The step that an answer was about, if there was one."""
+    if exchange["status"] != 200:
+        return None
+    return exchange.get("answer", {}).get("step") if exchange["kind"] == "status" else exchange.get("step")
+
+
+class Timeline:
+    """The newest step that had been shown by any given time, from (time, step) pairs."""
+
+    def __init__(self, sightings):
+        self.times, self.steps = [], []
+        for time, step in sorted(sightings):
+            if not self.steps or step > self.steps[-1]:
+                self.times.append(time)
+                self.steps.append(step)
+
+    def newest_at(self, time):
+        index = bisect.bisect_right(self.times, time)
+        return self.steps[index - 1] if index else -1
+
+    def gaps(self):
+        """(start, length) of each wait for a new step."""
+        return [(start, end - start) for start, end in zip(self.times, self.times[1:])]
+
+
+class History:
+    """clients*.jsonl come from record.py. commits.jsonl (the --json lines of `run`) and events.jsonl are optional."""
+
+    def __init__(self, folder):
+        self.folder = Path(folder)
+        self.exchanges = sorted(read_lines(self.folder.glob("clients*.jsonl")), key=lambda exchange: exchange["sent"])
+        self.commits = read_lines(self.folder.glob("commits.jsonl"))
+        self._events = read_lines(self.folder.glob("events.jsonl"))
+        self.answers = [exchange for exchange in self.exchanges if told_step(exchange) is not None]
+        self.shown = Timeline([(answer["got"], told_step(answer)) for answer in self.answers] +
+                              [(commit["at"], commit["step"]) for commit in self.commits if "at" in commit])
+        self.last_step = max([0, *self.shown.steps[-1:], *(commit["step"] for commit in self.commits)])
+
+    def events(self, name):
+        return [event for event in self._events if event["event"] == name]

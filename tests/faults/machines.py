@@ -1,0 +1,148 @@
+"""Gives each server of a `driftwell run` a machine of its own: a disk that can lose power, and links that can fail.
+
+This needs root, and is meant to run inside fresh network and mount namespaces, which vanish with the test.
+"""
+
+import fcntl
+import os
+import shutil
+import signal
+import struct
+import subprocess
+
+from support.pool import group_members
+
+DISK_BYTES = 1 << 30
+FIRST_GROUP_ID = 5001
+
+# From linux/ext4.h: stop the file system at once, without flushing its data or its journal.
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+def shell(*command, **options):
+    subprocess.run(list(map(str, command)), check=True, **options)
+
+
+def copy_folder(source, target):
+    shell("cp", "--archive", "--sparse=always", "--no-target-directory", source, target)
+
+
+class Machine:
+    """A stopped server's folder becomes an ext4 file system in `image`. Its processes get a group ID of their own, by
+    which Links tells its sockets from the others'."""
+
+    def __init__(self, server, number, image):
+        self.server, self.number, self._image = server, number, image
+        self.name, self.lab, self.url, self.dir = server.name, server.lab, server.url, server.dir
+        self.group_id = FIRST_GROUP_ID + number
+        with open(image, "wb") as file:
+            file.truncate(DISK_BYTES)
+        shell("mkfs.ext4", "-q", "-m", 0, "-b", 4096, "-d", self.dir, image)
+        self.erase()
+        self._mount()
+        (self.dir / "lost+found").rmdir()
+
+    def __repr__(self):
+        return self.name
+
+    def _mount(self):
+        # The journal is committed only when asked, so that whatever was not synced is really at risk.
+        shell("mount", "-o", "loop,discard,commit=600,noauto_da_alloc", self._image, self.dir)
+
+    def start(self, *flags, env=None):
+        self.server.start(*flags, group=self.group_id, env={**os.environ, **(env or {})})
+
+    def kill(self):
+        self.server.kill()
+
+    def pause(self):
+        self.server.signal(signal.SIGSTOP)
+
+    def wake(self):
+        self.server.signal(signal.SIGCONT)
+
+    def etcd_pids(self):
+        return [pid for pid, name in group_members(self.server.pid).items() if name == "etcd"]
+
+    def break_disk(self):
+        """Every read and write fails from now on, and what was not synced is lost. `cut_power` brings the disk back."""
+        folder = os.open(self.dir, os.O_RDONLY)
+        try:
+            fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        finally:
+            os.close(folder)
+
+    def cut_power(self):
+        self.pause()
+        self.break_disk()
+        self.kill()
+        shell("umount", self.dir)
+        self._mount()
+
+    def erase(self):
+        for path in self.dir.iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+    def back_up(self, target):
+        self.pause()
+        copy_folder(self.dir, target)
+        self.wake()
+
+    def restore(self, backup):
+        self.erase()
+        copy_folder(backup, self.dir)
+        shell("sync", "--file-system", self.dir)
+
+    def files(self):
+        return sorted(path for path in self.dir.rglob("*") if path.is_file())
+
+    def fill_disk(self):
+        """Takes whatever space is free. The server may free more, so call it again and again."""
+        with open(self.dir / "filler", "ab") as filler:
+            free = shutil.disk_usage(self.dir).free
+            while free >= 4096:
+                try:
+                    os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, free)
+                except OSError:
+                    free //= 2
+
+    def free_disk(self):
+        (self.dir / "filler").unlink()
+
+
+class Links:
+    """Silently drops packets between machines. Clients, and `run` itself, still reach them all."""
+
+    def __init__(self, machines):
+        # A connection's mark gets the number of the machine that opened it, and above that of the one that accepted.
+        marks = [f"ct direction {direction} meta skgid {machine.group_id} ct mark set ct mark or {code}"
+                 for machine in machines
+                 for direction, code in (("original", self._code(machine)), ("reply", self._code(machine) << 8))]
+        self._nft("add table inet faults",
+                  "add chain inet faults mark_ends { type filter hook output priority 0; }",
+                  "add chain inet faults cuts { type filter hook input priority 0; }",
+                  *(f"add rule inet faults mark_ends {mark}" for mark in marks))
+
+    @staticmethod
+    def _code(machine):
+        return machine.number + 1
+
+    @staticmethod
+    def _nft(*commands):
+        shell("nft", "-f", "-", input="\n".join(commands) + "\n", text=True)
+
+    def block(self, pairs, loss_percent=100):
+        """Replaces all cuts with these. Each pair is (sender, receiver)."""
+        chance = f"numgen random mod 100 < {loss_percent}" if loss_percent < 100 else ""
+        rules = []
+        for sender, receiver in pairs:
+            a, b = self._code(sender), self._code(receiver)
+            rules += [f"ct mark {a | b << 8} ct direction original", f"ct mark {b | a << 8} ct direction reply"]
+        self._nft("flush chain inet faults cuts", *(f"add rule inet faults cuts {rule} {chance} drop" for rule in rules))
+
+    def partition(self, *sides):
+        self.block([(a, b) for one in sides for other in sides if one is not other for a in one for b in other])
+
+    def heal(self):
+        self.block([])

@@ -1,0 +1,124 @@
+"""The promises, as checks on a History. Each check yields one verdict for each thing that it examines: None if the
+promise held, and otherwise a complaint."""
+
+import collections
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from faults.history import Timeline, asked_step, told_step
+from faults.reference import read_particles
+from support.program import driftwell
+
+STEP_STAYS_S = 30
+# A step that a majority had stored before a cut may be shown after it. So a side without a majority is held to what
+# anyone had shown this long after the cut, plus the steps that can be in flight.
+CUT_SETTLES_S = 2
+STEPS_IN_FLIGHT = 4
+REFUSALS = {404, 410, 429, 503}
+
+
+def describe(exchange):
+    return f"{exchange['url']}{exchange['path'][:90]} at {exchange['sent']:.2f}"
+
+
+def summaries(history):
+    """(where, {step, n, digest, time}) for every status and every printed line."""
+    yield from ((f"the line for step {commit['step']}", commit) for commit in history.commits)
+    yield from ((describe(answer), answer["answer"]) for answer in history.answers if answer["kind"] == "status")
+
+
+def every_step_has_n(history, truth):
+    for where, summary in summaries(history):
+        yield None if summary["n"] == truth[0]["n"] else f"{where} has {summary['n']} particles"
+
+
+def digests_match(history, truth):
+    for where, summary in summaries(history):
+        wanted = truth[summary["step"]]["digest"]
+        yield None if summary["digest"] == wanted else f"{where} has digest {summary['digest']}, not {wanted}"
+
+
+def lines_come_once_and_in_order(history):
+    for before, after in zip(history.commits, history.commits[1:]):
+        yield None if after["step"] == before["step"] + 1 else f"step {after['step']} follows {before['step']}"
+
+
+def never_backward(answers, group_by):
+    """Within a group, no answer is older than one that had arrived before it was asked for."""
+    groups = collections.defaultdict(list)
+    for answer in answers:
+        groups[answer[group_by]].append(answer)
+    for group in groups.values():
+        seen = Timeline((answer["got"], told_step(answer)) for answer in group)
+        for answer in group:
+            step, before = told_step(answer), seen.newest_at(answer["sent"] - 1e-6)
+            yield None if step >= before else f"{describe(answer)} gave step {step} after step {before}"
+
+
+def no_server_goes_back(history):
+    return never_backward([answer for answer in history.answers if answer["kind"] == "status"], "url")
+
+
+def latest_never_goes_back(history):
+    return never_backward([answer for answer in history.answers if "/latest/" in answer["path"]], "client")
+
+
+def answers_name_their_step(history):
+    for exchange in history.exchanges:
+        if exchange["status"] == 200 and "malformed" in exchange:
+            yield f"{describe(exchange)} is malformed: {exchange['malformed']}"
+        elif exchange["status"] == 200 and exchange["path"].startswith("/v1/steps/"):
+            step = exchange.get("step")
+            right = step is not None and asked_step(exchange) in (None, step)
+            yield None if right else f"{describe(exchange)} names step {step}"
+
+
+def refusals_are_documented(history):
+    for exchange in history.exchanges:
+        if exchange["status"] not in (0, 200):
+            known = exchange["status"] in REFUSALS
+            yield None if known else f"{describe(exchange)} got {exchange['status']}: {exchange['error']}"
+
+
+def named_steps_stay(history):
+    """For 30 s after a step is named, it may be unavailable, but no server may say that it is unknown or gone."""
+    naming = collections.defaultdict(list)
+    for answer in history.answers:
+        naming[told_step(answer)].append(answer)
+    for exchange in history.exchanges:
+        if any(answer["got"] < exchange["sent"] and exchange["got"] < answer["sent"] + STEP_STAYS_S
+               for answer in naming.get(asked_step(exchange), [])):
+            denied = exchange["status"] in (404, 410)
+            yield f"{describe(exchange)} got {exchange['status']}: {exchange['error']}" if denied else None
+
+
+def minorities_stop(history):
+    for cut in history.events("no majority"):
+        limit = history.shown.newest_at(cut["since"] + CUT_SETTLES_S) + STEPS_IN_FLIGHT
+        for exchange in history.exchanges:
+            if exchange["url"] in cut["urls"] and cut["since"] < exchange["sent"] and exchange["got"] < cut["at"]:
+                step = told_step(exchange) or 0
+                yield None if step <= limit else f"{describe(exchange)} gave step {step} with no majority since {limit}"
+
+
+def nothing_stalled(history):
+    yield from (None for _ in history.events("repaired"))
+    yield from (stall["what"] for stall in history.events("stall"))
+
+
+def rebuild_without(disks, absent, step, particles):
+    """Exports a step from the disks of all machines but one, and compares it with the true particles."""
+    with tempfile.TemporaryDirectory() as name:
+        folder, out = Path(name) / "run", Path(name) / "out.hdf5"
+        (folder / "servers").mkdir(parents=True)
+        for disk in disks.iterdir():
+            if disk != absent:
+                (folder / "servers" / disk.name).symlink_to(disk.resolve())
+        done = driftwell("export", "--from", folder, "--step", step, "--out", out, check=False)
+        if done.returncode != 0:
+            return f"step {step} was shown, but {disks.name} without {absent.name} gives: {done.stderr.strip()}"
+        if not np.array_equal(read_particles(out), particles):
+            return f"step {step} from {disks.name} without {absent.name} has other particles"
+    return None

@@ -1,0 +1,169 @@
+#!/usr/bin/env python3
+"""Queries a pool as researchers would, and records every request and answer as a line of JSON, for check.py.
+
+It needs only Python's standard library, so this one file can be copied to any machine. The token comes from
+DRIFTWELL_TOKEN. Each line has `sent` and `got` (Unix times that never jump), `client`, `url`, `kind`, `path` and
+`status` (0 if no whole answer came), and for an answer also `step` (its header) and its content.
+"""
+
+import argparse
+import base64
+import collections
+import http.client
+import json
+import os
+import random
+import signal
+import ssl
+import threading
+import time
+import urllib.parse
+import zlib
+
+STATUS_POLLS_PER_S = 30  # Over all servers. It sets the resolution of the gaps between commits.
+TIMEOUT_S = 4
+RECALL_S = 25  # A step that was named must be there for 30 s.
+STATUS_FIELDS = ("step", "time", "n", "digest", "leader")
+
+_CLOCK_OFFSET = time.time() - time.monotonic()
+
+
+def unix_time(monotonic):
+    return round(monotonic + _CLOCK_OFFSET, 4)
+
+
+def now():
+    return unix_time(time.monotonic())
+
+
+class Recorder:
+    """What the clients share: the output, and the steps that have been named lately."""
+
+    def __init__(self, options):
+        self.options = options
+        self.stopping = threading.Event()
+        self.named = collections.deque(maxlen=2000)  # (when, step)
+        self._tls = ssl.create_default_context(cafile=options.ca) if options.ca else None
+        self._lock = threading.Lock()
+        self._out = open(options.out, "w", buffering=1)
+
+    def ask(self, client, url, kind, path, keep):
+        """Sends a request and records the exchange, with `keep(body)` for its content. Returns the line's length."""
+        line = {"sent": now(), "client": client, "url": url, "kind": kind, "path": path}
+        try:
+            line["status"], step, body = self._fetch(url, path)
+        except (OSError, http.client.HTTPException) as error:
+            line.update(got=now(), status=0, error=type(error).__name__)
+        else:
+            line["got"] = now()
+            line.update(self._content(line["status"], step, body, keep))
+        text = json.dumps(line, separators=(",", ":")) + "\n"
+        with self._lock:
+            self._out.write(text)
+            if line["status"] == 200 and "step" in line:
+                self.named.append((line["sent"], line["step"]))
+        return len(text)
+
+    @staticmethod
+    def _content(status, step, body, keep):
+        if status != 200:
+            return {"error": body[:100].decode(errors="replace")}
+        try:
+            return {**({"step": int(step)} if step else {}), **keep(body)}
+        except (ValueError, KeyError, TypeError) as error:
+            return {"malformed": repr(error)}
+
+    def _fetch(self, url, path):
+        parts = urllib.parse.urlsplit(url)
+        if parts.scheme == "https":
+            connection = http.client.HTTPSConnection(parts.netloc, timeout=TIMEOUT_S, context=self._tls)
+        else:
+            connection = http.client.HTTPConnection(parts.netloc, timeout=TIMEOUT_S)
+        try:
+            connection.request("GET", path, headers={"Authorization": "Bearer " + os.environ["DRIFTWELL_TOKEN"]})
+            response = connection.getresponse()
+            return response.status, response.getheader("Driftwell-Step"), response.read()
+        finally:
+            connection.close()
+
+    def recent_steps(self):
+        with self._lock:
+            return [step for when, step in self.named if when > now() - RECALL_S]
+
+
+def watch_status(recorder, url):
+    def keep(body):
+        status = json.loads(body)
+        return {"answer": {field: status.get(field) for field in STATUS_FIELDS}}
+
+    period_s = len(recorder.options.urls) / STATUS_POLLS_PER_S
+    while not recorder.stopping.wait(period_s * random.uniform(0.5, 1.5)):
+        recorder.ask("watcher", url, "status", "/v1/status", keep)
+
+
+class Researcher:
+    """Asks any server for the latest step, for one that was named lately, or for one that may not exist yet."""
+
+    def __init__(self, recorder, number):
+        self.recorder, self.options, self.name = recorder, recorder.options, f"researcher{number}"
+        self.random = random.Random(f"{self.options.seed}/{number}")
+        self.centre = [self.random.gauss(0, self.options.extent / 3) for _ in range(3)]
+        self.radius = self.options.extent / 50
+
+    def run(self):
+        pause_s = 0
+        while not self.recorder.stopping.wait(pause_s):
+            kind, tail, keep = self.question()
+            path = f"/v1/steps/{self.step()}/{tail}"
+            length = self.recorder.ask(self.name, self.random.choice(self.options.urls), kind, path, keep)
+            share_s = max(self.random.expovariate(self.options.rate), length / self.options.bytes_per_s)
+            pause_s = share_s * self.options.clients
+
+    def step(self):
+        recent, choice = self.recorder.recent_steps(), self.random.random()
+        if not recent or choice < 0.5:
+            return "latest"
+        return self.random.choice(recent) if choice < 0.8 else max(recent) + self.random.randint(1, 5)
+
+    def question(self):
+        self.centre = [0.98 * x + self.random.gauss(0, self.radius / 5) for x in self.centre]
+        sphere = ",".join(f"{value:.6f}" for value in (*self.centre, self.radius))
+        return "cutout_hdf5", f"particles?sphere={sphere}&format=hdf5", self.keep_file
+
+    def keep_file(self, body):
+        """Keeps the whole file, and steers the radius so that files take about a tenth of a second's allowance."""
+        packed = zlib.compress(body)
+        self.radius *= 0.7 if len(packed) > self.options.bytes_per_s / 10 else 1.15
+        self.radius = min(self.radius, 100 * self.options.extent)
+        return {"file": base64.b64encode(packed).decode()}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("urls", nargs="+", help="one for each server")
+    parser.add_argument("--out", required=True)
+    parser.add_argument("--seconds", type=float, default=600, help="SIGTERM ends it sooner")
+    parser.add_argument("--clients", type=int, default=8)
+    parser.add_argument("--rate", type=float, default=20, help="queries a second in all, at most")
+    parser.add_argument("--bytes-per-s", type=float, default=36000, help="how fast the queries' record may grow")
+    parser.add_argument("--extent", type=float, default=100, help="the rough radius of the system")
+    parser.add_argument("--ca", help="the certificate to trust for https URLs")
+    parser.add_argument("--seed", type=int, default=0)
+    options = parser.parse_args()
+
+    recorder = Recorder(options)
+    signal.signal(signal.SIGTERM, lambda *_: recorder.stopping.set())
+    threads = [threading.Thread(target=watch_status, args=(recorder, url)) for url in options.urls]
+    threads += [threading.Thread(target=Researcher(recorder, number).run) for number in range(options.clients)]
+    for thread in threads:
+        thread.start()
+    try:
+        recorder.stopping.wait(options.seconds)
+    finally:
+        recorder.stopping.set()
+    for thread in threads:
+        thread.join()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,134 @@
+"""A running pool under query load, with what a fault needs: roles to aim at, waits, and a log of events."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from faults.machines import Links, Machine, copy_folder, shell
+from faults.record import now
+from support.program import wait_until
+
+# More than can be in flight, so that going this far proves that new steps were computed.
+PROGRESS_STEPS = 8
+# A hang, not a slow recovery: the gaps are measured and reported, never asserted.
+STALL_S = 120
+
+
+class Stage:
+    """Takes over a Pool that has just started. Writes events.jsonl and clients.jsonl in `out`, for check.py."""
+
+    def __init__(self, pool, out, seed):
+        self.pool, self.out = pool, out
+        self.random = random.Random(seed)
+        self.scratch = out / "scratch"
+        self.scratch.mkdir()
+        shell("mount", "-t", "tmpfs", "scratch", self.scratch)
+        self._events = open(out / "events.jsonl", "w", buffering=1)
+        self._audits = 0
+
+        pool.wait_for_step(2)
+        for server in pool.servers:
+            server.signal(signal.SIGSTOP)
+        for server in pool.servers:
+            server.kill()
+        self.machines = [Machine(server, number, self.scratch / f"{server.name}.img")
+                         for number, server in enumerate(pool.servers)]
+        self.links = Links(self.machines)
+        self.start(self.machines)
+
+    @contextlib.contextmanager
+    def clients(self, *flags):
+        command = [sys.executable, Path(__file__).with_name("record.py"), "--out", self.out / "clients.jsonl", *flags,
+                   "--seed", self.random.randrange(1 << 30), *(machine.url for machine in self.machines)]
+        with subprocess.Popen(list(map(str, command)), env={**os.environ, "DRIFTWELL_TOKEN": self.pool.token}) as clients:
+            try:
+                yield
+            finally:
+                clients.terminate()
+        assert clients.returncode == 0, "the clients failed"
+
+    def note(self, event, **details):
+        line = {"at": now(), "event": event, **details}
+        self._events.write(json.dumps(line, default=str) + "\n")
+        print(time.strftime("%H:%M:%S"), f"step {self.pool.step}:", event, details, flush=True)
+
+    def start(self, machines):
+        for machine in machines:
+            machine.start()
+
+    def linger(self, least_s, most_s):
+        time.sleep(self.random.uniform(least_s, most_s))
+
+    # Whom to aim at.
+
+    def status(self):
+        return wait_until(self.pool.status, "any server's status", STALL_S)
+
+    def leader(self):
+        name = wait_until(lambda: self.status().get("leader"), "a leader", STALL_S)
+        return next(machine for machine in self.machines if machine.name == name)
+
+    def voters(self):
+        """Those that run etcd, the leader aside."""
+        return wait_until(lambda: [m for m in self.others([self.leader()]) if m.etcd_pids()], "voters", STALL_S)
+
+    def worker(self):
+        others = self.others([self.leader()])
+        return self.random.choice([machine for machine in others if not machine.etcd_pids()] or others)
+
+    def anyone(self):
+        return self.random.choice(self.machines)
+
+    def lab_of(self, machine):
+        return [other for other in self.machines if other.lab == machine.lab]
+
+    def others(self, machines):
+        return [machine for machine in self.machines if machine not in machines]
+
+    # What must happen, and what must not.
+
+    def expect(self, condition, what):
+        return wait_until(condition, what, STALL_S)
+
+    def step_at(self, machine):
+        return (self.pool.status(machine.server) or {}).get("step") or 0
+
+    def expect_progress(self, among=None):
+        """Waits for new steps, as printed by `run` and as told by each of these machines."""
+        target = self.pool.step + PROGRESS_STEPS
+        self.expect(lambda: self.pool.step >= target, f"the run to reach step {target}")
+        for machine in among or []:
+            self.expect(lambda: self.step_at(machine) >= target, f"{machine} to know of step {target}")
+
+    def expect_health(self):
+        """Waits until every server has rejoined by itself and is fit for work."""
+        self.expect_progress(self.machines)
+        self.expect(lambda: all(server["state"] in ("working", "idle") for server in self.status()["servers"]),
+                    "every server to be fit for work")
+        self.expect_progress()
+
+    @contextlib.contextmanager
+    def without_majority(self, machines):
+        """Tells the checker that these machines can reach no majority for the length of the block."""
+        since = now()
+        yield
+        self.note("no majority", since=since, urls=[machine.url for machine in machines])
+
+    def black_out(self):
+        """Cuts all power at one instant, and keeps a copy of the disks, from which the checker rebuilds the world."""
+        for machine in self.machines:
+            machine.pause()
+        for machine in self.machines:
+            machine.cut_power()
+        self._audits += 1
+        folder = self.out / f"disks{self._audits}"
+        folder.mkdir()
+        for machine in self.machines:
+            copy_folder(machine.dir, folder / machine.name)
+        self.note("disks", folder=folder.name)
