@@ -62,7 +62,7 @@ def main():
     faults = [fault for name in options.faults for fault in sets.get(name) or [FAULTS[name]]]
     out, ic = options.out.resolve(), f"merger:n={options.particles},seed={options.seed}"
     out.mkdir(parents=True)
-    with start_pool(out, ic, "--scramble") as pool:
+    with start_pool(out, ic, "--balance", "scrambled") as pool:
         stage = Stage(pool, out, options.seed)
         stage.note("run", ic=ic)
         try:
