@@ -3,8 +3,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
+#include <vector>
 
+#include "dynamics/component.h"
 #include "world/physics.h"
 
 namespace driftwell {
@@ -14,18 +17,34 @@ bool is_model(const std::string& ic);
 
 class Model {
  public:
+  // Velocities are in equilibrium for the model's parameter G, which defaults to this `G` and then to GADGET's.
   // Throws InputError.
-  static std::unique_ptr<Model> parse(const std::string& ic);
-  virtual ~Model() = default;
+  static std::unique_ptr<Model> parse(const std::string& ic, std::optional<double> G = std::nullopt);
 
-  virtual uint64_t count() const = 0;
+  // Text from which `parse` alone makes this same model.
+  const std::string& name() const { return name_; }
+  uint64_t count() const { return extent_.count; }
+  const Extent& extent() const { return extent_; }
+  // The softening, dt and G that suit the model. Has no grid.
+  const Physics& defaults() const { return defaults_; }
+  // With those defaults, and the grid that goes with them.
+  Physics physics() const;
 
-  // Every particle is in exactly one block. There are at most about a million, of near-equal size.
-  virtual size_t blocks() const = 0;
+  // Every particle is in exactly one block. There are at most about 300,000, of near-equal size.
+  size_t blocks() const { return first_blocks_.back(); }
   // A point within the block. Cheap.
-  virtual GridVector landmark(const Grid& grid, size_t block) const = 0;
+  GridVector landmark(const Grid& grid, size_t block) const;
   // Appends the block's particles. May be called from several threads.
-  virtual void generate(const Grid& grid, size_t block, Particles& out) const = 0;
+  void generate(const Grid& grid, size_t block, Particles& out) const;
+
+ private:
+  size_t component_of(size_t block) const;
+
+  std::string name_;
+  Extent extent_;
+  Physics defaults_;
+  std::vector<Component> components_;
+  std::vector<size_t> first_blocks_{0};  // One for each component, and then the total.
 };
 
 }  // namespace driftwell

@@ -1,0 +1,181 @@
+#include "dynamics/component.h"
+
+#include <Random123/philox.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/errors.h"
+
+namespace driftwell {
+namespace {
+
+using std::numbers::pi;
+
+constexpr double kDiscThicknessInHeights = 2;     // Holds three quarters of a sech^2 sheet.
+constexpr double kDiscVerticalShare = 0.9999;     // Cuts the sheet off at five scale heights.
+constexpr double kFastestOverEscapeSpeed = 0.95;  // A Gaussian's tail would leave the galaxy.
+constexpr double kLargestDeviate = 7;             // Box and Muller's method gives at most 6.8 from 32 bits.
+
+// Eight numbers in (0, 1), which depend on the seed and the ID alone.
+std::array<double, 8> draw(uint64_t seed, uint64_t id) {
+  const auto words = r123::Philox4x64()({{id, 0, 0, 0}}, {{seed, 0}});
+  std::array<double, 8> uniforms{};
+  for (size_t i = 0; i < uniforms.size(); ++i) {
+    uniforms[i] = (static_cast<double>(static_cast<uint32_t>(words[i / 2] >> (i % 2 * 32))) + 0.5) * 0x1p-32;
+  }
+  return uniforms;
+}
+
+Vector gaussian(const std::array<double, 4>& uniforms) {
+  const double planar = std::sqrt(-2 * portable::log(uniforms[0]));
+  const portable::Direction heading = portable::direction(uniforms[1]);
+  const double third = std::sqrt(-2 * portable::log(uniforms[2])) * portable::direction(uniforms[3]).cos;
+  return {planar * heading.cos, planar * heading.sin, third};
+}
+
+Vector on_sphere(double radius, double vertical_share, portable::Direction azimuth) {
+  const double z = 2 * vertical_share - 1;
+  const double planar = radius * std::sqrt(1 - z * z);
+  return {planar * azimuth.cos, planar * azimuth.sin, radius * z};
+}
+
+Vector tilt_and_shift(const Vector& v, portable::Direction tilt, const Vector& shift) {
+  return {v[0] + shift[0], tilt.cos * v[1] - tilt.sin * v[2] + shift[1], tilt.sin * v[1] + tilt.cos * v[2] + shift[2]};
+}
+
+size_t rounded(double value) { return static_cast<size_t>(value + 0.5); }
+
+}  // namespace
+
+Component::Component(Profile profile, const Placement& placement, const Population& population, size_t blocks)
+    : profile_(std::move(profile)), placement_(placement), population_(population), blocks_(blocks) {
+  DW_CHECK(blocks > 0 && blocks <= population.count);
+  for (size_t first = 0; first < blocks_;) {
+    const size_t count = blocks_in_shell(first);
+    add_rings(first, count);
+    first += count;
+  }
+}
+
+Component::Span Component::shell(size_t first_block, size_t blocks) const {
+  const auto all = static_cast<double>(blocks_);
+  return {static_cast<double>(first_block) / all, static_cast<double>(first_block + blocks) / all};
+}
+
+// The fewest blocks for which the shell is as thick as they are wide.
+size_t Component::blocks_in_shell(size_t first_block) const {
+  const double inner = profile_.radius_at(shell(first_block, 0).from);
+  const size_t left = blocks_ - first_block;
+  for (size_t count = 1; 2 * count <= left; ++count) {
+    const double outer = profile_.radius_at(shell(first_block, count).to);
+    const double width = outer - inner;
+    const double middle = (inner + outer) / 2;
+    const double girth =
+        profile_.shape == Shape::disc ? std::max(width, kDiscThicknessInHeights * profile_.height) : 2 * middle;
+    if (static_cast<double>(count) * width * width >= 2 * pi * middle * girth) return count;
+  }
+  return left;
+}
+
+void Component::add_rings(size_t first_block, size_t blocks) {
+  const Span radial = shell(first_block, blocks);
+  const double width = profile_.radius_at(radial.to) - profile_.radius_at(radial.from);
+  const auto all = static_cast<double>(blocks);
+  const bool flat = profile_.shape == Shape::disc;
+  const size_t rings =
+      std::max<size_t>(1, rounded(flat ? kDiscThicknessInHeights * profile_.height / width : std::sqrt(pi * all) / 2));
+  size_t done = 0;
+  for (size_t ring = 1; ring <= rings; ++ring) {
+    // A disc's layers are of equal mass, and a sphere's bands of equal angle.
+    const double t = static_cast<double>(ring) / static_cast<double>(rings);
+    const size_t until = rounded(all * (flat ? t : (1 - portable::direction(t / 2).cos) / 2));
+    if (until == done) continue;
+    const Span vertical{static_cast<double>(done) / all, static_cast<double>(until) / all};
+    rings_.push_back({first_block + done, until - done, radial, vertical, profile_.row_below(radial.from)});
+    done = until;
+  }
+}
+
+void Component::add_to(Extent& extent) const {
+  const double edge = profile_.rows.back().radius + kLargestDeviate * profile_.height;
+  double speed = 0;
+  for (const Profile::Row& row : profile_.rows) {
+    speed = std::max({speed, row.escape_speed, row.rotation + kLargestDeviate * row.dispersion});
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    extent.low[axis] = std::min(extent.low[axis], placement_.centre[axis] - edge);
+    extent.high[axis] = std::max(extent.high[axis], placement_.centre[axis] + edge);
+    extent.top_speed = std::max(extent.top_speed, std::abs(placement_.motion[axis]) + kDiscRadialOverVertical * speed);
+  }
+  const double mass = profile_.mass / static_cast<double>(population_.count);
+  extent.lightest_mass = extent.count == 0 ? mass : std::min(extent.lightest_mass, mass);
+  extent.total_mass += profile_.mass;
+  extent.count += population_.count;
+}
+
+const Component::Ring& Component::ring_of(size_t block) const {
+  return *(std::partition_point(rings_.begin(), rings_.end(), [&](const Ring& r) { return r.first_block <= block; }) -
+           1);
+}
+
+Component::Site Component::site(const Ring& ring, size_t block, const Vector& uniforms) const {
+  const Profile::Row row = profile_.at(ring.radial.at(uniforms[0]), ring.first_row);
+  const double vertical = ring.vertical.at(uniforms[1]);
+  const portable::Direction azimuth = portable::direction(
+      (static_cast<double>(block - ring.first_block) + uniforms[2]) / static_cast<double>(ring.blocks));
+  if (profile_.shape != Shape::disc) return {row, azimuth, on_sphere(row.radius, vertical, azimuth)};
+  const double tanh = (2 * vertical - 1) * kDiscVerticalShare;
+  const double z = profile_.height / 2 * portable::log((1 + tanh) / (1 - tanh));
+  return {row, azimuth, {row.radius * azimuth.cos, row.radius * azimuth.sin, z}};
+}
+
+Vector Component::velocity(const Site& site, const std::array<double, 4>& uniforms) const {
+  const Profile::Row& row = site.row;
+  if (profile_.shape == Shape::cold_sphere) return {};
+  if (profile_.shape == Shape::plummer_sphere) {
+    const double speed = row.escape_speed * plummer_speed_quantile(uniforms[0]);
+    return on_sphere(speed, uniforms[1], portable::direction(uniforms[2]));
+  }
+  const Vector deviates = gaussian(uniforms);
+  if (profile_.shape == Shape::jeans_sphere) {
+    const double length = std::sqrt(deviates[0] * deviates[0] + deviates[1] * deviates[1] + deviates[2] * deviates[2]);
+    const double scale = std::min(row.dispersion, kFastestOverEscapeSpeed * row.escape_speed / length);
+    return {scale * deviates[0], scale * deviates[1], scale * deviates[2]};
+  }
+  // Epicycles in a flat rotation curve are sqrt(2) times hotter across than along.
+  const double radial_dispersion = kDiscRadialOverVertical * row.dispersion;
+  const double outward = radial_dispersion * deviates[0];
+  const double forward = row.rotation + radial_dispersion / std::numbers::sqrt2 * deviates[1];
+  return {outward * site.azimuth.cos - forward * site.azimuth.sin,
+          outward * site.azimuth.sin + forward * site.azimuth.cos, row.dispersion * deviates[2]};
+}
+
+GridVector Component::place(const Grid& grid, const Vector& position) const {
+  const Vector placed = tilt_and_shift(position, placement_.tilt, placement_.centre);
+  GridVector integers{};
+  for (int axis = 0; axis < 3; ++axis) integers[axis] = position_on_grid(grid, axis, placed[axis]).value();
+  return integers;
+}
+
+GridVector Component::landmark(const Grid& grid, size_t block) const {
+  return place(grid, site(ring_of(block), block, {0.5, 0.5, 0.5}).position);
+}
+
+void Component::generate(const Grid& grid, size_t block, Particles& out) const {
+  const Ring& ring = ring_of(block);
+  const uint64_t first = population_.count * block / blocks_;
+  const uint64_t end = population_.count * (block + 1) / blocks_;
+  Particle particle{.type = population_.type, .mass = profile_.mass / static_cast<double>(population_.count)};
+  for (uint64_t index = first; index < end; ++index) {
+    particle.id = population_.first_id + index;
+    const std::array<double, 8> u = draw(population_.seed, particle.id);
+    const Site at = site(ring, block, {u[0], u[1], u[2]});
+    particle.position = place(grid, at.position);
+    const Vector moving = tilt_and_shift(velocity(at, {u[3], u[4], u[5], u[6]}), placement_.tilt, placement_.motion);
+    for (int axis = 0; axis < 3; ++axis) particle.velocity[axis] = velocity_on_grid(grid, moving[axis]).value();
+    out.push_back(particle);
+  }
+}
+
+}  // namespace driftwell

@@ -1,0 +1,78 @@
+// One sphere or disc of a built-in model, cut into blocks of equal mass that are about as wide as they are long.
+//
+// A particle's place is three uniform numbers: the share of the mass within its radius, the share below its height or
+// latitude, and its azimuth. A block is a box in those three, so drawing within it is stratified sampling.
+#pragma once
+
+#include <vector>
+
+#include "dynamics/grid_choice.h"
+#include "dynamics/portable_math.h"
+#include "dynamics/profiles.h"
+
+namespace driftwell {
+
+struct Placement {
+  Vector centre{};
+  Vector motion{};
+  portable::Direction tilt{1, 0};  // About the x axis.
+};
+
+class Component {
+ public:
+  struct Population {
+    uint8_t type = 0;
+    uint64_t first_id = 0;
+    uint64_t count = 0;
+    uint64_t seed = 0;
+  };
+
+  // `blocks` is between 1 and the count.
+  Component(Profile profile, const Placement& placement, const Population& population, size_t blocks);
+
+  size_t blocks() const { return blocks_; }
+  // Widens `extent` to take in any particle that could be drawn. Leaves its size alone.
+  void add_to(Extent& extent) const;
+
+  GridVector landmark(const Grid& grid, size_t block) const;
+  void generate(const Grid& grid, size_t block, Particles& out) const;
+
+ private:
+  struct Span {
+    double from;
+    double to;
+
+    double at(double t) const { return from + t * (to - from); }
+  };
+  // Blocks that differ only in azimuth.
+  struct Ring {
+    size_t first_block;
+    size_t blocks;
+    Span radial;
+    Span vertical;
+    size_t first_row;  // Of the profile.
+  };
+  // In the component's own frame.
+  struct Site {
+    Profile::Row row;
+    portable::Direction azimuth;
+    Vector position;
+  };
+
+  Span shell(size_t first_block, size_t blocks) const;
+  size_t blocks_in_shell(size_t first_block) const;
+  void add_rings(size_t first_block, size_t blocks);
+
+  const Ring& ring_of(size_t block) const;
+  Site site(const Ring& ring, size_t block, const Vector& uniforms) const;
+  Vector velocity(const Site& site, const std::array<double, 4>& uniforms) const;
+  GridVector place(const Grid& grid, const Vector& position) const;
+
+  Profile profile_;
+  Placement placement_;
+  Population population_;
+  size_t blocks_;
+  std::vector<Ring> rings_;
+};
+
+}  // namespace driftwell

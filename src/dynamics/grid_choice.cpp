@@ -1,0 +1,137 @@
+#include "dynamics/grid_choice.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/errors.h"
+
+namespace driftwell {
+namespace {
+
+// Positions. A finer unit than needed costs range, and bytes whenever particles are packed.
+constexpr double kRoom = INT64_MAX - Grid::kPositionCentre;  // Units from the centre to the nearer edge.
+constexpr double kRangeInSoftenings = 1e14;                  // The promise to outliers and escapers.
+constexpr double kLeastUnitsInSize = 0x1p15;   // What that promise leaves to a system one softening length wide.
+constexpr double kMostUnitsInSize = 0x1p40;    // For point masses. Leaves a range of millions of sizes.
+constexpr double kLeastUnitsInBend = 0x1p8;    // The bend, a dt^2, is all that gravity adds to a path in one step.
+constexpr double kLongestRunInSteps = 0x1p32;  // Over a century at a step a second.
+constexpr double kPointMassRangeInSizes = 0x1p32;
+// An input is refused when its outliers leave a resolution worse than both of these.
+constexpr double kTolerableUnitsInSoftening = 0x1p8;
+constexpr double kTolerableUnitsInSize = 0x1p24;
+
+// Velocities.
+constexpr double kVelocityRoom = 0x1p62;
+constexpr double kUnitsInWeakestKick = 0x1p14;  // Rounding then adds 2e-5 to a force error of about 1e-3.
+constexpr uint64_t kFewParticles = 100'000;     // Below this, bytes cost nothing and single orbits matter,
+constexpr double kRefinementForFew = 0x1p16;    // so the unit is this much finer.
+constexpr double kHeadroomOverEscapeSpeed = 0x1p4;
+constexpr double kHeadroomOverTypicalKick = 0x1p16;
+
+double power_of_two_above(double value) {
+  int exponent = 0;
+  const double mantissa = std::frexp(value, &exponent);
+  return !std::isfinite(value) || value == 0 || mantissa == 0.5 ? value : std::ldexp(1.0, exponent);
+}
+
+// The lengths that the choice turns on.
+struct Scales {
+  double finest_softening = INFINITY;
+  double widest_softening = 0;
+  double size = 0;   // Never 0.
+  double reach = 0;  // From the origin to the farthest particle, along any one axis.
+  double step = 0;   // |dt|.
+
+  // The acceleration that a softened point with this G m gives at this distance.
+  double pull(double gm, double distance) const {
+    const double softened = std::max(distance, finest_softening);
+    return gm / softened / softened * (distance / softened);
+  }
+};
+
+// Zero, unless the system is farther from there than it is wide. Then every coordinate is within a factor of two of
+// the origin, so that taking one from the other is exact (Sterbenz's lemma).
+double origin_between(double low, double high) {
+  const double nearest = std::clamp(0.0, low, high);
+  return std::abs(nearest) > high - low ? nearest : 0;
+}
+
+double choose_position_unit(const Extent& extent, const Scales& scales, double gm) {
+  const double acceleration = scales.pull(gm, scales.size);
+  double wanted = std::min(kRangeInSoftenings * scales.finest_softening / kRoom, scales.size / kLeastUnitsInSize);
+  if (acceleration > 0) wanted = std::min(wanted, acceleration * scales.step * scales.step / kLeastUnitsInBend);
+  wanted = std::max(wanted, scales.size / kMostUnitsInSize);
+
+  // Range is given up for resolution only beyond where any particle can get.
+  const double speed = extent.top_speed + std::sqrt(acceleration * scales.size);
+  const double promised = std::max(kRangeInSoftenings * scales.widest_softening, kPointMassRangeInSizes * scales.size);
+  const double travel = std::min(speed * scales.step * kLongestRunInSteps, promised);
+  return power_of_two_above(std::max(wanted, (scales.reach + std::max(scales.reach, travel)) / kRoom));
+}
+
+double choose_velocity_unit(const Extent& extent, const Scales& scales, double G, double position_unit) {
+  // Counting every particle at the lightest mass allows for a heavy body that feels only the light ones.
+  const double light_gm = G * std::min(extent.total_mass, extent.lightest_mass * static_cast<double>(extent.count));
+  const double weakest =
+      std::min(scales.pull(light_gm, scales.size), scales.pull(light_gm, scales.reach + scales.size));
+  double wanted = weakest * scales.step / kUnitsInWeakestKick;
+  if (extent.count < kFewParticles) wanted /= kRefinementForFew;
+
+  // A cold start has no speeds to go by: it can fall as deep as all the mass within one softening length.
+  const double gm = G * extent.total_mass;
+  const double escape_speed = std::sqrt(2 * gm / std::max(scales.finest_softening, position_unit));
+  const double typical_kick = scales.pull(gm, std::max(scales.size, scales.finest_softening)) * scales.step;
+  const double range =
+      extent.top_speed * 2 + escape_speed * kHeadroomOverEscapeSpeed + typical_kick * kHeadroomOverTypicalKick;
+  return power_of_two_above(range > 0 ? std::max(wanted, range / kVelocityRoom) : position_unit / scales.step);
+}
+
+}  // namespace
+
+Grid choose_grid(const Extent& extent, const Physics& physics) {
+  Grid grid;
+  Scales scales;
+  for (const double softening : physics.softening) {
+    if (softening > 0) scales.finest_softening = std::min(scales.finest_softening, softening);
+    scales.widest_softening = std::max(scales.widest_softening, softening);
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    const double origin = grid.position_origin[axis] = origin_between(extent.low[axis], extent.high[axis]);
+    scales.reach = std::max({scales.reach, extent.high[axis] - origin, origin - extent.low[axis]});
+  }
+  scales.size = extent.size > 0 ? extent.size : scales.finest_softening;
+  scales.step = std::abs(physics.dt);
+
+  grid.position_unit = choose_position_unit(extent, scales, physics.G * extent.total_mass);
+  grid.velocity_unit = choose_velocity_unit(extent, scales, physics.G, grid.position_unit);
+  grid.mass_scale = extent.total_mass > 0 ? power_of_two_above(extent.total_mass) : 1;
+
+  if (!std::isnormal(grid.position_unit) || !std::isnormal(grid.velocity_unit) || !std::isnormal(grid.mass_scale)) {
+    throw InputError("the input's lengths, speeds, masses, --G and --dt are too extreme for double precision");
+  }
+  if (grid.position_unit > scales.widest_softening / kTolerableUnitsInSoftening &&
+      grid.position_unit > scales.size / kTolerableUnitsInSize) {
+    throw InputError(
+        "a particle lies {:.3g} softening lengths from the rest: no 64-bit grid can hold it and resolve them "
+        "({:.0e} always fits)",
+        scales.reach / scales.widest_softening, kRangeInSoftenings);
+  }
+  return grid;
+}
+
+std::optional<int64_t> position_on_grid(const Grid& grid, int axis, double position) {
+  const double units = std::rint((position - grid.position_origin[axis]) / grid.position_unit);
+  if (!(std::abs(units) < 0x1p64)) return std::nullopt;
+  const auto distance = static_cast<uint64_t>(std::abs(units));
+  int64_t integer = 0;
+  const bool overflow = units < 0 ? __builtin_sub_overflow(Grid::kPositionCentre, distance, &integer)
+                                  : __builtin_add_overflow(Grid::kPositionCentre, distance, &integer);
+  return overflow ? std::nullopt : std::optional(integer);
+}
+
+std::optional<int64_t> velocity_on_grid(const Grid& grid, double velocity) {
+  const double units = std::rint(velocity / grid.velocity_unit);
+  return std::abs(units) < 0x1p63 ? std::optional(static_cast<int64_t>(units)) : std::nullopt;
+}
+
+}  // namespace driftwell

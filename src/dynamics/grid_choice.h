@@ -1,0 +1,32 @@
+// Chooses the integer grids from the input, so that users pick no box, and puts values on them.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "world/physics.h"
+
+namespace driftwell {
+
+using Vector = std::array<double, 3>;
+
+// What the choice depends on. None of it may depend on the order of the particles.
+struct Extent {
+  uint64_t count = 0;
+  Vector low{};
+  Vector high{};
+  double size = 0;           // The radius that holds about half of the particles; 0 if they all coincide.
+  double top_speed = 0;      // Along any one axis.
+  double total_mass = 0;     // Within a factor of two.
+  double lightest_mass = 0;  // Of those that have any.
+};
+
+// Uses the softening, dt and G of `physics`; the sign of dt makes no difference. All units are powers of two.
+// Throws InputError if no 64-bit grid can both hold and resolve the input.
+Grid choose_grid(const Extent& extent, const Physics& physics);
+
+// The nearest integers, or nothing for a value that is off the grid.
+std::optional<int64_t> position_on_grid(const Grid& grid, int axis, double position);
+std::optional<int64_t> velocity_on_grid(const Grid& grid, double velocity);
+
+}  // namespace driftwell

@@ -1,0 +1,77 @@
+#include "dynamics/model.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "world/digest.h"
+
+namespace driftwell {
+namespace {
+
+Particles generate_all(const Model& model) {
+  const Grid grid = model.physics().grid;
+  Particles particles;
+  for (size_t block = 0; block < model.blocks(); ++block) model.generate(grid, block, particles);
+  return particles;
+}
+
+TEST(PortableMath, AgreesWithTheLibrary) {
+  for (double x = 1e-12; x < 1e12; x *= 1.37) EXPECT_NEAR(portable::log(x), std::log(x), 1e-13);
+  for (double x = -40; x < 40; x += 0.173) EXPECT_NEAR(portable::exp(x) / std::exp(x), 1, 1e-13);
+  for (double turns = -2; turns < 2; turns += 0.0137) {
+    EXPECT_NEAR(portable::direction(turns).cos, std::cos(2 * std::numbers::pi * turns), 1e-13);
+    EXPECT_NEAR(portable::direction(turns).sin, std::sin(2 * std::numbers::pi * turns), 1e-13);
+  }
+}
+
+TEST(Model, GivesEachIdOnceAtAnySize) {
+  for (const char* name : {"merger", "plummer", "collapse"}) {
+    for (const uint64_t count : {1, 2, 3, 50, 1001, 40'000}) {
+      std::vector<uint64_t> ids = generate_all(*Model::parse(fmt::format("{}:n={}", name, count))).id;
+      std::sort(ids.begin(), ids.end());
+      ASSERT_EQ(ids.size(), count);
+      for (uint64_t i = 0; i < count; ++i) ASSERT_EQ(ids[i], i + 1);
+    }
+  }
+}
+
+TEST(Model, DependsOnTheSeedAndKeepsGInItsName) {
+  const auto model = Model::parse("plummer:n=500,seed=2", 1.0);
+  EXPECT_EQ(generate_all(*model), generate_all(*Model::parse(model->name())));
+  EXPECT_NE(generate_all(*model), generate_all(*Model::parse("plummer:n=500,seed=3", 1.0)));
+}
+
+TEST(Model, HasTheReferenceDefaultsAtTwoMillion) {
+  const Physics physics = Model::parse("merger:n=2e6")->physics();
+  EXPECT_EQ(physics.softening, (std::array<double, kTypes>{0, 0.05, 0.05, 0.05, 0, 0}));
+  EXPECT_EQ(physics.dt, 0.0005);
+  EXPECT_EQ(physics.G, 43007.1);
+}
+
+TEST(Model, KeepsBlocksCloseToTheirLandmarksAtFullSize) {
+  const auto model = Model::parse("merger:n=1.2e9");
+  const Grid grid = model->physics().grid;
+  std::vector<double> distances;
+  for (size_t block = 0; block < model->blocks(); block += 1009) {
+    Particles particles;
+    model->generate(grid, block, particles);
+    const GridVector landmark = model->landmark(grid, block);
+    const auto along = [&](int axis) { return static_cast<double>(particles.position[axis][0] - landmark[axis]); };
+    distances.push_back(std::hypot(along(0), along(1), along(2)) * grid.position_unit);
+  }
+  std::sort(distances.begin(), distances.end());
+  EXPECT_LT(distances[distances.size() / 4], 0.25);
+  EXPECT_LT(distances[distances.size() / 2], 1);
+}
+
+TEST(Model, RefusesNonsense) {
+  for (const char* ic : {"merger:n=0", "merger:n=-5", "merger:n=1.5", "merger:n=nan", "merger:n=x", "merger:n",
+                         "merger:n=5,n=6", "merger:mass=1", "plummer:radius=0", "galaxy:n=5"}) {
+    EXPECT_THROW(Model::parse(ic), InputError) << ic;
+  }
+}
+
+}  // namespace
+}  // namespace driftwell
