@@ -5,6 +5,7 @@
 """
 
 import argparse
+import contextlib
 import json
 import os
 import sys
@@ -20,6 +21,7 @@ from support.pool import Pool
 
 # The pool gets a loopback, mounts and processes of its own. However the campaign ends, they end with it.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+DAY_S = 86400
 FAULTS = {fault.__name__: fault for group in GROUPS.values() for fault in group}
 
 
@@ -27,10 +29,6 @@ def enter_namespaces():
     if os.getpid() != 1:
         os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv])
     shell("ip", "link", "set", "lo", "up")
-
-
-def start_pool(out, ic, *flags):
-    return Pool(out / "run", "--ic", ic, "--servers", 7, "--labs", 3, *flags)
 
 
 def inflict(stage, fault):
@@ -47,6 +45,26 @@ def save_commits(pool, out):
     (out / "commits.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
 
 
+@contextlib.contextmanager
+def staged_run(out, particles, seed, *flags, queries_per_s=20):
+    """Yields the Stage of a healthy pool under load. Ends with a power cut, so that the disks can be checked."""
+    out, ic = out.resolve(), f"merger:n={particles},seed={seed}"
+    out.mkdir(parents=True)
+    with Pool(out / "run", "--ic", ic, "--servers", 7, "--labs", 3, *flags) as pool:
+        stage = Stage(pool, out, seed)
+        stage.note("run", ic=ic)
+        try:
+            with stage.clients("--rate", queries_per_s, "--bytes-per-s", 1e5 * queries_per_s, "--seconds", DAY_S):
+                stage.expect_health()
+                yield stage
+                stage.black_out()
+        except TimeoutError as stall:
+            stage.note("stall", what=str(stall), status=pool.status())
+            raise
+        finally:
+            save_commits(pool, out)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("faults", nargs="+", choices=["all", *GROUPS, *FAULTS], metavar="FAULT",
@@ -60,23 +78,10 @@ def main():
 
     sets = {"all": list(FAULTS.values()), **GROUPS}
     faults = [fault for name in options.faults for fault in sets.get(name) or [FAULTS[name]]]
-    out, ic = options.out.resolve(), f"merger:n={options.particles},seed={options.seed}"
-    out.mkdir(parents=True)
-    with start_pool(out, ic, "--balance", "scrambled") as pool:
-        stage = Stage(pool, out, options.seed)
-        stage.note("run", ic=ic)
-        try:
-            with stage.clients("--bytes-per-s", 2e6, "--seconds", 36000):
-                stage.expect_health()
-                for _ in range(options.rounds):
-                    for fault in stage.random.sample(faults, len(faults)):
-                        inflict(stage, fault)
-                stage.black_out()
-        except TimeoutError as stall:
-            stage.note("stall", what=str(stall), status=pool.status())
-            raise
-        finally:
-            save_commits(pool, out)
+    with staged_run(options.out, options.particles, options.seed, "--balance", "scrambled") as stage:
+        for _ in range(options.rounds):
+            for fault in stage.random.sample(faults, len(faults)):
+                inflict(stage, fault)
 
 
 if __name__ == "__main__":
