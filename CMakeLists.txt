@@ -29,6 +29,10 @@ driftwell_module(query USES cluster formats nlohmann_json::nlohmann_json PNG::PN
 driftwell_module(platform USES query PkgConfig::grpc OpenSSL::SSL Boost::url prometheus-cpp::core)
 driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 
+# These rely on the compiler to vectorise their loops (world/vectorized.h). None of the flags changes a result.
+target_compile_options(driftwell_world PRIVATE -O3 -fno-trapping-math -fopenmp-simd)
+target_compile_options(driftwell_dynamics PRIVATE -O3 -fno-trapping-math -fopenmp-simd)
+
 add_executable(driftwell src/cli/main.cpp)
 target_compile_definitions(driftwell_cli PUBLIC DRIFTWELL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(driftwell PRIVATE driftwell_cli)

@@ -3,6 +3,8 @@
 
 #include <array>
 
+#include "dynamics/reproducible_sum.h"
+#include "gravity/force_pass.h"
 #include "world/physics.h"
 
 namespace driftwell {
@@ -12,18 +14,33 @@ struct Conserved {
   double kinetic = 0;
   double potential = 0;
   std::array<double, 3> momentum{};
-  std::array<double, 3> angular_momentum{};
-  double advised_dt = 0;  // The longest step that suits the accelerations.
+  std::array<double, 3> angular_momentum{};  // About the origin of the user's coordinates.
+  // The longest step that suits every particle, by GADGET's usual criterion. Infinite if nothing accelerates.
+  double advised_dt = 0;
 };
 
 // Partial sums. Addition is exactly associative and commutative.
 class Diagnostics {
  public:
+  static constexpr size_t kBlockParticles = 512;
+  using Velocities = std::array<std::array<int64_t, kBlockParticles>, 3>;
+
+  // Of the particles from `begin` on, one for each of `forces` and at most a block. They have just been kicked from
+  // the velocities `before`, and have not drifted since.
+  static Diagnostics measure(const Physics& physics, const Particles& particles, size_t begin,
+                             std::span<const Force> forces, const Velocities& before);
+
   Diagnostics& operator+=(const Diagnostics& other);
   Conserved result(const Physics& physics) const;
 
   Bytes encode() const;
   static Diagnostics decode(ByteView bytes);  // Throws DataError.
+
+ private:
+  enum Quantity { kKinetic, kPotential, kMomentum, kAngularMomentum = kMomentum + 3, kQuantities = kMomentum + 6 };
+
+  std::array<ReproducibleSum, kQuantities> sums_;  // In the units of the grid and of a Force.
+  double sharpest_ = 0;  // The greatest (acceleration / softening)^2.
 };
 
 }  // namespace driftwell

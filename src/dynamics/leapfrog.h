@@ -24,7 +24,7 @@ struct OffGridError : Error {
 std::array<double, 3> applied_acceleration(const Physics& physics, const Force& force);
 
 // Turns a slice into the same slice one step later, from the bytes that SliceStepper::finish gave. Needs no forces.
-// Throws DataError on bad bytes.
+// Throws DataError on bad bytes, and may then have spoilt the slice.
 void apply_change(const Physics& physics, ByteView change, Particles& slice);
 
 // A slice in its owner's memory. A step is `depart`, `arrive`, `finish`, in that order.
@@ -37,7 +37,7 @@ class SliceStepper {
   // Drifts half a step and gives up the particles that then lie outside range `home`, by their new range. With no
   // home the slice is being dissolved, and all of them go. Throws OffGridError, and is then of no further use.
   std::map<size_t, Particles> depart(const Cuts& cuts, std::optional<size_t> home);
-  void arrive(Particles arrivals);
+  void arrive(Particles arrivals);  // Any number of times.
 
   struct Finished {
     Bytes change;  // Departures, arrivals and kicks.
@@ -55,8 +55,20 @@ class SliceStepper {
   void forget(size_t keep);
 
  private:
+  // All that it takes to undo a step.
+  struct Undo {
+    std::vector<uint32_t> holes;  // Where the departed were, rising.
+    Particles departed;
+    size_t stayed = 0;  // The arrivals follow these.
+    Bytes kicks;
+  };
+
+  void undo_migration(const Undo& undo);
+
   Physics physics_;
   Particles particles_;
+  std::optional<Undo> unfinished_;
+  std::deque<Undo> finished_;  // Oldest first.
 };
 
 }  // namespace driftwell

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "world/chunks.h"
+#include "world/vectorized.h"
 
 namespace driftwell {
 namespace {
@@ -43,12 +44,15 @@ Tally tally(const Particles& particles, size_t begin, size_t end) {
 
 GridBox bounds(const Particles& particles, size_t begin, size_t end) {
   GridBox box;
-  for (size_t i = begin; i < end; ++i) {
-#pragma GCC unroll 3
-    for (int axis = 0; axis < 3; ++axis) {
-      box.low[axis] = std::min(box.low[axis], particles.position[axis][i]);
-      box.high[axis] = std::max(box.high[axis], particles.position[axis][i]);
-    }
+  for (int axis = 0; axis < 3; ++axis) {
+    std::tie(box.low[axis], box.high[axis]) = vectorized([begin, end, column = particles.position[axis].data()] {
+      int64_t low = INT64_MAX, high = INT64_MIN;
+      for (size_t i = begin; i < end; ++i) {
+        low = std::min(low, column[i]);
+        high = std::max(high, column[i]);
+      }
+      return std::pair(low, high);
+    });
   }
   return box;
 }

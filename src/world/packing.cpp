@@ -7,6 +7,7 @@
 
 #include "world/chunks.h"
 #include "world/particles.h"
+#include "world/vectorized.h"
 
 namespace driftwell {
 namespace {
@@ -150,13 +151,17 @@ void unpack_chunk(ByteView bytes, Chunk chunk, Particles& particles) {
 
 }  // namespace
 
-Bytes pack(const Particles& particles) {
-  const auto chunks = map_chunks(particles.size(), [&](Chunk chunk) { return pack_chunk(particles, chunk); });
+Bytes pack(const Particles& particles) { return pack(particles, 0, particles.size()); }
+
+Bytes pack(const Particles& particles, size_t begin, size_t end) {
+  const auto chunks = map_chunks(end - begin, [&](Chunk chunk) {
+    return vectorized([&] { return pack_chunk(particles, {chunk.index, begin + chunk.begin, begin + chunk.end}); });
+  });
   size_t size = sizeof(uint64_t);
   for (const Bytes& chunk : chunks) size += sizeof(uint64_t) + chunk.size();
   ByteWriter out;
   out.reserve(size);
-  out.put<uint64_t>(particles.size());
+  out.put<uint64_t>(end - begin);
   for (const Bytes& chunk : chunks) out.put_array(chunk);
   return out.take();
 }

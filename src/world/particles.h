@@ -64,6 +64,7 @@ struct GridBox {
 
 // Lossless and compact, and keeps the order. `unpack` throws DataError on bad bytes.
 Bytes pack(const Particles& particles);
+Bytes pack(const Particles& particles, size_t begin, size_t end);
 Particles unpack(ByteView bytes);
 
 }  // namespace driftwell

@@ -1,0 +1,113 @@
+#include "dynamics/diagnostics.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "world/vectorized.h"
+
+namespace driftwell {
+namespace {
+
+// GADGET-2's ErrTolIntAccuracy in its examples: dt = sqrt(2 eta softening / |a|) (Springel 2005, equation 34).
+constexpr double kEta = 0.025;
+
+// In grid units from the grid's centre. Halving first keeps the difference within 64 bits.
+double from_centre(int64_t position) { return 2 * static_cast<double>((position >> 1) - (Grid::kPositionCentre >> 1)); }
+
+double greatest_sharpness(const Physics& physics, const uint8_t* types, std::span<const Force> forces) {
+  std::array<double, kTypes> weights;
+  for (int type = 0; type < kTypes; ++type) {
+    weights[type] = physics.softening[type] > 0 ? physics.grid.position_unit / physics.softening[type] : 0;
+  }
+  std::array<int64_t, Diagnostics::kBlockParticles> wide_types;  // A loop that mixes widths vectorises badly.
+  std::copy_n(types, forces.size(), wide_types.begin());
+  int64_t greatest = 0;  // Doubles that are not negative have the order of their bits.
+  for (size_t i = 0; i < forces.size(); ++i) {
+    double weight = 0;
+    for (int type = 0; type < kTypes; ++type) weight = wide_types[i] == type ? weights[type] : weight;
+    const double x = forces[i].acceleration[0], y = forces[i].acceleration[1], z = forces[i].acceleration[2];
+    greatest = std::max(greatest, std::bit_cast<int64_t>((x * x + y * y + z * z) * (weight * weight)));
+  }
+  return std::bit_cast<double>(greatest);
+}
+
+}  // namespace
+
+Diagnostics Diagnostics::measure(const Physics& physics, const Particles& particles, size_t begin,
+                                 std::span<const Force> forces, const Velocities& before) {
+  DW_CHECK(forces.size() <= kBlockParticles);
+  Diagnostics measured;
+  std::array<std::array<double, kBlockParticles>, kQuantities> terms;
+  measured.sharpest_ = vectorized([&] {
+    const double per_mass = 1 / physics.grid.mass_scale;
+    const double* masses = &particles.mass[begin];
+    std::array<const int64_t*, 3> positions, after;
+    for (int axis = 0; axis < 3; ++axis) {
+      positions[axis] = &particles.position[axis][begin];
+      after[axis] = &particles.velocity[axis][begin];
+    }
+#pragma omp simd
+    for (size_t i = 0; i < forces.size(); ++i) {
+      const auto mean_velocity = [&](int axis) {
+        return 0.5 * (static_cast<double>(before[axis][i]) + static_cast<double>(after[axis][i]));
+      };
+      const double mass = masses[i] * per_mass;
+      const double x = from_centre(positions[0][i]), y = from_centre(positions[1][i]), z = from_centre(positions[2][i]);
+      const double vx = mean_velocity(0), vy = mean_velocity(1), vz = mean_velocity(2);
+      terms[kKinetic][i] = mass * (vx * vx + vy * vy + vz * vz);
+      terms[kPotential][i] = mass * forces[i].potential;
+      terms[kMomentum][i] = mass * vx;
+      terms[kMomentum + 1][i] = mass * vy;
+      terms[kMomentum + 2][i] = mass * vz;
+      terms[kAngularMomentum][i] = mass * (y * vz - z * vy);
+      terms[kAngularMomentum + 1][i] = mass * (z * vx - x * vz);
+      terms[kAngularMomentum + 2][i] = mass * (x * vy - y * vx);
+    }
+    return greatest_sharpness(physics, &particles.type[begin], forces);
+  });
+  for (int k = 0; k < kQuantities; ++k) measured.sums_[k] = ReproducibleSum::of({terms[k].data(), forces.size()});
+  return measured;
+}
+
+Diagnostics& Diagnostics::operator+=(const Diagnostics& other) {
+  for (int k = 0; k < kQuantities; ++k) sums_[k] += other.sums_[k];
+  sharpest_ = std::max(sharpest_, other.sharpest_);
+  return *this;
+}
+
+Conserved Diagnostics::result(const Physics& physics) const {
+  const Grid& grid = physics.grid;
+  const ForceUnits units = force_units(physics);
+  const double momentum_unit = grid.mass_scale * grid.velocity_unit;
+  Conserved conserved;
+  conserved.kinetic = 0.5 * sums_[kKinetic].value() * grid.velocity_unit * momentum_unit;
+  conserved.potential = 0.5 * sums_[kPotential].value() * units.potential * grid.mass_scale;
+  for (int axis = 0; axis < 3; ++axis) conserved.momentum[axis] = sums_[kMomentum + axis].value() * momentum_unit;
+  for (int axis = 0; axis < 3; ++axis) {
+    const int next = (axis + 1) % 3, last = (axis + 2) % 3;
+    conserved.angular_momentum[axis] = sums_[kAngularMomentum + axis].value() * grid.position_unit * momentum_unit +
+                                       grid.position_origin[next] * conserved.momentum[last] -
+                                       grid.position_origin[last] * conserved.momentum[next];
+  }
+  conserved.advised_dt = std::sqrt(2 * kEta * grid.position_unit / (std::sqrt(sharpest_) * std::abs(units.acceleration)));
+  return conserved;
+}
+
+Bytes Diagnostics::encode() const {
+  ByteWriter out;
+  for (const ReproducibleSum& sum : sums_) sum.encode(out);
+  out.put(sharpest_);
+  return out.take();
+}
+
+Diagnostics Diagnostics::decode(ByteView bytes) {
+  ByteReader in(bytes);
+  Diagnostics decoded;
+  for (ReproducibleSum& sum : decoded.sums_) sum = ReproducibleSum::decode(in);
+  decoded.sharpest_ = in.get<double>();
+  if (!in.done() || !(decoded.sharpest_ >= 0)) throw DataError("the diagnostics are malformed");
+  return decoded;
+}
+
+}  // namespace driftwell

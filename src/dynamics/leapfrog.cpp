@@ -1,0 +1,174 @@
+// A change is the slice's size before it, the places of the departed, the packed arrivals, and then the kicks.
+#include "dynamics/leapfrog.h"
+
+#include "dynamics/migration.h"
+#include "dynamics/motion.h"
+#include "world/chunks.h"
+
+namespace driftwell {
+namespace {
+
+// Calls `visit(begin, end)` for runs that stay in the first-level cache while several loops go over them.
+template <class Visit>
+void for_blocks(Chunk chunk, const Visit& visit) {
+  for (size_t begin = chunk.begin; begin < chunk.end; begin += Diagnostics::kBlockParticles) {
+    visit(begin, std::min(chunk.end, begin + Diagnostics::kBlockParticles));
+  }
+}
+
+void require_on_grid(Motion::Offender offender, const Particles& particles, const char* how) {
+  if (offender) throw OffGridError("particle {} would leave the grid: it is {}", particles.id[*offender], how);
+}
+
+constexpr const char* kTooFar = "too far from the rest";
+constexpr const char* kTooFast = "too fast";
+
+// What `finish` learns of some particles.
+struct Summary {
+  Tally tally;
+  GridBox box;
+  Diagnostics diagnostics;
+
+  Summary& operator+=(const Summary& other) {
+    tally += other.tally;
+    box += other.box;
+    diagnostics += other.diagnostics;
+    return *this;
+  }
+};
+
+// The start of a change, from a slice whose arrivals have not been kicked yet.
+Bytes encode_migration(const Indices& holes, size_t stayed, const Particles& slice) {
+  ByteWriter out;
+  out.put<uint64_t>(stayed + holes.size());
+  out.put_array(encode_holes(holes));
+  out.put_array(pack(slice, stayed, slice.size()));
+  return out.take();
+}
+
+}  // namespace
+
+std::array<double, 3> applied_acceleration(const Physics& physics, const Force& force) {
+  std::array<double, 3> acceleration = Motion(physics).rounded(force);
+  for (double& component : acceleration) component *= force_units(physics).acceleration;
+  return acceleration;
+}
+
+void apply_change(const Physics& physics, ByteView change, Particles& slice) {
+  const Motion motion(physics);
+  ByteReader in(change);
+  if (in.get<uint64_t>() != slice.size()) throw DataError("a change is for a slice of another size");
+  const Indices holes = decode_holes(in.get_bytes(), slice.size());
+  const Particles arrivals = unpack(in.get_bytes());
+  const size_t stayed = slice.size() - holes.size();
+  const ByteView kicks = in.take((stayed + arrivals.size()) * motion.kick_bytes());
+  if (!in.done()) throw DataError("a change has too many kicks");
+
+  remove_particles(slice, holes);
+  admit_particles(slice, arrivals);
+  for_chunks(slice.size(), [&](Chunk chunk) {
+    for_blocks(chunk, [&](size_t begin, size_t end) {
+      // The arrivals were recorded after their first drift.
+      if (motion.drift(slice, begin, std::clamp(stayed, begin, end), Direction::forward) ||
+          motion.kick(slice, begin, end, kicks, Direction::forward) ||
+          motion.drift(slice, begin, end, Direction::forward)) {
+        throw DataError("a change takes a particle off the grid");
+      }
+    });
+  });
+}
+
+SliceStepper::SliceStepper(const Physics& physics, Particles particles)
+    : physics_(physics), particles_(std::move(particles)) {}
+
+const Particles& SliceStepper::particles() const { return particles_; }
+
+std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional<size_t> home) {
+  DW_CHECK(!unfinished_);
+  const Motion motion(physics_);
+  for_chunks(particles_.size(), [&](Chunk chunk) {
+    require_on_grid(motion.drift(particles_, chunk.begin, chunk.end, Direction::forward), particles_, kTooFar);
+  });
+
+  Undo& undo = unfinished_.emplace();
+  const std::vector<Cuts::Stray> strays = cuts.strays(particles_, home.value_or(SIZE_MAX));
+  std::vector<Indices> bound_for(strays.empty() ? 0 : cuts.starts().size());
+  undo.holes.reserve(strays.size());
+  for (const Cuts::Stray& stray : strays) {
+    bound_for[stray.range].push_back(undo.holes.size());
+    undo.holes.push_back(stray.index);
+  }
+  undo.departed = gather(particles_, undo.holes);
+  remove_particles(particles_, undo.holes);
+  undo.stayed = particles_.size();
+
+  std::map<size_t, Particles> departures;
+  for (size_t range = 0; range < bound_for.size(); ++range) {
+    if (!bound_for[range].empty()) departures[range] = gather(undo.departed, bound_for[range]);
+  }
+  return departures;
+}
+
+void SliceStepper::arrive(Particles arrivals) {
+  DW_CHECK(unfinished_);
+  admit_particles(particles_, arrivals);
+}
+
+SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces) {
+  DW_CHECK(unfinished_ && forces.size() == particles_.size());
+  const Motion motion(physics_);
+  Undo& undo = *unfinished_;
+  Bytes change = encode_migration(undo.holes, undo.stayed, particles_);
+  undo.kicks.resize(forces.size() * motion.kick_bytes());
+
+  const Summary summary = sum_chunks(particles_.size(), [&](Chunk chunk) {
+    Summary sum;
+    for_blocks(chunk, [&](size_t begin, size_t end) {
+      Diagnostics::Velocities before;
+      for (int axis = 0; axis < 3; ++axis) std::copy_n(&particles_.velocity[axis][begin], end - begin, &before[axis][0]);
+      require_on_grid(motion.round_kicks(forces, begin, end, undo.kicks), particles_, kTooFast);
+      require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);
+      sum.diagnostics += Diagnostics::measure(physics_, particles_, begin, forces.subspan(begin, end - begin), before);
+      require_on_grid(motion.drift(particles_, begin, end, Direction::forward), particles_, kTooFar);
+      sum.tally += tally(particles_, begin, end);
+      sum.box += bounds(particles_, begin, end);
+    });
+    return sum;
+  });
+
+  change.reserve(change.size() + undo.kicks.size());
+  change += undo.kicks;
+  finished_.push_back(std::move(undo));
+  unfinished_.reset();
+  return {std::move(change), summary.tally, summary.box, summary.diagnostics};
+}
+
+void SliceStepper::undo_migration(const Undo& undo) {
+  particles_.resize(undo.stayed);
+  restore_particles(particles_, undo.holes, undo.departed);
+  const Motion motion(physics_);
+  for_chunks(particles_.size(), [&](Chunk chunk) { motion.drift(particles_, chunk.begin, chunk.end, Direction::backward); });
+}
+
+void SliceStepper::rewind(size_t steps) {
+  DW_CHECK(steps <= finished_.size());
+  if (unfinished_) undo_migration(*unfinished_);
+  unfinished_.reset();
+  const Motion motion(physics_);
+  for (; steps > 0; --steps) {
+    for_chunks(particles_.size(), [&](Chunk chunk) {
+      motion.drift(particles_, chunk.begin, chunk.end, Direction::backward);
+      motion.kick(particles_, chunk.begin, chunk.end, finished_.back().kicks, Direction::backward);
+    });
+    undo_migration(finished_.back());
+    finished_.pop_back();
+  }
+}
+
+size_t SliceStepper::depth() const { return finished_.size(); }
+
+void SliceStepper::forget(size_t keep) {
+  while (finished_.size() > keep) finished_.pop_front();
+}
+
+}  // namespace driftwell

@@ -1,0 +1,187 @@
+#include "dynamics/leapfrog.h"
+
+#include <gmock/gmock.h>
+#include <hwy/targets.h>
+
+#include <cmath>
+#include <set>
+
+#include "world/random_particles.h"
+
+namespace driftwell {
+namespace {
+
+// Suits `random_particles`: a cloud of unit size, with unit speeds.
+Physics unit_physics(double accuracy = 1e-3) {
+  Physics physics{.dt = 0.05, .accuracy = accuracy};
+  physics.softening = {0, 0.01, 0.02, 0.04, 0, 0};
+  physics.grid = {.position_origin = {3, 0, -2}, .position_unit = 0x1p-30, .velocity_unit = 0x1p-30};
+  return physics;
+}
+
+// A harmonic well, which stands in for gravity.
+std::vector<Force> well(const Physics& physics, const Particles& particles) {
+  const ForceUnits units = force_units(physics);
+  std::vector<Force> forces(particles.size());
+  for (size_t i = 0; i < forces.size(); ++i) {
+    for (int axis = 0; axis < 3; ++axis) {
+      const double x = physics.grid.position(axis, particles.position[axis][i]) - physics.grid.position_origin[axis];
+      forces[i].acceleration[axis] = static_cast<float>(-x / units.acceleration);
+      forces[i].potential += static_cast<float>(x * x / units.potential);
+    }
+  }
+  return forces;
+}
+
+// A world in slices, each with a follower that sees only the changes. All particles start in the first.
+struct SlicedWorld {
+  Physics physics;
+  std::vector<SliceStepper> owners;
+  std::vector<Particles> followers;
+  Tally total;
+  Diagnostics diagnostics;
+
+  SlicedWorld(const Physics& with, const Particles& particles, size_t slices) : physics(with), followers(slices) {
+    followers[0] = particles;
+    for (const Particles& slice : followers) owners.emplace_back(physics, slice);
+  }
+
+  void migrate(uint64_t seed) {
+    const Particles marks = random_particles(owners.size() - 1, seed);
+    std::set<Key> starts{Key{}};
+    for (size_t i = 0; i < marks.size(); ++i) starts.insert(key_of(marks.get(i).position, 0));
+    const Cuts cuts({starts.begin(), starts.end()});
+    std::vector<std::map<size_t, Particles>> departures;
+    for (size_t i = 0; i < owners.size(); ++i) departures.push_back(owners[i].depart(cuts, i));
+    for (auto& batches : departures) {
+      for (auto& [range, batch] : batches) owners[range].arrive(std::move(batch));
+    }
+  }
+
+  void step(uint64_t seed) {
+    migrate(seed);
+    total = {};
+    diagnostics = {};
+    for (size_t i = 0; i < owners.size(); ++i) {
+      const auto finished = owners[i].finish(well(physics, owners[i].particles()));
+      apply_change(physics, finished.change, followers[i]);
+      ASSERT_EQ(followers[i], owners[i].particles());
+      ASSERT_EQ(finished.box, bounds(followers[i]));
+      ASSERT_EQ(finished.tally, tally(followers[i]));
+      total += finished.tally;
+      diagnostics += Diagnostics::decode(finished.diagnostics.encode());
+    }
+  }
+};
+
+TEST(Leapfrog, GivesTheSameBitsOnAnySplitAndSimdTarget) {
+  Particles particles = random_particles(20000, 1);
+  for (size_t i = 0; i < particles.size(); i += 100) particles.mass[i] = std::ldexp(1.1, -static_cast<int>(i) / 100);
+  for (const double accuracy : {1e-3, 1e-5}) {
+    SlicedWorld whole(unit_physics(accuracy), particles, 1), split(whole.physics, particles, 7);
+    for (const int64_t best : {HWY_AVX3, HWY_AVX2, HWY_SSE4, HWY_AVX3}) {
+      whole.step(0);
+      hwy::DisableTargets(best - 1);
+      split.step(best);
+      hwy::DisableTargets(0);
+      EXPECT_EQ(whole.total, split.total);
+      EXPECT_EQ(whole.diagnostics.encode(), split.diagnostics.encode());
+    }
+  }
+}
+
+TEST(Leapfrog, RunsBackwardToTheSameBits) {
+  const Particles start = random_particles(1000, 2);
+  SlicedWorld forward(unit_physics(), start, 1);
+  for (int step = 0; step < 100; ++step) forward.step(0);
+  Physics reversed = forward.physics;
+  reversed.dt = -reversed.dt;
+  SlicedWorld backward(reversed, forward.followers[0], 3);
+  for (int step = 0; step < 100; ++step) backward.step(step);
+  EXPECT_EQ(backward.total, tally(start));
+}
+
+TEST(Leapfrog, RewindsToTheSameOrder) {
+  SlicedWorld world(unit_physics(), random_particles(20000, 3), 4);
+  world.step(1);
+  const std::vector<Particles> then = world.followers;
+  world.step(1);
+  world.step(2);
+  world.migrate(3);
+  for (size_t i = 0; i < then.size(); ++i) {
+    world.owners[i].forget(2);
+    world.owners[i].rewind(2);
+    EXPECT_EQ(world.owners[i].particles(), then[i]);
+    EXPECT_EQ(world.owners[i].depth(), 0);
+  }
+}
+
+TEST(Leapfrog, ADissolvedSliceGivesUpEverything) {
+  const Physics physics = unit_physics();
+  Particles follower = random_particles(500, 4);
+  SliceStepper owner(physics, follower);
+  EXPECT_EQ(owner.depart(Cuts({Key{}}), std::nullopt).at(0).size(), 500);
+  apply_change(physics, owner.finish({}).change, follower);
+  EXPECT_TRUE(follower.empty());
+}
+
+TEST(Leapfrog, MeasuresWhatIsConserved) {
+  Particles one;
+  one.push_back({7, 2, 3.0, {Grid::kPositionCentre + (1 << 30), Grid::kPositionCentre, Grid::kPositionCentre}, {0, 1 << 30, 0}});
+  SlicedWorld world(unit_physics(), one, 1);
+  world.step(0);
+  const Conserved conserved = world.diagnostics.result(world.physics);
+  EXPECT_NEAR(conserved.kinetic, 1.5, 1e-2);
+  EXPECT_NEAR(conserved.potential, 1.5, 1e-2);
+  EXPECT_NEAR(conserved.momentum[1], 3, 1e-2);
+  EXPECT_NEAR(conserved.angular_momentum[0], 2 * 3, 1e-2);
+  EXPECT_NEAR(conserved.angular_momentum[2], 4 * 3, 1e-2);
+  EXPECT_NEAR(conserved.advised_dt, std::sqrt(0.05 * 0.02), 1e-4);
+}
+
+TEST(Leapfrog, RoundsAnAccelerationOfAnySizeFinely) {
+  std::mt19937_64 random(5);
+  for (int exponent = -120; exponent < 120; ++exponent) {
+    Force force;
+    for (float& component : force.acceleration) component = std::ldexp(std::uniform_real_distribution(-1.F, 1.F)(random), exponent);
+    const auto [x, y, z] = force.acceleration;
+    for (const auto& [accuracy, tolerance] : {std::pair(1e-3, 2.2e-4), std::pair(1e-5, 1e-8)}) {
+      const Physics physics = unit_physics(accuracy);
+      const double unit = force_units(physics).acceleration;
+      const auto applied = applied_acceleration(physics, force);
+      EXPECT_LT(std::hypot(applied[0] / unit - x, applied[1] / unit - y, applied[2] / unit - z),
+                tolerance * std::hypot(double{x}, double{y}, double{z}));
+    }
+  }
+}
+
+TEST(Leapfrog, NamesAParticleThatWouldLeaveTheGrid) {
+  const auto step_with = [](int64_t position, int64_t velocity, float acceleration) {
+    Particles particles = random_particles(100, 6);
+    particles.position[1][41] = position;
+    particles.velocity[1][41] = velocity;
+    std::vector<Force> forces(100);
+    forces[41].acceleration[1] = acceleration;
+    SliceStepper stepper(unit_physics(), particles);
+    stepper.depart(Cuts({Key{}}), 0);
+    stepper.finish(forces);
+  };
+  const auto names_it = testing::ThrowsMessage<OffGridError>(testing::HasSubstr("particle 42 "));
+  const auto unit = static_cast<float>(1 / force_units(unit_physics()).acceleration);
+  EXPECT_THAT([&] { step_with(INT64_MAX - 5, 1000, 0); }, names_it);
+  EXPECT_THAT([&] { step_with(INT64_MIN + 30, -1000, 0); }, names_it);
+  EXPECT_THAT([&] { step_with(0, INT64_MAX - 5, unit); }, names_it);
+  EXPECT_THAT([&] { step_with(0, 0, unit * 1e20F); }, names_it);
+  EXPECT_THAT([&] { step_with(0, 0, NAN); }, names_it);
+}
+
+TEST(ReproducibleSum, IsExactThroughCancellationInAnyGrouping) {
+  const std::vector<double> terms{0x1p60, 1.25, -0x1p60, 0x1p-20, 0, -3};
+  ReproducibleSum singly;
+  for (const double& term : terms) singly += ReproducibleSum::of({&term, 1});
+  EXPECT_EQ(singly.value(), 1.25 + 0x1p-20 - 3);
+  EXPECT_EQ(ReproducibleSum::of(terms).value(), singly.value());
+}
+
+}  // namespace
+}  // namespace driftwell

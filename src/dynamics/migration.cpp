@@ -1,0 +1,114 @@
+#include "dynamics/migration.h"
+
+#include <algorithm>
+
+#include "world/chunks.h"
+
+namespace driftwell {
+namespace {
+
+// A gap is written as any number of these, and then a smaller byte.
+constexpr uint8_t kLongGap = 255;
+
+// For each hole that lies before the slice's new end, the particle from beyond that end that fills it.
+Indices fillers(size_t old_size, const Indices& holes) {
+  const size_t new_size = old_size - holes.size();
+  auto hole = std::lower_bound(holes.begin(), holes.end(), new_size);
+  Indices found;
+  found.reserve(hole - holes.begin());
+  for (size_t i = new_size; i < old_size; ++i) {
+    if (hole != holes.end() && *hole == i) {
+      ++hole;
+    } else {
+      found.push_back(i);
+    }
+  }
+  return found;
+}
+
+// Copies particle source(k) of `from` to place(k) of `to`, for each k below `count`.
+template <class Source, class Place>
+void copy_particles(size_t count, const Particles& from, const Source& source, Particles& to, const Place& place) {
+  for_chunks(count, [&](Chunk chunk) {
+    Particles::for_columns(
+        [&](auto& to_column, const auto& from_column) {
+          auto* const out = to_column.data();
+          const auto* const in = from_column.data();
+          for (size_t k = chunk.begin; k < chunk.end; ++k) out[place(k)] = in[source(k)];
+        },
+        to, from);
+  });
+}
+
+auto through(const Indices& indices) {
+  return [data = indices.data()](size_t k) { return data[k]; };
+}
+
+// A vector would double its memory. This leaves room for a slice's usual swell, and moves one column at a time.
+void fit_capacity(Particles& slice, size_t size) {
+  const size_t room = size / 16 + 16;
+  Particles::for_columns(
+      [&](auto& column) {
+        if (column.capacity() >= size && column.capacity() <= size + 4 * room) return;
+        std::remove_reference_t<decltype(column)> moved;
+        moved.reserve(size + room);
+        moved.assign(column.begin(), column.end());
+        column.swap(moved);
+      },
+      slice);
+}
+
+}  // namespace
+
+Particles gather(const Particles& particles, const Indices& indices) {
+  Particles gathered;
+  gathered.resize(indices.size());
+  copy_particles(indices.size(), particles, through(indices), gathered, std::identity{});
+  return gathered;
+}
+
+void remove_particles(Particles& slice, const Indices& holes) {
+  const Indices from = fillers(slice.size(), holes);
+  copy_particles(from.size(), slice, through(from), slice, through(holes));
+  slice.resize(slice.size() - holes.size());
+}
+
+void restore_particles(Particles& slice, const Indices& holes, const Particles& removed) {
+  fit_capacity(slice, slice.size() + holes.size());
+  slice.resize(slice.size() + holes.size());
+  const Indices to = fillers(slice.size(), holes);
+  copy_particles(to.size(), slice, through(holes), slice, through(to));
+  copy_particles(holes.size(), removed, std::identity{}, slice, through(holes));
+}
+
+void admit_particles(Particles& slice, const Particles& arrivals) {
+  if (arrivals.empty() && !slice.empty()) return;
+  fit_capacity(slice, slice.size() + arrivals.size());
+  slice.append(arrivals);
+}
+
+Bytes encode_holes(const Indices& holes) {
+  Bytes bytes;
+  bytes.reserve(holes.size());
+  size_t next = 0;
+  for (const size_t hole : holes) {
+    for (; hole - next >= kLongGap; next += kLongGap) bytes.push_back(static_cast<char>(kLongGap));
+    bytes.push_back(static_cast<char>(hole - next));
+    next = hole + 1;
+  }
+  return bytes;
+}
+
+Indices decode_holes(ByteView bytes, size_t limit) {
+  Indices holes;
+  holes.reserve(std::min(bytes.size(), limit));
+  size_t next = 0;
+  for (const uint8_t gap : bytes) {
+    next += gap;
+    if (next >= limit) throw DataError("a departure lies beyond its slice");
+    if (gap != kLongGap) holes.push_back(next++);
+  }
+  return holes;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,138 @@
+#include "dynamics/motion.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "world/vectorized.h"
+
+namespace driftwell {
+namespace {
+
+// Below this accuracy the rounding of narrow kicks would be over a quarter of the error allowed.
+constexpr double kFinestNarrowAccuracy = 3e-4;
+constexpr double kLargestMove = 0x1p63;
+constexpr int kExponentBitsInWord = 2;
+constexpr int kMantissaBits = 52, kExponentBias = 1023;  // Of a double.
+
+// The bits of a kick's largest component, besides its sign.
+template <class Word>
+constexpr int kKickBits = 8 * sizeof(Word) - kExponentBitsInWord - 1;
+
+// Only for values that fit.
+int64_t nearest(double value) { return static_cast<int64_t>(value + std::copysign(0.5, value)); }
+
+// Adds with wrap-around, and returns a negative number if it wrapped.
+int64_t add_to(int64_t& value, int64_t change) {
+  const auto sum = static_cast<int64_t>(static_cast<uint64_t>(value) + static_cast<uint64_t>(change));
+  const int64_t wrapped = (value ^ sum) & (change ^ sum);
+  value = sum;
+  return wrapped;
+}
+
+// Calls `move(i)`, which returns a negative number on failure, for each i in [begin, end).
+template <class Move>
+Motion::Offender move_each(size_t begin, size_t end, const Move& move) {
+  const int64_t last = vectorized([begin, end, &move] {
+    const Move local = move;  // So that its captures cannot be among what it writes.
+    int64_t found = -1;
+#pragma omp simd reduction(max : found)
+    for (size_t i = begin; i < end; ++i) found = std::max(found, local(i) < 0 ? static_cast<int64_t>(i) : -1);
+    return found;
+  });
+  return last < 0 ? std::nullopt : Motion::Offender(last);
+}
+
+double largest_size(double x, double y, double z) { return std::max(std::abs(x), std::max(std::abs(y), std::abs(z))); }
+
+// The least power of two in whose units `largest` rounds to a mantissa that fits.
+template <class Word>
+int64_t shared_exponent(double largest) {
+  const uint64_t half_unit = 1ULL << (kMantissaBits - kKickBits<Word>);
+  const auto biased = static_cast<int64_t>((std::bit_cast<uint64_t>(largest) + half_unit) >> kMantissaBits);
+  return biased - kExponentBias - (kKickBits<Word> - 1);
+}
+
+double power_of_two(int64_t exponent) { return std::bit_cast<double>((exponent + kExponentBias) << kMantissaBits); }
+
+template <class Word>
+Motion::Offender round_kicks_to(std::span<const Force> forces, size_t begin, size_t end, double scale, Bytes& kicks) {
+  const size_t stride = forces.size() * sizeof(Word);
+  return move_each(begin, end, [forces = forces.data(), out = kicks.data(), stride, scale](size_t i) -> int64_t {
+    const auto& acceleration = forces[i].acceleration;
+    const double x = acceleration[0] * scale, y = acceleration[1] * scale, z = acceleration[2] * scale;
+    const bool fits = std::abs(x) + std::abs(y) + std::abs(z) < kLargestMove / 2;  // False for a NaN too.
+    const int64_t exponent = std::max<int64_t>(0, shared_exponent<Word>(fits ? largest_size(x, y, z) : 0));
+    const auto store = [&](int axis, double kick) {
+      const int64_t mantissa = nearest(fits ? kick * power_of_two(-exponent) : 0);
+      const auto word = static_cast<Word>(mantissa << kExponentBitsInWord | (exponent >> kExponentBitsInWord * axis & 3));
+      std::memcpy(out + axis * stride + i * sizeof word, &word, sizeof word);
+    };
+    store(0, x);
+    store(1, y);
+    store(2, z);
+    return fits ? 0 : -1;
+  });
+}
+
+template <class Word>
+Motion::Offender kick_with(Particles& particles, size_t begin, size_t end, ByteView kicks, Direction direction) {
+  const size_t stride = kicks.size() / 3;
+  const auto sign = static_cast<int32_t>(direction);
+  int64_t *vx = particles.velocity[0].data(), *vy = particles.velocity[1].data(), *vz = particles.velocity[2].data();
+  return move_each(begin, end, [in = kicks.data(), stride, sign, vx, vy, vz](size_t i) {
+    const auto load = [&](int axis) -> int32_t {
+      Word word;
+      std::memcpy(&word, in + axis * stride + i * sizeof word, sizeof word);
+      return word;
+    };
+    const int32_t x = load(0), y = load(1), z = load(2);
+    const int64_t exponent = (x & 3) | (y & 3) << kExponentBitsInWord | (z & 3) << 2 * kExponentBitsInWord;
+    const auto change = [&](int32_t word) { return int64_t{(word >> kExponentBitsInWord) * sign} << exponent; };
+    return add_to(vx[i], change(x)) | add_to(vy[i], change(y)) | add_to(vz[i], change(z));
+  });
+}
+
+}  // namespace
+
+Motion::Motion(const Physics& physics)
+    : drift_scale_(0.5 * physics.dt * physics.grid.velocity_unit / physics.grid.position_unit),
+      kick_scale_(physics.dt * force_units(physics).acceleration / physics.grid.velocity_unit),
+      wide_(physics.accuracy < kFinestNarrowAccuracy) {}
+
+Motion::Offender Motion::drift(Particles& particles, size_t begin, size_t end, Direction direction) const {
+  const double scale = drift_scale_ * static_cast<int>(direction);
+  Offender offender;
+  for (int axis = 0; axis < 3; ++axis) {
+    int64_t* position = particles.position[axis].data();
+    const int64_t* velocity = particles.velocity[axis].data();
+    offender = std::max(offender, move_each(begin, end, [position, velocity, scale](size_t i) {
+                          const double move = static_cast<double>(velocity[i]) * scale;
+                          const bool fits = std::abs(move) < kLargestMove;
+                          return add_to(position[i], nearest(fits ? move : 0)) | (fits ? 0 : -1);
+                        }));
+  }
+  return offender;
+}
+
+Motion::Offender Motion::round_kicks(std::span<const Force> forces, size_t begin, size_t end, Bytes& kicks) const {
+  return (wide_ ? round_kicks_to<int32_t> : round_kicks_to<int16_t>)(forces, begin, end, kick_scale_, kicks);
+}
+
+Motion::Offender Motion::kick(Particles& particles, size_t begin, size_t end, ByteView kicks,
+                              Direction direction) const {
+  return (wide_ ? kick_with<int32_t> : kick_with<int16_t>)(particles, begin, end, kicks, direction);
+}
+
+std::array<double, 3> Motion::rounded(const Force& force) const {
+  // The mantissas of a kick, with no lower limit on the exponent: the velocity grid cannot resolve a far outlier's.
+  const double scale = std::isnormal(kick_scale_) ? kick_scale_ : 1;
+  std::array<double, 3> kick;
+  for (int axis = 0; axis < 3; ++axis) kick[axis] = force.acceleration[axis] * scale;
+  const double largest = largest_size(kick[0], kick[1], kick[2]);
+  const auto exponent = static_cast<int>((wide_ ? shared_exponent<int32_t> : shared_exponent<int16_t>)(largest));
+  for (double& component : kick) component = std::ldexp(std::round(std::ldexp(component, -exponent)), exponent) / scale;
+  return kick;
+}
+
+}  // namespace driftwell

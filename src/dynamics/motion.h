@@ -1,0 +1,41 @@
+// The two moves of the leapfrog, on a run of particles. Each adds an integer that depends only on what the move leaves
+// alone, and rounds symmetrically about zero, so that the same move with time reversed undoes it exactly.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "gravity/force_pass.h"
+#include "world/physics.h"
+
+namespace driftwell {
+
+enum class Direction { forward = 1, backward = -1 };
+
+// A kick is stored as three words, each a signed mantissa above two bits of a shared exponent. Words of 16 bits add a
+// relative error near 7e-5, so a run that asks for much more than the usual accuracy gets words of 32.
+class Motion {
+ public:
+  // Each move returns a particle that it would have taken off the grid, if there is one.
+  using Offender = std::optional<size_t>;
+
+  explicit Motion(const Physics& physics);
+
+  // Half a step, of the particles in [begin, end).
+  Offender drift(Particles& particles, size_t begin, size_t end, Direction direction) const;
+
+  // `kicks` are those of all the particles: the words for x, then for y, then for z.
+  size_t kick_bytes() const { return 3 * (wide_ ? sizeof(int32_t) : sizeof(int16_t)); }
+  Offender round_kicks(std::span<const Force> forces, size_t begin, size_t end, Bytes& kicks) const;
+  Offender kick(Particles& particles, size_t begin, size_t end, ByteView kicks, Direction direction) const;
+
+  // An acceleration with the rounding of a kick's mantissas, in the units of a Force.
+  std::array<double, 3> rounded(const Force& force) const;
+
+ private:
+  double drift_scale_;  // From a velocity to half a step's displacement.
+  double kick_scale_;   // From a Force's acceleration to a step's change of velocity.
+  bool wide_;
+};
+
+}  // namespace driftwell
