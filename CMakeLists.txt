@@ -30,8 +30,10 @@ driftwell_module(platform USES query PkgConfig::grpc OpenSSL::SSL Boost::url pro
 driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 
 # These rely on the compiler to vectorise their loops (world/vectorized.h). None of the flags changes a result.
-target_compile_options(driftwell_world PRIVATE -O3 -fno-trapping-math -fopenmp-simd)
-target_compile_options(driftwell_dynamics PRIVATE -O3 -fno-trapping-math -fopenmp-simd)
+set_source_files_properties(
+  src/world/digest.cpp src/world/packing.cpp
+  src/dynamics/diagnostics.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
+  PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
 
 add_executable(driftwell src/cli/main.cpp)
 target_compile_definitions(driftwell_cli PUBLIC DRIFTWELL_VERSION="${PROJECT_VERSION}")

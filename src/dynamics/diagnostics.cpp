@@ -90,7 +90,8 @@ Conserved Diagnostics::result(const Physics& physics) const {
                                        grid.position_origin[next] * conserved.momentum[last] -
                                        grid.position_origin[last] * conserved.momentum[next];
   }
-  conserved.advised_dt = std::sqrt(2 * kEta * grid.position_unit / (std::sqrt(sharpest_) * std::abs(units.acceleration)));
+  conserved.advised_dt =
+      std::sqrt(2 * kEta * grid.position_unit / (std::sqrt(sharpest_) * std::abs(units.acceleration)));
   return conserved;
 }
 

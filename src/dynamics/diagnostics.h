@@ -40,7 +40,7 @@ class Diagnostics {
   enum Quantity { kKinetic, kPotential, kMomentum, kAngularMomentum = kMomentum + 3, kQuantities = kMomentum + 6 };
 
   std::array<ReproducibleSum, kQuantities> sums_;  // In the units of the grid and of a Force.
-  double sharpest_ = 0;  // The greatest (acceleration / softening)^2.
+  double sharpest_ = 0;                            // The greatest (acceleration / softening)^2.
 };
 
 }  // namespace driftwell

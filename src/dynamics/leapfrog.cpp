@@ -125,7 +125,8 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces) {
     Summary sum;
     for_blocks(chunk, [&](size_t begin, size_t end) {
       Diagnostics::Velocities before;
-      for (int axis = 0; axis < 3; ++axis) std::copy_n(&particles_.velocity[axis][begin], end - begin, &before[axis][0]);
+      for (int axis = 0; axis < 3; ++axis)
+        std::copy_n(&particles_.velocity[axis][begin], end - begin, &before[axis][0]);
       require_on_grid(motion.round_kicks(forces, begin, end, undo.kicks), particles_, kTooFast);
       require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);
       sum.diagnostics += Diagnostics::measure(physics_, particles_, begin, forces.subspan(begin, end - begin), before);
@@ -147,7 +148,8 @@ void SliceStepper::undo_migration(const Undo& undo) {
   particles_.resize(undo.stayed);
   restore_particles(particles_, undo.holes, undo.departed);
   const Motion motion(physics_);
-  for_chunks(particles_.size(), [&](Chunk chunk) { motion.drift(particles_, chunk.begin, chunk.end, Direction::backward); });
+  for_chunks(particles_.size(),
+             [&](Chunk chunk) { motion.drift(particles_, chunk.begin, chunk.end, Direction::backward); });
 }
 
 void SliceStepper::rewind(size_t steps) {

@@ -127,7 +127,8 @@ TEST(Leapfrog, ADissolvedSliceGivesUpEverything) {
 
 TEST(Leapfrog, MeasuresWhatIsConserved) {
   Particles one;
-  one.push_back({7, 2, 3.0, {Grid::kPositionCentre + (1 << 30), Grid::kPositionCentre, Grid::kPositionCentre}, {0, 1 << 30, 0}});
+  one.push_back(
+      {7, 2, 3.0, {Grid::kPositionCentre + (1 << 30), Grid::kPositionCentre, Grid::kPositionCentre}, {0, 1 << 30, 0}});
   SlicedWorld world(unit_physics(), one, 1);
   world.step(0);
   const Conserved conserved = world.diagnostics.result(world.physics);
@@ -143,7 +144,8 @@ TEST(Leapfrog, RoundsAnAccelerationOfAnySizeFinely) {
   std::mt19937_64 random(5);
   for (int exponent = -120; exponent < 120; ++exponent) {
     Force force;
-    for (float& component : force.acceleration) component = std::ldexp(std::uniform_real_distribution(-1.F, 1.F)(random), exponent);
+    for (float& component : force.acceleration)
+      component = std::ldexp(std::uniform_real_distribution(-1.F, 1.F)(random), exponent);
     const auto [x, y, z] = force.acceleration;
     for (const auto& [accuracy, tolerance] : {std::pair(1e-3, 2.2e-4), std::pair(1e-5, 1e-8)}) {
       const Physics physics = unit_physics(accuracy);

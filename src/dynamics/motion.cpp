@@ -65,7 +65,8 @@ Motion::Offender round_kicks_to(std::span<const Force> forces, size_t begin, siz
     const int64_t exponent = std::max<int64_t>(0, shared_exponent<Word>(fits ? largest_size(x, y, z) : 0));
     const auto store = [&](int axis, double kick) {
       const int64_t mantissa = nearest(fits ? kick * power_of_two(-exponent) : 0);
-      const auto word = static_cast<Word>(mantissa << kExponentBitsInWord | (exponent >> kExponentBitsInWord * axis & 3));
+      const auto word =
+          static_cast<Word>(mantissa << kExponentBitsInWord | (exponent >> kExponentBitsInWord * axis & 3));
       std::memcpy(out + axis * stride + i * sizeof word, &word, sizeof word);
     };
     store(0, x);

@@ -9,7 +9,7 @@
 namespace driftwell {
 namespace {
 
-constexpr int kPlaceBits = 42;       // Leaves 21 bits of an int64 for the number of terms.
+constexpr int kPlaceBits = 42;         // Leaves 21 bits of an int64 for the number of terms.
 constexpr int kLowestExponent = -840;  // Of the unit of place 0.
 constexpr int kHighestPlace = 40;
 constexpr int kMantissaBits = 52, kExponentBias = 1023;

@@ -27,7 +27,7 @@ class ReproducibleSum {
  private:
   static constexpr int kPlaces = 3;
 
-  int top_ = 0;                               // The place of sums_[0]. The others follow downward.
+  int top_ = 0;                              // The place of sums_[0]. The others follow downward.
   std::array<__uint128_t, kPlaces> sums_{};  // Two's complement.
 };
 
