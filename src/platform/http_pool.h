@@ -1,4 +1,4 @@
-// What the command line reads from a live pool. Both throw HttpError and ConnectionError.
+// What the command line reads from a live pool. All throw HttpError and ConnectionError.
 #pragma once
 
 #include <functional>
@@ -15,8 +15,12 @@ namespace driftwell {
 // waits up to `wait_s` for one.
 pb::HistoryPage fetch_history(const HttpClient& client, Step from, double wait_s);
 
+// Repeats the request for a while if it is refused for now (429 and 503). Returns a 2xx response.
+HttpResponse request_patiently(const HttpClient& client, const std::string& method, const std::string& target,
+                               ByteView body = {}, const BodySink& sink = nullptr);
+
 // Passes a whole step on, slice by slice; the newest if `step` is empty. Returns only if the slices add up to the
-// commit's tally, and throws DataError if not. Refusals (429 and 503) are retried for a while.
+// commit's tally, and throws DataError if not.
 void download_step(const HttpClient& client, std::optional<Step> step,
                    const std::function<void(const pb::StepHeader&)>& on_header,
                    const std::function<void(Particles)>& on_slice);
