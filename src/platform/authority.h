@@ -1,0 +1,44 @@
+// A pool's own certificate authority, which only its operator holds, and the invitations that it issues to labs.
+// docs/security.md explains the chain: pool, lab, server.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "proto/trust.pb.h"
+
+namespace driftwell {
+
+using Seed = pb::Invitation::Seed;
+
+// Reads "[NAME=]HOST:PORT"; the name is the host's unless given. Throws InputError.
+Seed parse_seed(const std::string& text);
+
+// Throws InputError unless this can name a server, a lab or a token.
+void check_name(const std::string& name);
+
+class Authority {
+ public:
+  // Opens the authority in `folder`, making a new one if there is none.
+  explicit Authority(std::filesystem::path folder);
+  static bool exists(const std::filesystem::path& folder);
+
+  // For Charter.pool.
+  uint64_t pool() const;
+  // What HTTPS clients should trust.
+  std::filesystem::path certificate_file() const;
+
+  // Lets any number of servers join as members of `lab` until `lifetime` has passed. They stay members after that.
+  pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, const std::vector<Seed>& seeds) const;
+
+ private:
+  std::filesystem::path folder_;
+};
+
+void write_invitation(const std::filesystem::path& file, const pb::Invitation& invitation);
+// Throws InputError.
+pb::Invitation read_invitation(const std::filesystem::path& file);
+
+}  // namespace driftwell

@@ -1,0 +1,53 @@
+// The little of OpenSSL that a pool needs: keys, its three kinds of certificate, hashes and random bytes.
+// Keys and certificates are PEM text. Anything unreadable throws DataError.
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace driftwell {
+
+using WallTime = std::chrono::system_clock::time_point;
+
+// Every server's certificate is also valid for this host, as servers know each other by name and not by address.
+constexpr const char* kAnyServerHost = "server.driftwell.invalid";
+
+Bytes random_bytes(size_t count);
+Bytes sha256(ByteView bytes);
+std::string to_hex(ByteView bytes);
+
+std::string make_key();
+
+struct Signer {
+  std::string certificate;
+  std::string key;
+};
+
+std::string make_pool_certificate(const std::string& key);
+// Lets `key` sign for one lab's servers. It outlasts `join_by`, which only limits when they may enrol.
+std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by);
+// Followed by the lab's, as TLS presents them. `hosts` are names or numbers.
+std::string make_server_chain(const Signer& lab, const std::string& key, const std::string& name,
+                              const std::vector<std::string>& hosts, WallTime expires);
+
+// A list in the form that etcd reads. It refuses all certificates of those servers and labs.
+std::string make_revocation_list(const std::string& key, const std::vector<std::string>& servers,
+                                 const std::vector<std::string>& labs);
+
+uint64_t pool_id(const std::string& pool_certificate);
+
+// What a chain of certificates proves.
+struct Identity {
+  std::string name;
+  std::string lab;
+  Bytes fingerprint;  // Of the server's key, which stays the same when its certificate is renewed.
+  WallTime join_by = WallTime::max();
+  WallTime expires = WallTime::max();
+};
+// `chain` starts with the server's certificate. Throws DataError unless it leads, through a lab's, to the pool's.
+Identity verify_chain(const std::string& pool_certificate, const std::string& chain);
+
+}  // namespace driftwell

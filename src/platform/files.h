@@ -1,0 +1,44 @@
+// Small whole files, such as keys and tokens, and the layout of a server's folder.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace driftwell {
+
+// What PosixDisk manages: slices, promises and commits.
+inline std::filesystem::path store_folder(const std::filesystem::path& server_dir) { return server_dir / "store"; }
+// etcd's data, which is never used again after a restart.
+inline std::filesystem::path councils_folder(const std::filesystem::path& server_dir) { return server_dir / "etcd"; }
+
+// Owns a file descriptor, or is negative.
+class Descriptor {
+ public:
+  explicit Descriptor(int fd = -1) : fd_(fd) {}
+  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Descriptor();
+
+  int get() const { return fd_; }
+  explicit operator bool() const { return fd_ >= 0; }
+
+ private:
+  int fd_;
+};
+
+// Throws InputError.
+std::string read_file(const std::filesystem::path& path);
+
+// Replaces the file atomically and durably. Only its owner can ever read it. Throws DiskError.
+void write_secret(const std::filesystem::path& path, ByteView contents);
+
+// Makes the folder, and keeps other processes from locking it while the result lives. Throws InputError if one has.
+Descriptor lock_folder(const std::filesystem::path& folder);
+
+}  // namespace driftwell

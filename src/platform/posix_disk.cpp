@@ -1,0 +1,193 @@
+#include "platform/posix_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace driftwell {
+namespace {
+
+// Large enough to keep a disk busy, and small enough to stay in the CPU's cache between the copy and the write.
+constexpr size_t kStagingBytes = 1 << 20;
+
+// Files this small may pass the owner's limit by a little, so that a full server can still promise and commit.
+constexpr uint64_t kSmallFileBytes = 4 << 20;
+constexpr uint64_t kHeadroomBytes = 32 << 20;
+
+[[noreturn]] void fail(const char* action, const std::filesystem::path& path) {
+  throw DiskError("cannot {} {}: {}", action, path.string(), std::strerror(errno));
+}
+
+// This thread's buffer, aligned as O_DIRECT demands.
+char* staging() {
+  struct alignas(Disk::kBlockBytes) Buffer {
+    char bytes[kStagingBytes];
+  };
+  thread_local const std::unique_ptr<Buffer> buffer(new Buffer);
+  return buffer->bytes;
+}
+
+size_t padded(size_t size) { return (size + Disk::kBlockBytes - 1) / Disk::kBlockBytes * Disk::kBlockBytes; }
+
+}  // namespace
+
+class PosixDisk::File final : public Disk::Appender {
+ public:
+  File(PosixDisk& disk, const std::string& name)
+      : disk_(disk),
+        path_(disk.folder_ / name),
+        file_(::open(path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)) {
+    if (!file_) fail("create", path_);
+    direct_ = ::fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
+  }
+
+  uint64_t append(std::span<const ByteView> parts) override {
+    size_t total = 0;
+    for (const ByteView part : parts) total += part.size();
+    disk_.claim(padded(total), end_ + padded(total));
+
+    const uint64_t start = end_;
+    try {
+      write_parts(parts);
+    } catch (const DiskError&) {
+      disk_.used_ -= static_cast<int64_t>(start + padded(total) - end_);
+      throw;
+    }
+    return start;
+  }
+
+  void sync() override {
+    if (::fdatasync(file_.get()) != 0) fail("sync", path_);
+    if (!named_ && ::fsync(disk_.directory_.get()) != 0) fail("sync", disk_.folder_);
+    named_ = true;
+  }
+
+ private:
+  void write_parts(std::span<const ByteView> parts) {
+    char* const buffer = staging();
+    size_t filled = 0;
+    for (ByteView part : parts) {
+      while (!part.empty()) {
+        const size_t size = part.copy(buffer + filled, kStagingBytes - filled);
+        part.remove_prefix(size);
+        filled += size;
+        if (filled == kStagingBytes) write_blocks({buffer, std::exchange(filled, 0)});
+      }
+    }
+    std::fill(buffer + filled, buffer + padded(filled), 0);
+    write_blocks({buffer, padded(filled)});
+  }
+
+  void write_blocks(ByteView blocks) {
+    for (size_t done = 0; done < blocks.size();) {
+      const ssize_t count =
+          ::pwrite(file_.get(), blocks.data() + done, blocks.size() - done, static_cast<off_t>(end_ + done));
+      if (count >= 0) {
+        done += count;
+      } else if (errno == EINVAL && std::exchange(direct_, false)) {
+        ::fcntl(file_.get(), F_SETFL, 0);  // Some file systems accept the flag, and then refuse the write.
+      } else if (errno != EINTR) {
+        fail("write", path_);
+      }
+    }
+    end_ += blocks.size();
+    disk_.written_ += blocks.size();
+  }
+
+  PosixDisk& disk_;
+  std::filesystem::path path_;
+  Descriptor file_;
+  uint64_t end_ = 0;
+  bool direct_ = false;
+  bool named_ = false;  // Whether the folder's entry is durable.
+};
+
+PosixDisk::PosixDisk(std::filesystem::path folder, uint64_t limit_bytes)
+    : folder_(std::filesystem::absolute(folder)), limit_bytes_(limit_bytes) {
+  std::error_code error;
+  const bool made = std::filesystem::create_directories(folder_, error);
+  if (error) throw DiskError("cannot make {}: {}", folder_.string(), error.message());
+  // A power cut must not take the new folder away, nor the server's own, which may be just as new.
+  for (auto above = folder_.parent_path(); made && above.has_relative_path(); above = above.parent_path()) {
+    const Descriptor parent(::open(above.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (parent) ::fsync(parent.get());
+  }
+  directory_ = Descriptor(::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory_) fail("open", folder_);
+  for (const std::string& name : list()) used_ += static_cast<int64_t>(size(name).value_or(0));
+}
+
+void PosixDisk::claim(uint64_t bytes, uint64_t file_bytes) {
+  const auto allowed = static_cast<int64_t>(limit_bytes_ + (file_bytes <= kSmallFileBytes ? kHeadroomBytes : 0));
+  if ((used_ += static_cast<int64_t>(bytes)) <= allowed || limit_bytes_ == 0) return;
+  used_ -= static_cast<int64_t>(bytes);
+  throw DiskError("the disk is full: {} has reached its owner's limit of {} bytes", folder_.string(), limit_bytes_);
+}
+
+std::unique_ptr<Disk::Appender> PosixDisk::create(const std::string& name) {
+  remove(name);
+  return std::make_unique<File>(*this, name);
+}
+
+Bytes PosixDisk::read(const std::string& name, uint64_t offset, size_t size) {
+  const auto path = folder_ / name;
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file && errno == ENOENT) return {};
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) fail("open", path);
+  const auto length = static_cast<uint64_t>(status.st_size);
+  if (offset >= length) return {};
+  size = std::min<uint64_t>(size, length - offset);
+
+  // Direct reads also make a scrub check the disk, and not the kernel's copy of it.
+  bool direct = ::fcntl(file.get(), F_SETFL, O_DIRECT) == 0;
+  char* const buffer = staging();
+  Bytes bytes;
+  bytes.reserve(size);
+  while (bytes.size() < size) {
+    const uint64_t at = offset + bytes.size();
+    const size_t lead = at % kBlockBytes;
+    const size_t wanted = std::min(kStagingBytes, padded(lead + size - bytes.size()));
+    const ssize_t count = ::pread(file.get(), buffer, wanted, static_cast<off_t>(at - lead));
+    if (count >= 0) {
+      if (static_cast<size_t>(count) <= lead) break;
+      bytes.append(buffer + lead, std::min(count - lead, size - bytes.size()));
+    } else if (errno == EINVAL && std::exchange(direct, false)) {
+      ::fcntl(file.get(), F_SETFL, 0);
+    } else if (errno != EINTR) {
+      fail("read", path);
+    }
+  }
+  return bytes;
+}
+
+std::optional<uint64_t> PosixDisk::size(const std::string& name) {
+  struct stat status {};
+  if (::stat((folder_ / name).c_str(), &status) == 0) return status.st_size;
+  if (errno != ENOENT) fail("examine", folder_ / name);
+  return std::nullopt;
+}
+
+std::vector<std::string> PosixDisk::list() {
+  std::vector<std::string> names;
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator(folder_)) names.push_back(entry.path().filename());
+  } catch (const std::filesystem::filesystem_error& error) {
+    throw DiskError("cannot list {}: {}", folder_.string(), error.code().message());
+  }
+  std::sort(names.begin(), names.end());
+  return names;
+}
+
+void PosixDisk::remove(const std::string& name) {
+  const uint64_t freed = size(name).value_or(0);
+  if (::unlink((folder_ / name).c_str()) == 0) {
+    used_ -= static_cast<int64_t>(freed);
+  } else if (errno != ENOENT) {
+    fail("remove", folder_ / name);
+  }
+}
+
+}  // namespace driftwell

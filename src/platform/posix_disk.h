@@ -1,0 +1,38 @@
+// A folder on a real disk. Writes bypass the page cache where the file system allows it, which takes a thirtieth of
+// the CPU time, and keeps a server's slices from pushing its owner's files out of memory.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+
+#include "env/disk.h"
+#include "platform/files.h"
+
+namespace driftwell {
+
+class PosixDisk final : public Disk {
+ public:
+  // Makes the folder if it is missing. An append that would take it past `limit_bytes` fails; 0 is no limit.
+  explicit PosixDisk(std::filesystem::path folder, uint64_t limit_bytes = 0);
+
+  std::unique_ptr<Appender> create(const std::string& name) override;
+  Bytes read(const std::string& name, uint64_t offset, size_t size) override;
+  std::optional<uint64_t> size(const std::string& name) override;
+  std::vector<std::string> list() override;
+  void remove(const std::string& name) override;
+  uint64_t bytes_written() const override { return written_; }
+
+ private:
+  class File;
+
+  // Counts `bytes` more against the limit, for a file that will then be `file_bytes` long.
+  void claim(uint64_t bytes, uint64_t file_bytes);
+
+  std::filesystem::path folder_;
+  Descriptor directory_;
+  uint64_t limit_bytes_;
+  std::atomic<int64_t> used_ = 0;
+  std::atomic<uint64_t> written_ = 0;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,28 @@
+// Bearer tokens for HTTP. The pool stores only their hashes, in Charter.notes.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "proto/pool.pb.h"
+
+namespace driftwell {
+
+enum class Role { researcher, operator_ };  // Researchers read; operators also control.
+
+struct NewToken {
+  std::string secret;  // For the user alone.
+  std::string note_key;
+  Bytes note_value;
+};
+// Putting the note in the charter makes the token valid, in place of any other of that name.
+NewToken make_token(const std::string& name, Role role);
+std::string token_note_key(const std::string& name);
+
+struct TokenHolder {
+  std::string name;
+  Role role = Role::researcher;
+};
+std::optional<TokenHolder> check_token(const pb::Charter& charter, std::string_view secret);
+
+}  // namespace driftwell
