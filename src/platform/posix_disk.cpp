@@ -29,8 +29,6 @@ char* staging() {
   return buffer->bytes;
 }
 
-size_t padded(size_t size) { return (size + Disk::kBlockBytes - 1) / Disk::kBlockBytes * Disk::kBlockBytes; }
-
 }  // namespace
 
 class PosixDisk::File final : public Disk::Appender {

@@ -18,10 +18,10 @@ std::string token_note_key(const std::string& name) { return "token/" + name; }
 // A token is its name, a dot and random digits. Its note is a letter for the role, then the token's hash.
 NewToken make_token(const std::string& name, Role role) {
   const std::string secret = name + "." + to_hex(random_bytes(kSecretBytes));
-  return {secret, token_note_key(name), (role == Role::operator_ ? kOperator : kResearcher) + sha256(secret)};
+  return {secret, token_note_key(name), (role == Role::administrator ? kOperator : kResearcher) + sha256(secret)};
 }
 
-std::optional<TokenHolder> check_token(const pb::Charter& charter, std::string_view secret) {
+std::optional<Caller> check_token(const pb::Charter& charter, std::string_view secret) {
   const std::string name(secret.substr(0, secret.rfind('.')));
   const auto note = charter.notes().find(token_note_key(name));
   const Bytes hash = sha256(secret);
@@ -29,7 +29,7 @@ std::optional<TokenHolder> check_token(const pb::Charter& charter, std::string_v
       CRYPTO_memcmp(note->second.data() + 1, hash.data(), hash.size()) != 0) {
     return std::nullopt;
   }
-  return TokenHolder{name, note->second[0] == kOperator ? Role::operator_ : Role::researcher};
+  return Caller{name, note->second[0] == kOperator ? Role::administrator : Role::researcher};
 }
 
 }  // namespace driftwell

@@ -5,10 +5,9 @@
 #include <string>
 
 #include "proto/pool.pb.h"
+#include "query/http.h"
 
 namespace driftwell {
-
-enum class Role { researcher, operator_ };  // Researchers read; operators also control.
 
 struct NewToken {
   std::string secret;  // For the user alone.
@@ -19,10 +18,6 @@ struct NewToken {
 NewToken make_token(const std::string& name, Role role);
 std::string token_note_key(const std::string& name);
 
-struct TokenHolder {
-  std::string name;
-  Role role = Role::researcher;
-};
-std::optional<TokenHolder> check_token(const pb::Charter& charter, std::string_view secret);
+std::optional<Caller> check_token(const pb::Charter& charter, std::string_view secret);
 
 }  // namespace driftwell
