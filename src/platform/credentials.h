@@ -1,0 +1,62 @@
+// One server's own key and certificates, in a folder apart from its data, which may be wiped or restored.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "platform/authority.h"
+#include "platform/certificates.h"
+
+namespace driftwell {
+
+// Methods may be called from any thread.
+class Credentials {
+ public:
+  static constexpr auto kLifetime = std::chrono::days(30);
+
+  // Makes a key if the folder has none, and a fresh certificate for `name` at `hosts`. The invitation is kept there, so
+  // it is needed only once. Throws InputError.
+  Credentials(std::filesystem::path folder, const std::optional<pb::Invitation>& invitation, std::string name,
+              std::vector<std::string> hosts);
+  static bool exist(const std::filesystem::path& folder);
+
+  const pb::Invitation& invitation() const { return invitation_; }
+  const Identity& identity() const { return identity_; }
+  uint64_t pool() const { return pool_; }
+
+  // gRPC and etcd read these again from time to time.
+  std::filesystem::path key_file() const { return folder_ / "server.key"; }
+  std::filesystem::path chain_file() const { return folder_ / "server.pem"; }
+  std::filesystem::path pool_file() const { return folder_ / "pool.pem"; }
+  std::filesystem::path revocations_file() const { return folder_ / "revoked.pem"; }
+
+  const std::string& key() const { return key_; }
+  std::string chain() const;
+  std::shared_ptr<SSL_CTX> https_context() const;
+
+  // These block, and throw DiskError.
+  void renew();
+  void write_revocations(const std::vector<std::string>& servers, const std::vector<std::string>& labs) const;
+  // Replaces the invitation's seeds for the next start, as they may all be gone by then.
+  void remember_seeds(const std::vector<Seed>& seeds) const;
+
+ private:
+  std::filesystem::path folder_;
+  pb::Invitation invitation_;
+  std::string name_;
+  std::vector<std::string> hosts_;
+  std::string key_;
+  Identity identity_;
+  uint64_t pool_ = 0;
+
+  mutable std::mutex mutex_;
+  std::string chain_;
+  mutable std::shared_ptr<SSL_CTX> https_;  // Made when first needed.
+};
+
+}  // namespace driftwell

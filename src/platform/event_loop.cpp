@@ -1,0 +1,141 @@
+#include "platform/event_loop.h"
+
+#include <sys/resource.h>
+#include <tbb/global_control.h>
+#include <tbb/task_scheduler_observer.h>
+#include <unistd.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <list>
+
+namespace driftwell {
+namespace asio = boost::asio;
+namespace {
+
+// Against an ordinary thread, Linux gives one at niceness 5 a third of the weight, and one at 10 a ninth.
+constexpr int kComputeNiceness = 5;
+constexpr int kChoresNiceness = 10;
+
+// Relative to the process, which its owner may have made nicer already. On Linux each thread has its own.
+void set_thread_niceness(int niceness) {
+  ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::getpid()) + niceness);
+}
+
+void await_signal(asio::signal_set& signals, const Task& handler) {
+  signals.async_wait([&signals, handler](const boost::system::error_code& cancelled, int) {
+    if (cancelled) return;
+    await_signal(signals, handler);
+    handler();
+  });
+}
+
+}  // namespace
+
+struct EventLoop::Impl {
+  asio::io_context context{1};
+  std::list<asio::signal_set> signals;
+};
+
+EventLoop::EventLoop() : impl_(std::make_unique<Impl>()) {}
+EventLoop::~EventLoop() = default;
+
+Instant EventLoop::now() const {
+  return std::chrono::duration_cast<Instant>(std::chrono::steady_clock::now().time_since_epoch());
+}
+
+void EventLoop::after(Duration delay, Task task) {
+  if (delay <= Duration::zero()) return asio::post(impl_->context, std::move(task));
+  auto timer = std::make_shared<asio::steady_timer>(impl_->context, delay);
+  timer->async_wait([timer, task = std::move(task)](const boost::system::error_code&) { task(); });
+}
+
+void EventLoop::on_signal(int signal, Task handler) {
+  await_signal(impl_->signals.emplace_back(impl_->context, signal), handler);
+}
+
+void EventLoop::run() {
+  const auto busy = asio::make_work_guard(impl_->context);
+  impl_->context.run();
+  impl_->context.restart();
+}
+
+void EventLoop::stop() { impl_->context.stop(); }
+
+JobThread::JobThread(const char* name, int niceness)
+    : thread_([this, name, niceness] {
+        ::pthread_setname_np(::pthread_self(), name);
+        set_thread_niceness(niceness);
+        while (const Task job = take()) job();
+      }) {}
+
+JobThread::~JobThread() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_one();
+  thread_.join();
+}
+
+void JobThread::submit(Task job) {
+  {
+    const std::lock_guard lock(mutex_);
+    jobs_.push_back(std::move(job));
+  }
+  changed_.notify_one();
+}
+
+Task JobThread::take() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
+  if (stopping_) return nullptr;
+  Task job = std::move(jobs_.front());
+  jobs_.pop_front();
+  return job;
+}
+
+// Bounds oneTBB's threads, and gives each the priority of the compute queue.
+class ThreadWorkers::ComputePool final : tbb::task_scheduler_observer {
+ public:
+  explicit ComputePool(unsigned threads) : limit_(tbb::global_control::max_allowed_parallelism, threads) {}
+  ~ComputePool() override { observe(false); }
+
+  void watch_this_threads_arena() { observe(true); }
+
+ private:
+  void on_scheduler_entry(bool worker) override {
+    thread_local bool lowered = false;
+    if (worker && !std::exchange(lowered, true)) set_thread_niceness(kComputeNiceness);
+  }
+
+  tbb::global_control limit_;
+};
+
+ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads)
+    : clock_(clock), pool_(std::make_unique<ComputePool>(threads)) {
+  const auto start = [this](Queue queue, const char* name, int niceness) {
+    threads_[static_cast<size_t>(queue)] = std::make_unique<JobThread>(name, niceness);
+  };
+  start(Queue::compute, "compute", kComputeNiceness);
+  start(Queue::relay, "relay", 0);
+  start(Queue::plan, "plan", 0);
+  start(Queue::store, "store", 0);
+  start(Queue::witness, "witness", 0);
+  start(Queue::chores, "chores", kChoresNiceness);
+  threads_[static_cast<size_t>(Queue::compute)]->submit([this] { pool_->watch_this_threads_arena(); });
+}
+
+ThreadWorkers::~ThreadWorkers() = default;
+
+void ThreadWorkers::submit(Queue queue, Task job, Task done) {
+  threads_[static_cast<size_t>(queue)]->submit([this, job = std::move(job), done = std::move(done)]() mutable {
+    if (job) std::exchange(job, nullptr)();
+    if (done) clock_.after(Duration::zero(), std::move(done));
+  });
+}
+
+}  // namespace driftwell

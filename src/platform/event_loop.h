@@ -1,0 +1,71 @@
+// The real clock and the real worker threads.
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "env/runtime.h"
+
+namespace driftwell {
+
+class EventLoop final : public Clock {
+ public:
+  EventLoop();
+  ~EventLoop() override;
+
+  Instant now() const override;
+  void after(Duration delay, Task task) override;
+
+  // Runs `handler` on the loop each time the process gets that signal.
+  void on_signal(int signal, Task handler);
+
+  // Makes this thread the loop, until `stop` is called from any thread.
+  void run();
+  void stop();
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+// One thread that runs jobs in order. Jobs that have not begun when it is destroyed never run.
+class JobThread {
+ public:
+  // A higher `niceness` makes it give way to the process's other threads.
+  explicit JobThread(const char* name, int niceness = 0);
+  ~JobThread();
+
+  void submit(Task job);
+
+ private:
+  Task take();
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<Task> jobs_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+// Long jobs run at a lower priority, so that heartbeats, relays and etcd never wait for them on a one-core machine.
+class ThreadWorkers final : public Workers {
+ public:
+  // No more than `threads` take part in any parallel loop of this process.
+  ThreadWorkers(Clock& clock, unsigned threads);
+  ~ThreadWorkers() override;
+
+  void submit(Queue queue, Task job, Task done) override;
+
+ private:
+  class ComputePool;
+
+  Clock& clock_;
+  std::unique_ptr<ComputePool> pool_;
+  std::array<std::unique_ptr<JobThread>, kQueues> threads_;
+};
+
+}  // namespace driftwell

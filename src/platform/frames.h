@@ -1,0 +1,93 @@
+// Cuts packets into frames of bounded size, most urgent lane first, and puts them together again. A frame is a run of
+// pieces: a PieceHeader, then the next bytes of one lane's current packet, head before body.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "env/network.h"
+#include "env/runtime.h"
+
+namespace driftwell {
+
+// The longest that an urgent packet waits behind another: 2 ms at a gigabit.
+constexpr size_t kFrameBytes = 256 << 10;
+constexpr size_t kMaxPacketBytes = size_t{1} << 31;
+
+struct PieceHeader {
+  uint8_t lane = 0;
+  uint8_t first = 0;  // Starts a packet, and abandons any that was unfinished on this lane.
+  uint8_t has_body = 0;
+  uint8_t unused = 0;
+  uint32_t bytes = 0;
+  uint32_t head_bytes = 0;  // Of the whole packet.
+  uint32_t body_bytes = 0;
+};
+
+// Bytes that stay valid while `owner` is held.
+struct FramePart {
+  ByteView bytes;
+  SharedBytes owner;
+};
+using Frame = std::vector<FramePart>;
+
+// What waits to be sent to one peer.
+class Outbox {
+ public:
+  // Returns false, and drops the packet, if it is too large or too much is waiting on its lane.
+  bool push(Lane lane, Packet packet, Instant now);
+  bool empty() const;
+
+  // Takes at most kFrameBytes, from no lane after `last`. Large bodies are not copied.
+  Frame next_frame(Lane last = Lane::chores);
+  // Starts half-sent packets afresh, for a new connection.
+  void rewind();
+  // Returns how many were dropped.
+  size_t drop_older_than(Instant time);
+
+ private:
+  struct Waiting {
+    SharedBytes head;
+    SharedBytes body;
+    Instant since;
+
+    size_t size() const { return head->size() + (body ? body->size() : 0); }
+  };
+  struct Line {
+    std::deque<Waiting> packets;
+    size_t bytes = 0;
+    size_t sent = 0;  // Of the first packet.
+
+    void pop();
+  };
+
+  std::array<Line, kLanes> lanes_;
+};
+
+// What has arrived on one connection.
+class Inbox {
+ public:
+  using Deliver = std::function<void(Lane, Packet)>;
+
+  // Takes the frames' bytes, split anywhere. Throws DataError on nonsense, and is of no use after that.
+  void feed(ByteView bytes, const Deliver& deliver);
+
+ private:
+  struct Partial {
+    Bytes head;
+    Bytes body;
+    PieceHeader first;
+
+    size_t missing() const { return size_t{first.head_bytes} + first.body_bytes - head.size() - body.size(); }
+  };
+
+  void begin_piece();
+
+  Bytes header_;       // Incomplete between pieces.
+  PieceHeader piece_;  // `bytes` counts down.
+  std::array<Partial, kLanes> lanes_;
+};
+
+}  // namespace driftwell
