@@ -31,10 +31,13 @@ driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 
 # These rely on the compiler to vectorise their loops (world/vectorized.h). None of the flags changes a result.
 set_source_files_properties(
-  src/world/digest.cpp src/world/packing.cpp
+  src/world/curve.cpp src/world/digest.cpp src/world/packing.cpp
   src/dynamics/diagnostics.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
 
 add_executable(driftwell src/cli/main.cpp)
 target_compile_definitions(driftwell_cli PUBLIC DRIFTWELL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(driftwell PRIVATE driftwell_cli)
+
+add_executable(leapfrog_bench EXCLUDE_FROM_ALL bench/leapfrog_bench.cpp)
+target_link_libraries(leapfrog_bench PRIVATE driftwell_dynamics)

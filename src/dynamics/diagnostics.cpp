@@ -20,15 +20,15 @@ double greatest_sharpness(const Physics& physics, const uint8_t* types, std::spa
   for (int type = 0; type < kTypes; ++type) {
     weights[type] = physics.softening[type] > 0 ? physics.grid.position_unit / physics.softening[type] : 0;
   }
-  std::array<int64_t, Diagnostics::kBlockParticles> wide_types;  // A loop that mixes widths vectorises badly.
-  std::copy_n(types, forces.size(), wide_types.begin());
-  int64_t greatest = 0;  // Doubles that are not negative have the order of their bits.
+  std::array<double, Diagnostics::kBlockParticles> values;
+  for (size_t i = 0; i < forces.size(); ++i) values[i] = weights[types[i]];
+#pragma omp simd
   for (size_t i = 0; i < forces.size(); ++i) {
-    double weight = 0;
-    for (int type = 0; type < kTypes; ++type) weight = wide_types[i] == type ? weights[type] : weight;
-    const double x = forces[i].acceleration[0], y = forces[i].acceleration[1], z = forces[i].acceleration[2];
-    greatest = std::max(greatest, std::bit_cast<int64_t>((x * x + y * y + z * z) * (weight * weight)));
+    const auto weighted = [&](int axis) { return forces[i].acceleration[axis] * values[i]; };
+    values[i] = weighted(0) * weighted(0) + weighted(1) * weighted(1) + weighted(2) * weighted(2);
   }
+  int64_t greatest = 0;  // Doubles that are not negative have the order of their bits.
+  for (size_t i = 0; i < forces.size(); ++i) greatest = std::max(greatest, std::bit_cast<int64_t>(values[i]));
   return std::bit_cast<double>(greatest);
 }
 

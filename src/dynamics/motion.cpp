@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 
 #include "world/vectorized.h"
 
@@ -33,14 +34,22 @@ int64_t add_to(int64_t& value, int64_t change) {
 // Calls `move(i)`, which returns a negative number on failure, for each i in [begin, end).
 template <class Move>
 Motion::Offender move_each(size_t begin, size_t end, const Move& move) {
-  const int64_t last = vectorized([begin, end, &move] {
+  constexpr size_t kRun = 512;
+  return vectorized([&, begin, end]() -> Motion::Offender {
     const Move local = move;  // So that its captures cannot be among what it writes.
-    int64_t found = -1;
-#pragma omp simd reduction(max : found)
-    for (size_t i = begin; i < end; ++i) found = std::max(found, local(i) < 0 ? static_cast<int64_t>(i) : -1);
-    return found;
+    Motion::Offender offender;
+    for (size_t first = begin; first < end; first += kRun) {
+      const size_t count = std::min(kRun, end - first);
+      std::array<int64_t, kRun> results;
+#pragma omp simd
+      for (size_t k = 0; k < count; ++k) results[k] = local(first + k);
+      const auto last = results.begin() + count;
+      if (std::accumulate(results.begin(), last, int64_t{0}, std::bit_or{}) < 0) {
+        offender = first + (std::min_element(results.begin(), last) - results.begin());
+      }
+    }
+    return offender;
   });
-  return last < 0 ? std::nullopt : Motion::Offender(last);
 }
 
 double largest_size(double x, double y, double z) { return std::max(std::abs(x), std::max(std::abs(y), std::abs(z))); }
@@ -55,6 +64,12 @@ int64_t shared_exponent(double largest) {
 
 double power_of_two(int64_t exponent) { return std::bit_cast<double>((exponent + kExponentBias) << kMantissaBits); }
 
+// A word among bytes, at any address.
+template <class Word>
+struct [[gnu::packed, gnu::may_alias]] Loose {
+  Word word;
+};
+
 template <class Word>
 Motion::Offender round_kicks_to(std::span<const Force> forces, size_t begin, size_t end, double scale, Bytes& kicks) {
   const size_t stride = forces.size() * sizeof(Word);
@@ -67,7 +82,7 @@ Motion::Offender round_kicks_to(std::span<const Force> forces, size_t begin, siz
       const int64_t mantissa = nearest(fits ? kick * power_of_two(-exponent) : 0);
       const auto word =
           static_cast<Word>(mantissa << kExponentBitsInWord | (exponent >> kExponentBitsInWord * axis & 3));
-      std::memcpy(out + axis * stride + i * sizeof word, &word, sizeof word);
+      reinterpret_cast<Loose<Word>*>(out + axis * stride)[i].word = word;
     };
     store(0, x);
     store(1, y);
@@ -83,9 +98,7 @@ Motion::Offender kick_with(Particles& particles, size_t begin, size_t end, ByteV
   int64_t *vx = particles.velocity[0].data(), *vy = particles.velocity[1].data(), *vz = particles.velocity[2].data();
   return move_each(begin, end, [in = kicks.data(), stride, sign, vx, vy, vz](size_t i) {
     const auto load = [&](int axis) -> int32_t {
-      Word word;
-      std::memcpy(&word, in + axis * stride + i * sizeof word, sizeof word);
-      return word;
+      return reinterpret_cast<const Loose<Word>*>(in + axis * stride)[i].word;
     };
     const int32_t x = load(0), y = load(1), z = load(2);
     const int64_t exponent = (x & 3) | (y & 3) << kExponentBitsInWord | (z & 3) << 2 * kExponentBitsInWord;

@@ -6,6 +6,7 @@
 
 #include "world/chunks.h"
 #include "world/hilbert.h"
+#include "world/vectorized.h"
 
 namespace driftwell {
 namespace {
@@ -56,15 +57,29 @@ class Window {
     fill({}, 0, hilbert::kRootState, Key{});
   }
 
-  uint32_t entry(const GridVector& position) const {
-    const uint64_t x = (unsigned_coordinate(position[0]) >> shift_) - first_[0];
-    const uint64_t y = (unsigned_coordinate(position[1]) >> shift_) - first_[1];
-    const uint64_t z = (unsigned_coordinate(position[2]) >> shift_) - first_[2];
-    return entries_[(x | y | z) >> side_bits_ != 0 ? outside_ : cell(x, y, z)];
+  uint32_t entry(const GridVector& position) const { return entries_[cell_of(position[0], position[1], position[2])]; }
+
+  // The entry of each particle of a chunk.
+  void look_up(const Particles& particles, Chunk chunk, uint32_t* __restrict entries) const {
+    vectorized([&] {
+      const auto column = [&](int axis) { return &particles.position[axis][chunk.begin]; };
+      const int64_t *x = column(0), *y = column(1), *z = column(2);
+#pragma omp simd
+      for (size_t i = 0; i < chunk.size(); ++i) entries[i] = cell_of(x[i], y[i], z[i]);
+    });
+    for (size_t i = 0; i < chunk.size(); ++i) entries[i] = entries_[entries[i]];
   }
 
  private:
-  uint32_t cell(uint64_t x, uint64_t y, uint64_t z) const { return (z << side_bits_ | y) << side_bits_ | x; }
+  uint64_t cell(uint64_t x, uint64_t y, uint64_t z) const { return (z << side_bits_ | y) << side_bits_ | x; }
+
+  uint64_t cell_of(int64_t position_x, int64_t position_y, int64_t position_z) const {
+    const uint64_t x = (unsigned_coordinate(position_x) >> shift_) - first_[0];
+    const uint64_t y = (unsigned_coordinate(position_y) >> shift_) - first_[1];
+    const uint64_t z = (unsigned_coordinate(position_z) >> shift_) - first_[2];
+    const uint64_t inside = cell(x, y, z), outside = outside_;
+    return (x | y | z) >> side_bits_ != 0 ? outside : inside;
+  }
 
   // Fills in what the window shows of one cell of the octree.
   void fill(const Corner& corner, int level, uint8_t state, const Key& first_key) {
@@ -103,10 +118,10 @@ class Window {
   }
 
   const Cuts& cuts_;
-  int side_bits_;
-  int shift_ = 0;  // A cell is 2^shift_ wide.
+  int64_t side_bits_;
+  int64_t shift_ = 0;  // A cell is 2^shift_ wide.
   Corner first_{};
-  uint32_t outside_;
+  uint64_t outside_;
   std::vector<uint32_t> entries_;
 };
 
@@ -162,11 +177,12 @@ std::vector<Cuts::Stray> suspects(const Cuts& cuts, const Particles& particles, 
   const Window window = window_for(cuts, particles.size(), [&](size_t i) { return position_at(particles, i); });
   const auto parts = map_chunks(particles.size(), [&](Chunk chunk) {
     std::array<Cuts::Stray, kChunkParticles> found;
+    std::array<uint32_t, kChunkParticles> entries;
+    window.look_up(particles, chunk, entries.data());
     size_t count = 0;
-    for (size_t i = chunk.begin; i < chunk.end; ++i) {
-      const uint32_t entry = window.entry(position_at(particles, i));
-      found[count] = {static_cast<uint32_t>(i), entry};
-      count += entry != home;  // No branch: who strays is unpredictable.
+    for (size_t i = 0; i < chunk.size(); ++i) {
+      found[count] = {static_cast<uint32_t>(chunk.begin + i), entries[i]};
+      count += entries[i] != home;  // No branch: who strays is unpredictable.
     }
     return std::vector(found.begin(), found.begin() + count);
   });

@@ -14,6 +14,11 @@ constexpr std::array<uint64_t, 14> kSalt{0x6a09e667f3bcc908, 0xbb67ae8584caa73b,
                                          0xcbbb9d5dc1059ed8, 0x629a292a367cd507, 0x9159015a3070dd17, 0x152fecd8f70e5939,
                                          0x67332667ffc00b31, 0x8eb44a8768581511};
 
+// Hashing keeps the CPU busy and the memory idle, so it fetches the particles that its caller will most likely want
+// next. That is a block ahead (dynamics/leapfrog.cpp).
+constexpr size_t kLookAhead = 512;
+constexpr size_t kWordsInLine = 8;
+
 // The two halves of a full product, folded together. Each use takes its own pair of salts.
 template <size_t kUse>
 uint64_t mix(uint64_t a, uint64_t b) {
@@ -26,11 +31,15 @@ uint64_t mix(uint64_t a, uint64_t b) {
 std::string Digest::hex() const { return fmt::format("{:016x}{:016x}", high, low); }
 
 // Every field passes through two products before it is summed, so that changes to two particles cannot cancel.
-Tally tally(const Particles& particles, size_t begin, size_t end) {
+[[gnu::flatten]] Tally tally(const Particles& particles, size_t begin, size_t end) {
   const auto& position = particles.position;
   const auto& velocity = particles.velocity;
   Tally sum{.count = end - begin};
   for (size_t i = begin; i < end; ++i) {
+    if (i % kWordsInLine == 0 && i + kLookAhead < particles.size()) {
+      Particles::for_columns([i](const auto& column) { __builtin_prefetch(column.data() + i + kLookAhead); },
+                             particles);
+    }
     const uint64_t id = particles.id[i];
     const uint64_t who = mix<1>(mix<0>(id, std::bit_cast<uint64_t>(particles.mass[i])), id + particles.type[i]);
     const uint64_t x = mix<2>(position[0][i], velocity[0][i]);

@@ -2,7 +2,7 @@
 // block stores each column as bit-packed offsets from its least value.
 #include <algorithm>
 #include <bit>
-#include <cmath>
+#include <cfloat>
 #include <span>
 
 #include "world/chunks.h"
@@ -12,33 +12,59 @@
 namespace driftwell {
 namespace {
 
-// Headers cost a third of a byte a particle, and an outlier widens only its own block.
-constexpr size_t kBlockParticles = 256;
+// A full block deals its values out to this many streams of bits, whose words alternate, so that vector instructions
+// can work on all the streams at once. Each then fills a whole number of words. A shorter block has one stream.
+constexpr size_t kStreams = 8;
+constexpr size_t kBlockParticles = 64 * kStreams;
 // A block with more distinct masses than this stores them as a plain column.
 constexpr size_t kMostMasses = 16;
-// Any field up to this wide lies within one unaligned word. Wider ones take all 64 bits.
-constexpr unsigned kWidestField = 56;
 
-// Room for a block's column, and for the last word to be read or written whole.
-using ColumnBuffer = std::array<char, (kBlockParticles + 1) * sizeof(uint64_t)>;
+using Words = std::array<uint64_t, kBlockParticles + kStreams>;
+
+// Each value is stored as (value - base) >> shift, in `width` bits. The shift drops the zeros that single-precision
+// input leaves.
+struct Frame {
+  uint64_t base;
+  unsigned shift;
+  unsigned width;
+};
 
 size_t column_bytes(size_t count, unsigned width) { return (count * width + 7) / 8; }
 
 template <class T>
 int64_t to_word(T value) {
-  if constexpr (sizeof(T) == sizeof(int64_t)) return std::bit_cast<int64_t>(value);
-  return static_cast<int64_t>(value);
+  return std::bit_cast<int64_t>(value);
+}
+
+template <size_t kLanes, class T>
+void pack_bits(const T* __restrict values, size_t count, Frame frame, Words& words) {
+  std::fill_n(words.begin(), kLanes, 0);
+  for (size_t row = 0, bit = 0; row < count / kLanes; ++row, bit += frame.width) {
+    uint64_t* word = &words[bit / 64 * kLanes];
+#pragma omp simd
+    for (size_t lane = 0; lane < kLanes; ++lane) {
+      const uint64_t field = (to_word(values[row * kLanes + lane]) - frame.base) >> frame.shift;
+      word[lane] |= field << bit % 64;
+      word[kLanes + lane] = field >> 1 >> (63 - bit % 64);
+    }
+  }
+}
+
+template <size_t kLanes, class T>
+void unpack_bits(const Words& words, size_t count, Frame frame, T* __restrict values) {
+  const uint64_t mask = UINT64_MAX >> (64 - frame.width);
+  for (size_t row = 0, bit = 0; row < count / kLanes; ++row, bit += frame.width) {
+    const uint64_t* word = &words[bit / 64 * kLanes];
+#pragma omp simd
+    for (size_t lane = 0; lane < kLanes; ++lane) {
+      const uint64_t field = word[lane] >> bit % 64 | word[kLanes + lane] << 1 << (63 - bit % 64);
+      values[row * kLanes + lane] = std::bit_cast<T>(frame.base + ((field & mask) << frame.shift));
+    }
+  }
 }
 
 template <class T>
-T from_word(uint64_t word) {
-  if constexpr (sizeof(T) == sizeof(uint64_t)) return std::bit_cast<T>(word);
-  return static_cast<T>(word);
-}
-
-// Stores (value - base) >> shift in `width` bits. The shift drops the zeros that single-precision input leaves.
-template <class T>
-void put_column(Bytes& out, const T* values, size_t count, unsigned least_width = 0) {
+Frame frame_for(const T* values, size_t count) {
   int64_t low = INT64_MAX, high = INT64_MIN;
   uint64_t varying = 0;
   for (size_t i = 0; i < count; ++i) {
@@ -48,54 +74,53 @@ void put_column(Bytes& out, const T* values, size_t count, unsigned least_width 
   }
   const uint64_t base = low;
   const unsigned shift = varying == 0 ? 0 : std::countr_zero(varying);
-  unsigned width = std::max<unsigned>(least_width, std::bit_width((high - base) >> shift));
-  if (width > kWidestField) width = 64;
-  out.push_back(static_cast<char>(width));
-  out.push_back(static_cast<char>(shift));
-  out.append(reinterpret_cast<const char*>(&base), sizeof base);
-  if (width == 0) return;
+  return {base, shift, static_cast<unsigned>(std::bit_width((high - base) >> shift))};
+}
 
-  ColumnBuffer buffer;
-  uint64_t pending = 0;  // The bits of the last, unfinished byte.
-  for (size_t i = 0, bit = 0; i < count; ++i, bit += width) {
-    const uint64_t word = pending | (to_word(values[i]) - base) >> shift << bit % 8;
-    std::memcpy(&buffer[bit / 8], &word, sizeof word);
-    pending = width == 64 ? 0 : word >> ((bit % 8 + width) & ~7U);
-  }
-  out.append(buffer.data(), column_bytes(count, width));
+template <class T>
+void put_column(Bytes& out, const T* values, size_t count, unsigned least_width = 0) {
+  Frame frame = frame_for(values, count);
+  frame.width = std::max(frame.width, least_width);
+  out.push_back(static_cast<char>(frame.width));
+  out.push_back(static_cast<char>(frame.shift));
+  out.append(reinterpret_cast<const char*>(&frame.base), sizeof frame.base);
+  if (frame.width == 0) return;
+  alignas(64) Words words;
+  count == kBlockParticles ? pack_bits<kStreams>(values, count, frame, words)
+                           : pack_bits<1>(values, count, frame, words);
+  out.append(reinterpret_cast<const char*>(words.data()), column_bytes(count, frame.width));
 }
 
 template <class T>
 void get_column(ByteReader& in, T* values, size_t count) {
-  const unsigned width = in.get<uint8_t>();
-  const unsigned shift = in.get<uint8_t>();
-  const auto base = in.get<uint64_t>();
-  if (shift > 63 || (width > kWidestField && width != 64)) throw DataError("a packed column has a bad header");
-  const ByteView bytes = in.take(column_bytes(count, width));
-  ColumnBuffer buffer;
-  std::fill_n(std::copy(bytes.begin(), bytes.end(), buffer.begin()), sizeof(uint64_t), 0);
-  const uint64_t mask = width == 64 ? UINT64_MAX : (1ULL << width) - 1;
-  for (size_t i = 0, bit = 0; i < count; ++i, bit += width) {
-    uint64_t word;
-    std::memcpy(&word, &buffer[bit / 8], sizeof word);
-    values[i] = from_word<T>(base + ((word >> bit % 8 & mask) << shift));
-  }
+  Frame frame;
+  frame.width = in.get<uint8_t>();
+  frame.shift = in.get<uint8_t>();
+  frame.base = in.get<uint64_t>();
+  if (frame.shift > 63 || frame.width > 64) throw DataError("a packed column has a bad header");
+  if (frame.width == 0) return std::fill(values, values + count, std::bit_cast<T>(frame.base));
+  const ByteView bytes = in.take(column_bytes(count, frame.width));
+  alignas(64) Words words;
+  std::memcpy(words.data(), bytes.data(), bytes.size());
+  std::memset(reinterpret_cast<char*>(words.data()) + bytes.size(), 0, kStreams * sizeof words[0]);
+  count == kBlockParticles ? unpack_bits<kStreams>(words, count, frame, values)
+                           : unpack_bits<1>(words, count, frame, values);
 }
 
 // The number of distinct masses, those masses and a column of indices; or zero and a column of masses.
 void put_masses(Bytes& out, const double* masses, size_t count) {
   std::array<int64_t, kMostMasses> known;
-  std::array<uint8_t, kBlockParticles> indices;
+  std::array<int64_t, kBlockParticles> indices;
+  const auto end = indices.begin() + count;
+  std::fill(indices.begin(), end, -1);
   size_t distinct = 0;
-  for (size_t i = 0; i < count; ++i) {
-    size_t index = distinct;
-    for (size_t k = 0; k < distinct; ++k) index = known[k] == to_word(masses[i]) ? k : index;
-    if (index == kMostMasses) {
+  for (auto next = indices.begin(); (next = std::find(next, end, -1)) != end; ++distinct) {
+    if (distinct == kMostMasses) {
       out.push_back(0);
       return put_column(out, masses, count);
     }
-    if (index == distinct) known[distinct++] = to_word(masses[i]);
-    indices[i] = index;
+    const int64_t mass = known[distinct] = to_word(masses[next - indices.begin()]);
+    for (size_t i = 0; i < count; ++i) indices[i] = to_word(masses[i]) == mass ? distinct : indices[i];
   }
   out.push_back(static_cast<char>(distinct));
   out.append(reinterpret_cast<const char*>(known.data()), distinct * sizeof known[0]);
@@ -108,12 +133,31 @@ void get_masses(ByteReader& in, double* masses, size_t count) {
   if (distinct > kMostMasses) throw DataError("a packed block lists too many masses");
   std::array<double, kMostMasses> known;
   for (size_t k = 0; k < distinct; ++k) known[k] = in.get<double>();
-  std::array<uint8_t, kBlockParticles> indices;
+  std::array<uint64_t, kBlockParticles> indices;
   get_column(in, indices.data(), count);
   for (size_t i = 0; i < count; ++i) {
     if (indices[i] >= distinct) throw DataError("a packed particle has an unlisted mass");
     masses[i] = known[indices[i]];
   }
+}
+
+// Types go through a column of words, which vectorises better than one of bytes.
+void put_types(Bytes& out, const uint8_t* types, size_t count) {
+  std::array<int64_t, kBlockParticles> words;
+  std::copy_n(types, count, words.begin());
+  put_column(out, words.data(), count);
+}
+
+void get_types(ByteReader& in, uint8_t* types, size_t count) {
+  std::array<uint64_t, kBlockParticles> words;
+  get_column(in, words.data(), count);
+  std::copy_n(words.begin(), count, types);
+}
+
+bool sensible(const uint8_t* types, const double* masses, size_t count) {
+  int64_t senseless = 0;
+  for (size_t i = 0; i < count; ++i) senseless |= (types[i] >= kTypes) | !(masses[i] >= 0) | !(masses[i] <= DBL_MAX);
+  return senseless == 0;
 }
 
 Bytes pack_chunk(const Particles& particles, Chunk chunk) {
@@ -123,7 +167,7 @@ Bytes pack_chunk(const Particles& particles, Chunk chunk) {
   for (size_t at = chunk.begin; at < chunk.end; at += kBlockParticles) {
     const size_t count = std::min(kBlockParticles, chunk.end - at);
     put_column(out, &particles.id[at], count, 8);  // A byte a particle, so that `unpack` can bound their number.
-    put_column(out, &particles.type[at], count);
+    put_types(out, &particles.type[at], count);
     put_masses(out, &particles.mass[at], count);
     for (const auto& column : particles.position) put_column(out, &column[at], count);
     for (const auto& column : particles.velocity) put_column(out, &column[at], count);
@@ -136,14 +180,12 @@ void unpack_chunk(ByteView bytes, Chunk chunk, Particles& particles) {
   for (size_t at = chunk.begin; at < chunk.end; at += kBlockParticles) {
     const size_t count = std::min(kBlockParticles, chunk.end - at);
     get_column(in, &particles.id[at], count);
-    get_column(in, &particles.type[at], count);
+    get_types(in, &particles.type[at], count);
     get_masses(in, &particles.mass[at], count);
     for (auto& column : particles.position) get_column(in, &column[at], count);
     for (auto& column : particles.velocity) get_column(in, &column[at], count);
-    for (size_t i = at; i < at + count; ++i) {
-      if (particles.type[i] >= kTypes || !std::isfinite(particles.mass[i]) || particles.mass[i] < 0) {
-        throw DataError("packed particle {} has a senseless type or mass", particles.id[i]);
-      }
+    if (!sensible(&particles.type[at], &particles.mass[at], count)) {
+      throw DataError("a packed particle has a senseless type or mass");
     }
   }
   if (!in.done()) throw DataError("a packed chunk is too long");
@@ -175,7 +217,7 @@ Particles unpack(ByteView bytes) {
   if (!in.done()) throw DataError("bytes follow the packed particles");
   Particles particles;
   particles.resize(count);
-  for_chunks(count, [&](Chunk chunk) { unpack_chunk(chunks[chunk.index], chunk, particles); });
+  for_chunks(count, [&](Chunk chunk) { vectorized([&] { unpack_chunk(chunks[chunk.index], chunk, particles); }); });
   return particles;
 }
 

@@ -6,7 +6,7 @@ namespace driftwell {
 namespace {
 
 TEST(Packing, KeepsEveryBitAtAnySizeAndWidth) {
-  for (const size_t count : {0, 1, 2, 255, 256, 257, 8192, 20000}) {
+  for (const size_t count : {0, 1, 2, 511, 512, 513, 8192, 20000}) {
     for (const int bits : {0, 7, 30, 55, 56, 62}) {
       const Particles particles = random_particles(count, count + bits, bits, bits + 1);
       EXPECT_EQ(unpack(pack(particles)), particles) << count << " " << bits;
