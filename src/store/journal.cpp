@@ -29,9 +29,15 @@ Journal::Journal(Disk& disk, std::string name) : disk_(disk), name_(std::move(na
 void Journal::rewrite(ByteView record) {
   file_.reset();
   const std::vector<uint64_t> older = file_numbers(disk_, name_);
-  auto file = disk_.create(numbered_name(name_, older.empty() ? 1 : older.back() + 1));
-  append_frame(*file, Bytes(record));
-  file->sync();
+  const std::string name = numbered_name(name_, older.empty() ? 1 : older.back() + 1);
+  auto file = disk_.create(name);
+  try {
+    append_frame(*file, Bytes(record));
+    file->sync();
+  } catch (const DiskError&) {
+    disk_.remove(name);  // Or retries on a full disk would pile up files.
+    throw;
+  }
   for (const uint64_t number : older) disk_.remove(numbered_name(name_, number));
   file_ = std::move(file);
   appended_bytes_ = 0;

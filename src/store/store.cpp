@@ -160,11 +160,13 @@ void Store::Impl::write_bases(const Batch& bases) {
 void Store::Impl::write_changes(const Batch& changes) {
   if (changes.empty()) return;
   const std::lock_guard lock(log_mutex);
-  if (!log) log = open_file();
   const auto close_log = [&] {
     close_file(log->number(), log->size());
     log.reset();
   };
+  // Appends to a file that someone has deleted would succeed, and be in vain.
+  if (log && disk.size(slice_file_name(log->number())).value_or(0) < log->size()) close_log();
+  if (!log) log = open_file();
   try {
     append(*log, changes);
     if (log->size() < options.log_bytes) return;

@@ -1,0 +1,256 @@
+#include "store/store.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "env/memory_disk.h"
+#include "store/sample_run.h"
+
+namespace driftwell {
+namespace {
+
+constexpr RunId kRun = SampleRun::kRun;
+constexpr Store::Options kSmall{.fold_steps = 6, .log_bytes = 20'000};
+
+void tidy_all(Store& store, const SampleRun& run, uint64_t steps_retained, std::set<Step> kept = {}) {
+  const Step floor = run.version().step - std::min(steps_retained, run.version().step.value);
+  const Retention retention{run.version(), floor, std::move(kept)};
+  while (store.tidy(run.physics(), retention)) continue;
+}
+
+// Loads all that is listed, and returns how many of the loads failed.
+size_t load_all(Store& store, const Physics& physics) {
+  size_t failed = 0;
+  for (const Version& version : store.versions(kRun)) {
+    for (const SliceInfo& info : store.slices(version)) {
+      try {
+        EXPECT_EQ(tally(store.load(physics, info.slice, version).particles), info.tally);
+      } catch (const DataError&) {
+        EXPECT_FALSE(store.holds(info.slice, version));
+        ++failed;
+      }
+    }
+  }
+  return failed;
+}
+
+class StoreTest : public testing::Test {
+ protected:
+  StoreTest() { store.write(run.bases()); }
+
+  void advance(int steps, Epoch epoch = {1}) {
+    for (int i = 0; i < steps; ++i) store.write(run.step(epoch));
+  }
+  Particles load(const Version& version, std::optional<SliceState> start = std::nullopt) {
+    return store.load(run.physics(), 1, version, std::move(start)).particles;
+  }
+
+  SampleRun run{3, 90, 1};
+  MemoryDisk disk;
+  Store store{disk, kSmall};
+};
+
+TEST_F(StoreTest, RebuildsSlicesAfterARestart) {
+  advance(5);
+  MemoryDisk after_cut = disk.durable();
+  Store reopened(after_cut, {.read_only = true});
+  EXPECT_EQ(reopened.versions(kRun).size(), 6);
+  EXPECT_EQ(reopened.slices(run.version()), store.slices(run.version()));
+  EXPECT_EQ(reopened.load(run.physics(), 1, run.version()).particles, run.particles(1));
+}
+
+TEST_F(StoreTest, WritingAgainCostsNothingAndAMissingParentIsRefused) {
+  const auto first = run.step();
+  auto second = run.step();
+  EXPECT_THROW(store.write(second), DataError);
+  second.insert(second.begin(), first.begin(), first.end());
+  store.write(second);
+  const uint64_t written = disk.bytes_written();
+  store.write(second);
+  EXPECT_EQ(disk.bytes_written(), written);
+  second[0].info.tally.state.low++;
+  EXPECT_THROW(store.write(second), DataError);
+}
+
+TEST_F(StoreTest, AnAbandonedBranchStaysUntilTheFloorPassesIt) {
+  advance(2);
+  SampleRun abandoned = run;
+  store.write(abandoned.step(Epoch{1}));
+  advance(20, Epoch{2});
+  tidy_all(store, run, 19);
+  EXPECT_EQ(load(abandoned.version()), abandoned.particles(1));
+  tidy_all(store, run, 18);
+  EXPECT_FALSE(store.holds(1, abandoned.version()));
+  EXPECT_EQ(load(run.version()), run.particles(1));
+}
+
+TEST_F(StoreTest, ABaseMayComeWithoutItsPast) {
+  for (int i = 0; i < 3; ++i) run.step();
+  store.write(run.bases());
+  advance(1);
+  EXPECT_EQ(load(run.version()), run.particles(1));
+}
+
+TEST_F(StoreTest, RollsAnAncestorForwardAndIgnoresAnyOtherStart) {
+  const SliceState start = store.load(run.physics(), 1, run.version());
+  const std::string base_file = disk.list().at(0);
+  advance(3);
+  SliceState spoiled = start;
+  spoiled.particles.position[0][0]++;
+  EXPECT_EQ(load(run.version(), spoiled), run.particles(1));
+  EXPECT_EQ(load(run.version(), store.load(run.physics(), 2, run.version())), run.particles(1));
+  disk.remove(base_file);
+  EXPECT_EQ(load(run.version(), start), run.particles(1));
+  EXPECT_EQ(store.losses(), 0);
+}
+
+TEST_F(StoreTest, BlamesTheRecordThatMissesItsDigest) {
+  advance(1);
+  const Version good = run.version();
+  auto records = run.step();
+  records[1].payload = records[0].payload;
+  store.write(records);
+  advance(1);
+  EXPECT_THROW(load(run.version()), DataError);
+  EXPECT_FALSE(store.holds(1, records[1].info.version));
+  EXPECT_TRUE(store.holds(1, good));
+  EXPECT_EQ(store.losses(), 1);
+}
+
+TEST_F(StoreTest, LevelsOffAndKeepsWhatItIsTold) {
+  std::array<uint64_t, 2> most_bytes{};
+  for (int step = 1; step <= 600; ++step) {
+    advance(1);
+    tidy_all(store, run, 10, {Step{17}});
+    most_bytes[step > 300] = std::max(most_bytes[step > 300], disk.bytes_stored());
+    ASSERT_LT(disk.list().size(), 16);
+    ASSERT_LT(store.versions(kRun).size(), 24);
+  }
+  EXPECT_LE(most_bytes[1], most_bytes[0] * 5 / 4);
+  EXPECT_EQ(store.bytes_stored(), disk.bytes_stored());
+  EXPECT_EQ(store.slices({kRun, Step{17}, Epoch{1}}).size(), 3);
+  EXPECT_EQ(store.slices({kRun, Step{590}, Epoch{1}}).size(), 3);
+  EXPECT_EQ(load_all(store, run.physics()), 0);
+}
+
+TEST_F(StoreTest, ForgetsOtherRunsButAnIncomingStepZero) {
+  advance(2);
+  store.tidy(run.physics(), {});
+  EXPECT_EQ(store.versions(kRun).size(), 3);
+  store.tidy(run.physics(), {.settled = {kRun + 1}, .incoming_run = kRun});
+  EXPECT_EQ(store.versions(kRun), std::vector<Version>{{kRun}});
+  store.tidy(run.physics(), {.settled = {kRun + 1}});
+  EXPECT_TRUE(store.versions(kRun).empty());
+}
+
+TEST_F(StoreTest, GoesOnAfterAFullDiskAndALostLog) {
+  advance(1);
+  const auto records = run.step();
+  disk.set_health(MemoryDisk::Health::full);
+  EXPECT_THROW(store.write(records), DiskError);
+  EXPECT_FALSE(store.holds(1, run.version()));
+  disk.set_health(MemoryDisk::Health::good);
+  store.write(records);
+
+  disk.remove(disk.list().back());
+  store.write(run.bases());
+  advance(1);
+  EXPECT_EQ(load(run.version()), run.particles(1));
+}
+
+TEST_F(StoreTest, ADeleteDuringALoadIsNoLoss) {
+  std::atomic<bool> done = false;
+  std::thread reader([&, physics = run.physics()] {
+    while (!done) {
+      load_all(store, physics);
+      store.scrub(1 << 16);
+    }
+  });
+  for (int step = 0; step < 1500; ++step) {
+    advance(1);
+    tidy_all(store, run, 2);
+  }
+  done = true;
+  reader.join();
+  EXPECT_EQ(store.losses(), 0);
+}
+
+TEST(Store, SpreadsLargeFoldsOverTheSteps) {
+  SampleRun run(4, 120'000, 2);
+  MemoryDisk disk;
+  Store store(disk, {.fold_steps = 8});
+  store.write(run.bases());
+  size_t folds = 0;
+  for (int step = 0; step < 25; ++step) {
+    store.write(run.step());
+    const size_t files = disk.list().size();
+    tidy_all(store, run, 100);
+    EXPECT_LE(disk.list().size() - files, 1);
+    folds += disk.list().size() - files;
+  }
+  EXPECT_EQ(folds, 4 * 24 / 8);
+}
+
+TEST(Store, APowerCutAtAnyOperationLosesNothingRetained) {
+  const SampleRun start(3, 60, 3);
+  for (uint64_t seed = 0; seed < 450; ++seed) {
+    SampleRun run = start;
+    MemoryDisk disk;
+    std::vector<Version> written;
+    disk.fail_after(seed / 3);
+    try {
+      Store store(disk, kSmall);
+      for (store.write(run.bases());; store.write(run.step())) {
+        written.push_back(run.version());
+        tidy_all(store, run, 3, {Step{4}});
+      }
+    } catch (const DiskError&) {
+      disk.set_health(MemoryDisk::Health::good);
+    }
+    disk.power_cut(seed);
+
+    Store store(disk, kSmall);
+    for (const Version& version : written) {
+      if (version.step + 3 < written.back().step && version.step != Step{4}) continue;
+      ASSERT_EQ(store.slices(version).size(), 3) << "seed " << seed << ", step " << version.step.value;
+    }
+    ASSERT_EQ(load_all(store, run.physics()), 0) << "seed " << seed;
+  }
+}
+
+TEST(Store, DamageIsFoundAndNeverServed) {
+  const SampleRun start(3, 60, 4);
+  uint64_t losses = 0;
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    SampleRun run = start;
+    MemoryDisk disk;
+    Store store(disk, kSmall);
+    store.write(run.bases());
+    for (int step = 0; step < 12; ++step) {
+      store.write(run.step());
+      tidy_all(store, run, 100);
+    }
+    seed % 8 == 0 ? disk.lose_file(seed) : disk.corrupt(seed);
+    MemoryDisk same = disk;
+    Store reopened(same, kSmall);
+    load_all(reopened, run.physics());
+
+    // What a scrub leaves listed is sound, and would be found after a restart too.
+    store.scrub(SIZE_MAX);
+    losses += store.losses();
+    for (const Version& version : store.versions(kRun)) {
+      for (const SliceInfo& info : store.slices(version)) ASSERT_TRUE(reopened.holds(info.slice, version)) << seed;
+    }
+    ASSERT_EQ(load_all(store, run.physics()), 0) << seed;
+
+    store.write(run.bases());
+    store.scrub(SIZE_MAX);
+    ASSERT_EQ(store.slices(run.version()).size(), 3) << seed;
+  }
+  EXPECT_GT(losses, 200);
+}
+
+}  // namespace
+}  // namespace driftwell
