@@ -34,6 +34,7 @@ class StepPrinter {
   void clear_progress();
 
  private:
+  void print_text(const pb::Commit& commit);
   void warn_if_coarse(const pb::Commit& commit);
   void draw_progress(const pb::Commit& commit);
   double time_of(const pb::Commit& commit) const;

@@ -6,11 +6,6 @@
 
 namespace driftwell {
 
-double Units::G() const {
-  constexpr double kGravityCgs = 6.672e-8;  // GADGET-2's value, which gives 43007.1 in its units.
-  return kGravityCgs * mass_g / (length_cm * velocity_cm_s * velocity_cm_s);
-}
-
 std::string Units::encode() const { return fmt::format("{} {} {}", length_cm, mass_g, velocity_cm_s); }
 
 Units Units::decode(const std::string& text) {

@@ -11,9 +11,6 @@ struct Units {
   double mass_g = 1.989e43;
   double velocity_cm_s = 1e5;
 
-  // The gravitational constant in these units.
-  double G() const;
-
   // The text that a run keeps under the label `kLabel`. Empty or senseless text decodes to the default.
   static constexpr const char* kLabel = "units";
   std::string encode() const;

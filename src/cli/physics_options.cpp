@@ -1,0 +1,84 @@
+#include "cli/physics_options.h"
+
+#include <charconv>
+
+#include "base/errors.h"
+
+namespace driftwell {
+namespace {
+
+double parse_number(const std::string& flag, std::string_view text) {
+  const std::string_view digits = text.starts_with('+') ? text.substr(1) : text;
+  double value = 0;
+  const auto parsed = std::from_chars(digits.data(), digits.data() + digits.size(), value);
+  if (parsed.ec != std::errc() || parsed.ptr != digits.data() + digits.size()) {
+    throw InputError("{} takes a number, not '{}'", flag, text);
+  }
+  return value;
+}
+
+}  // namespace
+
+std::array<double, kTypes> parse_softening(const std::string& text) {
+  std::vector<double> lengths;
+  for (size_t begin = 0; begin <= text.size();) {
+    const size_t end = std::min(text.find(',', begin), text.size());
+    lengths.push_back(parse_number("--softening", CLI::detail::trim_copy(text.substr(begin, end - begin))));
+    begin = end + 1;
+  }
+  if (lengths.size() != 1 && lengths.size() != kTypes) {
+    throw InputError("--softening takes one length, or six with commas (one for each type), not {}", lengths.size());
+  }
+  std::array<double, kTypes> softening{};
+  for (size_t type = 0; type < kTypes; ++type) softening[type] = lengths[type % lengths.size()];
+  return softening;
+}
+
+Kernel parse_kernel(const std::string& text) {
+  if (text != "spline" && text != "plummer") throw InputError("--kernel is spline or plummer, not '{}'", text);
+  return text == "spline" ? Kernel::spline : Kernel::plummer;
+}
+
+CLI::Validator whole_number(uint64_t least, uint64_t most) {
+  const auto check = [=](std::string& text) {
+    uint64_t value = 0;
+    const auto parsed = std::from_chars(text.data(), text.data() + text.size(), value);
+    // CLI11 would read a leading zero as octal.
+    const bool plain = parsed.ec == std::errc() && text == std::to_string(value);
+    if (plain && value >= least && value <= most) return std::string();
+    return fmt::format("'{}' is not a whole number from {} to {}", text, least, most);
+  };
+  return {check, ""};
+}
+
+CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
+  const auto add_text = [&](const char* flag, const char* placeholder, const char* help, auto store) {
+    command.add_option_function<std::string>(flag, store, help)->type_name(placeholder)->group("Physics");
+  };
+  const auto add_number = [&](const char* flag, const char* placeholder, const char* help, std::optional<double>& value) {
+    add_text(flag, placeholder, help, [flag, &value](const std::string& text) { value = parse_number(flag, text); });
+  };
+  CLI::Option* option =
+      command.add_option("--ic", ic, "A GADGET or Tipsy file, or a model: merger, plummer or collapse, as in merger:n=2e6,seed=1")
+          ->type_name("IC");
+  add_text("--softening", "E", "Plummer-equivalent length: one, or six with commas, one for each type",
+           [this](const std::string& text) { choices.softening = parse_softening(text); });
+  add_number("--dt", "D", "The time step; negative runs time backward", choices.dt);
+  add_number("--G", "G", "The gravitational constant; 43007.1 in kpc, 1e10 solar masses and km/s", choices.G);
+  add_text("--kernel", "NAME", "The softening kernel: spline (the default) or plummer",
+           [this](const std::string& text) { choices.kernel = parse_kernel(text); });
+  add_number("--accuracy", "A", "The median relative force error not to exceed (default 1e-3)", choices.accuracy);
+  command.add_flag("--gas-as-collisionless", choices.gas_as_collisionless, "Accept gas, and give it gravity alone")
+      ->group("Physics");
+  add_number("--unit-length", "CM", "Labels snapshots (default: the input's, or a kiloparsec)", choices.unit_length_cm);
+  add_number("--unit-mass", "GRAMS", "Labels snapshots (default: the input's, or 1e10 solar masses)", choices.unit_mass_g);
+  add_number("--unit-velocity", "CM/S", "Labels snapshots (default: the input's, or 1 km/s)", choices.unit_velocity_cm_s);
+  return option;
+}
+
+InitialConditions PhysicsOptions::resolve() const {
+  if (ic.empty()) throw InputError("--ic must name a file or a built-in model");
+  return open_initial_conditions(ic, choices);
+}
+
+}  // namespace driftwell

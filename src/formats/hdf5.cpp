@@ -1,0 +1,202 @@
+#include "formats/hdf5.h"
+
+#include <array>
+#include <atomic>
+
+namespace driftwell::hdf5 {
+namespace {
+
+#ifndef H5_HAVE_THREADSAFE
+#error "Snapshots are written from several threads, so HDF5 must be built thread-safe, as Debian's is."
+#endif
+
+constexpr hsize_t kChunkRows = 1 << 14;
+constexpr size_t kMemoryFileIncrement = 1 << 20;
+constexpr hssize_t kMostAttributeValues = 1 << 16;
+
+// The library prints its errors unless each thread tells it not to.
+void silence() { H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr); }
+
+[[noreturn]] void throw_last_error() {
+  std::string reason = "unknown HDF5 error";
+  const auto keep_innermost = [](unsigned depth, const H5E_error2_t* error, void* text) -> herr_t {
+    if (depth == 0 && error->desc != nullptr) *static_cast<std::string*>(text) = error->desc;
+    return 0;
+  };
+  H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, keep_innermost, &reason);
+  std::erase(reason, '\n');
+  throw DataError("{}", reason);
+}
+
+template <class Status>
+Status checked(Status status) {
+  if (status < 0) throw_last_error();
+  return status;
+}
+
+template <class T>
+hid_t native_type() {
+  if constexpr (std::is_same_v<T, double>) return H5T_NATIVE_DOUBLE;
+  if constexpr (sizeof(T) == 8) return std::is_signed_v<T> ? H5T_NATIVE_INT64 : H5T_NATIVE_UINT64;
+  return std::is_signed_v<T> ? H5T_NATIVE_INT32 : H5T_NATIVE_UINT32;
+}
+
+// Locks fail on many cluster file systems, and nobody else knows the name of a file while it is being written.
+Handle access_without_locks() {
+  silence();
+  Handle access(H5Pcreate(H5P_FILE_ACCESS));
+  checked(H5Pset_file_locking(access.id(), false, true));
+  return access;
+}
+
+int rank_for(size_t columns) { return columns == 1 ? 1 : 2; }
+
+template <class T>
+void write_values(const Handle& object, const std::string& name, const Handle& space, const T* values) {
+  const Handle attribute(H5Acreate2(object.id(), name.c_str(), native_type<T>(), space.id(), H5P_DEFAULT, H5P_DEFAULT));
+  checked(H5Awrite(attribute.id(), native_type<T>(), values));
+}
+
+}  // namespace
+
+Handle::Handle(hid_t id) : id_(checked(id)) {}
+
+Handle::~Handle() {
+  if (is_open()) H5Idec_ref(id_);
+}
+
+void Handle::close() {
+  if (is_open()) checked(H5Idec_ref(std::exchange(id_, H5I_INVALID_HID)));
+}
+
+bool is_file(const std::filesystem::path& path) {
+  silence();
+  return H5Fis_hdf5(path.c_str()) > 0;
+}
+
+Handle open_file(const std::filesystem::path& path, bool writable) {
+  return Handle(H5Fopen(path.c_str(), writable ? H5F_ACC_RDWR : H5F_ACC_RDONLY, access_without_locks().id()));
+}
+
+Handle create_file(const std::filesystem::path& path) {
+  return Handle(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access_without_locks().id()));
+}
+
+Handle create_file_in_memory() {
+  static std::atomic<uint64_t> made = 0;  // The library tells open files apart by name, even these.
+  const Handle access = access_without_locks();
+  checked(H5Pset_fapl_core(access.id(), kMemoryFileIncrement, false));
+  return Handle(H5Fcreate(fmt::format("/dev/null/{}", made++).c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access.id()));
+}
+
+Bytes file_image(const Handle& file) {
+  checked(H5Fflush(file.id(), H5F_SCOPE_LOCAL));
+  Bytes image(checked(H5Fget_file_image(file.id(), nullptr, 0)), '\0');
+  checked(H5Fget_file_image(file.id(), image.data(), image.size()));
+  return image;
+}
+
+bool has_child(const Handle& parent, const std::string& name) {
+  return checked(H5Lexists(parent.id(), name.c_str(), H5P_DEFAULT)) > 0;
+}
+
+Handle open_child(const Handle& parent, const std::string& name) {
+  return Handle(H5Oopen(parent.id(), name.c_str(), H5P_DEFAULT));
+}
+
+Handle create_group(const Handle& parent, const std::string& name) {
+  silence();
+  return Handle(H5Gcreate2(parent.id(), name.c_str(), H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT));
+}
+
+template <class T>
+std::vector<T> read_attribute(const Handle& object, const std::string& name) {
+  if (checked(H5Aexists(object.id(), name.c_str())) == 0) return {};
+  const Handle attribute(H5Aopen(object.id(), name.c_str(), H5P_DEFAULT));
+  const hssize_t count = checked(H5Sget_simple_extent_npoints(Handle(H5Aget_space(attribute.id())).id()));
+  std::vector<T> values(std::min(count, kMostAttributeValues));
+  if (count > kMostAttributeValues || (count > 0 && H5Aread(attribute.id(), native_type<T>(), values.data()) < 0)) {
+    throw DataError("the attribute {} is not a short list of numbers", name);
+  }
+  return values;
+}
+
+template <class T>
+void write_attribute(const Handle& object, const std::string& name, const std::vector<T>& values) {
+  const hsize_t count = values.size();
+  write_values(object, name, Handle(H5Screate_simple(1, &count, nullptr)), values.data());
+}
+
+template <class T>
+void write_scalar(const Handle& object, const std::string& name, T value) {
+  write_values(object, name, Handle(H5Screate(H5S_SCALAR)), &value);
+}
+
+Table::Table(const Handle& group, const std::string& name) : dataset_(H5Dopen2(group.id(), name.c_str(), H5P_DEFAULT)) {
+  const Handle space(H5Dget_space(dataset_.id()));
+  const int rank = checked(H5Sget_simple_extent_ndims(space.id()));
+  if (rank != 1 && rank != 2) throw DataError("{} has {} dimensions", name, rank);
+  std::array<hsize_t, 2> shape{0, 1};
+  checked(H5Sget_simple_extent_dims(space.id(), shape.data(), nullptr));
+  rows_ = shape[0];
+  columns_ = shape[1];
+}
+
+template <class T>
+Table Table::create(const Handle& group, const std::string& name, size_t rows, size_t columns, bool can_grow) {
+  const std::array<hsize_t, 2> shape{rows, columns}, limit{H5S_UNLIMITED, columns}, chunk{kChunkRows, columns};
+  const Handle space(H5Screate_simple(rank_for(columns), shape.data(), can_grow ? limit.data() : nullptr));
+  const Handle layout(H5Pcreate(H5P_DATASET_CREATE));
+  checked(H5Pset_obj_track_times(layout.id(), false));  // So that equal snapshots are equal files.
+  if (can_grow) checked(H5Pset_chunk(layout.id(), rank_for(columns), chunk.data()));
+  Handle dataset(H5Dcreate2(group.id(), name.c_str(), native_type<T>(), space.id(), H5P_DEFAULT, layout.id(), H5P_DEFAULT));
+  return Table(std::move(dataset), rows, columns);
+}
+
+bool Table::holds_integers() const { return H5Tget_class(Handle(H5Dget_type(dataset_.id())).id()) == H5T_INTEGER; }
+
+bool Table::is_signed() const { return H5Tget_sign(Handle(H5Dget_type(dataset_.id())).id()) == H5T_SGN_2; }
+
+std::pair<Handle, Handle> Table::select(size_t first_row, size_t values) const {
+  silence();
+  const std::array<hsize_t, 2> start{first_row, 0}, shape{values / columns_, columns_};
+  Handle in_file(H5Dget_space(dataset_.id()));
+  checked(H5Sselect_hyperslab(in_file.id(), H5S_SELECT_SET, start.data(), nullptr, shape.data(), nullptr));
+  Handle in_memory(H5Screate_simple(rank_for(columns_), shape.data(), nullptr));
+  return {std::move(in_memory), std::move(in_file)};
+}
+
+template <class T>
+void Table::read(size_t first_row, std::span<T> values) const {
+  const auto [in_memory, in_file] = select(first_row, values.size());
+  checked(H5Dread(dataset_.id(), native_type<T>(), in_memory.id(), in_file.id(), H5P_DEFAULT, values.data()));
+}
+
+template <class T>
+void Table::write(size_t first_row, std::span<const T> values) {
+  grow_to(first_row + values.size() / columns_);
+  const auto [in_memory, in_file] = select(first_row, values.size());
+  checked(H5Dwrite(dataset_.id(), native_type<T>(), in_memory.id(), in_file.id(), H5P_DEFAULT, values.data()));
+}
+
+void Table::grow_to(size_t rows) {
+  if (rows <= rows_) return;
+  const std::array<hsize_t, 2> shape{rows, columns_};
+  checked(H5Dset_extent(dataset_.id(), shape.data()));
+  rows_ = rows;
+}
+
+#define DRIFTWELL_INSTANTIATE(T)                                                                \
+  template std::vector<T> read_attribute<T>(const Handle&, const std::string&);                 \
+  template void write_attribute<T>(const Handle&, const std::string&, const std::vector<T>&);   \
+  template void write_scalar<T>(const Handle&, const std::string&, T);                          \
+  template Table Table::create<T>(const Handle&, const std::string&, size_t, size_t, bool);     \
+  template void Table::read<T>(size_t, std::span<T>) const;                                     \
+  template void Table::write<T>(size_t, std::span<const T>);
+DRIFTWELL_INSTANTIATE(double)
+DRIFTWELL_INSTANTIATE(int64_t)
+DRIFTWELL_INSTANTIATE(uint64_t)
+DRIFTWELL_INSTANTIATE(int32_t)
+DRIFTWELL_INSTANTIATE(uint32_t)
+
+}  // namespace driftwell::hdf5

@@ -1,0 +1,206 @@
+#include "formats/initial_conditions.h"
+
+#include <spdlog/spdlog.h>
+#include <tbb/parallel_for.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+
+#include "formats/duplicate_finder.h"
+#include "formats/snapshot_reader.h"
+#include "formats/survey.h"
+#include "world/chunks.h"
+
+namespace driftwell {
+namespace {
+
+constexpr double kFinestAccuracy = 1e-5;  // Forces are summed in single precision.
+constexpr double kCoarsestAccuracy = 0.1;
+constexpr double kGridKeptWithinFactor = 16;  // Of the softening, dt and G for which an export's grid was chosen.
+
+using TypeSet = std::array<bool, kTypes>;
+
+double positive(const char* flag, double value) {
+  if (!(value > 0) || !std::isfinite(value)) throw InputError("{} must be positive and finite, not {}", flag, value);
+  return value;
+}
+
+// All but the grid.
+Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physics>& defaults, const TypeSet& present) {
+  const char* missing = !choices.softening ? "--softening" : !choices.dt ? "--dt" : !choices.G ? "--G" : nullptr;
+  if (missing && !defaults) throw InputError("{} is required: a file needs --softening, --dt and --G", missing);
+  const Physics given = defaults.value_or(Physics{});
+  Physics physics{.softening = choices.softening.value_or(given.softening),
+                  .dt = choices.dt.value_or(given.dt),
+                  .G = positive("--G", choices.G.value_or(given.G)),
+                  .kernel = choices.kernel.value_or(given.kernel),
+                  .accuracy = choices.accuracy.value_or(given.accuracy)};
+  for (int type = 0; type < kTypes; ++type) {
+    double& softening = physics.softening[type];
+    if (!std::isfinite(softening) || softening < 0 || (present[type] && softening == 0)) {
+      throw InputError("--softening must be positive and finite, and is {} for type {}", softening, type);
+    }
+    if (!present[type]) softening = 0;
+  }
+  if (physics.dt == 0 || !std::isfinite(physics.dt)) throw InputError("--dt must be finite and not 0, and is {}", physics.dt);
+  if (!(physics.accuracy >= kFinestAccuracy && physics.accuracy <= kCoarsestAccuracy)) {
+    throw InputError("--accuracy must be from {} to {}, not {}", kFinestAccuracy, kCoarsestAccuracy, physics.accuracy);
+  }
+  return physics;
+}
+
+Units settle_units(const PhysicsChoices& choices, const Units& defaults) {
+  return {positive("--unit-length", choices.unit_length_cm.value_or(defaults.length_cm)),
+          positive("--unit-mass", choices.unit_mass_g.value_or(defaults.mass_g)),
+          positive("--unit-velocity", choices.unit_velocity_cm_s.value_or(defaults.velocity_cm_s))};
+}
+
+void read_model(const Model& model, const Grid& grid, const InitialConditions::Sink& sink) {
+  const size_t block_size = model.count() / model.blocks() + 1;
+  const size_t blocks_a_task = std::max<size_t>(1, kChunkParticles / block_size);
+  const size_t tasks = std::max<size_t>(1, InitialConditions::kChunkSize / (blocks_a_task * block_size));
+  for (size_t first = 0; first < model.blocks(); first += tasks * blocks_a_task) {
+    std::vector<Particles> parts(tasks);
+    tbb::parallel_for(size_t{0}, tasks, [&](size_t task) {
+      const size_t begin = first + task * blocks_a_task;
+      parts[task].reserve(blocks_a_task * block_size);
+      for (size_t block = begin; block < std::min(model.blocks(), begin + blocks_a_task); ++block) {
+        model.generate(grid, block, parts[task]);
+      }
+    });
+    Particles chunk;
+    chunk.reserve(tasks * blocks_a_task * block_size);
+    for (const Particles& part : parts) chunk.append(part);
+    sink(std::move(chunk));
+  }
+}
+
+InitialConditions open_model(const std::string& ic, const PhysicsChoices& choices) {
+  if (choices.G) positive("--G", *choices.G);
+  const std::shared_ptr<const Model> model = Model::parse(ic, choices.G);
+  TypeSet present{};
+  for (int type = 0; type < kTypes; ++type) present[type] = model->defaults().softening[type] > 0;
+  Physics physics = settle_physics(choices, model->defaults(), present);
+  physics.grid = choose_grid(model->extent(), physics);
+  return {.physics = physics,
+          .units = settle_units(choices, {}),
+          .count = model->count(),
+          .model = model,
+          .read = [model, grid = physics.grid](const auto& sink) { read_model(*model, grid, sink); }};
+}
+
+// Nothing if a value is off the grid. With `restore` it undoes what SnapshotWriter did, and always gives particles.
+std::optional<Particles> put_on_grid(const Batch& batch, const Grid& grid, bool restore) {
+  Particles particles{.id = batch.id, .type = std::vector<uint8_t>(batch.size(), batch.type), .mass = batch.mass};
+  particles.resize(batch.size());
+  std::atomic<bool> fits = true;
+  const auto settle = [&](std::optional<int64_t> rounded, size_t i, size_t column) {
+    if (!rounded) fits = false;
+    const uint64_t residual = restore && !batch.residual.empty() ? batch.residual[kResidualColumns * i + column] : 0;
+    return static_cast<int64_t>(static_cast<uint64_t>(rounded.value_or(0)) + residual);
+  };
+  for_chunks(batch.size(), [&](Chunk chunk) {
+    for (size_t i = chunk.begin; i < chunk.end; ++i) {
+      for (int axis = 0; axis < 3; ++axis) {
+        particles.position[axis][i] = settle(position_on_grid(grid, axis, batch.position[3 * i + axis]), i, axis);
+        particles.velocity[axis][i] = settle(velocity_on_grid(grid, batch.velocity[3 * i + axis]), i, 3 + axis);
+      }
+    }
+  });
+  return fits || restore ? std::optional(std::move(particles)) : std::nullopt;
+}
+
+bool suits_same_grid(const Physics& a, const Physics& b) {
+  const auto near = [](double x, double y) { return x <= y * kGridKeptWithinFactor && y <= x * kGridKeptWithinFactor; };
+  return std::equal(a.softening.begin(), a.softening.end(), b.softening.begin(), near) &&
+         near(std::abs(a.dt), std::abs(b.dt)) && near(a.G, b.G);
+}
+
+// Changes with any value in the batches, but not with the order of the batches.
+uint64_t fingerprint(const Batch& batch) {
+  const auto of = [](const auto& values) {
+    return checksum({reinterpret_cast<const char*>(values.data()), values.size() * sizeof(values[0])});
+  };
+  return batch.type + of(batch.id) + 3 * of(batch.mass) + 5 * of(batch.position) + 7 * of(batch.velocity) + 9 * of(batch.residual);
+}
+
+// What a first pass over a file finds.
+struct Inspection {
+  Survey survey;
+  uint64_t fingerprint = 0;
+  bool unedited_export = false;
+};
+
+Inspection inspect(const SnapshotReader& reader, const std::string& ic) {
+  const std::optional<Provenance>& provenance = reader.header().provenance;
+  Inspection found;
+  DuplicateFinder duplicates;
+  Tally restored;
+  reader.read([&](const Batch& batch) {
+    found.survey.add(batch);
+    found.fingerprint += fingerprint(batch);
+    duplicates.add(batch.id);
+    if (provenance) restored += tally(*put_on_grid(batch, provenance->physics.grid, true));
+  });
+  if (const auto id = duplicates.find()) throw InputError("{}: duplicate particle ID {}: IDs must be unique", ic, *id);
+  found.unedited_export = provenance && restored.state == provenance->digest;
+  return found;
+}
+
+std::vector<Key> sample_keys(Survey& survey, const Grid& grid) {
+  std::vector<Key> keys;
+  for (const Survey::Specimen& specimen : survey.specimens()) {
+    GridVector position{};
+    for (int axis = 0; axis < 3; ++axis) position[axis] = position_on_grid(grid, axis, specimen.position[axis]).value_or(0);
+    keys.push_back(key_of(position, specimen.id));
+  }
+  std::sort(keys.begin(), keys.end());
+  return keys;
+}
+
+InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices) {
+  const SnapshotReader reader(ic);
+  const SnapshotHeader& header = reader.header();
+  const std::optional<Physics> exported = header.provenance ? std::optional(header.provenance->physics) : std::nullopt;
+  const bool gas_accepted_before = exported && exported->softening[0] > 0;
+  if (header.counts[0] > 0 && !choices.gas_as_collisionless && !gas_accepted_before) {
+    throw InputError("{}: it has {} gas particles, and Driftwell has gravity only; pass --gas-as-collisionless to take them so",
+                     ic, header.counts[0]);
+  }
+  TypeSet present{};
+  for (int type = 0; type < kTypes; ++type) present[type] = header.counts[type] > 0;
+  InitialConditions initial{.physics = settle_physics(choices, exported, present),
+                            .start_time = header.time,
+                            .units = settle_units(choices, header.units.value_or(Units{}))};
+
+  Inspection found = inspect(reader, ic);
+  const Extent extent = found.survey.extent();
+  const bool restore = found.unedited_export && suits_same_grid(initial.physics, *exported);
+  const Grid grid = initial.physics.grid = restore ? exported->grid : choose_grid(extent, initial.physics);
+  if (exported && !found.unedited_export) spdlog::info("{} was edited after its export, and is taken as it now reads", ic);
+  initial.count = extent.count;
+  initial.sample = sample_keys(found.survey, grid);
+  initial.read = [reader, ic, grid, restore, expected = found.fingerprint](const InitialConditions::Sink& sink) {
+    const InputError changed("{}: it changed while it was being read", ic);
+    uint64_t seen = 0;
+    reader.read([&](const Batch& batch) {
+      seen += fingerprint(batch);
+      std::optional<Particles> particles = put_on_grid(batch, grid, restore);
+      if (!particles) throw InputError(changed);
+      sink(std::move(*particles));
+    });
+    if (seen != expected) throw InputError(changed);
+  };
+  return initial;
+}
+
+}  // namespace
+
+InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices) {
+  std::error_code ignored;
+  const bool meant_as_model = ic.find(':') != std::string::npos && ic.find('/') > ic.find(':') && !std::filesystem::exists(ic, ignored);
+  return is_model(ic) || meant_as_model ? open_model(ic, choices) : open_file(ic, choices);
+}
+
+}  // namespace driftwell

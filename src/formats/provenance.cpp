@@ -1,0 +1,59 @@
+#include "formats/provenance.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace driftwell {
+namespace {
+
+constexpr const char* kGroup = "Driftwell";
+
+// Calls `visit(name, values)` for each group of doubles in the physics.
+template <class Visit>
+void for_each_number(Physics& physics, const Visit& visit) {
+  visit("Softening", std::span<double>(physics.softening));
+  visit("TimeStep", std::span(&physics.dt, 1));
+  visit("G", std::span(&physics.G, 1));
+  visit("Accuracy", std::span(&physics.accuracy, 1));
+  visit("PositionOrigin", std::span<double>(physics.grid.position_origin));
+  visit("PositionUnit", std::span(&physics.grid.position_unit, 1));
+  visit("VelocityUnit", std::span(&physics.grid.velocity_unit, 1));
+  visit("MassScale", std::span(&physics.grid.mass_scale, 1));
+}
+
+}  // namespace
+
+void write_provenance(const hdf5::Handle& file, const Provenance& provenance) {
+  const hdf5::Handle group = hdf5::create_group(file, kGroup);
+  Physics physics = provenance.physics;
+  for_each_number(physics, [&](const char* name, std::span<double> values) {
+    if (values.size() == 1) return hdf5::write_scalar(group, name, values[0]);
+    hdf5::write_attribute(group, name, std::vector(values.begin(), values.end()));
+  });
+  hdf5::write_scalar<uint32_t>(group, "PlummerKernel", physics.kernel == Kernel::plummer);
+  hdf5::write_scalar(group, "PhysicsVersion", physics.version);
+  hdf5::write_scalar(group, "Step", provenance.step);
+  hdf5::write_attribute<uint64_t>(group, "Digest", {provenance.digest.high, provenance.digest.low});
+}
+
+std::optional<Provenance> read_provenance(const hdf5::Handle& file) {
+  if (!hdf5::has_child(file, kGroup)) return std::nullopt;
+  const hdf5::Handle group = hdf5::open_child(file, kGroup);
+  Physics physics;
+  bool sound = true;
+  for_each_number(physics, [&](const char* name, std::span<double> values) {
+    const auto read = hdf5::read_attribute<double>(group, name);
+    sound &= read.size() == values.size() && std::all_of(read.begin(), read.end(), [](double x) { return std::isfinite(x); });
+    if (sound) std::copy(read.begin(), read.end(), values.begin());
+  });
+  const auto plummer = hdf5::read_attribute<uint32_t>(group, "PlummerKernel");
+  const auto step = hdf5::read_attribute<uint64_t>(group, "Step");
+  const auto digest = hdf5::read_attribute<uint64_t>(group, "Digest");
+  const Grid& grid = physics.grid;
+  sound &= grid.position_unit > 0 && grid.velocity_unit > 0 && grid.mass_scale > 0;
+  if (!sound || plummer.size() != 1 || step.size() != 1 || digest.size() != 2) return std::nullopt;
+  physics.kernel = plummer[0] != 0 ? Kernel::plummer : Kernel::spline;
+  return Provenance{physics, step[0], {.low = digest[1], .high = digest[0]}};
+}
+
+}  // namespace driftwell

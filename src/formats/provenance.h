@@ -1,0 +1,28 @@
+// What a snapshot of ours records beyond GADGET's header, in the group "Driftwell": enough to go on from it with the
+// same bits, and to tell whether someone has edited it since.
+#pragma once
+
+#include <optional>
+
+#include "formats/hdf5.h"
+#include "world/digest.h"
+#include "world/physics.h"
+
+namespace driftwell {
+
+struct Provenance {
+  Physics physics;
+  uint64_t step = 0;
+  Digest digest;  // Of all the snapshot's files.
+};
+
+void write_provenance(const hdf5::Handle& file, const Provenance& provenance);
+// Nothing if the group is absent or damaged: the file is then an ordinary snapshot.
+std::optional<Provenance> read_provenance(const hdf5::Handle& file);
+
+// The dataset "GridResiduals" has, for each particle, its three position and three velocity integers less those that
+// its float64 values round to, modulo 2^64. It is left out where all are zero.
+constexpr const char* kResidualsDataset = "GridResiduals";
+constexpr size_t kResidualColumns = 6;
+
+}  // namespace driftwell

@@ -1,0 +1,66 @@
+// One file of a snapshot, in any supported format, read as batches of particles in the user's units.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "formats/provenance.h"
+#include "formats/units.h"
+
+namespace driftwell {
+
+using TypeCounts = std::array<uint64_t, kTypes>;
+
+struct SnapshotHeader {
+  TypeCounts counts{};
+  std::optional<TypeCounts> totals;  // Over all the files.
+  int64_t files = 1;
+  double time = 0;
+  std::optional<Units> units;
+  std::optional<Provenance> provenance;
+};
+
+// Particles of one type. Nothing in it has been checked but the lengths.
+struct Batch {
+  static constexpr size_t kMostParticles = size_t{1} << 18;
+
+  uint8_t type = 0;
+  std::vector<uint64_t> id;
+  std::vector<double> mass;
+  std::vector<double> position;   // Three for each particle.
+  std::vector<double> velocity;   // Three for each particle.
+  std::vector<int64_t> residual;  // Six for each particle, or none at all.
+
+  size_t size() const { return id.size(); }
+  void resize(size_t size) {
+    id.resize(size);
+    mass.resize(size);
+    position.resize(3 * size);
+    velocity.resize(3 * size);
+  }
+};
+using BatchSink = std::function<void(const Batch&)>;
+
+// All of these throw DataError, with a message that leaves out the file's name.
+class SnapshotFile {
+ public:
+  virtual ~SnapshotFile() = default;
+
+  const SnapshotHeader& header() const { return header_; }
+  // Fills `batch`, whose type and size are set, with the particles of that type from number `first` on.
+  virtual void read(uint64_t first, Batch& batch) = 0;
+
+ protected:
+  SnapshotHeader header_;
+};
+
+// Each returns null if the file is not of its format.
+std::unique_ptr<SnapshotFile> open_gadget_hdf5(const std::filesystem::path& path);
+std::unique_ptr<SnapshotFile> open_gadget_binary(const std::filesystem::path& path);
+std::unique_ptr<SnapshotFile> open_tipsy(const std::filesystem::path& path);
+
+}  // namespace driftwell

@@ -1,0 +1,103 @@
+#include "formats/snapshot_reader.h"
+
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <cmath>
+#include <regex>
+
+namespace driftwell {
+namespace {
+
+namespace fs = std::filesystem;
+
+template <class Work>
+auto blaming(const fs::path& path, const Work& work) {
+  try {
+    return work();
+  } catch (const DataError& error) {
+    throw InputError("{}: {}", path.string(), error.what());
+  }
+}
+
+std::unique_ptr<SnapshotFile> open_any(const fs::path& path) {
+  return blaming(path, [&] {
+    if (::access(path.c_str(), R_OK) != 0) {
+      throw DataError("{}", errno == ENOENT ? "the file is missing (no such file)" : std::generic_category().message(errno));
+    }
+    if (!fs::is_regular_file(path)) throw DataError("it is not a regular file");
+    if (fs::file_size(path) == 0) throw DataError("the file is empty");
+    for (const auto open : {open_gadget_hdf5, open_gadget_binary, open_tipsy}) {
+      if (auto file = open(path)) return file;
+    }
+    throw DataError("its format is none of GADGET HDF5, GADGET 1 or 2, and Tipsy");
+  });
+}
+
+// "snap.0.hdf5" goes on with "snap.1.hdf5", and "snap.0" with "snap.1".
+fs::path sibling(const fs::path& first, int64_t number, int64_t files) {
+  static const std::regex kNumbered(R"((.*\.)0(\.[^.]*[^.0-9][^.]*)?)");
+  const std::string name = first.filename();
+  std::smatch parts;
+  if (!std::regex_match(name, parts, kNumbered)) {
+    throw InputError("{}: it is one of {} files; give the first, whose name ends in .0 or .0.hdf5, with the rest beside it",
+                     first.string(), files);
+  }
+  return first.parent_path() / fmt::format("{}{}{}", parts.str(1), number, parts.str(2));
+}
+
+void check_values(const Batch& batch) {
+  const auto check_finite = [&](const std::vector<double>& values, size_t each, const char* name) {
+    const auto bad = std::find_if(values.begin(), values.end(), [](double value) { return !std::isfinite(value); });
+    if (bad == values.end()) return;
+    throw DataError("particle {} has a non-finite {} ({})", batch.id[(bad - values.begin()) / each], name, *bad);
+  };
+  check_finite(batch.position, 3, "position coordinate");
+  check_finite(batch.velocity, 3, "velocity");
+  check_finite(batch.mass, 1, "mass");
+  const auto least = std::min_element(batch.mass.begin(), batch.mass.end());
+  if (*least < 0) throw DataError("particle {} has a negative mass ({})", batch.id[least - batch.mass.begin()], *least);
+}
+
+}  // namespace
+
+SnapshotReader::SnapshotReader(const fs::path& first_file) : paths_{first_file}, header_(open_any(first_file)->header()) {
+  const std::string name = first_file;
+  if (!std::isfinite(header_.time)) throw InputError("{}: the header's time is non-finite", name);
+  if (header_.files < 0) throw InputError("{}: the header's number of files is negative", name);
+  for (int64_t number = 1; number < header_.files; ++number) {
+    const fs::path& path = paths_.emplace_back(sibling(first_file, number, header_.files));
+    const SnapshotHeader other = open_any(path)->header();
+    const char* differs = other.time != header_.time       ? "time"
+                          : other.files != header_.files   ? "number of files"
+                          : other.totals != header_.totals ? "total counts"
+                                                           : nullptr;
+    if (differs) throw InputError("{}: it is inconsistent with {}: the headers differ in their {}", path.string(), name, differs);
+    for (int type = 0; type < kTypes; ++type) header_.counts[type] += other.counts[type];
+  }
+  if (header_.totals && header_.totals != header_.counts) {
+    throw InputError("{}: it is inconsistent: the header's total counts by type are {}, but it holds {}", name,
+                     *header_.totals, header_.counts);
+  }
+  if (header_.counts == TypeCounts{}) throw InputError("{}: it holds no particles", name);
+}
+
+void SnapshotReader::read(const BatchSink& sink) const {
+  Batch batch;
+  for (const fs::path& path : paths_) {
+    const std::unique_ptr<SnapshotFile> file = open_any(path);
+    for (batch.type = 0; batch.type < kTypes; ++batch.type) {
+      const uint64_t count = file->header().counts[batch.type];
+      for (uint64_t first = 0; first < count; first += batch.size()) {
+        batch.resize(std::min<uint64_t>(Batch::kMostParticles, count - first));
+        blaming(path, [&] {
+          file->read(first, batch);
+          check_values(batch);
+        });
+        sink(batch);
+      }
+    }
+  }
+}
+
+}  // namespace driftwell

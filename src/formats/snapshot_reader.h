@@ -1,0 +1,27 @@
+// A whole snapshot: finds its format and its other files, and checks that they belong together.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "formats/snapshot_file.h"
+
+namespace driftwell {
+
+// Throws InputError, with the name of the file at fault. Keeps no file open.
+class SnapshotReader {
+ public:
+  explicit SnapshotReader(const std::filesystem::path& first_file);
+
+  // That of the first file, with the counts of them all.
+  const SnapshotHeader& header() const { return header_; }
+
+  // Gives every particle once. Positions, velocities and masses are finite, and no mass is negative.
+  void read(const BatchSink& sink) const;
+
+ private:
+  std::vector<std::filesystem::path> paths_;
+  SnapshotHeader header_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,191 @@
+#include "formats/snapshot_writer.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <optional>
+
+#include "formats/snapshot_file.h"
+#include "formats/type_writer.h"
+
+namespace driftwell {
+namespace {
+
+namespace fs = std::filesystem;
+
+void sync(const fs::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const int error = descriptor >= 0 && ::fsync(descriptor) == 0 ? 0 : errno;
+  if (descriptor >= 0) ::close(descriptor);
+  if (error != 0) throw DataError("{}", std::generic_category().message(error));
+}
+
+void write_units(const hdf5::Handle& file, const hdf5::Handle& header, const Units& units) {
+  hdf5::write_scalar(header, "UnitLength_in_cm", units.length_cm);
+  hdf5::write_scalar(header, "UnitMass_in_g", units.mass_g);
+  hdf5::write_scalar(header, "UnitVelocity_in_cm_per_s", units.velocity_cm_s);
+  // yt assumes GADGET's usual units, and reads those three only from files that bear this mark of AREPO's dialect.
+  if (units != Units{}) hdf5::write_scalar<int32_t>(hdf5::create_group(file, "Config"), "VORONOI", 1);
+}
+
+void write_header(const hdf5::Handle& file, const SnapshotHeader& contents) {
+  const hdf5::Handle header = hdf5::create_group(file, "Header");
+  std::vector<uint32_t> low, high;
+  for (const uint64_t total : *contents.totals) {
+    low.push_back(static_cast<uint32_t>(total));
+    high.push_back(total >> 32);
+  }
+  hdf5::write_attribute(header, "NumPart_ThisFile", std::vector<int64_t>(contents.counts.begin(), contents.counts.end()));
+  hdf5::write_attribute(header, "NumPart_Total", low);
+  hdf5::write_attribute(header, "NumPart_Total_HighWord", high);
+  hdf5::write_attribute(header, "MassTable", std::vector<double>(kTypes));
+  hdf5::write_scalar(header, "NumFilesPerSnapshot", static_cast<int32_t>(contents.files));
+  hdf5::write_scalar(header, "Time", contents.time);
+  for (const char* name : {"Redshift", "BoxSize", "Omega0", "OmegaLambda"}) hdf5::write_scalar(header, name, 0.0);
+  hdf5::write_scalar(header, "HubbleParam", 1.0);
+  for (const char* name : {"Flag_Sfr", "Flag_Cooling", "Flag_StellarAge", "Flag_Metals", "Flag_Feedback"}) {
+    hdf5::write_scalar<int32_t>(header, name, 0);
+  }
+  hdf5::write_scalar<int32_t>(header, "Flag_DoublePrecision", 1);
+  write_units(file, header, *contents.units);
+  write_provenance(file, *contents.provenance);
+}
+
+// A file under a hidden name beside its final one. Removed unless it has been published.
+class Draft {
+ public:
+  explicit Draft(fs::path destination) : destination_(std::move(destination)) {
+    static std::atomic<uint64_t> made = 0;
+    path_ = destination_.parent_path() / fmt::format(".{}.{}-{}.partial", destination_.filename().string(), ::getpid(), made++);
+    std::error_code ignored;
+    const fs::file_status status = fs::status(destination_, ignored);
+    if (!destination_.has_filename() || (fs::exists(status) && !fs::is_regular_file(status))) {
+      throw DataError("it is not a regular file");
+    }
+    const int descriptor = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
+    if (descriptor < 0) throw DataError("{}", std::generic_category().message(errno));
+    ::close(descriptor);
+  }
+  Draft(const Draft&) = delete;
+  ~Draft() { ::unlink(path_.c_str()); }
+
+  const fs::path& path() const { return path_; }
+  void publish() {
+    if (::rename(path_.c_str(), destination_.c_str()) != 0) throw DataError("{}", std::generic_category().message(errno));
+  }
+
+ private:
+  fs::path destination_;
+  fs::path path_;
+};
+
+}  // namespace
+
+// Throws DataError.
+class SnapshotWriter::Files {
+ public:
+  Files(std::optional<fs::path> path, const SnapshotOptions& options) : path_(std::move(path)), options_(options) {
+    SnapshotFields& fields = options_.fields;
+    fields.residuals &= fields.coordinates && fields.velocities && fields.masses && fields.ids;
+    if (!path_) options_.particles_per_file = 0;
+    start_file();
+  }
+
+  std::string name() const { return path_ ? path_->string() : "a snapshot in memory"; }
+
+  void append(const Particles& particles, std::span<const Force> forces) {
+    DW_CHECK(forces.size() == particles.size() || !(options_.fields.acceleration || options_.fields.potential));
+    if (options_.fields.residuals) digest_ += tally(particles).state;
+    for (size_t i = 0; i < particles.size(); ++i) {
+      if (in_file_ == options_.particles_per_file && in_file_ > 0) {
+        finish_groups();
+        file_.close();
+        start_file();
+      }
+      const uint8_t type = particles.type[i];
+      if (!groups_[type]) groups_[type].emplace(file_, type, options_);
+      groups_[type]->add(particles, forces, i);
+      ++counts_.back()[type];
+      ++totals_[type];
+      ++in_file_;
+    }
+  }
+
+  Bytes finish() {
+    finish_groups();
+    write_header(file_, header(counts_.size() - 1));
+    if (!path_) return hdf5::file_image(file_);
+    file_.close();
+    for (size_t number = 0; number + 1 < drafts_.size(); ++number) {
+      hdf5::Handle file = hdf5::open_file(drafts_[number]->path(), true);
+      write_header(file, header(number));
+      file.close();
+    }
+    for (const auto& draft : drafts_) sync(draft->path());
+    // The first file comes last, so whoever sees it finds the rest.
+    for (size_t number = drafts_.size(); number-- > 0;) drafts_[number]->publish();
+    sync(fs::absolute(*path_).parent_path());
+    return {};
+  }
+
+ private:
+  void start_file() {
+    if (path_) {
+      fs::path destination = *path_;
+      if (options_.particles_per_file > 0) {
+        destination.replace_extension(fmt::format(".{}{}", drafts_.size(), path_->extension().string()));
+      }
+      drafts_.push_back(std::make_unique<Draft>(destination));
+    }
+    file_ = path_ ? hdf5::create_file(drafts_.back()->path()) : hdf5::create_file_in_memory();
+    counts_.emplace_back();
+    in_file_ = 0;
+  }
+
+  void finish_groups() {
+    for (auto& group : groups_) {
+      if (group) group->finish();
+      group.reset();
+    }
+  }
+
+  SnapshotHeader header(size_t number) const {
+    return {counts_[number], totals_, static_cast<int64_t>(counts_.size()), options_.time, options_.units,
+            Provenance{options_.physics, options_.step.value, digest_}};
+  }
+
+  std::optional<fs::path> path_;
+  SnapshotOptions options_;
+  std::vector<std::unique_ptr<Draft>> drafts_;
+  std::vector<TypeCounts> counts_;  // Of each file.
+  TypeCounts totals_{};
+  Digest digest_;
+
+  // The file being written.
+  hdf5::Handle file_;
+  std::array<std::optional<TypeWriter>, kTypes> groups_;
+  uint64_t in_file_ = 0;
+};
+
+SnapshotWriter::SnapshotWriter(const fs::path& path, const SnapshotOptions& options) try
+    : files_(std::make_unique<Files>(path, options)) {
+} catch (const DataError& error) {
+  throw InputError("cannot write {}: {}", path.string(), error.what());
+}
+
+SnapshotWriter::SnapshotWriter(const SnapshotOptions& options) : files_(std::make_unique<Files>(std::nullopt, options)) {}
+
+SnapshotWriter::~SnapshotWriter() = default;
+
+void SnapshotWriter::append(const Particles& particles, std::span<const Force> forces) try {
+  files_->append(particles, forces);
+} catch (const DataError& error) {
+  throw DiskError("cannot write {}: {}", files_->name(), error.what());
+}
+
+Bytes SnapshotWriter::finish() try { return files_->finish(); } catch (const DataError& error) {
+  throw DiskError("cannot write {}: {}", files_->name(), error.what());
+}
+
+}  // namespace driftwell
