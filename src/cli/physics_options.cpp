@@ -55,11 +55,14 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   const auto add_text = [&](const char* flag, const char* placeholder, const char* help, auto store) {
     command.add_option_function<std::string>(flag, store, help)->type_name(placeholder)->group("Physics");
   };
-  const auto add_number = [&](const char* flag, const char* placeholder, const char* help, std::optional<double>& value) {
+  const auto add_number = [&](const char* flag, const char* placeholder, const char* help,
+                              std::optional<double>& value) {
     add_text(flag, placeholder, help, [flag, &value](const std::string& text) { value = parse_number(flag, text); });
   };
   CLI::Option* option =
-      command.add_option("--ic", ic, "A GADGET or Tipsy file, or a model: merger, plummer or collapse, as in merger:n=2e6,seed=1")
+      command
+          .add_option("--ic", ic,
+                      "A GADGET or Tipsy file, or a model: merger, plummer or collapse, as in merger:n=2e6,seed=1")
           ->type_name("IC");
   add_text("--softening", "E", "Plummer-equivalent length: one, or six with commas, one for each type",
            [this](const std::string& text) { choices.softening = parse_softening(text); });
@@ -71,8 +74,10 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   command.add_flag("--gas-as-collisionless", choices.gas_as_collisionless, "Accept gas, and give it gravity alone")
       ->group("Physics");
   add_number("--unit-length", "CM", "Labels snapshots (default: the input's, or a kiloparsec)", choices.unit_length_cm);
-  add_number("--unit-mass", "GRAMS", "Labels snapshots (default: the input's, or 1e10 solar masses)", choices.unit_mass_g);
-  add_number("--unit-velocity", "CM/S", "Labels snapshots (default: the input's, or 1 km/s)", choices.unit_velocity_cm_s);
+  add_number("--unit-mass", "GRAMS", "Labels snapshots (default: the input's, or 1e10 solar masses)",
+             choices.unit_mass_g);
+  add_number("--unit-velocity", "CM/S", "Labels snapshots (default: the input's, or 1 km/s)",
+             choices.unit_velocity_cm_s);
   return option;
 }
 

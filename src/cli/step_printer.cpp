@@ -12,6 +12,8 @@ namespace driftwell {
 namespace {
 
 constexpr size_t kStepsInRate = 20;
+// The advice suits the very worst particle. Energy suffers only once the step is a few times longer than that.
+constexpr double kCoarseOverAdvised = 4;
 constexpr const char* kEraseLine = "\r\033[K";
 
 bool has_diagnostics(const pb::Commit& commit) { return commit.step() > 0 && commit.momentum_size() == 3; }
@@ -46,9 +48,9 @@ std::string json_line(const pb::Commit& commit, double time, double wall_s) {
   if (commit.epoch() > 0) line["epoch"] = commit.epoch();
   if (commit.has_costs()) {
     const pb::Costs& costs = commit.costs();
-    line["costs"] = {{"seconds", sorted(costs.seconds())},     {"bytes", sorted(costs.bytes())},
-                     {"slowest_busy_s", costs.slowest_busy_s()}, {"busiest_bytes", costs.busiest_bytes()},
-                     {"most_peers", costs.most_peers()},       {"migrants", costs.migrants()},
+    line["costs"] = {{"seconds", sorted(costs.seconds())},        {"bytes", sorted(costs.bytes())},
+                     {"slowest_busy_s", costs.slowest_busy_s()},  {"busiest_bytes", costs.busiest_bytes()},
+                     {"most_peers", costs.most_peers()},          {"migrants", costs.migrants()},
                      {"leader_messages", costs.leader_messages()}};
   }
   return line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -98,7 +100,8 @@ void StepPrinter::print_text(const pb::Commit& commit) {
 // Says so again only when the advice has halved.
 void StepPrinter::warn_if_coarse(const pb::Commit& commit) {
   const double advised = commit.advised_dt();
-  if (advised <= 0 || advised >= std::abs(options_.dt) || (warned_at_dt_ && advised > *warned_at_dt_ / 2)) return;
+  const bool coarse = advised > 0 && std::abs(options_.dt) > kCoarseOverAdvised * advised;
+  if (!coarse || (warned_at_dt_ && advised > *warned_at_dt_ / 2)) return;
   warned_at_dt_ = advised;
   spdlog::warn("--dt {:g} is too coarse for the accelerations at step {}: {:.2g} would suit them", options_.dt,
                commit.step(), advised);

@@ -151,9 +151,10 @@ std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double>
   Recipe recipe = (parameters.model() == "merger" ? merger : sphere)(parameters, count, defaults.G);
   parameters.refuse_unknown();
 
-  const double spacing = portable::cbrt(kReferenceCount / static_cast<double>(count)) * recipe.length_scale;
+  const double spacing = portable::cbrt(kReferenceCount / static_cast<double>(count));
   const double speed_scale = std::sqrt(defaults.G / kReferenceG * recipe.mass_scale / recipe.length_scale);
-  defaults.dt = kReferenceStep * spacing / speed_scale;
+  // A step that suits the accelerations grows only as the root of the softening, which tells below 30,000 particles.
+  defaults.dt = kReferenceStep * std::min(spacing, 2 * std::sqrt(spacing)) * recipe.length_scale / speed_scale;
   model->extent_.size = recipe.size;
   const uint64_t block_size = std::max(kLeastBlockSize, count / kMostBlocks);
   for (Recipe::Part& part : recipe.parts) {
@@ -162,7 +163,7 @@ std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double>
     const Component::Population population{part.type, model->count() + 1, part.count, seed};
     model->components_.emplace_back(std::move(part.profile), part.placement, population, blocks).add_to(model->extent_);
     model->first_blocks_.push_back(model->blocks() + blocks);
-    defaults.softening[part.type] = kReferenceSoftening * spacing;
+    defaults.softening[part.type] = kReferenceSoftening * spacing * recipe.length_scale;
   }
   return model;
 }

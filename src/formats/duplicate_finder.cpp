@@ -23,7 +23,8 @@ class RunCursor {
       if (unread_ == end_) return std::nullopt;
       buffer_.resize(std::min(kBufferedIds, end_ - unread_));
       file.seekg(static_cast<std::streamoff>(unread_ * sizeof(uint64_t)));
-      file.read(reinterpret_cast<char*>(buffer_.data()), static_cast<std::streamsize>(buffer_.size() * sizeof(uint64_t)));
+      file.read(reinterpret_cast<char*>(buffer_.data()),
+                static_cast<std::streamsize>(buffer_.size() * sizeof(uint64_t)));
       if (!file) throw DiskError("cannot read back the temporary file of IDs");
       unread_ += buffer_.size();
       taken_ = 0;

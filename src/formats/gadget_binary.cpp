@@ -82,7 +82,8 @@ class GadgetBinary : public SnapshotFile {
     for (const uint64_t width : {4, 8}) {
       if (marker == static_cast<uint32_t>(values * width)) return {take_record(name, values * width), width};
     }
-    throw DataError("the {} block has {} bytes, which does not fit the {} values that the header counts", name, marker, values);
+    throw DataError("the {} block has {} bytes, which does not fit the {} values that the header counts", name, marker,
+                    values);
   }
 
   void read_header(uint64_t at) {

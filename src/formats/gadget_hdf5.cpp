@@ -103,7 +103,8 @@ class GadgetHdf5 : public SnapshotFile {
       if (hdf5::has_child(group, "Coordinates")) table("Coordinates", 3);
       return;
     }
-    Tables& tables = tables_[type].emplace(Tables{table("Coordinates", 3), table("Velocities", 3), table("ParticleIDs", 1)});
+    Tables& tables =
+        tables_[type].emplace(Tables{table("Coordinates", 3), table("Velocities", 3), table("ParticleIDs", 1)});
     if (!tables.ids.holds_integers()) throw DataError("{}/ParticleIDs does not hold integers", name);
     if (hdf5::has_child(group, "Masses")) {
       tables.masses = table("Masses", 1);

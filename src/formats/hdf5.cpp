@@ -149,7 +149,8 @@ Table Table::create(const Handle& group, const std::string& name, size_t rows, s
   const Handle layout(H5Pcreate(H5P_DATASET_CREATE));
   checked(H5Pset_obj_track_times(layout.id(), false));  // So that equal snapshots are equal files.
   if (can_grow) checked(H5Pset_chunk(layout.id(), rank_for(columns), chunk.data()));
-  Handle dataset(H5Dcreate2(group.id(), name.c_str(), native_type<T>(), space.id(), H5P_DEFAULT, layout.id(), H5P_DEFAULT));
+  Handle dataset(
+      H5Dcreate2(group.id(), name.c_str(), native_type<T>(), space.id(), H5P_DEFAULT, layout.id(), H5P_DEFAULT));
   return Table(std::move(dataset), rows, columns);
 }
 
@@ -186,12 +187,12 @@ void Table::grow_to(size_t rows) {
   rows_ = rows;
 }
 
-#define DRIFTWELL_INSTANTIATE(T)                                                                \
-  template std::vector<T> read_attribute<T>(const Handle&, const std::string&);                 \
-  template void write_attribute<T>(const Handle&, const std::string&, const std::vector<T>&);   \
-  template void write_scalar<T>(const Handle&, const std::string&, T);                          \
-  template Table Table::create<T>(const Handle&, const std::string&, size_t, size_t, bool);     \
-  template void Table::read<T>(size_t, std::span<T>) const;                                     \
+#define DRIFTWELL_INSTANTIATE(T)                                                              \
+  template std::vector<T> read_attribute<T>(const Handle&, const std::string&);               \
+  template void write_attribute<T>(const Handle&, const std::string&, const std::vector<T>&); \
+  template void write_scalar<T>(const Handle&, const std::string&, T);                        \
+  template Table Table::create<T>(const Handle&, const std::string&, size_t, size_t, bool);   \
+  template void Table::read<T>(size_t, std::span<T>) const;                                   \
   template void Table::write<T>(size_t, std::span<const T>);
 DRIFTWELL_INSTANTIATE(double)
 DRIFTWELL_INSTANTIATE(int64_t)

@@ -43,7 +43,8 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
     }
     if (!present[type]) softening = 0;
   }
-  if (physics.dt == 0 || !std::isfinite(physics.dt)) throw InputError("--dt must be finite and not 0, and is {}", physics.dt);
+  if (physics.dt == 0 || !std::isfinite(physics.dt))
+    throw InputError("--dt must be finite and not 0, and is {}", physics.dt);
   if (!(physics.accuracy >= kFinestAccuracy && physics.accuracy <= kCoarsestAccuracy)) {
     throw InputError("--accuracy must be from {} to {}, not {}", kFinestAccuracy, kCoarsestAccuracy, physics.accuracy);
   }
@@ -122,7 +123,8 @@ uint64_t fingerprint(const Batch& batch) {
   const auto of = [](const auto& values) {
     return checksum({reinterpret_cast<const char*>(values.data()), values.size() * sizeof(values[0])});
   };
-  return batch.type + of(batch.id) + 3 * of(batch.mass) + 5 * of(batch.position) + 7 * of(batch.velocity) + 9 * of(batch.residual);
+  return batch.type + of(batch.id) + 3 * of(batch.mass) + 5 * of(batch.position) + 7 * of(batch.velocity) +
+         9 * of(batch.residual);
 }
 
 // What a first pass over a file finds.
@@ -152,7 +154,8 @@ std::vector<Key> sample_keys(Survey& survey, const Grid& grid) {
   std::vector<Key> keys;
   for (const Survey::Specimen& specimen : survey.specimens()) {
     GridVector position{};
-    for (int axis = 0; axis < 3; ++axis) position[axis] = position_on_grid(grid, axis, specimen.position[axis]).value_or(0);
+    for (int axis = 0; axis < 3; ++axis)
+      position[axis] = position_on_grid(grid, axis, specimen.position[axis]).value_or(0);
     keys.push_back(key_of(position, specimen.id));
   }
   std::sort(keys.begin(), keys.end());
@@ -165,8 +168,9 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
   const std::optional<Physics> exported = header.provenance ? std::optional(header.provenance->physics) : std::nullopt;
   const bool gas_accepted_before = exported && exported->softening[0] > 0;
   if (header.counts[0] > 0 && !choices.gas_as_collisionless && !gas_accepted_before) {
-    throw InputError("{}: it has {} gas particles, and Driftwell has gravity only; pass --gas-as-collisionless to take them so",
-                     ic, header.counts[0]);
+    throw InputError(
+        "{}: it has {} gas particles, and Driftwell has gravity only; pass --gas-as-collisionless to take them so", ic,
+        header.counts[0]);
   }
   TypeSet present{};
   for (int type = 0; type < kTypes; ++type) present[type] = header.counts[type] > 0;
@@ -178,7 +182,8 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
   const Extent extent = found.survey.extent();
   const bool restore = found.unedited_export && suits_same_grid(initial.physics, *exported);
   const Grid grid = initial.physics.grid = restore ? exported->grid : choose_grid(extent, initial.physics);
-  if (exported && !found.unedited_export) spdlog::info("{} was edited after its export, and is taken as it now reads", ic);
+  if (exported && !found.unedited_export)
+    spdlog::info("{} was edited after its export, and is taken as it now reads", ic);
   initial.count = extent.count;
   initial.sample = sample_keys(found.survey, grid);
   initial.read = [reader, ic, grid, restore, expected = found.fingerprint](const InitialConditions::Sink& sink) {
@@ -199,7 +204,8 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
 
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices) {
   std::error_code ignored;
-  const bool meant_as_model = ic.find(':') != std::string::npos && ic.find('/') > ic.find(':') && !std::filesystem::exists(ic, ignored);
+  const bool meant_as_model =
+      ic.find(':') != std::string::npos && ic.find('/') > ic.find(':') && !std::filesystem::exists(ic, ignored);
   return is_model(ic) || meant_as_model ? open_model(ic, choices) : open_file(ic, choices);
 }
 

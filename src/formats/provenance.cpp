@@ -43,7 +43,8 @@ std::optional<Provenance> read_provenance(const hdf5::Handle& file) {
   bool sound = true;
   for_each_number(physics, [&](const char* name, std::span<double> values) {
     const auto read = hdf5::read_attribute<double>(group, name);
-    sound &= read.size() == values.size() && std::all_of(read.begin(), read.end(), [](double x) { return std::isfinite(x); });
+    sound &= read.size() == values.size() &&
+             std::all_of(read.begin(), read.end(), [](double x) { return std::isfinite(x); });
     if (sound) std::copy(read.begin(), read.end(), values.begin());
   });
   const auto plummer = hdf5::read_attribute<uint32_t>(group, "PlummerKernel");

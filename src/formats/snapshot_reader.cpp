@@ -23,7 +23,8 @@ auto blaming(const fs::path& path, const Work& work) {
 std::unique_ptr<SnapshotFile> open_any(const fs::path& path) {
   return blaming(path, [&] {
     if (::access(path.c_str(), R_OK) != 0) {
-      throw DataError("{}", errno == ENOENT ? "the file is missing (no such file)" : std::generic_category().message(errno));
+      throw DataError("{}",
+                      errno == ENOENT ? "the file is missing (no such file)" : std::generic_category().message(errno));
     }
     if (!fs::is_regular_file(path)) throw DataError("it is not a regular file");
     if (fs::file_size(path) == 0) throw DataError("the file is empty");
@@ -40,8 +41,9 @@ fs::path sibling(const fs::path& first, int64_t number, int64_t files) {
   const std::string name = first.filename();
   std::smatch parts;
   if (!std::regex_match(name, parts, kNumbered)) {
-    throw InputError("{}: it is one of {} files; give the first, whose name ends in .0 or .0.hdf5, with the rest beside it",
-                     first.string(), files);
+    throw InputError(
+        "{}: it is one of {} files; give the first, whose name ends in .0 or .0.hdf5, with the rest beside it",
+        first.string(), files);
   }
   return first.parent_path() / fmt::format("{}{}{}", parts.str(1), number, parts.str(2));
 }
@@ -61,7 +63,8 @@ void check_values(const Batch& batch) {
 
 }  // namespace
 
-SnapshotReader::SnapshotReader(const fs::path& first_file) : paths_{first_file}, header_(open_any(first_file)->header()) {
+SnapshotReader::SnapshotReader(const fs::path& first_file)
+    : paths_{first_file}, header_(open_any(first_file)->header()) {
   const std::string name = first_file;
   if (!std::isfinite(header_.time)) throw InputError("{}: the header's time is non-finite", name);
   if (header_.files < 0) throw InputError("{}: the header's number of files is negative", name);
@@ -72,7 +75,8 @@ SnapshotReader::SnapshotReader(const fs::path& first_file) : paths_{first_file},
                           : other.files != header_.files   ? "number of files"
                           : other.totals != header_.totals ? "total counts"
                                                            : nullptr;
-    if (differs) throw InputError("{}: it is inconsistent with {}: the headers differ in their {}", path.string(), name, differs);
+    if (differs)
+      throw InputError("{}: it is inconsistent with {}: the headers differ in their {}", path.string(), name, differs);
     for (int type = 0; type < kTypes; ++type) header_.counts[type] += other.counts[type];
   }
   if (header_.totals && header_.totals != header_.counts) {

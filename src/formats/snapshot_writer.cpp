@@ -36,7 +36,8 @@ void write_header(const hdf5::Handle& file, const SnapshotHeader& contents) {
     low.push_back(static_cast<uint32_t>(total));
     high.push_back(total >> 32);
   }
-  hdf5::write_attribute(header, "NumPart_ThisFile", std::vector<int64_t>(contents.counts.begin(), contents.counts.end()));
+  hdf5::write_attribute(header, "NumPart_ThisFile",
+                        std::vector<int64_t>(contents.counts.begin(), contents.counts.end()));
   hdf5::write_attribute(header, "NumPart_Total", low);
   hdf5::write_attribute(header, "NumPart_Total_HighWord", high);
   hdf5::write_attribute(header, "MassTable", std::vector<double>(kTypes));
@@ -57,7 +58,8 @@ class Draft {
  public:
   explicit Draft(fs::path destination) : destination_(std::move(destination)) {
     static std::atomic<uint64_t> made = 0;
-    path_ = destination_.parent_path() / fmt::format(".{}.{}-{}.partial", destination_.filename().string(), ::getpid(), made++);
+    path_ = destination_.parent_path() /
+            fmt::format(".{}.{}-{}.partial", destination_.filename().string(), ::getpid(), made++);
     std::error_code ignored;
     const fs::file_status status = fs::status(destination_, ignored);
     if (!destination_.has_filename() || (fs::exists(status) && !fs::is_regular_file(status))) {
@@ -72,7 +74,8 @@ class Draft {
 
   const fs::path& path() const { return path_; }
   void publish() {
-    if (::rename(path_.c_str(), destination_.c_str()) != 0) throw DataError("{}", std::generic_category().message(errno));
+    if (::rename(path_.c_str(), destination_.c_str()) != 0)
+      throw DataError("{}", std::generic_category().message(errno));
   }
 
  private:
@@ -151,8 +154,8 @@ class SnapshotWriter::Files {
   }
 
   SnapshotHeader header(size_t number) const {
-    return {counts_[number], totals_, static_cast<int64_t>(counts_.size()), options_.time, options_.units,
-            Provenance{options_.physics, options_.step.value, digest_}};
+    return {counts_[number], totals_,        static_cast<int64_t>(counts_.size()),
+            options_.time,   options_.units, Provenance{options_.physics, options_.step.value, digest_}};
   }
 
   std::optional<fs::path> path_;
@@ -174,7 +177,8 @@ SnapshotWriter::SnapshotWriter(const fs::path& path, const SnapshotOptions& opti
   throw InputError("cannot write {}: {}", path.string(), error.what());
 }
 
-SnapshotWriter::SnapshotWriter(const SnapshotOptions& options) : files_(std::make_unique<Files>(std::nullopt, options)) {}
+SnapshotWriter::SnapshotWriter(const SnapshotOptions& options)
+    : files_(std::make_unique<Files>(std::nullopt, options)) {}
 
 SnapshotWriter::~SnapshotWriter() = default;
 

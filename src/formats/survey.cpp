@@ -26,7 +26,8 @@ double typical_radius(const std::vector<Survey::Specimen>& specimens) {
   }
   for (const auto& specimen : specimens) {
     double distance = 0;
-    for (int axis = 0; axis < 3; ++axis) distance = std::max(distance, std::abs(specimen.position[axis] - centre[axis]));
+    for (int axis = 0; axis < 3; ++axis)
+      distance = std::max(distance, std::abs(specimen.position[axis] - centre[axis]));
     if (distance > 0) values.push_back(distance);
   }
   return values.empty() ? 0 : median(values);
@@ -75,7 +76,8 @@ Extent Survey::extent() {
   Extent extent = extent_;
   extent.size = typical_radius(specimens());
   for (uint64_t exponent = 0; exponent + 1 < kExponents; ++exponent) {
-    const double middle = std::bit_cast<double>((2 * exponent + 1) << (kMantissaBits - 1));  // 1.5 times a power of two.
+    const double middle =
+        std::bit_cast<double>((2 * exponent + 1) << (kMantissaBits - 1));  // 1.5 times a power of two.
     extent.total_mass += middle * static_cast<double>(mass_counts_[exponent]);
   }
   return extent;

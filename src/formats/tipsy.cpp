@@ -64,8 +64,10 @@ class Tipsy : public SnapshotFile {
       batch.id[i] = first_id + i;
       batch.mass[i] = file_.decode<float>(&records[i * stride]);
       for (size_t axis = 0; axis < 3; ++axis) {
-        batch.position[3 * i + axis] = file_.decode_real(position + axis * layout_.position_width, layout_.position_width);
-        batch.velocity[3 * i + axis] = file_.decode_real(velocity + axis * layout_.velocity_width, layout_.velocity_width);
+        batch.position[3 * i + axis] =
+            file_.decode_real(position + axis * layout_.position_width, layout_.position_width);
+        batch.velocity[3 * i + axis] =
+            file_.decode_real(velocity + axis * layout_.velocity_width, layout_.velocity_width);
       }
     }
   }

@@ -44,7 +44,8 @@ void TypeWriter::add(const Particles& particles, std::span<const Force> forces, 
   if (fields.masses) masses_.push_back(particles.mass[index]);
   if (fields.ids) ids_.push_back(particles.id[index]);
   if (fields.acceleration) {
-    for (const double component : applied_acceleration(options_.physics, forces[index])) accelerations_.push_back(component);
+    for (const double component : applied_acceleration(options_.physics, forces[index]))
+      accelerations_.push_back(component);
   }
   if (fields.potential) potentials_.push_back(forces[index].potential * potential_unit_);
 }

@@ -1,0 +1,63 @@
+#include "dynamics/lone_run.h"
+
+#include <tbb/parallel_sort.h>
+
+#include "world/chunks.h"
+
+namespace driftwell {
+namespace {
+
+constexpr ServerId kSelf = 1;
+
+// Building the tree gathers neighbours, which is far quicker when they are near in memory too.
+Particles along_curve(Particles particles) {
+  std::vector<std::pair<Key, size_t>> order(particles.size());
+  for_chunks(particles.size(), [&](Chunk chunk) {
+    for (size_t i = chunk.begin; i < chunk.end; ++i) {
+      const auto& position = particles.position;
+      order[i] = {key_of({position[0][i], position[1][i], position[2][i]}, particles.id[i]), i};
+    }
+  });
+  tbb::parallel_sort(order.begin(), order.end());
+  const auto reorder = [&](auto& column) {
+    std::remove_reference_t<decltype(column)> sorted(column.size());
+    for_chunks(column.size(), [&](Chunk chunk) {
+      for (size_t i = chunk.begin; i < chunk.end; ++i) sorted[i] = column[order[i].second];
+    });
+    column = std::move(sorted);
+  };
+  Particles::for_columns(reorder, particles);
+  return particles;
+}
+
+}  // namespace
+
+LoneRun::LoneRun(const Physics& physics, Particles particles)
+    : physics_(physics),
+      territory_(std::make_shared<Territory>(Territory{Cuts({Key{}}), {kSelf}})),
+      stepper_(physics, along_curve(std::move(particles))),
+      gravity_(physics) {}
+
+void LoneRun::drift() {
+  pass_.reset();
+  stepper_.depart(territory_->cuts, 0);
+}
+
+std::span<const Force> LoneRun::compute_forces() {
+  pass_.reset();
+  pass_ = gravity_.begin(kSelf, territory_, {{0, &particles()}});
+  while (!pass_->finished()) {
+    if (std::optional<Bytes> up = pass_->advance().up) {
+      pass_->receive_down(ForceRelay(physics_, territory_, {std::move(*up)}).down(std::nullopt).front());
+    }
+  }
+  return pass_->forces(0);
+}
+
+SliceStepper::Finished LoneRun::kick_and_drift() {
+  SliceStepper::Finished finished = stepper_.finish(pass_->forces(0));
+  stepper_.forget(0);
+  return finished;
+}
+
+}  // namespace driftwell
