@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -68,13 +67,16 @@ class Balancer {
   // as little as it can. `previous` is the last plan known, which may be old or empty.
   Plan recover(const Crew& crew, const std::vector<FoundSlice>& found, const Plan& previous);
 
-  // The loads of a finished step, and the plan that it ran under. Servers without slices do not report.
+  // The loads of a finished step, and the plan that it ran under. Servers without slices do not report. Call it once
+  // for each step and `revise` once for each plan: the difference tells the balancer how far ahead to predict.
   void observe(const Plan& plan, const std::vector<ServerLoad>& loads);
   // News from the middle of a step: this server now runs at `factor` times the speed that it had.
   void slowed(ServerId server, double factor);
 
   // The plan for the step after the one that `current` is for. Loads lag: `current` has not been observed yet. The
-  // crew holds every server of `current` that has slices, and perhaps new ones.
+  // crew holds every server of `current` that has slices, and perhaps new ones. A plan without slices gives only a
+  // relay tree. A slice that is being handed over has one
+  // follower more than usual.
   Plan revise(const Crew& crew, const Plan& current);
 
   // Cost units a second, or 0 if not known.

@@ -1,0 +1,158 @@
+#include "balance/balancer.h"
+
+#include <algorithm>
+#include <iterator>
+#include <random>
+#include <unordered_map>
+
+#include "balance/followers.h"
+#include "balance/hot_spots.h"
+#include "balance/opening.h"
+#include "balance/relay_tree.h"
+#include "balance/scramble.h"
+#include "balance/seats.h"
+#include "balance/shifts.h"
+#include "balance/slicing.h"
+#include "balance/swaps.h"
+#include "balance/work.h"
+
+namespace driftwell {
+
+using namespace balance;
+
+namespace {
+
+constexpr size_t kPiecesInAll = 60000;  // About 0.6 MB for the leader to take in.
+constexpr size_t kLeastPieces = 4;
+constexpr size_t kMostPieces = 64;
+constexpr int kMostStepsAhead = 6;
+
+// Whether the found slices descend from that plan, rather than from another run's or from none.
+bool descends_from(const std::vector<FoundSlice>& found, const Plan& previous) {
+  std::unordered_map<SliceId, const SlicePlan*> known;
+  for (const SlicePlan& slice : previous.slices) known[slice.id] = &slice;
+  const auto matches = std::count_if(found.begin(), found.end(), [&](const FoundSlice& slice) {
+    const auto old = known.find(slice.id);
+    return old != known.end() && old->second->from == slice.from;
+  });
+  return 2 * static_cast<size_t>(matches) > found.size();
+}
+
+}  // namespace
+
+struct Balancer::State {
+  BalanceMode mode;
+  std::mt19937_64 random;
+  Speeds speeds;
+  Terrain terrain;
+  HotSpots hot_spots;
+  Seats seats;
+  SliceIds ids;
+  int steps_ahead = 0;     // Of the newest plan made, beyond the newest step observed.
+  bool split_due = false;  // In the fixed mode: the seats have not been sized for the present crew.
+
+  Draft new_draft(const Crew& crew) {
+    if (mode == BalanceMode::adaptive) return {crew, speeds.rate(crew)};
+    return {crew, std::vector<Rating>(crew.servers.size(), {kThreadSpeed, kThreadSpeed})};
+  }
+
+  // The terrain, divided at every key that the next plan may need.
+  std::vector<Cell> cells_for(const Plan& plan) {
+    std::vector<Key> cuts;
+    for (const SlicePlan& slice : plan.slices) cuts.push_back(slice.from);
+    const std::vector<Key> others =
+        mode == BalanceMode::scrambled ? arbitrary_cuts(terrain.cells(), random) : seats.starts();
+    std::vector<Key> all;
+    std::merge(cuts.begin(), cuts.end(), others.begin(), others.end(), std::back_inserter(all));
+    std::vector<Cell> cells = divided(terrain.cells(), all);
+    if (mode == BalanceMode::fixed) {
+      for (Cell& cell : cells) cell.work = cell.count * (kGravityWork + kOwnerWork);
+    }
+    return cells;
+  }
+
+  Plan finish(const Draft& draft, const Plan& current) {
+    if (mode == BalanceMode::scrambled) return {draft.slice_plans(), scrambled_tree(draft, current.parents, random)};
+    return {draft.slice_plans(), relay_tree(draft, seats.order(draft), current.parents)};
+  }
+
+  Plan open_epoch(Draft& draft, const Opening& opening, const Plan& previous, bool continues) {
+    if (!continues || !terrain.measured()) {
+      terrain = Terrain(opening.plan, opening.counts);
+      hot_spots = {};
+    }
+    if (!continues || seats.empty()) seats = Seats(continues ? previous : opening.plan, draft);
+    steps_ahead = 1;
+    split_due = true;
+    draft.load(opening.plan, cells_for(opening.plan));
+    complete_followers(draft, random);
+    return finish(draft, previous);
+  }
+
+  // Free moves come first, then those in the background, and last those that the step has to wait for.
+  void rebalance(Draft& draft) {
+    hot_spots.predict(draft, steps_ahead);
+    if (mode == BalanceMode::adaptive) relieve(draft);
+    split_due = seats.update_members(draft) || split_due;
+    if (mode == BalanceMode::adaptive || split_due) split_due = !seats.resize(draft);
+    seats.mark_homes(draft);
+    return_home(draft);
+    name_heirs(draft);
+    shift_home(draft);
+    deal_hot_cells(draft);
+    reslice(draft, ids);
+  }
+};
+
+Balancer::Balancer(BalanceMode mode, uint64_t seed) : state_(new State{mode, std::mt19937_64(seed)}) {}
+
+Balancer::~Balancer() = default;
+
+Plan Balancer::first_plan(const Crew& crew, const std::vector<Key>& sample, uint64_t count) {
+  Draft draft = state_->new_draft(crew);
+  return state_->open_epoch(draft, divide_sample(draft, sample, count, state_->ids), {}, false);
+}
+
+Plan Balancer::recover(const Crew& crew, const std::vector<FoundSlice>& found, const Plan& previous) {
+  for (const FoundSlice& slice : found) state_->ids.note(slice.id);
+  for (const SlicePlan& slice : previous.slices) state_->ids.note(slice.id);
+  Draft draft = state_->new_draft(crew);
+  return state_->open_epoch(draft, adopt_found(draft, found, previous), previous, descends_from(found, previous));
+}
+
+void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
+  state_->steps_ahead = std::max(state_->steps_ahead - 1, 0);
+  const std::vector<Account> accounts = state_->terrain.observe(plan, loads);
+  if (accounts.empty()) return;
+  state_->speeds.observe(accounts);
+  if (state_->mode == BalanceMode::adaptive) state_->hot_spots.observe(state_->terrain.cells(), plan.parents.size());
+}
+
+void Balancer::slowed(ServerId server, double factor) { state_->speeds.slowed(server, factor); }
+
+Plan Balancer::revise(const Crew& crew, const Plan& current) {
+  State& state = *state_;
+  state.steps_ahead = std::min(state.steps_ahead + 1, kMostStepsAhead);
+  Draft draft = state.new_draft(crew);
+  if (current.slices.empty()) return {{}, relay_tree(draft, {}, current.parents)};
+
+  for (const SlicePlan& slice : current.slices) state.ids.note(slice.id);
+  if (state.terrain.cells().empty()) state.terrain = Terrain(current, std::vector<double>(current.slices.size()));
+  draft.load(current, state.cells_for(current));
+  evacuate(draft);
+  if (state.mode == BalanceMode::scrambled) {
+    scramble(draft, state.ids, state.random);
+  } else if (state.terrain.measured()) {
+    state.rebalance(draft);
+  }
+  improve_followers(draft, state.random);
+  return state.finish(draft, current);
+}
+
+double Balancer::speed(ServerId server) const { return state_->speeds.speed(server); }
+
+size_t profile_pieces(const Plan& plan) {
+  return std::clamp(kPiecesInAll / std::max<size_t>(plan.slices.size(), 1), kLeastPieces, kMostPieces);
+}
+
+}  // namespace driftwell

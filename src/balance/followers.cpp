@@ -1,0 +1,185 @@
+#include "balance/followers.h"
+
+#include <cmath>
+#include <numeric>
+
+namespace driftwell::balance {
+namespace {
+
+// What speaks against a follower, in units of one fair share of following.
+constexpr double kLeavingPenalty = 1e6;
+constexpr double kFullPenalty = 1e5;
+constexpr double kSameLabPenalty = 1e4;
+constexpr double kBenchedPenalty = 1e3;
+constexpr double kRepeatPenalty = 0.7;    // For each other slice of the same owner that it follows.
+constexpr double kStrangerPenalty = 0.2;  // If the owner follows none of its slices: one more peer for both.
+constexpr double kWorthACopy = 0.6;
+
+// Looking at a few servers at random does nearly as well as looking at all of a large pool.
+constexpr size_t kRandomCandidates = 32;
+constexpr size_t kIdleCandidates = 8;
+
+class Matcher {
+ public:
+  Matcher(Draft& draft, std::mt19937_64& random)
+      : draft_(draft), random_(random), followers_of_(draft.workers.size()), owners_of_(draft.workers.size()) {
+    double speed = 0;
+    double count = 0;
+    for (const Worker& worker : draft.workers) {
+      speed += worker.may_own() ? worker.speed : 0;
+      count += worker.owned;
+    }
+    // Sharing out a few thousand particles more fairly is not worth any change.
+    fair_count_per_speed_ =
+        std::max(count, 1e4 * static_cast<double>(draft.workers.size())) * (draft.copies - 1) / speed;
+    for (const DraftSlice& slice : draft.slices) {
+      for (const WorkerIndex follower : slice.followers) link(slice.owner, follower);
+    }
+  }
+
+  void complete() {
+    // In a random order, or the last owners would be left with the last free followers.
+    std::vector<DraftSlice*> wanting;
+    for (DraftSlice& slice : draft_.slices) {
+      while (slice.followers.size() > followers_needed(slice)) drop(slice, worst_follower(slice).worker);
+      if (slice.followers.size() < followers_needed(slice)) wanting.push_back(&slice);
+    }
+    for (size_t i = wanting.size(); i > 1; --i) std::swap(wanting[i - 1], wanting[random_() % i]);
+    for (DraftSlice* slice : wanting) {
+      while (slice->followers.size() < followers_needed(*slice)) {
+        Choice choice = best_of(likely_candidates(*slice), *slice, kNobody);
+        if (choice.penalty >= (draft_.labs >= draft_.copies ? kBenchedPenalty : kFullPenalty)) {
+          choice = best_of(everyone(), *slice, kNobody);
+        }
+        if (choice.worker == kNobody) break;
+        add(*slice, choice.worker);
+      }
+    }
+  }
+
+  void improve() {
+    find_idle();
+    const double least_penalty = draft_.labs > 1 ? 0 : kSameLabPenalty;
+    const double least_load = load(idle_.front(), 0);
+    for (DraftSlice& slice : draft_.slices) {
+      if (slice.heir != kNobody || slice.fresh || slice.followers.empty()) continue;
+      const Choice worst = worst_follower(slice);
+      if (worst.penalty < least_penalty + least_load + kWorthACopy) continue;
+      const Choice best = best_of(likely_candidates(slice), slice, worst.worker);
+      if (best.penalty + kWorthACopy > worst.penalty || !draft_.can_copy(slice, best.worker)) continue;
+      drop(slice, worst.worker);
+      add(slice, best.worker);
+    }
+  }
+
+ private:
+  struct Choice {
+    WorkerIndex worker = kNobody;
+    double penalty = HUGE_VAL;
+  };
+
+  size_t followers_needed(const DraftSlice& slice) const { return draft_.copies - (slice.heir == kNobody ? 1 : 0); }
+
+  double load(WorkerIndex worker, double more) const {
+    return (draft_.workers[worker].followed + more) / (draft_.workers[worker].speed * fair_count_per_speed_);
+  }
+
+  // As one of the slice's followers, once `leaving` is no longer among them.
+  double penalty(const DraftSlice& slice, WorkerIndex candidate, WorkerIndex leaving) const {
+    const Worker& worker = draft_.workers[candidate];
+    const bool follows = candidate == leaving;
+    const double more = follows ? 0 : slice.count;
+    const auto same_lab = [&](WorkerIndex other) {
+      return other != leaving && draft_.workers[other].lab == worker.lab;
+    };
+    const std::vector<WorkerIndex>& followers = followers_of_[slice.owner];
+    const std::vector<WorkerIndex>& owners = owners_of_[slice.owner];
+    const auto repeats = std::count(followers.begin(), followers.end(), candidate) - (follows ? 1 : 0);
+    double sum = load(candidate, more) + kRepeatPenalty * static_cast<double>(repeats);
+    if (std::find(owners.begin(), owners.end(), candidate) == owners.end()) sum += kStrangerPenalty;
+    if (worker.benched) sum += kBenchedPenalty;
+    if (same_lab(slice.owner) || std::any_of(slice.followers.begin(), slice.followers.end(), same_lab)) {
+      sum += kSameLabPenalty;
+    }
+    if (worker.owned + worker.followed + more > worker.most_held) sum += kFullPenalty;
+    return worker.draining ? sum + kLeavingPenalty : sum;
+  }
+
+  Choice worst_follower(const DraftSlice& slice) const {
+    Choice worst{.penalty = -1};
+    for (const WorkerIndex follower : slice.followers) {
+      const double against = penalty(slice, follower, follower);
+      if (follower != slice.heir && against > worst.penalty) worst = {follower, against};
+    }
+    return worst;
+  }
+
+  Choice best_of(const std::vector<WorkerIndex>& candidates, const DraftSlice& slice, WorkerIndex leaving) const {
+    Choice best;
+    for (const WorkerIndex candidate : candidates) {
+      if (draft_.shares_machine(slice, candidate, leaving)) continue;
+      const double against = penalty(slice, candidate, leaving);
+      if (against < best.penalty) best = {candidate, against};
+    }
+    return best;
+  }
+
+  std::vector<WorkerIndex> everyone() const {
+    std::vector<WorkerIndex> workers(draft_.workers.size());
+    std::iota(workers.begin(), workers.end(), 0);
+    return workers;
+  }
+
+  std::vector<WorkerIndex> likely_candidates(const DraftSlice& slice) {
+    if (draft_.workers.size() <= 2 * kRandomCandidates) return everyone();
+    std::vector<WorkerIndex> candidates = owners_of_[slice.owner];
+    candidates.insert(candidates.end(), idle_.begin(), idle_.end());
+    for (size_t i = 0; i < kRandomCandidates; ++i) candidates.push_back(random_() % draft_.workers.size());
+    return candidates;
+  }
+
+  void find_idle() {
+    idle_ = everyone();
+    std::erase_if(idle_, [&](WorkerIndex worker) { return !draft_.workers[worker].may_own(); });
+    std::stable_sort(idle_.begin(), idle_.end(), [&](WorkerIndex a, WorkerIndex b) { return load(a, 0) < load(b, 0); });
+    idle_.resize(std::min(idle_.size(), kIdleCandidates));
+  }
+
+  void link(WorkerIndex owner, WorkerIndex follower) {
+    followers_of_[owner].push_back(follower);
+    owners_of_[follower].push_back(owner);
+  }
+
+  void add(DraftSlice& slice, WorkerIndex follower) {
+    draft_.add_follower(slice, follower);
+    link(slice.owner, follower);
+  }
+
+  void drop(DraftSlice& slice, WorkerIndex follower) {
+    draft_.drop_follower(slice, follower);
+    const auto erase_one = [](auto& list, WorkerIndex worker) {
+      list.erase(std::find(list.begin(), list.end(), worker));
+    };
+    erase_one(followers_of_[slice.owner], follower);
+    erase_one(owners_of_[follower], slice.owner);
+  }
+
+  Draft& draft_;
+  std::mt19937_64& random_;
+  std::vector<std::vector<WorkerIndex>> followers_of_;  // For each worker, with one entry a slice.
+  std::vector<std::vector<WorkerIndex>> owners_of_;     // The same links, seen from the other end.
+  std::vector<WorkerIndex> idle_;                       // Those that follow least, for their speed.
+  double fair_count_per_speed_ = 0;
+};
+
+}  // namespace
+
+void complete_followers(Draft& draft, std::mt19937_64& random) { Matcher(draft, random).complete(); }
+
+void improve_followers(Draft& draft, std::mt19937_64& random) {
+  Matcher matcher(draft, random);
+  matcher.complete();
+  matcher.improve();
+}
+
+}  // namespace driftwell::balance

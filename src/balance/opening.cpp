@@ -1,0 +1,109 @@
+#include "balance/opening.h"
+
+#include <cmath>
+#include <optional>
+#include <tuple>
+
+#include "balance/keys.h"
+#include "balance/partition.h"
+#include "balance/slicing.h"
+
+namespace driftwell::balance {
+namespace {
+
+// A cut may miss its place by this share of a slice, for the sake of falling between large nodes of the tree.
+constexpr double kCutLeeway = 1.0 / 16;
+constexpr double kFullness = 0.9;  // Of a server's limit, since the sample is only a sample.
+
+// The particles for each worker. If they do not fit, the limits count for nothing.
+std::vector<double> fair_counts(const Draft& draft, double count) {
+  double room = 0;
+  for (const Worker& worker : draft.workers) room += worker.may_own() ? kFullness * worker.most_owned : 0;
+  const double stretch = std::max(1.0, count / room);
+  const auto taken = [&](const Worker& worker, double time_s) {
+    return worker.may_own() ? std::min(time_s * worker.speed, stretch * kFullness * worker.most_owned) : 0;
+  };
+  const double level = level_s(count, [&](double time_s) {
+    double sum = 0;
+    for (const Worker& worker : draft.workers) sum += taken(worker, time_s);
+    return sum;
+  });
+  std::vector<double> counts;
+  for (const Worker& worker : draft.workers) counts.push_back(taken(worker, level));
+  return counts;
+}
+
+// A round key with about `rank` of the sample before it, or nothing if the sample has no gap there.
+std::optional<Key> cut_near(const std::vector<Key>& sample, double rank, double leeway) {
+  if (sample.size() < 2) return std::nullopt;
+  const auto last = static_cast<double>(sample.size() - 1);
+  const Key& low = sample[static_cast<size_t>(std::clamp(std::round(rank - leeway) - 1, 0.0, last - 1))];
+  const Key& high = sample[static_cast<size_t>(std::clamp(std::round(rank + leeway), 1.0, last))];
+  return low < high ? std::optional(roundest_between(low, high)) : std::nullopt;
+}
+
+}  // namespace
+
+Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64_t count, SliceIds& ids) {
+  const double particles = std::max(static_cast<double>(count), 1.0);
+  const std::vector<double> counts = fair_counts(draft, particles);
+  double total = 0;
+  for (const double owned : counts) total += owned;
+
+  Opening opening;
+  std::vector<SlicePlan>& slices = opening.plan.slices;
+  double rank = 0;
+  for (size_t i = 0; i < counts.size(); ++i) {
+    const size_t pieces = counts[i] > 0 ? slices_for(counts[i]) : 0;
+    for (size_t piece = 0; piece < pieces; ++piece) {
+      const double share = counts[i] / total / static_cast<double>(pieces);
+      const double width = share * static_cast<double>(sample.size());
+      const std::optional<Key> cut = slices.empty() ? Key{} : cut_near(sample, rank, kCutLeeway * width);
+      if (slices.empty() || (cut && *cut > slices.back().from)) {
+        slices.push_back({ids.next(), *cut, draft.workers[i].id});
+        opening.counts.push_back(0);
+      }
+      opening.counts.back() += share * particles;
+      rank += width;
+    }
+  }
+  return opening;
+}
+
+Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, const Plan& previous) {
+  std::unordered_map<SliceId, ServerId> old_owners;
+  for (const SlicePlan& slice : previous.slices) old_owners[slice.id] = slice.owner;
+  std::vector<Key> cuts;
+  for (const FoundSlice& slice : found) cuts.push_back(slice.from);
+  make_cuts(cuts);
+
+  Opening opening;
+  std::unordered_map<ServerId, double> owned;
+  for (size_t i = 0; i < found.size(); ++i) {
+    SlicePlan slice{found[i].id, cuts[i], old_owners[found[i].id], found[i].holders};
+    if (std::erase(slice.followers, slice.owner) == 0) slice.owner = 0;
+    owned[slice.owner] += static_cast<double>(found[i].count);
+    opening.plan.slices.push_back(std::move(slice));
+    opening.counts.push_back(static_cast<double>(found[i].count));
+  }
+  // Slices with only one holder go first, as they leave no choice.
+  for (const bool choosing : {false, true}) {
+    for (size_t i = 0; i < found.size(); ++i) {
+      SlicePlan& slice = opening.plan.slices[i];
+      if (slice.owner != 0 || (slice.followers.size() > 1) != choosing) continue;
+      const auto drawback = [&](ServerId holder) {
+        const Worker& worker = draft.workers.at(draft.find(holder));
+        const double count = owned[holder] + opening.counts[i];
+        return std::tuple(!worker.may_own(), count > worker.most_owned, count / worker.speed_now);
+      };
+      DW_CHECK(!slice.followers.empty());
+      slice.owner = *std::min_element(slice.followers.begin(), slice.followers.end(),
+                                      [&](ServerId a, ServerId b) { return drawback(a) < drawback(b); });
+      std::erase(slice.followers, slice.owner);
+      owned[slice.owner] += opening.counts[i];
+    }
+  }
+  return opening;
+}
+
+}  // namespace driftwell::balance

@@ -1,0 +1,138 @@
+#include "balance/relay_tree.h"
+
+#include <span>
+#include <tuple>
+
+namespace driftwell::balance {
+namespace {
+
+// The leader has this many children in any large pool, so its load does not grow with the pool.
+constexpr size_t kFanOut = 16;
+constexpr size_t kFlatFanOut = 24;  // So many are still not worth another level.
+constexpr size_t kMostFanOut = 32;
+constexpr double kRelaySpeed = 0.7;  // The least, over that of the fastest in its subtree.
+
+using Members = std::span<const WorkerIndex>;
+
+class TreeBuilder {
+ public:
+  TreeBuilder(const Draft& draft, const Parents& current) : draft_(draft), parents_(draft.workers.size()) {
+    was_relay_.resize(draft.workers.size());
+    old_parents_.resize(draft.workers.size());
+    for (const auto& [server, parent] : current) {
+      if (const WorkerIndex relay = draft.find(parent); relay != kNobody) was_relay_[relay] = true;
+      if (const WorkerIndex child = draft.find(server); child != kNobody) old_parents_[child] = parent;
+    }
+  }
+
+  Parents build(std::vector<WorkerIndex> members) {
+    std::erase(members, draft_.leader);
+    attach(draft_.leader, members);
+    Parents tree;
+    for (size_t i = 0; i < parents_.size(); ++i) tree[draft_.workers[i].id] = parents_[i];
+    return tree;
+  }
+
+ private:
+  void attach(WorkerIndex relay, Members members) {
+    const ServerId id = draft_.workers[relay].id;
+    for (const WorkerIndex member : members) parents_[member] = id;
+    if (members.size() <= kFlatFanOut) return;
+
+    const std::vector<Members> groups = divide(members, relay == draft_.leader);
+    size_t children = groups.size();
+    for (const Members group : groups) {
+      const WorkerIndex head = choose_head(group, id);
+      if (!can_relay(head) && children + group.size() - 1 <= kMostFanOut) {
+        children += group.size() - 1;
+        continue;
+      }
+      std::vector<WorkerIndex> rest(group.begin(), group.end());
+      std::erase(rest, head);
+      attach(head, rest);
+    }
+  }
+
+  std::vector<Members> labs_in(Members members) const {
+    std::vector<Members> labs;
+    for (size_t begin = 0, end = 0; begin < members.size(); begin = end) {
+      while (end < members.size() && draft_.workers[members[end]].lab == draft_.workers[members[begin]].lab) ++end;
+      labs.push_back(members.subspan(begin, end - begin));
+    }
+    return labs;
+  }
+
+  // Gathers whole labs into groups if there are many, and otherwise divides the largest.
+  std::vector<Members> divide(Members members, bool at_root) const {
+    std::vector<Members> labs = labs_in(members);
+    while (labs.size() > kFanOut) {
+      size_t best = 0;
+      const auto pair_size = [&](size_t i) { return labs[i].size() + labs[i + 1].size(); };
+      for (size_t i = 1; i + 1 < labs.size(); ++i) best = pair_size(i) < pair_size(best) ? i : best;
+      labs[best] = Members(labs[best].data(), pair_size(best));
+      labs.erase(labs.begin() + static_cast<ptrdiff_t>(best) + 1);
+    }
+    std::vector<size_t> parts(labs.size(), 1);
+    const auto part_size = [&](size_t i) { return (labs[i].size() + parts[i] - 1) / parts[i]; };
+    for (size_t groups = labs.size(); groups < kFanOut; ++groups) {
+      size_t largest = 0;
+      for (size_t i = 1; i < labs.size(); ++i) largest = part_size(i) > part_size(largest) ? i : largest;
+      if (!at_root && part_size(largest) <= kFlatFanOut + 1) break;
+      ++parts[largest];
+    }
+    std::vector<Members> groups;
+    for (size_t i = 0; i < labs.size(); ++i) {
+      const auto bound = [&](size_t part) { return labs[i].size() * part / parts[i]; };
+      for (size_t part = 0; part < parts[i]; ++part) {
+        groups.push_back(labs[i].subspan(bound(part), bound(part + 1) - bound(part)));
+      }
+    }
+    return groups;
+  }
+
+  bool can_relay(WorkerIndex worker) const {
+    return draft_.workers[worker].may_own() && !draft_.workers[worker].faltering();
+  }
+
+  WorkerIndex choose_head(Members group, ServerId parent) const {
+    double fastest = 0;
+    for (const WorkerIndex member : group) {
+      if (can_relay(member)) fastest = std::max(fastest, draft_.workers[member].speed);
+    }
+    const auto merit = [&](WorkerIndex member) {
+      const Worker& worker = draft_.workers[member];
+      const bool was_relay = was_relay_[member];
+      return std::tuple(can_relay(member), worker.speed >= kRelaySpeed * fastest,
+                        was_relay && old_parents_[member] == parent, was_relay, !worker.voter, worker.speed);
+    };
+    return *std::max_element(group.begin(), group.end(), [&](auto a, auto b) { return merit(a) < merit(b); });
+  }
+
+  const Draft& draft_;
+  std::vector<ServerId> parents_;  // These three are for each worker.
+  std::vector<ServerId> old_parents_;
+  std::vector<bool> was_relay_;
+};
+
+// Everyone, lab by lab, and otherwise as in `order`.
+std::vector<WorkerIndex> complete_order(const Draft& draft, std::vector<WorkerIndex> order) {
+  std::vector<bool> listed(draft.workers.size());
+  for (const WorkerIndex worker : order) listed[worker] = true;
+  for (WorkerIndex worker = 0; worker < draft.workers.size(); ++worker) {
+    if (!listed[worker]) order.push_back(worker);
+  }
+  std::vector<size_t> lab_places(draft.labs);
+  for (size_t i = order.size(); i-- > 0;) lab_places[draft.workers[order[i]].lab] = i;
+  std::stable_sort(order.begin(), order.end(), [&](WorkerIndex a, WorkerIndex b) {
+    return lab_places[draft.workers[a].lab] < lab_places[draft.workers[b].lab];
+  });
+  return order;
+}
+
+}  // namespace
+
+Parents relay_tree(const Draft& draft, const std::vector<WorkerIndex>& order, const Parents& current) {
+  return TreeBuilder(draft, current).build(complete_order(draft, order));
+}
+
+}  // namespace driftwell::balance

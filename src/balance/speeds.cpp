@@ -1,0 +1,140 @@
+#include "balance/speeds.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "balance/work.h"
+
+namespace driftwell::balance {
+namespace {
+
+constexpr int kSmoothedSteps = 16;    // Noise of 12% either way leaves an error of about 1.3%.
+constexpr double kFirstNoise = 0.06;  // Assumed until a server has shown its own.
+constexpr double kNoiseGain = 0.05;
+constexpr double kLeastJump = 0.15;      // Two steps running that are this far out, as a logarithm, are a new speed.
+constexpr double kAlarmingSpeed = 0.45;  // One step at less than this share of the usual speed is acted on.
+constexpr double kDisturbedShare = 0.1;  // Of a step's work spent on moves, whose cost is known only roughly.
+
+// Below this share of a typical thread's speed a server adds little, and every round has to wait for its answers.
+constexpr double kBenchedSpeed = 0.2;
+constexpr double kMostBenched = 0.1;  // Of the pool's whole speed.
+constexpr double kTrialLoad = 0.7;    // A benched server is tried on work that holds nobody up if it is still slow.
+constexpr uint64_t kTrialSteps = 3;
+constexpr uint64_t kFirstRest = 8;
+constexpr uint64_t kLongestRest = 128;
+
+double median(std::vector<double> values) {
+  std::sort(values.begin(), values.end());
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
+double threads_of(const ServerTraits& server) { return std::max(server.threads, 1U); }
+
+}  // namespace
+
+void Speeds::update(Record& record, double speed, bool disturbed) {
+  const double error = std::log(speed / record.speed);
+  const double jump = disturbed ? -std::log(kAlarmingSpeed) : std::max(kLeastJump, 2.5 * std::sqrt(record.variance));
+  const std::optional<double> outlier = std::exchange(record.outlier, std::nullopt);
+  if (std::abs(error) > jump && outlier && (*outlier < record.speed) == (error < 0)) {
+    // The first of the two may have begun at the old speed.
+    const bool agree = std::abs(std::log(speed / *outlier)) < jump;
+    record.speed = agree ? std::sqrt(speed * *outlier) : speed;
+    record.steps = 2;
+    return;
+  }
+  if (std::abs(error) > jump) record.outlier = speed;
+  if (disturbed) return;
+  const double tamed = std::clamp(error, -jump, jump);
+  record.steps = std::min(record.steps + 1, kSmoothedSteps);
+  record.speed *= std::exp(tamed / record.steps);
+  record.variance += kNoiseGain * (tamed * tamed - record.variance);
+}
+
+void Speeds::observe(const std::vector<Account>& accounts) {
+  ++step_;
+  // What slows all servers alike, such as a busy network, says nothing about how to share the work.
+  std::vector<double> ratios;
+  for (const Account& account : accounts) {
+    if (const double known = speed(account.server); known > 0) ratios.push_back(account.work / account.busy_s / known);
+  }
+  const double pace = ratios.empty() ? 1 : median(ratios);
+
+  for (const Account& account : accounts) {
+    const double speed = account.work / account.busy_s / pace;
+    const auto [entry, is_new] = records_.try_emplace(account.server, Record{speed, kFirstNoise * kFirstNoise, 1});
+    if (!is_new) update(entry->second, speed, account.moving > kDisturbedShare * account.work);
+    entry->second.last_seen = step_;
+  }
+  const double shift = std::pow(pace, 0.25);
+  for (auto& [server, record] : records_) {
+    record.speed *= shift;
+    if (record.outlier) *record.outlier *= shift;
+    // Relieved of all its slices, it can no longer confirm or deny its one slow step.
+    if (record.outlier && record.last_seen + 1 < step_) {
+      record.speed = *std::exchange(record.outlier, std::nullopt);
+      record.steps = 2;
+    }
+  }
+}
+
+void Speeds::slowed(ServerId server, double factor) {
+  const auto entry = records_.find(server);
+  if (entry == records_.end() || !(factor > 0 && factor < 1)) return;
+  entry->second.outlier = entry->second.speed * factor;
+  entry->second.last_seen = step_;
+}
+
+double Speeds::speed(ServerId server) const {
+  const auto entry = records_.find(server);
+  return entry == records_.end() ? 0 : entry->second.speed;
+}
+
+// A slow server rests, is tried on a little work, and rests twice as long if it is still slow.
+void Speeds::review_bench(const Crew& crew, double typical_thread) {
+  double allowance = 0;
+  for (const ServerTraits& server : crew.servers) allowance += kMostBenched * speed(server.id);
+  for (const ServerTraits& server : crew.servers) {
+    const auto entry = records_.find(server.id);
+    if (entry == records_.end() || entry->second.steps < 2) continue;
+    Record& record = entry->second;
+    if (record.speed >= kBenchedSpeed * typical_thread * threads_of(server) || record.speed > allowance) {
+      record.benched_until = record.next_rest = 0;
+      continue;
+    }
+    allowance -= record.speed;
+    if (record.next_rest == 0 || (record.last_seen > record.benched_until + kTrialSteps && !record.outlier)) {
+      const uint64_t rest = std::max(record.next_rest, kFirstRest);
+      record.benched_until = step_ + rest;
+      record.next_rest = std::min(2 * rest, kLongestRest);
+    }
+  }
+}
+
+std::vector<Rating> Speeds::rate(const Crew& crew) {
+  std::vector<double> thread_speeds;
+  for (const ServerTraits& server : crew.servers) {
+    if (const double known = speed(server.id); known > 0) thread_speeds.push_back(known / threads_of(server));
+  }
+  const double typical_thread = thread_speeds.empty() ? kThreadSpeed : median(thread_speeds);
+  review_bench(crew, typical_thread);
+
+  std::vector<Rating> ratings;
+  for (const ServerTraits& server : crew.servers) {
+    const auto entry = records_.find(server.id);
+    const Record guess{typical_thread * threads_of(server), kFirstNoise * kFirstNoise, 1};
+    const Record& record = entry == records_.end() ? guess : entry->second;
+    // A step waits for the unluckiest server, so an unsteady one is rated below its mean.
+    const double noise = std::sqrt(record.variance);
+    const double caution = std::exp(-noise) * (record.next_rest > 0 ? kTrialLoad : 1);
+    const bool alarming = record.outlier && *record.outlier < kAlarmingSpeed * record.speed;
+    ratings.push_back({.speed = caution * record.speed,
+                       .speed_now = caution * (alarming ? *record.outlier : record.speed),
+                       .doubt = 2 * noise / std::sqrt(record.steps),
+                       .benched = step_ < record.benched_until});
+  }
+  return ratings;
+}
+
+}  // namespace driftwell::balance

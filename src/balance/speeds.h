@@ -1,0 +1,48 @@
+// How fast each server is, from noisy accounts of its steps, and which servers are too slow to be given work.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "balance/terrain.h"
+
+namespace driftwell::balance {
+
+// Speeds are work a second.
+struct Rating {
+  double speed = 0;      // What the server has shown over several steps. Cuts follow this.
+  double speed_now = 0;  // Lower, if its last step was far slower. Only moves that cost nothing follow this.
+  double doubt = 0;      // The relative error that `speed` may well have.
+  bool benched = false;  // Too slow to help.
+};
+
+class Speeds {
+ public:
+  void observe(const std::vector<Account>& accounts);
+  void slowed(ServerId server, double factor);
+
+  // One for each of the crew. A server that has not been measured is taken to have typical threads.
+  std::vector<Rating> rate(const Crew& crew);
+  // 0 if not known.
+  double speed(ServerId server) const;
+
+ private:
+  struct Record {
+    double speed = 0;
+    double variance = 0;            // Of the logarithm of one step's speed.
+    int steps = 0;                  // Observed since the speed last jumped.
+    std::optional<double> outlier;  // The last step's speed, if it was far from `speed`.
+    uint64_t last_seen = 0;
+    uint64_t benched_until = 0;
+    uint64_t next_rest = 0;  // How long it will sit out if its trial fails. 0 unless it has been benched.
+  };
+
+  static void update(Record& record, double speed, bool disturbed);
+  void review_bench(const Crew& crew, double typical_thread);
+
+  std::map<ServerId, Record> records_;
+  uint64_t step_ = 0;  // Counts observations.
+};
+
+}  // namespace driftwell::balance

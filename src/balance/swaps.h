@@ -1,0 +1,22 @@
+// Moves of whole slices. A follower holds a slice's particles already, so it can become the owner at no cost.
+#pragma once
+
+#include "balance/draft.h"
+
+namespace driftwell::balance {
+
+// Hands to their followers the slices of servers that may not own any.
+void evacuate(Draft& draft);
+
+// Hands slices of servers that would hold up the step to followers that would finish sooner.
+void relieve(Draft& draft);
+
+// Hands slices to the followers in whose seats they lie, where those have time for them.
+void return_home(Draft& draft);
+
+// Makes a server that has time to spare an extra follower of slices in its seat, so that `return_home` can hand them
+// over a step later. That sends each particle once and in the background, where moving a cut sends it twice while the
+// step waits. Their cells lose their `home`, so that cuts leave them alone. No swap may follow in the same draft.
+void name_heirs(Draft& draft);
+
+}  // namespace driftwell::balance
