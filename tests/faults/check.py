@@ -18,17 +18,19 @@ from faults import answers, promises, reference
 from faults.history import History
 
 COMPLAINTS_SHOWN = 5
-DISKS = "2: each shown step is on the disks, less any one machine"
 
 
-def judge_answer(exchange, particles):
+def judge_answer(exchange, particles, _physics):
     complaint = answers.judge(exchange, particles)
-    return (f"3: {exchange['kind']} is exactly the step that it names",
-            complaint and f"{promises.describe(exchange)}, step {exchange['step']}: {complaint}")
+    yield (f"3: {exchange['kind']} is exactly the step that it names",
+           complaint and f"{promises.describe(exchange)}, step {exchange['step']}: {complaint}")
 
 
-def judge_disks(disks, absent, step, particles):
-    return DISKS, promises.rebuild_without(disks, absent, step, particles)
+def judge_disks(folders, step, particles, physics):
+    for verdict in promises.two_machines_hold(folders, step, particles, physics):
+        yield "2: a shown step is whole on the disks, less any one machine", verdict
+    for verdict in promises.export_needs_no_one_machine(folders, step, particles):
+        yield "2: export gives that step, less any one machine", verdict
 
 
 def tasks_by_step(history):
@@ -37,8 +39,8 @@ def tasks_by_step(history):
         if answer["kind"] != "status":
             tasks[answer["step"]].append(functools.partial(judge_answer, answer))
     for event in history.events("disks"):
-        disks, step = history.folder / event["folder"], history.shown.newest_at(event["at"])
-        tasks[step] += [functools.partial(judge_disks, disks, absent, step) for absent in sorted(disks.iterdir())]
+        step = history.shown.newest_at(event["at"])
+        tasks[step].append(functools.partial(judge_disks, sorted((history.folder / event["folder"]).iterdir()), step))
     return dict(tasks)
 
 

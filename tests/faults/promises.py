@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
+from faults import disks
 from faults.history import Timeline, asked_step, told_step
 from faults.reference import read_particles
 from support.program import driftwell
@@ -108,17 +109,20 @@ def nothing_stalled(history):
     yield from (stall["what"] for stall in history.events("stall"))
 
 
-def rebuild_without(disks, absent, step, particles):
-    """Exports a step from the disks of all machines but one, and compares it with the true particles."""
-    with tempfile.TemporaryDirectory() as name:
-        folder, out = Path(name) / "run", Path(name) / "out.hdf5"
-        (folder / "servers").mkdir(parents=True)
-        for disk in disks.iterdir():
-            if disk != absent:
-                (folder / "servers" / disk.name).symlink_to(disk.resolve())
-        done = driftwell("export", "--from", folder, "--step", step, "--out", out, check=False)
-        if done.returncode != 0:
-            return f"step {step} was shown, but {disks.name} without {absent.name} gives: {done.stderr.strip()}"
-        if not np.array_equal(read_particles(out), particles):
-            return f"step {step} from {disks.name} without {absent.name} has other particles"
-    return None
+def two_machines_hold(folders, step, particles, physics):
+    holdings = {folder: disks.Disk(folder).slices(step, physics) for folder in folders}
+    for absent in folders:
+        whole = disks.holds_whole([slices for folder, slices in holdings.items() if folder != absent], particles)
+        yield None if whole else f"step {step} was shown, but is not whole without {absent}"
+
+
+def export_needs_no_one_machine(folders, step, particles):
+    for absent in folders:
+        with tempfile.TemporaryDirectory() as name:
+            run, out = Path(name) / "run", Path(name) / "out.hdf5"
+            (run / "servers").mkdir(parents=True)
+            for folder in set(folders) - {absent}:
+                (run / "servers" / folder.name).symlink_to(folder.resolve())
+            done = driftwell("export", "--from", run, "--step", step, "--out", out, check=False)
+            right = done.returncode == 0 and np.array_equal(read_particles(out), particles)
+            yield None if right else f"step {step} without {absent}: {done.stderr.strip() or 'other particles'}"

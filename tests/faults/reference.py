@@ -29,6 +29,12 @@ def read_particles(source):
     return particles[np.argsort(particles["id"], kind="stable")]
 
 
+def read_physics(path):
+    """The time step and the grids, from the attributes of an export."""
+    with h5py.File(path, "r") as file:
+        return dict(file["Driftwell"].attrs)
+
+
 def _evolve(start, steps, out, flags, threads):
     done = driftwell("evolve", "--ic", start, "--steps", steps, "--out", out, "--json", "--threads", threads, *flags,
                      timeout_s=None)
@@ -44,15 +50,16 @@ def _visit_stretch(start, step, visits, flags, folder):
             _evolve(start, target - step, out, flags, threads=1)
             start.unlink()
             start, step = out, target
-        particles = read_particles(start)
-        results += [task(particles) for task in tasks]
+        particles, physics = read_particles(start), read_physics(start)
+        results += [result for task in tasks for result in task(particles, physics)]
     start.unlink()
     return results
 
 
 def replay(ic, flags, last_step, tasks):
-    """Returns the --json line of each step up to `last_step`, and the results of `tasks`, which maps a step to functions
-    of its particles. One chain of `evolve` gives the lines, and side chains from its snapshots visit the steps."""
+    """Returns the --json line of each step up to `last_step`, and all that `tasks` yield. That maps a step to
+    generators, which are given its particles and physics. One chain of `evolve` gives the lines, and side chains from
+    its snapshots visit the steps."""
     cores = len(os.sched_getaffinity(0))
     stride = last_step // (4 * cores) + 1
     with tempfile.TemporaryDirectory() as name, concurrent.futures.ProcessPoolExecutor(cores) as executor:

@@ -1,0 +1,137 @@
+"""Rebuilds a step from one server's folder alone, with no forces, no peers and none of the product's code.
+
+It is a second reading of the formats in docs/formats.md, so it must follow when they change.
+"""
+
+import collections
+import struct
+
+import numpy as np
+import xxhash
+
+from faults.reference import PARTICLE
+
+BLOCK_BYTES = 4096
+FRAME = struct.Struct("<Q4sIQ")  # Checksum, magic, size of the head, size of the body.
+DESCRIPTION = struct.Struct("<II8xQQQ112xQQ")  # Slice, is a change, step, epoch, parent's epoch, size, checksum.
+BLOCK_PARTICLES = 256
+LONG_GAP = 255
+POSITION_CENTRE = 0x1555555555555555
+
+ON_GRID = np.dtype([("id", "<i8"), ("type", "<i8"), ("mass", "<i8"), ("position", "<i8", 3), ("velocity", "<i8", 3)])
+Name = collections.namedtuple("Name", "slice step epoch")
+
+
+class Reader:
+    def __init__(self, data):
+        self.rest = memoryview(data)
+
+    def take(self, size):
+        taken, self.rest = self.rest[:size], self.rest[size:]
+        return taken
+
+    def number(self, size=8):
+        return int.from_bytes(self.take(size), "little")
+
+    def sized(self):
+        return self.take(self.number())
+
+    def column(self, count):
+        width, shift, base = self.number(1), self.number(1), self.number()
+        bits = np.unpackbits(np.frombuffer(self.take((count * width + 7) // 8), np.uint8), bitorder="little")
+        offsets = bits[:count * width].reshape(count, width) @ (np.uint64(1) << np.arange(width, dtype=np.uint64))
+        return ((offsets << np.uint64(shift)) + np.uint64(base)).view(np.int64)
+
+
+def unpack(payload):
+    reader = Reader(payload)
+    particles, chunk = np.zeros(reader.number(), ON_GRID), Reader(b"")
+    for first in range(0, len(particles), BLOCK_PARTICLES):
+        chunk = chunk if chunk.rest else Reader(reader.sized())
+        block = particles[first:first + BLOCK_PARTICLES]
+        block["id"], block["type"] = chunk.column(len(block)), chunk.column(len(block))
+        masses = np.frombuffer(chunk.take(8 * chunk.number(1)), np.int64)
+        block["mass"] = masses[chunk.column(len(block))] if len(masses) else chunk.column(len(block))
+        for field in ("position", "velocity"):
+            block[field] = np.transpose([chunk.column(len(block)) for _ in range(3)])
+    return particles
+
+
+def drift(particles, physics):
+    move = particles["velocity"] * (0.5 * physics["TimeStep"] * physics["VelocityUnit"] / physics["PositionUnit"])
+    particles["position"] += (move + np.copysign(0.5, move)).astype(np.int64)
+
+
+def apply_change(particles, payload, physics):
+    reader = Reader(payload)
+    assert reader.number() == len(particles), "a change is for a slice of another size"
+    gaps = np.frombuffer(reader.sized(), np.uint8).astype(np.int64)
+    holes = np.cumsum(gaps + (gaps != LONG_GAP))[gaps != LONG_GAP] - 1
+    stayed = len(particles) - len(holes)
+    particles[holes[holes < stayed]] = particles[np.setdiff1d(np.arange(stayed, len(particles)), holes)]
+    drift(particles[:stayed], physics)
+    particles = np.concatenate([particles[:stayed], unpack(reader.sized())])
+
+    word = "<i2" if len(reader.rest) == 6 * len(particles) else "<i4"
+    words = np.frombuffer(reader.rest, word).reshape(3, len(particles)).astype(np.int64)
+    exponent = words[0] & 3 | (words[1] & 3) << 2 | (words[2] & 3) << 4
+    particles["velocity"] += (words >> 2 << exponent).T
+    drift(particles, physics)
+    return particles
+
+
+def in_user_units(particles, physics):
+    converted = np.zeros(len(particles), PARTICLE)
+    converted["id"], converted["type"] = particles["id"], particles["type"]
+    converted["mass"] = particles["mass"].view(np.float64)
+    converted["position"] = (particles["position"] - POSITION_CENTRE) * physics["PositionUnit"] + physics["PositionOrigin"]
+    converted["velocity"] = particles["velocity"] * physics["VelocityUnit"]
+    return converted
+
+
+def sound_frames(data):
+    """(head, the bytes from its body on) for each frame whose head is sound."""
+    for offset in range(0, len(data) - FRAME.size, BLOCK_BYTES):
+        checksum, magic, head_size, _ = FRAME.unpack_from(data, offset)
+        body = offset + FRAME.size + head_size
+        if magic == b"DWF1" and xxhash.xxh3_64_intdigest(data[offset + 8:body]) == checksum:
+            yield data[offset + FRAME.size:body], Reader(data[body:])
+
+
+class Disk:
+    def __init__(self, folder):
+        self.bases, self.changes = {}, {}
+        for path in sorted((folder / "store").glob("slices.*")):
+            for head, body in sound_frames(memoryview(path.read_bytes())):
+                for number, is_change, step, epoch, parent_epoch, size, checksum in DESCRIPTION.iter_unpack(head):
+                    name, payload = Name(number, step, epoch), body.take(size)
+                    if xxhash.xxh3_64_intdigest(payload) != checksum:
+                        continue
+                    if is_change:
+                        self.changes[name] = Name(number, step - 1, parent_epoch), payload
+                    else:
+                        self.bases[name] = payload
+
+    def slices(self, step, physics):
+        """{Name: particles} for each slice of that step that can be rebuilt."""
+        names = [name for name in {*self.bases, *self.changes} if name.step == step]
+        return {name: particles for name in names if (particles := self._rebuild(name, physics)) is not None}
+
+    def _rebuild(self, name, physics):
+        payloads = []
+        while name not in self.bases:
+            if name not in self.changes:
+                return None
+            name, payload = self.changes[name]
+            payloads.append(payload)
+        particles = unpack(self.bases[name])
+        for payload in reversed(payloads):
+            particles = apply_change(particles, payload, physics)
+        return in_user_units(particles, physics)
+
+
+def holds_whole(holdings, particles):
+    """Whether these results of Disk.slices hold every particle, as it should be."""
+    held = np.concatenate([np.zeros(0, PARTICLE), *(part for slices in holdings for part in slices.values())])
+    places = np.searchsorted(particles["id"], held["id"]) % len(particles)
+    return len(np.unique(places[particles[places] == held])) == len(particles)
