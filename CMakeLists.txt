@@ -41,3 +41,5 @@ target_link_libraries(driftwell PRIVATE driftwell_cli)
 
 add_executable(leapfrog_bench EXCLUDE_FROM_ALL bench/leapfrog_bench.cpp)
 target_link_libraries(leapfrog_bench PRIVATE driftwell_dynamics)
+add_executable(store_bench EXCLUDE_FROM_ALL bench/store_bench.cpp)
+target_link_libraries(store_bench PRIVATE driftwell_platform)

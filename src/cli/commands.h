@@ -6,6 +6,9 @@
 
 namespace driftwell {
 
+void add_run_command(CLI::App& app);
 void add_evolve_command(CLI::App& app);
+void add_export_command(CLI::App& app);
+void add_status_command(CLI::App& app);
 
 }  // namespace driftwell

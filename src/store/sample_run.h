@@ -1,6 +1,7 @@
 // Slices that take real steps under made-up forces, for the store's tests and benchmarks.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <random>
 #include <vector>
@@ -27,6 +28,7 @@ class SampleRun {
     for (size_t i = 0; i < slices; ++i) starts_.push_back(i == 0 ? Key{} : keys[i * keys.size() / slices]);
     slices_.resize(slices);
     for (const auto stray : Cuts(starts_).strays(all, slices)) slices_[stray.range].push_back(all.get(stray.index));
+    for (SliceId slice = 0; slice < slices; ++slice) infos_.push_back(info(slice));
   }
 
   const Physics& physics() const { return physics_; }
@@ -37,7 +39,7 @@ class SampleRun {
   std::vector<SliceRecord> bases() const {
     std::vector<SliceRecord> records;
     for (SliceId slice = 0; slice < slices_.size(); ++slice) {
-      records.push_back({info(slice), std::nullopt, share(pack(slices_[slice]))});
+      records.push_back({infos_[slice], std::nullopt, share(pack(slices_[slice]))});
     }
     return records;
   }
@@ -56,7 +58,8 @@ class SampleRun {
     for (SliceId slice = 0; slice < slices_.size(); ++slice) {
       Bytes change = steppers[slice].finish(forces(steppers[slice].particles().size())).change;
       slices_[slice] = steppers[slice].particles();
-      records.push_back({info(slice), parent, share(std::move(change))});
+      infos_[slice] = info(slice);
+      records.push_back({infos_[slice], parent, share(std::move(change))});
     }
     return records;
   }
@@ -80,6 +83,7 @@ class SampleRun {
   Version version_{kRun, Step{0}, Epoch{0}};
   std::vector<Key> starts_;
   std::vector<Particles> slices_;
+  std::vector<SliceInfo> infos_;
 };
 
 }  // namespace driftwell

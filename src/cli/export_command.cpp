@@ -1,0 +1,36 @@
+// `driftwell export`: writes a committed step from a live pool, or from the folder of a stopped run.
+#include "cli/commands.h"
+#include "cli/physics_options.h"
+#include "cli/pool_source.h"
+#include "cli/step_export.h"
+
+namespace driftwell {
+namespace {
+
+struct Options : ExportOptions {
+  std::string from;
+};
+
+}  // namespace
+
+void add_export_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("export", "Write a committed step as a GADGET HDF5 snapshot");
+  command.add_option("--from", options->from, "A run's folder, or a pool's URL with its token in DRIFTWELL_TOKEN")
+      ->required();
+  command.add_option("--out", options->out, "The file to write")->required();
+  command.add_option("--step", options->step, "The step (default: the newest)")->check(whole_number(0, INT64_MAX));
+  command.add_flag("--forces", options->forces, "Add accelerations and potentials");
+  command.add_option("--force-batch", options->force_batch, "Particles in memory at a time, for --forces")
+      ->capture_default_str()
+      ->check(whole_number(1, INT32_MAX));
+  command.add_option("--particles-per-file", options->particles_per_file, "Write several files, of at most this size")
+      ->check(whole_number(1, INT64_MAX));
+  command.callback([options] {
+    read_pool(
+        options->from, [&](const HttpClient& client) { export_live(*options, client); },
+        [&](const RunFolder& folder) { export_stopped(*options, folder); });
+  });
+}
+
+}  // namespace driftwell

@@ -1,0 +1,100 @@
+#include "cli/local/commit_feed.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "platform/http_pool.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+// By default there are three labs, and then each follower keeps to one of them.
+constexpr size_t kFollowers = 3;
+constexpr double kLongPollSeconds = 1;
+constexpr auto kSilence = 2500ms;
+// The least time from one request to the next. Faster steps come several to a page.
+constexpr auto kPaceWithNews = 20ms;
+constexpr auto kPaceWithout = 100ms;
+// A server with no news may be cut off, so its word counts only when nobody has had any for this long.
+constexpr auto kQuiet = 500ms;
+
+}  // namespace
+
+CommitFeed::CommitFeed(const std::vector<std::string>& urls, const std::string& token, RunId run, Step first)
+    : run_(run), next_(first), order_(urls.size()) {
+  for (const std::string& url : urls) clients_.emplace_back(HttpClientConfig{url, token, nullptr, kSilence});
+  std::iota(order_.begin(), order_.end(), 0);
+  const size_t count = std::min(kFollowers, urls.size());
+  for (size_t i = 0; i < count; ++i) followers_.emplace_back([this, i, count] { follow(i, count); });
+}
+
+CommitFeed::~CommitFeed() {
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  lock.unlock();
+  changed_.notify_all();
+  for (std::thread& follower : followers_) follower.join();
+}
+
+void CommitFeed::follow(size_t first_server, size_t stride) {
+  std::unique_lock lock(mutex_);
+  for (size_t server = first_server; !stopping_;) {
+    const Step from = next_;
+    const auto asked = Clock::now();
+    lock.unlock();
+    std::optional<pb::HistoryPage> page;
+    try {
+      page = fetch_history(clients_[server], from, kLongPollSeconds);
+    } catch (const Error&) {
+      page.reset();
+    }
+    lock.lock();
+
+    const bool had_news = page && absorb(server, *page);
+    if (!page) std::stable_partition(order_.begin(), order_.end(), [&](size_t other) { return other != server; });
+    if (!had_news) server = server + stride < clients_.size() ? server + stride : first_server;
+    changed_.wait_until(lock, asked + (had_news ? kPaceWithNews : kPaceWithout), [&] { return stopping_; });
+  }
+}
+
+bool CommitFeed::absorb(size_t server, const pb::HistoryPage& page) {
+  last_answer_ = Clock::now();
+  const Step before = next_;
+  const bool same_run = page.run().id() == run_;
+  for (const pb::Commit& commit : page.commits()) {
+    if (!same_run || Step{commit.step()} < next_) continue;
+    *pending_.add_commits() = commit;
+    next_ = Step{commit.step() + 1};
+  }
+  if (next_ > before) last_commit_ = last_answer_;
+  if (next_ > before || last_answer_ - last_commit_ > kQuiet) {
+    std::stable_partition(order_.begin(), order_.end(), [&](size_t other) { return other == server; });
+    if (same_run) *pending_.mutable_run() = page.run();
+    pending_.set_waiting(page.waiting());
+    pending_.set_snapshots_pending(page.snapshots_pending());
+    changed_.notify_all();
+  }
+  return same_run && !page.commits().empty();
+}
+
+pb::HistoryPage CommitFeed::next(std::chrono::milliseconds patience) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, patience, [&] { return !pending_.commits().empty(); });
+  pb::HistoryPage page = pending_;
+  pending_.clear_commits();
+  return page;
+}
+
+std::vector<size_t> CommitFeed::by_freshness() const {
+  const std::lock_guard lock(mutex_);
+  return order_;
+}
+
+CommitFeed::Clock::time_point CommitFeed::last_answer() const {
+  const std::lock_guard lock(mutex_);
+  return last_answer_;
+}
+
+}  // namespace driftwell

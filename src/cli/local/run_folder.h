@@ -1,0 +1,67 @@
+// The folder of a `driftwell run`, which holds a whole pool. docs/formats.md lists what is in it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace driftwell {
+
+// An entry of servers.json.
+struct LocalServer {
+  std::string name;
+  std::string lab;
+  pid_t pid = 0;
+  std::filesystem::path dir;
+  std::string url;
+  std::vector<std::string> command;
+};
+
+class RunFolder {
+ public:
+  using Path = std::filesystem::path;
+
+  explicit RunFolder(const Path& root);
+
+  const Path& root() const { return root_; }
+  Path token_file() const { return root_ / "token"; }
+  Path steps_file() const { return root_ / "steps.jsonl"; }
+  Path snapshots() const { return root_ / "snapshots"; }
+  Path keys() const { return root_ / "keys"; }
+  Path credentials() const { return keys() / "servers"; }
+  Path invitation(const std::string& lab) const { return keys() / (lab + ".invitation"); }
+  Path logs() const { return root_ / "logs"; }
+  Path log_file(const std::string& server) const { return logs() / (server + ".log"); }
+  Path server_dir(const std::string& server) const { return root_ / "servers" / server; }
+  // Scratch space while a new run is founded. As long as it is there, all else is unfinished and may be discarded.
+  Path founding() const { return root_ / "founding"; }
+
+  bool holds_run() const;
+  // Whether a `run` has it locked.
+  bool in_use() const;
+  // Clears away an unfinished attempt, and makes `founding()`. Throws InputError rather than touch anything else.
+  void begin_founding() const;
+  void finish_founding() const;
+  // Removes all that a run puts here, but not the folder.
+  void discard() const;
+
+  // The servers' folders that exist, by name.
+  std::vector<Path> server_dirs() const;
+  // Empty if there is no readable list.
+  std::vector<LocalServer> read_servers() const;
+  void write_servers(const std::vector<LocalServer>& servers) const;
+  std::string read_token() const;
+
+ private:
+  Path servers_file() const { return root_ / "servers.json"; }
+  std::vector<Path> contents() const;
+
+  Path root_;  // Absolute.
+};
+
+// Makes the creation and removal of the folder's entries durable.
+void sync_folder(const std::filesystem::path& folder);
+
+}  // namespace driftwell

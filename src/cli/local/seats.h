@@ -1,0 +1,28 @@
+// Puts slices straight into the folders of servers that have yet to start: initial conditions from a file, and what
+// the surplus servers of a resumed run hold.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "cli/local/stopped_pool.h"
+#include "formats/initial_conditions.h"
+
+namespace driftwell {
+
+// A member of the pool that is about to start.
+struct Seat {
+  std::string lab;
+  Store* store = nullptr;
+  uint64_t given = 0;  // Particles put there so far as further copies.
+};
+
+// Stores the particles as step 0 of the run, and returns their tally. See slice_initial_conditions.
+Tally store_initial_conditions(const InitialConditions& ic, RunId run, size_t copies, Disk& scratch,
+                               std::vector<Seat>& seats, const std::function<void()>& poll);
+
+// Sees to it that the seats alone hold that many copies of all that is left of the step.
+void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, size_t copies, std::vector<Seat>& seats);
+
+}  // namespace driftwell

@@ -1,0 +1,67 @@
+#include "cli/local/step_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr int64_t kTailBytes = 1 << 16;  // Over a hundred lines.
+
+struct LastLine {
+  std::optional<Step> step;
+  uint64_t end = 0;  // Of the last line that is whole.
+};
+
+LastLine find_last_line(const std::filesystem::path& file) {
+  std::ifstream in(file, std::ios::ate);
+  if (!in) return {};
+  LastLine last{.end = static_cast<uint64_t>(std::max<int64_t>(0, static_cast<int64_t>(in.tellg()) - kTailBytes))};
+  in.seekg(static_cast<std::streamoff>(last.end));
+  for (std::string line; std::getline(in, line) && !in.eof();) {
+    last.end += line.size() + 1;
+    const auto json = nlohmann::json::parse(line, nullptr, false);
+    if (json.contains("step") && json["step"].is_number_unsigned()) last.step = Step{json["step"].get<uint64_t>()};
+  }
+  return last;
+}
+
+}  // namespace
+
+std::optional<Step> last_logged_step(const std::filesystem::path& file) { return find_last_line(file).step; }
+
+double time_of(const pb::Run& run, Step step) {
+  return run.start_time() + static_cast<double>(step.value) * run.physics().dt();
+}
+
+StepLog::StepLog(const std::filesystem::path& file) {
+  const LastLine last = find_last_line(file);
+  last_ = last.step;
+  if (std::filesystem::exists(file)) std::filesystem::resize_file(file, last.end);
+  out_.open(file, std::ios::app);
+  if (!out_) throw DiskError("cannot write {}", file.string());
+}
+
+void StepLog::append(const pb::Run& run, const pb::Commit& commit) {
+  const Step step{commit.step()};
+  if (!out_ || (last_ && step <= *last_)) return;
+  last_ = step;
+  nlohmann::ordered_json line{{"step", commit.step()},
+                              {"time", time_of(run, step)},
+                              {"n", commit.tally().count()},
+                              {"digest", from_wire(commit.tally()).state.hex()}};
+  if (commit.step() > 0) {
+    line["kinetic"] = commit.kinetic();
+    line["potential"] = commit.potential();
+    line["momentum"] = commit.momentum();
+    line["angular_momentum"] = commit.angular_momentum();
+    line["interval_s"] = commit.interval_s();
+  }
+  out_ << line.dump() << '\n' << std::flush;
+  if (!out_) spdlog::warn("steps.jsonl cannot be written, and ends before step {}", commit.step());
+}
+
+}  // namespace driftwell

@@ -1,0 +1,31 @@
+// steps.jsonl: a line for every commit of a run, with its conserved quantities. The pool thins its own history, so
+// this is the full record. It also shows when the servers' folders have gone back in time.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <optional>
+
+#include "base/ids.h"
+#include "proto/pool.pb.h"
+
+namespace driftwell {
+
+std::optional<Step> last_logged_step(const std::filesystem::path& file);
+
+double time_of(const pb::Run& run, Step step);
+
+class StepLog {
+ public:
+  // Goes on after the file's last whole line.
+  explicit StepLog(const std::filesystem::path& file);
+
+  // Ignores a step that is there already. A failure to write is reported once, and does not stop the run.
+  void append(const pb::Run& run, const pb::Commit& commit);
+
+ private:
+  std::optional<Step> last_;
+  std::ofstream out_;
+};
+
+}  // namespace driftwell

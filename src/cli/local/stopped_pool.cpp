@@ -1,0 +1,122 @@
+#include "cli/local/stopped_pool.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cli/local/step_log.h"
+
+namespace driftwell {
+namespace {
+
+auto age_of(const pb::Charter& charter) { return std::pair(charter.epoch(), charter.revision()); }
+
+std::optional<uint64_t> newest_step(const History& history) {
+  return history.empty() ? std::nullopt : std::optional(history.newest().step());
+}
+
+}  // namespace
+
+ServerFolder::ServerFolder(const std::filesystem::path& dir, Store::Options options)
+    : dir(dir), disk(store_folder(dir)), store(disk, options) {}
+
+StoppedPool::StoppedPool(const RunFolder& run, Store::Options options) : run_(run), options_(options) {
+  for (const std::filesystem::path& dir : run.server_dirs()) {
+    try {
+      if (std::filesystem::is_directory(store_folder(dir))) open(dir);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("leaving out {}: {}", dir.string(), error.what());
+    }
+  }
+}
+
+ServerFolder& StoppedPool::open(const std::filesystem::path& dir) {
+  for (const auto& folder : folders_) {
+    if (folder->dir == dir) return *folder;
+  }
+  return *folders_.emplace_back(std::make_unique<ServerFolder>(dir, options_));
+}
+
+Testimony StoppedPool::testimony() const {
+  std::vector<Testimony> all;
+  for (const auto& folder : folders_) {
+    try {
+      if (auto testimony = read_testimony(folder->disk)) all.push_back(std::move(*testimony));
+    } catch (const Error& error) {
+      spdlog::warn("the record of commits in {} is unreadable: {}", folder->dir.string(), error.what());
+    }
+  }
+  Testimony best;
+  for (const Testimony& one : all) {
+    best.promised = std::max(best.promised, one.promised);
+    if (age_of(one.charter) > age_of(best.charter)) best.charter = one.charter;
+  }
+  if (!best.charter.has_run()) throw DataError("no server's folder in {} knows of a run", run_.root().string());
+  for (const Testimony& one : all) {
+    if (one.charter.run().id() == best.charter.run().id() && newest_step(one.history) > newest_step(best.history)) {
+      best.history = one.history;
+    }
+  }
+  return best;
+}
+
+void StoppedPool::check_not_rolled_back(const History& history) const {
+  const std::optional<Step> logged = last_logged_step(run_.steps_file());
+  if (!logged || newest_step(history) >= logged->value) return;
+  throw DataError("step {} was committed, but the servers' folders know of {}: too many are missing or old. {}",
+                  logged->value, history.empty() ? "no step" : fmt::format("none after {}", history.newest().step()),
+                  fmt::format("Restore them, or remove {} to accept the loss", run_.steps_file().string()));
+}
+
+std::vector<HeldVersion> StoppedPool::versions(RunId run, Step step) const {
+  std::map<Version, std::map<SliceId, SliceInfo>, std::greater<>> found;
+  for (const auto& folder : folders_) {
+    for (const Version& version : folder->store.versions(run)) {
+      if (version.step != step) continue;
+      for (const SliceInfo& info : folder->store.slices(version)) found[version].emplace(info.slice, info);
+    }
+  }
+  std::vector<HeldVersion> versions;
+  for (const auto& [version, slices] : found) {
+    HeldVersion& held = versions.emplace_back(HeldVersion{version});
+    for (const auto& [slice, info] : slices) {
+      held.slices.push_back(info);
+      held.tally += info.tally;
+    }
+    std::stable_sort(held.slices.begin(), held.slices.end(),
+                     [](const auto& a, const auto& b) { return a.from < b.from; });
+  }
+  std::stable_sort(versions.begin(), versions.end(),
+                   [](const HeldVersion& a, const HeldVersion& b) { return a.tally.count > b.tally.count; });
+  return versions;
+}
+
+SliceState StoppedPool::load(const Physics& physics, const SliceInfo& info) const {
+  for (const auto& folder : folders_) {
+    if (!folder->store.holds(info.slice, info.version)) continue;
+    try {
+      return folder->store.load(physics, info.slice, info.version);
+    } catch (const Error& error) {
+      spdlog::warn("in {}, {}", folder->dir.string(), error.what());
+    }
+  }
+  throw DataError("no sound copy of slice {} of step {} is left", info.slice, info.version.step.value);
+}
+
+std::string StoppedPool::describe_loss(const pb::Charter& charter, Step step, uint64_t count) const {
+  const std::vector<HeldVersion> held = versions(charter.run().id(), step);
+  std::vector<std::string> absent;
+  for (const pb::Enrolment& member : charter.members()) {
+    const auto is_theirs = [&](const auto& folder) {
+      return folder->dir.filename() == member.server().name() && !folder->store.versions(charter.run().id()).empty();
+    };
+    if (std::none_of(folders_.begin(), folders_.end(), is_theirs)) absent.push_back(member.server().name());
+  }
+  std::string text = fmt::format("only {} of the {} particles of step {} are stored",
+                                 held.empty() ? 0 : held[0].tally.count, count, step.value);
+  if (!absent.empty()) text += fmt::format(" (missing or empty folders: {})", fmt::join(absent, ", "));
+  return text;
+}
+
+}  // namespace driftwell

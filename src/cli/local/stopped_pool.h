@@ -1,0 +1,56 @@
+// What the folders of servers that are not running hold between them. Any of them may be missing, old or damaged.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cli/local/run_folder.h"
+#include "cluster/node.h"
+#include "platform/posix_disk.h"
+
+namespace driftwell {
+
+struct ServerFolder {
+  ServerFolder(const std::filesystem::path& dir, Store::Options options);
+
+  std::filesystem::path dir;
+  PosixDisk disk;
+  Store store;
+};
+
+// The slices of one version that the folders hold, along the curve.
+struct HeldVersion {
+  Version version;
+  std::vector<SliceInfo> slices;
+  Tally tally;
+};
+
+class StoppedPool {
+ public:
+  // Leaves out, with a warning, a folder that cannot be read.
+  StoppedPool(const RunFolder& run, Store::Options options);
+
+  const std::vector<std::unique_ptr<ServerFolder>>& folders() const { return folders_; }
+  // Makes the folder if it is not among them. Throws DiskError.
+  ServerFolder& open(const std::filesystem::path& dir);
+
+  // The latest charter, the highest promise and the longest history of any folder. Throws DataError if none has any.
+  Testimony testimony() const;
+  // Throws DataError if the run's own log shows a later commit than `history` does.
+  void check_not_rolled_back(const History& history) const;
+
+  // Those with the most particles first, and of those the latest.
+  std::vector<HeldVersion> versions(RunId run, Step step) const;
+  // From the first sound copy. Throws DataError if there is none.
+  SliceState load(const Physics& physics, const SliceInfo& info) const;
+  // Says how much of the step is missing, and whose folders are.
+  std::string describe_loss(const pb::Charter& charter, Step step, uint64_t count) const;
+
+ private:
+  RunFolder run_;
+  Store::Options options_;
+  std::vector<std::unique_ptr<ServerFolder>> folders_;
+};
+
+}  // namespace driftwell

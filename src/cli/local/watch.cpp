@@ -1,0 +1,91 @@
+#include "cli/local/watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kPoll = 50ms;
+// An ordinary recovery is over sooner, and is not worth a warning.
+constexpr auto kWaitWorthTelling = 6s;
+// The word that a run has stopped may come a little before its last commits.
+constexpr auto kLastCommitsAllowance = 1500ms;
+
+std::string last_line_of(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  std::string last;
+  for (std::string line; std::getline(in, line);) {
+    if (!line.empty()) last = line;
+  }
+  return last;
+}
+
+}  // namespace
+
+Watch::Watch(const RunFolder& folder, ServerProcesses& servers, CommitFeed& feed, StepLog& log,
+             const StepPrinter::Options& printing)
+    : folder_(folder), servers_(servers), feed_(feed), log_(log), printer_(printing) {}
+
+void Watch::poll() {
+  const pb::HistoryPage page = feed_.next(kPoll);
+  report_commits(page);
+  report_exits();
+  report_waiting(page);
+  judge_end(page);
+}
+
+void Watch::report_exits() {
+  for (const ServerProcesses::Exit& exit : servers_.reap()) {
+    const std::filesystem::path log = folder_.log_file(exit.name);
+    if (exit.gave_up && !newest_) throw StartError("{} could not start: {}", exit.name, last_line_of(log));
+    printer_.clear_progress();
+    spdlog::warn("{} {}; its log is {}", exit.name, exit.how, log.string());
+  }
+}
+
+void Watch::report_commits(const pb::HistoryPage& page) {
+  for (const pb::Commit& commit : page.commits()) {
+    if (newest_ && Step{commit.step()} != *newest_ + 1) {
+      printer_.clear_progress();
+      spdlog::warn("the pool no longer has the records of steps {} to {}", newest_->value + 1, commit.step() - 1);
+    }
+    newest_ = Step{commit.step()};
+    log_.append(page.run(), commit);
+    printer_.print(commit);
+    progressed_ = Clock::now();
+  }
+}
+
+void Watch::report_waiting(const pb::HistoryPage& page) {
+  const auto now = Clock::now();
+  if (now - progressed_ < kWaitWorthTelling) waiting_.clear();
+  if (now - std::max(progressed_, warned_) < kWaitWorthTelling) return;
+  const std::string why =
+      now - feed_.last_answer() > kWaitWorthTelling ? "no server answers for the pool" : page.waiting();
+  if (why.empty() || why == waiting_) return;
+  waiting_ = why;
+  warned_ = now;
+  printer_.clear_progress();
+  spdlog::warn("the run waits: {}", why);
+}
+
+void Watch::judge_end(const pb::HistoryPage& page) {
+  const pb::Run& run = page.run();
+  if (!page.commits().empty() || (run.state() != pb::Run::STOPPED && run.state() != pb::Run::FAILED)) {
+    running_ = Clock::now();
+  }
+  const bool stopped = Clock::now() - running_ > kLastCommitsAllowance;
+  if (stopped && run.state() == pb::Run::FAILED) {
+    if (!newest_) throw Error("the run failed before step 0: {}", run.failure());
+    throw Error("the run stopped at step {}: {}", newest_->value, run.failure());
+  }
+  const bool at_last_step = run.has_last_step() && newest_ >= Step{run.last_step()};
+  finished_ = (stopped || at_last_step) && !page.snapshots_pending();
+  if (finished_) printer_.clear_progress();
+}
+
+}  // namespace driftwell

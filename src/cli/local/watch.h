@@ -1,0 +1,52 @@
+// Watches a local pool from its start to the run's end, and tells the user what happens.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cli/local/commit_feed.h"
+#include "cli/local/processes.h"
+#include "cli/local/step_log.h"
+#include "cli/step_printer.h"
+
+namespace driftwell {
+
+// A server gave up before the pool had shown any step.
+struct StartError : Error {
+  using Error::Error;
+};
+
+class Watch {
+ public:
+  Watch(const RunFolder& folder, ServerProcesses& servers, CommitFeed& feed, StepLog& log,
+        const StepPrinter::Options& printing);
+
+  // Takes in the news of a moment. Throws Error if the run has failed.
+  void poll();
+  // Whether no more steps are to come, and their snapshots are written.
+  bool finished() const { return finished_; }
+  std::optional<Step> newest() const { return newest_; }
+
+ private:
+  using Clock = CommitFeed::Clock;
+
+  void report_exits();
+  void report_commits(const pb::HistoryPage& page);
+  void report_waiting(const pb::HistoryPage& page);
+  void judge_end(const pb::HistoryPage& page);
+
+  const RunFolder& folder_;
+  ServerProcesses& servers_;
+  CommitFeed& feed_;
+  StepLog& log_;
+  StepPrinter printer_;
+
+  std::optional<Step> newest_;
+  Clock::time_point progressed_ = Clock::now();
+  Clock::time_point running_ = Clock::now();  // When the run last looked as if it could advance.
+  Clock::time_point warned_;
+  std::string waiting_;
+  bool finished_ = false;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,17 @@
+// What `--from` names: the URL of a live pool, or the folder of a `run`, live or stopped.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cli/local/run_folder.h"
+#include "platform/http_client.h"
+
+namespace driftwell {
+
+// Calls `live` with the URL, or with each of a live folder's servers until one answers. Calls `stopped` if there is a
+// folder and none does. A refusal that another server would repeat is an InputError.
+void read_pool(const std::string& from, const std::function<void(const HttpClient&)>& live,
+               const std::function<void(const RunFolder&)>& stopped);
+
+}  // namespace driftwell

@@ -1,0 +1,205 @@
+// `driftwell run`: a whole pool on this machine, from initial conditions or from where a stopped run left off.
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <tbb/info.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "cli/commands.h"
+#include "cli/local/enrolment.h"
+#include "cli/local/local_pool.h"
+#include "cli/local/proxy.h"
+#include "cli/local/watch.h"
+#include "cli/physics_options.h"
+#include "cli/run_options.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kDefaultServers = 3;
+constexpr size_t kDefaultLabs = 3;
+constexpr size_t kMostServers = 4000;  // As many as there are ports for.
+constexpr size_t kMostThreads = 4096;
+
+struct Options {
+  PhysicsOptions physics;
+  RunOptions run;
+  std::string dir;
+  std::optional<size_t> servers;
+  std::optional<size_t> labs;
+  std::optional<size_t> threads;
+  std::optional<std::string> listen;
+  bool stay = false;
+  bool json = false;
+  bool no_tls = false;
+  StepPrinter::Clock::time_point started = StepPrinter::Clock::now();
+};
+
+std::atomic<bool> interrupted = false;
+
+// Losing the terminal or the reader of the output ends the run as tidily as an operator would.
+void catch_signals() {
+  for (const int signal : {SIGINT, SIGTERM, SIGPIPE}) std::signal(signal, [](int) { interrupted = true; });
+  if (std::signal(SIGHUP, [](int) { interrupted = true; }) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // Under nohup.
+}
+
+void allow_many_open_files() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void check_folder(const Options& options, const RunFolder& folder) {
+  const std::string dir = folder.root().string();
+  if (!options.physics.ic.empty()) {
+    if (folder.holds_run()) throw InputError("{} already holds a run: leave out --ic to resume it", dir);
+  } else if (!folder.holds_run()) {
+    throw InputError("{} holds no run to resume: give --ic to start one", dir);
+  } else if (options.physics.choices != PhysicsChoices{}) {
+    throw InputError("a run keeps its physics: to change it, export a step and start a new run from that");
+  }
+}
+
+// A resumed run keeps its shape unless told otherwise.
+PoolShape choose_shape(const Options& options, const std::vector<LocalServer>& before) {
+  std::set<std::string> labs_before;
+  for (const LocalServer& server : before) labs_before.insert(server.lab);
+  const bool same = before.size() >= 2 && options.servers.value_or(before.size()) == before.size();
+
+  PoolShape shape{.servers = same ? before.size() : options.servers.value_or(kDefaultServers), .tls = !options.no_tls};
+  shape.labs = options.labs.value_or(same ? labs_before.size() : std::min(kDefaultLabs, shape.servers));
+  if (shape.labs > shape.servers) throw InputError("--labs {} is more than the {} servers", shape.labs, shape.servers);
+  shape.threads = options.threads.value_or(std::max<size_t>(1, tbb::info::default_concurrency() / shape.servers));
+  if (options.listen) {
+    const Address address = Address::parse(*options.listen);
+    if (!address.loopback()) shape.public_host = address.host;
+  }
+  return shape;
+}
+
+void check_copies(const pb::Run& run, size_t servers) {
+  if (run.copies() > servers)
+    throw InputError("{} servers cannot hold {} copies: lower --copies", servers, run.copies());
+}
+
+Testimony found(const RunFolder& folder, const LocalPool& pool, const InitialConditions& ic, const pb::Run& settings) {
+  folder.begin_founding();
+  try {
+    Testimony testimony = found_pool(folder, pool.members(), ic, settings, [] {
+      if (interrupted) throw Error("interrupted while loading the initial conditions");
+    });
+    folder.finish_founding();
+    return testimony;
+  } catch (...) {
+    folder.discard();
+    throw;
+  }
+}
+
+Testimony resume(const RunFolder& folder, const LocalPool& pool, const RunOptions& options) {
+  return enrol_again(folder, pool.members(), [&](pb::Run& run, const History& history) {
+    options.apply(run);
+    check_copies(run, pool.members().size());
+    if (options.steps && !history.empty() && *options.steps < history.newest().step()) {
+      throw InputError("--steps {} is in the past: step {} is committed", *options.steps, history.newest().step());
+    }
+    if (run.physics().version() != kPhysicsVersion) {
+      throw InputError("this run has physics {}, and this program has {}", run.physics().version(), kPhysicsVersion);
+    }
+    run.set_state(pb::Run::RUNNING);
+    run.clear_failure();
+  });
+}
+
+void announce(const RunFolder& folder, const LocalPool& pool, const PoolShape& shape,
+              const std::optional<Proxy>& proxy) {
+  spdlog::info(
+      "{} servers in {} labs, all on this machine: this is a rehearsal of durability, as one disk holds every copy",
+      shape.servers, shape.labs);
+  const std::string url =
+      proxy ? fmt::format("{}://{}", shape.public_host ? "https" : "http", proxy->address().text()) : pool.urls()[0];
+  spdlog::info("the pool answers at {}/ with the token in {}", url, folder.token_file().string());
+}
+
+void watch_to_the_end(Watch& watch, const Options& options) {
+  while (!interrupted && !watch.finished()) watch.poll();
+  if (options.stay && !interrupted) spdlog::info("the run has ended, and the pool goes on answering until Ctrl-C");
+  while (options.stay && !interrupted) watch.poll();
+  if (!watch.finished()) spdlog::info("stopping: `driftwell run --dir {}` resumes", options.dir);
+}
+
+void serve(const Options& options, const RunFolder& folder, const LocalPool& pool, const Testimony& testimony,
+           std::optional<Proxy>& proxy) {
+  const pb::Run& run = testimony.charter.run();
+  StepLog log(folder.steps_file());
+  for (const pb::Commit* commit : testimony.history.since(Step{0})) log.append(run, *commit);
+  const Step first{testimony.history.empty() ? 0 : testimony.history.newest().step()};
+
+  // Declared before the servers, so that it ends after them.
+  const auto feed = std::make_shared<CommitFeed>(pool.urls(), folder.read_token(), run.id(), first);
+  ServerProcesses servers(folder, pool.servers());
+  folder.write_servers(servers.servers());
+  if (proxy) {
+    proxy->start([feed, &pool] {
+      std::vector<uint16_t> ports;
+      for (const size_t server : feed->by_freshness()) ports.push_back(pool.public_port(server));
+      return ports;
+    });
+  }
+  Watch watch(folder, servers, *feed, log,
+              {options.json, run.start_time(), run.physics().dt(), options.run.steps, options.started});
+  watch_to_the_end(watch, options);
+}
+
+void run(const Options& options) {
+  const RunFolder folder(options.dir);
+  check_folder(options, folder);
+  const bool is_new = !options.physics.ic.empty();
+  const PoolShape shape = choose_shape(options, folder.read_servers());
+  const pb::Run settings = options.run.new_run();
+  check_copies(settings, shape.servers);
+  allow_many_open_files();
+  const LocalPool pool(folder, shape);
+  std::optional<Proxy> proxy;
+  if (options.listen) proxy.emplace(Address::parse(*options.listen));
+  std::optional<InitialConditions> ic;
+  if (is_new) ic = options.physics.resolve();
+
+  const Descriptor lock = lock_folder(folder.root());
+  catch_signals();
+  const Testimony testimony = is_new ? found(folder, pool, *ic, settings) : resume(folder, pool, options.run);
+  ic.reset();
+  announce(folder, pool, shape, proxy);
+  try {
+    serve(options, folder, pool, testimony, proxy);
+  } catch (const StartError&) {
+    if (is_new) folder.discard();
+    throw;
+  }
+}
+
+}  // namespace
+
+void add_run_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("run", "Run a simulation on a pool of servers on this machine, or resume one");
+  options->physics.add_to(command);
+  command.add_option("--dir", options->dir, "The run's folder")->required();
+  options->run.add_to(command);
+  command.add_option("--servers", options->servers, "Server processes (default 3, or as before)")
+      ->check(whole_number(2, kMostServers));
+  command.add_option("--labs", options->labs, "Labs to deal them into (default 3)")
+      ->check(whole_number(1, kMostServers));
+  command.add_option("--threads", options->threads, "Compute threads for each server (default: a share of the cores)")
+      ->check(whole_number(1, kMostThreads));
+  command.add_option("--listen", options->listen, "HOST:PORT at which the pool answers, whichever servers are up");
+  command.add_flag("--stay", options->stay, "Go on answering after the last step, until SIGINT or SIGTERM");
+  command.add_flag("--json", options->json, "Print a line of JSON for each step as it commits");
+  command.add_flag("--no-tls", options->no_tls, "Leave the links between the servers unencrypted");
+  command.callback([options] { run(*options); });
+}
+
+}  // namespace driftwell

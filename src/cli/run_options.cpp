@@ -1,0 +1,71 @@
+#include "cli/run_options.h"
+
+#include <map>
+
+#include "balance/balancer.h"
+#include "cli/physics_options.h"
+
+namespace driftwell {
+namespace {
+
+constexpr uint64_t kMostSteps = uint64_t{1} << 53;  // A step's time is computed in double precision.
+constexpr uint32_t kMostCopies = 16;
+constexpr double kDefaultAuditShare = 0.01;
+constexpr double kDearestRegion = 1000;
+
+const std::map<std::string, BalanceMode> kBalanceModes{
+    {"adaptive", BalanceMode::adaptive}, {"fixed", BalanceMode::fixed}, {"scrambled", BalanceMode::scrambled}};
+
+double within(double value, double least, double most, const char* flag) {
+  if (!(value >= least && value <= most))
+    throw InputError("{} must be from {} to {}, not {}", flag, least, most, value);
+  return value;
+}
+
+}  // namespace
+
+void RunOptions::add_to(CLI::App& command) {
+  command.add_option("--steps", steps, "Stop when this step is committed (default: never)")
+      ->check(whole_number(0, kMostSteps));
+  command.add_option("--name", name, "A name for the run, shown in its status");
+  command.add_option("--copies", copies, "Machines that store each step (default 2)")
+      ->check(whole_number(2, kMostCopies));
+  command.add_option("--keep-every", keep_every, "Keep every k-th step for queries and export")
+      ->check(whole_number(0, kMostSteps));
+  command.add_option("--keep-bytes", keep_bytes, "The pool's disk budget for kept steps, such as 200GB")
+      ->transform(CLI::AsSizeValue(true));
+  command.add_flag("--keep-forces", keep_forces, "Keep those steps with their accelerations and potentials");
+  command.add_option("--snapshot-every", snapshot_every, "Write a GADGET HDF5 snapshot of every k-th step")
+      ->check(whole_number(0, kMostSteps));
+  command.add_option(
+      "--audit-share", audit_share,
+      fmt::format("The share of the forces that another lab recomputes (default {})", kDefaultAuditShare));
+  command.add_option("--balance", balance, "How work is shared: adaptive (default), fixed, or scrambled for tests")
+      ->check(CLI::IsMember(kBalanceModes));
+  command.add_option("--dear-region", dear_region,
+                     "A test aid: force work costs this many times more in a moving region");
+}
+
+void RunOptions::apply(pb::Run& run) const {
+  run.clear_last_step();
+  if (steps) run.set_last_step(*steps);
+  if (name) run.set_name(*name);
+  if (copies) run.set_copies(*copies);
+  if (keep_every) run.set_keep_every(*keep_every);
+  if (keep_bytes) run.set_keep_bytes(*keep_bytes);
+  if (keep_forces) run.set_keep_forces(true);
+  if (snapshot_every) (*run.mutable_labels())["snapshot_every"] = std::to_string(*snapshot_every);
+  if (audit_share) run.set_audit_share(within(*audit_share, 0, 1, "--audit-share"));
+  if (balance) run.set_balance_mode(static_cast<uint32_t>(kBalanceModes.at(*balance)));
+  if (dear_region) run.set_dear_region(within(*dear_region, 1, kDearestRegion, "--dear-region"));
+}
+
+pb::Run RunOptions::new_run() const {
+  pb::Run run;
+  run.set_copies(2);
+  run.set_audit_share(kDefaultAuditShare);
+  apply(run);
+  return run;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,140 @@
+// `driftwell status`: how far a run has come, and what each server is doing.
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/local/step_log.h"
+#include "cli/local/stopped_pool.h"
+#include "cli/pool_source.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct Options {
+  std::string from;
+  bool json = false;
+};
+
+// The same shape as /v1/status, as far as the folders can tell.
+Json status_of_folders(const RunFolder& folder) {
+  const StoppedPool pool(folder, {.read_only = true});
+  const Testimony testimony = pool.testimony();
+  pool.check_not_rolled_back(testimony.history);
+  const pb::Charter& charter = testimony.charter;
+  const pb::Run& run = charter.run();
+
+  Json status{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}, {"leader", nullptr}};
+  if (!testimony.history.empty()) {
+    const pb::Commit& commit = testimony.history.newest();
+    status["step"] = commit.step();
+    status["time"] = time_of(run, Step{commit.step()});
+    status["n"] = commit.tally().count();
+    status["digest"] = from_wire(commit.tally()).state.hex();
+  }
+  status["run"] = {{"name", run.name()},
+                   {"state", run.state() == pb::Run::FAILED ? "failed" : "stopped"},
+                   {"failure", run.failure()},
+                   {"dt", run.physics().dt()}};
+  status["kept"] = charter.kept();
+  status["alerts"] = charter.alerts();
+  for (const pb::Enrolment& member : charter.members()) {
+    const pb::Server& server = member.server();
+    const bool present = std::any_of(pool.folders().begin(), pool.folders().end(),
+                                     [&](const auto& held) { return held->dir.filename() == server.name(); });
+    status["servers"].push_back({{"name", server.name()},
+                                 {"lab", server.lab()},
+                                 {"state", "down"},
+                                 {"why", present ? "" : "its folder is missing or empty"}});
+  }
+  return status;
+}
+
+// A field that is absent or null reads as zero or empty.
+template <class T>
+T field(const Json& object, const char* name) {
+  return object.contains(name) && !object[name].is_null() ? object[name].get<T>() : T();
+}
+
+std::string text(const Json& object, const char* name) { return field<std::string>(object, name); }
+
+void print_line(std::string_view label, const std::string& value) {
+  if (!value.empty()) fmt::print("{:<9}{}\n", label, value);
+}
+
+// The largest first, scaled.
+std::string breakdown(const Json& parts, double scale, const char* unit) {
+  std::multimap<double, std::string, std::greater<>> by_size;
+  for (const auto& part : parts.items()) by_size.emplace(part.value().get<double>() * scale, part.key());
+  std::vector<std::string> items;
+  for (const auto& [size, name] : by_size) items.push_back(fmt::format("{} {:.1f} {}", name, size, unit));
+  return fmt::format("{}", fmt::join(items, ", "));
+}
+
+void print_run(const Json& status) {
+  const Json run = field<Json>(status, "run");
+  const std::string name = text(run, "name");
+  print_line("run", name.empty() ? text(run, "state") : fmt::format("{}, {}", name, text(run, "state")));
+  print_line("failure", text(run, "failure"));
+  if (text(status, "digest").empty()) {
+    print_line("step", "none is committed yet");
+  } else {
+    print_line("step", fmt::format("{} at time {:g}, with {} particles", field<uint64_t>(status, "step"),
+                                   field<double>(status, "time"), field<uint64_t>(status, "n")));
+  }
+  print_line("digest", text(status, "digest"));
+  const auto pace = field<double>(status, "steps_per_hour");
+  if (pace > 0) print_line("pace", fmt::format("{:.0f} steps an hour", pace));
+  const Json costs = field<Json>(status, "costs");
+  print_line("time", breakdown(field<Json>(costs, "seconds"), 1e3, "ms"));
+  print_line("bytes", breakdown(field<Json>(costs, "bytes"), 1e-6, "MB"));
+  print_line("leader", text(status, "leader"));
+  print_line("waiting", text(status, "waiting"));
+  const auto kept = field<std::vector<uint64_t>>(status, "kept");
+  if (!kept.empty()) print_line("kept", fmt::format("{} steps, from {} to {}", kept.size(), kept.front(), kept.back()));
+  for (const std::string& alert : field<std::vector<std::string>>(status, "alerts")) print_line("alert", alert);
+}
+
+void print_servers(const Json& status) {
+  constexpr const char* kRow = "{:<16} {:<12} {:<12} {:>5} {:>7} {:>11} {:>7}  {}\n";
+  fmt::print("\n");
+  fmt::print(kRow, "server", "lab", "state", "owns", "follows", "particles", "busy/s", "notes");
+  for (const Json& server : field<Json>(status, "servers")) {
+    std::vector<std::string> notes;
+    if (text(server, "name") == text(status, "leader")) notes.emplace_back("leader");
+    for (const char* duty : {"voter", "relay"}) {
+      if (field<bool>(server, duty)) notes.emplace_back(duty);
+    }
+    if (!text(server, "why").empty()) notes.push_back(text(server, "why"));
+    fmt::print(kRow, text(server, "name"), text(server, "lab"), text(server, "state"), field<uint64_t>(server, "owned"),
+               field<uint64_t>(server, "followed"), field<uint64_t>(server, "particles"),
+               fmt::format("{:.3f}", field<double>(server, "busy_s")), fmt::join(notes, ", "));
+  }
+}
+
+void show_status(const Options& options) {
+  Json status;
+  read_pool(
+      options.from,
+      [&](const HttpClient& client) { status = Json::parse(expect_success(client.get("/v1/status")).body); },
+      [&](const RunFolder& folder) { status = status_of_folders(folder); });
+  if (options.json) return fmt::print("{}\n", status.dump());
+  print_run(status);
+  print_servers(status);
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("status", "Show how far a run has come, and what each server is doing");
+  command.add_option("--from", options->from, "A run's folder, or a pool's URL with its token in DRIFTWELL_TOKEN")
+      ->required();
+  command.add_flag("--json", options->json, "Print it as one line of JSON");
+  command.callback([options] { show_status(*options); });
+}
+
+}  // namespace driftwell

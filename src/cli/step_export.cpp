@@ -1,0 +1,123 @@
+#include "cli/step_export.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "cli/local/step_log.h"
+#include "cli/local/stopped_pool.h"
+#include "formats/snapshot_writer.h"
+#include "platform/http_pool.h"
+#include "store/spilled_forces.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+// A folder beside the output, where there is room for a snapshot.
+class ScratchDisk {
+ public:
+  explicit ScratchDisk(const std::string& beside)
+      : folder_(fmt::format("{}.scratch-{}", beside, ::getpid())), disk_(folder_) {}
+  ~ScratchDisk() {
+    std::error_code ignored;
+    std::filesystem::remove_all(folder_, ignored);
+  }
+
+  Disk& disk() { return disk_; }
+
+ private:
+  std::filesystem::path folder_;
+  PosixDisk disk_;
+};
+
+// One attempt to write a step. Nothing is left behind unless it is finished.
+class Export {
+ public:
+  Export(const ExportOptions& options, const pb::Run& run, const pb::Commit& commit)
+      : options_(options),
+        count_(commit.tally().count()),
+        snapshot_(describe(options, run, Step{commit.step()})),
+        writer_(options.out, snapshot_) {
+    if (!options.forces) return;
+    scratch_.emplace(options.out);
+    forces_.emplace(snapshot_.physics, scratch_->disk(), count_, options.force_batch);
+  }
+
+  void add(const Particles& slice) { forces_ ? forces_->add(slice) : writer_.append(slice); }
+
+  void finish() {
+    if (forces_) {
+      forces_->finish(
+          [&](const Particles& particles, std::span<const Force> forces) { writer_.append(particles, forces); });
+    }
+    writer_.finish();
+    spdlog::info("wrote step {} ({} particles) to {}", snapshot_.step.value, count_, options_.out);
+  }
+
+ private:
+  static SnapshotOptions describe(const ExportOptions& options, const pb::Run& run, Step step) {
+    const auto units = run.labels().find(Units::kLabel);
+    return {.physics = from_wire(run.physics()),
+            .units = Units::decode(units == run.labels().end() ? "" : units->second),
+            .step = step,
+            .time = time_of(run, step),
+            .fields = {.acceleration = options.forces, .potential = options.forces},
+            .particles_per_file = options.particles_per_file};
+  }
+
+  const ExportOptions& options_;
+  uint64_t count_;
+  SnapshotOptions snapshot_;
+  SnapshotWriter writer_;
+  std::optional<ScratchDisk> scratch_;
+  std::optional<SpilledForces> forces_;
+};
+
+const pb::Commit& choose_commit(const ExportOptions& options, const StoppedPool& pool, const History& history) {
+  const bool known = options.step && !history.empty() && *options.step <= history.newest().step();
+  if (!known) pool.check_not_rolled_back(history);
+  if (history.empty()) throw InputError("no step has been committed yet");
+  if (!options.step) return history.newest();
+  if (!known) throw InputError("step {} is not committed: the newest is {}", *options.step, history.newest().step());
+  const pb::Commit* commit = history.find(Step{*options.step});
+  if (commit == nullptr) throw InputError("step {} is no longer kept", *options.step);
+  return *commit;
+}
+
+}  // namespace
+
+void export_live(const ExportOptions& options, const HttpClient& client) {
+  std::optional<Export> out;
+  download_step(
+      client, options.step ? std::optional(Step{*options.step}) : std::nullopt,
+      [&](const pb::StepHeader& header) { out.emplace(options, header.run(), header.commit()); },
+      [&](const Particles& slice) { out->add(slice); });
+  out->finish();
+}
+
+void export_stopped(const ExportOptions& options, const RunFolder& folder) {
+  const StoppedPool pool(folder, {.read_only = true});
+  const Testimony testimony = pool.testimony();
+  const pb::Charter& charter = testimony.charter;
+  const pb::Commit& commit = choose_commit(options, pool, testimony.history);
+  const Step step{commit.step()};
+  const Physics physics = from_wire(charter.run().physics());
+
+  for (const HeldVersion& held : pool.versions(charter.run().id(), step)) {
+    if (held.tally != from_wire(commit.tally())) continue;
+    try {
+      Export out(options, charter.run(), commit);
+      for (const SliceInfo& info : held.slices) out.add(pool.load(physics, info).particles);
+      return out.finish();
+    } catch (const DataError& error) {
+      spdlog::warn("{}", error.what());
+    }
+  }
+  const std::string loss = pool.describe_loss(charter, step, commit.tally().count());
+  const bool promised = &commit == &testimony.history.newest() ||
+                        std::count(charter.kept().begin(), charter.kept().end(), step.value) > 0;
+  if (promised) throw DataError("{}", loss);
+  throw InputError("step {} is no longer kept: {}", step.value, loss);
+}
+
+}  // namespace driftwell

@@ -1,0 +1,24 @@
+// Writes a committed step as a snapshot, one slice at a time.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cli/local/run_folder.h"
+#include "platform/http_client.h"
+
+namespace driftwell {
+
+struct ExportOptions {
+  std::string out;
+  std::optional<uint64_t> step;  // The newest if unset.
+  bool forces = false;
+  size_t force_batch = 2'500'000;  // Particles in memory at a time: a little over what a small server owns.
+  uint64_t particles_per_file = 0;
+};
+
+// On failure, both leave nothing behind.
+void export_live(const ExportOptions& options, const HttpClient& client);
+void export_stopped(const ExportOptions& options, const RunFolder& folder);
+
+}  // namespace driftwell
