@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "base/errors.h"
 
@@ -21,13 +22,14 @@ constexpr double kLargestDeviate = 7;             // Box and Muller's method giv
 std::array<double, 8> draw(uint64_t seed, uint64_t id) {
   const auto words = r123::Philox4x64()({{id, 0, 0, 0}}, {{seed, 0}});
   std::array<double, 8> uniforms{};
+#pragma GCC unroll 8
   for (size_t i = 0; i < uniforms.size(); ++i) {
     uniforms[i] = (static_cast<double>(static_cast<uint32_t>(words[i / 2] >> (i % 2 * 32))) + 0.5) * 0x1p-32;
   }
   return uniforms;
 }
 
-Vector gaussian(const std::array<double, 4>& uniforms) {
+Vector gaussian(std::span<const double, 4> uniforms) {
   const double planar = std::sqrt(-2 * portable::log(uniforms[0]));
   const portable::Direction heading = portable::direction(uniforms[1]);
   const double third = std::sqrt(-2 * portable::log(uniforms[2])) * portable::direction(uniforms[3]).cos;
@@ -119,7 +121,7 @@ const Component::Ring& Component::ring_of(size_t block) const {
            1);
 }
 
-Component::Site Component::site(const Ring& ring, size_t block, const Vector& uniforms) const {
+Component::Site Component::site(const Ring& ring, size_t block, std::span<const double, 3> uniforms) const {
   const Profile::Row row = profile_.at(ring.radial.at(uniforms[0]), ring.first_row);
   const double vertical = ring.vertical.at(uniforms[1]);
   const portable::Direction azimuth = portable::direction(
@@ -130,7 +132,7 @@ Component::Site Component::site(const Ring& ring, size_t block, const Vector& un
   return {row, azimuth, {row.radius * azimuth.cos, row.radius * azimuth.sin, z}};
 }
 
-Vector Component::velocity(const Site& site, const std::array<double, 4>& uniforms) const {
+Vector Component::velocity(const Site& site, std::span<const double, 4> uniforms) const {
   const Profile::Row& row = site.row;
   if (profile_.shape == Shape::cold_sphere) return {};
   if (profile_.shape == Shape::plummer_sphere) {
@@ -159,22 +161,37 @@ GridVector Component::place(const Grid& grid, const Vector& position) const {
 }
 
 GridVector Component::landmark(const Grid& grid, size_t block) const {
-  return place(grid, site(ring_of(block), block, {0.5, 0.5, 0.5}).position);
+  return place(grid, site(ring_of(block), block, Vector{0.5, 0.5, 0.5}).position);
 }
 
 void Component::generate(const Grid& grid, size_t block, Particles& out) const {
   const Ring& ring = ring_of(block);
   const uint64_t first = population_.count * block / blocks_;
   const uint64_t end = population_.count * (block + 1) / blocks_;
-  Particle particle{.type = population_.type, .mass = profile_.mass / static_cast<double>(population_.count)};
-  for (uint64_t index = first; index < end; ++index) {
-    particle.id = population_.first_id + index;
-    const std::array<double, 8> u = draw(population_.seed, particle.id);
-    const Site at = site(ring, block, {u[0], u[1], u[2]});
-    particle.position = place(grid, at.position);
-    const Vector moving = tilt_and_shift(velocity(at, {u[3], u[4], u[5], u[6]}), placement_.tilt, placement_.motion);
-    for (int axis = 0; axis < 3; ++axis) particle.velocity[axis] = velocity_on_grid(grid, moving[axis]).value();
-    out.push_back(particle);
+  const size_t old_size = out.size();
+  out.type.resize(old_size + (end - first), population_.type);
+  out.mass.resize(out.type.size(), profile_.mass / static_cast<double>(population_.count));
+  out.resize(out.type.size());
+
+  // Each particle is one long chain of arithmetic. Taking a batch through each stage in turn lets the chains overlap.
+  constexpr size_t kBatch = 32;
+  std::array<std::array<double, 8>, kBatch> uniforms;
+  std::array<Site, kBatch> sites;
+  std::array<Vector, kBatch> velocities;
+  for (size_t begin = old_size; begin < out.size(); begin += kBatch) {
+    const size_t count = std::min(kBatch, out.size() - begin);
+    std::iota(&out.id[begin], &out.id[begin] + count, population_.first_id + first + (begin - old_size));
+    for (size_t i = 0; i < count; ++i) uniforms[i] = draw(population_.seed, out.id[begin + i]);
+    for (size_t i = 0; i < count; ++i) sites[i] = site(ring, block, std::span(uniforms[i]).first<3>());
+    for (size_t i = 0; i < count; ++i) velocities[i] = velocity(sites[i], std::span(uniforms[i]).last<4>());
+    for (size_t i = 0; i < count; ++i) {
+      const GridVector position = place(grid, sites[i].position);
+      const Vector moving = tilt_and_shift(velocities[i], placement_.tilt, placement_.motion);
+      for (int axis = 0; axis < 3; ++axis) {
+        out.position[axis][begin + i] = position[axis];
+        out.velocity[axis][begin + i] = velocity_on_grid(grid, moving[axis]).value();
+      }
+    }
   }
 }
 

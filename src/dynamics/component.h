@@ -4,6 +4,7 @@
 // latitude, and its azimuth. A block is a box in those three, so drawing within it is stratified sampling.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "dynamics/grid_choice.h"
@@ -64,8 +65,8 @@ class Component {
   void add_rings(size_t first_block, size_t blocks);
 
   const Ring& ring_of(size_t block) const;
-  Site site(const Ring& ring, size_t block, const Vector& uniforms) const;
-  Vector velocity(const Site& site, const std::array<double, 4>& uniforms) const;
+  Site site(const Ring& ring, size_t block, std::span<const double, 3> uniforms) const;
+  Vector velocity(const Site& site, std::span<const double, 4> uniforms) const;
   GridVector place(const Grid& grid, const Vector& position) const;
 
   Profile profile_;

@@ -119,19 +119,4 @@ Grid choose_grid(const Extent& extent, const Physics& physics) {
   return grid;
 }
 
-std::optional<int64_t> position_on_grid(const Grid& grid, int axis, double position) {
-  const double units = std::rint((position - grid.position_origin[axis]) / grid.position_unit);
-  if (!(std::abs(units) < 0x1p64)) return std::nullopt;
-  const auto distance = static_cast<uint64_t>(std::abs(units));
-  int64_t integer = 0;
-  const bool overflow = units < 0 ? __builtin_sub_overflow(Grid::kPositionCentre, distance, &integer)
-                                  : __builtin_add_overflow(Grid::kPositionCentre, distance, &integer);
-  return overflow ? std::nullopt : std::optional(integer);
-}
-
-std::optional<int64_t> velocity_on_grid(const Grid& grid, double velocity) {
-  const double units = std::rint(velocity / grid.velocity_unit);
-  return std::abs(units) < 0x1p63 ? std::optional(static_cast<int64_t>(units)) : std::nullopt;
-}
-
 }  // namespace driftwell

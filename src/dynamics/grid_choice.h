@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <optional>
 
 #include "world/physics.h"
@@ -25,8 +26,20 @@ struct Extent {
 // Throws InputError if no 64-bit grid can both hold and resolve the input.
 Grid choose_grid(const Extent& extent, const Physics& physics);
 
-// The nearest integers, or nothing for a value that is off the grid.
-std::optional<int64_t> position_on_grid(const Grid& grid, int axis, double position);
-std::optional<int64_t> velocity_on_grid(const Grid& grid, double velocity);
+namespace detail {
+inline std::optional<int64_t> nearest_integer(double units) {
+  return std::abs(units) < 0x1p63 ? std::optional<int64_t>(std::llrint(units)) : std::nullopt;
+}
+}  // namespace detail
+
+// The nearest integers, or nothing for a value that is off the grid or over 2^63 units from its centre.
+inline std::optional<int64_t> position_on_grid(const Grid& grid, int axis, double position) {
+  const auto offset = detail::nearest_integer((position - grid.position_origin[axis]) / grid.position_unit);
+  if (!offset || *offset > INT64_MAX - Grid::kPositionCentre) return std::nullopt;
+  return Grid::kPositionCentre + *offset;
+}
+inline std::optional<int64_t> velocity_on_grid(const Grid& grid, double velocity) {
+  return detail::nearest_integer(velocity / grid.velocity_unit);
+}
 
 }  // namespace driftwell

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstdint>
 #include <numbers>
 
@@ -14,7 +15,8 @@ namespace detail {
 template <size_t kTerms>
 constexpr double polynomial(const std::array<double, kTerms>& coefficients, double x) {
   double sum = coefficients[kTerms - 1];
-  for (size_t i = kTerms - 1; i-- > 0;) sum = sum * x + coefficients[i];
+#pragma GCC unroll 16
+  for (size_t i = 2; i <= kTerms; ++i) sum = sum * x + coefficients[kTerms - i];
   return sum;
 }
 
@@ -33,7 +35,7 @@ constexpr std::array<double, kTerms> inverse_factorials(size_t first, size_t str
 constexpr int kMantissaBits = 52;
 constexpr int64_t kExponentBias = 1023;
 
-inline int64_t nearest(double x) { return static_cast<int64_t>(x < 0 ? x - 0.5 : x + 0.5); }
+inline int64_t nearest(double x) { return static_cast<int64_t>(x + std::copysign(0.5, x)); }
 
 }  // namespace detail
 
