@@ -118,7 +118,7 @@ bool suits_same_grid(const Physics& a, const Physics& b) {
          near(std::abs(a.dt), std::abs(b.dt)) && near(a.G, b.G);
 }
 
-// Changes with any value in the batches, but not with the order of the batches.
+// Changes with any value in the batch.
 uint64_t fingerprint(const Batch& batch) {
   const auto of = [](const auto& values) {
     return checksum({reinterpret_cast<const char*>(values.data()), values.size() * sizeof(values[0])});

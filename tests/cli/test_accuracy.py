@@ -1,0 +1,63 @@
+"""The default settings meet the reference accuracy, on ordinary input and on awkward input."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from support import direct, workloads
+
+
+def assert_accurate(result, workload, samples=1000):
+    assert not direct.misses(direct.report(result.snapshot(), workload, samples))
+
+
+@pytest.mark.parametrize("kernel", ["spline", "plummer"])
+@pytest.mark.parametrize("name", workloads.ORDINARY)
+def test_ordinary_workloads(name, kernel, rng, evolve):
+    workload = dataclasses.replace(workloads.ORDINARY[name](rng, 50_000), kernel=kernel)
+    assert_accurate(evolve(workload, 0, "--forces"), workload)
+
+
+def test_a_collapse_at_its_densest(rng, evolve):
+    workload = workloads.collapse(rng, 20_000)
+    assert_accurate(evolve(workload, 96, "--forces"), workload)
+
+
+@pytest.mark.parametrize("name", workloads.AWKWARD)
+def test_awkward_input(name, rng, evolve):
+    workload = workloads.AWKWARD[name](rng, 20_000)
+    start = evolve(workload, 0, "--forces")
+    assert_accurate(start, workload)
+
+    given, placed = workload.snapshot.position, start.snapshot().position
+    size = np.median(np.abs(given - np.median(given, axis=0)).max(axis=1))
+    finest = workload.softenings()[workload.snapshot.type].min()
+    assert np.abs(placed - given).max() <= max(1e-4 * min(finest, size), 1e-9 * size)
+
+    there = evolve(workload, 3)
+    assert evolve(there.path, 3, "--dt", -workload.dt).digests == there.digests[::-1]
+
+
+@pytest.mark.parametrize("count", [1, 2, 3, 17, 300])
+def test_very_few_particles(count, rng, evolve):
+    workload = workloads.plummer(rng, count)
+    assert_accurate(evolve(workload, 2, "--forces"), workload)
+
+
+@pytest.mark.parametrize("accuracy", [1e-2, 1e-4])
+def test_the_accuracy_setting_bounds_the_median_error(accuracy, rng, evolve):
+    workload = workloads.merger(rng, 30_000)
+    snapshot = evolve(workload, 0, "--forces", "--accuracy", accuracy).snapshot()
+    assert np.median(direct.errors(snapshot, workload, range(0, len(snapshot), 100))[0]) <= accuracy
+
+
+@pytest.mark.parametrize("name", ["collapse", "outliers", "escapers", "fast_bulk_motion", "black_hole_among_dust"])
+def test_a_step_applies_the_true_kick(name, rng, evolve):
+    workload = (workloads.ORDINARY | workloads.AWKWARD)[name](rng, 3000)
+    before, after = evolve(workload, 0).snapshot(), evolve(workload, 1).snapshot()
+    midway = dataclasses.replace(before, position=before.position + before.velocity * workload.dt / 2)
+    rows = np.flatnonzero(before.type != 2)  # No grid can hold the kicks of outliers.
+    kick = direct.field(midway, workload, rows)[0] * workload.dt
+    error = np.linalg.norm((after.velocity - before.velocity)[rows] - kick, axis=1) / np.linalg.norm(kick, axis=1)
+    assert np.all(np.percentile(error, direct.PERCENTILES) <= direct.REFERENCE)

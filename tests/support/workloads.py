@@ -1,0 +1,225 @@
+"""Initial conditions for tests and benchmarks, with their physics: ordinary ones, and legal but awkward ones."""
+
+import dataclasses
+
+import numpy as np
+
+from support.snapshots import TYPES, Snapshot
+
+
+@dataclasses.dataclass
+class Workload:
+    snapshot: Snapshot
+    softening: object = 0.05  # One length, or six.
+    dt: float = 0.0005
+    G: float = 43007.1
+    kernel: str = "spline"
+    cancels: bool = False  # Whether symmetry makes some of the true forces nearly vanish.
+
+    def softenings(self):
+        return np.full(TYPES, self.softening, float)
+
+    def flags(self):
+        lengths = ",".join(map(repr, self.softenings().tolist()))
+        return ["--softening", lengths, "--dt", repr(self.dt), "--G", repr(self.G), "--kernel", self.kernel]
+
+
+def on_spheres(rng, radii):
+    z, azimuth = rng.uniform(-1, 1, len(radii)), rng.uniform(0, 2 * np.pi, len(radii))
+    return radii[:, None] * np.column_stack([np.sqrt(1 - z * z) * np.cos(azimuth), np.sqrt(1 - z * z) * np.sin(azimuth), z])
+
+
+def blob(rng, n, mass=100.0, scale=10.0, centre=0.0, type=1):
+    """A Plummer sphere with roughly the right speeds."""
+    share = rng.uniform(0, 0.999, n) ** (2 / 3)
+    radii = scale * np.sqrt(share / (1 - share))
+    dispersion = np.sqrt(Workload.G * mass / (6 * np.hypot(radii, scale)))
+    return Snapshot.of(on_spheres(rng, radii) + centre, rng.normal(size=(n, 3)) * dispersion[:, None], mass / n, type)
+
+
+def galaxy(rng, n, weight, centre):
+    def cusp(count, mass, scale, type):
+        root = np.sqrt(rng.uniform(0, 0.83, count))
+        return Snapshot.of(on_spheres(rng, scale * root / (1 - root)), 0, weight * mass / count, type)
+
+    stars = n // 3
+    radius, azimuth = rng.exponential(3, (2, stars)).sum(axis=0), rng.uniform(0, 2 * np.pi, stars)
+    sheet = np.column_stack([radius * np.cos(azimuth), radius * np.sin(azimuth), rng.logistic(0, 0.15, stars)])
+    whole = cusp(n - stars - n // 12, 83, 30, 1) + Snapshot.of(sheet, 0, weight * 4 / stars, 2) + cusp(n // 12, 1, 0.7, 3)
+    turn = np.linalg.qr(rng.normal(size=(3, 3)))[0]
+    whole.position = whole.position * np.cbrt(weight) @ turn + centre
+    whole.velocity = rng.normal(0, 120, (n, 3))
+    return whole
+
+
+def merger(rng, n):
+    return Workload(galaxy(rng, n - n // 3, 1, [-13, -3, 0]) + galaxy(rng, n // 3, 0.5, [26, 6, 0]))
+
+
+def plummer(rng, n):
+    return Workload(blob(rng, n))
+
+
+def collapse(rng, n):
+    return Workload(Snapshot.of(on_spheres(rng, 20 * np.cbrt(rng.random(n))), 0, 100 / n))
+
+
+def hotspot(rng, n):
+    return Workload(merger(rng, n - n // 20).snapshot + blob(rng, n // 20, 0.002, 0.05, [5, 40, 8]))
+
+
+ORDINARY = {make.__name__: make for make in (merger, plummer, collapse, hotspot)}
+AWKWARD = {}
+
+
+def awkward(make):
+    AWKWARD[make.__name__] = make
+    return make
+
+
+@awkward
+def all_coincident(rng, n):
+    return Workload(Snapshot.of(np.full((n, 3), 1.5), 0, 1 / n))
+
+
+@awkward
+def half_coincident(rng, n):
+    return Workload(blob(rng, n // 2) + Snapshot.of(np.full((n // 2, 3), 3.0), 0, 20 / n))
+
+
+@awkward
+def many_coincident_heaps(rng, n):
+    return Workload(Snapshot.of(rng.normal(0, 1, (40, 3))[rng.integers(40, size=n)], 0, 1 / n))
+
+
+@awkward
+def flat(rng, n):
+    return Workload(Snapshot.of(rng.normal(0, 10, (n, 3)) * [1, 1, 0], 0, 100 / n))
+
+
+@awkward
+def line(rng, n):
+    return Workload(Snapshot.of(rng.exponential(10, (n, 1)) * [1, 0, 0], 0, 1 / n), cancels=True)
+
+
+@awkward
+def lattice(rng, n):
+    side = round(np.cbrt(n))
+    return Workload(Snapshot.of(np.indices((side,) * 3).reshape(3, -1).T, 0, 100 / n), cancels=True)
+
+
+@awkward
+def flat_lattice(rng, n):
+    side = round(np.sqrt(n))
+    return Workload(Snapshot.of(np.indices((side, side, 1)).reshape(3, -1).T / 4, 0, 100 / n), cancels=True)
+
+
+@awkward
+def thin_shell(rng, n):
+    return Workload(Snapshot.of(on_spheres(rng, np.full(n, 20.0)), 0, 100 / n))
+
+
+@awkward
+def outliers(rng, n):
+    """A fiftieth of the particles, at every distance out to 1e14 softening lengths."""
+    far = n // 50
+    return Workload(blob(rng, n - far) + Snapshot.of(on_spheres(rng, np.geomspace(1e3, 5e12, far)), 0, 100 / n, 2))
+
+
+@awkward
+def escapers(rng, n):
+    return Workload(blob(rng, n - 20) + Snapshot.of(rng.normal(size=(20, 3)), on_spheres(rng, np.geomspace(1e4, 1e14, 20)), 100 / n, 2))
+
+
+@awkward
+def two_far_apart(rng, n):
+    return Workload(blob(rng, n // 2) + blob(rng, n // 2, centre=[4e12, -1e12, 0], type=2))
+
+
+@awkward
+def far_from_the_origin(rng, n):
+    return Workload(blob(rng, n, centre=[1e13, -3e12, 1e9]))
+
+
+@awkward
+def fast_bulk_motion(rng, n):
+    snapshot = blob(rng, n)
+    snapshot.velocity += [1e10, -3e9, 0]
+    return Workload(snapshot)
+
+
+@awkward
+def massless_tracers(rng, n):
+    return Workload(blob(rng, n // 10) + blob(rng, n // 2, 0, 30, type=2) + blob(rng, 2 * n // 5, 0, 1, [300, 0, 0], 3))
+
+
+@awkward
+def tracers_round_one_mass(rng, n):
+    return Workload(blob(rng, n - 1, 0, type=2) + Snapshot.of([[1, 2, 3]], 0, 100, 5))
+
+
+@awkward
+def all_massless(rng, n):
+    return Workload(blob(rng, n, 0))
+
+
+@awkward
+def masses_over_decades(rng, n):
+    snapshot = blob(rng, n)
+    snapshot.mass = 10 ** rng.uniform(-20, -1, n)
+    return Workload(snapshot)
+
+
+@awkward
+def black_hole_among_dust(rng, n):
+    return Workload(blob(rng, n - 1, 1e-9) + Snapshot.of([[15, 0, 0]], 0, 100, 5))
+
+
+@awkward
+def softenings_over_decades(rng, n):
+    snapshot = merger(rng, n).snapshot
+    snapshot.type = rng.integers(1, TYPES, n)
+    return Workload(snapshot, softening=[0, 1e-6, 1e-3, 0.05, 2, 100])
+
+
+@awkward
+def soft_halo_hard_stars(rng, n):
+    return Workload(merger(rng, n).snapshot, softening=[0, 3, 0.1, 0.001, 0, 0], kernel="plummer")
+
+
+@awkward
+def point_masses(rng, n):
+    return Workload(blob(rng, n), softening=1e-20)
+
+
+@awkward
+def far_smaller_than_its_softening(rng, n):
+    return Workload(Snapshot.of(blob(rng, n, scale=1e-9).position, 0, 1e-4 / n))
+
+
+@awkward
+def about_as_wide_as_its_softening(rng, n):
+    return Workload(blob(rng, n), softening=10)
+
+
+@awkward
+def nested_clumps(rng, n):
+    """Each a hundredth as wide as the one around it."""
+    clumps = [blob(rng, n // 4, 100 * 0.01**k, 10 * 0.01**k, 3 * (k > 0) + 0.03 * (k > 1), 1 + k) for k in range(4)]
+    return Workload(sum(clumps[1:], clumps[0]), softening=1e-7, dt=1e-8)
+
+
+def in_units(workload, length, mass, speed):
+    snapshot = workload.snapshot
+    return Workload(Snapshot.of(snapshot.position * length, snapshot.velocity * speed, snapshot.mass * mass, snapshot.type),
+                    workload.softening * length, workload.dt * length / speed, workload.G * length * speed**2 / mass)
+
+
+@awkward
+def cgs_units(rng, n):
+    return in_units(merger(rng, n), 3.085678e21, 1.989e43, 1e5)
+
+
+@awkward
+def tiny_units(rng, n):
+    return in_units(merger(rng, n), 1e-40, 1e-60, 1e-25)
