@@ -1,12 +1,11 @@
 #include "platform/authority.h"
 
-#include <google/protobuf/util/json_util.h>
-
 #include <algorithm>
 
 #include "platform/address.h"
 #include "platform/certificates.h"
 #include "platform/files.h"
+#include "platform/proto_json.h"
 
 namespace driftwell {
 namespace {
@@ -66,23 +65,16 @@ pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds li
 }
 
 void write_invitation(const std::filesystem::path& file, const pb::Invitation& invitation) {
-  google::protobuf::util::JsonPrintOptions options;
-  options.add_whitespace = true;
-  options.preserve_proto_field_names = true;
-  std::string text;
-  DW_CHECK(google::protobuf::util::MessageToJsonString(invitation, &text, options).ok());
-  write_secret(file, text);
+  write_secret(file, to_json(invitation));
 }
 
 pb::Invitation read_invitation(const std::filesystem::path& file) {
-  google::protobuf::util::JsonParseOptions options;
-  options.ignore_unknown_fields = true;
-  pb::Invitation invitation;
-  // The parser's own message could quote the key.
-  if (!google::protobuf::util::JsonStringToMessage(read_file(file), &invitation, options).ok()) {
-    throw InputError("{} is not an invitation", file.string());
+  const std::string text = read_file(file);
+  try {
+    return from_json<pb::Invitation>(text);
+  } catch (const InputError&) {
+    throw InputError("{} is not an invitation", file.string());  // The parser's own message could quote the key.
   }
-  return invitation;
 }
 
 }  // namespace driftwell

@@ -1,0 +1,96 @@
+#include "cli/server_options.h"
+
+#include "cli/physics_options.h"
+#include "platform/machine.h"
+
+namespace driftwell {
+namespace {
+
+constexpr uint64_t kMostThreads = 4096;
+
+void check_ports(const Address& address) {
+  if (address.port == 0 || address.port > UINT16_MAX - kHttpPortOffset) {
+    throw InputError("a server needs {} ports in a row, which {} does not leave", kPortsPerServer, address.text());
+  }
+}
+
+}  // namespace
+
+void ServerOptions::add_to(CLI::App& command) {
+  given_.name = host_name();
+  given_.machine = machine_identity();
+  given_.threads = available_cores();
+  given_.software = DRIFTWELL_VERSION;
+  command.add_option("--dir", given_.dir, "The folder for this server's data")->required();
+  command.add_option("--invitation", invitation_, "The lab's invitation; needed only for the first start");
+  command.add_option("--credentials", given_.credentials_dir, "The folder for its keys (default: DIR.credentials)");
+  command.add_option("--snapshot-dir", given_.snapshot_dir, "Where it writes snapshots (default: DIR/snapshots)");
+  command.add_option("--name", given_.name, "Its name in the pool (default: the host's)");
+  command.add_option("--machine", given_.machine, "Servers with the same value never count as two copies");
+  command.add_flag("--found", given_.found, "Become the first member of a new pool; for one server only, once");
+  add_addresses(command);
+  add_limits(command);
+}
+
+void ServerOptions::add_addresses(CLI::App& command) {
+  command.add_option("--address", address_,
+                     fmt::format("HOST[:PORT] at which others reach it (default: the host's name and {}). The next two "
+                                 "ports are etcd's, and the one after is for HTTP",
+                                 kDefaultPort));
+  command.add_option("--bind", bind_, "IP[:PORT] to listen on, if not all interfaces and the same port");
+  command.add_option("--listen", listen_, "HOST:PORT to serve HTTP on instead; TLS is used off loopback");
+  command.add_option("--url", given_.url, "The URL at which users reach it, if not the obvious one");
+  command.add_option("--seed", seeds_, "[NAME=]HOST[:PORT] of a member to ask, besides those in the invitation");
+  command.add_flag_callback(
+      "--no-tls", [this] { given_.tls = false; }, "Trust the network: no encryption, and no proof of who is who");
+}
+
+void ServerOptions::add_limits(CLI::App& command) {
+  const CLI::AsSizeValue size(/*kb_is_1000=*/true);
+  command.add_option("--threads", given_.threads, "Compute threads (default: all cores)")
+      ->check(whole_number(1, kMostThreads));
+  command.add_option("--memory", given_.memory_bytes, "Take no more work than fits in this, such as 16GiB")
+      ->transform(size.description(""));
+  command.add_option("--disk", given_.disk_bytes, "Store no more than this, such as 500GB")
+      ->transform(size.description(""));
+  command.add_option("--bandwidth", given_.bytes_per_second, "Send other servers no more a second, such as 50MB")
+      ->transform(size.description(""));
+}
+
+void ServerOptions::resolve_addresses(ServerConfig& config) const {
+  config.address = Address::parse(address_.empty() ? host_name() : address_);
+  config.bind = {"0.0.0.0", config.address.port};
+  if (config.address.loopback()) config.bind.host = config.address.numeric() ? config.address.host : "127.0.0.1";
+  if (!config.address.loopback() && config.address.text().starts_with('[')) config.bind.host = "::";
+  if (!bind_.empty()) config.bind = Address::parse(bind_, config.address.port);
+  if (!config.bind.numeric()) throw InputError("--bind needs an IP address, not {}", config.bind.host);
+  check_ports(config.address);
+  check_ports(config.bind);
+
+  const Address usual = config.bind.plus(kHttpPortOffset);
+  for (const std::string& text : listen_) config.http.push_back(Address::parse(text, usual.port));
+  if (listen_.empty()) config.http.push_back(usual);
+  if (config.url.empty()) {
+    const Address& first = config.http[0];
+    Address seen = listen_.empty() ? config.address.plus(kHttpPortOffset) : Address{config.address.host, first.port};
+    if (first.loopback()) seen = first;
+    config.url = (config.https(first) ? "https://" : "http://") + seen.text();
+  }
+  if (!config.url.starts_with("http://") && !config.url.starts_with("https://")) {
+    throw InputError("--url must start with http:// or https://");
+  }
+}
+
+ServerConfig ServerOptions::resolve() const {
+  ServerConfig config = given_;
+  check_name(config.name);
+  config.dir = std::filesystem::absolute(config.dir / "").lexically_normal().parent_path();
+  if (config.credentials_dir.empty()) config.credentials_dir = config.dir.string() + ".credentials";
+  if (config.snapshot_dir.empty()) config.snapshot_dir = config.dir / "snapshots";
+  if (!invitation_.empty()) config.invitation = read_invitation(invitation_);
+  for (const std::string& seed : seeds_) config.seeds.push_back(parse_seed(seed));
+  resolve_addresses(config);
+  return config;
+}
+
+}  // namespace driftwell

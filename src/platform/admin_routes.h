@@ -1,0 +1,23 @@
+// The part of the HTTP API that needs an operator's token, and what the command line needs to call it.
+#pragma once
+
+#include <vector>
+
+#include "cluster/node.h"
+#include "query/http.h"
+
+namespace driftwell {
+
+// POST a pb::Command as JSON. The answer is {"message": ...}; a refusal is 409, and no leader is 503.
+constexpr const char* kCommandPath = "/v1/admin/commands";
+// GET the pb::Charter as JSON, with the keys of its notes but not their values.
+constexpr const char* kCharterPath = "/v1/admin/charter";
+// POST one slice of step 0 of the incoming run, as made by `encode_upload`. It is durable when the answer comes.
+constexpr const char* kSlicePath = "/v1/admin/slices";
+
+constexpr size_t kMaxUploadBytes = 512 << 20;
+Bytes encode_upload(const SliceRecord& base);
+
+std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store);
+
+}  // namespace driftwell

@@ -1,0 +1,17 @@
+// Facts about the machine, and settings of the whole process.
+#pragma once
+
+#include <string>
+
+namespace driftwell {
+
+// The same for all servers on this machine. The host name goes into it, as cloned disks share their machine ID.
+std::string machine_identity();
+
+// The cores that this process may use.
+unsigned available_cores();
+
+// For a long-running server with that many compute threads. Call it before any other thread starts.
+void tune_process(unsigned threads);
+
+}  // namespace driftwell

@@ -1,0 +1,138 @@
+#include "platform/metrics.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "platform/files.h"
+
+namespace driftwell {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The values of one scrape.
+class Sheet {
+ public:
+  template <class Number>
+  void gauge(const char* name, const char* help, Number value, const prometheus::Labels& labels = {}) {
+    prometheus::BuildGauge().Name(name).Help(help).Register(registry_).Add(labels).Set(static_cast<double>(value));
+  }
+  template <class Number>
+  void counter(const char* name, const char* help, Number value) {
+    prometheus::BuildCounter().Name(name).Help(help).Register(registry_).Add({}).Increment(static_cast<double>(value));
+  }
+  std::string text() const { return prometheus::TextSerializer().Serialize(registry_.Collect()); }
+
+ private:
+  prometheus::Registry registry_;
+};
+
+// Files may vanish meanwhile.
+uint64_t bytes_under(const fs::path& folder) {
+  uint64_t total = 0;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+    std::error_code no_size;
+    const uint64_t size = entry->file_size(no_size);
+    if (!no_size) total += size;
+  }
+  return total;
+}
+
+void describe_pool(Sheet& sheet, const PoolView& view, Instant now) {
+  const pb::Charter& charter = *view.charter;
+  sheet.gauge("driftwell_caught_up", "Whether this server has heard from a live majority.", view.caught_up);
+  sheet.gauge("driftwell_is_leader", "Whether this server leads.", view.leader == view.self);
+  sheet.gauge("driftwell_members", "Enrolled servers.", charter.members_size());
+  sheet.gauge("driftwell_alerts", "Things that the operator must read in the status.", charter.alerts_size());
+  sheet.gauge("driftwell_running", "Whether the run is meant to advance.",
+              charter.has_run() && charter.run().state() == pb::Run::RUNNING &&
+                  (!charter.run().has_last_step() || view.history.empty() ||
+                   view.history.newest().step() < charter.run().last_step()));
+  sheet.gauge("driftwell_failed", "Whether the run has failed.", charter.run().state() == pb::Run::FAILED);
+  sheet.gauge("driftwell_waiting", "Whether the run cannot advance.", !view.waiting.empty());
+  if (!view.caught_up) return;
+  sheet.gauge("driftwell_leader_silence_seconds", "Since a leader was last heard.", seconds(now - view.last_heard));
+  if (view.history.empty()) return;
+  const pb::Commit& commit = view.history.newest();
+  sheet.gauge("driftwell_step", "The newest committed step.", commit.step());
+  sheet.gauge("driftwell_particles", "Particles in the run.", commit.tally().count());
+  sheet.gauge("driftwell_step_seconds", "How long the newest step took.", commit.interval_s());
+  for (const auto& phase : commit.costs().seconds()) {
+    sheet.gauge("driftwell_phase_seconds", "Its phases, as means over the servers.", phase.second,
+                {{"phase", phase.first}});
+  }
+}
+
+void describe_server(Sheet& sheet, const Readings& readings) {
+  sheet.counter("driftwell_sent_bytes_total", "Sent to other servers.", readings.bytes_sent);
+  sheet.counter("driftwell_dropped_packets_total", "Packets that were given up on.", readings.packets_dropped);
+  sheet.gauge("driftwell_links", "Open links to other servers.", readings.open_links);
+  sheet.counter("driftwell_written_bytes_total", "Written to the disk.", readings.bytes_written);
+  sheet.gauge("driftwell_stored_bytes", "Slices on the disk.", readings.bytes_stored);
+  sheet.counter("driftwell_lost_copies_total", "Copies found damaged or missing.", readings.copies_lost);
+  sheet.gauge("driftwell_etcd_bytes", "etcd's files.", bytes_under(councils_folder(readings.server_dir)));
+
+  std::error_code error;
+  uint64_t free = fs::space(readings.server_dir, error).available;
+  if (const uint64_t limit = readings.disk_limit_bytes) free = std::min(free, limit - std::min(limit, readings.bytes_stored));
+  sheet.gauge("driftwell_disk_free_bytes", "Room left, on the disk and under the owner's limit.", error ? 0 : free);
+}
+
+void describe_process(Sheet& sheet) {
+  constexpr double kMicro = 1e-6;
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  sheet.counter("process_cpu_seconds_total", "CPU time, without etcd's.",
+                static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+                    static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) * kMicro);
+  uint64_t mapped_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  sheet.gauge("process_resident_memory_bytes", "Memory in use.", resident_pages * ::getpagesize());
+  sheet.gauge("process_peak_resident_memory_bytes", "The most that was ever in use.", usage.ru_maxrss << 10);
+  std::error_code error;
+  sheet.gauge("process_open_fds", "Open files and sockets.",
+              std::distance(fs::directory_iterator("/proc/self/fd", error), {}));
+}
+
+}  // namespace
+
+struct Metrics::Counters {
+  prometheus::Registry registry;
+  prometheus::Family<prometheus::Counter>& events =
+      prometheus::BuildCounter().Name("driftwell_events_total").Help("Rare events of the protocol.").Register(registry);
+  prometheus::Family<prometheus::Counter>& answers =
+      prometheus::BuildCounter().Name("driftwell_http_answers_total").Help("HTTP answers.").Register(registry);
+  prometheus::Family<prometheus::Histogram>& latency =
+      prometheus::BuildHistogram().Name("driftwell_http_seconds").Help("Time to answer.").Register(registry);
+};
+
+Metrics::Metrics() : counters_(std::make_unique<Counters>()) {}
+Metrics::~Metrics() = default;
+
+void Metrics::count_event(const char* event) { counters_->events.Add({{"event", event}}).Increment(); }
+
+void Metrics::count_answer(const std::string& pattern, int status, double seconds) {
+  static const prometheus::Histogram::BucketBoundaries kBounds = {0.01, 0.05, 0.15, 0.5, 1, 2, 10};
+  const std::string route = pattern.empty() ? "none" : pattern;
+  counters_->answers.Add({{"route", route}, {"status", std::to_string(status)}}).Increment();
+  counters_->latency.Add({{"route", route}}, kBounds).Observe(seconds);
+}
+
+std::string Metrics::render(const PoolView& view, const Readings& readings) const {
+  Sheet sheet;
+  describe_pool(sheet, view, readings.now);
+  describe_server(sheet, readings);
+  describe_process(sheet);
+  return sheet.text() + prometheus::TextSerializer().Serialize(counters_->registry.Collect());
+}
+
+}  // namespace driftwell

@@ -1,0 +1,250 @@
+#include "platform/server.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "platform/admin_routes.h"
+#include "platform/custodian.h"
+#include "platform/etcd_consensus.h"
+#include "platform/event_loop.h"
+#include "platform/gate.h"
+#include "platform/grpc_network.h"
+#include "platform/grpc_setup.h"
+#include "platform/http_server.h"
+#include "platform/machine.h"
+#include "platform/metrics.h"
+#include "platform/posix_disk.h"
+#include "platform/tokens.h"
+#include "query/service.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does not try again.
+constexpr Duration kLongestHandover = 2min;
+constexpr Duration kLeaderless = 5s;  // After this long with no leader, a server stops hoping for one's word.
+constexpr uint64_t kQueryShareOfMemory = 8;
+
+std::vector<std::string> certified_hosts(const ServerConfig& config) {
+  std::vector<std::string> hosts = {config.address.host};
+  const size_t start = config.url.find("//") + 2;
+  const std::string host = Address::parse(config.url.substr(start, config.url.find('/', start) - start)).host;
+  if (host != hosts[0]) hosts.push_back(host);
+  return hosts;
+}
+
+pb::Server describe(const ServerConfig& config, const Identity& identity) {
+  pb::Server self;
+  self.set_name(identity.name);
+  self.set_lab(identity.lab);
+  self.set_credential(identity.fingerprint);
+  self.set_machine(config.machine);
+  self.set_address(config.address.text());
+  self.set_url(config.url);
+  self.set_threads(config.threads);
+  self.set_memory_bytes(config.memory_bytes);
+  self.set_disk_bytes(config.disk_bytes);
+  self.set_software(config.software);
+  return self;
+}
+
+// The mark lies with the credentials, so that a first server that has lost its data does not found a second pool.
+void found_once(const ServerConfig& config, const Credentials& credentials, Disk& disk) {
+  const auto mark = config.credentials_dir / "founded";
+  if (std::filesystem::exists(mark)) return;
+  if (!read_testimony(disk)) {
+    Testimony first{.promised = Epoch{1}};
+    first.charter.set_pool(credentials.pool());
+    first.charter.set_epoch(first.promised.value);
+    *first.charter.add_members()->mutable_server() = describe(config, credentials.identity());
+    *first.charter.mutable_notes() = credentials.invitation().founding_notes();
+    write_testimony(disk, first);
+    spdlog::info("founded the pool");
+  }
+  write_secret(mark, "");
+}
+
+// Crash-only: it is never taken apart, since all that matters is on the disk at every moment.
+class Server {
+ public:
+  explicit Server(const ServerConfig& config)
+      : config_(config),
+        lock_(lock_folder(config.dir)),
+        credentials_(config.credentials_dir, config.invitation, config.name, certified_hosts(config)),
+        custodian_(loop_, credentials_),
+        disk_(store_folder(config.dir), config.disk_bytes),
+        store_(disk_, {}),
+        workers_(loop_, config.threads),
+        consensus_(loop_, {councils_folder(config.dir), server_id(config.name), config.bind.host, config.bind.port,
+                           config.tls ? &credentials_ : nullptr}),
+        network_(loop_, credentials_, network_config()),
+        queries_(
+            loop_, network_, store_,
+            [this](pb::Command command, auto done) { node_->command(std::move(command), std::move(done)); },
+            query_config()) {
+  }
+
+  void run() {
+    if (config_.found) found_once(config_, credentials_, disk_);
+    node_.emplace(Environment{loop_, workers_, network_, consensus_, disk_, store_}, node_config());
+    observe(node_->view());
+    for (const Address& address : config_.http) http_.push_back(listen(address));
+
+    loop_.on_signal(SIGINT, [this] { exit(EXIT_SUCCESS, "interrupted"); });
+    loop_.on_signal(SIGTERM, [this] { begin_leaving(); });
+    std::ofstream(pid_file(config_.dir)) << ::getpid() << '\n';
+    spdlog::info("{} of lab {} is at {} and {}, with {} compute threads ({}){}", config_.name,
+                 credentials_.identity().lab, config_.address.text(), config_.url, config_.threads, config_.software,
+                 config_.tls ? "" : ", WITHOUT TLS");
+    loop_.run();
+  }
+
+ private:
+  NetworkConfig network_config() {
+    return {.listen = config_.bind,
+            .advertised = config_.address.text(),
+            .tls = config_.tls,
+            .bytes_per_second = config_.bytes_per_second,
+            .judge = [this](const Identity& peer) { return gate_.judge(peer); },
+            .on_refused = [this](const std::string& why) { heed_refusal(why); }};
+  }
+
+  QueryConfig query_config() const {
+    QueryConfig query{.threads = config_.threads,
+                      .scratch_folder = config_.dir / "scratch",
+                      .snapshot_folder = config_.snapshot_dir};
+    if (config_.memory_bytes > 0) query.memory_bytes = config_.memory_bytes / kQueryShareOfMemory;
+    return query;
+  }
+
+  NodeConfig node_config() {
+    NodeConfig node{.self = describe(config_, credentials_.identity()),
+                    .pool = credentials_.pool(),
+                    .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
+    std::vector<Seed> seeds = config_.seeds;
+    seeds.insert(seeds.end(), credentials_.invitation().seeds().begin(), credentials_.invitation().seeds().end());
+    for (const Seed& seed : seeds) {
+      if (seed.name() == config_.name) continue;
+      node.seeds.emplace_back().set_name(seed.name());
+      node.seeds.back().set_address(seed.address());
+    }
+    node.admit = [this](const pb::Server& server, const pb::Charter& charter) { return gate_.admit(server, charter); };
+    node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
+    node.on_dismissed = [this](bool refused, const std::string& why) { exit(refused ? kRefusedStatus : 0, why); };
+    node.on_event = [this](const char* event) { metrics_.count_event(event); };
+    return node;
+  }
+
+  void observe(const std::shared_ptr<const PoolView>& view) {
+    gate_.update(*view);
+    queries_.update(view);
+    custodian_.update(*view);
+  }
+
+  std::unique_ptr<HttpServer> listen(const Address& address) {
+    std::vector<Route> routes = admin_routes(loop_, *node_, store_);
+    routes.push_back({"GET", "/metrics", Role::researcher, [this](const HttpRequest&) { return scrape(); }});
+    for (Route& route : queries_.routes()) routes.push_back(std::move(route));
+
+    HttpServerConfig http{.host = address.host, .port = address.port};
+    if (config_.https(address)) http.tls = [this] { return credentials_.https_context(); };
+    http.authorise = [this](std::string_view token) {
+      const auto view = node_->view();
+      std::optional<Caller> caller = check_token(*view->charter, token);
+      if (!caller && !view->caught_up) throw HttpError(503, "this server has not caught up with the pool");
+      return caller;
+    };
+    http.on_answer = std::bind_front(&Metrics::count_answer, &metrics_);
+    return std::make_unique<HttpServer>(std::move(http), std::move(routes));
+  }
+
+  HttpResponse scrape() const {
+    const Readings readings{.now = loop_.now(),
+                            .bytes_sent = network_.bytes_sent(),
+                            .packets_dropped = network_.packets_dropped(),
+                            .open_links = network_.open_links(),
+                            .bytes_written = disk_.bytes_written(),
+                            .bytes_stored = store_.bytes_stored(),
+                            .copies_lost = store_.losses(),
+                            .disk_limit_bytes = config_.disk_bytes,
+                            .server_dir = config_.dir};
+    return {.content_type = "text/plain; version=0.0.4", .body = metrics_.render(*node_->view(), readings)};
+  }
+
+  bool leaderless() const {
+    const auto view = node_->view();
+    return !view->caught_up || loop_.now() - view->last_heard > kLeaderless / 2;
+  }
+
+  // One peer's refusal may come from an old charter. It counts only if the pool then stays out of reach.
+  void heed_refusal(const std::string& why) {
+    loop_.after(kLeaderless, [this, why] {
+      if (leaderless()) exit(kRefusedStatus, why);
+    });
+  }
+
+  void begin_leaving() {
+    if (std::exchange(leaving_, true)) exit(EXIT_SUCCESS, "told again to stop");
+    spdlog::info("handing this server's work over");
+    loop_.after(kLongestHandover, [this] { exit(EXIT_SUCCESS, "the handover took too long"); });
+    ask_to_leave();
+  }
+
+  // Again and again, as a new leader may not know of it.
+  void ask_to_leave() {
+    if (leaderless()) exit(EXIT_SUCCESS, "there is no leader to hand over to");
+    pb::Command command;
+    command.set_drain(config_.name);
+    node_->command(command, [this](const pb::Reply& reply) {
+      if (reply.outcome() == pb::Reply::REFUSED) exit(EXIT_SUCCESS, reply.message());
+      loop_.after(1s, [this] { ask_to_leave(); });
+    });
+  }
+
+  [[noreturn]] void exit(int status, const std::string& why) {
+    spdlog::log(status == EXIT_SUCCESS ? spdlog::level::info : spdlog::level::err, "stopping: {}", why);
+    consensus_.sit({});
+    spdlog::default_logger()->flush();
+    std::_Exit(status);
+  }
+
+  const ServerConfig& config_;
+  Descriptor lock_;
+  EventLoop loop_;
+  Credentials credentials_;
+  Custodian custodian_;
+  Gate gate_;
+  Metrics metrics_;
+  PosixDisk disk_;
+  Store store_;
+  ThreadWorkers workers_;
+  EtcdConsensus consensus_;
+  GrpcNetwork network_;
+  QueryService queries_;
+  std::optional<Node> node_;
+  std::vector<std::unique_ptr<HttpServer>> http_;
+  bool leaving_ = false;
+};
+
+}  // namespace
+
+void serve(const ServerConfig& config) {
+  tune_process(config.threads);
+  prepare_grpc();
+  Server server(config);
+  // From here on, unwinding would pull things from under the other threads.
+  try {
+    server.run();
+  } catch (const std::exception& error) {
+    spdlog::critical("stopping: {}", error.what());
+  }
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace driftwell

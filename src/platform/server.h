@@ -1,0 +1,46 @@
+// One member of a pool: the protocol, the store and the query service, on the real clock, disk, network and etcd.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "platform/address.h"
+#include "platform/authority.h"
+
+namespace driftwell {
+
+struct ServerConfig {
+  std::filesystem::path dir;
+  std::filesystem::path credentials_dir;
+  std::filesystem::path snapshot_dir;
+  std::optional<pb::Invitation> invitation;
+  std::vector<Seed> seeds;  // Besides the invitation's.
+  bool found = false;       // Become the pool's first member, unless this server has been one before.
+
+  std::string name;
+  std::string machine;
+  std::string software;
+  Address address;  // As others reach it,
+  Address bind;     // and as it is bound.
+  std::vector<Address> http;
+  std::string url;
+  bool tls = true;
+
+  unsigned threads = 1;
+  uint64_t memory_bytes = 0;  // The owner's limits; 0 for none.
+  uint64_t disk_bytes = 0;
+  uint64_t bytes_per_second = 0;
+
+  bool https(const Address& listener) const { return tls && !listener.loopback(); }
+};
+
+// The file that names the process of a running server.
+inline std::filesystem::path pid_file(const std::filesystem::path& server_dir) { return server_dir / "pid"; }
+
+// Throws if the server cannot start. Otherwise it serves until it is stopped or dismissed, and then ends the process.
+// SIGTERM hands its work over first. SIGINT, or a second SIGTERM, does not.
+[[noreturn]] void serve(const ServerConfig& config);
+
+}  // namespace driftwell
