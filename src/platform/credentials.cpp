@@ -7,8 +7,6 @@
 namespace driftwell {
 namespace {
 
-constexpr const char* kInvitationFile = "invitation.json";
-
 // A new invitation replaces the one that was kept.
 pb::Invitation combine(const std::optional<pb::Invitation>& given, const std::filesystem::path& kept_file) {
   if (!std::filesystem::exists(kept_file)) {
@@ -28,7 +26,7 @@ pb::Invitation combine(const std::optional<pb::Invitation>& given, const std::fi
 Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::Invitation>& invitation,
                          std::string name, std::vector<std::string> hosts)
     : folder_(std::filesystem::absolute(folder)),
-      invitation_(combine(invitation, folder_ / kInvitationFile)),
+      invitation_(combine(invitation, invitation_file(folder_))),
       name_(std::move(name)),
       hosts_(std::move(hosts)) {
   check_name(name_);
@@ -44,11 +42,7 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
   }
   write_secret(pool_file(), invitation_.pool_certificate());
   if (!std::filesystem::exists(revocations_file())) write_revocations({}, {});
-  write_invitation(folder_ / kInvitationFile, invitation_);
-}
-
-bool Credentials::exist(const std::filesystem::path& folder) {
-  return std::filesystem::exists(folder / kInvitationFile);
+  write_invitation(invitation_file(folder_), invitation_);
 }
 
 std::string Credentials::chain() const {
@@ -85,7 +79,7 @@ void Credentials::write_revocations(const std::vector<std::string>& servers,
 void Credentials::remember_seeds(const std::vector<Seed>& seeds) const {
   pb::Invitation updated = invitation_;
   updated.mutable_seeds()->Assign(seeds.begin(), seeds.end());
-  write_invitation(folder_ / kInvitationFile, updated);
+  write_invitation(invitation_file(folder_), updated);
 }
 
 }  // namespace driftwell

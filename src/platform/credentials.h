@@ -23,7 +23,10 @@ class Credentials {
   // it is needed only once. Throws InputError.
   Credentials(std::filesystem::path folder, const std::optional<pb::Invitation>& invitation, std::string name,
               std::vector<std::string> hosts);
-  static bool exist(const std::filesystem::path& folder);
+  static std::filesystem::path invitation_file(const std::filesystem::path& folder) {
+    return folder / "invitation.json";
+  }
+  static bool exist(const std::filesystem::path& folder) { return std::filesystem::exists(invitation_file(folder)); }
 
   const pb::Invitation& invitation() const { return invitation_; }
   const Identity& identity() const { return identity_; }

@@ -100,8 +100,8 @@ EtcdProcess::EtcdProcess(const EtcdConfig& config, const Council& council)
   if (!directory_) throw DiskError("cannot make {}: {}", folder_.string(), error.message());
 
   std::vector<std::string> arguments = etcd_arguments(config, council);
-  // Nothing is inherited: etcd would obey any ETCD_* variable, and any proxy. Debian's refuses ARM unless told.
-  std::vector<std::string> environment = {"GOMAXPROCS=1", "ETCD_UNSUPPORTED_ARCH=arm64"};
+  // Nothing is inherited: etcd would obey any ETCD_* variable, and any proxy.
+  std::vector<std::string> environment = {"GOMAXPROCS=1"};
   pid_ = spawn(pointers(arguments).data(), pointers(environment).data(), directory_.get());
   if (pid_ < 0) throw Error("cannot start etcd: {}", std::strerror(errno));
 }

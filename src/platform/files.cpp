@@ -55,4 +55,9 @@ Descriptor lock_folder(const std::filesystem::path& folder) {
   throw InputError("{} is in use by another process", folder.string());
 }
 
+bool folder_is_locked(const std::filesystem::path& folder) {
+  const Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return lock && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
+}
+
 }  // namespace driftwell

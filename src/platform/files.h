@@ -40,5 +40,6 @@ void write_secret(const std::filesystem::path& path, ByteView contents);
 
 // Makes the folder, and keeps other processes from locking it while the result lives. Throws InputError if one has.
 Descriptor lock_folder(const std::filesystem::path& folder);
+bool folder_is_locked(const std::filesystem::path& folder);
 
 }  // namespace driftwell

@@ -39,7 +39,8 @@ void Gate::update(const PoolView& view) {
   current_ = view.caught_up && view.leader != 0;
   if (std::exchange(charter_, view.charter) == view.charter) return;
   members_.clear();
-  for (const pb::Enrolment& member : charter_->members()) members_[server_id(member.server().name())] = &member.server();
+  for (const pb::Enrolment& member : charter_->members())
+    members_[server_id(member.server().name())] = &member.server();
 }
 
 std::string Gate::judge(const Identity& peer) {

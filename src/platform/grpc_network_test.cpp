@@ -68,9 +68,9 @@ TEST_P(NetworkTest, AnswersACallerWhoseAddressWasNeverSet) {
 }
 
 TEST_P(NetworkTest, AnUrgentPacketOvertakesALargeOne) {
-  Station a = start("a", {.bytes_per_second = 10 << 20});
+  Station a = start("a", {.bytes_per_second = 20 << 20});
   Station b = start("b");
-  const SharedBytes large = share(random_bytes(20 << 20));
+  const SharedBytes large = share(random_bytes(10 << 20));
   a.call(b, Lane::store, {"large", large});
   a.call(b, Lane::control, {"urgent"});
   ASSERT_TRUE(run_until(loop_, [&] { return b.received.size() == 2; }));

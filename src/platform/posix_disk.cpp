@@ -58,6 +58,8 @@ class PosixDisk::File final : public Disk::Appender {
 
   void sync() override {
     if (::fdatasync(file_.get()) != 0) fail("sync", path_);
+    struct stat status {};
+    if (::fstat(file_.get(), &status) == 0 && status.st_nlink == 0) throw DiskError("{} was deleted", path_.string());
     if (!named_ && ::fsync(disk_.directory_.get()) != 0) fail("sync", disk_.folder_);
     named_ = true;
   }

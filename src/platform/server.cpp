@@ -86,8 +86,7 @@ class Server {
         queries_(
             loop_, network_, store_,
             [this](pb::Command command, auto done) { node_->command(std::move(command), std::move(done)); },
-            query_config()) {
-  }
+            query_config()) {}
 
   void run() {
     if (config_.found) found_once(config_, credentials_, disk_);
@@ -115,9 +114,8 @@ class Server {
   }
 
   QueryConfig query_config() const {
-    QueryConfig query{.threads = config_.threads,
-                      .scratch_folder = config_.dir / "scratch",
-                      .snapshot_folder = config_.snapshot_dir};
+    QueryConfig query{
+        .threads = config_.threads, .scratch_folder = config_.dir / "scratch", .snapshot_folder = config_.snapshot_dir};
     if (config_.memory_bytes > 0) query.memory_bytes = config_.memory_bytes / kQueryShareOfMemory;
     return query;
   }

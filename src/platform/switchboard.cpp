@@ -180,15 +180,14 @@ void Switchboard::on_greeting(Link& link, const pb::Greeting& greeting) {
     return turn_away(link, "a stranger", error.what());
   }
   const ServerId id = server_id(identity.name);
-  if (link.dialled() && id != link.peer) throw DataError("{} answers at its address", identity.name);
+  if (link.dialled() && id != link.peer) return turn_away(link, identity.name, identity.name + " answers there");
   if (identity.name == greeting_.name()) return turn_away(link, identity.name, "another server has that name");
   if (const std::string why = config_.judge ? config_.judge(identity) : ""; !why.empty()) {
     return turn_away(link, identity.name, why);
   }
   if (link.dialled() && !greeting.refusal().empty()) {
-    peer_of(id).next_dial = clock_.now() + kBeat;
     events_.refused(fmt::format("{} refuses this server: {}", identity.name, greeting.refusal()));
-    throw DataError("it refuses this server: {}", greeting.refusal());
+    return turn_away(link, identity.name, "it refuses this server: " + greeting.refusal());
   }
 
   if (!link.dialled()) link.greet(greeting_);
@@ -200,7 +199,11 @@ void Switchboard::on_greeting(Link& link, const pb::Greeting& greeting) {
 }
 
 void Switchboard::turn_away(Link& link, const std::string& name, const std::string& why) {
-  if (link.dialled()) throw DataError("{}", why);
+  if (link.dialled()) {
+    Peer& peer = peer_of(link.peer);
+    retire(link);
+    return rebuff(peer, why);
+  }
   if (clock_.now() >= next_warning_) {
     spdlog::warn("refused {}: {}", name, why);
     next_warning_ = clock_.now() + kDead;
@@ -249,19 +252,27 @@ void Switchboard::on_broken(Link& link, const std::string& why) {
   tend(peer);
 }
 
+// gRPC tells the causes apart only in words.
 void Switchboard::dial_failed(Peer& peer, const std::string& why) {
   if (fresh(peer.link)) return;
   peer.gone = mentions(why, "Connection refused");
-  if (peer.gone && clock_.now() >= peer.next_hangup) {
+  if (peer.gone) {
+    report(peer, "nothing listens there");
+    if (clock_.now() < peer.next_hangup) return;
     peer.next_hangup = clock_.now() + kBeat;
     events_.hangup(peer.id);
+  } else if (mentions(why, "Ssl handshake failed")) {
+    rebuff(peer, "it belongs to another pool, its certificate has expired, or it does not use TLS");
+  } else {
+    report(peer, mentions(why, "failed to connect") ? "no answer" : why);
   }
-  if (peer.gone) return report(peer, "nothing listens there");
-  if (!mentions(why, "andshake")) return report(peer, mentions(why, "failed to connect") ? "no answer" : why);
-  if (!mentions(why, "CERTIFICATE_VERIFY_FAILED")) return report(peer, "the TLS handshake failed");
-  report(peer, "it belongs to another pool, or its certificate has expired");
-  stop_dialling(peer);
+}
+
+void Switchboard::rebuff(Peer& peer, const std::string& why) {
+  report(peer, why);
+  peer.gone = true;
   peer.next_dial = clock_.now() + kBeat;
+  stop_dialling(peer);
 }
 
 void Switchboard::report(Peer& peer, const std::string& trouble) {

@@ -61,7 +61,7 @@ class Switchboard final : Link::Owner {
     Instant next_hangup{};
     Instant next_dial{};
     bool was_reached = false;
-    bool gone = false;    // Its port is closed.
+    bool gone = false;    // Its port is closed, or who answers there will not do.
     std::string trouble;  // As last logged.
   };
 
@@ -84,6 +84,7 @@ class Switchboard final : Link::Owner {
   void dial(Peer& peer, Dialler& dialler, std::chrono::milliseconds timeout);
   void stop_dialling(Peer& peer);
   void dial_failed(Peer& peer, const std::string& why);
+  void rebuff(Peer& peer, const std::string& why);
   void report(Peer& peer, const std::string& trouble);
 
   const Clock& clock_;

@@ -1,0 +1,67 @@
+#include "cli/admin/pool_folder.h"
+
+#include "cli/local/run_folder.h"
+#include "platform/address.h"
+#include "platform/files.h"
+#include "platform/tokens.h"
+
+namespace driftwell {
+namespace {
+
+constexpr const char* kPatternFile = "pool.json";
+
+}  // namespace
+
+PoolFolder PoolFolder::found(const std::filesystem::path& root, const std::vector<Seed>& seeds) {
+  const Descriptor lock = lock_folder(root);
+  if (!std::filesystem::is_empty(root)) throw InputError("{} is not empty", root.string());
+  const NewToken token = make_token("founder", Role::administrator);
+  pb::Invitation pattern;
+  pattern.mutable_seeds()->Assign(seeds.begin(), seeds.end());
+  (*pattern.mutable_founding_notes())[token.note_key] = token.note_value;
+  write_invitation(root / kPatternFile, pattern);
+  write_secret(RunFolder(root).token_file(), token.secret + "\n");
+  const Authority made(RunFolder(root).keys());
+  return PoolFolder(root);
+}
+
+PoolFolder::PoolFolder(std::filesystem::path root) : root_(std::move(root)) {
+  if (!Authority::exists(RunFolder(root_).keys())) {
+    throw InputError("{} is not a folder that `driftwell found` or `driftwell run` made", root_.string());
+  }
+}
+
+Authority PoolFolder::authority() const { return Authority(RunFolder(root_).keys()); }
+
+std::filesystem::path PoolFolder::token_file() const { return RunFolder(root_).token_file(); }
+
+pb::Invitation PoolFolder::pattern() const {
+  if (std::filesystem::exists(root_ / kPatternFile)) return read_invitation(root_ / kPatternFile);
+  const RunFolder run(root_);
+  const std::vector<LocalServer> servers = run.read_servers();
+  if (servers.empty()) throw InputError("{} names no servers", root_.string());
+  pb::Invitation seeds_only;
+  *seeds_only.mutable_seeds() = read_invitation(run.invitation(servers[0].lab)).seeds();
+  return seeds_only;
+}
+
+std::vector<std::string> PoolFolder::urls() const {
+  const pb::Invitation common = pattern();
+  std::vector<std::string> urls;
+  for (const Seed& seed : common.seeds()) {
+    const Address http = Address::parse(seed.address()).plus(kHttpPortOffset);
+    urls.push_back((http.loopback() ? "http://" : "https://") + http.text());
+  }
+  return urls;
+}
+
+pb::Invitation PoolFolder::invite(const std::string& lab, std::chrono::seconds lifetime,
+                                  std::vector<Seed> more_seeds) const {
+  const pb::Invitation common = pattern();
+  more_seeds.insert(more_seeds.end(), common.seeds().begin(), common.seeds().end());
+  pb::Invitation invitation = authority().invite(lab, lifetime, more_seeds);
+  *invitation.mutable_founding_notes() = common.founding_notes();
+  return invitation;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,34 @@
+// What `driftwell found` makes, and only the operator holds: the pool's authority, its first token, and its seeds.
+// The first two lie where they do in the folder of a `driftwell run`, so the operator's commands work on either.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "platform/authority.h"
+
+namespace driftwell {
+
+class PoolFolder {
+ public:
+  // Throws InputError if the folder holds a pool already.
+  static PoolFolder found(const std::filesystem::path& root, const std::vector<Seed>& seeds);
+  // Throws InputError if it holds none.
+  explicit PoolFolder(std::filesystem::path root);
+
+  Authority authority() const;
+  std::filesystem::path token_file() const;
+  // Where the seeds serve HTTP, unless their owners chose otherwise.
+  std::vector<std::string> urls() const;
+
+  // `more_seeds` come before the pool's own.
+  pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds) const;
+
+ private:
+  // What all invitations have in common.
+  pb::Invitation pattern() const;
+
+  std::filesystem::path root_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,74 @@
+#include "cli/admin/remote_pool.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "cli/admin/pool_folder.h"
+#include "platform/admin_routes.h"
+#include "platform/files.h"
+#include "platform/proto_json.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kPatience = 30s;
+constexpr auto kPause = 200ms;
+constexpr auto kLongestSilence = 20s;
+
+}  // namespace
+
+CLI::Option* add_pool_option(CLI::App& command, std::string& pool) {
+  return command.add_option("--pool", pool, "The operator's folder, or a server's URL")->envname("DRIFTWELL_POOL");
+}
+
+RemotePool::RemotePool(const std::string& pool) {
+  if (pool.find("://") != std::string::npos) {
+    const char* const token = std::getenv("DRIFTWELL_TOKEN");
+    if (!token) throw InputError("with a URL, DRIFTWELL_TOKEN must hold an operator's token");
+    urls_ = {pool};
+    token_ = token;
+  } else {
+    const PoolFolder folder(pool);
+    urls_ = folder.urls();
+    token_ = read_file(folder.token_file());
+    ::setenv("DRIFTWELL_CA", folder.authority().certificate_file().c_str(), 1);
+  }
+  token_.erase(token_.find_last_not_of("\r\n ") + 1);
+}
+
+HttpClient RemotePool::client(const std::string& url) const {
+  return HttpClient({.url = url, .token = token_, .timeout = kLongestSilence});
+}
+
+HttpResponse RemotePool::request(const std::string& method, const std::string& target, ByteView body) {
+  const auto deadline = std::chrono::steady_clock::now() + kPatience;
+  while (true) {
+    std::string trouble;
+    try {
+      return expect_success(client().request(method, target, body));
+    } catch (const HttpError& error) {
+      if (error.status < 500 && error.status != 429) throw InputError("{}", error.what());
+      trouble = error.what();
+    } catch (const ConnectionError& error) {
+      trouble = error.what();
+    }
+    if (std::chrono::steady_clock::now() > deadline) throw Error("the pool does not answer: {}", trouble);
+    std::rotate(urls_.begin(), urls_.begin() + 1, urls_.end());
+    std::this_thread::sleep_for(kPause);
+  }
+}
+
+void RemotePool::command(const pb::Command& command) { request("POST", kCommandPath, to_json(command)); }
+
+void RemotePool::set_note(const std::string& key, const std::optional<Bytes>& value) {
+  pb::Command change;
+  change.mutable_note()->set_key(key);
+  if (value) change.mutable_note()->set_value(*value);
+  command(change);
+}
+
+pb::Charter RemotePool::charter() { return from_json<pb::Charter>(request("GET", kCharterPath).body); }
+
+}  // namespace driftwell

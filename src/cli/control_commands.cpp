@@ -1,0 +1,97 @@
+// The operator's one-line commands to a live pool: pause, resume, stop, leave, remove, pardon and trust-disks.
+#include <csignal>
+#include <thread>
+
+#include "cli/admin/remote_pool.h"
+#include "cli/commands.h"
+#include "cli/physics_options.h"
+#include "platform/files.h"
+#include "platform/server.h"
+
+namespace driftwell {
+namespace {
+
+struct Options {
+  std::string pool;
+  std::string server;
+  std::string dir;
+  std::optional<uint64_t> steps;
+};
+
+using Compose = std::function<void(pb::Command&, const Options&)>;
+
+CLI::App& add_simple(CLI::App& app, const std::shared_ptr<Options>& options, const char* name, const char* help,
+                     const Compose& compose) {
+  CLI::App& command = *app.add_subcommand(name, help);
+  add_pool_option(command, options->pool)->required();
+  command.callback([options, compose] {
+    pb::Command message;
+    compose(message, *options);
+    RemotePool(options->pool).command(message);
+  });
+  return command;
+}
+
+Compose set_state(pb::Run::State state) {
+  return [state](pb::Command& command, const Options&) { command.set_set_state(state); };
+}
+
+void resume(const Options& options) {
+  RemotePool pool(options.pool);
+  pb::Command command;
+  if (options.steps) {
+    command.set_set_last_step(*options.steps);
+    pool.command(command);
+  }
+  command.set_set_state(pb::Run::RUNNING);
+  pool.command(command);
+}
+
+// A lab's administrator has no operator's token, but may signal the server.
+void leave_locally(const std::filesystem::path& dir) {
+  if (!folder_is_locked(dir)) throw InputError("no server is running in {}", dir.string());
+  const pid_t pid = std::atoi(read_file(pid_file(dir)).c_str());
+  if (pid <= 0 || ::kill(pid, SIGTERM) != 0) throw Error("cannot signal process {}: {}", pid, std::strerror(errno));
+  while (folder_is_locked(dir)) std::this_thread::sleep_for(std::chrono::milliseconds(50));
+}
+
+void leave(const Options& options) {
+  if (!options.dir.empty()) return leave_locally(options.dir);
+  if (options.server.empty() || options.pool.empty()) throw InputError("give either --dir, or a server and --pool");
+  pb::Command command;
+  command.set_drain(options.server);
+  RemotePool(options.pool).command(command);
+}
+
+}  // namespace
+
+void add_control_commands(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  add_simple(app, options, "pause", "Hold the run at a committed step", set_state(pb::Run::PAUSED));
+
+  CLI::App& resuming = *app.add_subcommand("resume", "Let a paused or stopped run go on");
+  add_pool_option(resuming, options->pool)->required();
+  resuming.add_option("--steps", options->steps, "A new last step")->check(whole_number(0, INT64_MAX));
+  resuming.callback([options] { resume(*options); });
+
+  add_simple(app, options, "stop", "End the run; it can still be queried", set_state(pb::Run::STOPPED));
+
+  CLI::App& leaving = *app.add_subcommand("leave", "Make a server hand its work over and exit; it stays enrolled");
+  add_pool_option(leaving, options->pool);
+  leaving.add_option("--dir", options->dir, "The folder of a server on this machine; waits until it has gone")
+      ->excludes(leaving.add_option("server", options->server, "Or, for an operator, any server's name"));
+  leaving.callback([options] { leave(*options); });
+
+  add_simple(app, options, "remove", "Strike a server from the membership",
+             [](pb::Command& command, const Options& given) { command.set_remove(given.server); })
+      .add_option("server", options->server, "Its name")
+      ->required();
+  add_simple(app, options, "pardon", "Let a server that was caught computing wrongly work again",
+             [](pb::Command& command, const Options& given) { command.set_pardon(given.server); })
+      .add_option("server", options->server, "Its name")
+      ->required();
+  add_simple(app, options, "trust-disks", "After an outage, vouch that no running server was restored from a backup",
+             [](pb::Command& command, const Options&) { command.set_trust_disks(true); });
+}
+
+}  // namespace driftwell

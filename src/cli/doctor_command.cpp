@@ -1,0 +1,165 @@
+// `driftwell doctor`: takes the flags of `server`, and says what would keep that server from working well.
+#include <netdb.h>
+#include <poll.h>
+#include <sys/timex.h>
+#include <unistd.h>
+
+#include "cli/commands.h"
+#include "cli/server_options.h"
+#include "platform/etcd_process.h"
+#include "platform/posix_disk.h"
+
+namespace driftwell {
+namespace {
+
+namespace fs = std::filesystem;
+using Stopwatch = std::chrono::steady_clock;
+
+constexpr int kConnectTimeoutMs = 3000;
+constexpr size_t kTrialBytes = 32 << 20;
+constexpr double kSlowDiskMBps = 30;  // A core's share of a step writes about this much.
+constexpr double kSlowSyncMs = 100;
+constexpr uint64_t kLowDiskBytes = uint64_t{2} << 30;
+
+// A check returns what it found, or throws: this if the server would work all the same, and any other error if not.
+struct Concern : Error {
+  using Error::Error;
+};
+
+double milliseconds_since(Stopwatch::time_point start) {
+  return std::chrono::duration<double, std::milli>(Stopwatch::now() - start).count();
+}
+
+struct Endpoint {
+  explicit Endpoint(const Address& address) {
+    const addrinfo hints{.ai_socktype = SOCK_STREAM};
+    addrinfo* first = nullptr;
+    const int status = ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &first);
+    if (status != 0) throw Error("{} does not resolve: {}", address.host, ::gai_strerror(status));
+    found.reset(first, ::freeaddrinfo);
+    socket = Descriptor(::socket(first->ai_family, SOCK_STREAM | SOCK_NONBLOCK, 0));
+  }
+
+  std::shared_ptr<addrinfo> found;
+  Descriptor socket;
+};
+
+void check_free(const Address& address) {
+  const Endpoint local(address);
+  const int on = 1;
+  ::setsockopt(local.socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  if (::bind(local.socket.get(), local.found->ai_addr, local.found->ai_addrlen) != 0) {
+    throw Error("cannot listen on {}: {}", address.text(), std::strerror(errno));
+  }
+}
+
+std::string check_reachable(const Address& address) {
+  const Endpoint remote(address);
+  const auto start = Stopwatch::now();
+  int error = ::connect(remote.socket.get(), remote.found->ai_addr, remote.found->ai_addrlen) == 0 ? 0 : errno;
+  if (error == EINPROGRESS) {
+    pollfd waiting{.fd = remote.socket.get(), .events = POLLOUT};
+    socklen_t size = sizeof error;
+    error = ETIMEDOUT;
+    if (::poll(&waiting, 1, kConnectTimeoutMs) == 1) ::getsockopt(waiting.fd, SOL_SOCKET, SO_ERROR, &error, &size);
+  }
+  if (error != 0) throw Concern("{}: {}", address.text(), std::strerror(error));
+  return fmt::format("{} answers in {:.1f} ms", address.text(), milliseconds_since(start));
+}
+
+std::string check_ports(const ServerConfig& config) {
+  const Endpoint advertised(config.address);
+  if (folder_is_locked(config.dir)) return "the server is running, and " + check_reachable(config.address);
+  for (int offset = 0; offset < kHttpPortOffset; ++offset) check_free(config.bind.plus(offset));
+  for (const Address& address : config.http) check_free(address);
+  return fmt::format("free; let other labs reach {} to {}, and users {}", config.address.text(),
+                     config.address.port + kHttpPortOffset - 1, config.url);
+}
+
+std::string check_clock() {
+  timex state{};
+  if (::adjtimex(&state) == TIME_ERROR) {
+    throw Concern("not synchronised; certificates allow for an error of two days, and nothing else needs the date");
+  }
+  return "synchronised";
+}
+
+std::string check_disk(const ServerConfig& config) {
+  const fs::path folder = config.dir / "doctor";
+  const std::shared_ptr<void> clean_up(nullptr, [&](void*) { fs::remove_all(folder); });
+  PosixDisk disk(folder);
+  const auto file = disk.create("trial");
+  const auto time_write = [&](ByteView bytes) {
+    const auto start = Stopwatch::now();
+    file->append({&bytes, 1});
+    file->sync();
+    return milliseconds_since(start);
+  };
+  const Bytes bytes = random_bytes(kTrialBytes);
+  const double rate_mbps = kTrialBytes / time_write(bytes) / 1e3;
+  const double sync_ms = time_write("one block");
+  if (disk.read("trial", 0, kTrialBytes) != bytes) throw Error("it does not give back what was written");
+
+  const uint64_t free = fs::space(folder).available;
+  std::string found = fmt::format("{:.1f} GB free, writes {:.0f} MB/s, syncs in {:.1f} ms",
+                                  static_cast<double>(free) / 1e9, rate_mbps, sync_ms);
+  if (free < kLowDiskBytes || rate_mbps < kSlowDiskMBps || sync_ms > kSlowSyncMs) throw Concern("{}", found);
+  return found;
+}
+
+pb::Invitation invitation_of(const ServerConfig& config) {
+  if (config.invitation) return *config.invitation;
+  if (!Credentials::exist(config.credentials_dir)) throw Error("none: the first start needs --invitation");
+  return read_invitation(Credentials::invitation_file(config.credentials_dir));
+}
+
+// A certificate that is not valid yet shows a clock that is days behind.
+std::string check_invitation(const ServerConfig& config) {
+  const pb::Invitation invitation = invitation_of(config);
+  const auto now = std::chrono::system_clock::now();
+  const std::string trial = make_server_chain({invitation.lab_certificate(), invitation.lab_key()}, make_key(),
+                                              config.name, {}, now + Credentials::kLifetime);
+  const Identity identity = verify_chain(invitation.pool_certificate(), trial);
+  if (now > identity.join_by && !Credentials::exist(config.credentials_dir)) throw Error("it has expired");
+  return fmt::format("for {} of the lab {}", identity.name, identity.lab);
+}
+
+bool report(const char* subject, const std::function<std::string()>& check) {
+  const auto print = [&](const char* verdict, const std::string& text) {
+    fmt::print("{:<8} {:<11} {}\n", verdict, subject, text);
+  };
+  try {
+    print("ok", check());
+  } catch (const Concern& concern) {
+    print("warning", concern.what());
+  } catch (const std::exception& error) {
+    print("FAILED", error.what());
+    return false;
+  }
+  return true;
+}
+
+void examine(const ServerConfig& config) {
+  bool fit = report("etcd", [] { return find_etcd().string(); });
+  fit &= report("ports", [&] { return check_ports(config); });
+  fit &= report("clock", check_clock);
+  fit &= report("disk", [&] { return check_disk(config); });
+  if (!report("invitation", [&] { return check_invitation(config); })) throw CLI::RuntimeError(EXIT_FAILURE);
+  const pb::Invitation invitation = invitation_of(config);
+  for (const Seed& seed : invitation.seeds()) {
+    if (seed.name() != config.name) report("seed", [&] { return check_reachable(Address::parse(seed.address())); });
+  }
+  if (!fit) throw CLI::RuntimeError(EXIT_FAILURE);
+}
+
+}  // namespace
+
+void add_doctor_command(CLI::App& app) {
+  const auto options = std::make_shared<ServerOptions>();
+  CLI::App& command =
+      *app.add_subcommand("doctor", "Check this machine's ports, clock and disk, given a server's flags");
+  options->add_to(command);
+  command.callback([options] { examine(options->resolve()); });
+}
+
+}  // namespace driftwell

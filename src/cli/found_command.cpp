@@ -1,0 +1,71 @@
+// `driftwell found` and `driftwell invite`: making a pool's keys, and letting labs in. Neither needs a live pool.
+#include <fmt/chrono.h>
+
+#include "base/errors.h"
+#include "cli/admin/pool_folder.h"
+#include "cli/commands.h"
+
+namespace driftwell {
+namespace {
+
+struct Options {
+  std::filesystem::path pool;
+  std::vector<std::string> seeds;
+  std::string lab;
+  std::filesystem::path out;
+  uint32_t lifetime_s = 7 * 24 * 3600;
+
+  std::vector<Seed> parsed_seeds() const {
+    std::vector<Seed> parsed;
+    std::transform(seeds.begin(), seeds.end(), std::back_inserter(parsed), parse_seed);
+    return parsed;
+  }
+};
+
+void found(const Options& options) {
+  const PoolFolder folder = PoolFolder::found(options.pool, options.parsed_seeds());
+  fmt::print(
+      "Made the pool's keys in {0}. Keep that folder secret, and keep a copy.\n"
+      "  Your operator's token:       {1}\n"
+      "  What clients should trust:   {2}\n"
+      "Next: driftwell invite --pool {0} --lab LAB\n",
+      options.pool.string(), folder.token_file().string(), folder.authority().certificate_file().string());
+}
+
+void invite(const Options& options) {
+  const std::chrono::seconds lifetime(options.lifetime_s);
+  const auto out = options.out.empty() ? std::filesystem::path(options.lab + ".invitation") : options.out;
+  write_invitation(out, PoolFolder(options.pool).invite(options.lab, lifetime, options.parsed_seeds()));
+  fmt::print(
+      "Wrote {0}, which is secret. Until {1:%F %R} UTC, any machine of {2} can join with:\n"
+      "  driftwell server --dir DIR --invitation {0}\n"
+      "The pool's very first server adds --found.\n",
+      out.string(), fmt::gmtime(std::chrono::system_clock::now() + lifetime), options.lab);
+}
+
+}  // namespace
+
+void add_found_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("found", "Make the keys of a new pool");
+  command.add_option("--pool", options->pool, "A new folder for them")->envname("DRIFTWELL_POOL")->required();
+  command.add_option("--seed", options->seeds, "[NAME=]HOST[:PORT] of the first server, and of others that will last")
+      ->required();
+  command.callback([options] { found(*options); });
+}
+
+void add_invite_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  const CLI::AsNumberWithUnit duration(std::map<std::string, uint32_t>{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}},
+                                       CLI::AsNumberWithUnit::UNIT_REQUIRED);
+  CLI::App& command = *app.add_subcommand("invite", "Write an invitation with which a lab's servers can join");
+  command.add_option("--pool", options->pool, "The operator's folder")->envname("DRIFTWELL_POOL")->required();
+  command.add_option("--lab", options->lab, "The lab's name")->required();
+  command.add_option("--out", options->out, "The file to write (default: LAB.invitation)");
+  command.add_option("--expires", options->lifetime_s, "How long it can be used, such as 90m or 12h (default: 7d)")
+      ->transform(duration.description(""));
+  command.add_option("--seed", options->seeds, "[NAME=]HOST[:PORT] of a member to ask, besides the pool's seeds");
+  command.callback([options] { invite(*options); });
+}
+
+}  // namespace driftwell
