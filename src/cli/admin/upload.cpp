@@ -1,0 +1,92 @@
+#include "cli/admin/upload.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cli/new_run.h"
+#include "platform/admin_routes.h"
+#include "platform/http_pool.h"
+#include "platform/posix_disk.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kSlicesPerServer = 8;        // What the balancer aims for.
+constexpr uint64_t kMostInSlice = 2'000'000;  // At most 130 MB, well within what a server accepts.
+
+class Uploader {
+ public:
+  Uploader(RemotePool& pool, size_t copies) : pool_(pool), copies_(copies) {
+    const pb::Charter charter = pool.charter();
+    for (const pb::Enrolment& member : charter.members()) {
+      if (member.standing() != pb::Enrolment::LEAVING) targets_.push_back({member.server()});
+    }
+    std::stable_sort(targets_.begin(), targets_.end(),
+                     [](const Target& a, const Target& b) { return a.server.lab() < b.server.lab(); });
+  }
+
+  size_t servers() const { return targets_.size(); }
+
+  // First copies go along the curve lab by lab, so that each server can start with a domain in one piece. The others go
+  // to a lab that has none if they can, and there to the server that has been given least.
+  void place(const SliceRecord& base, size_t slices) {
+    const Bytes body = encode_upload(base);
+    const Target* const first = &targets_[(base.info.slice - 1) * targets_.size() / slices];
+    std::set<std::string> machines;
+    std::set<std::string> labs;
+    const auto unfit = [&](const Target& target) {
+      return target.failed || machines.contains(target.server.machine());
+    };
+    const auto rank = [&](const Target& target) {
+      return std::tuple(unfit(target), &target != first, labs.contains(target.server.lab()), target.given);
+    };
+    while (machines.size() < copies_) {
+      Target& best = *std::min_element(targets_.begin(), targets_.end(),
+                                       [&](const Target& a, const Target& b) { return rank(a) < rank(b); });
+      if (unfit(best)) throw Error("fewer than {} machines of the pool can store the particles", copies_);
+      if (!give(best, body)) continue;
+      machines.insert(best.server.machine());
+      labs.insert(best.server.lab());
+    }
+  }
+
+ private:
+  struct Target {
+    pb::Server server;
+    uint64_t given = 0;
+    bool failed = false;
+  };
+
+  bool give(Target& target, const Bytes& body) {
+    try {
+      request_patiently(pool_.client(target.server.url()), "POST", kSlicePath, body);
+      target.given += body.size();
+    } catch (const Error& error) {
+      spdlog::warn("passing over {}: {}", target.server.name(), error.what());
+      target.failed = true;
+    }
+    return !target.failed;
+  }
+
+  RemotePool& pool_;
+  size_t copies_;
+  std::vector<Target> targets_;
+};
+
+}  // namespace
+
+Tally upload(RemotePool& pool, const InitialConditions& ic, const pb::Run& run, const std::filesystem::path& scratch) {
+  pb::Command announcement;
+  announcement.set_expect_run(run.id());
+  pool.command(announcement);
+
+  Uploader uploader(pool, run.copies());
+  const size_t slices = std::max<size_t>(kSlicesPerServer * uploader.servers(), ic.count / kMostInSlice + 1);
+  PosixDisk disk(scratch);
+  return slice_initial_conditions(
+      ic, run.id(), slices, disk, [] {}, [&](const SliceRecord& base) { uploader.place(base, slices); });
+}
+
+}  // namespace driftwell

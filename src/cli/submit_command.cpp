@@ -1,0 +1,124 @@
+// `driftwell submit`: starts a run on a live pool, from a model, from a file, or from a step that the pool has kept.
+#include <spdlog/spdlog.h>
+#include <toml++/toml.h>
+
+#include "cli/admin/remote_pool.h"
+#include "cli/admin/upload.h"
+#include "cli/commands.h"
+#include "cli/new_run.h"
+#include "cli/physics_options.h"
+#include "cli/run_options.h"
+#include "cli/step_export.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options {
+  std::string settings_file;
+  std::string pool;
+  PhysicsOptions physics;
+  RunOptions run;
+  std::optional<uint64_t> branch;
+  bool replace = false;
+  fs::path scratch = ".";
+};
+
+// As it would be written after a flag.
+std::string as_argument(const toml::node& value) {
+  if (const auto* const text = value.as_string()) return text->get();
+  if (const auto* const number = value.as_integer()) return std::to_string(number->get());
+  if (const auto* const number = value.as_floating_point()) return fmt::format("{}", number->get());
+  if (const auto* const flag = value.as_boolean()) return flag->get() ? "true" : "false";
+  if (!value.is_array()) throw InputError("line {}: give text, a number or a list", value.source().begin.line);
+  std::vector<std::string> items;
+  for (const toml::node& item : *value.as_array()) items.push_back(as_argument(item));
+  return fmt::format("{}", fmt::join(items, ","));
+}
+
+// Each key is the name of a flag. Flags that were given win.
+void apply_settings(const std::string& file, CLI::App& command) try {
+  const toml::table settings = toml::parse_file(file);
+  for (const auto& entry : settings) {
+    std::string flag = fmt::format("--{}", entry.first.str());
+    std::replace(flag.begin(), flag.end(), '_', '-');
+    CLI::Option* const option = command.get_option_no_throw(flag);
+    if (!option || flag == "--help") throw InputError("there is no setting '{}'", entry.first.str());
+    if (option->count() > 0) continue;
+    option->add_result(as_argument(entry.second));
+    option->run_callback();
+  }
+} catch (const toml::parse_error& error) {
+  throw InputError("{}, line {}: {}", file, error.source().begin.line, error.description());
+} catch (const InputError& error) {
+  throw InputError("{}: {}", file, error.what());
+}
+
+class ScratchFolder {
+ public:
+  explicit ScratchFolder(const fs::path& parent) {
+    std::string pattern = parent / "driftwell-submit-XXXXXX";
+    if (!::mkdtemp(pattern.data())) throw InputError("cannot write in {}: see --scratch", parent.string());
+    path = pattern;
+  }
+  ~ScratchFolder() {
+    std::error_code ignored;
+    fs::remove_all(path, ignored);
+  }
+
+  fs::path path;
+};
+
+// The leader checks this too, but only after what may be a long upload.
+void check_room(const pb::Charter& charter, bool replace) {
+  if (!charter.has_run()) return;
+  const pb::Run::State state = charter.run().state();
+  if (replace && (state == pb::Run::STOPPED || state == pb::Run::FAILED)) return;
+  throw InputError("the pool holds a run: export what you need of it, stop it, and submit with --replace");
+}
+
+void submit(Options options) {
+  if (options.pool.empty()) throw InputError("--pool is required");
+  if (options.branch && !options.physics.ic.empty()) throw InputError("give either --ic or --branch");
+  RemotePool pool(options.pool);
+  const pb::Charter charter = pool.charter();
+  check_room(charter, options.replace);
+
+  std::optional<ScratchFolder> scratch;
+  if (!is_model(options.physics.ic)) scratch.emplace(options.scratch);
+  if (options.branch) {
+    options.physics.ic = scratch->path / "branch.hdf5";
+    export_live({.out = options.physics.ic, .step = options.branch}, pool.client());
+  }
+  const InitialConditions ic = options.physics.resolve();
+
+  pb::Command command;
+  command.mutable_submit()->set_replace(options.replace);
+  pb::Run& run = *command.mutable_submit()->mutable_run() = describe_run(ic, options.run.new_run());
+  if (!ic.model) *run.mutable_initial() = to_wire(upload(pool, ic, run, scratch->path / "slices"));
+  pool.command(command);
+  spdlog::info("submitted {} particles to {} servers", ic.count, charter.members_size());
+}
+
+}  // namespace
+
+void add_submit_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("submit", "Start a run on a live pool");
+  command.add_option("settings", options->settings_file, "A TOML file whose keys are the names of these flags");
+  add_pool_option(command, options->pool);
+  options->physics.add_to(command);
+  options->run.add_to(command);
+  command.add_option("--branch", options->branch, "Start from this kept step of the pool's run, and not from --ic")
+      ->check(whole_number(0, INT64_MAX));
+  command.add_flag("--replace", options->replace, "Discard the pool's stopped run");
+  command.add_option("--scratch", options->scratch, "A folder with room for the particles of a file (default: .)");
+  command.callback([options, &command] {
+    if (!options->settings_file.empty()) apply_settings(options->settings_file, command);
+    submit(*options);
+  });
+}
+
+}  // namespace driftwell

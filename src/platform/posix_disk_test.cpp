@@ -1,0 +1,50 @@
+#include "platform/posix_disk.h"
+
+#include "platform/test_pool.h"
+
+namespace driftwell {
+namespace {
+
+uint64_t append(Disk::Appender& file, std::vector<ByteView> parts) { return file.append(parts); }
+
+TEST(PosixDisk, ReadsBackAnyRangeOfPaddedAppends) {
+  const TestPool scratch;
+  PosixDisk disk(scratch.folder / "a" / "b");
+  const Bytes large = random_bytes(3'000'001);
+  const auto file = disk.create("f");
+  EXPECT_EQ(append(*file, {"ab", "", "c"}), 0);
+  EXPECT_EQ(append(*file, {"x", large}), Disk::kBlockBytes);
+  file->sync();
+
+  EXPECT_EQ(disk.read("f", 1, 4), Bytes("bc\0\0", 4));
+  EXPECT_TRUE(disk.read("f", Disk::kBlockBytes + 1, large.size()) == large);
+  EXPECT_EQ(disk.size("f"), Disk::kBlockBytes + Disk::padded(large.size() + 1));
+  EXPECT_EQ(disk.read("f", *disk.size("f") - 5, SIZE_MAX).size(), 5);
+  EXPECT_EQ(disk.read("missing", 0, 10), "");
+  EXPECT_EQ(disk.list(), std::vector<std::string>{"f"});
+}
+
+TEST(PosixDisk, KeepsToItsLimitAcrossRestarts) {
+  const TestPool scratch;
+  const Bytes large(6 << 20, 'x');
+  const auto folder = scratch.folder / "disk";
+  append(*PosixDisk(folder).create("old"), {large});
+
+  PosixDisk disk(folder, 10 << 20);
+  const auto file = disk.create("new");
+  EXPECT_THROW(append(*file, {large}), DiskError);
+  disk.remove("old");
+  EXPECT_EQ(append(*file, {large}), 0);
+}
+
+TEST(PosixDisk, AFileThatWasDeletedCannotBeSynced) {
+  const TestPool scratch;
+  PosixDisk disk(scratch.folder / "disk");
+  const auto file = disk.create("f");
+  std::filesystem::remove(scratch.folder / "disk" / "f");
+  append(*file, {"lost"});
+  EXPECT_THROW(file->sync(), DiskError);
+}
+
+}  // namespace
+}  // namespace driftwell
