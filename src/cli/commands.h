@@ -10,5 +10,12 @@ void add_run_command(CLI::App& app);
 void add_evolve_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_server_command(CLI::App& app);
+void add_doctor_command(CLI::App& app);
+void add_found_command(CLI::App& app);
+void add_invite_command(CLI::App& app);
+void add_submit_command(CLI::App& app);
+void add_control_commands(CLI::App& app);
+void add_access_commands(CLI::App& app);
 
 }  // namespace driftwell
