@@ -1,10 +1,14 @@
 """Gravity by direct summation in NumPy, and the reference accuracy that Driftwell must meet against it."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 
 PERCENTILES = 50, 99, 99.9
 REFERENCE = 1e-3, 5e-3, 2e-2  # Relative force error at those percentiles.
 REFERENCE_FOR_A_PART = 2e-3, 1e-2, np.inf
+THREADS = 8
+PARTICLES_A_THREAD = 100_000  # With fewer, NumPy's calls are too short to overlap.
 SPLINE_WIDTH = 2.8  # In Plummer-equivalent lengths.
 
 
@@ -33,15 +37,17 @@ def field(snapshot, workload, targets):
     kernel = {"spline": _spline, "plummer": _plummer}[workload.kernel]
     softening = workload.softenings()[snapshot.type]
     axes = np.ascontiguousarray(snapshot.position.T)
-    results = []
-    for i in targets:
+
+    def on(i):
         offset = axes - axes[:, i, None]
         r = np.sqrt(np.einsum("ij,ij->j", offset, offset))
         force, depth = kernel(r, np.maximum(softening, softening[i]))
         force *= snapshot.mass
         depth[i] = 0
-        results.append([*np.einsum("ij,j", offset, force), -np.einsum("j,j", depth, snapshot.mass), np.einsum("j,j", force, r)])
-    results = workload.G * np.array(results)
+        return *np.einsum("ij,j", offset, force), -np.einsum("j,j", depth, snapshot.mass), np.einsum("j,j", force, r)
+
+    with ThreadPoolExecutor(min(THREADS, 1 + len(snapshot) // PARTICLES_A_THREAD)) as pool:
+        results = workload.G * np.array(list(pool.map(on, targets)))
     return results[:, :3], results[:, 3], results[:, 4]
 
 
