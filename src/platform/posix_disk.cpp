@@ -116,7 +116,13 @@ PosixDisk::PosixDisk(std::filesystem::path folder, uint64_t limit_bytes)
   }
   directory_ = Descriptor(::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory_) fail("open", folder_);
-  for (const std::string& name : list()) used_ += static_cast<int64_t>(size(name).value_or(0));
+  // The last process may have died between a write and its sync, and this one will count on all that it finds.
+  for (const std::string& name : list()) {
+    used_ += static_cast<int64_t>(size(name).value_or(0));
+    const Descriptor file(::open((folder_ / name).c_str(), O_RDONLY | O_CLOEXEC));
+    if (file) ::fdatasync(file.get());
+  }
+  ::fsync(directory_.get());
 }
 
 void PosixDisk::claim(uint64_t bytes, uint64_t file_bytes) {
