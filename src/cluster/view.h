@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,9 @@
 #include "proto/pool.pb.h"
 
 namespace driftwell {
+
+// The steps that must stay stored, however old.
+std::set<Step> kept_steps(const pb::Charter& charter);
 
 // The commits of one run: every recent one, and ever fewer of the older ones. Cheap to copy.
 class History {
@@ -23,14 +27,20 @@ class History {
   // Those from `step` on, rising. The pointers last as long as this object is unchanged.
   std::vector<const pb::Commit*> since(Step step) const;
 
+  // The first step whose commit is not known.
+  Step end() const { return empty() ? Step{} : Step{newest().step() + 1}; }
+  History before(Step step) const;
+
   // Ignores a commit that is not newer than all the others.
   void add(pb::Commit commit);
-  // Bounds the size. Keeps the steps that the charter names, and all from its anchor on.
-  void thin(const pb::Charter& charter);
+  // Bounds the size. Keeps the steps that the charter names, and all from its anchor or from `floor` on.
+  void thin(const pb::Charter& charter, Step floor);
 
  private:
   using Chunk = std::vector<std::shared_ptr<const pb::Commit>>;
-  std::vector<std::shared_ptr<const Chunk>> chunks_;
+  void push(std::shared_ptr<const pb::Commit> commit);
+
+  std::vector<std::shared_ptr<const Chunk>> chunks_;  // None is empty.
 };
 
 // An unchanging snapshot.
@@ -45,10 +55,10 @@ struct PoolView {
   // for at least 45 s after the next one is committed.
   Step floor;
 
-  ServerId leader = 0;               // 0 while there is none.
-  Instant last_heard{};              // From a leader with a majority.
-  std::shared_ptr<const Plan> plan;  // The newest known. Never null, but may be empty.
-  std::string waiting;               // Why the run cannot advance, in words; empty if it can.
+  ServerId leader = 0;                   // 0 while there is none.
+  Instant last_heard{};                  // From a leader with a majority.
+  std::shared_ptr<const Plan> plan;      // The newest known. Never null, but may be empty.
+  std::string waiting;                   // Why the run cannot advance, in words; empty if it can.
   std::vector<std::string> waiting_for;  // The servers whose return would help.
 };
 

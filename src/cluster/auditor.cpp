@@ -1,0 +1,56 @@
+#include "cluster/auditor.h"
+
+#include "gravity/force_pass.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMostWaitingSamples = 8;
+
+}  // namespace
+
+void Auditor::send_sample(ServerId auditor, Step step, Bytes sample) {
+  pb::Notice notice;
+  pb::Audit& audit = *notice.mutable_audit();
+  audit.set_run(witness_.charter()->run().id());
+  audit.set_step(step.value);
+  audit.set_subject(context_.self);
+  audit.set_auditor(auditor);
+  audit.set_sample(std::move(sample));
+  context_.notify(auditor, notice, Lane::chores);
+}
+
+void Auditor::check(pb::Audit request, ServerId leader) {
+  const pb::Run& run = witness_.charter()->run();
+  if (request.run() != run.id() || run.id() == 0) return;
+  if (waiting_ >= kMostWaitingSamples) return context_.event("audit skipped");
+  ++waiting_;
+  const auto notice = std::make_shared<pb::Notice>();
+  *notice->mutable_audit() = std::move(request);
+  const auto agrees = std::make_shared<bool>(false);
+
+  context_.attempt(
+      Queue::chores,
+      [notice, agrees, physics = run.physics()] { *agrees = audit(from_wire(physics), notice->audit().sample()); },
+      [this, notice, agrees, leader](const std::exception_ptr&) {  // A sample that cannot be read does not agree.
+        --waiting_;
+        pb::Audit& verdict = *notice->mutable_audit();
+        if (verdict.stage() == pb::Audit::APPEAL) {
+          verdict.set_stage(*agrees ? pb::Audit::UPHELD : pb::Audit::REJECTED);
+          verdict.clear_sample();
+        } else if (*agrees) {
+          last_sound_[verdict.subject()] = {verdict.step()};
+          return context_.event("audit passed");
+        } else {
+          context_.event("audit disputed");
+          verdict.set_stage(pb::Audit::DISPUTED);
+          const auto sound = last_sound_.find(verdict.subject());
+          if (sound != last_sound_.end() && sound->second.value < verdict.step())
+            verdict.set_last_sound(sound->second.value);
+        }
+        context_.notify(leader, *notice, Lane::chores);
+      });
+}
+
+}  // namespace driftwell

@@ -1,0 +1,215 @@
+#include "cluster/campaign.h"
+
+#include <fmt/format.h>
+
+#include "cluster/holdings.h"
+#include "gravity/force_pass.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr int kMostPolls = 8;
+// An address that a server gave this recently outranks the one in the charter.
+constexpr Duration kFreshSighting = std::chrono::seconds(10);
+
+// An epoch is a count and random bits, so that candidates who cannot hear each other still choose different ones.
+Epoch epoch_after(Epoch epoch, uint64_t random) {
+  constexpr int kRandomBits = 24;
+  return {((epoch.value >> kRandomBits) + 1) << kRandomBits | random >> (64 - kRandomBits)};
+}
+
+}  // namespace
+
+std::string refusal(const Context& context, const pb::Charter& charter, const pb::Standing& standing) {
+  const pb::Server& server = standing.server();
+  if (standing.physics() != known_answer()) {
+    return fmt::format("its physics gives other bits than the pool's (it runs {}, and the leader {})",
+                       server.software(), context.config.self.software());
+  }
+  const pb::Enrolment* member = find_member(charter, id_of(server));
+  if (member && (member->server().name() != server.name() || member->server().lab() != server.lab())) {
+    return fmt::format("its name is taken by {} of lab {}", member->server().name(), member->server().lab());
+  }
+  return context.config.admit ? context.config.admit(server, charter) : "";
+}
+
+pb::Poll::Question question_from(const Context& context, const Witness& witness, pb::Poll::Kind kind, Epoch epoch) {
+  pb::Poll::Question question;
+  question.set_kind(kind);
+  *question.mutable_origin() = context.contact();
+  question.set_epoch(epoch.value);
+  question.set_patience_ms(context.patience_ms());
+  question.set_charter_epoch(witness.charter()->epoch());
+  question.set_charter_revision(witness.charter()->revision());
+  question.set_run(witness.charter()->run().id());
+  question.set_history_end(witness.history().end().value);
+  return question;
+}
+
+Roster willing_servers(const Context& context, const pb::Charter& charter, const pb::Answers& answers) {
+  Roster roster;
+  for (const pb::Standing& standing : answers.servers()) {
+    if (standing.willing() && refusal(context, charter, standing).empty()) roster[id_of(standing.server())] = standing;
+  }
+  return roster;
+}
+
+Campaign::Campaign(Context& context, Witness& witness, Polls& polls, Brief brief, std::function<void(Outcome)> done)
+    : context_(context),
+      witness_(witness),
+      polls_(polls),
+      brief_(std::move(brief)),
+      done_(std::move(done)),
+      polls_left_(kMostPolls) {
+  brief_.above = std::max(brief_.above, witness.promised());
+  if (!brief_.incumbent) read_register();
+  ask(brief_.incumbent ? pb::Poll::ROLL_CALL : pb::Poll::SOUNDING);
+}
+
+// The last leader may have committed a step that it had no time to announce. Nobody has seen that step, so it is not
+// waited for, but if it comes in time it need not be computed again.
+void Campaign::read_register() {
+  const uint64_t council = witness_.charter()->council().id();
+  if (!context_.consensus.sitting(council)) return;
+  context_.consensus.read(council, lifetime_.guard([this](Consensus::Outcome outcome, const Bytes& value) {
+    if (outcome != Consensus::Outcome::done || !register_.ParseFromString(value)) register_.Clear();
+  }));
+}
+
+std::map<ServerId, PollTarget> Campaign::targets() const {
+  std::map<ServerId, PollTarget> targets;
+  for (const pb::Enrolment& member : witness_.charter()->members()) {
+    targets[id_of(member.server())].contact = contact_of(member.server());
+  }
+  for (const ServerId newcomer : brief_.newcomers) targets[newcomer];
+  for (auto& [id, target] : targets) {
+    target.doubtful = brief_.doubtful.contains(id);
+    const auto sighting = context_.sightings.find(id);
+    if (sighting == context_.sightings.end()) continue;
+    target.incarnation = sighting->second.incarnation;
+    if (target.contact.server() == 0 || context_.now() - sighting->second.at < kFreshSighting) {
+      target.contact = sighting->second.contact;
+    }
+  }
+  return targets;
+}
+
+void Campaign::ask(pb::Poll::Kind kind) {
+  if (kind == pb::Poll::ROLL_CALL && (epoch_ == Epoch{} || epoch_ < brief_.above)) {
+    epoch_ = epoch_after(brief_.above, context_.random());
+  }
+  pb::Poll::Question question = question_from(context_, witness_, kind, epoch_);
+  question.set_sounded(!brief_.incumbent);
+  question.set_waiting(brief_.obstacle.why);
+  question.mutable_waiting_for()->Add(brief_.obstacle.servers.begin(), brief_.obstacle.servers.end());
+  if (kind == pb::Poll::ROLL_CALL && witness_.charter()->has_run()) {
+    question.add_steps(witness_.history().empty() ? 0 : witness_.history().newest().step());
+    question.set_deep(deep_);
+    if (deep_) {
+      question.add_steps(0);
+      for (const Step step : kept_steps(*witness_.charter())) question.add_steps(step.value);
+    }
+  }
+
+  const auto enough = [this, alive = lifetime_.token(), kind](const pb::Answers& answers) {
+    if (alive.expired()) return true;
+    const Roster present = willing_servers(context_, *witness_.charter(), answers);
+    return has_quorum(present) && (kind == pb::Poll::SOUNDING || has_newest_step(present));
+  };
+  polls_.ask(question, targets(), *brief_.relays, enough,
+             lifetime_.guard([this, question](pb::Answers answers) { weigh(question, std::move(answers)); }));
+}
+
+// Returns whether anything was news.
+bool Campaign::learn(pb::Answers& answers) {
+  const pb::Charter& known = *witness_.charter();
+  const bool new_charter = edition(answers.charter()) > edition(known);
+  const Step end = witness_.history().end();
+  pb::Testimony news;
+  if (!new_charter || answers.charter().run().id() == known.run().id()) {
+    news.mutable_commits()->Swap(answers.mutable_commits());
+    if (answers.has_floor()) news.set_floor(std::max(answers.floor(), witness_.floor().value_or(Step{}).value));
+  }
+  if (new_charter) news.mutable_charter()->Swap(answers.mutable_charter());
+  witness_.learn(std::move(news));
+
+  const auto& registered = register_.commits();
+  if (register_.run() == witness_.charter()->run().id() && !registered.empty() &&
+      Step{registered.begin()->step()} <= witness_.history().end()) {
+    if (Step{registered.rbegin()->step()} >= witness_.history().end()) context_.event("commit found in the register");
+    pb::Testimony late;
+    *late.mutable_commits() = registered;
+    witness_.learn(std::move(late));
+  }
+  return new_charter || witness_.history().end() != end;
+}
+
+bool Campaign::has_quorum(const Roster& present) const {
+  const pb::Charter& charter = *witness_.charter();
+  return present.contains(context_.self) && is_majority(charter, ids_of(present)) &&
+         (brief_.trust_disks || knows_everything(charter, present));
+}
+
+bool Campaign::has_newest_step(const Roster& present) const {
+  const pb::Run& run = witness_.charter()->run();
+  const History& history = witness_.history();
+  if (run.id() == 0 || (history.empty() && !run.model().empty())) return true;
+  const auto whole = newest_whole_version(run, history, present);
+  return whole && whole->version.step + 1 >= history.end();
+}
+
+void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
+  const pb::Poll::Kind kind = question.kind();
+  bool outbid = false;
+  std::set<ServerId> answered;
+  for (const pb::Standing& standing : answers.servers()) {
+    context_.sight(standing);
+    answered.insert(id_of(standing.server()));
+    brief_.above = std::max(brief_.above, Epoch{standing.promised()});
+    outbid |= Epoch{standing.promised()} > epoch_ && !standing.has_leader();
+  }
+  for (const auto& target : targets()) {
+    answered.contains(target.first) ? brief_.doubtful.erase(target.first) : brief_.doubtful.insert(target.first).second;
+  }
+
+  // The witness may have been told of another run since the question was asked.
+  if (question.run() != witness_.charter()->run().id()) answers.clear_commits();
+  const auto asked_edition = std::pair(question.charter_epoch(), question.charter_revision());
+  const bool learned = learn(answers) || asked_edition != edition(*witness_.charter());
+  Roster present = willing_servers(context_, *witness_.charter(), answers);
+
+  if (--polls_left_ == 0) return lose(answers, present);
+  if (!has_quorum(present))
+    return learned || (outbid && kind == pb::Poll::ROLL_CALL) ? ask(kind) : lose(answers, present);
+  if (kind == pb::Poll::SOUNDING || learned || outbid) return ask(pb::Poll::ROLL_CALL);
+  if (!has_newest_step(present) && !std::exchange(deep_, true)) return ask(kind);
+  finish({.won = true, .epoch = epoch_, .present = std::move(present)});
+}
+
+void Campaign::lose(const pb::Answers& answers, const Roster& present) {
+  Outcome outcome;
+  for (const pb::Standing& standing : answers.servers()) {
+    if (standing.has_leader() && standing.leader().server() != context_.self) outcome.leader = standing.leader();
+  }
+  const pb::Charter& charter = *witness_.charter();
+  for (const pb::Enrolment& member : charter.members()) {
+    if (!present.contains(id_of(member.server()))) outcome.obstacle.servers.push_back(member.server().name());
+  }
+  const size_t here = charter.members().size() - outcome.obstacle.servers.size();
+  if (is_majority(charter, ids_of(present))) {
+    context_.event("waited for servers after an outage");
+    outcome.obstacle.why = fmt::format(
+        "{} of {} servers are back, too few to rule out that old disks hide a commit; wait for more, or vouch for the "
+        "disks with `driftwell trust-disks`",
+        here, charter.members().size());
+  } else {
+    context_.event("no majority");
+    outcome.obstacle.why = fmt::format("no majority: {} of {} servers can take part", here, charter.members().size());
+  }
+  finish(std::move(outcome));
+}
+
+void Campaign::finish(Outcome outcome) { std::exchange(done_, {})(std::move(outcome)); }
+
+}  // namespace driftwell

@@ -1,0 +1,76 @@
+#include "cluster/context.h"
+
+#include <algorithm>
+
+namespace driftwell {
+
+Context::Context(Environment environment, NodeConfig node_config)
+    : Environment(environment),
+      config(std::move(node_config)),
+      self(id_of(config.self)),
+      random(config.seed),
+      incarnation(random() | 1),
+      patience(config.timing.suspicion) {}
+
+void Context::event(const char* name) const {
+  if (config.on_event) config.on_event(name);
+}
+
+pb::Contact contact_of(const pb::Server& server) {
+  pb::Contact contact;
+  contact.set_server(id_of(server));
+  contact.set_address(server.address());
+  return contact;
+}
+
+pb::Contact Context::contact() const { return contact_of(config.self); }
+
+void Context::meet(const pb::Contact& contact) {
+  if (contact.server() != self && !contact.address().empty()) network.set_address(contact.server(), contact.address());
+}
+
+void Context::sight(const pb::Standing& standing) {
+  const pb::Contact contact = contact_of(standing.server());
+  meet(contact);
+  sightings[contact.server()] = {contact, standing.incarnation(), now()};
+}
+
+void Context::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body) {
+  frame.set_pool(config.pool);
+  frame.set_incarnation(incarnation);
+  Packet packet{frame.SerializeAsString(), std::move(body)};
+  if (to == self) {
+    clock.after({}, [this, lane, packet = std::move(packet)] { deliver(self, lane, packet); });
+  } else {
+    network.send(to, lane, std::move(packet));
+  }
+}
+
+void Context::notify(ServerId to, const pb::Notice& notice, Lane lane) {
+  send(to, lane, {}, share(notice.SerializeAsString()));
+}
+
+void Context::attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done) {
+  const auto failure = std::make_shared<std::exception_ptr>();
+  workers.submit(
+      queue,
+      [failure, job = std::move(job)] {
+        try {
+          job();
+        } catch (const Error&) {
+          *failure = std::current_exception();
+        }
+      },
+      [failure, done = std::move(done)] { done(*failure); });
+}
+
+void Context::set_patience_ms(uint32_t milliseconds) {
+  const Duration least = config.timing.suspicion;
+  patience = std::clamp<Duration>(std::chrono::milliseconds(milliseconds), least, kMostPatience * least);
+}
+
+uint32_t Context::patience_ms() const {
+  return static_cast<uint32_t>(std::chrono::duration_cast<std::chrono::milliseconds>(patience).count());
+}
+
+}  // namespace driftwell

@@ -1,0 +1,45 @@
+// A plan as one server sees it: its slices, its place in the relay tree, and whom each round waits for.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "balance/plan.h"
+#include "gravity/force_pass.h"
+#include "proto/cluster.pb.h"
+
+namespace driftwell {
+
+struct Layout {
+  // `givers` own nothing in this plan, but still have the particles of dissolved slices to send.
+  Layout(std::shared_ptr<const Plan> plan, ServerId self, const std::set<ServerId>& givers);
+
+  // Who sends this server an Up of this phase: some of its children, and perhaps itself. Sorted.
+  const std::vector<ServerId>& senders(pb::Up::Phase phase) const;
+  // Null unless this server holds the slice.
+  const SlicePlan* find(SliceId slice) const;
+
+  std::shared_ptr<const Plan> plan;
+  std::shared_ptr<const Territory> territory;  // Null if there are no slices.
+  ServerId parent = 0;                         // 0 for the leader.
+  std::vector<ServerId> children;
+  std::vector<size_t> owned;  // Indices of the plan's slices, which are also its ranges.
+  std::vector<SliceId> held;  // Owned or followed.
+  bool gives = false;
+  bool has_givers = false;
+
+ private:
+  std::map<SliceId, size_t> index_;
+  std::vector<ServerId> migrating_;
+  std::vector<ServerId> working_;
+  std::vector<ServerId> everyone_;
+};
+
+using SharedLayout = std::shared_ptr<const Layout>;
+
+// The servers that own a slice of `before` that `after` does not have.
+std::set<ServerId> givers_between(const Plan& before, const Plan& after);
+
+}  // namespace driftwell

@@ -1,0 +1,244 @@
+#include "cluster/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+// The last resort against a hang that no heartbeat shows. It doubles each time, so a step that is merely long ends.
+constexpr Duration kFirstStallLimit = std::chrono::minutes(5);
+
+}  // namespace
+
+Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan)
+    : parts_(std::move(parts)),
+      context_(parts_.context),
+      planner_(std::make_shared<Planner>(context_.random())),
+      custodian_(context_, parts_.witness, parts_.polls),
+      suspicions_(context_),
+      last_plan_(std::move(last_plan)),
+      stall_limit_(kFirstStallLimit) {
+  spdlog::info("This server leads the pool now");
+  context_.event("leader elected");
+  open(std::move(won));
+}
+
+// Leaves out the benched and the departing, as far as the rest can do as much without them.
+Roster Leader::choose_crew(Roster present, bool waited, Opening& opening) {
+  const auto opening_for = [&](const Roster& roster) {
+    return choose_opening(charter(), parts_.witness.history(), roster, *last_plan_, waited);
+  };
+  const auto start_of = [](const Opening& o) { return o.found ? std::optional(o.found->version.step) : std::nullopt; };
+  opening = opening_for(present);
+  for (const ServerId id : ids_of(present)) {
+    const bool unwanted = id != context_.self && (suspicions_.benched(id) || departing_.contains(id));
+    if (!unwanted || !can_spare(present, id)) continue;
+    auto spared = present.extract(id);
+    Opening without = opening_for(present);
+    if (without.steps == opening.steps && start_of(without) == start_of(opening)) {
+      opening = std::move(without);
+    } else {
+      present.insert(std::move(spared));
+    }
+  }
+  return present;
+}
+
+void Leader::open(Campaign::Outcome won) {
+  campaign_.reset();
+  if (!won.won) return resign(std::move(won), false);
+  epoch_ = won.epoch;
+  ending_ = false;
+  for (const auto& [id, standing] : won.present) {
+    suspicions_.sighted(id, standing.incarnation());
+    knocking_.erase(id);
+    unfit_.erase(id);
+    const auto departure = departing_.find(id);
+    if (departure != departing_.end() && departure->second.incarnation != standing.incarnation() &&
+        !departure->second.for_good) {
+      departing_.erase(departure);
+    }
+  }
+
+  auto office = std::make_unique<Office>();
+  const bool waited = lacking_since_ && context_.now() - *lacking_since_ >= context_.config.timing.wait_for_holders;
+  office->roster = choose_crew(std::move(won.present), waited, office->opening);
+  for (auto& entry : office->roster) entry.second.clear_slices();
+  office->seen = ids_of(office->roster);
+  office->opened = context_.now();
+  office_ = std::move(office);
+
+  const Opening& opening = office_->opening;
+  const bool lacking = opening.replays || opening.may_replay_later;
+  lacking_since_ = lacking ? std::optional(lacking_since_.value_or(context_.now())) : std::nullopt;
+  spdlog::info("Epoch {:x} opens with {} of {} servers{}", epoch_.value, office_->roster.size(),
+               charter().members_size(), opening.obstacle.why.empty() ? "" : ": " + opening.obstacle.why);
+  if (!opening.obstacle.why.empty()) context_.event(opening.replays ? "replay begun" : "waited for a slice");
+
+  const auto planned = std::make_shared<Planned>();
+  context_.attempt(
+      Queue::plan,
+      [planned, planner = planner_, opening, run = charter().run(), crew = crew(), previous = last_plan_] {
+        *planned = opening.steps ? planner->open(run, crew, opening.found, *previous) : Planner::idle(crew);
+      },
+      office_->lifetime.guard([this, planned](const std::exception_ptr& failure) {
+        if (!ending_) failure ? parts_.session->fail(failure) : announce(std::move(*planned));
+      }));
+}
+
+void Leader::announce(Planned planned) {
+  Office& office = *office_;
+  Session& session = *parts_.session;
+  const Opening& opening = office.opening;
+  const Version start = opening.found ? opening.found->version : Version{charter().run().id(), {}, epoch_};
+
+  pb::Message message;
+  pb::Go& go = *message.mutable_go() = std::move(planned.go);
+  go.set_step(start.step.value);
+  go.set_patience_ms(context_.patience_ms());
+  for (const auto& entry : office.roster) *go.add_contacts() = contact_of(entry.second.server());
+  pb::Go::Start& wire = *go.mutable_start();
+  if (opening.steps) *wire.mutable_run() = charter().run();
+  *wire.mutable_version() = to_wire(start);
+  wire.set_waiting(opening.obstacle.why);
+  wire.mutable_waiting_for()->Add(opening.obstacle.servers.begin(), opening.obstacle.servers.end());
+  session.announce(std::move(message));
+
+  office.clerk = std::make_unique<Clerk>(context_, parts_.witness, session, office.roster, start.step, planned.plan,
+                                         Clerk::Handlers{[this] { return custodian_.floor(); }, [this] { settled(); }});
+  office.registrar = std::make_unique<Registrar>(
+      context_, *office.clerk, office.roster, epoch_, [this](ServerId id) { return shunned(id); },
+      [this] {
+        context_.event("leader fenced");
+        resign({}, false);
+      });
+  if (opening.replays) office.clerk->alert(opening.obstacle.why);
+  if (opening.steps) {
+    custodian_.begin(*office.clerk, epoch_);
+    office.conductor = std::make_unique<Conductor>(
+        Conductor::Parts{context_, parts_.witness, session, *office.clerk, *office.registrar, office.roster, planner_,
+                         [this](const Plan& current) { return next_crew(current); }},
+        start, std::move(planned));
+  }
+  for (const auto& entry : std::map(requests_)) carry_out(entry.second);
+}
+
+void Leader::reopen(const std::string& why, ServerId doubtful) {
+  if (doubtful != 0) doubtful_.insert(doubtful);
+  if (std::exchange(ending_, true)) return;
+  spdlog::info("Epoch {:x} ends: {}", epoch_.value, why);
+  context_.event("epoch reopened");
+  // Parts of the office may be further up the stack.
+  context_.clock.after({}, lifetime_.guard([this] {
+    if (!office_) return;
+    if (office_->conductor) last_plan_ = office_->conductor->latest().plan;
+    Campaign::Brief brief{.incumbent = true, .above = highest_promise_, .relays = last_plan_};
+    brief.doubtful = std::exchange(doubtful_, {});
+    for (const pb::Enrolment& member : charter().members()) {
+      const ServerId id = id_of(member.server());
+      if (!office_->roster.contains(id) && !knocking_.contains(id)) brief.doubtful.insert(id);
+    }
+    brief.newcomers = ids_of(office_->roster);
+    brief.newcomers.merge(std::exchange(knocking_, {}));
+    custodian_.end();
+    office_.reset();
+    campaign_ = std::make_unique<Campaign>(context_, parts_.witness, parts_.polls, std::move(brief),
+                                           [this](Campaign::Outcome outcome) { open(std::move(outcome)); });
+  }));
+}
+
+void Leader::resign(Campaign::Outcome lost, bool dismissed) {
+  ending_ = true;
+  parts_.resign(std::move(lost), dismissed);
+}
+
+void Leader::take(ServerId from, const pb::Complaint& complaint) {
+  if (ending_ || Epoch{complaint.epoch()} != epoch_ || !office_->roster.contains(from)) return;
+  const auto name = [&](ServerId id) { return office_->roster.at(id).server().name(); };
+  if (complaint.has_voter_died()) {
+    if (office_->registrar) office_->registrar->voter_died(from, complaint.voter_died());
+  } else if (complaint.has_off_grid()) {
+    if (office_->conductor) office_->conductor->doom({complaint.step()}, complaint.off_grid());
+  } else if (complaint.has_stuck()) {
+    reopen(fmt::format("{} says that {}", name(from), complaint.stuck()));
+  } else if (office_->roster.contains(complaint.silent())) {
+    // One of the two must go if the link between them stays broken, and it cannot be the leader.
+    const ServerId suspect = complaint.silent() == context_.self ? from : complaint.silent();
+    suspicions_.suspect(suspect, office_->roster.at(suspect).incarnation());
+    reopen(fmt::format("{} hears nothing from {}", name(from), name(complaint.silent())), suspect);
+  }
+}
+
+void Leader::take(pb::Up report) {
+  if (ending_ || !office_->clerk) return;
+  if (report.phase() == pb::Up::WITNESSED) {
+    office_->clerk->witnessed(report.round());
+  } else if (office_->conductor) {
+    office_->conductor->take(std::move(report));
+  }
+}
+
+void Leader::settled() {
+  custodian_.settled();
+  if (office_->conductor) office_->conductor->proceed();
+  dismiss_departed();
+  review_epoch();
+}
+
+bool Leader::stepping() const {
+  const Conductor* conductor = office_->conductor.get();
+  return conductor && conductor->wants_more_steps() && !conductor->replaying() && !office_->winding_down;
+}
+
+// Opens a new epoch for changes that no next step will carry.
+void Leader::review_epoch() {
+  Office& office = *office_;
+  Conductor* conductor = office.conductor.get();
+  if (ending_ || !office.clerk || !office.clerk->settled_plan()) return;
+  if (office.clerk->idle() && office.clerk->charter().run().id() != office.clerk->opening_run()) {
+    return reopen("there is a new run");
+  }
+  if (office.opening.may_replay_later && context_.now() - *lacking_since_ > context_.config.timing.wait_for_holders) {
+    return reopen("the holders of lost slices have not returned");
+  }
+  if (stepping()) return;
+
+  const Plan& plan = conductor ? *conductor->latest().plan : *office.clerk->settled_plan();
+  const bool settling_in = context_.now() - office.opened < context_.repeat_every();  // Lets newcomers gather.
+  office.winding_down |= !settling_in && (!knocking_.empty() || plan.parents.size() != office.roster.size());
+  for (const auto& entry : departing_) {
+    const ServerId id = entry.first;
+    office.winding_down |=
+        !settling_in && id != context_.self && plan.parents.contains(id) && can_spare(office.roster, id);
+  }
+  if (!office.winding_down) return;
+  if (conductor) conductor->hold();
+  const bool failed = office.clerk->charter().run().state() == pb::Run::FAILED;
+  if (office.clerk->idle() && (!conductor || conductor->quiet() || failed)) reopen("servers come or go");
+}
+
+void Leader::tick(bool was_paused) {
+  suspicions_.tick();
+  if (ending_ || !office_->clerk) return;
+  office_->registrar->tick();
+  custodian_.tick();
+  welcome();
+  dismiss_departed();
+  review_epoch();
+
+  Conductor* conductor = office_->conductor.get();
+  if (!conductor || ending_) return;
+  conductor->proceed();
+  if (!conductor->replaying()) lacking_since_.reset();
+  if (was_paused) office_->opened = context_.now();
+  const Instant progress = std::max(conductor->last_progress(), office_->opened);
+  if (!conductor->quiet() && conductor->wants_more_steps() && context_.now() - progress > stall_limit_) {
+    stall_limit_ *= 2;
+    context_.event("stall");
+    reopen("no step has been stored for a long time");
+  }
+}
+
+}  // namespace driftwell

@@ -1,0 +1,110 @@
+// The leader: it opens an epoch whenever the last one cannot go on, takes servers in and lets them go, and carries out
+// commands. All that it knows can be rebuilt by a roll call.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "cluster/campaign.h"
+#include "cluster/conductor.h"
+#include "cluster/custodian.h"
+#include "cluster/opening.h"
+#include "cluster/suspicions.h"
+
+namespace driftwell {
+
+class Leader {
+ public:
+  struct Parts {
+    Context& context;
+    Witness& witness;
+    Polls& polls;
+    const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
+    // The leader is destroyed after this, but not at once. `dismissed`: it is departing, and must not lead again.
+    std::function<void(Campaign::Outcome lost, bool dismissed)> resign;
+  };
+  Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan);
+
+  void take(ServerId from, const pb::Hello& hello);
+  void take(ServerId from, const pb::Complaint& complaint);
+  void take(const pb::Request& request);
+  void take(pb::Up report);
+  // A dispute about some forces, or the verdict on it.
+  void take(pb::Audit audit);
+  void tick(bool was_paused);
+
+ private:
+  // What lasts for one epoch. The conductor is absent while there is nothing to compute.
+  struct Office {
+    Roster roster;
+    std::set<ServerId> seen;  // Everyone who has had a part in this epoch.
+    Opening opening;
+    std::unique_ptr<Clerk> clerk;
+    std::unique_ptr<Registrar> registrar;
+    std::unique_ptr<Conductor> conductor;
+    Instant opened{};
+    bool winding_down = false;  // A new epoch follows once the steps under way are settled.
+    bool welcoming = false;
+    Lifetime lifetime;
+  };
+  struct Departure {
+    uint64_t incarnation = 0;
+    bool for_good = false;
+  };
+
+  // leader.cpp: epochs.
+  void open(Campaign::Outcome won);
+  Roster choose_crew(Roster present, bool waited, Opening& opening);
+  void announce(Planned planned);
+  void reopen(const std::string& why, ServerId doubtful = 0);
+  void resign(Campaign::Outcome lost, bool dismissed);
+  void settled();
+  void review_epoch();
+  bool stepping() const;
+
+  // leader_crew.cpp: servers coming and going.
+  const pb::Charter& charter() const;
+  bool shunned(ServerId server) const;
+  Crew crew() const;
+  Crew next_crew(const Plan& current);
+  bool can_spare(const Roster& roster, ServerId server) const;
+  void welcome();
+  void dismiss_departed();
+  void hand_over();
+  void dismiss(ServerId server, uint64_t incarnation, bool refused, const std::string& why);
+
+  // leader_commands.cpp.
+  void carry_out(const pb::Request& request);
+  std::string amend(const pb::Command& command);
+  std::string submit(const pb::Command::Submit& submit);
+  std::string send_away(const std::string& name, bool for_good);
+  void confirm(const pb::Request& request);
+  void respond(const pb::Request& request, pb::Reply reply);
+  pb::Reply status() const;
+
+  Parts parts_;
+  Context& context_;
+  std::shared_ptr<Planner> planner_;
+  Custodian custodian_;
+  Suspicions suspicions_;
+  std::unique_ptr<Campaign> campaign_;
+  std::unique_ptr<Office> office_;
+  bool ending_ = false;  // The epoch is over, and its office is about to go.
+
+  std::shared_ptr<const Plan> last_plan_;
+  Epoch epoch_;
+  Epoch highest_promise_;
+  std::set<ServerId> doubtful_;
+  std::set<ServerId> knocking_;
+  std::map<ServerId, std::string> unfit_;
+  std::map<ServerId, Departure> departing_;
+  std::optional<Instant> lacking_since_;
+  Duration stall_limit_;
+
+  std::map<uint64_t, pb::Request> requests_;
+  std::deque<pb::Response> responses_;  // The last few, for requests that come again.
+  Lifetime lifetime_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,225 @@
+// The leader's handling of servers that come and go.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/keeper.h"
+#include "cluster/leader.h"
+
+namespace driftwell {
+
+const pb::Charter& Leader::charter() const {
+  return office_ && office_->clerk ? office_->clerk->charter() : *parts_.witness.charter();
+}
+
+bool Leader::shunned(ServerId server) const {
+  const auto& members = charter().members();
+  const auto is_barred = [&](const pb::Enrolment& m) { return !m.barred().empty() && id_of(m.server()) == server; };
+  return departing_.contains(server) || std::any_of(members.begin(), members.end(), is_barred);
+}
+
+Crew Leader::crew() const {
+  Crew crew{.leader = context_.self, .copies = std::max(charter().run().copies(), 2U)};
+  std::set<ServerId> barred;
+  for (const pb::Enrolment& member : charter().members()) {
+    if (!member.barred().empty()) barred.insert(id_of(member.server()));
+  }
+  for (const auto& [id, standing] : office_->roster) {
+    const pb::Server& server = standing.server();
+    crew.servers.push_back({id, server.lab(), server.machine(), std::max(server.threads(), 1U), server.memory_bytes(),
+                            server.disk_bytes(), is_voter(charter().council(), id),
+                            departing_.contains(id) || barred.contains(id)});
+  }
+  return crew;
+}
+
+// Whether the rest are a majority, and on two machines if there is a run.
+bool Leader::can_spare(const Roster& roster, ServerId server) const {
+  std::set<ServerId> rest;
+  std::set<std::string> machines;
+  for (const auto& [id, standing] : roster) {
+    if (id == server) continue;
+    rest.insert(id);
+    machines.insert(standing.server().machine());
+  }
+  return is_majority(charter(), rest) && (machines.size() >= 2 || !charter().has_run());
+}
+
+// A departing server leaves the crew once it has held nothing for a step.
+Crew Leader::next_crew(const Plan& current) {
+  for (const auto& entry : departing_) {
+    const ServerId id = entry.first;
+    const auto is_held = [&](const SlicePlan& slice) { return holds(slice, id); };
+    const bool relieved = std::none_of(current.slices.begin(), current.slices.end(), is_held);
+    if (relieved && id != context_.self && office_->roster.contains(id) && can_spare(office_->roster, id) &&
+        office_->clerk->has_briefed(id)) {
+      office_->roster.erase(id);
+    }
+  }
+  return crew();
+}
+
+void Leader::take(ServerId from, const pb::Hello& hello) {
+  const pb::Standing& standing = hello.standing();
+  if (const std::string why = refusal(context_, charter(), standing); !why.empty()) {
+    context_.event("server refused");
+    return dismiss(from, standing.incarnation(), true, why);
+  }
+  highest_promise_ = std::max(highest_promise_, Epoch{standing.promised()});
+  suspicions_.sighted(from, standing.incarnation());
+
+  pb::Notice notice;
+  *notice.mutable_redirect()->mutable_leader() = context_.contact();
+  notice.mutable_redirect()->set_epoch(epoch_.value);
+  const pb::Charter& told = *parts_.witness.charter();
+  if (!standing.unfit().empty() && !ending_ && office_->clerk && office_->clerk->idle() && stepping()) {
+    if (const auto& version = office_->clerk->settled_version()) {
+      *notice.mutable_redirect()->mutable_retention() =
+          to_wire(Retention{*version, parts_.witness.floor().value_or(Step{}), kept_steps(told), told.incoming_run()});
+    }
+  }
+  context_.notify(from, notice);
+
+  if (standing.unfit().empty()) {
+    unfit_.erase(from);
+  } else if (std::exchange(unfit_[from], standing.unfit()).empty()) {
+    spdlog::warn("{} gives up its work: {}", standing.server().name(), standing.unfit());
+  }
+  const auto departure = departing_.find(from);
+  if (departure != departing_.end() && departure->second.incarnation != standing.incarnation()) {
+    departing_.erase(departure);
+  }
+
+  if (!ending_ && office_->roster.contains(from)) {
+    const bool restarted = office_->roster.at(from).incarnation() != standing.incarnation();
+    const Epoch promised{standing.promised()};
+    if (restarted || promised > epoch_ || (promised == epoch_ && hello.orphaned())) {
+      reopen(fmt::format("{} has dropped out", standing.server().name()));
+    }
+  } else if (standing.unfit().empty() && !suspicions_.benched(from) && !departing_.contains(from)) {
+    knocking_.insert(from);
+  }
+}
+
+// Takes servers into the running epoch, with a roll call of their own. The next plan gives them a place.
+void Leader::welcome() {
+  Office& office = *office_;
+  std::erase_if(knocking_, [&](ServerId id) { return office.roster.contains(id); });
+  if (office.welcoming || knocking_.empty() || !stepping()) return;
+  std::map<ServerId, PollTarget> targets;
+  for (const ServerId id : knocking_) {
+    office.winding_down |= office.seen.contains(id);  // Its links in this epoch are used up.
+    targets[id].contact = context_.sightings.at(id).contact;
+  }
+  if (office.winding_down) return;
+
+  office.welcoming = true;
+  pb::Poll::Question question = question_from(context_, parts_.witness, pb::Poll::ROLL_CALL, epoch_);
+  parts_.polls.ask(
+      question, targets, {}, [](const pb::Answers&) { return true; },
+      office.lifetime.guard([this, &office, asked = knocking_](const pb::Answers& answers) {
+        office.welcoming = false;
+        for (const ServerId id : asked) knocking_.erase(id);
+        for (const pb::Standing& standing : answers.servers()) {
+          // It has promised this epoch or a later one before, so only a new epoch can take it.
+          if (standing.willing() || Epoch{standing.promised()} < epoch_) continue;
+          highest_promise_ = std::max(highest_promise_, Epoch{standing.promised()});
+          knocking_.insert(id_of(standing.server()));
+          office.winding_down = true;
+        }
+        for (auto& [id, standing] : willing_servers(context_, charter(), answers)) {
+          if (!asked.contains(id) || !office.seen.insert(id).second) continue;
+          spdlog::info("{} joins the running epoch", standing.server().name());
+          context_.event("server joined without a pause");
+          office.roster[id] = std::move(standing);
+        }
+      }));
+}
+
+void Leader::dismiss_departed() {
+  Office& office = *office_;
+  const Plan* plan = office.clerk->settled_plan();
+  // Its copies are not needed once a step has been stored without it.
+  if (ending_ || !plan || (charter().has_run() && office.conductor && !office.clerk->settled_version())) return;
+  if (departing_.contains(context_.self)) return hand_over();
+
+  std::erase_if(departing_, [&](const auto& entry) {
+    const ServerId id = entry.first;
+    const Departure& departure = entry.second;
+    if (office.roster.contains(id) || plan->parents.contains(id)) return false;
+    if (departure.for_good && find_member(*parts_.witness.charter(), id)) {
+      office.clerk->strike(id);
+      return false;
+    }
+    if (!office.clerk->idle() && departure.for_good) return false;
+    context_.event("server dismissed");
+    dismiss(id, departure.incarnation, false, departure.for_good ? "it was removed" : "its work is handed over");
+    return true;
+  });
+  for (const auto& entry : std::map(requests_)) {
+    if (entry.second.command().has_drain() || entry.second.command().has_remove()) confirm(entry.second);
+  }
+}
+
+// A departing leader gives its slices away like any server. Then it lets the steps under way settle, and steps down.
+void Leader::hand_over() {
+  Office& office = *office_;
+  if (Conductor* conductor = office.conductor.get()) {
+    const std::vector<SlicePlan>& slices = conductor->latest().plan->slices;
+    const auto is_mine = [&](const SlicePlan& slice) { return holds(slice, context_.self); };
+    if (stepping() && std::any_of(slices.begin(), slices.end(), is_mine)) return;
+    conductor->hold();
+    if (!conductor->quiet()) return;
+  }
+  if (!office.clerk->idle()) return;
+  context_.event("leader handed over");
+  resign({}, true);
+}
+
+void Leader::dismiss(ServerId server, uint64_t incarnation, bool refused, const std::string& why) {
+  pb::Notice notice;
+  notice.mutable_dismissal()->set_incarnation(incarnation);
+  notice.mutable_dismissal()->set_refused(refused);
+  notice.mutable_dismissal()->set_why(why);
+  context_.notify(server, notice);
+}
+
+void Leader::take(pb::Audit audit) {
+  if (ending_ || !office_->conductor) return;
+  const Roster& roster = office_->roster;
+  if (!roster.contains(audit.subject()) || !roster.contains(audit.auditor())) return;
+  if (shunned(audit.subject()) || shunned(audit.auditor())) return;
+  const auto server = [&](ServerId id) -> const pb::Server& { return roster.at(id).server(); };
+
+  if (audit.stage() == pb::Audit::DISPUTED) {
+    const auto merit = [&](ServerId id) {
+      if (id == audit.subject() || id == audit.auditor() || shunned(id)) return 0;
+      return 1 + (server(id).lab() != server(audit.subject()).lab()) +
+             (server(id).lab() != server(audit.auditor()).lab());
+    };
+    const auto less_fit = [&](const auto& a, const auto& b) { return merit(a.first) < merit(b.first); };
+    const ServerId third = std::max_element(roster.begin(), roster.end(), less_fit)->first;
+    if (merit(third) == 0) {
+      return office_->clerk->alert(
+          fmt::format("{} and {} disagree on forces of step {}, and no third server can decide",
+                      server(audit.subject()).name(), server(audit.auditor()).name(), audit.step()));
+    }
+    pb::Notice notice;
+    *notice.mutable_audit() = std::move(audit);
+    notice.mutable_audit()->set_stage(pb::Audit::APPEAL);
+    return context_.notify(third, notice, Lane::chores);
+  }
+
+  const bool subject_wrong = audit.stage() == pb::Audit::REJECTED;
+  const ServerId faulty = subject_wrong ? audit.subject() : audit.auditor();
+  pb::Enrolment* member = find_member(office_->clerk->amend(), faulty);
+  if (!member) return;
+  context_.event("server barred");
+  member->set_barred(fmt::format("it computed wrong forces for step {}", audit.step()));
+  office_->clerk->alert(fmt::format(
+      "{} is put out of work: {}, as two other servers agree. Steps {} to {} are in doubt", server(faulty).name(),
+      member->barred(), subject_wrong && audit.has_last_sound() ? audit.last_sound() + 1 : 1,
+      office_->conductor->planned().value + 1));
+}
+
+}  // namespace driftwell

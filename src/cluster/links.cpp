@@ -1,0 +1,156 @@
+#include "cluster/links.h"
+
+#include <algorithm>
+
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+// A dead server is found by its neighbours in the relay tree. Between others only a broken route is left to find, and
+// first contact can be slow, so both get more time.
+constexpr int kStrangerPatience = 3;
+constexpr uint64_t kMostEarlyMessages = 4096;
+
+}  // namespace
+
+bool Links::Peer::awaited() const {
+  return watched || std::any_of(streams.begin(), streams.end(), [](auto& s) { return !s.unacknowledged.empty(); });
+}
+
+Links::Links(Context& context, Epoch epoch, Handlers handlers)
+    : context_(context), epoch_(epoch), handlers_(std::move(handlers)) {}
+
+pb::Frame Links::frame(pb::Frame::Kind kind, uint64_t number) const {
+  pb::Frame frame;
+  frame.set_kind(kind);
+  frame.set_epoch(epoch_.value);
+  frame.set_number(number);
+  return frame;
+}
+
+Links::Peer& Links::await(ServerId server) {
+  Peer& peer = peers_[server];
+  if (!peer.awaited()) peer.silent_since = peer.pinged = context_.now();
+  return peer;
+}
+
+void Links::send(std::span<const ServerId> to, Lane lane, const pb::Message& message) {
+  if (to.empty()) return;
+  const SharedBytes body = share(message.SerializeAsString());
+  for (const ServerId server : to) {
+    Stream& stream = await(server).streams[static_cast<size_t>(lane)];
+    context_.send(server, lane, frame(pb::Frame::MESSAGE, stream.sent()), body);
+    stream.unacknowledged.push_back(body);
+    traffic_.peers.insert(server);
+    traffic_.bytes[message.kind_case()] += body->size();
+    ++traffic_.messages;
+  }
+}
+
+void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const SharedBytes& body) {
+  Peer& peer = peers_[from];
+  if (peer.incarnation == 0) peer.incarnation = head.incarnation();
+  if (peer.incarnation != head.incarnation()) return;  // It restarted, and has no part in this epoch.
+  Stream& stream = peer.streams[static_cast<size_t>(lane)];
+
+  if (head.kind() == pb::Frame::MESSAGE && body) {
+    take_message(from, stream, head.number(), body);
+  } else if (head.kind() == pb::Frame::PING) {
+    pb::Frame ack = frame(pb::Frame::ACK);
+    for (const Stream& each : peer.streams) ack.add_received(each.received);
+    context_.send(from, Lane::control, std::move(ack));
+  } else if (head.kind() == pb::Frame::ACK) {
+    take_ack(peer, head);
+  } else if (head.kind() == pb::Frame::PROBE && stream.received < head.number()) {
+    pb::Frame request = frame(pb::Frame::RESEND, head.number());
+    request.set_lane(static_cast<uint32_t>(lane));
+    request.set_missing(stream.received);
+    request.set_probe(head.probe());
+    context_.send(from, Lane::control, std::move(request));
+  } else if (head.kind() == pb::Frame::RESEND) {
+    resend(from, peer, head);
+  }
+}
+
+void Links::take_message(ServerId from, Stream& stream, uint64_t number, const SharedBytes& body) {
+  if (number < stream.received || number - stream.received > kMostEarlyMessages) return;
+  stream.early.emplace(number, body);
+  while (auto next = stream.early.extract(stream.received)) {
+    ++stream.received;
+    ++traffic_.messages;
+    handlers_.message(from, parse<pb::Message>(*next.mapped()));
+  }
+}
+
+void Links::take_ack(Peer& peer, const pb::Frame& ack) {
+  if (ack.received_size() != static_cast<int>(kLanes)) throw DataError("an acknowledgement has the wrong size");
+  peer.silent_since = peer.heard = context_.now();
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    Stream& stream = peer.streams[lane];
+    for (; stream.acknowledged < std::min(ack.received(static_cast<int>(lane)), stream.sent()); ++stream.acknowledged) {
+      stream.unacknowledged.pop_front();
+    }
+  }
+}
+
+void Links::resend(ServerId to, Peer& peer, const pb::Frame& request) {
+  if (request.lane() >= kLanes) throw DataError("a bad request to resend");
+  Stream& stream = peer.streams[request.lane()];
+  // Probes that left before the last resend cannot know of it.
+  if (request.probe() <= stream.probes_at_resend) return;
+  stream.probes_at_resend = stream.probes;
+  context_.event("messages resent");
+  const uint64_t end = std::min(request.number(), stream.sent());
+  for (uint64_t number = std::max(request.missing(), stream.acknowledged); number < end; ++number) {
+    context_.send(to, static_cast<Lane>(request.lane()), frame(pb::Frame::MESSAGE, number),
+                  stream.unacknowledged[number - stream.acknowledged]);
+  }
+}
+
+void Links::watch(const std::set<ServerId>& servers) {
+  for (auto& [server, peer] : peers_) peer.watched &= servers.contains(server);
+  for (const ServerId server : servers) await(server).watched = true;
+}
+
+void Links::ping(ServerId server, Peer& peer) {
+  peer.pinged = context_.now();
+  context_.send(server, Lane::control, frame(pb::Frame::PING));
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    Stream& stream = peer.streams[lane];
+    if (stream.acknowledged < stream.sent_at_ping) {
+      pb::Frame probe = frame(pb::Frame::PROBE, stream.sent());
+      probe.set_probe(++stream.probes);
+      context_.send(server, static_cast<Lane>(lane), std::move(probe));
+    }
+    stream.sent_at_ping = stream.sent();
+  }
+}
+
+void Links::tick() {
+  const Instant now = context_.now();
+  std::vector<ServerId> silent;
+  for (auto& [server, peer] : peers_) {
+    if (!peer.awaited()) continue;
+    const bool familiar = peer.watched && peer.incarnation != 0;
+    if (now - peer.silent_since > context_.patience * (familiar ? 1 : kStrangerPatience)) silent.push_back(server);
+    if (now - peer.pinged >= context_.repeat_every()) ping(server, peer);
+  }
+  for (const ServerId server : silent) handlers_.silent(server);
+}
+
+void Links::hangup(ServerId server) {
+  const auto peer = peers_.find(server);
+  if (peer != peers_.end() && peer->second.watched && peer->second.incarnation != 0) handlers_.silent(server);
+}
+
+void Links::forgive() {
+  for (auto& entry : peers_) entry.second.silent_since = context_.now();
+}
+
+Instant Links::last_heard(ServerId server) const {
+  const auto peer = peers_.find(server);
+  return peer == peers_.end() ? Instant{} : peer->second.heard;
+}
+
+}  // namespace driftwell

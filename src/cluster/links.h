@@ -1,0 +1,81 @@
+// One epoch's messages between servers: each is delivered exactly once and in order on its lane, or else the peer is
+// reported silent.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <set>
+#include <span>
+
+#include "cluster/context.h"
+
+namespace driftwell {
+
+class Links {
+ public:
+  struct Handlers {
+    std::function<void(ServerId from, pb::Message)> message;
+    std::function<void(ServerId peer)> silent;
+  };
+  Links(Context& context, Epoch epoch, Handlers handlers);
+
+  void send(std::span<const ServerId> to, Lane lane, const pb::Message& message);
+  void send(ServerId to, Lane lane, const pb::Message& message) { send({&to, 1}, lane, message); }
+  // Throws DataError.
+  void receive(ServerId from, Lane lane, const pb::Frame& frame, const SharedBytes& body);
+
+  // These are pinged all the time, and others only while they owe an acknowledgement.
+  void watch(const std::set<ServerId>& servers);
+  void tick();
+  void hangup(ServerId server);
+  // This server was paused, so nobody is to blame for the silence.
+  void forgive();
+  Instant last_heard(ServerId server) const;
+
+  // What was sent since the last call.
+  struct Traffic {
+    std::set<ServerId> peers;
+    std::map<pb::Message::KindCase, uint64_t> bytes;
+    uint32_t messages = 0;  // Received ones too.
+  };
+  Traffic take_traffic() { return std::exchange(traffic_, {}); }
+
+ private:
+  struct Stream {
+    uint64_t acknowledged = 0;
+    std::deque<SharedBytes> unacknowledged;
+    uint64_t sent_at_ping = 0;
+    uint64_t probes = 0;
+    uint64_t probes_at_resend = 0;
+    uint64_t received = 0;
+    std::map<uint64_t, SharedBytes> early;
+
+    uint64_t sent() const { return acknowledged + unacknowledged.size(); }
+  };
+  struct Peer {
+    std::array<Stream, kLanes> streams;
+    uint64_t incarnation = 0;
+    bool watched = false;
+    Instant silent_since{};
+    Instant pinged{};
+    Instant heard{};
+
+    bool awaited() const;
+  };
+
+  Peer& await(ServerId server);
+  pb::Frame frame(pb::Frame::Kind kind, uint64_t number = 0) const;
+  void ping(ServerId server, Peer& peer);
+  void take_message(ServerId from, Stream& stream, uint64_t number, const SharedBytes& body);
+  void take_ack(Peer& peer, const pb::Frame& ack);
+  void resend(ServerId to, Peer& peer, const pb::Frame& request);
+
+  Context& context_;
+  Epoch epoch_;
+  Handlers handlers_;
+  std::map<ServerId, Peer> peers_;
+  Traffic traffic_;
+};
+
+}  // namespace driftwell

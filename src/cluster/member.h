@@ -1,0 +1,91 @@
+// A server as a member of its pool: whom it follows, what it answers to polls, how it finds a leader or stands for
+// election when it has none, and what it shows to the rest of the server.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "cluster/auditor.h"
+#include "cluster/leader.h"
+#include "cluster/petitioner.h"
+
+namespace driftwell {
+
+class Member {
+ public:
+  Member(Environment environment, NodeConfig config);
+
+  std::shared_ptr<const PoolView> view() const;
+  void command(pb::Command command, std::function<void(pb::Reply)> done);
+
+ private:
+  // member.cpp: packets, the session, the view.
+  void receive(ServerId from, Lane lane, const Packet& packet);
+  void receive(ServerId from, pb::Notice notice);
+  void tick();
+  void start_session(Epoch epoch, ServerId leader);
+  void accepted();
+  void settled(const pb::Decree& decree);
+  void take(const pb::Dismissal& dismissal);
+  void keeper_failed(const std::exception_ptr& failure);
+  void disk_failed(const std::exception_ptr& failure);
+  void test_disk();
+  void publish();
+
+  // member_elections.cpp.
+  ServerId leader() const;
+  pb::Standing standing() const;
+  void answer(const pb::Poll::Question& question, bool vouched, Polls::Reply reply);
+  bool consents(const pb::Poll::Question& question, bool vouched);
+  void redirect(ServerId to);
+  void take(ServerId from, const pb::Redirect& redirect);
+  void seek_leader();
+  void say_hello();
+  Duration turn_to_stand() const;
+  void stand();
+  void lost(Campaign::Outcome outcome);
+  void step_down();
+
+  Context context_;
+  Witness witness_;
+  Keeper keeper_;
+  Workshop workshop_;
+  Polls polls_;
+  Petitioner petitioner_;
+  Auditor auditor_;
+  std::unique_ptr<Session> session_;
+  std::unique_ptr<Campaign> campaign_;
+  std::unique_ptr<Leader> leader_;
+  bool stepping_down_ = false;
+
+  Instant ticked_;
+  pb::Contact leader_contact_;
+  Instant polled_{};      // By the session's leader.
+  bool vouched_ = false;  // The session's roll call began after this process did.
+  bool trusted_ = false;  // Its journal has been brought up to date since it started.
+  bool trust_disks_ = false;
+  bool retiring_ = false;
+  bool dismissed_ = false;
+  std::vector<Council> seats_;
+
+  // While there is no leader:
+  std::optional<Instant> leaderless_since_;
+  Instant next_hello_{};
+  Instant next_campaign_{};
+  Instant latest_campaign_{};
+  ServerId leader_hint_ = 0;
+  size_t hellos_ = context_.random() % 4096;
+  Obstacle obstacle_;
+
+  // While the disk fails:
+  std::string unfit_;
+  Duration disk_rest_{};
+  Instant next_disk_test_{};
+
+  PoolView draft_view_;
+  Instant published_{};
+  mutable std::mutex view_mutex_;
+  std::shared_ptr<const PoolView> view_;
+};
+
+}  // namespace driftwell

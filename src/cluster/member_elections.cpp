@@ -1,0 +1,243 @@
+// How a member finds a leader, answers candidates, and stands itself.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/member.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+// In units of the patience: how long after a roll call its first plan may take.
+constexpr int kOpeningTime = 3;
+// A candidate that keeps failing may be the only one who cannot win, so others defer to it this many turns at most.
+constexpr int kMostDeferrals = 8;
+
+}  // namespace
+
+ServerId Member::leader() const {
+  if (!session_ || session_->closed()) return 0;
+  return session_->open() || context_.now() - polled_ < kOpeningTime * context_.patience ? session_->leader() : 0;
+}
+
+pb::Standing Member::standing() const {
+  pb::Standing standing;
+  *standing.mutable_server() = context_.config.self;
+  standing.set_incarnation(context_.incarnation);
+  standing.set_physics(known_answer());
+  standing.set_promised(witness_.promised().value);
+  standing.set_run(witness_.charter()->run().id());
+  standing.set_history_end(witness_.history().end().value);
+  standing.set_informed(witness_.informed());
+  standing.set_caught_up(trusted_);
+  standing.set_unfit(unfit_);
+  return standing;
+}
+
+bool Member::consents(const pb::Poll::Question& question, bool vouched) {
+  const ServerId origin = question.origin().server();
+  const Epoch epoch{question.epoch()};
+  const bool same_session =
+      session_ && !session_->closed() && session_->epoch() == epoch && session_->leader() == origin;
+  if (!unfit_.empty() || dismissed_) return false;
+  if (question.kind() == pb::Poll::CENSUS) return same_session;
+
+  if (question.kind() == pb::Poll::SOUNDING) {
+    if (leader() != 0 && leader() != origin) return false;
+    if (vouched && origin != context_.self) {  // The candidate hears this server, so it is as good as any.
+      next_campaign_ = std::min(context_.now() + context_.patience + turn_to_stand(), latest_campaign_);
+      if (!question.waiting().empty()) {
+        obstacle_ = {question.waiting(), {question.waiting_for().begin(), question.waiting_for().end()}};
+      }
+    }
+    return true;
+  }
+
+  if (!same_session) {
+    const bool taken = session_ && session_->open() && session_->leader() != origin && !question.sounded();
+    if (taken || epoch <= witness_.promised()) return false;
+    if (origin != context_.self) {
+      campaign_.reset();
+      leader_.reset();
+      stepping_down_ = false;
+    }
+    start_session(epoch, origin);
+    leader_contact_ = question.origin();
+    vouched_ = false;
+    context_.set_patience_ms(question.patience_ms());
+  }
+  vouched_ |= vouched;
+  polled_ = context_.now();
+  leader_hint_ = origin;
+  obstacle_ = {};
+  return true;
+}
+
+void Member::answer(const pb::Poll::Question& question, bool vouched, Polls::Reply reply) {
+  // A campaign of this server's that has been given up must not bind it.
+  const bool abandoned = question.origin().server() == context_.self && !campaign_ && !leader_;
+  const bool willing = !abandoned && consents(question, vouched);
+  if (willing && question.errands_size() > 0) {
+    std::deque<pb::Poll::Errand> mine;
+    for (const pb::Poll::Errand& errand : question.errands()) {
+      if (errand.from() == context_.self) mine.push_back(errand);
+    }
+    keeper_.run_errands(from_wire(witness_.charter()->run().physics()), std::move(mine));
+  }
+
+  pb::Answers answers;
+  pb::Standing& own = *answers.add_servers() = standing();
+  own.set_willing(willing);
+  if (!willing && leader() != 0) *own.mutable_leader() = leader_contact_;
+  if (willing) list_holdings(context_.store, question, own);
+  if (question.kind() == pb::Poll::CENSUS) return reply(std::move(answers));
+
+  const pb::Charter& charter = *witness_.charter();
+  if (edition(charter) > std::pair(question.charter_epoch(), question.charter_revision())) {
+    *answers.mutable_charter() = charter;
+  }
+  if (charter.run().id() == question.run()) {
+    for (const pb::Commit* commit : witness_.history().since({question.history_end()}))
+      *answers.add_commits() = *commit;
+    if (witness_.floor()) answers.set_floor(witness_.floor()->value);
+  }
+  if (!willing || question.kind() == pb::Poll::SOUNDING) return reply(std::move(answers));
+  witness_.save([reply = std::move(reply), answers = std::move(answers)] { reply(answers); });
+}
+
+void Member::redirect(ServerId to) {
+  if (!session_ || !session_->open()) return;
+  pb::Notice notice;
+  *notice.mutable_redirect()->mutable_leader() = leader_contact_;
+  notice.mutable_redirect()->set_epoch(session_->epoch().value);
+  context_.notify(to, notice);
+}
+
+void Member::take(ServerId from, const pb::Redirect& redirect) {
+  const ServerId named = redirect.leader().server();
+  if (named == context_.self) return;
+  if (session_ && session_->open()) {
+    if (Epoch{redirect.epoch()} <= session_->epoch()) return;
+    context_.event("woke in a later epoch");
+    step_down();
+    session_->close();
+  }
+  context_.meet(redirect.leader());
+  if (from != named) {
+    if (std::exchange(leader_hint_, named) != named || !leaderless_since_) say_hello();
+    return;
+  }
+  leader_hint_ = named;
+  next_campaign_ = latest_campaign_ = context_.now() + 2 * context_.patience + turn_to_stand();
+  if (leader() == 0) obstacle_ = {"this server waits to be taken in by the leader"};
+  const pb::Run& run = witness_.charter()->run();
+  if (!unfit_.empty() && redirect.has_retention() && redirect.retention().settled().run() == run.id()) {
+    keeper_.retain(from_wire(run.physics()), from_wire(redirect.retention()));
+  }
+}
+
+// Voters stand first, as they can commit at once. The others follow in an order that scatters the labs.
+Duration Member::turn_to_stand() const {
+  const pb::Charter& charter = *witness_.charter();
+  const auto priority = [&](ServerId id) {
+    return std::tuple(!is_voter(charter.council(), id), id == leader_hint_, id);
+  };
+  const auto mine = priority(context_.self);
+  const auto is_ahead = [&](const pb::Enrolment& member) { return priority(id_of(member.server())) < mine; };
+  return std::count_if(charter.members().begin(), charter.members().end(), is_ahead) * context_.patience / 6;
+}
+
+void Member::seek_leader() {
+  const Instant now = context_.now();
+  if ((session_ && session_->open()) || leader_) return leaderless_since_.reset();
+  if (leader() != 0) {
+    // It has answered a roll call. If no plan follows, it was left out, and asks to be taken in.
+    leaderless_since_.reset();
+    if (now >= next_hello_ && now - polled_ > context_.patience + turn_to_stand() / 16) say_hello();
+    return;
+  }
+  if (!leaderless_since_) {
+    leaderless_since_ = now;
+    const Duration turn = turn_to_stand();
+    next_campaign_ = std::max(next_campaign_, now + turn);
+    latest_campaign_ = now + kMostDeferrals * (context_.patience + turn);
+    // After a relay's death a roll call is on its way, and a crowd of hellos would only hold it up.
+    if (session_) next_hello_ = std::max(next_hello_, now + turn / 16);
+    if (obstacle_.why.empty()) obstacle_.why = "this server has lost the leader";
+  }
+  if (now >= next_hello_) say_hello();
+  const bool eligible = unfit_.empty() && !retiring_ && find_member(*witness_.charter(), context_.self);
+  if (eligible && !campaign_ && now >= next_campaign_) stand();
+}
+
+// To the leader that was last heard of, and to one other server in turn, who may know better.
+void Member::say_hello() {
+  next_hello_ = context_.now() + 2 * context_.repeat_every();
+  pb::Notice notice;
+  *notice.mutable_hello()->mutable_standing() = standing();
+  notice.mutable_hello()->set_orphaned(!session_ || session_->closed());
+  if (leader_hint_ != 0 && leader_hint_ != context_.self) context_.notify(leader_hint_, notice);
+  if (leader() != 0) return;
+
+  const auto& seeds = context_.config.seeds;
+  const auto& members = witness_.charter()->members();
+  const size_t known = seeds.size() + members.size();
+  for (size_t tries = 0; tries < std::min<size_t>(known, 2); ++tries) {
+    const size_t pick = hellos_++ % known;
+    const pb::Server& server =
+        pick < seeds.size() ? seeds[pick] : members[static_cast<int>(pick - seeds.size())].server();
+    if (id_of(server) == context_.self || id_of(server) == leader_hint_) continue;
+    if (!context_.sightings.contains(id_of(server))) context_.meet(contact_of(server));
+    context_.notify(id_of(server), notice);
+  }
+}
+
+void Member::stand() {
+  Campaign::Brief brief{.trust_disks = trust_disks_, .relays = draft_view_.plan, .obstacle = obstacle_};
+  if (leader_hint_ != context_.self) brief.doubtful.insert(leader_hint_);
+  for (const pb::Enrolment& member : witness_.charter()->members()) {
+    const ServerId id = id_of(member.server());
+    if (!brief.relays->parents.empty() && !brief.relays->parents.contains(id)) brief.doubtful.insert(id);
+  }
+  campaign_ =
+      std::make_unique<Campaign>(context_, witness_, polls_, std::move(brief), [this](Campaign::Outcome outcome) {
+        campaign_.reset();
+        if (!outcome.won) return lost(std::move(outcome));
+        const auto resign = [this](Campaign::Outcome defeat, bool departing) {
+          retiring_ |= departing;
+          step_down();
+          lost(std::move(defeat));
+        };
+        leader_ = std::make_unique<Leader>(Leader::Parts{context_, witness_, polls_, session_, resign},
+                                           std::move(outcome), draft_view_.plan);
+      });
+}
+
+void Member::lost(Campaign::Outcome outcome) {
+  if (session_ && session_->leader() == context_.self) session_->close();
+  next_campaign_ = context_.now() + context_.repeat_every() + turn_to_stand();
+  latest_campaign_ = context_.now() + kMostDeferrals * (context_.patience + turn_to_stand());
+  if (outcome.leader) {
+    context_.meet(*outcome.leader);
+    leader_hint_ = outcome.leader->server();
+    next_hello_ = {};
+  } else if (!outcome.obstacle.why.empty()) {
+    if (outcome.obstacle.why != obstacle_.why) spdlog::warn("The run waits: {}", outcome.obstacle.why);
+    obstacle_ = std::move(outcome.obstacle);
+  }
+}
+
+// The leader may be further up the stack, so it goes a moment later.
+void Member::step_down() {
+  campaign_.reset();
+  if (!leader_ || std::exchange(stepping_down_, true)) return;
+  spdlog::info("This server no longer leads");
+  context_.event("leader stepped down");
+  session_->close();
+  context_.clock.after({}, [this] {
+    if (std::exchange(stepping_down_, false)) leader_.reset();
+  });
+}
+
+}  // namespace driftwell

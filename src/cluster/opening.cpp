@@ -1,0 +1,77 @@
+#include "cluster/opening.h"
+
+#include <fmt/format.h>
+
+namespace driftwell {
+namespace {
+
+// The absent holders of the slices that nobody present has, or if the plan does not tell, everyone who is absent.
+std::vector<std::string> missed_servers(const pb::Charter& charter, Step step, const Roster& present,
+                                        const Plan& previous) {
+  std::set<SliceId> held;
+  for (const auto& entry : present) {
+    for (const pb::SliceInfo& info : entry.second.slices()) {
+      if (info.version().step() == step.value) held.insert(info.slice());
+    }
+  }
+  std::set<ServerId> holders;
+  for (const SlicePlan& slice : previous.slices) {
+    if (held.contains(slice.id)) continue;
+    holders.insert(slice.owner);
+    holders.insert(slice.followers.begin(), slice.followers.end());
+  }
+  std::vector<std::string> missed;
+  std::vector<std::string> absent;
+  for (const pb::Enrolment& member : charter.members()) {
+    const ServerId id = id_of(member.server());
+    if (present.contains(id)) continue;
+    absent.push_back(member.server().name());
+    if (holders.contains(id)) missed.push_back(member.server().name());
+  }
+  return missed.empty() ? absent : missed;
+}
+
+}  // namespace
+
+Opening choose_opening(const pb::Charter& charter, const History& history, const Roster& present, const Plan& previous,
+                       bool waited) {
+  Opening opening;
+  const pb::Run& run = charter.run();
+  if (run.id() == 0) return opening;
+
+  const Step newest = history.empty() ? Step{} : Step{history.newest().step()};
+  std::set<std::string> machines;
+  for (const auto& entry : present) machines.insert(entry.second.server().machine());
+  if (machines.size() < 2) {
+    opening.obstacle = {"a step must be stored on two machines, and only one is here",
+                        missed_servers(charter, newest, present, {})};
+    return opening;
+  }
+
+  opening.found = newest_whole_version(run, history, present);
+  const Step from = opening.found ? opening.found->version.step : Step{};
+  const bool possible = opening.found || !run.model().empty();
+  if (possible && from == newest) {
+    opening.steps = true;
+    return opening;
+  }
+
+  std::vector<std::string> missed = missed_servers(charter, newest, present, previous);
+  const std::string lack = fmt::format("no server that is here holds some slices of step {}", newest.value);
+  if (!possible) {
+    opening.obstacle = {fmt::format("{}, nor all of any earlier step: {}", lack,
+                                    missed.empty() ? "the run is lost" : "it is lost unless their holders return"),
+                        std::move(missed)};
+  } else if (waited || missed.empty()) {
+    opening.steps = opening.replays = true;
+    opening.obstacle = {fmt::format("{}, so it is being recomputed from step {}", lack, from.value), std::move(missed)};
+  } else {
+    opening.may_replay_later = true;
+    opening.obstacle = {
+        fmt::format("{}; unless their holders return soon, it is recomputed from step {}", lack, from.value),
+        std::move(missed)};
+  }
+  return opening;
+}
+
+}  // namespace driftwell

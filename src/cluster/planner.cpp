@@ -1,0 +1,105 @@
+#include "cluster/planner.h"
+
+#include <algorithm>
+
+#include "cluster/layout.h"
+#include "cluster/plan_wire.h"
+#include "dynamics/model.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kIdleFanOut = 16;
+// The first slices then differ by a few per cent, and a server's eight together by less.
+constexpr size_t kLandmarksPerServer = 2048;
+
+std::vector<Key> sample_of(const Model& model, const Grid& grid, size_t servers) {
+  const size_t size = std::min(model.blocks(), kLandmarksPerServer * servers);
+  std::vector<Key> sample(size);
+  for (size_t i = 0; i < size; ++i) sample[i] = key_of(model.landmark(grid, i * model.blocks() / size), 0);
+  std::sort(sample.begin(), sample.end());
+  return sample;
+}
+
+Planned whole_plan(Plan plan) {
+  validate(plan);
+  Planned planned{std::make_shared<const Plan>(std::move(plan))};
+  *planned.go.mutable_plan() = plan_delta({}, *planned.plan);
+  planned.go.mutable_start();
+  return planned;
+}
+
+}  // namespace
+
+Planned Planner::idle(const Crew& crew) {
+  std::vector<ServerId> order{crew.leader};
+  Plan plan;
+  plan.parents[crew.leader] = 0;
+  for (const ServerTraits& server : crew.servers) {
+    if (server.id == crew.leader) continue;
+    plan.parents[server.id] = order[(order.size() - 1) / kIdleFanOut];
+    order.push_back(server.id);
+  }
+  return whole_plan(std::move(plan));
+}
+
+Planned Planner::open(const pb::Run& run, const Crew& crew, const std::optional<WholeVersion>& found,
+                      const Plan& previous) {
+  if (std::exchange(run_, run.id()) != run.id()) {
+    const auto last_mode = static_cast<uint32_t>(BalanceMode::scrambled);
+    balancer_ = std::make_unique<Balancer>(static_cast<BalanceMode>(std::min(run.balance_mode(), last_mode)), seed_);
+  }
+  if (!found) {
+    const auto model = Model::parse(run.model());
+    const std::vector<Key> sample = sample_of(*model, from_wire(run.physics()).grid, crew.servers.size());
+    return whole_plan(balancer_->first_plan(crew, sample, model->count()));
+  }
+
+  Planned planned = whole_plan(balancer_->recover(crew, found->slices, previous));
+  std::map<SliceId, const FoundSlice*> by_id;
+  for (const FoundSlice& slice : found->slices) {
+    by_id[slice.id] = &slice;
+    planned.counts[slice.id] = slice.count;
+  }
+  for (const SlicePlan& slice : planned.plan->slices) {
+    const std::vector<ServerId>& holders = by_id.at(slice.id)->holders;
+    for (const ServerId follower : slice.followers) {
+      if (std::find(holders.begin(), holders.end(), follower) != holders.end()) continue;
+      pb::Go::Start::Fill& fill = *planned.go.mutable_start()->add_fills();
+      fill.set_slice(slice.id);
+      fill.set_follower(follower);
+    }
+  }
+  return planned;
+}
+
+Planned Planner::next(const Crew& crew, std::shared_ptr<const Plan> current,
+                      const std::vector<Observation>& observations) {
+  Planned planned;
+  for (const Observation& observation : observations) {
+    std::vector<ServerLoad> loads;
+    for (const Bytes& load : observation.loads.loads()) loads.push_back(from_wire(parse<pb::ServerLoad>(load)));
+    balancer_->observe(*observation.plan, loads);
+    for (const ServerLoad& load : loads) {
+      planned.workloads[load.id] = {load.busy_s, balancer_->speed(load.id)};
+      for (const SliceLoad& slice : load.slices) {
+        uint64_t& count = planned.counts[slice.id] = 0;
+        for (const Piece& piece : slice.profile) count += piece.count;
+      }
+    }
+  }
+
+  Plan plan = balancer_->revise(crew, *current);
+  if (plan == *current) {
+    planned.plan = std::move(current);
+    return planned;
+  }
+  validate_transition(*current, plan);
+  *planned.go.mutable_plan() = plan_delta(*current, plan);
+  for (const ServerId giver : givers_between(*current, plan)) planned.go.add_givers(giver);
+  planned.plan = std::make_shared<const Plan>(std::move(plan));
+  return planned;
+}
+
+}  // namespace driftwell

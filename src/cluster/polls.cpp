@@ -1,0 +1,227 @@
+#include "cluster/polls.h"
+
+#include "cluster/witness.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kFanOut = 16;
+constexpr size_t kMostAskings = 256;
+constexpr int kAskingLife = 6;  // In units of the patience: the longest that a poll takes, even if a branch hangs.
+
+void merge(pb::Answers& into, pb::Answers from) {
+  for (pb::Standing& server : *from.mutable_servers()) *into.add_servers() = std::move(server);
+  if (edition(from.charter()) > edition(into.charter())) into.mutable_charter()->Swap(from.mutable_charter());
+  const auto end = [](const pb::Answers& a) { return a.commits().empty() ? 0 : a.commits().rbegin()->step() + 1; };
+  if (end(from) > end(into)) into.mutable_commits()->Swap(from.mutable_commits());
+  if (from.has_floor()) into.set_floor(std::max(into.floor(), from.floor()));
+}
+
+using Children = std::map<ServerId, std::vector<ServerId>>;
+
+// Hangs `servers` under the root, 0, at most kFanOut to a parent.
+void hang_evenly(const std::vector<ServerId>& servers, Children& children) {
+  for (size_t i = 0; i < servers.size(); ++i)
+    children[i < kFanOut ? 0 : servers[i / kFanOut - 1]].push_back(servers[i]);
+}
+
+void flatten(const Children& children, ServerId parent, const std::map<ServerId, PollTarget>& targets,
+             std::vector<pb::Poll::Target>& forest) {
+  const auto below = children.find(parent);
+  if (below == children.end()) return;
+  for (const ServerId child : below->second) {
+    const size_t at = forest.size();
+    forest.emplace_back();
+    *forest[at].mutable_contact() = targets.at(child).contact;
+    forest[at].set_incarnation(targets.at(child).incarnation);
+    flatten(children, child, targets, forest);
+    forest[at].set_descendants(static_cast<uint32_t>(forest.size() - at - 1));
+  }
+}
+
+// The doubtful targets, or the others, as a forest in depth-first order.
+std::vector<pb::Poll::Target> arrange(const std::map<ServerId, PollTarget>& targets, bool doubtful, const Plan& relays,
+                                      ServerId origin) {
+  const auto can_relay = [&](ServerId id) { return targets.contains(id) && !targets.at(id).doubtful; };
+  Children children;
+  std::vector<ServerId> strangers;
+  for (const auto& [id, target] : targets) {
+    if (target.doubtful != doubtful || id == origin) continue;
+    if (doubtful || !relays.parents.contains(id)) {
+      strangers.push_back(id);
+      continue;
+    }
+    ServerId parent = relays.parents.at(id);
+    while (parent != 0 && !can_relay(parent)) parent = relays.parents.at(parent);
+    children[parent == origin ? 0 : parent].push_back(id);
+  }
+  hang_evenly(strangers, children);
+  std::vector<pb::Poll::Target> forest;
+  flatten(children, 0, targets, forest);
+  return forest;
+}
+
+}  // namespace
+
+Polls::Polls(Context& context, Responder responder) : context_(context), responder_(std::move(responder)) {}
+
+void Polls::ask(const pb::Poll::Question& question, const std::map<ServerId, PollTarget>& targets, const Plan& relays,
+                std::function<bool(const pb::Answers&)> enough, Reply done) {
+  const uint64_t id = context_.random();
+  Asking& asking = askings_[id];
+  asking.question = question;
+  asking.expires = context_.now() + kAskingLife * context_.patience;
+  asking.enough = std::move(enough);
+  asking.done = std::move(done);
+  for (const bool doubtful : {false, true}) {
+    branch_out(id, asking, arrange(targets, doubtful, relays, context_.self), doubtful);
+  }
+  asking.own_answer_due = targets.contains(context_.self);
+  context_.clock.after({}, [this, id] { answer_for_self(id, true); });
+}
+
+void Polls::answer_for_self(uint64_t id, bool vouched) {
+  const auto found = askings_.find(id);
+  if (found == askings_.end() || !found->second.own_answer_due) return conclude(id);
+  responder_(pb::Poll::Question(found->second.question), vouched, [this, id](pb::Answers own) {
+    const auto asking = askings_.find(id);
+    if (asking == askings_.end() || !asking->second.own_answer_due) return;
+    asking->second.own_answer_due = false;
+    merge(asking->second.answers, std::move(own));
+    conclude(id);
+  });
+}
+
+void Polls::branch_out(uint64_t id, Asking& asking, std::span<const pb::Poll::Target> forest, bool doubtful) {
+  while (!forest.empty()) {
+    const size_t size = std::min<size_t>(forest[0].descendants() + size_t{1}, forest.size());
+    context_.meet(forest[0].contact());
+    Branch& branch = asking.branches[forest[0].contact().server()];
+    branch = {.targets = {forest.begin(), forest.begin() + size}, .doubtful = doubtful, .heard = context_.now()};
+    repeat(id, asking, branch);
+    forest = forest.subspan(size);
+  }
+}
+
+void Polls::repeat(uint64_t id, const Asking& asking, Branch& branch) {
+  pb::Notice notice;
+  pb::Poll& poll = *notice.mutable_poll();
+  poll.set_id(id);
+  if (!branch.has_question) {
+    *poll.mutable_question() = asking.question;
+    poll.mutable_targets()->Add(branch.targets.begin(), branch.targets.end());
+  }
+  branch.asked = context_.now();
+  context_.notify(branch.targets[0].contact().server(), notice);
+}
+
+void Polls::receive(ServerId from, const pb::Poll& poll) {
+  const uint64_t id = poll.id();
+  if (const auto known = askings_.find(id); known != askings_.end()) {
+    Asking& asking = known->second;
+    if (asking.asker == 0) return;
+    asking.asker = from;  // The first asker may have died.
+    const bool complete = asking.branches.empty() && !asking.own_answer_due;
+    return complete ? answer(from, id, pb::Answers::COMPLETE, asking.answers) : answer(from, id, pb::Answers::WORKING);
+  }
+  if (!poll.has_question()) return answer(from, id, pb::Answers::UNKNOWN);
+  if (poll.targets().empty() || poll.targets(0).contact().server() != context_.self) {
+    throw DataError("a poll came to the wrong server");
+  }
+  if (askings_.size() >= kMostAskings) return;
+
+  context_.meet(poll.question().origin());
+  Asking& asking = askings_[id];
+  asking.question = poll.question();
+  asking.asker = from;
+  asking.own_answer_due = true;
+  asking.expires = context_.now() + kAskingLife * patience(asking);
+  answer(from, id, pb::Answers::WORKING);
+  branch_out(id, asking, Targets(poll.targets().begin() + 1, poll.targets().end()), false);
+  answer_for_self(id, poll.targets(0).incarnation() == context_.incarnation);
+}
+
+void Polls::receive(ServerId from, pb::Answers answers) {
+  const uint64_t id = answers.id();
+  const auto asking = askings_.find(id);
+  if (asking == askings_.end()) return;
+  const auto branch = asking->second.branches.find(from);
+  if (branch == asking->second.branches.end()) return;
+
+  if (answers.state() == pb::Answers::COMPLETE) {
+    asking->second.branches.erase(branch);
+    merge(asking->second.answers, std::move(answers));
+    conclude(id);
+  } else {
+    branch->second.has_question = answers.state() == pb::Answers::WORKING;
+    branch->second.heard = context_.now();
+  }
+}
+
+void Polls::conclude(uint64_t id) {
+  const auto found = askings_.find(id);
+  if (found == askings_.end() || found->second.own_answer_due) return;
+  Asking& asking = found->second;
+  if (asking.asker != 0) {
+    if (asking.branches.empty()) answer(asking.asker, id, pb::Answers::COMPLETE, asking.answers);
+    return;
+  }
+  for (const auto& entry : asking.branches) {
+    if (!entry.second.doubtful) return;
+  }
+  if (!asking.branches.empty() && !asking.enough(asking.answers)) return;
+  Asking finished = std::move(askings_.extract(found).mapped());
+  finished.done(std::move(finished.answers));
+}
+
+void Polls::answer(ServerId to, uint64_t id, pb::Answers::State state, const pb::Answers& answers) {
+  pb::Notice notice;
+  *notice.mutable_answers() = answers;
+  notice.mutable_answers()->set_id(id);
+  notice.mutable_answers()->set_state(state);
+  context_.notify(to, notice);
+}
+
+Duration Polls::patience(const Asking& asking) const {
+  const Duration least = context_.config.timing.suspicion;
+  return std::clamp<Duration>(std::chrono::milliseconds(asking.question.patience_ms()), least, kMostPatience * least);
+}
+
+bool Polls::chase(uint64_t id, Asking& asking) {
+  const Instant now = context_.now();
+  std::vector<Branch> silent;
+  std::erase_if(asking.branches, [&](const auto& entry) {
+    if (now - entry.second.heard <= patience(asking) * 2 / 3) return false;
+    silent.push_back(entry.second);
+    return true;
+  });
+  for (auto& entry : asking.branches) {
+    if (now - entry.second.asked >= context_.repeat_every() / 2) repeat(id, asking, entry.second);
+  }
+  for (const Branch& branch : silent) {
+    if (branch.targets.size() > 1) context_.event("poll routed around a silent relay");
+    branch_out(id, asking, std::span(branch.targets).subspan(1), branch.doubtful);
+  }
+  return !silent.empty();
+}
+
+void Polls::tick() {
+  std::vector<uint64_t> changed;
+  for (auto entry = askings_.begin(); entry != askings_.end();) {
+    Asking& asking = entry->second;
+    if (context_.now() < asking.expires) {
+      if (chase(entry->first, asking)) changed.push_back(entry->first);
+    } else if (asking.asker == 0) {
+      asking.branches.clear();
+      asking.own_answer_due = false;
+      changed.push_back(entry->first);
+    } else {
+      entry = askings_.erase(entry);
+      continue;
+    }
+    ++entry;
+  }
+  for (const uint64_t id : changed) conclude(id);
+}
+
+}  // namespace driftwell

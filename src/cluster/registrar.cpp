@@ -1,0 +1,185 @@
+#include "cluster/registrar.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace driftwell {
+namespace {
+
+// In units of the patience: how long a council may fail before it is replaced, and how long a new one gets to form.
+constexpr int kFailingCouncil = 3;
+constexpr int kFormingCouncil = 12;
+
+}  // namespace
+
+bool is_voter(const pb::Council& council, ServerId server) {
+  const auto& voters = council.voters();
+  return std::any_of(voters.begin(), voters.end(), [&](const auto& voter) { return voter.server() == server; });
+}
+
+std::vector<Council> seats_of(const pb::Charter& charter, ServerId server, uint64_t incarnation) {
+  std::vector<Council> seats;
+  for (const pb::Council* wire : {&charter.council(), &charter.next_council()}) {
+    Council council{wire->id(), wire->slot() % 2};
+    bool seated = false;
+    for (const pb::Council::Voter& voter : wire->voters()) {
+      seated |= voter.server() == server && voter.incarnation() == incarnation;
+      council.voters.push_back({voter.server(), voter.address()});
+    }
+    if (seated) seats.push_back(std::move(council));
+  }
+  return seats;
+}
+
+Registrar::Registrar(Context& context, Clerk& clerk, const Roster& roster, Epoch epoch,
+                     std::function<bool(ServerId)> shunned, Task fenced)
+    : context_(context),
+      clerk_(clerk),
+      roster_(roster),
+      epoch_(epoch),
+      shunned_(std::move(shunned)),
+      fenced_(std::move(fenced)),
+      founded_(context.now()) {
+  last_written_.set_run(clerk.charter().run().id());
+  keep_council();
+}
+
+void Registrar::commit(StoredStep step) {
+  queue_.push_back(std::move(step));
+  write();
+}
+
+void Registrar::voter_died(ServerId server, uint64_t council) {
+  if (dead_voters_.insert({council, server}).second) keep_council();
+}
+
+void Registrar::tick() {
+  if (context_.now() >= next_review_) keep_council();
+  try_next_council();
+  write();
+}
+
+size_t Registrar::live_voters(const pb::Council& council) const {
+  return std::count_if(council.voters().begin(), council.voters().end(), [&](const pb::Council::Voter& voter) {
+    const auto present = roster_.find(voter.server());
+    return present != roster_.end() && present->second.incarnation() == voter.incarnation() &&
+           !dead_voters_.contains({council.id(), voter.server()});
+  });
+}
+
+bool Registrar::usable(const pb::Council& council) const {
+  const auto is_me = [&](const pb::Council::Voter& voter) {
+    return voter.server() == context_.self && voter.incarnation() == context_.incarnation;
+  };
+  return std::any_of(council.voters().begin(), council.voters().end(), is_me) &&
+         !dead_voters_.contains({council.id(), context_.self}) &&
+         2 * live_voters(council) > static_cast<size_t>(council.voters_size());
+}
+
+// The leader, then others from as many labs and machines as can be: five if there are that many labs, else three.
+std::vector<ServerId> Registrar::choose_voters() const {
+  std::vector<ServerId> candidates{context_.self};
+  for (const bool seated : {true, false}) {
+    for (const auto& entry : roster_) {
+      const ServerId id = entry.first;
+      if (id != context_.self && !shunned_(id) && is_voter(clerk_.charter().council(), id) == seated) {
+        candidates.push_back(id);
+      }
+    }
+  }
+  std::vector<ServerId> voters;
+  std::set<std::string> labs;
+  std::set<std::string> machines;
+  const auto seat = [&](size_t most, auto suits) {
+    for (const ServerId id : candidates) {
+      const pb::Server& server = roster_.at(id).server();
+      if (voters.size() >= most || std::count(voters.begin(), voters.end(), id) > 0 || !suits(server)) continue;
+      voters.push_back(id);
+      labs.insert(server.lab());
+      machines.insert(server.machine());
+    }
+  };
+  seat(5,
+       [&](const pb::Server& server) { return !labs.contains(server.lab()) && !machines.contains(server.machine()); });
+  if (voters.size() == 4) voters.pop_back();
+  seat(3, [&](const pb::Server& server) { return !machines.contains(server.machine()); });
+  return voters;
+}
+
+void Registrar::keep_council() {
+  const Instant now = context_.now();
+  next_review_ = now + context_.config.timing.suspicion / 2;
+  const pb::Charter& charter = clerk_.charter();
+  if (!charter.has_run()) return;
+  if (charter.has_next_council()) {
+    if (usable(charter.next_council()) && now - founded_ < kFormingCouncil * context_.patience) return;
+  } else {
+    const pb::Council& council = charter.council();
+    const bool failing = failing_since_ && now - *failing_since_ > kFailingCouncil * context_.patience;
+    const auto is_shunned = [&](const pb::Council::Voter& voter) {
+      return voter.server() != context_.self && roster_.contains(voter.server()) && shunned_(voter.server());
+    };
+    const size_t shunned = std::count_if(council.voters().begin(), council.voters().end(), is_shunned);
+    if (usable(council) && !failing && live_voters(council) >= choose_voters().size() + shunned) return;
+  }
+
+  pb::Council next;
+  next.set_id(context_.random() | 1);
+  next.set_slot(charter.has_council() ? 1 - charter.council().slot() % 2 : 0);
+  for (const ServerId id : choose_voters()) {
+    pb::Council::Voter& voter = *next.add_voters();
+    voter.set_server(id);
+    voter.set_incarnation(roster_.at(id).incarnation());
+    voter.set_address(roster_.at(id).server().address());
+  }
+  spdlog::info("Founding a council of {} voters", next.voters_size());
+  context_.event("council founded");
+  *clerk_.amend().mutable_next_council() = std::move(next);
+  founded_ = now;
+}
+
+void Registrar::try_next_council() {
+  const uint64_t next = clerk_.charter().next_council().id();
+  if (trying_next_ || !clerk_.charter().has_next_council() || !context_.consensus.sitting(next)) return;
+  trying_next_ = true;
+  context_.consensus.write(next, epoch_, last_written_.SerializeAsString(),
+                           lifetime_.guard([this, next](Consensus::Outcome outcome) {
+                             trying_next_ = false;
+                             if (outcome == Consensus::Outcome::fenced) return fenced_();
+                             if (outcome != Consensus::Outcome::done) return;
+                             if (clerk_.charter().next_council().id() != next) return;
+                             pb::Charter& charter = clerk_.amend();
+                             *charter.mutable_council() = charter.next_council();
+                             charter.clear_next_council();
+                             failing_since_.reset();
+                             write();
+                           }));
+}
+
+void Registrar::write() {
+  if (writing_) return;
+  for (; !queue_.empty() && !queue_.front().commit; queue_.pop_front()) clerk_.record(std::move(queue_.front()));
+  const uint64_t council = clerk_.charter().council().id();
+  if (queue_.empty() || !usable(clerk_.charter().council())) return;
+
+  last_written_.clear_commits();
+  for (const StoredStep& step : queue_) *last_written_.add_commits() = *step.commit;
+  writing_ = true;
+  context_.consensus.write(council, epoch_, last_written_.SerializeAsString(),
+                           lifetime_.guard([this, count = queue_.size()](Consensus::Outcome outcome) {
+                             writing_ = false;
+                             if (outcome == Consensus::Outcome::fenced) return fenced_();
+                             if (outcome == Consensus::Outcome::unavailable) {
+                               context_.event("register unavailable");
+                               failing_since_ = failing_since_.value_or(context_.now());
+                               return;  // The next tick tries again.
+                             }
+                             failing_since_.reset();
+                             for (size_t i = 0; i < count; ++i, queue_.pop_front())
+                               clerk_.record(std::move(queue_.front()));
+                             write();
+                           }));
+}
+
+}  // namespace driftwell

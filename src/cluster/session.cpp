@@ -1,0 +1,303 @@
+#include "cluster/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/plan_wire.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMostEarlyPlans = 64;
+
+}  // namespace
+
+Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
+    : parts_(parts),
+      leader_(leader),
+      handlers_(std::move(handlers)),
+      team_{parts.context, epoch,
+            Links(parts.context, epoch,
+                  {[this](ServerId from, pb::Message message) { dispatch(from, std::move(message)); },
+                   [this](ServerId server) { suspect(server); }}),
+            [this](const std::exception_ptr& failure) { fail(failure); }},
+      relay_(team_, {[this](pb::Down down) {
+                       if (worker_) worker_->receive(std::move(down));
+                     },
+                     handlers_.top}) {
+  parts.keeper.abandon();
+}
+
+Instant Session::last_heard() const {
+  if (!open()) return {};
+  const ServerId parent = team_.layouts.rbegin()->second->parent;
+  return parent == 0 ? parts_.context.now() : std::max(opened_, team_.links.last_heard(parent));
+}
+
+std::shared_ptr<const Plan> Session::plan() const {
+  return team_.layouts.empty() ? nullptr : team_.layouts.rbegin()->second->plan;
+}
+
+void Session::receive(ServerId from, Lane lane, const pb::Frame& frame, const SharedBytes& body) {
+  if (closed_) return;
+  try {
+    team_.links.receive(from, lane, frame, body);
+  } catch (const DataError&) {
+    fail(std::current_exception());
+  }
+}
+
+void Session::announce(pb::Message message) {
+  parts_.context.clock.after({}, lifetime_.guard([this, message = std::move(message)]() mutable {
+    try {
+      dispatch(leader_, std::move(message));
+    } catch (const DataError&) {
+      fail(std::current_exception());
+    }
+  }));
+}
+
+void Session::dispatch(ServerId from, pb::Message message) {
+  if (closed_) return;
+  switch (message.kind_case()) {
+    case pb::Message::kGo:
+      if (early_plans_.size() >= kMostEarlyPlans) throw DataError("too many plans came out of turn");
+      early_plans_[{message.go().step()}] = std::move(*message.mutable_go());
+      return take_plans();
+    case pb::Message::kUp:
+      return relay_.receive(from, std::move(*message.mutable_up()));
+    case pb::Message::kDown:
+      return relay_.receive(std::move(*message.mutable_down()));
+    case pb::Message::kDecree:
+      return take_decree(std::move(*message.mutable_decree()));
+    case pb::Message::kSettled:
+      return settle(message.settled(), true);
+    case pb::Message::kRecord:
+      return parts_.keeper.store(from_wire(std::move(*message.mutable_record())));
+    default:
+      if (!worker_) {
+        early_work_.emplace_back(from, std::move(message));
+      } else if (message.has_migrants()) {
+        worker_->receive(std::move(*message.mutable_migrants()));
+      } else if (message.has_letter()) {
+        worker_->receive(from, std::move(*message.mutable_letter()));
+      }
+  }
+}
+
+// The tree changes from step to step, so plans can come by different ways and out of order.
+void Session::take_plans() {
+  while (!early_plans_.empty()) {
+    const pb::Go& go = early_plans_.begin()->second;
+    if (team_.layouts.empty() ? !go.has_start() : Step{go.step()} != team_.layouts.rbegin()->first + 1) return;
+    take_plan(early_plans_.extract(early_plans_.begin()).mapped());
+  }
+}
+
+void Session::take_plan(const pb::Go& go) {
+  const Step step{go.step()};
+  const SharedLayout before = team_.layouts.empty() ? nullptr : team_.layouts.rbegin()->second;
+  parts_.context.set_patience_ms(go.patience_ms());
+  for (const pb::Contact& contact : go.contacts()) {
+    contacts_[contact.server()] = contact;
+    parts_.context.meet(contact);
+  }
+
+  std::shared_ptr<const Plan> plan = before ? before->plan : std::make_shared<const Plan>();
+  if (go.has_plan()) plan = std::make_shared<const Plan>(apply_delta(go.has_start() ? Plan() : *plan, go.plan()));
+  const std::set<ServerId> givers(go.givers().begin(), go.givers().end());
+  const bool same = before && !go.has_plan() && givers.empty() && !before->has_givers;
+  const SharedLayout layout = same ? before : std::make_shared<const Layout>(plan, parts_.context.self, givers);
+  team_.layouts[step] = layout;
+  if (!before) start_ = go.start();
+  pass_on(go, *layout, before.get());
+  if (!same) watch_neighbours();
+
+  if (!before) begin(step);
+  if (before && worker_) worker_->plan_arrived(step);
+  relay_.plan_arrived(step);
+}
+
+void Session::begin(Step step) {
+  opened_ = parts_.context.now();
+  obstacle_ = {start_.waiting(), {start_.waiting_for().begin(), start_.waiting_for().end()}};
+  if (!start_.has_run()) return;
+  team_.run = start_.run();
+  team_.physics = from_wire(start_.run().physics());
+  team_.start = from_wire(start_.version());
+  if (!team_.layout(step)->territory) throw DataError("a run came without slices");
+  worker_ = std::make_unique<Worker>(team_, parts_.workshop, parts_.keeper, step, start_,
+                                     Worker::Handlers{[this](pb::Up up) { report(std::move(up)); }, handlers_.audit});
+  for (auto& early : std::exchange(early_work_, {})) dispatch(early.first, std::move(early.second));
+}
+
+// A child that was in the plan before gets the changes. One that is new gets everything.
+void Session::pass_on(const pb::Go& go, const Layout& layout, const Layout* before) {
+  std::vector<ServerId> known;
+  std::vector<ServerId> joining;
+  for (const ServerId child : layout.children) {
+    (go.has_start() || before->plan->parents.contains(child) ? known : joining).push_back(child);
+  }
+  pb::Message message;
+  pb::Go& copy = *message.mutable_go() = go;
+  team_.links.send(known, Lane::step, message);
+  if (joining.empty()) return;
+
+  *copy.mutable_start() = start_;
+  *copy.mutable_plan() = plan_delta({}, *layout.plan);
+  copy.clear_contacts();
+  for (const auto& contact : contacts_) *copy.add_contacts() = contact.second;
+  team_.links.send(joining, Lane::step, message);
+}
+
+void Session::watch_neighbours() {
+  std::set<ServerId> neighbours;
+  for (const auto& entry : team_.layouts) {
+    neighbours.insert(entry.second->children.begin(), entry.second->children.end());
+    if (entry.second->parent != 0) neighbours.insert(entry.second->parent);
+  }
+  team_.links.watch(neighbours);
+}
+
+void Session::report(pb::Up up) {
+  if (closed_) return;
+  try {
+    relay_.receive(parts_.context.self, std::move(up));
+  } catch (const DataError&) {
+    fail(std::current_exception());
+  }
+}
+
+void Session::take_decree(pb::Decree decree) {
+  const Step step{decree.step()};
+  const SharedLayout layout = team_.layout(step);
+  if (!layout || (decree.has_charter() && Epoch{decree.charter().epoch()} != epoch())) {
+    throw DataError("a decree came out of turn");
+  }
+  settle(decree.number() - 1, false);
+  pb::Message message;
+  *message.mutable_decree() = decree;
+  team_.links.send(layout->children, Lane::step, message);
+
+  // Everything before this step is stored, so its plans are done with.
+  team_.layouts.erase(team_.layouts.begin(), team_.layouts.find(step));
+  watch_neighbours();
+
+  pb::Testimony news;
+  if (decree.has_charter()) {
+    parts_.keeper.hold();  // The charter may name steps that the last retention would let go.
+    news.mutable_charter()->Swap(decree.mutable_charter());
+  }
+  news.mutable_commits()->Swap(decree.mutable_commits());
+  news.set_floor(decree.floor());
+  parts_.witness.learn(std::move(news));
+  parts_.witness.mark_complete();
+
+  pb::Up up;
+  up.set_phase(pb::Up::WITNESSED);
+  up.set_step(decree.step());
+  up.set_round(decree.number());
+  unsettled_ = std::move(decree);
+  parts_.witness.save(lifetime_.guard([this, up] {
+    handlers_.accepted();
+    report(up);
+  }));
+}
+
+void Session::settle(uint64_t number, bool pass_on) {
+  if (!unsettled_ || unsettled_->number() != number) return;
+  const pb::Decree decree = *std::exchange(unsettled_, std::nullopt);
+  if (pass_on) {
+    pb::Message message;
+    message.set_settled(number);
+    team_.links.send(team_.layout({decree.step()})->children, Lane::step, message);
+  }
+  confirmed_ = true;
+  if (worker_ && decree.has_stored()) worker_->settle({decree.stored().step()});
+  handlers_.settled(decree);
+}
+
+void Session::stored() {
+  if (worker_) worker_->stored();
+}
+
+void Session::fail(const std::exception_ptr& failure) {
+  pb::Complaint complaint;
+  try {
+    std::rethrow_exception(failure);
+  } catch (const DiskError&) {
+    return handlers_.disk_failed(failure);
+  } catch (const OffGridError& error) {
+    complaint.set_off_grid(error.what());
+    complaint.set_step(worker_->step().value);
+  } catch (const Error& error) {
+    spdlog::warn("This epoch cannot go on: {}", error.what());
+    complaint.set_stuck(error.what());
+  }
+  complain(std::move(complaint));
+}
+
+void Session::suspect(ServerId server) {
+  pb::Complaint complaint;
+  complaint.set_silent(server);
+  complain(std::move(complaint));
+  close_if_parent(server);
+}
+
+void Session::complain(pb::Complaint complaint) {
+  complaint.set_epoch(epoch().value);
+  const auto same = [&](const pb::Complaint& other) {
+    return other.kind_case() == complaint.kind_case() && other.silent() == complaint.silent() &&
+           other.voter_died() == complaint.voter_died();
+  };
+  if (closed_ || std::any_of(complaints_.begin(), complaints_.end(), same)) return;
+  pb::Notice notice;
+  *notice.mutable_complaint() = complaint;
+  parts_.context.notify(leader_, notice);
+  complaints_.push_back(std::move(complaint));
+  complained_ = parts_.context.now();
+}
+
+void Session::close_if_parent(ServerId server) {
+  const auto is_under = [&](const auto& entry) { return entry.second->parent == server; };
+  if (std::any_of(team_.layouts.begin(), team_.layouts.end(), is_under)) close();
+}
+
+void Session::close() {
+  if (std::exchange(closed_, true)) return;
+  std::set<ServerId> children;
+  for (const auto& entry : team_.layouts) children.insert(entry.second->children.begin(), entry.second->children.end());
+  pb::Notice notice;
+  notice.set_close(epoch().value);
+  for (const ServerId child : children) parts_.context.notify(child, notice);
+  // The worker may be further up the stack.
+  parts_.context.clock.after({}, lifetime_.guard([this] { worker_.reset(); }));
+}
+
+void Session::hangup(ServerId server) {
+  if (!closed_) team_.links.hangup(server);
+}
+
+void Session::tick(bool was_paused) {
+  if (closed_) return;
+  if (was_paused) team_.links.forgive();
+  team_.links.tick();
+
+  Context& context = parts_.context;
+  if (context.now() - complained_ < context.repeat_every()) return;
+  complained_ = context.now();
+  std::erase_if(complaints_, [&](const pb::Complaint& complaint) {
+    const pb::Charter& charter = *parts_.witness.charter();
+    const uint64_t council = complaint.voter_died();
+    return complaint.has_voter_died() && council != charter.council().id() && council != charter.next_council().id();
+  });
+  for (const pb::Complaint& complaint : complaints_) {
+    pb::Notice notice;
+    *notice.mutable_complaint() = complaint;
+    context.notify(leader_, notice);
+  }
+}
+
+}  // namespace driftwell

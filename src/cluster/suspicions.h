@@ -1,0 +1,34 @@
+// The leader's memory of who fell silent. Suspicion is cheap, but a server that is suspected again and again (a
+// flapping or one-way link) is left out for longer and longer, and suspicions that prove wrong make the pool patient.
+#pragma once
+
+#include <map>
+
+#include "cluster/context.h"
+
+namespace driftwell {
+
+class Suspicions {
+ public:
+  explicit Suspicions(Context& context) : context_(context), decayed_(context.now()) {}
+
+  void suspect(ServerId server, uint64_t incarnation);
+  // The server has been heard from.
+  void sighted(ServerId server, uint64_t incarnation);
+  bool benched(ServerId server) const;
+  void tick();
+
+ private:
+  struct Record {
+    uint64_t incarnation = 0;
+    bool open = false;
+    int strikes = 0;
+    Instant suspected{};
+    Instant benched_until{};
+  };
+  Context& context_;
+  std::map<ServerId, Record> records_;
+  Instant decayed_;
+};
+
+}  // namespace driftwell

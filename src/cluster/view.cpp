@@ -1,0 +1,102 @@
+#include "cluster/view.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kChunkCommits = 64;
+constexpr uint64_t kRecentSteps = 4096;   // Far more than a client that follows the run can fall behind.
+constexpr uint64_t kOlderSamples = 1024;  // Enough for a plot of the whole run.
+constexpr uint64_t kStepsWithCosts = 512;
+
+}  // namespace
+
+std::set<Step> kept_steps(const pb::Charter& charter) {
+  std::set<Step> steps;
+  if (charter.has_anchor()) steps.insert({charter.anchor()});
+  if (charter.has_next_anchor()) steps.insert({charter.next_anchor()});
+  for (const uint64_t step : charter.kept()) steps.insert({step});
+  for (const auto& pin : charter.pins()) steps.insert({pin.first});
+  return steps;
+}
+
+const pb::Commit& History::newest() const {
+  DW_CHECK(!empty());
+  return *chunks_.back()->back();
+}
+
+const pb::Commit* History::find(Step step) const {
+  const auto chunk = std::partition_point(chunks_.begin(), chunks_.end(),
+                                          [&](const auto& c) { return c->back()->step() < step.value; });
+  if (chunk == chunks_.end()) return nullptr;
+  for (const auto& commit : **chunk) {
+    if (commit->step() == step.value) return commit.get();
+  }
+  return nullptr;
+}
+
+std::vector<const pb::Commit*> History::since(Step step) const {
+  std::vector<const pb::Commit*> commits;
+  for (const auto& chunk : chunks_) {
+    if (chunk->back()->step() < step.value) continue;
+    for (const auto& commit : *chunk) {
+      if (commit->step() >= step.value) commits.push_back(commit.get());
+    }
+  }
+  return commits;
+}
+
+History History::before(Step step) const {
+  History earlier;
+  for (const auto& chunk : chunks_) {
+    if (chunk->back()->step() < step.value) {
+      earlier.chunks_.push_back(chunk);
+      continue;
+    }
+    for (const auto& commit : *chunk) {
+      if (commit->step() < step.value) earlier.push(commit);
+    }
+  }
+  return earlier;
+}
+
+void History::add(pb::Commit commit) {
+  if (commit.step() >= end().value) push(std::make_shared<const pb::Commit>(std::move(commit)));
+}
+
+void History::push(std::shared_ptr<const pb::Commit> commit) {
+  Chunk last;
+  if (!empty() && chunks_.back()->size() < kChunkCommits) {
+    last = *chunks_.back();
+    chunks_.pop_back();
+  }
+  last.push_back(std::move(commit));
+  chunks_.push_back(std::make_shared<const Chunk>(std::move(last)));
+}
+
+void History::thin(const pb::Charter& charter, Step floor) {
+  const uint64_t last = end().value;
+  const uint64_t whole_from = std::min({last - std::min(last, kRecentSteps), floor.value, charter.anchor()});
+  const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
+  const std::set<Step> named = kept_steps(charter);
+
+  History thinned;
+  for (const auto& chunk : chunks_) {
+    for (auto commit : *chunk) {
+      const uint64_t step = commit->step();
+      // Step 1 has the first energies, against which all later ones are judged.
+      if (step < whole_from && step % stride != 0 && step != 1 && !named.contains({step})) continue;
+      if (commit->has_costs() && step + kStepsWithCosts < last) {
+        auto bare = std::make_shared<pb::Commit>(*commit);
+        bare->clear_costs();
+        commit = std::move(bare);
+      }
+      thinned.push(std::move(commit));
+    }
+  }
+  *this = std::move(thinned);
+}
+
+}  // namespace driftwell

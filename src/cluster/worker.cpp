@@ -1,0 +1,285 @@
+#include "cluster/worker.h"
+
+#include <algorithm>
+
+#include "cluster/plan_wire.h"
+#include "store/wire.h"
+
+namespace driftwell {
+
+Worker::Worker(Team& team, Workshop& workshop, Keeper& keeper, Step first, const pb::Go::Start& start,
+               Handlers handlers)
+    : team_(team),
+      workshop_(workshop),
+      keeper_(keeper),
+      handlers_(std::move(handlers)),
+      meter_(team),
+      step_(first),
+      settled_(team.start.step) {
+  if (first != team.start.step) {
+    compute(
+        "load", [&workshop, run = team.run] { workshop.join(run); }, [] {});
+    return;
+  }
+  std::multimap<SliceId, ServerId> fills;
+  for (const auto& fill : start.fills()) fills.emplace(fill.slice(), fill.follower());
+  const auto produce = std::make_shared<Produce>();
+  compute(
+      "load",
+      [&workshop, produce, fills, run = team.run, assignment = assignment(),
+       generate = team.start.epoch == team.epoch] { *produce = workshop.open(run, assignment, generate, fills); },
+      [this, produce] { end_step(std::move(*produce)); });
+}
+
+void Worker::receive(pb::Migrants migrants) {
+  inboxes_[{migrants.step()}].batches.push_back(std::move(migrants));
+  proceed();
+}
+
+void Worker::receive(ServerId from, pb::Letter letter) {
+  inboxes_[{letter.step()}].letters.emplace_back(from, std::move(*letter.mutable_force()));
+  proceed();
+}
+
+void Worker::receive(pb::Down down) {
+  Inbox& inbox = inboxes_[{down.step()}];
+  if (down.round() == 0) {
+    const auto mine = down.batches().find(team_.context.self);
+    inbox.expected_batches = mine == down.batches().end() ? 0 : mine->second;
+  } else {
+    inbox.downs.push_back(std::move(*down.mutable_force()));
+  }
+  proceed();
+}
+
+std::vector<SliceId> Worker::takeovers(Step step) const {
+  const SharedLayout before = step == step_ ? previous_layout_ : team_.layout(step - 1);
+  const SharedLayout layout = team_.layout(step);
+  std::vector<SliceId> slices;
+  for (const size_t range : layout->owned) {
+    const SlicePlan* was = before ? before->find(layout->plan->slices[range].id) : nullptr;
+    if (was && was->owner != team_.context.self) slices.push_back(was->id);
+  }
+  return slices;
+}
+
+// Rebuilds the slices that this server is about to take over, so that only their last change is left to apply then.
+void Worker::plan_arrived(Step step) {
+  Context& context = team_.context;
+  for (const SliceId slice : takeovers(step)) {
+    context.event("slice handed over");
+    Step newest = step - 1;
+    while (newest > settled_ && !context.store.holds(slice, team_.version(newest))) newest = newest - 1;
+    if (step == step_ || !context.store.holds(slice, team_.version(newest))) continue;
+
+    const auto state = std::make_shared<SliceState>();
+    context.attempt(
+        Queue::plan,
+        [&store = context.store, state, slice, physics = team_.physics, version = team_.version(newest)] {
+          *state = store.load(physics, slice, version);
+        },
+        lifetime_.guard([this, state, step](const std::exception_ptr& failure) {
+          if (failure || step_ > step || (step_ == step && stage_ != Stage::planning)) return;
+          team_.context.workers.submit(
+              Queue::compute, [&workshop = workshop_, state] { workshop.prepare(std::move(*state)); }, [] {});
+        }));
+  }
+  proceed();
+}
+
+void Worker::stored() {
+  while (!unstored_.empty()) {
+    const Step step = unstored_.begin()->first;
+    const std::vector<SliceId>& held = team_.layout(step)->held;
+    const auto is_durable = [&](SliceId slice) { return team_.context.store.holds(slice, team_.version(step)); };
+    if (!std::all_of(held.begin(), held.end(), is_durable)) break;
+    handlers_.up(std::move(unstored_.extract(step).mapped()));
+  }
+  proceed();
+}
+
+void Worker::proceed() {
+  if (computing_) return;
+  if (pass_) {
+    const Inbox& inbox = inboxes_[pass_->step];
+    if (!inbox.letters.empty() || !inbox.downs.empty() || pass_->more) return advance_pass();
+  }
+  if (stage_ == Stage::planning) {
+    begin_step();
+  } else if (stage_ == Stage::migrating) {
+    const Inbox& inbox = inboxes_[step_];
+    if (inbox.expected_batches == inbox.batches.size()) arrive();
+  } else if (pass_->finished) {
+    finish();
+  }
+}
+
+const char* Worker::awaited() const {
+  if (stage_ == Stage::planning) return "wait_plan";
+  if (stage_ == Stage::migrating) return "wait_migrants";
+  return pass_->answered_rounds < pass_->rounds ? "wait_top" : "wait_remote_mass";
+}
+
+void Worker::compute(const char* phase, Task job, Task done) {
+  meter_.charge(awaited());
+  computing_ = true;
+  const auto guarded = [&workshop = workshop_, job = std::move(job)] {
+    try {
+      job();
+    } catch (const Error&) {
+      workshop.clear();
+      throw;
+    }
+  };
+  team_.context.attempt(Queue::compute, guarded,
+                        lifetime_.guard([this, phase, done = std::move(done)](const std::exception_ptr& failure) {
+                          if (failure) return team_.fail(failure);  // And computes no more.
+                          meter_.charge_work(phase);
+                          done();
+                          computing_ = false;
+                          stored();
+                        }));
+}
+
+Assignment Worker::assignment() const {
+  return {team_.version(step_), team_.layout(step_), team_.version(step_ - 1), previous_layout_};
+}
+
+pb::Up Worker::report(pb::Up::Phase phase, Step step) const {
+  pb::Up up;
+  up.set_phase(phase);
+  up.set_step(step.value);
+  return up;
+}
+
+void Worker::begin_step() {
+  const SharedLayout layout = team_.layout(step_);
+  if (!layout) return;
+  for (const SliceId slice : takeovers(step_)) {
+    if (!team_.context.store.holds(slice, team_.version(step_ - 1))) return;
+  }
+  if (!layout->owned.empty() || layout->gives) return depart();
+  compute(
+      "drift", [&workshop = workshop_] { workshop.stand_by(); }, [this] { end_step({}); });
+}
+
+void Worker::depart() {
+  const auto batches = std::make_shared<std::map<ServerId, pb::Migrants>>();
+  compute(
+      "drift",
+      [&workshop = workshop_, batches, assignment = assignment(), settled = settled_] {
+        *batches = workshop.depart(assignment, settled);
+      },
+      [this, batches] {
+        stage_ = Stage::migrating;
+        pb::Up manifest = report(pb::Up::MANIFEST, step_);
+        for (const auto& batch : *batches) (*manifest.mutable_batches())[batch.first] = 1;
+        handlers_.up(std::move(manifest));
+        for (auto& batch : *batches) {
+          pb::Message message;
+          *message.mutable_migrants() = std::move(batch.second);
+          team_.links.send(batch.first, Lane::step, message);
+        }
+      });
+}
+
+void Worker::arrive() {
+  // The manifest has come back, so everyone has finished the pass before.
+  pass_.reset();
+  inboxes_.erase(inboxes_.begin(), inboxes_.find(step_));
+  compute(
+      "migrate",
+      [&workshop = workshop_, assignment = assignment(), batches = std::move(inboxes_[step_].batches)] {
+        workshop.arrive(assignment, batches);
+      },
+      [this] {
+        if (team_.layout(step_)->owned.empty()) return end_step({});
+        stage_ = Stage::pulling;
+        pass_ = Pass{step_};
+      });
+}
+
+void Worker::advance_pass() {
+  struct Turn {
+    Inbox inbox;
+    ForcePass::Output output;
+    bool finished = false;
+  };
+  const auto turn = std::make_shared<Turn>();
+  Inbox& inbox = inboxes_[pass_->step];
+  turn->inbox.downs.swap(inbox.downs);
+  turn->inbox.letters.swap(inbox.letters);
+
+  compute(
+      pass_->rounds == 0 ? "tree" : "forces",
+      [&workshop = workshop_, turn] {
+        ForcePass& pass = workshop.pass();
+        for (Bytes& down : turn->inbox.downs) pass.receive_down(std::move(down));
+        for (auto& letter : turn->inbox.letters) pass.receive_letter(letter.first, std::move(letter.second));
+        turn->output = pass.advance();
+        turn->finished = pass.finished();
+      },
+      [this, turn] {
+        pass_->answered_rounds += turn->inbox.downs.size();
+        pass_->more = turn->output.more;
+        pass_->finished = turn->finished;
+        if (turn->output.up) {
+          pb::Up up = report(pb::Up::FORCE, pass_->step);
+          up.set_round(++pass_->rounds);
+          up.set_force(std::move(*turn->output.up));
+          handlers_.up(std::move(up));
+        }
+        for (ForcePass::Letter& letter : turn->output.letters) {
+          pb::Message message;
+          message.mutable_letter()->set_step(pass_->step.value);
+          message.mutable_letter()->set_force(std::move(letter.bytes));
+          team_.links.send(letter.to, Lane::step, message);
+        }
+      });
+}
+
+void Worker::finish() {
+  const auto produce = std::make_shared<Produce>();
+  compute(
+      "kick",
+      [&workshop = workshop_, produce, assignment = assignment(), seed = team_.context.random()] {
+        *produce = workshop.finish(assignment, seed);
+      },
+      [this, produce] {
+        pb::Up loads = report(pb::Up::LOADS, step_);
+        loads.add_loads(to_wire(ServerLoad{team_.context.self, meter_.busy_s(), produce->loads}).SerializeAsString());
+        handlers_.up(std::move(loads));
+        if (!produce->audit_sample.empty()) {
+          // A follower is in another lab, and the link to it is warm.
+          const Layout& layout = *team_.layout(step_);
+          const SlicePlan& slice = layout.plan->slices[layout.owned[team_.context.random() % layout.owned.size()]];
+          if (!slice.followers.empty()) handlers_.audit(slice.followers[0], step_, std::move(produce->audit_sample));
+        }
+        end_step(std::move(*produce));
+      });
+}
+
+void Worker::end_step(Produce produce) {
+  for (Delivery& delivery : produce.deliveries) {
+    if (std::erase(delivery.holders, team_.context.self) > 0) keeper_.store(delivery.record);
+    if (delivery.holders.empty()) continue;
+    if (!delivery.record.parent) team_.context.event("follower filled");
+    pb::Message message;
+    *message.mutable_record() = to_wire(delivery.record);
+    team_.links.send(delivery.holders, Lane::store, message);
+  }
+
+  previous_layout_ = team_.layout(step_);
+  pb::Up& up = unstored_[step_] = report(pb::Up::STORED, step_);
+  *up.mutable_tally() = to_wire(produce.tally);
+  if (produce.diagnostics) up.set_diagnostics(produce.diagnostics->encode());
+  *up.mutable_costs() = meter_.take(previous_layout_->parent == 0);
+  if (previous_layout_->owned.empty()) up.mutable_costs()->clear_seconds();
+  up.set_workers(previous_layout_->owned.empty() ? 0 : 1);
+  for (const SliceLoad& load : produce.loads) up.mutable_costs()->set_migrants(up.costs().migrants() + load.migrants);
+
+  step_ = step_ + 1;
+  stage_ = Stage::planning;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,86 @@
+// Takes one server through the steps of one epoch: it waits for what each stage needs, has the workshop compute it,
+// and sends on what comes out.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "cluster/keeper.h"
+#include "cluster/meter.h"
+#include "cluster/workshop.h"
+
+namespace driftwell {
+
+class Worker {
+ public:
+  struct Handlers {
+    std::function<void(pb::Up)> up;  // To this server's own post in the relay tree.
+    std::function<void(ServerId auditor, Step, Bytes sample)> audit;
+  };
+  // The team has its first layout, which is for `first`.
+  Worker(Team& team, Workshop& workshop, Keeper& keeper, Step first, const pb::Go::Start& start, Handlers handlers);
+
+  void receive(pb::Migrants migrants);
+  void receive(ServerId from, pb::Letter letter);
+  void receive(pb::Down down);
+  void plan_arrived(Step step);
+  // More is durable in this server's store.
+  void stored();
+  void settle(Step step) { settled_ = step; }
+
+  Step step() const { return step_; }
+
+ private:
+  enum class Stage {
+    planning,   // Waits for the step's plan, and for the last record of any slice that it takes over.
+    migrating,  // Has sent its migrants, and waits for those of others.
+    pulling,    // Is in the force pass.
+  };
+  struct Inbox {
+    std::vector<pb::Migrants> batches;
+    std::optional<size_t> expected_batches;
+    std::vector<Bytes> downs;
+    std::vector<std::pair<ServerId, Bytes>> letters;
+  };
+
+  // Starts the next job, if there is one and none is running.
+  void proceed();
+  void compute(const char* phase, Task job, Task done);
+  Assignment assignment() const;
+  std::vector<SliceId> takeovers(Step step) const;
+  void begin_step();
+  void depart();
+  void arrive();
+  void advance_pass();
+  void finish();
+  void end_step(Produce produce);
+  pb::Up report(pb::Up::Phase phase, Step step) const;
+  const char* awaited() const;
+
+  Team& team_;
+  Workshop& workshop_;
+  Keeper& keeper_;
+  Handlers handlers_;
+  Meter meter_;
+
+  Step step_;
+  Stage stage_ = Stage::planning;
+  bool computing_ = false;
+  Step settled_;
+  SharedLayout previous_layout_;
+  std::map<Step, Inbox> inboxes_;
+
+  struct Pass {
+    Step step;
+    uint64_t rounds = 0;
+    uint64_t answered_rounds = 0;
+    bool more = true;
+    bool finished = false;
+  };
+  std::optional<Pass> pass_;
+  std::map<Step, pb::Up> unstored_;  // The STORED reports that wait for this server's disk.
+  Lifetime lifetime_;
+};
+
+}  // namespace driftwell
