@@ -16,7 +16,7 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
     : parts_(std::move(parts)),
       context_(parts_.context),
       planner_(std::make_shared<Planner>(context_.random())),
-      custodian_(context_, parts_.witness, parts_.polls),
+      archivist_(context_, parts_.witness, parts_.polls),
       suspicions_(context_),
       last_plan_(std::move(last_plan)),
       stall_limit_(kFirstStallLimit) {
@@ -26,19 +26,19 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
 }
 
 // Leaves out the benched and the departing, as far as the rest can do as much without them.
-Roster Leader::choose_crew(Roster present, bool waited, Opening& opening) {
-  const auto opening_for = [&](const Roster& roster) {
-    return choose_opening(charter(), parts_.witness.history(), roster, *last_plan_, waited);
+Roster Leader::choose_crew(Roster present, bool waited, Outset& outset) {
+  const auto outset_for = [&](const Roster& roster) {
+    return choose_outset(charter(), parts_.witness.history(), roster, *last_plan_, waited);
   };
-  const auto start_of = [](const Opening& o) { return o.found ? std::optional(o.found->version.step) : std::nullopt; };
-  opening = opening_for(present);
+  const auto start_of = [](const Outset& o) { return o.found ? std::optional(o.found->version.step) : std::nullopt; };
+  outset = outset_for(present);
   for (const ServerId id : ids_of(present)) {
     const bool unwanted = id != context_.self && (suspicions_.benched(id) || departing_.contains(id));
     if (!unwanted || !can_spare(present, id)) continue;
     auto spared = present.extract(id);
-    Opening without = opening_for(present);
-    if (without.steps == opening.steps && start_of(without) == start_of(opening)) {
-      opening = std::move(without);
+    Outset without = outset_for(present);
+    if (without.steps == outset.steps && start_of(without) == start_of(outset)) {
+      outset = std::move(without);
     } else {
       present.insert(std::move(spared));
     }
@@ -64,24 +64,24 @@ void Leader::open(Campaign::Outcome won) {
 
   auto office = std::make_unique<Office>();
   const bool waited = lacking_since_ && context_.now() - *lacking_since_ >= context_.config.timing.wait_for_holders;
-  office->roster = choose_crew(std::move(won.present), waited, office->opening);
+  office->roster = choose_crew(std::move(won.present), waited, office->outset);
   for (auto& entry : office->roster) entry.second.clear_slices();
   office->seen = ids_of(office->roster);
   office->opened = context_.now();
   office_ = std::move(office);
 
-  const Opening& opening = office_->opening;
-  const bool lacking = opening.replays || opening.may_replay_later;
+  const Outset& outset = office_->outset;
+  const bool lacking = outset.replays || outset.may_replay_later;
   lacking_since_ = lacking ? std::optional(lacking_since_.value_or(context_.now())) : std::nullopt;
   spdlog::info("Epoch {:x} opens with {} of {} servers{}", epoch_.value, office_->roster.size(),
-               charter().members_size(), opening.obstacle.why.empty() ? "" : ": " + opening.obstacle.why);
-  if (!opening.obstacle.why.empty()) context_.event(opening.replays ? "replay begun" : "waited for a slice");
+               charter().members_size(), outset.obstacle.why.empty() ? "" : ": " + outset.obstacle.why);
+  if (!outset.obstacle.why.empty()) context_.event(outset.replays ? "replay begun" : "waited for a slice");
 
   const auto planned = std::make_shared<Planned>();
   context_.attempt(
       Queue::plan,
-      [planned, planner = planner_, opening, run = charter().run(), crew = crew(), previous = last_plan_] {
-        *planned = opening.steps ? planner->open(run, crew, opening.found, *previous) : Planner::idle(crew);
+      [planned, planner = planner_, outset, run = charter().run(), crew = crew(), previous = last_plan_] {
+        *planned = outset.steps ? planner->open(run, crew, outset.found, *previous) : Planner::idle(crew);
       },
       office_->lifetime.guard([this, planned](const std::exception_ptr& failure) {
         if (!ending_) failure ? parts_.session->fail(failure) : announce(std::move(*planned));
@@ -91,8 +91,8 @@ void Leader::open(Campaign::Outcome won) {
 void Leader::announce(Planned planned) {
   Office& office = *office_;
   Session& session = *parts_.session;
-  const Opening& opening = office.opening;
-  const Version start = opening.found ? opening.found->version : Version{charter().run().id(), {}, epoch_};
+  const Outset& outset = office.outset;
+  const Version start = outset.found ? outset.found->version : Version{charter().run().id(), {}, epoch_};
 
   pb::Message message;
   pb::Go& go = *message.mutable_go() = std::move(planned.go);
@@ -100,23 +100,23 @@ void Leader::announce(Planned planned) {
   go.set_patience_ms(context_.patience_ms());
   for (const auto& entry : office.roster) *go.add_contacts() = contact_of(entry.second.server());
   pb::Go::Start& wire = *go.mutable_start();
-  if (opening.steps) *wire.mutable_run() = charter().run();
+  if (outset.steps) *wire.mutable_run() = charter().run();
   *wire.mutable_version() = to_wire(start);
-  wire.set_waiting(opening.obstacle.why);
-  wire.mutable_waiting_for()->Add(opening.obstacle.servers.begin(), opening.obstacle.servers.end());
+  wire.set_waiting(outset.obstacle.why);
+  wire.mutable_waiting_for()->Add(outset.obstacle.servers.begin(), outset.obstacle.servers.end());
   session.announce(std::move(message));
 
   office.clerk = std::make_unique<Clerk>(context_, parts_.witness, session, office.roster, start.step, planned.plan,
-                                         Clerk::Handlers{[this] { return custodian_.floor(); }, [this] { settled(); }});
+                                         Clerk::Handlers{[this] { return archivist_.floor(); }, [this] { settled(); }});
   office.registrar = std::make_unique<Registrar>(
       context_, *office.clerk, office.roster, epoch_, [this](ServerId id) { return shunned(id); },
       [this] {
         context_.event("leader fenced");
         resign({}, false);
       });
-  if (opening.replays) office.clerk->alert(opening.obstacle.why);
-  if (opening.steps) {
-    custodian_.begin(*office.clerk, epoch_);
+  if (outset.replays) office.clerk->alert(outset.obstacle.why);
+  if (outset.steps) {
+    archivist_.begin(*office.clerk, epoch_);
     office.conductor = std::make_unique<Conductor>(
         Conductor::Parts{context_, parts_.witness, session, *office.clerk, *office.registrar, office.roster, planner_,
                          [this](const Plan& current) { return next_crew(current); }},
@@ -142,7 +142,7 @@ void Leader::reopen(const std::string& why, ServerId doubtful) {
     }
     brief.newcomers = ids_of(office_->roster);
     brief.newcomers.merge(std::exchange(knocking_, {}));
-    custodian_.end();
+    archivist_.end();
     office_.reset();
     campaign_ = std::make_unique<Campaign>(context_, parts_.witness, parts_.polls, std::move(brief),
                                            [this](Campaign::Outcome outcome) { open(std::move(outcome)); });
@@ -181,7 +181,7 @@ void Leader::take(pb::Up report) {
 }
 
 void Leader::settled() {
-  custodian_.settled();
+  archivist_.settled();
   if (office_->conductor) office_->conductor->proceed();
   dismiss_departed();
   review_epoch();
@@ -200,7 +200,7 @@ void Leader::review_epoch() {
   if (office.clerk->idle() && office.clerk->charter().run().id() != office.clerk->opening_run()) {
     return reopen("there is a new run");
   }
-  if (office.opening.may_replay_later && context_.now() - *lacking_since_ > context_.config.timing.wait_for_holders) {
+  if (office.outset.may_replay_later && context_.now() - *lacking_since_ > context_.config.timing.wait_for_holders) {
     return reopen("the holders of lost slices have not returned");
   }
   if (stepping()) return;
@@ -223,7 +223,7 @@ void Leader::tick(bool was_paused) {
   suspicions_.tick();
   if (ending_ || !office_->clerk) return;
   office_->registrar->tick();
-  custodian_.tick();
+  archivist_.tick();
   welcome();
   dismiss_departed();
   review_epoch();

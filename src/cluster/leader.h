@@ -6,10 +6,10 @@
 #include <memory>
 #include <set>
 
+#include "cluster/archivist.h"
 #include "cluster/campaign.h"
 #include "cluster/conductor.h"
-#include "cluster/custodian.h"
-#include "cluster/opening.h"
+#include "cluster/outset.h"
 #include "cluster/suspicions.h"
 
 namespace driftwell {
@@ -39,7 +39,7 @@ class Leader {
   struct Office {
     Roster roster;
     std::set<ServerId> seen;  // Everyone who has had a part in this epoch.
-    Opening opening;
+    Outset outset;
     std::unique_ptr<Clerk> clerk;
     std::unique_ptr<Registrar> registrar;
     std::unique_ptr<Conductor> conductor;
@@ -55,7 +55,7 @@ class Leader {
 
   // leader.cpp: epochs.
   void open(Campaign::Outcome won);
-  Roster choose_crew(Roster present, bool waited, Opening& opening);
+  Roster choose_crew(Roster present, bool waited, Outset& outset);
   void announce(Planned planned);
   void reopen(const std::string& why, ServerId doubtful = 0);
   void resign(Campaign::Outcome lost, bool dismissed);
@@ -86,7 +86,7 @@ class Leader {
   Parts parts_;
   Context& context_;
   std::shared_ptr<Planner> planner_;
-  Custodian custodian_;
+  Archivist archivist_;
   Suspicions suspicions_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<Office> office_;

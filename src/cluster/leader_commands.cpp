@@ -105,7 +105,7 @@ std::string Leader::amend(const pb::Command& command) {
   if (needs_run && !charter().has_run()) return "the pool has no run";
   switch (command.kind_case()) {
     case pb::Command::kPin:
-      return custodian_.pin(clerk, {command.pin().step()}, command.pin().seconds());
+      return archivist_.pin(clerk, {command.pin().step()}, command.pin().seconds());
     case pb::Command::kExpectRun:
       clerk.amend().set_incoming_run(command.expect_run());
       return "";

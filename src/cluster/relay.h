@@ -15,7 +15,7 @@ void merge_report(pb::Up& into, pb::Up from);
 class Relay {
  public:
   struct Handlers {
-    std::function<void(pb::Down)> down;  // For this server's own worker.
+    std::function<void(pb::Down)> down;  // For this server's own pipeline.
     std::function<void(pb::Up)> top;     // At the root: a whole pool's LOADS, STORED or WITNESSED.
   };
   Relay(Team& team, Handlers handlers);

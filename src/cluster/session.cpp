@@ -24,7 +24,7 @@ Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
                    [this](ServerId server) { suspect(server); }}),
             [this](const std::exception_ptr& failure) { fail(failure); }},
       relay_(team_, {[this](pb::Down down) {
-                       if (worker_) worker_->receive(std::move(down));
+                       if (pipeline_) pipeline_->receive(std::move(down));
                      },
                      handlers_.top}) {
   parts.keeper.abandon();
@@ -77,12 +77,12 @@ void Session::dispatch(ServerId from, pb::Message message) {
     case pb::Message::kRecord:
       return parts_.keeper.store(from_wire(std::move(*message.mutable_record())));
     default:
-      if (!worker_) {
+      if (!pipeline_) {
         early_work_.emplace_back(from, std::move(message));
       } else if (message.has_migrants()) {
-        worker_->receive(std::move(*message.mutable_migrants()));
+        pipeline_->receive(std::move(*message.mutable_migrants()));
       } else if (message.has_letter()) {
-        worker_->receive(from, std::move(*message.mutable_letter()));
+        pipeline_->receive(from, std::move(*message.mutable_letter()));
       }
   }
 }
@@ -116,7 +116,7 @@ void Session::take_plan(const pb::Go& go) {
   if (!same) watch_neighbours();
 
   if (!before) begin(step);
-  if (before && worker_) worker_->plan_arrived(step);
+  if (before && pipeline_) pipeline_->plan_arrived(step);
   relay_.plan_arrived(step);
 }
 
@@ -128,8 +128,9 @@ void Session::begin(Step step) {
   team_.physics = from_wire(start_.run().physics());
   team_.start = from_wire(start_.version());
   if (!team_.layout(step)->territory) throw DataError("a run came without slices");
-  worker_ = std::make_unique<Worker>(team_, parts_.workshop, parts_.keeper, step, start_,
-                                     Worker::Handlers{[this](pb::Up up) { report(std::move(up)); }, handlers_.audit});
+  pipeline_ =
+      std::make_unique<Pipeline>(team_, parts_.workshop, parts_.keeper, step, start_,
+                                 Pipeline::Handlers{[this](pb::Up up) { report(std::move(up)); }, handlers_.audit});
   for (auto& early : std::exchange(early_work_, {})) dispatch(early.first, std::move(early.second));
 }
 
@@ -215,12 +216,12 @@ void Session::settle(uint64_t number, bool pass_on) {
     team_.links.send(team_.layout({decree.step()})->children, Lane::step, message);
   }
   confirmed_ = true;
-  if (worker_ && decree.has_stored()) worker_->settle({decree.stored().step()});
+  if (pipeline_ && decree.has_stored()) pipeline_->settle({decree.stored().step()});
   handlers_.settled(decree);
 }
 
 void Session::stored() {
-  if (worker_) worker_->stored();
+  if (pipeline_) pipeline_->stored();
 }
 
 void Session::fail(const std::exception_ptr& failure) {
@@ -231,7 +232,7 @@ void Session::fail(const std::exception_ptr& failure) {
     return handlers_.disk_failed(failure);
   } catch (const OffGridError& error) {
     complaint.set_off_grid(error.what());
-    complaint.set_step(worker_->step().value);
+    complaint.set_step(pipeline_->step().value);
   } catch (const Error& error) {
     spdlog::warn("This epoch cannot go on: {}", error.what());
     complaint.set_stuck(error.what());
@@ -272,8 +273,8 @@ void Session::close() {
   pb::Notice notice;
   notice.set_close(epoch().value);
   for (const ServerId child : children) parts_.context.notify(child, notice);
-  // The worker may be further up the stack.
-  parts_.context.clock.after({}, lifetime_.guard([this] { worker_.reset(); }));
+  // The pipeline may be further up the stack.
+  parts_.context.clock.after({}, lifetime_.guard([this] { pipeline_.reset(); }));
 }
 
 void Session::hangup(ServerId server) {

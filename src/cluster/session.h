@@ -6,9 +6,9 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/pipeline.h"
 #include "cluster/relay.h"
 #include "cluster/witness.h"
-#include "cluster/worker.h"
 
 namespace driftwell {
 
@@ -70,7 +70,7 @@ class Session {
   Handlers handlers_;
   Team team_;
   Relay relay_;
-  std::unique_ptr<Worker> worker_;
+  std::unique_ptr<Pipeline> pipeline_;
 
   pb::Go::Start start_;
   Obstacle obstacle_;

@@ -6,7 +6,7 @@
 
 namespace driftwell {
 
-struct Opening {
+struct Outset {
   bool steps = false;                 // Otherwise the epoch only holds the pool together.
   std::optional<WholeVersion> found;  // Without it, step 0 is made from the run's model.
   bool replays = false;               // It starts before the newest commit, and must recompute up to there.
@@ -15,7 +15,7 @@ struct Opening {
 };
 
 // `previous` is the last plan known. `waited` is whether the holders of lost slices have had their time to return.
-Opening choose_opening(const pb::Charter& charter, const History& history, const Roster& present, const Plan& previous,
-                       bool waited);
+Outset choose_outset(const pb::Charter& charter, const History& history, const Roster& present, const Plan& previous,
+                     bool waited);
 
 }  // namespace driftwell

@@ -11,9 +11,9 @@
 
 namespace driftwell {
 
-class Custodian {
+class Archivist {
  public:
-  Custodian(Context& context, const Witness& witness, Polls& polls);
+  Archivist(Context& context, const Witness& witness, Polls& polls);
 
   // These start and end an epoch in which the pool holds its steps.
   void begin(Clerk& clerk, Epoch epoch);

@@ -1,4 +1,4 @@
-#include "cluster/custodian.h"
+#include "cluster/archivist.h"
 
 #include <fmt/format.h>
 
@@ -27,13 +27,13 @@ size_t copies_of(const pb::Run& run) { return std::max(run.copies(), 2U); }
 
 }  // namespace
 
-Custodian::Custodian(Context& context, const Witness& witness, Polls& polls)
+Archivist::Archivist(Context& context, const Witness& witness, Polls& polls)
     : context_(context), witness_(witness), polls_(polls) {
   restart();
 }
 
 // A new leader does not know how long ago anything was shown or pinned, so all terms start afresh.
-void Custodian::restart() {
+void Archivist::restart() {
   const History& history = witness_.history();
   run_ = witness_.charter()->run().id();
   seen_end_ = history.end();
@@ -46,19 +46,19 @@ void Custodian::restart() {
   anchored_ = context_.now() - std::chrono::duration_cast<Duration>(age);
 }
 
-void Custodian::begin(Clerk& clerk, Epoch epoch) {
+void Archivist::begin(Clerk& clerk, Epoch epoch) {
   clerk_ = &clerk;
   epoch_ = epoch;
   next_census_ = context_.now() + context_.config.timing.suspicion;
 }
 
-void Custodian::end() {
+void Archivist::end() {
   clerk_ = nullptr;
   errands_.clear();
   census_.reset();
 }
 
-Step Custodian::floor() {
+Step Archivist::floor() {
   if (run_ != witness_.charter()->run().id()) restart();
   for (; !shown_.empty() && context_.now() - shown_.front().first > context_.config.timing.retention;
        shown_.pop_front()) {
@@ -67,7 +67,7 @@ Step Custodian::floor() {
   return floor_;
 }
 
-std::string Custodian::pin(Clerk& clerk, Step step, uint32_t seconds) {
+std::string Archivist::pin(Clerk& clerk, Step step, uint32_t seconds) {
   const pb::Charter& charter = clerk.charter();
   if (step >= witness_.history().end()) return fmt::format("step {} is not committed yet", step.value);
   if (step < floor_ && !kept_steps(charter).contains(step)) return fmt::format("step {} is no longer kept", step.value);
@@ -82,7 +82,7 @@ std::string Custodian::pin(Clerk& clerk, Step step, uint32_t seconds) {
   return "";
 }
 
-void Custodian::expire_pins(Clerk& clerk) {
+void Archivist::expire_pins(Clerk& clerk) {
   for (const auto& pin : clerk.charter().pins()) {
     pinned_until_.try_emplace({pin.first}, context_.now() + std::chrono::seconds(pin.second));
   }
@@ -94,7 +94,7 @@ void Custodian::expire_pins(Clerk& clerk) {
   });
 }
 
-void Custodian::settled() {
+void Archivist::settled() {
   const History& history = witness_.history();
   if (!clerk_ || clerk_->charter().run().id() != run_ || history.end() <= seen_end_) return;
   const uint64_t every = clerk_->charter().run().keep_every();
@@ -106,7 +106,7 @@ void Custodian::settled() {
   shown_.emplace_back(context_.now(), seen_end_ - 1);
 }
 
-void Custodian::keep(Step step) {
+void Archivist::keep(Step step) {
   const pb::Charter& charter = clerk_->charter();
   if (!charter.kept().empty() && *charter.kept().rbegin() >= step.value) return;
   const pb::Run& run = charter.run();
@@ -118,14 +118,14 @@ void Custodian::keep(Step step) {
   if (kept.size() > most) kept.erase(kept.begin(), kept.end() - most);
 }
 
-void Custodian::tick() {
+void Archivist::tick() {
   if (!clerk_ || clerk_->charter().run().id() != run_ || !clerk_->settled_version()) return;
   expire_pins(*clerk_);
   choose_anchor();
   if (!census_ && context_.now() >= next_census_) take_census();
 }
 
-void Custodian::choose_anchor() {
+void Archivist::choose_anchor() {
   const pb::Charter& charter = clerk_->charter();
   const Step newest = clerk_->settled_version()->step;
   if (charter.has_next_anchor() || newest + 1 < witness_.history().end() || newest < floor_) return;
@@ -140,7 +140,7 @@ void Custodian::choose_anchor() {
   next_census_ = {};
 }
 
-void Custodian::take_census() {
+void Archivist::take_census() {
   const pb::Charter& charter = clerk_->charter();
   std::vector<Step> steps;
   if (charter.has_anchor()) steps.push_back({charter.anchor()});
@@ -172,7 +172,7 @@ void Custodian::take_census() {
       }));
 }
 
-void Custodian::review(const std::vector<Step>& steps, const pb::Answers& answers) {
+void Archivist::review(const std::vector<Step>& steps, const pb::Answers& answers) {
   const pb::Charter& charter = clerk_->charter();
   Roster roster;
   for (const pb::Standing& standing : answers.servers()) roster[id_of(standing.server())] = standing;
@@ -197,7 +197,7 @@ void Custodian::review(const std::vector<Step>& steps, const pb::Answers& answer
   if (errands_.empty()) next_kept_ += kKeptStepsPerCensus;
 }
 
-bool Custodian::order_copies(const WholeVersion& whole, size_t wanted, const Roster& roster) {
+bool Archivist::order_copies(const WholeVersion& whole, size_t wanted, const Roster& roster) {
   const size_t before = errands_.size();
   for (const FoundSlice& slice : whole.slices) {
     std::set<std::string> labs;

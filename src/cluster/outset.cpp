@@ -1,4 +1,4 @@
-#include "cluster/opening.h"
+#include "cluster/outset.h"
 
 #include <fmt/format.h>
 
@@ -33,45 +33,45 @@ std::vector<std::string> missed_servers(const pb::Charter& charter, Step step, c
 
 }  // namespace
 
-Opening choose_opening(const pb::Charter& charter, const History& history, const Roster& present, const Plan& previous,
-                       bool waited) {
-  Opening opening;
+Outset choose_outset(const pb::Charter& charter, const History& history, const Roster& present, const Plan& previous,
+                     bool waited) {
+  Outset outset;
   const pb::Run& run = charter.run();
-  if (run.id() == 0) return opening;
+  if (run.id() == 0) return outset;
 
   const Step newest = history.empty() ? Step{} : Step{history.newest().step()};
   std::set<std::string> machines;
   for (const auto& entry : present) machines.insert(entry.second.server().machine());
   if (machines.size() < 2) {
-    opening.obstacle = {"a step must be stored on two machines, and only one is here",
-                        missed_servers(charter, newest, present, {})};
-    return opening;
+    outset.obstacle = {"a step must be stored on two machines, and only one is here",
+                       missed_servers(charter, newest, present, {})};
+    return outset;
   }
 
-  opening.found = newest_whole_version(run, history, present);
-  const Step from = opening.found ? opening.found->version.step : Step{};
-  const bool possible = opening.found || !run.model().empty();
+  outset.found = newest_whole_version(run, history, present);
+  const Step from = outset.found ? outset.found->version.step : Step{};
+  const bool possible = outset.found || !run.model().empty();
   if (possible && from == newest) {
-    opening.steps = true;
-    return opening;
+    outset.steps = true;
+    return outset;
   }
 
   std::vector<std::string> missed = missed_servers(charter, newest, present, previous);
   const std::string lack = fmt::format("no server that is here holds some slices of step {}", newest.value);
   if (!possible) {
-    opening.obstacle = {fmt::format("{}, nor all of any earlier step: {}", lack,
-                                    missed.empty() ? "the run is lost" : "it is lost unless their holders return"),
-                        std::move(missed)};
+    outset.obstacle = {fmt::format("{}, nor all of any earlier step: {}", lack,
+                                   missed.empty() ? "the run is lost" : "it is lost unless their holders return"),
+                       std::move(missed)};
   } else if (waited || missed.empty()) {
-    opening.steps = opening.replays = true;
-    opening.obstacle = {fmt::format("{}, so it is being recomputed from step {}", lack, from.value), std::move(missed)};
+    outset.steps = outset.replays = true;
+    outset.obstacle = {fmt::format("{}, so it is being recomputed from step {}", lack, from.value), std::move(missed)};
   } else {
-    opening.may_replay_later = true;
-    opening.obstacle = {
+    outset.may_replay_later = true;
+    outset.obstacle = {
         fmt::format("{}; unless their holders return soon, it is recomputed from step {}", lack, from.value),
         std::move(missed)};
   }
-  return opening;
+  return outset;
 }
 
 }  // namespace driftwell

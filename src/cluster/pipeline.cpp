@@ -1,4 +1,4 @@
-#include "cluster/worker.h"
+#include "cluster/pipeline.h"
 
 #include <algorithm>
 
@@ -7,8 +7,8 @@
 
 namespace driftwell {
 
-Worker::Worker(Team& team, Workshop& workshop, Keeper& keeper, Step first, const pb::Go::Start& start,
-               Handlers handlers)
+Pipeline::Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Step first, const pb::Go::Start& start,
+                   Handlers handlers)
     : team_(team),
       workshop_(workshop),
       keeper_(keeper),
@@ -31,17 +31,17 @@ Worker::Worker(Team& team, Workshop& workshop, Keeper& keeper, Step first, const
       [this, produce] { end_step(std::move(*produce)); });
 }
 
-void Worker::receive(pb::Migrants migrants) {
+void Pipeline::receive(pb::Migrants migrants) {
   inboxes_[{migrants.step()}].batches.push_back(std::move(migrants));
   proceed();
 }
 
-void Worker::receive(ServerId from, pb::Letter letter) {
+void Pipeline::receive(ServerId from, pb::Letter letter) {
   inboxes_[{letter.step()}].letters.emplace_back(from, std::move(*letter.mutable_force()));
   proceed();
 }
 
-void Worker::receive(pb::Down down) {
+void Pipeline::receive(pb::Down down) {
   Inbox& inbox = inboxes_[{down.step()}];
   if (down.round() == 0) {
     const auto mine = down.batches().find(team_.context.self);
@@ -52,7 +52,7 @@ void Worker::receive(pb::Down down) {
   proceed();
 }
 
-std::vector<SliceId> Worker::takeovers(Step step) const {
+std::vector<SliceId> Pipeline::takeovers(Step step) const {
   const SharedLayout before = step == step_ ? previous_layout_ : team_.layout(step - 1);
   const SharedLayout layout = team_.layout(step);
   std::vector<SliceId> slices;
@@ -64,7 +64,7 @@ std::vector<SliceId> Worker::takeovers(Step step) const {
 }
 
 // Rebuilds the slices that this server is about to take over, so that only their last change is left to apply then.
-void Worker::plan_arrived(Step step) {
+void Pipeline::plan_arrived(Step step) {
   Context& context = team_.context;
   for (const SliceId slice : takeovers(step)) {
     context.event("slice handed over");
@@ -87,7 +87,7 @@ void Worker::plan_arrived(Step step) {
   proceed();
 }
 
-void Worker::stored() {
+void Pipeline::stored() {
   while (!unstored_.empty()) {
     const Step step = unstored_.begin()->first;
     const std::vector<SliceId>& held = team_.layout(step)->held;
@@ -98,7 +98,7 @@ void Worker::stored() {
   proceed();
 }
 
-void Worker::proceed() {
+void Pipeline::proceed() {
   if (computing_) return;
   if (pass_) {
     const Inbox& inbox = inboxes_[pass_->step];
@@ -114,13 +114,13 @@ void Worker::proceed() {
   }
 }
 
-const char* Worker::awaited() const {
+const char* Pipeline::awaited() const {
   if (stage_ == Stage::planning) return "wait_plan";
   if (stage_ == Stage::migrating) return "wait_migrants";
   return pass_->answered_rounds < pass_->rounds ? "wait_top" : "wait_remote_mass";
 }
 
-void Worker::compute(const char* phase, Task job, Task done) {
+void Pipeline::compute(const char* phase, Task job, Task done) {
   meter_.charge(awaited());
   computing_ = true;
   const auto guarded = [&workshop = workshop_, job = std::move(job)] {
@@ -141,18 +141,18 @@ void Worker::compute(const char* phase, Task job, Task done) {
                         }));
 }
 
-Assignment Worker::assignment() const {
+Assignment Pipeline::assignment() const {
   return {team_.version(step_), team_.layout(step_), team_.version(step_ - 1), previous_layout_};
 }
 
-pb::Up Worker::report(pb::Up::Phase phase, Step step) const {
+pb::Up Pipeline::report(pb::Up::Phase phase, Step step) const {
   pb::Up up;
   up.set_phase(phase);
   up.set_step(step.value);
   return up;
 }
 
-void Worker::begin_step() {
+void Pipeline::begin_step() {
   const SharedLayout layout = team_.layout(step_);
   if (!layout) return;
   for (const SliceId slice : takeovers(step_)) {
@@ -163,7 +163,7 @@ void Worker::begin_step() {
       "drift", [&workshop = workshop_] { workshop.stand_by(); }, [this] { end_step({}); });
 }
 
-void Worker::depart() {
+void Pipeline::depart() {
   const auto batches = std::make_shared<std::map<ServerId, pb::Migrants>>();
   compute(
       "drift",
@@ -183,7 +183,7 @@ void Worker::depart() {
       });
 }
 
-void Worker::arrive() {
+void Pipeline::arrive() {
   // The manifest has come back, so everyone has finished the pass before.
   pass_.reset();
   inboxes_.erase(inboxes_.begin(), inboxes_.find(step_));
@@ -199,7 +199,7 @@ void Worker::arrive() {
       });
 }
 
-void Worker::advance_pass() {
+void Pipeline::advance_pass() {
   struct Turn {
     Inbox inbox;
     ForcePass::Output output;
@@ -238,7 +238,7 @@ void Worker::advance_pass() {
       });
 }
 
-void Worker::finish() {
+void Pipeline::finish() {
   const auto produce = std::make_shared<Produce>();
   compute(
       "kick",
@@ -259,7 +259,7 @@ void Worker::finish() {
       });
 }
 
-void Worker::end_step(Produce produce) {
+void Pipeline::end_step(Produce produce) {
   for (Delivery& delivery : produce.deliveries) {
     if (std::erase(delivery.holders, team_.context.self) > 0) keeper_.store(delivery.record);
     if (delivery.holders.empty()) continue;

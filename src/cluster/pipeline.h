@@ -12,14 +12,14 @@
 
 namespace driftwell {
 
-class Worker {
+class Pipeline {
  public:
   struct Handlers {
     std::function<void(pb::Up)> up;  // To this server's own post in the relay tree.
     std::function<void(ServerId auditor, Step, Bytes sample)> audit;
   };
   // The team has its first layout, which is for `first`.
-  Worker(Team& team, Workshop& workshop, Keeper& keeper, Step first, const pb::Go::Start& start, Handlers handlers);
+  Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Step first, const pb::Go::Start& start, Handlers handlers);
 
   void receive(pb::Migrants migrants);
   void receive(ServerId from, pb::Letter letter);
