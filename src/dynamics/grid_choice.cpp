@@ -11,10 +11,11 @@ namespace {
 // Positions. A finer unit than needed costs range, and bytes whenever particles are packed.
 constexpr double kRoom = INT64_MAX - Grid::kPositionCentre;  // Units from the centre to the nearer edge.
 constexpr double kRangeInSoftenings = 1e14;                  // The promise to outliers and escapers.
-constexpr double kLeastUnitsInSize = 0x1p15;   // What that promise leaves to a system one softening length wide.
-constexpr double kMostUnitsInSize = 0x1p40;    // For point masses. Leaves a range of millions of sizes.
-constexpr double kLeastUnitsInBend = 0x1p8;    // The bend, a dt^2, is all that gravity adds to a path in one step.
+constexpr double kLeastUnitsInSize = 0x1p15;  // What that promise leaves to a system one softening length wide.
+constexpr double kLeastUnitsInBend = 0x1p8;
 constexpr double kLongestRunInSteps = 0x1p32;  // Over a century at a step a second.
+constexpr double kPointMassBendInSoftenings = 0x1p10;
+constexpr double kPointMassSizeInPromises = 4;
 constexpr double kPointMassRangeInSizes = 0x1p32;
 // An input is refused when its outliers leave a resolution worse than both of these.
 constexpr double kTolerableUnitsInSoftening = 0x1p8;
@@ -47,6 +48,8 @@ struct Scales {
     const double softened = std::max(distance, finest_softening);
     return gm / softened / softened * (distance / softened);
   }
+  // a dt^2 for a typical particle: all that gravity adds to its path in one step.
+  double bend(double gm) const { return pull(gm, size) * step * step; }
 };
 
 // Zero, unless the system is farther from there than it is wide. Then every coordinate is within a factor of two of
@@ -56,16 +59,29 @@ double origin_between(double low, double high) {
   return std::abs(nearest) > high - low ? nearest : 0;
 }
 
-double choose_position_unit(const Extent& extent, const Scales& scales, double gm) {
-  const double acceleration = scales.pull(gm, scales.size);
-  double wanted = std::min(kRangeInSoftenings * scales.finest_softening / kRoom, scales.size / kLeastUnitsInSize);
-  if (acceleration > 0) wanted = std::min(wanted, acceleration * scales.step * scales.step / kLeastUnitsInBend);
-  wanted = std::max(wanted, scales.size / kMostUnitsInSize);
+// How far a particle could get in the longest run.
+double farthest_travel(const Extent& extent, const Scales& scales, double gm) {
+  // A system deep inside its softening falls no faster than its own width allows, unless the step is too long for it.
+  const bool unstable = scales.bend(gm) > scales.size;
+  const double width = unstable ? scales.finest_softening : std::min(scales.finest_softening, scales.reach);
+  const double radius = std::max(scales.size, width);
+  const double pull = scales.pull(gm, radius);
+  return (extent.top_speed + std::sqrt(pull * radius) + pull * scales.step) * scales.step * kLongestRunInSteps;
+}
 
+double choose_position_unit(const Extent& extent, const Scales& scales, double gm) {
+  const double bend = scales.bend(gm);
+  double wanted = std::min(kRangeInSoftenings * scales.finest_softening / kRoom, scales.size / kLeastUnitsInSize);
+  if (bend > 0) wanted = std::min(wanted, bend / kLeastUnitsInBend);
+
+  // A softening that no step could resolve, or that the system itself exceeds the promise for, is no measure of range.
+  double promised = kRangeInSoftenings * scales.widest_softening;
+  if (bend > kPointMassBendInSoftenings * scales.widest_softening ||
+      scales.size > kPointMassSizeInPromises * promised) {
+    promised = std::max(promised, kPointMassRangeInSizes * scales.size);
+  }
   // Range is given up for resolution only beyond where any particle can get.
-  const double speed = extent.top_speed + std::sqrt(acceleration * scales.size);
-  const double promised = std::max(kRangeInSoftenings * scales.widest_softening, kPointMassRangeInSizes * scales.size);
-  const double travel = std::min(speed * scales.step * kLongestRunInSteps, promised);
+  const double travel = std::min(farthest_travel(extent, scales, gm), promised);
   return power_of_two_above(std::max(wanted, (scales.reach + std::max(scales.reach, travel)) / kRoom));
 }
 

@@ -30,13 +30,24 @@ def test_awkward_input(name, rng, evolve):
     start = evolve(workload, 0, "--forces")
     assert_accurate(start, workload)
 
-    given, placed = workload.snapshot.position, start.snapshot().position
-    size = np.median(np.abs(given - np.median(given, axis=0)).max(axis=1))
-    finest = workload.softenings()[workload.snapshot.type].min()
-    assert np.abs(placed - given).max() <= max(1e-4 * min(finest, size), 1e-9 * size)
+    given = workload.snapshot
+    finest = workload.softenings()[given.type].min()
+    stride = np.median(np.abs(given.velocity - np.median(given.velocity, axis=0))) * workload.dt
+    assert np.abs(start.snapshot().position - given.position).max() <= max(1e-4 * finest, 1e-7 * stride)
 
     there = evolve(workload, 3)
     assert evolve(there.path, 3, "--dt", -workload.dt).digests == there.digests[::-1]
+
+
+def test_a_system_far_smaller_than_its_softening_keeps_its_shape(rng, evolve):
+    workload = workloads.far_smaller_than_its_softening(rng, 100)
+    assert np.abs(evolve(workload, 0).snapshot().position - workload.snapshot.position).max() < 1e-13
+
+
+@pytest.mark.parametrize("make", [workloads.cold_fall_onto_a_speck, workloads.a_speck_that_the_step_blows_apart,
+                                  workloads.point_masses, workloads.fast_bulk_motion])
+def test_the_grid_has_room_for_a_long_run(make, rng, evolve):
+    assert len(evolve(make(rng, 60), 2000, threads=1).lines) == 2001
 
 
 @pytest.mark.parametrize("count", [1, 2, 3, 17, 300])

@@ -88,6 +88,12 @@ def half_coincident(rng, n):
 
 
 @awkward
+def cold_fall_onto_a_speck(rng, n):
+    speck = Snapshot.of(rng.normal(0, 1e-15, (2 * n // 3, 3)), 0, 1e-4 / n)
+    return Workload(speck + Snapshot.of(blob(rng, n // 3).position, 0, 100 / n, 2), cancels=True)
+
+
+@awkward
 def many_coincident_heaps(rng, n):
     return Workload(Snapshot.of(rng.normal(0, 1, (40, 3))[rng.integers(40, size=n)], 0, 1 / n))
 
@@ -132,8 +138,10 @@ def escapers(rng, n):
 
 
 @awkward
-def two_far_apart(rng, n):
-    return Workload(blob(rng, n // 2) + blob(rng, n // 2, centre=[4e12, -1e12, 0], type=2))
+def three_far_apart(rng, n):
+    third = n // 3
+    return Workload(blob(rng, third) + blob(rng, third, centre=[4e12, -1e12, 0], type=2)
+                    + blob(rng, third, centre=[-1e12, 2e12, 1e9], type=3))
 
 
 @awkward
@@ -195,6 +203,11 @@ def point_masses(rng, n):
 @awkward
 def far_smaller_than_its_softening(rng, n):
     return Workload(Snapshot.of(blob(rng, n, scale=1e-9).position, 0, 1e-4 / n))
+
+
+@awkward
+def a_speck_that_the_step_blows_apart(rng, n):
+    return Workload(Snapshot.of(blob(rng, n, scale=1e-7).position, 0, 100 / n))
 
 
 @awkward
