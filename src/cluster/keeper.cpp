@@ -102,9 +102,9 @@ void Keeper::test_disk(std::function<void(const std::exception_ptr&)> done) {
     const ByteView part = filler;
     disk.remove(name);
     const auto file = disk.create(name);
-    disk.remove(name);  // Leaves nothing behind, however the test ends.
     file->append({&part, 1});
     file->sync();
+    disk.remove(name);
   };
   context_.attempt(Queue::store, test, std::move(done));
 }

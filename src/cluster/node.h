@@ -38,6 +38,9 @@ struct NodeConfig {
   uint64_t pool = 0;
   uint64_t seed = 0;              // Must differ at every start.
   std::vector<pb::Server> seeds;  // Whom to ask for the leader when the disk is empty: names and addresses.
+  // A charter that this server is known to have seen, from a note kept apart from its disk. An old disk brings an old
+  // membership with it, perhaps so small that the server would be a majority by itself.
+  Edition seen_charter;
   Timing timing;
   // Run by the leader on a server that wants to take part: why it is refused, or nothing. May be unset.
   std::function<std::string(const pb::Server&, const pb::Charter&)> admit;

@@ -15,6 +15,10 @@
 
 namespace driftwell {
 
+// Of two charters, the one with the later edition wins.
+using Edition = std::pair<uint64_t, uint64_t>;
+inline Edition edition(const pb::Charter& charter) { return {charter.epoch(), charter.revision()}; }
+
 // The steps that must stay stored, however old.
 std::set<Step> kept_steps(const pb::Charter& charter);
 

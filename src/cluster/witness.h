@@ -11,10 +11,6 @@
 
 namespace driftwell {
 
-inline std::pair<uint64_t, uint64_t> edition(const pb::Charter& charter) {
-  return {charter.epoch(), charter.revision()};
-}
-
 class Witness {
  public:
   // Blocks, to read the disk.

@@ -35,6 +35,7 @@ class Credentials {
   // gRPC and etcd read these again from time to time.
   std::filesystem::path key_file() const { return folder_ / "server.key"; }
   std::filesystem::path chain_file() const { return folder_ / "server.pem"; }
+  std::filesystem::path edition_file() const { return folder_ / "charter-edition"; }
   std::filesystem::path pool_file() const { return folder_ / "pool.pem"; }
   std::filesystem::path revocations_file() const { return folder_ / "revoked.pem"; }
 

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
+#include "platform/files.h"
 #include "platform/gate.h"
 
 namespace driftwell {
@@ -53,9 +56,25 @@ void Custodian::update(const PoolView& view) {
     }
   }
   if (std::exchange(charter_, view.charter) == view.charter) return;
+  note_membership(*charter_);
   const std::array revoked{names_noted(*charter_, kRevokedServer), names_noted(*charter_, kRevokedLab)};
   if (std::exchange(revoked_, revoked) == revoked) return;
   in_background([this, revoked] { credentials_.write_revocations(revoked[0], revoked[1]); });
+}
+
+Edition Custodian::seen_charter() const {
+  Edition seen;
+  std::ifstream(credentials_.edition_file()) >> seen.first >> seen.second;
+  return seen;
+}
+
+void Custodian::note_membership(const pb::Charter& charter) {
+  std::vector<std::string> members;
+  for (const pb::Enrolment& member : charter.members()) members.push_back(member.server().name());
+  if (std::exchange(members_, members) == members) return;
+  in_background([this, seen = edition(charter)] {
+    write_secret(credentials_.edition_file(), fmt::format("{} {}\n", seen.first, seen.second));
+  });
 }
 
 void Custodian::in_background(Task job) {

@@ -131,6 +131,7 @@ class Server {
       node.seeds.emplace_back().set_name(seed.name());
       node.seeds.back().set_address(seed.address());
     }
+    node.seen_charter = custodian_.seen_charter();
     node.admit = [this](const pb::Server& server, const pb::Charter& charter) { return gate_.admit(server, charter); };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
     node.on_dismissed = [this](bool refused, const std::string& why) { exit(refused ? kRefusedStatus : 0, why); };
