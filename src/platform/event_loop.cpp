@@ -37,6 +37,7 @@ void await_signal(asio::signal_set& signals, const Task& handler) {
 
 struct EventLoop::Impl {
   asio::io_context context{1};
+  asio::executor_work_guard<asio::io_context::executor_type> never_done = asio::make_work_guard(context);
   std::list<asio::signal_set> signals;
 };
 
@@ -58,7 +59,6 @@ void EventLoop::on_signal(int signal, Task handler) {
 }
 
 void EventLoop::run() {
-  const auto busy = asio::make_work_guard(impl_->context);
   impl_->context.run();
   impl_->context.restart();
 }

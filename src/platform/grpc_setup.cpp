@@ -1,5 +1,7 @@
 #include "platform/grpc_setup.h"
 
+#include <absl/synchronization/mutex.h>
+#include <grpc/support/cpu.h>
 #include <grpc/support/log.h>
 #include <grpcpp/security/tls_credentials_options.h>
 #include <spdlog/spdlog.h>
@@ -7,6 +9,11 @@
 #include <cstdlib>
 
 #include "platform/frames.h"
+
+// gRPC sizes its thread pools by the machine's cores, and has no setting for it: 60 threads on 32 cores, nearly all
+// idle. These definitions take the place of its own. One thread of ours does its real work.
+unsigned gpr_cpu_num_cores() { return 1; }
+unsigned gpr_cpu_current_cpu() { return 0; }
 
 namespace driftwell {
 namespace {
@@ -31,6 +38,8 @@ std::shared_ptr<grpc::ServerCredentials> server_credentials(const Credentials* c
 void prepare_grpc() {
   // gRPC's own resolver asks DNS for IPv6 addresses even when /etc/hosts has the name, and waits if there is no DNS.
   ::setenv("GRPC_DNS_RESOLVER", "native", 0);
+  // Debian builds Abseil with this debugging aid on, and every lock would pay for it.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   // It would report each stranger's failed handshake as an error.
   gpr_set_log_function([](gpr_log_func_args* entry) { spdlog::debug("gRPC: {}", entry->message); });
 }
