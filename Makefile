@@ -19,7 +19,7 @@ test:
 	@tools/install-packages.sh build test dist
 	cmake --preset release --log-level=WARNING
 	cmake --build build --parallel $(JOBS)
-	@tools/test.sh build $(JOBS) format tidy unit system
+	@tools/test.sh build $(JOBS) format names tidy unit system
 
 # The unit tests and the simulator, under the address and the thread sanitizer.
 sanitize: sanitize-address sanitize-thread

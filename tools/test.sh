@@ -1,6 +1,6 @@
 #!/bin/bash
 # Usage: test.sh BUILD_FOLDER JOBS STAGE...
-# Runs those stages (format, tidy, unit, system), all of them even if one fails, and ends with a summary.
+# Runs those stages (format, names, tidy, unit, system), all of them even if one fails, and ends with a summary.
 # shellcheck disable=SC2317 # The stages are called by name.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
@@ -15,6 +15,15 @@ sources() {
 
 stage_format() {
   sources | xargs clang-format --dry-run --Werror
+}
+
+# All modules share one namespace, and the linker silently merges two classes of one name.
+stage_names() {
+  local twice
+  twice=$(sources | grep '\.h$' | xargs grep -hoP '^(class|struct|enum class) \K\w+(?=( final)?( :[^:].*)? \{)' |
+    sort | uniq -d)
+  [ -z "$twice" ] || echo "Defined in more than one header: $twice"
+  [ -z "$twice" ]
 }
 
 stage_tidy() {
