@@ -1,0 +1,53 @@
+#include "tests/sim/autopsy.h"
+
+namespace driftwell::sim {
+
+Autopsy::Autopsy(const World& world, const HostSet& ignored) : scenario_(world.scenario) {
+  for (const Host& host : world.hosts) {
+    if (!ignored.contains(host.id)) remains_.emplace_back(host);
+  }
+}
+
+size_t Autopsy::copies(Step step, const Tally& whole) {
+  std::set<Version> versions;
+  for (const Remains& each : remains_) {
+    for (const Version& version : each.store.versions(scenario_.run.id())) {
+      if (version.step == step) versions.insert(version);
+    }
+  }
+  size_t best = 0;
+  for (const Version& version : versions) best = std::max(best, copies(version, whole));
+  return best;
+}
+
+size_t Autopsy::copies(const Version& version, const Tally& whole) {
+  std::map<SliceId, std::set<std::string>> machines;
+  Tally sum;
+  for (Remains& each : remains_) {
+    for (const SliceInfo& info : each.store.slices(version)) {
+      try {
+        const Tally rebuilt = tally(each.store.load(scenario_.physics, info.slice, version).particles);
+        if (rebuilt.count == 0) continue;
+        if (!machines.contains(info.slice)) sum += rebuilt;
+        machines[info.slice].insert(each.host.server.machine());
+      } catch (const DataError&) {
+        // A damaged copy is no copy.
+      }
+    }
+  }
+  if (sum != whole) return 0;
+  size_t fewest = SIZE_MAX;
+  for (const auto& slice : machines) fewest = std::min(fewest, slice.second.size());
+  return fewest;
+}
+
+HostSet Autopsy::witnesses(Step step) {
+  HostSet found;
+  for (Remains& each : remains_) {
+    const std::optional<Testimony> testimony = read_testimony(each.disk);
+    if (testimony && testimony->history.find(step)) found.insert(each.host.id);
+  }
+  return found;
+}
+
+}  // namespace driftwell::sim

@@ -1,0 +1,60 @@
+// Stands in for etcd: each council is one fenced register, which works while a voter can reach most of the others.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "env/consensus.h"
+#include "tests/sim/fabric.h"
+
+namespace driftwell::sim {
+
+class Councils {
+ public:
+  // One process's voters.
+  class Seat final : public Consensus {
+   public:
+    Seat(Councils& councils, ServerId self, Runtime& runtime) : councils_(councils), self_(self), runtime_(runtime) {}
+    ~Seat() override { kill_voters(); }
+
+    void sit(const std::vector<Council>& councils) override;
+    bool sitting(uint64_t council) const override { return sitting_.contains(council); }
+    void read(uint64_t council, std::function<void(Outcome, Bytes)> done) override;
+    void write(uint64_t council, Epoch epoch, Bytes value, std::function<void(Outcome)> done) override;
+
+    void kill_voters();
+
+   private:
+    friend Councils;
+
+    void leave(uint64_t council);
+
+    Councils& councils_;
+    ServerId self_;
+    Runtime& runtime_;
+    std::set<uint64_t> sitting_;
+    std::set<uint64_t> left_;
+  };
+
+  Councils(Timeline& timeline, Fabric& fabric) : timeline_(timeline), fabric_(fabric) {}
+
+ private:
+  struct Register {
+    Council council;
+    std::map<ServerId, const Seat*> seats;  // Null once the voter is gone.
+    Instant opens{};
+    Epoch epoch;
+    Bytes value;
+  };
+
+  bool has_quorum(uint64_t council, const Seat& seat) const;
+  Consensus::Outcome store(uint64_t council, Epoch epoch, const Bytes& value);
+  Duration round_trip() { return timeline_.chance.skewed(1ms, 60ms); }
+  Duration time_out() { return timeline_.chance.between(100ms, 1000ms); }
+
+  Timeline& timeline_;
+  Fabric& fabric_;
+  std::map<uint64_t, Register> registers_;
+};
+
+}  // namespace driftwell::sim

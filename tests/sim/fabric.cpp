@@ -1,0 +1,78 @@
+#include "tests/sim/fabric.h"
+
+#include <algorithm>
+
+namespace driftwell::sim {
+
+Fabric::Port::Port(Fabric& fabric, ServerId self, Runtime& runtime) : fabric_(fabric), self_(self), runtime_(runtime) {
+  fabric_.sites_.at(self_).port = this;
+}
+
+Fabric::Port::~Port() { fabric_.sites_.at(self_).port = nullptr; }
+
+void Fabric::Port::set_address(ServerId server, const std::string& address) {
+  const auto site = fabric_.sites_.find(server);
+  if (site != fabric_.sites_.end() && site->second.address == address) known_.insert(server);
+}
+
+void Fabric::Port::on_packet(Lane lane, std::function<void(ServerId, Packet)> handler) {
+  handlers_[static_cast<size_t>(lane)] = std::move(handler);
+}
+
+void Fabric::Port::send(ServerId to, Lane lane, Packet packet) {
+  Timeline& timeline = fabric_.timeline_;
+  const Weather& weather = fabric_.weather;
+  const size_t size = packet.head.size() + (packet.body ? packet.body->size() : 0);
+  bytes_sent_ += size;
+  timeline.remember(size + to);
+  if (!known_.contains(to)) return timeline.count("network", "(sim) packet for an unknown address");
+  if (!fabric_.passes(self_, to) || timeline.chance.happens(weather.lost)) return;
+
+  const auto deliver_after = [&](Duration delay) {
+    timeline.after(delay, [&fabric = fabric_, from = self_, to, lane, packet] { fabric.arrive(from, to, lane, packet); });
+  };
+  if (timeline.chance.happens(weather.repeated)) deliver_after(timeline.chance.skewed(1ms, 5s));
+  if (timeline.chance.happens(weather.late)) return deliver_after(timeline.chance.skewed(1ms, 3s));
+  Instant& arrival = last_arrival_[{to, lane}];
+  arrival = std::max(arrival, timeline.now() + fabric_.latency(self_, to));
+  deliver_after(arrival - timeline.now());
+}
+
+void Fabric::arrive(ServerId from, ServerId to, Lane lane, Packet packet) {
+  const Site& site = sites_.at(to);
+  if (!passes(from, to)) return;
+  if (!site.port) return site.refusing ? hint_hangup(to, from) : void();
+  if (tap) tap(from, to, lane, packet);
+  site.port->runtime_.after({}, [port = site.port, from, lane, packet = std::move(packet)] {
+    if (const auto& handler = port->handlers_[static_cast<size_t>(lane)]) handler(from, packet);
+  });
+}
+
+void Fabric::hint_hangup(ServerId gone, ServerId to) {
+  Port* port = sites_.at(to).port;
+  if (!port || !port->on_hangup_ || !port->known_.contains(gone) || !passes(gone, to)) return;
+  port->runtime_.after(latency(gone, to), [port, gone] { port->on_hangup_(gone); });
+}
+
+void Fabric::set_refusing(ServerId server, bool refusing) {
+  sites_.at(server).refusing = refusing;
+  if (!refusing) return;
+  for (const auto& site : sites_) hint_hangup(server, site.first);
+}
+
+uint64_t Fabric::cut(Cut cut) {
+  cuts_[next_handle_] = std::move(cut);
+  return next_handle_++;
+}
+
+bool Fabric::passes(ServerId from, ServerId to) const {
+  return std::none_of(cuts_.begin(), cuts_.end(), [&](const auto& entry) {
+    return entry.second.from.contains(from) && entry.second.to.contains(to);
+  });
+}
+
+Duration Fabric::latency(ServerId from, ServerId to) {
+  return timeline_.chance.skewed(50us, 3ms) + (sites_.at(from).lab == sites_.at(to).lab ? Duration{} : between_labs_);
+}
+
+}  // namespace driftwell::sim

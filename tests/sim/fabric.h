@@ -1,0 +1,88 @@
+// The network between all simulated servers: it delays, reorders, repeats and loses packets, and can be cut.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+
+#include "env/network.h"
+#include "tests/sim/runtime.h"
+
+namespace driftwell::sim {
+
+// The share of packets that each mishap befalls.
+struct Weather {
+  double lost = 0;
+  double repeated = 0;
+  double late = 0;  // By up to some seconds, so that others pass them.
+};
+
+class Fabric {
+ public:
+  // Nothing passes from any of `from` to any of `to`.
+  struct Cut {
+    std::set<ServerId> from;
+    std::set<ServerId> to;
+  };
+
+  // One process's connection.
+  class Port final : public Network {
+   public:
+    Port(Fabric& fabric, ServerId self, Runtime& runtime);
+    ~Port() override;
+
+    void set_address(ServerId server, const std::string& address) override;
+    void send(ServerId to, Lane lane, Packet packet) override;
+    void on_packet(Lane lane, std::function<void(ServerId, Packet)> handler) override;
+    void on_hangup(std::function<void(ServerId)> handler) override { on_hangup_ = std::move(handler); }
+    uint64_t bytes_sent() const override { return bytes_sent_; }
+
+   private:
+    friend Fabric;
+
+    Fabric& fabric_;
+    ServerId self_;
+    Runtime& runtime_;
+    std::set<ServerId> known_;
+    std::map<std::pair<ServerId, Lane>, Instant> last_arrival_;
+    std::array<std::function<void(ServerId, Packet)>, kLanes> handlers_;
+    std::function<void(ServerId)> on_hangup_;
+    uint64_t bytes_sent_ = 0;
+  };
+
+  Fabric(Timeline& timeline, Duration between_labs) : timeline_(timeline), between_labs_(between_labs) {}
+
+  void place(ServerId server, const std::string& lab, const std::string& address) { sites_[server] = {lab, address}; }
+  // A server whose process is gone but whose machine is up refuses connections, and its peers notice.
+  void set_refusing(ServerId server, bool refusing);
+
+  // Returns a handle for `mend`.
+  uint64_t cut(Cut cut);
+  void mend(uint64_t handle) { cuts_.erase(handle); }
+  void mend_all() { cuts_.clear(); }
+  bool passes(ServerId from, ServerId to) const;
+  Duration latency(ServerId from, ServerId to);
+
+  Weather weather;
+  // Sees each packet as it arrives, and may change it. May be unset.
+  std::function<void(ServerId from, ServerId to, Lane, Packet&)> tap;
+
+ private:
+  struct Site {
+    std::string lab;
+    std::string address;
+    Port* port = nullptr;
+    bool refusing = false;
+  };
+
+  void arrive(ServerId from, ServerId to, Lane lane, Packet packet);
+  void hint_hangup(ServerId gone, ServerId to);
+
+  Timeline& timeline_;
+  Duration between_labs_;
+  std::map<ServerId, Site> sites_;
+  std::map<uint64_t, Cut> cuts_;
+  uint64_t next_handle_ = 0;
+};
+
+}  // namespace driftwell::sim

@@ -1,0 +1,287 @@
+#include "tests/sim/faults.h"
+
+namespace driftwell::sim {
+namespace {
+
+HostSet ids_of(const std::vector<Host*>& group) {
+  HostSet ids;
+  for (const Host* host : group) ids.insert(host->id);
+  return ids;
+}
+
+}  // namespace
+
+// Each seed leaves out about half of the kinds, so that the rest meet more often (swarm testing, Groce et al. 2012).
+Faults::Faults(World& world, Referee& referee) : world_(world), chance_(world.timeline.chance), referee_(referee) {
+  const std::vector<Kind> all{{"crash", &Faults::crash},
+                              {"power cut", &Faults::cut_power},
+                              {"power cut while writing", &Faults::cut_power_inside_a_job},
+                              {"pause", &Faults::pause},
+                              {"slow server", &Faults::slow_down},
+                              {"voter dies", &Faults::kill_voter},
+                              {"partition", &Faults::partition},
+                              {"one-way cut", &Faults::cut_one_way},
+                              {"flapping link", &Faults::flap_link},
+                              {"heavy loss", &Faults::squall},
+                              {"full or failing disk", &Faults::fill_disk},
+                              {"corrupt or missing file", &Faults::corrupt_disk},
+                              {"empty disks", &Faults::empty_disks},
+                              {"old disks", &Faults::old_disks},
+                              {"both holders destroyed", &Faults::destroy_both_holders},
+                              {"whole-pool outage", &Faults::outage}};
+  kinds_.push_back(chance_.among(all));
+  for (const Kind& kind : all) {
+    if (chance_.happens(0.4)) kinds_.push_back(kind);
+  }
+}
+
+void Faults::strike() {
+  for (const Host& host : world_.hosts) backups_[host.id].push_back(host.disk.durable());
+  const Kind kind = chance_.among(kinds_);
+  if (!(this->*kind.strike)()) return;
+  world_.timeline.count("fault", fmt::format("(fault) {}", kind.name));
+  referee_.note_fault();
+}
+
+void Faults::heal() {
+  world_.timeline.trace("everything heals");
+  healed_ = true;
+  world_.fabric.mend_all();
+  world_.fabric.weather = {};
+  for (Host* host : wanted()) {
+    host->set_disk_health(MemoryDisk::Health::good);
+    for (size_t queue = 0; queue < kQueues; ++queue) host->slow_down(static_cast<Queue>(queue), 1);
+    host->resume();
+    host->start();
+  }
+}
+
+HostSet Faults::amputate() {
+  const Group group = victims();
+  const HostSet gone = ids_of(group), rest = cut_off(group).to;
+  HostSet working;
+  std::set<std::string> machines;
+  for (const Host* host : wanted()) {
+    if (!rest.contains(host->id) || !referee_.is_member(*host)) continue;
+    working.insert(host->id);
+    machines.insert(host->server.machine());
+  }
+  if (!referee_.is_majority(working) || machines.size() < std::max(2U, world_.scenario.run.copies())) return {};
+
+  const uint64_t how = chance_.below(3);
+  for (Host* host : group) {
+    world_.timeline.trace("{}: is lost for good, in way {}", host->name(), how);
+    host->wanted = false;
+    if (how == 0) host->crash();
+    if (how == 1) host->cut_power();
+  }
+  if (how == 2) {
+    world_.fabric.cut({gone, rest});
+    world_.fabric.cut({rest, gone});
+  }
+  world_.timeline.count("fault", group.size() > 1 ? "(fault) a lab lost for good" : "(fault) a server lost for good");
+  referee_.note_fault();
+  return gone;
+}
+
+Faults::Group Faults::wanted() const {
+  Group group;
+  for (Host& host : world_.hosts) {
+    if (host.wanted) group.push_back(&host);
+  }
+  return group;
+}
+
+Host& Faults::victim() {
+  const Group group = wanted();
+  Host& host = *chance_.among(group);
+  if (!host.up() || chance_.happens(0.7)) return host;
+  for (Host* leader : group) {
+    if (leader->id == host.view()->leader) return *leader;
+  }
+  return host;
+}
+
+Faults::Group Faults::lab_of(const Host& host) const {
+  Group group = wanted();
+  std::erase_if(group, [&](const Host* other) { return other->server.lab() != host.server.lab(); });
+  return group;
+}
+
+Faults::Group Faults::victims() { return chance_.happens(0.3) ? lab_of(victim()) : Group{&victim()}; }
+
+Fabric::Cut Faults::cut_off(const Group& group) const {
+  Fabric::Cut cut{ids_of(group), {}};
+  for (const Host& host : world_.hosts) {
+    if (!cut.from.contains(host.id)) cut.to.insert(host.id);
+  }
+  return cut;
+}
+
+void Faults::later(Duration delay, Task task) {
+  world_.timeline.after(delay, [this, task = std::move(task)] { healed_ ? void() : task(); });
+}
+
+void Faults::restart_later(Host& host) {
+  later(spell(), [&host] { host.wanted ? host.start() : void(); });
+}
+
+bool Faults::crash() {
+  for (Host* host : victims()) {
+    host->crash();
+    restart_later(*host);
+  }
+  return true;
+}
+
+bool Faults::cut_power() {
+  for (Host* host : victims()) {
+    host->cut_power();
+    restart_later(*host);
+  }
+  return true;
+}
+
+bool Faults::cut_power_inside_a_job() {
+  Host& host = victim();
+  host.cut_power_after(chance_.below(8));
+  later(1s, [this, &host] { restart_later(host); });
+  return host.up();
+}
+
+bool Faults::pause() {
+  for (Host* host : victims()) {
+    world_.timeline.trace("{}: is paused", host->name());
+    host->pause();
+    later(spell(), [this, host] {
+      world_.timeline.trace("{}: wakes", host->name());
+      host->resume();
+    });
+  }
+  return true;
+}
+
+bool Faults::slow_down() {
+  Host& host = victim();
+  const auto queue = static_cast<Queue>(chance_.below(kQueues));
+  world_.timeline.trace("{}: queue {} is slow", host.name(), static_cast<int>(queue));
+  host.slow_down(queue, chance_.among({10, 40}));
+  later(spell(), [&host, queue] { host.slow_down(queue, 1); });
+  return true;
+}
+
+bool Faults::kill_voter() {
+  for (Host* host : victims()) host->kill_voters();
+  return true;
+}
+
+void Faults::cut_both_ways(const Fabric::Cut& cut, Duration length) {
+  world_.timeline.trace("{:x} and {:x} are cut apart for {:.2f} s", fmt::join(cut.from, ","), fmt::join(cut.to, ","), seconds(length));
+  for (const uint64_t handle : {world_.fabric.cut(cut), world_.fabric.cut({cut.to, cut.from})}) {
+    later(length, [this, handle] { world_.fabric.mend(handle); });
+  }
+}
+
+bool Faults::partition() {
+  Group side = victims();
+  if (chance_.happens(0.5)) {
+    for (Host* host : wanted()) {
+      if (chance_.happens(0.3)) side.push_back(host);
+    }
+  }
+  cut_both_ways(cut_off(side), spell() + 1s);
+  return true;
+}
+
+bool Faults::cut_one_way() {
+  Fabric::Cut cut = cut_off(victims());
+  if (chance_.happens(0.5)) cut.to = {victim().id};
+  if (chance_.happens(0.5)) std::swap(cut.from, cut.to);
+  world_.timeline.trace("{:x} cannot reach {:x}", fmt::join(cut.from, ","), fmt::join(cut.to, ","));
+  later(spell() + 1s, [this, handle = world_.fabric.cut(cut)] { world_.fabric.mend(handle); });
+  return true;
+}
+
+bool Faults::flap_link() {
+  const Fabric::Cut cut = chance_.happens(0.5) ? cut_off({&victim()}) : Fabric::Cut{{victim().id}, {victim().id}};
+  const Duration period = chance_.between(200ms, 2500ms);
+  for (int flap = 0; flap < 5; ++flap) later(flap * period, [this, cut, period] { cut_both_ways(cut, period / 2); });
+  return true;
+}
+
+bool Faults::squall() {
+  world_.fabric.weather = {.lost = 0.25, .repeated = 0.2, .late = 0.2};
+  later(spell(), [this] { world_.fabric.weather = world_.scenario.weather; });
+  return true;
+}
+
+bool Faults::fill_disk() {
+  Host& host = victim();
+  world_.timeline.trace("{}: its disk fills or fails", host.name());
+  host.set_disk_health(chance_.among({MemoryDisk::Health::full, MemoryDisk::Health::failing}));
+  later(spell(), [this, &host] {
+    host.set_disk_health(MemoryDisk::Health::good);
+    restart_later(host);
+  });
+  return true;
+}
+
+bool Faults::damage(const Group& group, bool in_secret) {
+  if (!world_.scenario.reckless && !referee_.may_damage(ids_of(group), in_secret)) return false;
+  referee_.note_damage(ids_of(group), in_secret);
+  return true;
+}
+
+// A damaged tail of the journal looks like a write that never finished, so this counts as an old disk.
+bool Faults::corrupt_disk() {
+  Host& host = victim();
+  if (!damage({&host}, true)) return false;
+  for (uint64_t files = chance_.between(1, 4); files > 0; --files) {
+    const auto file = chance_.happens(0.7) ? host.disk.corrupt(chance_.bits()) : host.disk.lose_file(chance_.bits());
+    world_.timeline.trace("{}: {} is damaged", host.name(), file.value_or("nothing"));
+  }
+  // Only a restart reads the journal again.
+  world_.timeline.after(spell(), [&host] {
+    host.crash();
+    if (host.wanted) host.start();
+  });
+  return true;
+}
+
+bool Faults::replace_disks(const Group& group, bool with_old) {
+  if (!damage(group, with_old)) return false;
+  const size_t backup = chance_.below(backups_.begin()->second.size());
+  for (Host* host : group) {
+    host->cut_power();
+    world_.timeline.trace("{}: gets {} disk", host->name(), with_old ? fmt::format("backup {} as its", backup) : "an empty");
+    host->disk = with_old ? backups_.at(host->id)[backup] : MemoryDisk();
+    restart_later(*host);
+  }
+  return true;
+}
+
+bool Faults::empty_disks() { return replace_disks(victims(), false); }
+
+bool Faults::old_disks() { return replace_disks(victims(), true); }
+
+bool Faults::destroy_both_holders() {
+  const std::shared_ptr<const PoolView> view = victim().view();
+  if (!view || view->plan->slices.empty()) return false;
+  const SlicePlan& slice = chance_.among(view->plan->slices);
+  Group holders = wanted();
+  std::erase_if(holders, [&](const Host* host) { return !holds(slice, host->id); });
+  return replace_disks(holders, false);
+}
+
+bool Faults::outage() {
+  if (chance_.happens(0.7) && replace_disks(lab_of(victim()), true)) {
+    world_.timeline.count("fault", "(fault) whole-pool outage with a lab's disks old");
+  }
+  for (Host* host : wanted()) {
+    host->cut_power();
+    restart_later(*host);
+  }
+  return true;
+}
+
+}  // namespace driftwell::sim

@@ -1,0 +1,64 @@
+// Everything that goes wrong. Each fault ends by itself after a while, and faults overlap freely.
+#pragma once
+
+#include "tests/sim/referee.h"
+
+namespace driftwell::sim {
+
+class Faults {
+ public:
+  Faults(World& world, Referee& referee);
+
+  // One fault, of the kinds that this seed allows.
+  void strike();
+  // Ends every fault, and starts every server that is wanted.
+  void heal();
+  // Takes one server or one lab away for good, if the rest are bound to go on without it. Returns who is gone.
+  HostSet amputate();
+
+ private:
+  using Group = std::vector<Host*>;
+  struct Kind {
+    const char* name;
+    bool (Faults::*strike)();  // Returns whether it could.
+  };
+
+  bool crash();
+  bool cut_power();
+  bool cut_power_inside_a_job();
+  bool pause();
+  bool slow_down();
+  bool kill_voter();
+  bool partition();
+  bool cut_one_way();
+  bool flap_link();
+  bool squall();
+  bool fill_disk();
+  bool corrupt_disk();
+  bool empty_disks();
+  bool old_disks();
+  bool destroy_both_holders();
+  bool outage();
+
+  Group wanted() const;
+  Host& victim();
+  Group lab_of(const Host& host) const;
+  Group victims();
+  Fabric::Cut cut_off(const Group& group) const;
+  void cut_both_ways(const Fabric::Cut& cut, Duration length);
+  bool damage(const Group& group, bool in_secret);
+  bool replace_disks(const Group& group, bool with_old);
+  Duration spell() { return chance_.skewed(20ms, 10s); }
+  // Runs `task` later, unless everything has been healed by then.
+  void later(Duration delay, Task task);
+  void restart_later(Host& host);
+
+  World& world_;
+  Chance& chance_;
+  Referee& referee_;
+  std::vector<Kind> kinds_;
+  std::map<ServerId, std::vector<MemoryDisk>> backups_;
+  bool healed_ = false;
+};
+
+}  // namespace driftwell::sim

@@ -1,0 +1,120 @@
+#include "tests/sim/host.h"
+
+namespace driftwell::sim {
+
+World::World(uint64_t seed, const Options& options)
+    : timeline(seed, options.trace),
+      scenario(timeline.chance, options),
+      fabric(timeline, scenario.between_labs),
+      councils(timeline, fabric) {
+  for (const pb::Server& server : scenario.servers) hosts.emplace_back(*this, server);
+}
+
+World::~World() = default;
+
+Host::Process::Process(World& world, Host& host)
+    : runtime(world.timeline, world.scenario.job_time, [&host] { host.check_fuse(); }),
+      port(world.fabric, host.id, runtime),
+      seat(world.councils, host.id, runtime),
+      store(host.disk, world.scenario.store) {}
+
+Host::Host(World& world, const pb::Server& description) : server(description), id(server_id(name())), world_(world) {
+  world_.fabric.place(id, server.lab(), server.address());
+}
+
+NodeConfig Host::config() {
+  constexpr size_t kMostSeeds = 16;
+  Timeline& timeline = world_.timeline;
+  NodeConfig config{.self = server, .pool = kPoolId, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
+  for (const pb::Server& other : world_.scenario.servers) {
+    if (other.name() != name() && config.seeds.size() < kMostSeeds) config.seeds.push_back(other);
+  }
+  config.on_view = [this](const std::shared_ptr<const PoolView>& view) { world_.on_view(*this, *view); };
+  config.on_event = [this, &timeline](const char* event) { timeline.count(name(), event); };
+  config.on_dismissed = [this, &timeline, start = starts_](bool refused, const std::string& why) {
+    timeline.count(name(), refused ? "(sim) exits, refused" : "(sim) exits, dismissed");
+    timeline.trace("{}: because {}", name(), why);
+    if (removed) wanted = false;
+    timeline.after({}, [this, start] { start == starts_ ? crash() : void(); });
+    timeline.after(timeline.chance.between(1s, 5s), [this] { wanted ? this->start() : void(); });
+  };
+  return config;
+}
+
+void Host::start() {
+  if (up()) return;
+  ++starts_;
+  world_.timeline.trace("{}: starts", name());
+  world_.fabric.set_refusing(id, false);
+  try {
+    disk.restart();
+    process_ = std::make_unique<Process>(world_, *this);
+  } catch (const DiskError&) {
+    return world_.timeline.count(name(), "(sim) cannot start on its disk");
+  }
+  world_.on_start(*this);
+  Process& process = *process_;
+  process.node = std::make_unique<Node>(Environment{process.runtime, process.runtime, process.port, process.seat, disk, process.store}, config());
+}
+
+void Host::crash() {
+  if (!up()) return;
+  world_.timeline.trace("{}: ends", name());
+  process_.reset();
+  world_.fabric.set_refusing(id, true);
+  if (fuse_lit_) set_disk_health(MemoryDisk::Health::good);
+}
+
+void Host::cut_power() {
+  world_.timeline.trace("{}: loses power", name());
+  process_.reset();
+  world_.fabric.set_refusing(id, false);
+  if (fuse_lit_) set_disk_health(MemoryDisk::Health::good);
+  disk.power_cut(world_.timeline.chance.bits());
+}
+
+void Host::cut_power_after(uint64_t operations) {
+  if (!up()) return;
+  disk.fail_after(operations);
+  fuse_lit_ = true;
+}
+
+void Host::check_fuse() {
+  if (!fuse_lit_) return;
+  try {
+    disk.list();
+  } catch (const DiskError&) {
+    process_->runtime.pause();
+    world_.timeline.count(name(), "(sim) power cut inside a job");
+    world_.timeline.after({}, [this] { cut_power(); });
+  }
+}
+
+void Host::set_disk_health(MemoryDisk::Health health) {
+  fuse_lit_ = false;
+  disk.set_health(health);
+}
+
+void Host::pause() {
+  if (up()) process_->runtime.pause();
+}
+
+void Host::resume() {
+  if (up()) process_->runtime.resume();
+}
+
+void Host::slow_down(Queue queue, int factor) {
+  if (up()) process_->runtime.slow_down(queue, factor);
+}
+
+void Host::kill_voters() {
+  if (up()) process_->seat.kill_voters();
+}
+
+void Host::command(const pb::Command& command, std::function<void(pb::Reply)> done) {
+  if (!up()) return;
+  world_.timeline.trace("{}: is asked to {}", name(), command.has_submit() ? "submit" : command.ShortDebugString());
+  process_->runtime.after({}, [node = process_->node.get(), command, done = std::move(done)] { node->command(command, done); });
+}
+
+}  // namespace driftwell::sim

@@ -1,0 +1,84 @@
+// One simulated server: a disk that lasts, and a process, running the product's Node and Store, that comes and goes.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "env/memory_disk.h"
+#include "tests/sim/councils.h"
+#include "tests/sim/scenario.h"
+
+namespace driftwell::sim {
+
+constexpr uint64_t kPoolId = 0x51e;
+
+class Host;
+
+// All that the hosts share.
+struct World {
+  World(uint64_t seed, const Options& options);
+  ~World();
+
+  Timeline timeline;
+  const Scenario scenario;
+  Fabric fabric;
+  Councils councils;
+  std::deque<Host> hosts;
+
+  std::function<void(Host&)> on_start;
+  std::function<void(Host&, const PoolView&)> on_view;
+};
+
+class Host {
+ public:
+  Host(World& world, const pb::Server& description);
+
+  const std::string& name() const { return server.name(); }
+  bool up() const { return process_ != nullptr; }
+  bool responsive() const { return up() && !process_->runtime.paused(); }
+  // Null while it is down.
+  std::shared_ptr<const PoolView> view() const { return up() ? process_->node->view() : nullptr; }
+
+  // Each of these does nothing if it makes no sense just now.
+  void start();
+  void crash();
+  void cut_power();
+  // Cuts the power in the middle of some job, once the disk has done this many more operations.
+  void cut_power_after(uint64_t operations);
+  void pause();
+  void resume();
+  void slow_down(Queue queue, int factor);
+  void kill_voters();
+  void command(const pb::Command& command, std::function<void(pb::Reply)> done);
+
+  // Also calls off a power cut that has not come yet.
+  void set_disk_health(MemoryDisk::Health health);
+
+  const pb::Server server;
+  const ServerId id;
+  MemoryDisk disk;
+  bool wanted = false;  // Its owner starts it again whenever it stops,
+  bool removed = false;  // until the pool dismisses it for good.
+
+ private:
+  struct Process {
+    Process(World& world, Host& host);
+    ~Process() { runtime.halt(); }
+
+    Runtime runtime;
+    Fabric::Port port;
+    Councils::Seat seat;
+    Store store;
+    std::unique_ptr<Node> node;
+  };
+
+  NodeConfig config();
+  void check_fuse();
+
+  World& world_;
+  std::unique_ptr<Process> process_;
+  uint64_t starts_ = 0;
+  bool fuse_lit_ = false;
+};
+
+}  // namespace driftwell::sim

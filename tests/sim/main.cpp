@@ -1,0 +1,47 @@
+// The deterministic simulator. docs/simulator.md explains it.
+#include <google/protobuf/stubs/logging.h>
+#include <spdlog/spdlog.h>
+#include <tbb/global_control.h>
+
+#include <CLI/CLI.hpp>
+#include <cinttypes>
+#include <thread>
+
+#include "tests/sim/campaign.h"
+
+int main(int argc, char** argv) {
+  using namespace driftwell::sim;
+  CLI::App app("Runs Driftwell's protocol and storage through simulated faults, and checks its promises.");
+  Options options;
+  Campaign campaign{.jobs = std::thread::hardware_concurrency()};
+  std::optional<uint64_t> seed;
+  std::string seeds = "1..2000";
+  app.add_option("--seed", seed, "Run one seed, in this process");
+  app.add_option("--seeds", seeds, "Run the seeds FIRST..LAST")->capture_default_str();
+  app.add_option("--jobs", campaign.jobs, "How many seeds to run at once")->check(CLI::PositiveNumber);
+  app.add_option("--most-failures", campaign.most_failures, "Stop after so many");
+  app.add_flag("--twice", campaign.twice, "Check that each seed repeats itself exactly");
+  app.add_flag("--trace", options.trace, "Print all that happens");
+  app.add_option("--servers", options.servers, "The size of the pool")->check(CLI::Range(2, 10000));
+  app.add_option("--particles", options.particles, "The size of the run")->check(CLI::PositiveNumber);
+  app.add_flag("--calm", options.calm, "No faults: count peers and messages");
+  app.add_flag("--garbled", options.garbled, "Alter packets, and check only that nothing crashes");
+  CLI11_PARSE(app, argc, argv);
+
+  const tbb::global_control one_thread(tbb::global_control::max_allowed_parallelism, 1);
+  const google::protobuf::LogSilencer no_complaints_of_bad_text;
+  spdlog::set_pattern("           %v");
+  spdlog::set_level(options.trace ? spdlog::level::debug : spdlog::level::off);
+
+  if (seed) {
+    std::setvbuf(stdout, nullptr, _IOLBF, 0);
+    const Outcome outcome = simulate(*seed, options);
+    fmt::print("seed {}, fingerprint {:016x}: {}\n", *seed, outcome.fingerprint, outcome.violation.empty() ? "passed" : outcome.violation);
+    return outcome.violation.empty() ? 0 : 1;
+  }
+  if (std::sscanf(seeds.c_str(), "%" SCNu64 "..%" SCNu64, &campaign.first_seed, &campaign.last_seed) != 2) {
+    fmt::print(stderr, "--seeds takes FIRST..LAST\n");
+    return 2;
+  }
+  return run_campaign(campaign, options) == 0 ? 0 : 1;
+}

@@ -1,0 +1,40 @@
+// The people who use the pool: they submit the run, pause it, pin steps, and add, drain and remove servers. Like real
+// ones they talk to any server, and repeat what must get done.
+#pragma once
+
+#include "tests/sim/referee.h"
+
+namespace driftwell::sim {
+
+class Operator {
+ public:
+  Operator(World& world, Referee& referee) : world_(world), chance_(world.timeline.chance), referee_(referee) {}
+
+  // Writes the first disks, starts the servers, and sees to it that the run is submitted.
+  void found_pool();
+  // One command, or one new server.
+  void meddle();
+  // Whether the pool has done all that was asked of it, and the run should be advancing. Asks again where it has not.
+  bool satisfied();
+  // Each note that the pool confirmed must be in this charter.
+  void check_notes(const pb::Charter& charter) const;
+
+ private:
+  void store_initial_conditions();
+  void ask(const pb::Command& command, Task on_done = [] {});
+  void insist_on_run();
+  void pin();
+  void leave_note();
+  void set_state(pb::Run::State state);
+  void remove(Host& host);
+  void ask_removal(const Host& host);
+
+  World& world_;
+  Chance& chance_;
+  Referee& referee_;
+  Host* removed_ = nullptr;
+  uint64_t notes_left_ = 0;
+  std::set<std::string> confirmed_notes_;
+};
+
+}  // namespace driftwell::sim

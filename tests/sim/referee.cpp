@@ -1,0 +1,172 @@
+#include "tests/sim/referee.h"
+
+#include <algorithm>
+
+#include "store/wire.h"
+
+namespace driftwell::sim {
+namespace {
+
+constexpr double kShareInspected = 0.1;  // Of the steps in quiet times. Rebuilding every disk is most of the cost.
+constexpr double kFastestClock = 1.3;
+
+// While the membership changes, the servers both before and after the change.
+std::array<HostSet, 2> memberships(const pb::Charter& charter) {
+  std::array<HostSet, 2> sets;
+  for (const pb::Enrolment& member : charter.members()) {
+    if (member.standing() != pb::Enrolment::JOINING) sets[0].insert(server_id(member.server().name()));
+    if (member.standing() != pb::Enrolment::LEAVING) sets[1].insert(server_id(member.server().name()));
+  }
+  return sets;
+}
+
+size_t overlap(const HostSet& some, const HostSet& others) {
+  return std::count_if(some.begin(), some.end(), [&](ServerId id) { return others.contains(id); });
+}
+
+bool has_majority(const pb::Charter& charter, const HostSet& servers) {
+  const auto sets = memberships(charter);
+  return std::all_of(sets.begin(), sets.end(), [&](const HostSet& set) { return 2 * overlap(servers, set) > set.size(); });
+}
+
+}  // namespace
+
+Referee::Referee(World& world, const Options& options)
+    : world_(world), inspect_disks_(!options.calm), reference_(world.scenario.physics, world.scenario.initial) {
+  world_.on_start = [this](Host& host) {
+    seen_[host.id] = {.owed = shown()};
+    if (damaged_.contains(host.id)) damaged_.at(host.id).restarted = true;
+  };
+  world_.on_view = [this](Host& host, const PoolView& view) { observe(host, view); };
+}
+
+bool Referee::is_member(const Host& host) const {
+  const auto sets = memberships(*charter_);
+  return sets[0].contains(host.id) || sets[1].contains(host.id);
+}
+
+bool Referee::is_majority(const HostSet& servers) const { return has_majority(*charter_, servers); }
+
+void Referee::observe(Host& host, const PoolView& view) {
+  const auto edition = [](const pb::Charter& charter) { return std::pair(charter.epoch(), charter.revision()); };
+  if (edition(*view.charter) > edition(*charter_)) charter_ = view.charter;
+  Seen& seen = seen_.at(host.id);
+  const uint64_t end = view.history.end().value;
+  require(view.caught_up || end == 0, "{} shows steps before it has caught up", host.name());
+  for (const pb::Commit* commit : view.history.since({seen.end})) check_commit(host, *commit);
+
+  if (promises_apply_) {
+    require(end >= seen.end, "{} went back from {} steps to {}", host.name(), seen.end, end);
+    require(!view.caught_up || end >= seen.owed, "{} answers with {} steps, but {} were shown before it started", host.name(), end, seen.owed);
+    require(view.charter->run().state() != pb::Run::FAILED, "the run failed: {}", view.charter->run().failure());
+    for (const pb::Enrolment& member : view.charter->members()) {
+      require(member.barred().empty(), "{} is barred, though honest: {}", member.server().name(), member.barred());
+    }
+  }
+  seen.end = end;
+  seen.caught_up = view.caught_up;
+  if (end <= shown()) return;
+  world_.timeline.count(host.name(), "(sim) a newer step is shown");
+  world_.timeline.trace("{}: shows step {} of epoch {}", host.name(), end - 1, view.history.newest().epoch());
+  first_shown_.resize(end, world_.timeline.now());
+  if (promises_apply_ && inspect_disks_) check_first_showing(view);
+}
+
+// Promises 1 and 4: the same particles, with the same bits, as one process gets.
+void Referee::check_commit(const Host& host, const pb::Commit& commit) {
+  const Reference::Result expected = reference_.at(commit.step());
+  require(from_wire(commit.tally()) == expected.tally, "{} shows step {} with {} particles and a wrong digest", host.name(), commit.step(), commit.tally().count());
+  require(commit.kinetic() == expected.conserved.kinetic && commit.potential() == expected.conserved.potential,
+          "{} shows step {} with wrong energies", host.name(), commit.step());
+}
+
+// Promises 2, 3 and 5: a step that anyone sees is on two machines' disks, and in a majority's journals.
+void Referee::check_first_showing(const PoolView& view) {
+  const pb::Commit& commit = view.history.newest();
+  if (std::exchange(last_epoch_, commit.epoch()) != commit.epoch()) note_fault();
+  if (close_looks_ == 0 && damaged_.empty() && !world_.timeline.chance.happens(kShareInspected)) return;
+  close_looks_ = std::max(0, close_looks_ - 1);
+  world_.timeline.count("referee", "(sim) disks inspected");
+
+  Autopsy autopsy(world_);
+  const Step step{commit.step()};
+  const size_t copies = autopsy.copies(step, from_wire(commit.tally()));
+  require(copies + machines_of(damaged()).size() >= 2, "step {} is shown with {} durable copies", step.value, copies);
+  HostSet witnesses = autopsy.witnesses(step);
+  witnesses.merge(damaged());
+  require(has_majority(*view.charter, witnesses), "step {} is shown, but only {} of {} servers have stored its commit", step.value, witnesses.size(), view.charter->members_size());
+  check_kept_steps(autopsy);
+  if (copies >= 2) forget_repaired();
+}
+
+// The oldest step that is still owed to readers, and the pinned ones.
+void Referee::check_kept_steps(Autopsy& autopsy) {
+  if (!damaged_.empty()) return;
+  const Instant now = world_.timeline.now();
+  const Instant since = now - std::chrono::duration_cast<Duration>(world_.scenario.timing.retention / kFastestClock);
+  const uint64_t oldest = std::lower_bound(first_shown_.begin(), first_shown_.end(), since) - first_shown_.begin();
+  std::set<Step> owed{{std::max(oldest, intact_from_)}};
+  for (const auto& [step, until] : pins_) {
+    if (now < until) owed.insert(step);
+  }
+  for (const Step step : owed) {
+    if (step.value < intact_from_ || step.value >= shown()) continue;
+    require(autopsy.copies(step, reference_.at(step.value).tally) > 0, "step {} should be kept, and is gone", step.value);
+  }
+}
+
+void Referee::forget_repaired() {
+  std::erase_if(damaged_, [&](const auto& entry) {
+    return entry.second.restarted && seen_.at(entry.first).caught_up && shown() > entry.second.shown + kStepsInFlight;
+  });
+}
+
+HostSet Referee::damaged() const {
+  HostSet servers;
+  for (const auto& entry : damaged_) servers.insert(entry.first);
+  return servers;
+}
+
+std::set<std::string> Referee::machines_of(const HostSet& servers) const {
+  std::set<std::string> machines;
+  for (const Host& host : world_.hosts) {
+    if (servers.contains(host.id)) machines.insert(host.server.machine());
+  }
+  return machines;
+}
+
+bool Referee::may_damage(const HostSet& servers, bool in_secret) {
+  if (shown() == 0 || (leaving_ && is_member(*leaving_))) return false;
+  HostSet all = damaged();
+  all.insert(servers.begin(), servers.end());
+
+  // Every majority must keep a whole journal.
+  for (const HostSet& members : memberships(*charter_)) {
+    if (2 * overlap(all, members) > members.size()) return false;
+  }
+  std::set<std::string> labs, labs_in_secret;
+  for (const Host& host : world_.hosts) {
+    if (all.contains(host.id)) labs.insert(host.server.lab());
+    const bool was_in_secret = damaged_.contains(host.id) && damaged_.at(host.id).in_secret;
+    if (was_in_secret || (in_secret && servers.contains(host.id))) labs_in_secret.insert(host.server.lab());
+  }
+  if (!labs_in_secret.empty() && labs.size() > 1) return false;
+
+  // The members' other disks must hold the newest step, or else the anchors from which it can be computed again.
+  const bool one_machine = machines_of(all).size() == 1;
+  for (const Host& host : world_.hosts) {
+    if (!is_member(host) || !host.wanted) all.insert(host.id);
+  }
+  Autopsy rest(world_, all);
+  const auto survives = [&](uint64_t step) { return rest.copies({step}, reference_.at(step).tally) > 0; };
+  if (one_machine) return survives(shown() - 1);
+  return charter_->has_anchor() && survives(charter_->anchor()) && (!charter_->has_next_anchor() || survives(charter_->next_anchor()));
+}
+
+void Referee::note_damage(const HostSet& servers, bool in_secret) {
+  promises_apply_ = promises_apply_ && may_damage(servers, in_secret);
+  for (const ServerId id : servers) damaged_[id] = {shown(), in_secret || (damaged_.contains(id) && damaged_.at(id).in_secret)};
+  intact_from_ = shown() + kStepsInFlight;
+}
+
+}  // namespace driftwell::sim

@@ -1,0 +1,74 @@
+// Checks the promises against all that any server shows, and keeps the faults within what the promises cover. It
+// shares no rule with the product: majorities and copies are counted here afresh.
+#pragma once
+
+#include <map>
+
+#include "tests/sim/autopsy.h"
+#include "tests/sim/reference.h"
+
+namespace driftwell::sim {
+
+class Referee {
+ public:
+  Referee(World& world, const Options& options);
+
+  // The first step that no server has shown yet.
+  uint64_t shown() const { return first_shown_.size(); }
+  // The newest that any server has known.
+  const pb::Charter& charter() const { return *charter_; }
+  bool is_member(const Host& host) const;
+  bool is_majority(const HostSet& servers) const;
+
+  // Whether the promises would still hold if these disks lost data. `in_secret`: their servers could not tell.
+  bool may_damage(const HostSet& servers, bool in_secret);
+  void note_damage(const HostSet& servers, bool in_secret);
+  bool all_repaired() const { return damaged_.empty(); }
+  // False once more was damaged than the promises cover. No server may show a wrong step even then.
+  bool promises_apply() const { return promises_apply_; }
+
+  // Something was done to the pool, so the next steps deserve a close look.
+  void note_fault() { close_looks_ = 2; }
+  // Its disk may leave with it at any moment.
+  void note_removal(const Host& host) { leaving_ = &host; }
+  void note_pin(Step step, Instant until) { pins_[step] = std::max(pins_[step], until); }
+
+ private:
+  // More than can be stored and not yet shown.
+  static constexpr uint64_t kStepsInFlight = 6;
+
+  struct Seen {
+    uint64_t owed = 0;  // What had been shown when the process started.
+    uint64_t end = 0;
+    bool caught_up = false;
+  };
+  struct Damage {
+    uint64_t shown;
+    bool in_secret;
+    bool restarted = false;
+  };
+
+  void observe(Host& host, const PoolView& view);
+  void check_commit(const Host& host, const pb::Commit& commit);
+  void check_first_showing(const PoolView& view);
+  void check_kept_steps(Autopsy& autopsy);
+  void forget_repaired();
+  std::set<std::string> machines_of(const HostSet& servers) const;
+  HostSet damaged() const;
+
+  World& world_;
+  bool inspect_disks_;
+  Reference reference_;
+  std::shared_ptr<const pb::Charter> charter_ = std::make_shared<pb::Charter>();
+  std::vector<Instant> first_shown_;  // Of each step.
+  std::map<ServerId, Seen> seen_;
+  std::map<ServerId, Damage> damaged_;
+  std::map<Step, Instant> pins_;
+  uint64_t intact_from_ = 0;  // No copy of this or a later step has been destroyed.
+  const Host* leaving_ = nullptr;
+  uint64_t last_epoch_ = 0;
+  int close_looks_ = 0;
+  bool promises_apply_ = true;
+};
+
+}  // namespace driftwell::sim

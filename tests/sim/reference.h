@@ -1,0 +1,36 @@
+// The run as one process computes it, with no cluster and no faults.
+#pragma once
+
+#include <vector>
+
+#include "dynamics/leapfrog.h"
+
+namespace driftwell::sim {
+
+class Reference {
+ public:
+  struct Result {
+    Tally tally;
+    Conserved conserved;
+  };
+
+  Reference(const Physics& physics, const Particles& initial)
+      : physics_(physics), stepper_(physics, initial), results_{{tally(initial), {}}} {}
+
+  Result at(uint64_t step) {
+    while (results_.size() <= step) {
+      stepper_.depart(Cuts({Key{}}), 0);
+      const auto finished = stepper_.finish(compute_forces(physics_, stepper_.particles()));
+      stepper_.forget(0);
+      results_.push_back({finished.tally, finished.diagnostics.result(physics_)});
+    }
+    return results_[step];
+  }
+
+ private:
+  Physics physics_;
+  SliceStepper stepper_;
+  std::vector<Result> results_;
+};
+
+}  // namespace driftwell::sim

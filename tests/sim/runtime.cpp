@@ -1,0 +1,56 @@
+#include "tests/sim/runtime.h"
+
+namespace driftwell::sim {
+
+Runtime::Runtime(Timeline& timeline, Duration job_time, Task after_job)
+    : timeline_(timeline),
+      job_time_(job_time),
+      after_job_(std::move(after_job)),
+      offset_(timeline.chance.between(1h, 1000h)),
+      rate_(timeline.chance.among({1.0, 1.0, 0.97, 1.03, 0.8, 1.25})) {
+  slowness_.fill(1);
+}
+
+Instant Runtime::now() const { return offset_ + std::chrono::duration_cast<Duration>(timeline_.now() * rate_); }
+
+void Runtime::after(Duration delay, Task task) {
+  // Rounded up, so that the task never finds its own clock early.
+  const Duration wait = delay > Duration{} ? std::chrono::ceil<Duration>(delay / rate_) + 1us : Duration{};
+  timeline_.after(wait, std::move(task), &actor_);
+}
+
+void Runtime::submit(Queue queue, Task job, Task done) {
+  const auto index = static_cast<size_t>(queue);
+  queues_[index].push_back({std::move(job), std::move(done)});
+  if (queues_[index].size() == 1) start_next(index);
+}
+
+void Runtime::halt() {
+  timeline_.drop(actor_);
+  for (auto& queue : queues_) queue.clear();
+}
+
+Duration Runtime::duration_of(size_t queue) {
+  const bool computes = queue == static_cast<size_t>(Queue::compute);
+  const Duration usual = computes ? timeline_.chance.between(job_time_ / 4, job_time_) : timeline_.chance.skewed(100us, 30ms);
+  return usual * slowness_[queue];
+}
+
+// A job has its whole effect at one moment of its time, so that the loop can run both before and after that.
+void Runtime::start_next(size_t queue) {
+  const Duration duration = duration_of(queue);
+  const Duration until_effect = timeline_.chance.between(Duration{}, duration);
+  const auto finish = [this, queue] {
+    after({}, std::move(queues_[queue].front().done));
+    queues_[queue].pop_front();
+    if (!queues_[queue].empty()) start_next(queue);
+  };
+  const auto take_effect = [this, queue, finish, rest = duration - until_effect] {
+    std::exchange(queues_[queue].front().work, {})();
+    timeline_.after(rest, finish, &actor_);
+    after_job_();
+  };
+  timeline_.after(until_effect, take_effect, &actor_);
+}
+
+}  // namespace driftwell::sim

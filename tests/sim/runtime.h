@@ -1,0 +1,48 @@
+// One process's clock and workers, in virtual time. Its clock has its own offset and rate, and its jobs take a while.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "tests/sim/timeline.h"
+
+namespace driftwell::sim {
+
+class Runtime final : public Clock, public Workers {
+ public:
+  // A compute job takes up to `job_time`. `after_job` runs straight after each job, before its `done`.
+  Runtime(Timeline& timeline, Duration job_time, Task after_job);
+  ~Runtime() override { halt(); }
+
+  Instant now() const override;
+  void after(Duration delay, Task task) override;
+  void submit(Queue queue, Task job, Task done) override;
+
+  void pause() { actor_.paused = true; }
+  void resume() { timeline_.resume(actor_); }
+  bool paused() const { return actor_.paused; }
+  // Drops all that is waiting to run.
+  void halt();
+  // Makes one queue's jobs, from now on, take this many times longer.
+  void slow_down(Queue queue, int factor) { slowness_[static_cast<size_t>(queue)] = factor; }
+
+ private:
+  struct Job {
+    Task work;
+    Task done;
+  };
+
+  void start_next(size_t queue);
+  Duration duration_of(size_t queue);
+
+  Timeline& timeline_;
+  Timeline::Actor actor_;
+  Duration job_time_;
+  Task after_job_;
+  Duration offset_;
+  double rate_;
+  std::array<std::deque<Job>, kQueues> queues_;  // The front of each is running.
+  std::array<int, kQueues> slowness_;
+};
+
+}  // namespace driftwell::sim

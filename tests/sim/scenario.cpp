@@ -1,0 +1,87 @@
+#include "tests/sim/scenario.h"
+
+#include "balance/balancer.h"
+#include "dynamics/model.h"
+#include "store/wire.h"
+#include "world/random_particles.h"
+
+namespace driftwell::sim {
+
+Scenario::Scenario(Chance& chance, const Options& options) {
+  choose_servers(chance, options);
+  choose_run(chance, options);
+  if (!options.calm) choose_hardships(chance);
+}
+
+void Scenario::choose_servers(Chance& chance, const Options& options) {
+  constexpr size_t kLabsOfALargePool = 40, kSpares = 2;
+  members = options.servers.value_or(chance.among({2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 8, 9, 12}));
+  const size_t labs = std::min(members, members > kLabsOfALargePool ? kLabsOfALargePool : chance.among<size_t>({1, 2, 3, 3, 3, 4, 5}));
+  const bool uneven = !options.calm && chance.happens(0.3), sharing = !options.calm && chance.happens(0.25);
+  for (size_t i = 0; i < members + (options.calm ? 0 : kSpares); ++i) {
+    pb::Server server;
+    server.set_name(fmt::format("s{}", i));
+    server.set_lab(fmt::format("lab{}", uneven ? chance.below(labs) : i % labs));
+    server.set_machine(fmt::format("m{}", i));
+    server.set_address(fmt::format("s{}:7400", i));
+    server.set_threads(1);
+    if (sharing && i >= 2 && chance.happens(0.4)) {
+      const pb::Server& neighbour = chance.among(servers);
+      server.set_lab(neighbour.lab());
+      server.set_machine(neighbour.machine());
+    }
+    servers.push_back(server);
+  }
+}
+
+void Scenario::choose_run(Chance& chance, const Options& options) {
+  const size_t count = options.particles.value_or(chance.among({3, 20, 40, 40, 90}));
+  if (options.calm || chance.happens(0.3)) {
+    const auto model = Model::parse(fmt::format("{}:n={},seed={}", options.calm ? "merger" : "collapse", count, chance.below(1000)));
+    physics = model->physics();
+    for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, initial);
+    run.set_model(model->name());
+  } else {
+    // A cloud that a particle crosses in some twenty steps, so that many change slice in each.
+    physics = {.softening = {0, 0.05, 0.1, 0.2}, .dt = 0.1, .G = 4};
+    physics.grid = {.position_unit = 0x1p-30, .velocity_unit = 0x1p-30};
+    initial = random_particles(count, chance.bits());
+    *run.mutable_initial() = to_wire(tally(initial));
+  }
+  run.set_id(chance.bits() | 1);
+  run.set_name("simulated");
+  *run.mutable_physics() = to_wire(physics);
+}
+
+void Scenario::choose_hardships(Chance& chance) {
+  founding = chance.among({Founding::with_run, Founding::with_run, Founding::then_submit, Founding::one_by_one});
+  // Particles are put on the disks before the start, and a server keeps them only for a run that its charter names.
+  if (run.model().empty()) founding = Founding::with_run;
+  run.set_balance_mode(static_cast<uint32_t>(chance.among({BalanceMode::adaptive, BalanceMode::scrambled, BalanceMode::scrambled, BalanceMode::fixed})));
+  run.set_copies(chance.among({0, 0, 0, 0, 3}));
+  run.set_keep_every(chance.among({0, 0, 5}));
+  run.set_audit_share(chance.among({0.0, 0.0, 0.5}));
+
+  timing.retention = chance.among<Duration>({1s, 3s, 45s});
+  timing.anchor_every_steps = chance.among({4, 12, 2000});
+  timing.wait_for_holders = chance.among<Duration>({2s, 5s});
+  timing.census_every = chance.among<Duration>({1s, 3s, 30s});
+  store.fold_steps = chance.among({2, 5, 12});
+  store.log_bytes = chance.among({8 << 10, 64 << 10, 64 << 20});
+
+  job_time = chance.among<Duration>({30ms, 80ms, 150ms});
+  between_labs = chance.among<Duration>({0ms, 2ms, 20ms});
+  weather = {chance.among({0.0, 0.0, 0.003, 0.03}), chance.among({0.0, 0.02}), chance.among({0.0, 0.0, 0.02})};
+  storm = chance.between(4s, 20s);
+  lull = chance.among<Duration>({1s, 3s, 6s});
+  reckless = chance.happens(0.04);
+}
+
+std::string Scenario::describe() const {
+  std::string text = fmt::format("{} members of", members);
+  for (const pb::Server& server : servers) text += fmt::format(" {}({:x},{},{})", server.name(), server_id(server.name()), server.lab(), server.machine());
+  return text + fmt::format("; founding {}, {} particles from '{}', balance mode {}, copies {}, {}% loss{}", static_cast<int>(founding),
+                            initial.size(), run.model(), run.balance_mode(), run.copies(), 100 * weather.lost, reckless ? ", reckless" : "");
+}
+
+}  // namespace driftwell::sim

@@ -1,0 +1,54 @@
+// What a seed decides before the simulation starts: the pool, the run, and how hard life will be.
+#pragma once
+
+#include <optional>
+
+#include "cluster/node.h"
+#include "tests/sim/fabric.h"
+
+namespace driftwell::sim {
+
+// Choices taken away from the seed.
+struct Options {
+  std::optional<size_t> servers;
+  std::optional<size_t> particles;
+  bool calm = false;     // No faults, and the product's own settings: for counting peers and messages.
+  bool garbled = false;  // Packets are altered, so no promise holds but that no server crashes.
+  bool trace = false;
+};
+
+struct Scenario {
+  enum class Founding {
+    with_run,   // Every disk starts with a charter that names all the servers and the run.
+    then_submit,  // The charter names the servers, and the run is submitted to the live pool.
+    one_by_one,  // One server founds the pool, and the others ask to join.
+  };
+
+  Scenario(Chance& chance, const Options& options);
+  std::string describe() const;
+
+  std::vector<pb::Server> servers;  // Those after the first `members` may join later.
+  size_t members;
+  Founding founding = Founding::with_run;
+
+  pb::Run run;
+  Physics physics;
+  Particles initial;
+
+  Timing timing;
+  Store::Options store;
+  Duration job_time = 40ms;
+  Duration between_labs = 1ms;
+  Weather weather;
+
+  Duration storm{};  // How long faults keep coming,
+  Duration lull{};   // and the longest wait between two.
+  bool reckless = false;  // Disks are damaged beyond what the promises cover.
+
+ private:
+  void choose_servers(Chance& chance, const Options& options);
+  void choose_run(Chance& chance, const Options& options);
+  void choose_hardships(Chance& chance);
+};
+
+}  // namespace driftwell::sim
