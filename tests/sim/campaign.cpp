@@ -43,7 +43,8 @@ struct Child {
   setrlimit(RLIMIT_CPU, &limit);
   setrlimit(RLIMIT_CORE, &no_core);
   Outcome outcome = simulate(child.seed, options);
-  if (campaign.twice && simulate(child.seed, options).fingerprint != outcome.fingerprint) outcome.violation = "it does not repeat";
+  if (campaign.twice && simulate(child.seed, options).fingerprint != outcome.fingerprint)
+    outcome.violation = "it does not repeat";
   const Bytes report = encode(outcome);
   _exit(write(child.report, report.data(), report.size()) == static_cast<ssize_t>(report.size()) ? 0 : 1);
 }

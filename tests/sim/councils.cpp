@@ -35,7 +35,8 @@ void Councils::Seat::kill_voters() {
 void Councils::Seat::read(uint64_t council, std::function<void(Outcome, Bytes)> done) {
   runtime_.after(councils_.round_trip(), [this, council, done] {
     if (councils_.has_quorum(council, *this)) {
-      runtime_.after(councils_.round_trip(), [done, value = councils_.registers_.at(council).value] { done(Outcome::done, value); });
+      runtime_.after(councils_.round_trip(),
+                     [done, value = councils_.registers_.at(council).value] { done(Outcome::done, value); });
     } else {
       runtime_.after(councils_.time_out(), [done] { done(Outcome::unavailable, {}); });
     }
@@ -45,7 +46,8 @@ void Councils::Seat::read(uint64_t council, std::function<void(Outcome, Bytes)> 
 void Councils::Seat::write(uint64_t council, Epoch epoch, Bytes value, std::function<void(Outcome)> done) {
   runtime_.after(councils_.round_trip(), [this, council, epoch, value = std::move(value), done] {
     Timeline& timeline = councils_.timeline_;
-    const bool answered = councils_.has_quorum(council, *this) && !timeline.chance.happens(councils_.fabric_.weather.lost);
+    const bool answered =
+        councils_.has_quorum(council, *this) && !timeline.chance.happens(councils_.fabric_.weather.lost);
     if (answered) {
       const Outcome outcome = councils_.store(council, epoch, value);
       return runtime_.after(councils_.round_trip(), [done, outcome] { done(outcome); });

@@ -29,7 +29,8 @@ void Fabric::Port::send(ServerId to, Lane lane, Packet packet) {
   if (!fabric_.passes(self_, to) || timeline.chance.happens(weather.lost)) return;
 
   const auto deliver_after = [&](Duration delay) {
-    timeline.after(delay, [&fabric = fabric_, from = self_, to, lane, packet] { fabric.arrive(from, to, lane, packet); });
+    timeline.after(delay,
+                   [&fabric = fabric_, from = self_, to, lane, packet] { fabric.arrive(from, to, lane, packet); });
   };
   if (timeline.chance.happens(weather.repeated)) deliver_after(timeline.chance.skewed(1ms, 5s));
   if (timeline.chance.happens(weather.late)) return deliver_after(timeline.chance.skewed(1ms, 3s));

@@ -176,7 +176,8 @@ bool Faults::kill_voter() {
 }
 
 void Faults::cut_both_ways(const Fabric::Cut& cut, Duration length) {
-  world_.timeline.trace("{:x} and {:x} are cut apart for {:.2f} s", fmt::join(cut.from, ","), fmt::join(cut.to, ","), seconds(length));
+  world_.timeline.trace("{:x} and {:x} are cut apart for {:.2f} s", fmt::join(cut.from, ","), fmt::join(cut.to, ","),
+                        seconds(length));
   for (const uint64_t handle : {world_.fabric.cut(cut), world_.fabric.cut({cut.to, cut.from})}) {
     later(length, [this, handle] { world_.fabric.mend(handle); });
   }
@@ -253,7 +254,8 @@ bool Faults::replace_disks(const Group& group, bool with_old) {
   const size_t backup = chance_.below(backups_.begin()->second.size());
   for (Host* host : group) {
     host->cut_power();
-    world_.timeline.trace("{}: gets {} disk", host->name(), with_old ? fmt::format("backup {} as its", backup) : "an empty");
+    world_.timeline.trace("{}: gets {} disk", host->name(),
+                          with_old ? fmt::format("backup {} as its", backup) : "an empty");
     host->disk = with_old ? backups_.at(host->id)[backup] : MemoryDisk();
     restart_later(*host);
   }

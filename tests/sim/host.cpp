@@ -54,7 +54,8 @@ void Host::start() {
   }
   world_.on_start(*this);
   Process& process = *process_;
-  process.node = std::make_unique<Node>(Environment{process.runtime, process.runtime, process.port, process.seat, disk, process.store}, config());
+  process.node = std::make_unique<Node>(
+      Environment{process.runtime, process.runtime, process.port, process.seat, disk, process.store}, config());
 }
 
 void Host::crash() {
@@ -114,7 +115,8 @@ void Host::kill_voters() {
 void Host::command(const pb::Command& command, std::function<void(pb::Reply)> done) {
   if (!up()) return;
   world_.timeline.trace("{}: is asked to {}", name(), command.has_submit() ? "submit" : command.ShortDebugString());
-  process_->runtime.after({}, [node = process_->node.get(), command, done = std::move(done)] { node->command(command, done); });
+  process_->runtime.after(
+      {}, [node = process_->node.get(), command, done = std::move(done)] { node->command(command, done); });
 }
 
 }  // namespace driftwell::sim

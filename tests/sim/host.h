@@ -57,7 +57,7 @@ class Host {
   const pb::Server server;
   const ServerId id;
   MemoryDisk disk;
-  bool wanted = false;  // Its owner starts it again whenever it stops,
+  bool wanted = false;   // Its owner starts it again whenever it stops,
   bool removed = false;  // until the pool dismisses it for good.
 
  private:

@@ -36,7 +36,8 @@ int main(int argc, char** argv) {
   if (seed) {
     std::setvbuf(stdout, nullptr, _IOLBF, 0);
     const Outcome outcome = simulate(*seed, options);
-    fmt::print("seed {}, fingerprint {:016x}: {}\n", *seed, outcome.fingerprint, outcome.violation.empty() ? "passed" : outcome.violation);
+    fmt::print("seed {}, fingerprint {:016x}: {}\n", *seed, outcome.fingerprint,
+               outcome.violation.empty() ? "passed" : outcome.violation);
     return outcome.violation.empty() ? 0 : 1;
   }
   if (std::sscanf(seeds.c_str(), "%" SCNu64 "..%" SCNu64, &campaign.first_seed, &campaign.last_seed) != 2) {

@@ -31,10 +31,13 @@ void Operator::store_initial_conditions() {
   }
   const Cuts cuts({starts.begin(), starts.end()});
   std::vector<Particles> slices(starts.size());
-  for (const auto stray : cuts.strays(scenario.initial, SIZE_MAX)) slices[stray.range].push_back(scenario.initial.get(stray.index));
+  for (const auto stray : cuts.strays(scenario.initial, SIZE_MAX))
+    slices[stray.range].push_back(scenario.initial.get(stray.index));
   for (SliceId slice = 0; slice < slices.size(); ++slice) {
-    const SliceInfo info{slice, {scenario.run.id(), {}, {}}, cuts.starts()[slice], tally(slices[slice]), bounds(slices[slice])};
-    Store(world_.hosts[slice % scenario.members].disk, scenario.store).write({{info, std::nullopt, share(pack(slices[slice]))}});
+    const SliceInfo info{
+        slice, {scenario.run.id(), {}, {}}, cuts.starts()[slice], tally(slices[slice]), bounds(slices[slice])};
+    Store(world_.hosts[slice % scenario.members].disk, scenario.store)
+        .write({{info, std::nullopt, share(pack(slices[slice]))}});
   }
 }
 
@@ -105,7 +108,8 @@ void Operator::leave_note() {
 }
 
 void Operator::check_notes(const pb::Charter& charter) const {
-  for (const std::string& key : confirmed_notes_) require(charter.notes().contains(key), "{} was confirmed, and is lost", key);
+  for (const std::string& key : confirmed_notes_)
+    require(charter.notes().contains(key), "{} was confirmed, and is lost", key);
 }
 
 void Operator::set_state(pb::Run::State state) {
@@ -120,7 +124,8 @@ void Operator::remove(Host& host) {
   for (const Host& other : world_.hosts) {
     if (&other != &host && referee_.is_member(other)) machines.insert(other.server.machine());
   }
-  if (removed_ || !referee_.is_member(host) || machines.size() < 3 || !referee_.all_repaired() || referee_.shown() == 0) return;
+  if (removed_ || !referee_.is_member(host) || machines.size() < 3 || !referee_.all_repaired() || referee_.shown() == 0)
+    return;
   world_.timeline.count(host.name(), "(operator) removes a server");
   removed_ = &host;
   host.removed = true;

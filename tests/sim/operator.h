@@ -21,7 +21,8 @@ class Operator {
 
  private:
   void store_initial_conditions();
-  void ask(const pb::Command& command, Task on_done = [] {});
+  void ask(
+      const pb::Command& command, Task on_done = [] {});
   void insist_on_run();
   void pin();
   void leave_note();

@@ -26,7 +26,8 @@ size_t overlap(const HostSet& some, const HostSet& others) {
 
 bool has_majority(const pb::Charter& charter, const HostSet& servers) {
   const auto sets = memberships(charter);
-  return std::all_of(sets.begin(), sets.end(), [&](const HostSet& set) { return 2 * overlap(servers, set) > set.size(); });
+  return std::all_of(sets.begin(), sets.end(),
+                     [&](const HostSet& set) { return 2 * overlap(servers, set) > set.size(); });
 }
 
 }  // namespace
@@ -57,7 +58,8 @@ void Referee::observe(Host& host, const PoolView& view) {
 
   if (promises_apply_) {
     require(end >= seen.end, "{} went back from {} steps to {}", host.name(), seen.end, end);
-    require(!view.caught_up || end >= seen.owed, "{} answers with {} steps, but {} were shown before it started", host.name(), end, seen.owed);
+    require(!view.caught_up || end >= seen.owed, "{} answers with {} steps, but {} were shown before it started",
+            host.name(), end, seen.owed);
     require(view.charter->run().state() != pb::Run::FAILED, "the run failed: {}", view.charter->run().failure());
     for (const pb::Enrolment& member : view.charter->members()) {
       require(member.barred().empty(), "{} is barred, though honest: {}", member.server().name(), member.barred());
@@ -75,7 +77,8 @@ void Referee::observe(Host& host, const PoolView& view) {
 // Promises 1 and 4: the same particles, with the same bits, as one process gets.
 void Referee::check_commit(const Host& host, const pb::Commit& commit) {
   const Reference::Result expected = reference_.at(commit.step());
-  require(from_wire(commit.tally()) == expected.tally, "{} shows step {} with {} particles and a wrong digest", host.name(), commit.step(), commit.tally().count());
+  require(from_wire(commit.tally()) == expected.tally, "{} shows step {} with {} particles and a wrong digest",
+          host.name(), commit.step(), commit.tally().count());
   require(commit.kinetic() == expected.conserved.kinetic && commit.potential() == expected.conserved.potential,
           "{} shows step {} with wrong energies", host.name(), commit.step());
 }
@@ -94,7 +97,8 @@ void Referee::check_first_showing(const PoolView& view) {
   require(copies + machines_of(damaged()).size() >= 2, "step {} is shown with {} durable copies", step.value, copies);
   HostSet witnesses = autopsy.witnesses(step);
   witnesses.merge(damaged());
-  require(has_majority(*view.charter, witnesses), "step {} is shown, but only {} of {} servers have stored its commit", step.value, witnesses.size(), view.charter->members_size());
+  require(has_majority(*view.charter, witnesses), "step {} is shown, but only {} of {} servers have stored its commit",
+          step.value, witnesses.size(), view.charter->members_size());
   check_kept_steps(autopsy);
   if (copies >= 2) forget_repaired();
 }
@@ -111,7 +115,8 @@ void Referee::check_kept_steps(Autopsy& autopsy) {
   }
   for (const Step step : owed) {
     if (step.value < intact_from_ || step.value >= shown()) continue;
-    require(autopsy.copies(step, reference_.at(step.value).tally) > 0, "step {} should be kept, and is gone", step.value);
+    require(autopsy.copies(step, reference_.at(step.value).tally) > 0, "step {} should be kept, and is gone",
+            step.value);
   }
 }
 
@@ -158,14 +163,16 @@ bool Referee::may_damage(const HostSet& servers, bool in_secret) {
     if (!is_member(host) || !host.wanted) all.insert(host.id);
   }
   Autopsy rest(world_, all);
-  const auto survives = [&](uint64_t step) { return rest.copies({step}, reference_.at(step).tally) > 0; };
+  const auto survives = [&](uint64_t step) { return rest.copies(Step{step}, reference_.at(step).tally) > 0; };
   if (one_machine) return survives(shown() - 1);
-  return charter_->has_anchor() && survives(charter_->anchor()) && (!charter_->has_next_anchor() || survives(charter_->next_anchor()));
+  return charter_->has_anchor() && survives(charter_->anchor()) &&
+         (!charter_->has_next_anchor() || survives(charter_->next_anchor()));
 }
 
 void Referee::note_damage(const HostSet& servers, bool in_secret) {
   promises_apply_ = promises_apply_ && may_damage(servers, in_secret);
-  for (const ServerId id : servers) damaged_[id] = {shown(), in_secret || (damaged_.contains(id) && damaged_.at(id).in_secret)};
+  for (const ServerId id : servers)
+    damaged_[id] = {shown(), in_secret || (damaged_.contains(id) && damaged_.at(id).in_secret)};
   intact_from_ = shown() + kStepsInFlight;
 }
 

@@ -32,7 +32,8 @@ void Runtime::halt() {
 
 Duration Runtime::duration_of(size_t queue) {
   const bool computes = queue == static_cast<size_t>(Queue::compute);
-  const Duration usual = computes ? timeline_.chance.between(job_time_ / 4, job_time_) : timeline_.chance.skewed(100us, 30ms);
+  const Duration usual =
+      computes ? timeline_.chance.between(job_time_ / 4, job_time_) : timeline_.chance.skewed(100us, 30ms);
   return usual * slowness_[queue];
 }
 

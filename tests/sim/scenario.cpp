@@ -16,7 +16,8 @@ Scenario::Scenario(Chance& chance, const Options& options) {
 void Scenario::choose_servers(Chance& chance, const Options& options) {
   constexpr size_t kLabsOfALargePool = 40, kSpares = 2;
   members = options.servers.value_or(chance.among({2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 8, 9, 12}));
-  const size_t labs = std::min(members, members > kLabsOfALargePool ? kLabsOfALargePool : chance.among<size_t>({1, 2, 3, 3, 3, 4, 5}));
+  const size_t labs =
+      std::min(members, members > kLabsOfALargePool ? kLabsOfALargePool : chance.among<size_t>({1, 2, 3, 3, 3, 4, 5}));
   const bool uneven = !options.calm && chance.happens(0.3), sharing = !options.calm && chance.happens(0.25);
   for (size_t i = 0; i < members + (options.calm ? 0 : kSpares); ++i) {
     pb::Server server;
@@ -37,7 +38,8 @@ void Scenario::choose_servers(Chance& chance, const Options& options) {
 void Scenario::choose_run(Chance& chance, const Options& options) {
   const size_t count = options.particles.value_or(chance.among({3, 20, 40, 40, 90}));
   if (options.calm || chance.happens(0.3)) {
-    const auto model = Model::parse(fmt::format("{}:n={},seed={}", options.calm ? "merger" : "collapse", count, chance.below(1000)));
+    const auto model =
+        Model::parse(fmt::format("{}:n={},seed={}", options.calm ? "merger" : "collapse", count, chance.below(1000)));
     physics = model->physics();
     for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, initial);
     run.set_model(model->name());
@@ -57,7 +59,8 @@ void Scenario::choose_hardships(Chance& chance) {
   founding = chance.among({Founding::with_run, Founding::with_run, Founding::then_submit, Founding::one_by_one});
   // Particles are put on the disks before the start, and a server keeps them only for a run that its charter names.
   if (run.model().empty()) founding = Founding::with_run;
-  run.set_balance_mode(static_cast<uint32_t>(chance.among({BalanceMode::adaptive, BalanceMode::scrambled, BalanceMode::scrambled, BalanceMode::fixed})));
+  run.set_balance_mode(static_cast<uint32_t>(
+      chance.among({BalanceMode::adaptive, BalanceMode::scrambled, BalanceMode::scrambled, BalanceMode::fixed})));
   run.set_copies(chance.among({0, 0, 0, 0, 3}));
   run.set_keep_every(chance.among({0, 0, 5}));
   run.set_audit_share(chance.among({0.0, 0.0, 0.5}));
@@ -79,9 +82,11 @@ void Scenario::choose_hardships(Chance& chance) {
 
 std::string Scenario::describe() const {
   std::string text = fmt::format("{} members of", members);
-  for (const pb::Server& server : servers) text += fmt::format(" {}({:x},{},{})", server.name(), server_id(server.name()), server.lab(), server.machine());
-  return text + fmt::format("; founding {}, {} particles from '{}', balance mode {}, copies {}, {}% loss{}", static_cast<int>(founding),
-                            initial.size(), run.model(), run.balance_mode(), run.copies(), 100 * weather.lost, reckless ? ", reckless" : "");
+  for (const pb::Server& server : servers)
+    text += fmt::format(" {}({:x},{},{})", server.name(), server_id(server.name()), server.lab(), server.machine());
+  return text + fmt::format("; founding {}, {} particles from '{}', balance mode {}, copies {}, {}% loss{}",
+                            static_cast<int>(founding), initial.size(), run.model(), run.balance_mode(), run.copies(),
+                            100 * weather.lost, reckless ? ", reckless" : "");
 }
 
 }  // namespace driftwell::sim

@@ -19,9 +19,9 @@ struct Options {
 
 struct Scenario {
   enum class Founding {
-    with_run,   // Every disk starts with a charter that names all the servers and the run.
+    with_run,     // Every disk starts with a charter that names all the servers and the run.
     then_submit,  // The charter names the servers, and the run is submitted to the live pool.
-    one_by_one,  // One server founds the pool, and the others ask to join.
+    one_by_one,   // One server founds the pool, and the others ask to join.
   };
 
   Scenario(Chance& chance, const Options& options);
@@ -41,8 +41,8 @@ struct Scenario {
   Duration between_labs = 1ms;
   Weather weather;
 
-  Duration storm{};  // How long faults keep coming,
-  Duration lull{};   // and the longest wait between two.
+  Duration storm{};       // How long faults keep coming,
+  Duration lull{};        // and the longest wait between two.
   bool reckless = false;  // Disks are damaged beyond what the promises cover.
 
  private:

@@ -13,7 +13,11 @@ constexpr Duration kTimeToRecover = 150s;
 class Simulation {
  public:
   Simulation(uint64_t seed, const Options& options)
-      : options_(options), world_(seed, options), referee_(world_, options), faults_(world_, referee_), operator_(world_, referee_) {}
+      : options_(options),
+        world_(seed, options),
+        referee_(world_, options),
+        faults_(world_, referee_),
+        operator_(world_, referee_) {}
 
   Outcome run() {
     Outcome outcome;
@@ -77,7 +81,8 @@ class Simulation {
       for (const Host* host : members()) {
         const auto view = host->view();
         if (view && view->history.end().value >= goal && referee_.is_member(*host)) continue;
-        lagging += view ? fmt::format(" {} has {} steps ({});", host->name(), view->history.end().value, view->waiting) : fmt::format(" {} is down;", host->name());
+        lagging += view ? fmt::format(" {} has {} steps ({});", host->name(), view->history.end().value, view->waiting)
+                        : fmt::format(" {} is down;", host->name());
       }
       if (lagging.empty()) return;
     }
@@ -100,7 +105,8 @@ class Simulation {
     const auto view = world_.hosts.front().view();
     for (const pb::Commit* commit : view->history.since({kWarmUp})) {
       const pb::Costs& costs = commit->costs();
-      fmt::print("step {}: at most {} peers and {} bytes a server; {} messages at the leader\n", commit->step(), costs.most_peers(), costs.busiest_bytes(), costs.leader_messages());
+      fmt::print("step {}: at most {} peers and {} bytes a server; {} messages at the leader\n", commit->step(),
+                 costs.most_peers(), costs.busiest_bytes(), costs.leader_messages());
     }
   }
 

@@ -39,7 +39,8 @@ class Timeline {
   void drop(Actor& actor);
 
   // Runs events until `done`, for at most `limit`. Returns whether it came true.
-  bool run(Duration limit, const std::function<bool()>& done = [] { return false; });
+  bool run(
+      Duration limit, const std::function<bool()>& done = [] { return false; });
 
   // Prints a line, if the run is traced. Changes nothing.
   template <class... Args>

@@ -1,0 +1,153 @@
+#include "tests/fuzz/targets.h"
+
+#include <deque>
+
+#include "cluster/node.h"
+#include "env/memory_disk.h"
+#include "store/frame.h"
+#include "store/sample_run.h"
+
+namespace driftwell::fuzz {
+namespace {
+
+Target packed_particles() {
+  return {{pack(SampleRun(1, 5, 1).particles(0)), pack(SampleRun(1, 600, 2).particles(0))},
+          [](ByteView input) {
+            const Particles particles = unpack(input);
+            DW_CHECK(unpack(pack(particles)) == particles);
+          }};
+}
+
+Target changes() {
+  SampleRun run(8, 800, 3);
+  for (int step = 0; step < 5; ++step) run.step();
+  const Particles before = run.particles(3);
+  return {{*run.step()[3].payload}, [physics = run.physics(), before](ByteView input) {
+            Particles slice = before;
+            apply_change(physics, input, slice);
+          }};
+}
+
+Target diagnostics() {
+  return {{Diagnostics{}.encode()}, [physics = SampleRun(1, 5, 4).physics()](ByteView input) {
+            (Diagnostics::decode(input) += Diagnostics::decode(input)).result(physics);
+          }};
+}
+
+// Three servers share a force pass. Each message goes through `alter` on its way. Returns a sample for an audit.
+Bytes run_force_pass(const SampleRun& run, const std::function<Bytes(Bytes)>& alter) {
+  constexpr size_t kServers = 3, kMostTurns = 100;  // An altered message may leave the servers waiting for good.
+  std::vector<Key> starts;
+  for (const SliceRecord& record : run.bases()) starts.push_back(record.info.from);
+  const auto territory = std::make_shared<const Territory>(Territory{Cuts(starts), {1, 2, 3}});
+  std::deque<Gravity> memories;
+  std::vector<std::unique_ptr<ForcePass>> passes;
+  for (SliceId i = 0; i < kServers; ++i) {
+    passes.push_back(memories.emplace_back(run.physics()).begin(i + 1, territory, {{i, &run.particles(i)}}));
+  }
+  std::vector<Bytes> ups(kServers);
+  for (size_t turn = 0, reported = 0; turn < kMostTurns; ++turn) {
+    ForcePass::Output output = passes[turn % kServers]->advance();
+    for (ForcePass::Letter& letter : output.letters) {
+      passes.at(letter.to - 1)->receive_letter(turn % kServers + 1, alter(std::move(letter.bytes)));
+    }
+    if (!output.up) continue;
+    ups[turn % kServers] = alter(std::move(*output.up));
+    if (++reported % kServers != 0) continue;
+    const ForceRelay relay(run.physics(), territory, {ups[1], ups[2]});
+    const auto from_root = ForceRelay(run.physics(), territory, {ups[0], alter(relay.up())}).down(std::nullopt);
+    const auto from_relay = relay.down(alter(from_root[1]));
+    for (size_t i = 0; i < kServers; ++i) passes[i]->receive_down(alter(i == 0 ? from_root[0] : from_relay[i - 1]));
+  }
+  return passes[0]->finished() ? passes[0]->audit_sample(1, 1) : Bytes();
+}
+
+// The first byte says which message of the pass the rest replaces.
+Target force_messages() {
+  const SampleRun run(3, 600, 5);
+  Target target;
+  run_force_pass(run, [&](Bytes message) {
+    target.examples.push_back(static_cast<char>(target.examples.size()) + message);
+    return message;
+  });
+  target.read = [run](ByteView input) {
+    int countdown = ByteReader(input).get<uint8_t>();
+    run_force_pass(run, [&](Bytes message) { return countdown-- == 0 ? Bytes(input.substr(1)) : message; });
+  };
+  return target;
+}
+
+Target audit_samples() {
+  const SampleRun run(3, 600, 6);
+  return {{run_force_pass(run, std::identity{})}, [physics = run.physics()](ByteView input) { audit(physics, input); }};
+}
+
+MemoryDisk sample_disk(SampleRun& run) {
+  MemoryDisk disk;
+  Store store(disk, {});
+  store.write(run.bases());
+  for (int step = 0; step < 2; ++step) store.write(run.step());
+  Testimony testimony{.promised = Epoch{3}};
+  testimony.charter.add_members()->mutable_server()->set_name("a");
+  testimony.history.add({});
+  write_testimony(disk, testimony);
+  return disk;
+}
+
+void read_everything(Disk& disk, const SampleRun& run) {
+  read_testimony(disk);
+  Store store(disk, {.fold_steps = 1});
+  store.scrub(SIZE_MAX);
+  for (const Version& version : store.versions(SampleRun::kRun)) {
+    for (const SliceInfo& info : store.slices(version)) store.load(run.physics(), info.slice, version);
+  }
+  while (store.tidy(run.physics(), {.settled = run.version(), .floor = run.version().step})) continue;
+}
+
+// The first byte says which file the rest replaces. With `kWithinFrame` it replaces only the head of the file's first
+// frame, and gets a checksum that fits, so that it reaches the code behind the checksums.
+template <bool kWithinFrame>
+Target files() {
+  SampleRun run(2, 12, 7);
+  MemoryDisk original = sample_disk(run);
+  Target target;
+  for (const std::string& name : original.list()) {
+    const Bytes bytes = kWithinFrame ? read_frame(original, name, 0)->head : original.read(name, 0, *original.size(name));
+    target.examples.push_back(static_cast<char>(target.examples.size()) + bytes);
+  }
+  target.read = [run, original](ByteView input) {
+    MemoryDisk disk = original;
+    const std::string name = disk.list()[ByteReader(input).get<uint8_t>() % disk.list().size()];
+    input.remove_prefix(1);
+    if constexpr (kWithinFrame) {
+      const Frame frame = *read_frame(disk, name, 0);
+      const Bytes body = disk.read(name, frame.body_offset, frame.body_size);
+      append_frame(*disk.create(name), Bytes(input), std::array{ByteView(body)});
+    } else {
+      disk.create(name)->append({&input, 1});
+    }
+    read_everything(disk, run);
+  };
+  return target;
+}
+
+}  // namespace
+
+bool Target::feed(ByteView input) const {
+  try {
+    read(input);
+    return true;
+  } catch (const DataError&) {
+    return false;
+  }
+}
+
+const std::map<std::string, Target (*)()>& targets() {
+  static const std::map<std::string, Target (*)()> all{
+      {"packed_particles", packed_particles}, {"changes", changes},    {"diagnostics", diagnostics},
+      {"force_messages", force_messages},     {"audit_samples", audit_samples}, {"files", files<false>},
+      {"frame_heads", files<true>}};
+  return all;
+}
+
+}  // namespace driftwell::fuzz
