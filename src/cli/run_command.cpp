@@ -10,7 +10,7 @@
 #include "cli/local/enrolment.h"
 #include "cli/local/local_pool.h"
 #include "cli/local/proxy.h"
-#include "cli/local/watch.h"
+#include "cli/local/run_watch.h"
 #include "cli/physics_options.h"
 #include "cli/run_options.h"
 
@@ -123,7 +123,7 @@ void announce(const RunFolder& folder, const LocalPool& pool, const PoolShape& s
   spdlog::info("the pool answers at {}/ with the token in {}", url, folder.token_file().string());
 }
 
-void watch_to_the_end(Watch& watch, const Options& options) {
+void watch_to_the_end(RunWatch& watch, const Options& options) {
   while (!interrupted && !watch.finished()) watch.poll();
   if (options.stay && !interrupted) spdlog::info("the run has ended, and the pool goes on answering until Ctrl-C");
   while (options.stay && !interrupted) watch.poll();
@@ -148,8 +148,8 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
       return ports;
     });
   }
-  Watch watch(folder, servers, *feed, log,
-              {options.json, run.start_time(), run.physics().dt(), options.run.steps, options.started});
+  RunWatch watch(folder, servers, *feed, log,
+                 {options.json, run.start_time(), run.physics().dt(), options.run.steps, options.started});
   watch_to_the_end(watch, options);
 }
 

@@ -37,10 +37,10 @@ std::vector<Catalog::Entry*> Catalog::children_of(const SliceInfo& parent) {
   return children;
 }
 
-void Catalog::place(std::optional<Extent>& slot, const std::optional<Extent>& extent) {
-  if (slot && --extents_in_.at(slot->file) == 0) extents_in_.erase(slot->file);
-  slot = extent;
-  if (slot) ++extents_in_[slot->file];
+void Catalog::place(std::optional<Location>& slot, const std::optional<Location>& location) {
+  if (slot && --payloads_in_.at(slot->file) == 0) payloads_in_.erase(slot->file);
+  slot = location;
+  if (slot) ++payloads_in_[slot->file];
 }
 
 bool Catalog::add(const StoredRecord& record) {
@@ -48,7 +48,7 @@ bool Catalog::add(const StoredRecord& record) {
   if (record.parent && !(follows(info.version, *record.parent) && find(info.slice, *record.parent))) return false;
   Entry& entry = versions_[info.version][info.slice];
   entry.info = info;
-  place(record.parent ? entry.change : entry.base, record.extent);
+  place(record.parent ? entry.change : entry.base, record.location);
   if (record.parent) entry.parent = *record.parent;
   return true;
 }
@@ -73,8 +73,8 @@ void Catalog::erase(SliceId slice, Version version) {
 bool Catalog::drop(const StoredRecord& record) {
   if (find(record.info.slice, record.info.version) == nullptr) return false;
   Entry& entry = versions_.at(record.info.version).at(record.info.slice);
-  std::optional<Extent>& slot = record.parent ? entry.change : entry.base;
-  if (slot != record.extent) return false;
+  std::optional<Location>& slot = record.parent ? entry.change : entry.base;
+  if (slot != record.location) return false;
   place(slot, std::nullopt);
   if (!entry.base && !entry.change) erase(record.info.slice, record.info.version);
   return true;

@@ -10,20 +10,20 @@
 namespace driftwell {
 
 // Where a record's payload lies.
-struct Extent {
+struct Location {
   uint64_t file = 0;
   uint64_t frame = 0;  // The offset of the frame that describes it.
   uint64_t offset = 0;
   uint64_t size = 0;
   uint64_t checksum = 0;
 
-  bool operator==(const Extent&) const = default;
+  bool operator==(const Location&) const = default;
 };
 
 struct StoredRecord {
   SliceInfo info;
   std::optional<Version> parent;
-  Extent extent;
+  Location location;
 };
 
 // Whether a change can lead from `parent` to `child`.
@@ -34,8 +34,8 @@ class Catalog {
  public:
   struct Entry {
     SliceInfo info;
-    std::optional<Extent> base;
-    std::optional<Extent> change;
+    std::optional<Location> base;
+    std::optional<Location> change;
     Version parent;  // Of `change`.
   };
   using Slices = std::map<SliceId, Entry>;
@@ -43,7 +43,7 @@ class Catalog {
   const std::map<Version, Slices>& versions() const { return versions_; }
   const Entry* find(SliceId slice, const Version& version) const;
   // Whether any entry has bytes in this file.
-  bool uses(uint64_t file) const { return extents_in_.contains(file); }
+  bool uses(uint64_t file) const { return payloads_in_.contains(file); }
 
   // Replaces an earlier record of the same kind. Returns false, and does nothing, if the parent is missing.
   bool add(const StoredRecord& record);
@@ -61,12 +61,12 @@ class Catalog {
  private:
   const Entry& parent_of(const Entry& entry) const;
   std::vector<Entry*> children_of(const SliceInfo& parent);
-  void place(std::optional<Extent>& slot, const std::optional<Extent>& extent);
+  void place(std::optional<Location>& slot, const std::optional<Location>& location);
   void erase(SliceId slice, Version version);
   void erase_unless_needed(const Version& version);
 
   std::map<Version, Slices> versions_;
-  std::map<uint64_t, size_t> extents_in_;
+  std::map<uint64_t, size_t> payloads_in_;
 };
 
 }  // namespace driftwell

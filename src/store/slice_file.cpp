@@ -84,22 +84,22 @@ std::vector<StoredRecord> read_slice_file(Disk& disk, uint64_t number) {
     // A frame is appended only once the one before is synced, so only the last can be torn.
     const bool may_be_torn = &frame == &frames.back();
     for (const StoredRecord& record : records_in(frame, number)) {
-      const Extent& extent = record.extent;
-      if (extent.offset + extent.size <= size && (!may_be_torn || read_payload(disk, extent)))
+      const Location& location = record.location;
+      if (location.offset + location.size <= size && (!may_be_torn || read_payload(disk, location)))
         records.push_back(record);
     }
   }
   return records;
 }
 
-std::optional<Bytes> read_payload(Disk& disk, const Extent& extent) {
-  Bytes payload = disk.read(slice_file_name(extent.file), extent.offset, extent.size);
-  if (payload.size() != extent.size || checksum(payload) != extent.checksum) return std::nullopt;
+std::optional<Bytes> read_payload(Disk& disk, const Location& location) {
+  Bytes payload = disk.read(slice_file_name(location.file), location.offset, location.size);
+  if (payload.size() != location.size || checksum(payload) != location.checksum) return std::nullopt;
   return payload;
 }
 
-bool is_intact(Disk& disk, const Extent& extent) {
-  return read_frame(disk, slice_file_name(extent.file), extent.frame) && read_payload(disk, extent);
+bool is_intact(Disk& disk, const Location& location) {
+  return read_frame(disk, slice_file_name(location.file), location.frame) && read_payload(disk, location);
 }
 
 }  // namespace driftwell

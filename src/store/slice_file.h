@@ -34,8 +34,8 @@ std::string slice_file_name(uint64_t number);
 // The file's records in the order written, without those that are torn or whose description is damaged.
 std::vector<StoredRecord> read_slice_file(Disk& disk, uint64_t number);
 // Nothing if it is damaged or missing.
-std::optional<Bytes> read_payload(Disk& disk, const Extent& extent);
+std::optional<Bytes> read_payload(Disk& disk, const Location& location);
 // Whether the payload is sound, and the description too, without which the next start would not find it.
-bool is_intact(Disk& disk, const Extent& extent);
+bool is_intact(Disk& disk, const Location& location);
 
 }  // namespace driftwell

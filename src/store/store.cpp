@@ -22,7 +22,7 @@ std::string name_of(SliceId slice, const Version& version) {
 const StoredRecord* replay(Disk& disk, const Physics& physics, const std::vector<StoredRecord>& recipe,
                            Particles& particles, bool check_each) {
   for (const StoredRecord& record : recipe) {
-    const std::optional<Bytes> payload = read_payload(disk, record.extent);
+    const std::optional<Bytes> payload = read_payload(disk, record.location);
     if (!payload) return &record;
     try {
       if (record.parent) {
@@ -301,8 +301,8 @@ void Store::scrub(size_t bytes) {
     const std::vector<StoredRecord> records = impl_->next_to_scrub();
     if (records.empty()) return;
     for (const StoredRecord& record : records) {
-      if (!is_intact(impl_->disk, record.extent)) impl_->condemn(record);
-      checked += Disk::kBlockBytes + Disk::padded(record.extent.size);
+      if (!is_intact(impl_->disk, record.location)) impl_->condemn(record);
+      checked += Disk::kBlockBytes + Disk::padded(record.location.size);
     }
   }
 }

@@ -16,10 +16,10 @@ struct StartError : Error {
   using Error::Error;
 };
 
-class Watch {
+class RunWatch {
  public:
-  Watch(const RunFolder& folder, ServerProcesses& servers, CommitFeed& feed, StepLog& log,
-        const StepPrinter::Options& printing);
+  RunWatch(const RunFolder& folder, ServerProcesses& servers, CommitFeed& feed, StepLog& log,
+           const StepPrinter::Options& printing);
 
   // Takes in the news of a moment. Throws Error if the run has failed.
   void poll();

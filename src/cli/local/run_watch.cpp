@@ -1,4 +1,4 @@
-#include "cli/local/watch.h"
+#include "cli/local/run_watch.h"
 
 #include <spdlog/spdlog.h>
 
@@ -26,11 +26,11 @@ std::string last_line_of(const std::filesystem::path& file) {
 
 }  // namespace
 
-Watch::Watch(const RunFolder& folder, ServerProcesses& servers, CommitFeed& feed, StepLog& log,
-             const StepPrinter::Options& printing)
+RunWatch::RunWatch(const RunFolder& folder, ServerProcesses& servers, CommitFeed& feed, StepLog& log,
+                   const StepPrinter::Options& printing)
     : folder_(folder), servers_(servers), feed_(feed), log_(log), printer_(printing) {}
 
-void Watch::poll() {
+void RunWatch::poll() {
   const pb::HistoryPage page = feed_.next(kPoll);
   report_commits(page);
   report_exits();
@@ -38,7 +38,7 @@ void Watch::poll() {
   judge_end(page);
 }
 
-void Watch::report_exits() {
+void RunWatch::report_exits() {
   for (const ServerProcesses::Exit& exit : servers_.reap()) {
     const std::filesystem::path log = folder_.log_file(exit.name);
     if (exit.gave_up && !newest_) throw StartError("{} could not start: {}", exit.name, last_line_of(log));
@@ -47,7 +47,7 @@ void Watch::report_exits() {
   }
 }
 
-void Watch::report_commits(const pb::HistoryPage& page) {
+void RunWatch::report_commits(const pb::HistoryPage& page) {
   for (const pb::Commit& commit : page.commits()) {
     if (newest_ && Step{commit.step()} != *newest_ + 1) {
       printer_.clear_progress();
@@ -60,7 +60,7 @@ void Watch::report_commits(const pb::HistoryPage& page) {
   }
 }
 
-void Watch::report_waiting(const pb::HistoryPage& page) {
+void RunWatch::report_waiting(const pb::HistoryPage& page) {
   const auto now = Clock::now();
   if (now - progressed_ < kWaitWorthTelling) waiting_.clear();
   if (now - std::max(progressed_, warned_) < kWaitWorthTelling) return;
@@ -73,7 +73,7 @@ void Watch::report_waiting(const pb::HistoryPage& page) {
   spdlog::warn("the run waits: {}", why);
 }
 
-void Watch::judge_end(const pb::HistoryPage& page) {
+void RunWatch::judge_end(const pb::HistoryPage& page) {
   const pb::Run& run = page.run();
   if (!page.commits().empty() || (run.state() != pb::Run::STOPPED && run.state() != pb::Run::FAILED)) {
     running_ = Clock::now();
