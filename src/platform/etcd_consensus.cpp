@@ -128,17 +128,32 @@ void EtcdConsensus::sit(const std::vector<Council>& councils) {
   });
   for (const Council& council : councils) {
     if (!joined_.insert(council.id).second) continue;
+    seats_[council.id] = nullptr;
     try {
-      seats_.emplace(council.id, std::make_unique<Seat>(config_, council));
+      clock_.after(head_start_to_give(config_, council), [this, council] { take_seat(council); });
     } catch (const Error& error) {
-      spdlog::error("cannot vote: {}", error.what());
+      give_up(council, error);
     }
   }
 }
 
+void EtcdConsensus::take_seat(const Council& council) {
+  const auto seat = seats_.find(council.id);
+  try {
+    if (seat != seats_.end()) seat->second = std::make_unique<Seat>(config_, council);
+  } catch (const Error& error) {
+    give_up(council, error);
+  }
+}
+
+void EtcdConsensus::give_up(const Council& council, const Error& error) {
+  spdlog::error("cannot vote: {}", error.what());
+  seats_.erase(council.id);
+}
+
 bool EtcdConsensus::sitting(uint64_t council) const {
   const auto seat = seats_.find(council);
-  return seat != seats_.end() && seat->second->running();
+  return seat != seats_.end() && (!seat->second || seat->second->running());
 }
 
 template <class Answer, class Request>
@@ -147,7 +162,7 @@ void EtcdConsensus::call(uint64_t council, const char* method, const Request& re
   const auto on_loop = [this, done = std::move(done)](std::optional<Answer> answer) {
     clock_.after(Duration::zero(), [done, answer = std::move(answer)] { done(answer); });
   };
-  if (!sitting(council)) return on_loop(std::nullopt);
+  if (!sitting(council) || !seats_.at(council)) return on_loop(std::nullopt);
   seats_.at(council)->call<Answer>(method, request, on_loop);
 }
 

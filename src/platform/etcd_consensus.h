@@ -13,7 +13,7 @@ namespace driftwell {
 
 class EtcdConsensus final : public Consensus {
  public:
-  // Deletes what earlier councils left in the folder.
+  // Deletes what earlier councils left in the folder. Destroy it only once the loop has stopped.
   EtcdConsensus(Clock& clock, EtcdConfig config);
   ~EtcdConsensus() override;
 
@@ -25,14 +25,17 @@ class EtcdConsensus final : public Consensus {
  private:
   class Seat;
 
+  void take_seat(const Council& council);
+  void give_up(const Council& council, const Error& error);
+
   template <class Answer, class Request>
   void call(uint64_t council, const char* method, const Request& request,
             std::function<void(std::optional<Answer>)> done);
 
   Clock& clock_;
   EtcdConfig config_;
-  std::map<uint64_t, std::unique_ptr<Seat>> seats_;
-  std::set<uint64_t> joined_;  // Ever.
+  std::map<uint64_t, std::unique_ptr<Seat>> seats_;  // Null until its process is started.
+  std::set<uint64_t> joined_;                        // Ever.
   uint64_t writes_ = 0;
 };
 

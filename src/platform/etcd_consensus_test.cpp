@@ -55,11 +55,9 @@ class CouncilTest : public testing::Test {
   }
 
   Bytes read(size_t voter) {
-    constexpr int kAttempts = 60;
-    for (int attempt = 0; attempt < kAttempts; ++attempt) {
-      if (const auto value = try_read(voter)) return *value;
-    }
-    return "no answer";
+    std::optional<Bytes> value;
+    run_until(loop_, [&] { return (value = try_read(voter)).has_value(); });
+    return value.value_or("no answer");
   }
 
   TestPool pool_;

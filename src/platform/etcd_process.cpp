@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <sstream>
 
@@ -18,10 +19,13 @@ namespace fs = std::filesystem;
 // etcd takes only "host:port", even for a socket, which it then makes in its working folder.
 constexpr const char* kSocket = "client:0";
 
+Address voter_address(const Address& server, const Council& council) {
+  return server.plus(kEtcdPortOffset + static_cast<int>(council.slot));
+}
+
 std::vector<std::string> etcd_arguments(const EtcdConfig& config, const Council& council) {
   const auto url = [&](const Address& server) {
-    return (config.credentials ? "https://" : "http://") +
-           server.plus(kEtcdPortOffset + static_cast<int>(council.slot)).text();
+    return (config.credentials ? "https://" : "http://") + voter_address(server, council).text();
   };
   std::vector<std::string> arguments = {
       find_etcd(), fmt::format("--name={:08x}", config.self), "--data-dir=data",
@@ -89,6 +93,18 @@ fs::path find_etcd() {
     if (::access(program.c_str(), X_OK) == 0) return fs::absolute(program);
   }
   throw Error("etcd is neither beside this program nor on the PATH: install Debian's etcd-server");
+}
+
+// A new etcd opens its port, asks the others in the order of their URLs whether it has been a member before, and only
+// then answers anyone. Started together, they would wait a second for each other in turn.
+Duration head_start_to_give(const EtcdConfig& config, const Council& council) {
+  constexpr Duration kHeadStart = std::chrono::milliseconds(250);  // To be refused by four others, 40 ms away.
+  const auto url = [&](const Council::Voter& voter) {
+    return voter_address(Address::parse(voter.address), council).text();
+  };
+  const auto first = std::min_element(council.voters.begin(), council.voters.end(),
+                                      [&](const auto& a, const auto& b) { return url(a) < url(b); });
+  return first == council.voters.end() || first->server == config.self ? Duration::zero() : kHeadStart;
 }
 
 EtcdProcess::EtcdProcess(const EtcdConfig& config, const Council& council)

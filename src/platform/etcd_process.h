@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "env/consensus.h"
+#include "env/runtime.h"
 #include "platform/credentials.h"
 #include "platform/files.h"
 
@@ -21,6 +22,9 @@ struct EtcdConfig {
 
 // The etcd beside this program, or else on the PATH. Throws Error if there is none.
 std::filesystem::path find_etcd();
+
+// How long this voter should wait before it starts, for the council to form soonest.
+Duration head_start_to_give(const EtcdConfig& config, const Council& council);
 
 class EtcdProcess {
  public:
