@@ -99,7 +99,7 @@ void Component::add_rings(size_t first_block, size_t blocks) {
   }
 }
 
-void Component::add_to(Extent& extent) const {
+void Component::add_to(InputExtent& extent) const {
   const double edge = profile_.rows.back().radius + kLargestDeviate * profile_.height;
   double speed = 0;
   for (const Profile::Row& row : profile_.rows) {

@@ -33,7 +33,7 @@ class Component {
 
   size_t blocks() const { return blocks_; }
   // Widens `extent` to take in any particle that could be drawn. Leaves its size alone.
-  void add_to(Extent& extent) const;
+  void add_to(InputExtent& extent) const;
 
   GridVector landmark(const Grid& grid, size_t block) const;
   void generate(const Grid& grid, size_t block, Particles& out) const;

@@ -60,7 +60,7 @@ double origin_between(double low, double high) {
 }
 
 // How far a particle could get in the longest run.
-double farthest_travel(const Extent& extent, const Scales& scales, double gm) {
+double farthest_travel(const InputExtent& extent, const Scales& scales, double gm) {
   // A system deep inside its softening falls no faster than its own width allows, unless the step is too long for it.
   const bool unstable = scales.bend(gm) > scales.size;
   const double width = unstable ? scales.finest_softening : std::min(scales.finest_softening, scales.reach);
@@ -69,7 +69,7 @@ double farthest_travel(const Extent& extent, const Scales& scales, double gm) {
   return (extent.top_speed + std::sqrt(pull * radius) + pull * scales.step) * scales.step * kLongestRunInSteps;
 }
 
-double choose_position_unit(const Extent& extent, const Scales& scales, double gm) {
+double choose_position_unit(const InputExtent& extent, const Scales& scales, double gm) {
   const double bend = scales.bend(gm);
   double wanted = std::min(kRangeInSoftenings * scales.finest_softening / kRoom, scales.size / kLeastUnitsInSize);
   if (bend > 0) wanted = std::min(wanted, bend / kLeastUnitsInBend);
@@ -85,7 +85,7 @@ double choose_position_unit(const Extent& extent, const Scales& scales, double g
   return power_of_two_above(std::max(wanted, (scales.reach + std::max(scales.reach, travel)) / kRoom));
 }
 
-double choose_velocity_unit(const Extent& extent, const Scales& scales, double G, double position_unit) {
+double choose_velocity_unit(const InputExtent& extent, const Scales& scales, double G, double position_unit) {
   // Counting every particle at the lightest mass allows for a heavy body that feels only the light ones.
   const double light_gm = G * std::min(extent.total_mass, extent.lightest_mass * static_cast<double>(extent.count));
   const double weakest =
@@ -104,7 +104,7 @@ double choose_velocity_unit(const Extent& extent, const Scales& scales, double G
 
 }  // namespace
 
-Grid choose_grid(const Extent& extent, const Physics& physics) {
+Grid choose_grid(const InputExtent& extent, const Physics& physics) {
   Grid grid;
   Scales scales;
   for (const double softening : physics.softening) {

@@ -12,7 +12,7 @@ namespace driftwell {
 using Vector = std::array<double, 3>;
 
 // What the choice depends on. None of it may depend on the order of the particles.
-struct Extent {
+struct InputExtent {
   uint64_t count = 0;
   Vector low{};
   Vector high{};
@@ -24,7 +24,7 @@ struct Extent {
 
 // Uses the softening, dt and G of `physics`; the sign of dt makes no difference. All units are powers of two.
 // Throws InputError if no 64-bit grid can both hold and resolve the input.
-Grid choose_grid(const Extent& extent, const Physics& physics);
+Grid choose_grid(const InputExtent& extent, const Physics& physics);
 
 namespace detail {
 inline std::optional<int64_t> nearest_integer(double units) {

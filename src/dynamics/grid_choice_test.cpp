@@ -10,7 +10,7 @@ namespace {
 constexpr double kSoftening = 0.05;
 const Physics kPhysics{.softening = {0, kSoftening}, .dt = 0.0005, .G = 43007.1};
 
-Extent galaxy() { return {2'000'000, {-300, -300, -300}, {300, 300, 300}, 30, 900, 150, 1e-5}; }
+InputExtent galaxy() { return {2'000'000, {-300, -300, -300}, {300, 300, 300}, 30, 900, 150, 1e-5}; }
 
 double round_trip_error(const Grid& grid, double x) {
   return std::abs(grid.position(0, *position_on_grid(grid, 0, x)) - x);
@@ -32,7 +32,7 @@ TEST(GridChoice, IsTheSameBackwardInTime) {
 }
 
 TEST(GridChoice, LosesLittleToAnOutlierOrToADistantOrigin) {
-  Extent extent = galaxy();
+  InputExtent extent = galaxy();
   extent.low[0] = -1e14 * kSoftening;
   EXPECT_LT(round_trip_error(choose_grid(extent, kPhysics), 1.2345), 5e-5 * kSoftening);
   extent.low[0] = 1e16;
@@ -41,12 +41,12 @@ TEST(GridChoice, LosesLittleToAnOutlierOrToADistantOrigin) {
 }
 
 TEST(GridChoice, ResolvesASystemFarSmallerThanItsSoftening) {
-  const Extent speck{1000, {-1e-9, -1e-9, -1e-9}, {1e-9, 1e-9, 1e-9}, 5e-10, 0, 1e-3, 1e-6};
+  const InputExtent speck{1000, {-1e-9, -1e-9, -1e-9}, {1e-9, 1e-9, 1e-9}, 5e-10, 0, 1e-3, 1e-6};
   EXPECT_LT(choose_grid(speck, kPhysics).position_unit, 1e-4 * speck.size);
 }
 
 TEST(GridChoice, LetsAColdSystemFallToTheBottomOfItsPotential) {
-  Extent cold = galaxy();
+  InputExtent cold = galaxy();
   cold.top_speed = 0;
   const Grid grid = choose_grid(cold, kPhysics);
   EXPECT_TRUE(velocity_on_grid(grid, std::sqrt(2 * kPhysics.G * cold.total_mass / kSoftening)));
@@ -54,7 +54,7 @@ TEST(GridChoice, LetsAColdSystemFallToTheBottomOfItsPotential) {
 }
 
 TEST(GridChoice, RefusesWhatNoGridCanResolve) {
-  Extent extent = galaxy();
+  InputExtent extent = galaxy();
   extent.high[2] = 1e25;
   EXPECT_THROW(choose_grid(extent, kPhysics), InputError);
 }

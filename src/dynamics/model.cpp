@@ -84,7 +84,7 @@ struct Recipe {
     uint64_t count;
   };
   std::vector<Part> parts;
-  double size = 0;  // As in Extent.
+  double size = 0;  // As in InputExtent.
   // Over those of the model with its default parameters.
   double length_scale = 1;
   double mass_scale = 1;

@@ -24,7 +24,7 @@ class Model {
   // Text from which `parse` alone makes this same model.
   const std::string& name() const { return name_; }
   uint64_t count() const { return extent_.count; }
-  const Extent& extent() const { return extent_; }
+  const InputExtent& extent() const { return extent_; }
   // The softening, dt and G that suit the model. Has no grid.
   const Physics& defaults() const { return defaults_; }
   // With those defaults, and the grid that goes with them.
@@ -41,7 +41,7 @@ class Model {
   size_t component_of(size_t block) const;
 
   std::string name_;
-  Extent extent_;
+  InputExtent extent_;
   Physics defaults_;
   std::vector<Component> components_;
   std::vector<size_t> first_blocks_{0};  // One for each component, and then the total.

@@ -179,7 +179,7 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
                             .units = settle_units(choices, header.units.value_or(Units{}))};
 
   Inspection found = inspect(reader, ic);
-  const Extent extent = found.survey.extent();
+  const InputExtent extent = found.survey.extent();
   const bool restore = found.unedited_export && suits_same_grid(initial.physics, *exported);
   const Grid grid = initial.physics.grid = restore ? exported->grid : choose_grid(extent, initial.physics);
   if (exported && !found.unedited_export)

@@ -72,8 +72,8 @@ const std::vector<Survey::Specimen>& Survey::specimens() {
   return specimens_;
 }
 
-Extent Survey::extent() {
-  Extent extent = extent_;
+InputExtent Survey::extent() {
+  InputExtent extent = extent_;
   extent.size = typical_radius(specimens());
   for (uint64_t exponent = 0; exponent + 1 < kExponents; ++exponent) {
     const double middle =

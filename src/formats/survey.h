@@ -24,14 +24,14 @@ class Survey {
 
   // Call these after the last `add`.
   const std::vector<Specimen>& specimens();
-  Extent extent();
+  InputExtent extent();
 
  private:
   static constexpr size_t kExponents = 2048;
 
   void keep_lowest_lots();
 
-  Extent extent_;
+  InputExtent extent_;
   // By binary exponent, because a floating-point sum would depend on the order.
   std::array<uint64_t, kExponents> mass_counts_{};
   std::vector<Specimen> specimens_;
