@@ -20,8 +20,8 @@ stage_format() {
 # All modules share one namespace, and the linker silently merges two classes of one name.
 stage_names() {
   local twice
-  twice=$(sources | grep '\.h$' | xargs grep -hoP '^(class|struct|enum class) \K\w+(?=( final)?( :[^:].*)? \{)' |
-    sort | uniq -d)
+  twice=$(sources | grep '\.h$' | xargs grep -l '^namespace driftwell {' |
+    xargs grep -hoP '^(class|struct|enum class) \K\w+(?=( final)?( :[^:].*)? \{)' | sort | uniq -d)
   [ -z "$twice" ] || echo "Defined in more than one header: $twice"
   [ -z "$twice" ]
 }
