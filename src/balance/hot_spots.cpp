@@ -16,8 +16,10 @@ constexpr double kLeastHotWork = 0.5;  // Of one server's share.
 constexpr double kBridgedGap = 0.125;  // Of a stretch's particles.
 constexpr int kSmoothedSteps = 6;
 
-constexpr double kLateness = 0.04;   // Tolerated before a server gives hot cells away.
-constexpr double kLeastDeal = 0.08;  // Of a step. Smaller deals would only give more servers more peers.
+// As shares of a step. Small deals would give more servers more peers, and gain little.
+constexpr double kLeastDeal = 0.06;
+constexpr double kOverfill = 0.02;  // Lets the first takers use up the cells, so that small gaps stay unfilled.
+constexpr double kLateness = 0.04;  // Tolerated before a server gives hot cells away.
 
 // The lower quartile, by particles, so that it holds even if half of them are hot.
 double usual_density(const std::vector<Cell>& cells) {
@@ -144,7 +146,7 @@ void deal_hot_cells(Draft& draft) {
     }
     return room;
   });
-  const double level = std::max(even_s, (draft.ideal_s() - total / speed) * (1 + kLeastDeal));
+  const double level = (1 + kOverfill) * std::max(even_s, (draft.ideal_s() - total / speed) * (1 + kLeastDeal));
 
   std::vector<double> change(draft.workers.size());
   const std::vector<DraftCell*> released = release_excess(draft, level, change);

@@ -49,6 +49,7 @@ PoolModel::PoolModel(const ModelSettings& settings)
 void PoolModel::make_buckets() {
   const double total = settings_.particles_each * static_cast<double>(settings_.servers);
   const double phase = uniform(random_, 0, 6);
+  hot_start_ = uniform(random_, 0, total);
   for (uint64_t key = 0; count_ < total; key += (1 + random_() % 4) << 32) {
     const double shares = count_ / settings_.particles_each;
     const double density = std::exp(0.25 * std::sin(phase + shares / 1.7) + 0.1 * std::sin(shares * 19));
@@ -107,10 +108,10 @@ void PoolModel::recover(bool new_leader) {
   std::vector<FoundSlice> found;
   for (size_t i = 0; i < plan_.slices.size(); ++i) {
     const SlicePlan& slice = plan_.slices[i];
-    found.push_back({slice.id, slice.from, 0, slice.followers});
+    found.push_back({slice.id, slice.from, count_of(i), slice.followers});
     found.back().holders.push_back(slice.owner);
     std::erase_if(found.back().holders, [&](ServerId holder) { return !present.contains(holder); });
-    for (auto [b, end] = buckets_of(i); b < end; ++b) found.back().count += buckets_[b].count;
+    
   }
   if (new_leader) balancer_ = std::make_unique<Balancer>(settings_.mode, random_());
   coming_ = {balancer_->recover(crew(), found, coming_.back())};
@@ -131,10 +132,15 @@ std::pair<size_t, size_t> PoolModel::buckets_of(size_t slice) const {
   return {first_of(slice), first_of(slice + 1)};
 }
 
+uint64_t PoolModel::count_of(size_t slice) const {
+uint64_t count = 0;
+for (auto [b, end] = buckets_of(slice); b < end; ++b) count += buckets_[b].count;
+return count;
+}
+
 double PoolModel::cost_now(const Bucket& bucket) const {
-  const double width = settings_.particles_each;
-  const double start = width * (0.3 + static_cast<double>(step_) / kStepsPerWidth);
-  const bool hot = std::fmod(bucket.place - std::fmod(start, count_) + count_, count_) < width;
+  const double into = bucket.place - hot_start_;
+  const bool hot = (into < 0 ? into + count_ : into) < settings_.particles_each;
   return bucket.cost * (hot ? settings_.hot_factor : 1);
 }
 
@@ -172,7 +178,7 @@ ModelStep PoolModel::step() {
   for (SlicePlan& slice : plan_.slices) before[slice.id] = std::move(slice);
   plan_ = std::move(coming_.front());
   coming_.pop_front();
-  ++step_;
+  hot_start_ = std::fmod(hot_start_ + settings_.particles_each / kStepsPerWidth, count_);
 
   ModelStep result;
   std::map<ServerId, double> work;
@@ -238,8 +244,15 @@ void PoolModel::finish(const std::map<ServerId, double>& work, double total_work
 double PoolModel::owned(ServerId server) const {
   double count = 0;
   for (size_t i = 0; i < plan_.slices.size(); ++i) {
-    if (plan_.slices[i].owner != server) continue;
-    for (auto [b, end] = buckets_of(i); b < end; ++b) count += static_cast<double>(buckets_[b].count);
+    if (plan_.slices[i].owner == server) count += static_cast<double>(count_of(i));
+}
+return count;
+}
+
+double PoolModel::held(ServerId server) const {
+  double count = 0;
+  for (size_t i = 0; i < plan_.slices.size(); ++i) {
+  if (holds(plan_.slices[i], server)) count += static_cast<double>(count_of(i));
   }
   return count;
 }

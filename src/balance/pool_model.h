@@ -53,6 +53,7 @@ class PoolModel {
   // Of the last step.
   const Plan& plan() const { return plan_; }
   double owned(ServerId server) const;
+double held(ServerId server) const;
   // Unbroken runs of the curve, over the servers that own any.
   double runs_each() const;
 
@@ -67,7 +68,8 @@ class PoolModel {
   void check(const Plan& plan) const;
   void plan_next();
   std::pair<size_t, size_t> buckets_of(size_t slice) const;
-  double cost_now(const Bucket& bucket) const;
+  uint64_t count_of(size_t slice) const;
+double cost_now(const Bucket& bucket) const;
   SliceLoad profile(size_t slice) const;
   // Moves the buckets to their slices in `plan_`. Returns the arrivals and departures of each slice.
   std::map<SliceId, double> migrate();
@@ -82,7 +84,7 @@ class PoolModel {
   Plan plan_;
   std::deque<Plan> coming_;
   std::map<ServerId, ServerLoad> loads_;
-  uint64_t step_ = 0;
+  double hot_start_ = 0;
 };
 
 }  // namespace driftwell::balance

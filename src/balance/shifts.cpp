@@ -9,6 +9,7 @@ namespace {
 // costs about as much as a step of it, so a step may lose about what three steps will gain.
 constexpr double kBudgetForImbalance = 3;
 constexpr double kLeastBudget = 0.06;
+constexpr double kLeastBudgetIfHot = 0.2;  // A moving hot spot leaves a trail of scattered cells, which must not grow.
 constexpr double kMostBudget = 0.8;
 
 // Neighbouring cells with one owner and one home.
@@ -64,7 +65,9 @@ double affordable_fraction(const Draft& draft, const std::vector<Run>& runs) {
     sent[run.from] += run.count;
     received[run.to] += run.count;
   }
-  const double budget = std::clamp(kBudgetForImbalance * imbalance(draft, runs), kLeastBudget, kMostBudget);
+  const bool hot = std::any_of(draft.cells.begin(), draft.cells.end(), [](const DraftCell& cell) { return cell.hot; });
+  const double least = hot ? kLeastBudgetIfHot : kLeastBudget;
+  const double budget = std::clamp(kBudgetForImbalance * imbalance(draft, runs), least, kMostBudget);
   double fraction = 1;
   for (size_t i = 0; i < draft.workers.size(); ++i) {
     const double owned = draft.workers[i].owned;

@@ -18,6 +18,7 @@ constexpr double kMergedSize = 1.25;
 constexpr double kGrownSize = 1.5;
 constexpr double kSplitSize = 2.25;
 constexpr double kTooManySlices = 1.5;
+constexpr double kTidiedSize = 0.25;  // A server stops splitting and merging for the step once it has moved this much.
 
 class Slicer {
  public:
@@ -37,6 +38,8 @@ class Slicer {
     const double owned = std::max(draft_.workers[owner].owned, draft_.mean_owned / 2);
     return std::max(owned / kSlicesEach, kLeastCount);
   }
+
+  bool may_tidy(WorkerIndex owner) const { return tidied_[owner] < kTidiedSize * usual_count(owner); }
 
   // One part for each run of cells with one owner. The largest that stays with the slice's owner keeps its identity.
   void break_up(DraftSlice slice) {
@@ -93,9 +96,9 @@ class Slicer {
       if (smaller < 1) return true;
       const double usual = usual_count(a.owner);
       const bool crowded = counts[a.owner] > kTooManySlices * std::ceil(draft_.workers[a.owner].owned / usual);
-      if (tidied_[a.owner] || a.count + b.count > kMergedSize * usual) return false;
+      if (!may_tidy(a.owner) || a.count + b.count > kMergedSize * usual) return false;
       if (!crowded && smaller > kSliverSize * usual) return false;
-      tidied_[a.owner] = true;
+      tidied_[a.owner] += smaller;
       return true;
     });
   }
@@ -106,8 +109,8 @@ class Slicer {
     // One that is about to lose cells to another seat will shrink by itself.
     const bool settled =
         draft_.cells[slice.begin].home == slice.owner && draft_.cells[slice.end - 1].home == slice.owner;
-    const bool oversized = !slice.fresh && size > kSplitSize && settled && !tidied_[slice.owner];
-    if (oversized) tidied_[slice.owner] = true;
+    const bool oversized = !slice.fresh && size > kSplitSize && settled && may_tidy(slice.owner);
+    if (oversized) tidied_[slice.owner] += slice.count;
     const double pieces = slice.fresh || oversized ? std::max(1.0, std::round(size)) : 1;
     const double piece_count = slice.count / pieces;
     const size_t end = slice.end;
@@ -130,7 +133,7 @@ class Slicer {
   Draft& draft_;
   SliceIds& ids_;
   std::vector<DraftSlice> parts_;
-  std::vector<bool> tidied_;  // For each worker.
+  std::vector<double> tidied_;  // For each worker, the particles moved by splits and merges.
 };
 
 }  // namespace

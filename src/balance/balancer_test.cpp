@@ -1,0 +1,218 @@
+// What the plans are worth, on the model pool. Its times are arithmetic, so no test here depends on a clock.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+#include "balance/pool_model.h"
+
+namespace driftwell::balance {
+namespace {
+
+// Means over the steps, with `time_s` over the ideal.
+ModelStep run(PoolModel& pool, int steps) {
+  ModelStep mean;
+  for (int i = 0; i < steps; ++i) {
+    const ModelStep step = pool.step();
+    mean.time_s += step.time_s / step.ideal_s / steps;
+    mean.moved += step.moved / steps;
+    mean.copied += step.copied / steps;
+  }
+  return mean;
+}
+
+ServerId id_of(PoolModel& pool, size_t server) { return pool.servers()[server].traits.id; }
+
+std::map<ServerId, std::string> labs_of(PoolModel& pool) {
+  std::map<ServerId, std::string> labs;
+  for (const ModelServer& server : pool.servers()) labs[server.traits.id] = server.traits.lab;
+  return labs;
+}
+
+size_t lab_changes_along_curve(PoolModel& pool) {
+  auto labs = labs_of(pool);
+  const std::vector<SlicePlan>& slices = pool.plan().slices;
+  size_t changes = 0;
+  for (size_t i = 1; i < slices.size(); ++i) changes += labs[slices[i].owner] != labs[slices[i - 1].owner] ? 1 : 0;
+  return changes;
+}
+
+bool has_duties(const Plan& plan, ServerId server) {
+  return std::any_of(plan.slices.begin(), plan.slices.end(), [&](auto& slice) { return holds(slice, server); }) ||
+         std::any_of(plan.parents.begin(), plan.parents.end(), [&](auto& link) { return link.second == server; });
+}
+
+TEST(Balancer, UnequalServersFinishTogetherAndThenLittleMoves) {
+  PoolModel pool({.servers = 36, .labs = 4, .speed_spread = 3});
+  run(pool, 50);
+  const ModelStep steady = run(pool, 100);
+  EXPECT_LT(steady.time_s, 1.12);
+  EXPECT_LT(steady.moved + steady.copied, 0.002);
+  EXPECT_LT(pool.runs_each(), 1.1);
+  EXPECT_EQ(lab_changes_along_curve(pool), 3U);
+}
+
+TEST(Balancer, TellsDearRegionsFromSlowServers) {
+  PoolModel pool({.servers = 8, .labs = 3});
+  pool.scale_cost(0, 0.25, 3);
+  pool.servers()[5].speed = 0.5;
+  run(pool, 40);
+  for (size_t i = 1; i < 8; ++i) {
+    const double ratio = pool.balancer().speed(id_of(pool, i)) / pool.balancer().speed(id_of(pool, 0));
+    EXPECT_NEAR(ratio, pool.servers()[i].speed, 0.15);
+  }
+}
+
+TEST(Balancer, AServerThatDropsToATenthIsRelievedAtOnceAndLaterTakenBack) {
+  PoolModel pool({.servers = 40, .labs = 4});
+  run(pool, 30);
+  pool.servers()[7].speed = 0.1;
+  run(pool, 2);  // Planned already.
+  EXPECT_LT(run(pool, 1).time_s, 1.4);
+  EXPECT_EQ(pool.owned(id_of(pool, 7)), 0);
+  run(pool, 4);
+  EXPECT_FALSE(has_duties(pool.plan(), id_of(pool, 7)));
+  EXPECT_LT(run(pool, 60).time_s, 1.15);
+
+  pool.servers()[7].speed = 1;
+  run(pool, 120);
+  EXPECT_GT(pool.owned(id_of(pool, 7)), 1.2e6);
+}
+
+TEST(Balancer, AFalseAlarmMovesNoParticles) {
+  PoolModel pool({.servers = 16, .labs = 4, .noise = 0});
+  run(pool, 60);
+  const double owned = pool.owned(id_of(pool, 3));
+  pool.servers()[3].speed = 0.1;
+  run(pool, 1);
+  pool.servers()[3].speed = 1;
+  EXPECT_LT(run(pool, 6).moved, 0.0005);
+  EXPECT_NEAR(pool.owned(id_of(pool, 3)), owned, 0.05 * owned);
+}
+
+TEST(Balancer, NewsOfASlowServerIsActedOnInTheNextPlan) {
+  PoolModel pool({.servers = 16, .labs = 4});
+  run(pool, 30);
+  pool.balancer().slowed(id_of(pool, 3), 0.05);
+  Crew crew{.leader = id_of(pool, 0)};
+  for (const ModelServer& server : pool.servers()) crew.servers.push_back(server.traits);
+  for (const SlicePlan& slice : pool.balancer().revise(crew, pool.plan()).slices) EXPECT_NE(slice.owner, id_of(pool, 3));
+}
+
+TEST(Balancer, AServerBackFromAPauseGetsItsPlaceBackInTheBackground) {
+  PoolModel pool({.servers = 32, .labs = 4, .noise = 0});
+  run(pool, 60);
+  const double owned = pool.owned(id_of(pool, 9));
+  pool.servers()[9].present = false;
+  pool.recover();
+  const ModelStep away = run(pool, 12);
+  pool.servers()[9].present = true;
+  const ModelStep back = run(pool, 12);
+  EXPECT_LT(away.time_s, 1.25);
+  EXPECT_LT(away.moved + back.moved, 0.001);
+  EXPECT_NEAR(pool.owned(id_of(pool, 9)), owned, 0.05 * owned);
+  EXPECT_EQ(pool.runs_each(), 1);
+}
+
+TEST(Balancer, DomainsAreWholeAgainAfterATakeover) {
+  for (const bool new_leader : {false, true}) {
+    PoolModel pool({.servers = 12, .labs = 3});
+    run(pool, 20);
+    pool.servers()[new_leader ? 0 : 4].present = false;
+    pool.recover(new_leader);
+    run(pool, 1);
+    EXPECT_GT(pool.runs_each(), 1.3);
+    run(pool, 50);
+    EXPECT_EQ(pool.runs_each(), 1);
+    EXPECT_EQ(lab_changes_along_curve(pool), 2U);
+  }
+}
+
+TEST(Balancer, SpreadsFromTwoServersToThirtyTwoInAFewSteps) {
+  PoolModel pool({.servers = 2, .labs = 2, .particles_each = 16e6});
+  for (size_t i = 2; i < 32; ++i) pool.add_server(i % 3);
+  run(pool, 6);
+  for (size_t i = 0; i < 32; ++i) EXPECT_GT(pool.owned(id_of(pool, i)), 2e5);
+  run(pool, 40);
+  EXPECT_EQ(lab_changes_along_curve(pool), 2U);
+}
+
+TEST(Balancer, AJoinerIsPutToWorkEvenInASmallRun) {
+  for (const BalanceMode mode : {BalanceMode::adaptive, BalanceMode::fixed}) {
+    PoolModel pool({.servers = 3, .labs = 3, .particles_each = 1e4, .mode = mode});
+    run(pool, 5);
+    const ServerId joiner = pool.add_server(1).traits.id;
+    run(pool, 6);
+    EXPECT_GT(pool.owned(joiner), 0);
+  }
+}
+
+TEST(Balancer, ADrainingServerIsSoonFree) {
+  for (const BalanceMode mode : {BalanceMode::adaptive, BalanceMode::fixed, BalanceMode::scrambled}) {
+    for (const size_t servers : {3, 40}) {
+      PoolModel pool({.servers = servers, .labs = 3, .particles_each = 4e5, .mode = mode});
+      run(pool, 10);
+      pool.servers()[1].traits.draining = true;
+      run(pool, 12);
+      EXPECT_FALSE(has_duties(pool.plan(), id_of(pool, 1)));
+    }
+  }
+}
+
+TEST(Balancer, RespectsLimitsOnMemoryAndDisk) {
+  PoolModel pool({.servers = 9, .labs = 3});
+  pool.servers()[2].traits.memory_bytes = 200 * 500'000;
+  pool.servers()[4].traits.disk_bytes = 800 * 1'500'000ULL;
+  run(pool, 30);
+  EXPECT_LE(pool.owned(id_of(pool, 2)), 500'000);
+  EXPECT_GT(pool.owned(id_of(pool, 2)), 300'000);
+  EXPECT_LE(pool.held(id_of(pool, 4)), 1'500'000);
+}
+
+TEST(Balancer, FollowsAMovingHotRegion) {
+  PoolModel pool({.servers = 32, .labs = 4, .hot_factor = 30});
+  run(pool, 20);
+  EXPECT_LT(run(pool, 60).time_s, 1.25);
+  EXPECT_LT(pool.plan().slices.size(), 32U * 16);
+}
+
+TEST(Balancer, TheFixedSplitStandsStill) {
+  PoolModel pool({.servers = 8, .labs = 3, .speed_spread = 3, .hot_factor = 30, .mode = BalanceMode::fixed});
+  run(pool, 20);
+  const Plan settled = pool.plan();
+  run(pool, 30);
+  EXPECT_EQ(pool.plan(), settled);
+}
+
+TEST(Balancer, FollowersAreScatteredOverOtherLabs) {
+  PoolModel pool({.servers = 100, .labs = 10, .particles_each = 2e5});
+  run(pool, 10);
+  auto labs = labs_of(pool);
+  std::map<ServerId, std::set<ServerId>> followers;
+  for (const SlicePlan& slice : pool.plan().slices) {
+    EXPECT_NE(labs[slice.owner], labs[slice.followers.front()]);
+    followers[slice.owner].insert(slice.followers.front());
+  }
+  for (const auto& entry : followers) EXPECT_GE(entry.second.size(), 5U);
+}
+
+TEST(Balancer, TheRelayTreeIsShallowAndSteadyAndLoadsTheLeaderNoMoreAsItGrows) {
+  for (const auto& [servers, labs] : {std::pair<size_t, size_t>{100, 7}, {600, 40}, {1000, 40}, {1000, 1}}) {
+    PoolModel pool({.servers = servers, .labs = labs, .particles_each = 2e4});
+    run(pool, 8);
+    const std::map<ServerId, ServerId> parents = pool.plan().parents;
+    std::map<ServerId, size_t> children;
+    for (const auto& [server, parent] : parents) {
+      EXPECT_LE(++children[parent], 32U);
+      size_t depth = 0;
+      for (ServerId above = parent; above != 0; above = parents.at(above)) ++depth;
+      EXPECT_LE(depth, servers <= 100 ? 2U : 3U);
+    }
+    EXPECT_EQ(children[id_of(pool, 0)], 16U);
+    run(pool, 4);
+    EXPECT_EQ(pool.plan().parents, parents);
+  }
+}
+
+}  // namespace
+}  // namespace driftwell::balance
