@@ -96,7 +96,8 @@ TEST(Balancer, NewsOfASlowServerIsActedOnInTheNextPlan) {
   pool.balancer().slowed(id_of(pool, 3), 0.05);
   Crew crew{.leader = id_of(pool, 0)};
   for (const ModelServer& server : pool.servers()) crew.servers.push_back(server.traits);
-  for (const SlicePlan& slice : pool.balancer().revise(crew, pool.plan()).slices) EXPECT_NE(slice.owner, id_of(pool, 3));
+  for (const SlicePlan& slice : pool.balancer().revise(crew, pool.plan()).slices)
+    EXPECT_NE(slice.owner, id_of(pool, 3));
 }
 
 TEST(Balancer, AServerBackFromAPauseGetsItsPlaceBackInTheBackground) {

@@ -13,7 +13,9 @@ constexpr double kSameLabPenalty = 1e4;
 constexpr double kBenchedPenalty = 1e3;
 constexpr double kRepeatPenalty = 0.7;    // For each other slice of the same owner that it follows.
 constexpr double kStrangerPenalty = 0.2;  // If the owner follows none of its slices: one more peer for both.
-constexpr double kWorthACopy = 0.6;
+constexpr double kWorthACopy = 0.35;
+
+constexpr double kLeastFairCount = 1e4;  // Sharing out fewer particles more fairly is not worth any change.
 
 // Looking at a few servers at random does nearly as well as looking at all of a large pool.
 constexpr size_t kRandomCandidates = 32;
@@ -29,9 +31,9 @@ class Matcher {
       speed += worker.may_own() ? worker.speed : 0;
       count += worker.owned;
     }
-    // Sharing out a few thousand particles more fairly is not worth any change.
+
     fair_count_per_speed_ =
-        std::max(count, 1e4 * static_cast<double>(draft.workers.size())) * (draft.copies - 1) / speed;
+        std::max(count, kLeastFairCount * static_cast<double>(draft.workers.size())) * (draft.copies - 1) / speed;
     for (const DraftSlice& slice : draft.slices) {
       for (const WorkerIndex follower : slice.followers) link(slice.owner, follower);
     }
@@ -97,7 +99,7 @@ class Matcher {
     const auto repeats = std::count(followers.begin(), followers.end(), candidate) - (follows ? 1 : 0);
     double sum = load(candidate, more) + kRepeatPenalty * static_cast<double>(repeats);
     if (std::find(owners.begin(), owners.end(), candidate) == owners.end()) sum += kStrangerPenalty;
-    if (worker.benched) sum += kBenchedPenalty;
+    if (worker.benched || (worker.faltering() && !follows)) sum += kBenchedPenalty;
     if (same_lab(slice.owner) || std::any_of(slice.followers.begin(), slice.followers.end(), same_lab)) {
       sum += kSameLabPenalty;
     }

@@ -24,8 +24,7 @@ struct Sums {
 };
 
 // The work that one server has, and should have.
-struct Share {
-  const Worker* worker = nullptr;
+struct Share : Claimant {
   double work = 0;
   double grain = 0;  // The cells at its ends, which cannot be divided.
   double most = 0;   // What its memory and disk allow.
@@ -33,26 +32,26 @@ struct Share {
   double low = 0;
   double high = 0;
 
-  double done_by(double time_s) const { return std::clamp(time_s * worker->speed - worker->duties(), 0.0, most); }
+  double done_by(double time_s) const { return std::clamp(time_s * worker->speed - duties, 0.0, most); }
 };
 
-std::vector<Share> measure_shares(const Draft& draft, const std::vector<WorkerIndex>& order,
+std::vector<Share> measure_shares(const Draft& draft, const std::vector<Claimant>& claimants,
                                   const std::vector<size_t>& bounds, const Sums& sums) {
   const auto cell_work = [&](size_t c) { return c < draft.cells.size() ? sums.work[c + 1] - sums.work[c] : 0; };
-  const bool enough_cells = draft.cells.size() >= order.size();
+  const bool enough_cells = draft.cells.size() >= claimants.size();
   std::vector<Share> shares;
-  for (size_t i = 0; i < order.size(); ++i) {
-    const Worker& worker = draft.workers[order[i]];
+  for (size_t i = 0; i < claimants.size(); ++i) {
+    const Worker& worker = *claimants[i].worker;
     const size_t begin = bounds[i];
     const size_t end = bounds[i + 1];
     const double work = sums.work[end] - sums.work[begin];
     const double count = sums.count[end] - sums.count[begin];
     const double density = count >= 1 ? work / count : sums.work.back() / std::max(sums.count.back(), 1.0);
-    shares.push_back({.worker = &worker,
-                      .work = work,
-                      .grain = (cell_work(begin) + cell_work(end - 1)) / 2,
-                      .most = kFullness * worker.most_owned * std::max(density, kOwnerWork),
-                      .wrong = count > worker.most_owned || (begin == end && enough_cells)});
+    Share share{claimants[i], work};
+    share.grain = (cell_work(begin) + cell_work(end - 1)) / 2;
+    share.most = kFullness * worker.most_owned * std::max(density, kOwnerWork);
+    share.wrong = count > worker.most_owned || (begin == end && enough_cells);
+    shares.push_back(share);
   }
   return shares;
 }
@@ -62,7 +61,7 @@ std::vector<Share> measure_shares(const Draft& draft, const std::vector<WorkerIn
 void set_ranges(std::vector<Share>& shares, double time_s) {
   for (Share& share : shares) {
     const double slack_s = (kTolerance + share.worker->doubt) * time_s + kNegligibleS;
-    const double late = share.work - share.grain - (time_s + slack_s) * share.worker->speed + share.worker->duties();
+    const double late = share.work - share.grain - (time_s + slack_s) * share.worker->speed + share.duties;
     if (late > 0 && share.work > share.grain) share.wrong = true;
     if (share.work + share.grain < share.done_by(time_s - 2 * slack_s) * kFullness) share.wrong = true;
     share.low = share.high = share.done_by(time_s);
@@ -120,10 +119,11 @@ double level_s(double work, const std::function<double(double)>& work_done_by) {
   return high;
 }
 
-std::vector<size_t> repartition(const Draft& draft, const std::vector<WorkerIndex>& order, std::vector<size_t> bounds) {
+std::vector<size_t> repartition(const Draft& draft, const std::vector<Claimant>& claimants,
+                                std::vector<size_t> bounds) {
   const Sums sums(draft.cells);
   const double total = sums.work.back();
-  std::vector<Share> shares = measure_shares(draft, order, bounds, sums);
+  std::vector<Share> shares = measure_shares(draft, claimants, bounds, sums);
   set_ranges(shares, level_s(total, [&](double time_s) {
                double done = 0;
                for (const Share& share : shares) done += share.done_by(time_s);

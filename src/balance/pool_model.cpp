@@ -111,7 +111,6 @@ void PoolModel::recover(bool new_leader) {
     found.push_back({slice.id, slice.from, count_of(i), slice.followers});
     found.back().holders.push_back(slice.owner);
     std::erase_if(found.back().holders, [&](ServerId holder) { return !present.contains(holder); });
-    
   }
   if (new_leader) balancer_ = std::make_unique<Balancer>(settings_.mode, random_());
   coming_ = {balancer_->recover(crew(), found, coming_.back())};
@@ -133,9 +132,9 @@ std::pair<size_t, size_t> PoolModel::buckets_of(size_t slice) const {
 }
 
 uint64_t PoolModel::count_of(size_t slice) const {
-uint64_t count = 0;
-for (auto [b, end] = buckets_of(slice); b < end; ++b) count += buckets_[b].count;
-return count;
+  uint64_t count = 0;
+  for (auto [b, end] = buckets_of(slice); b < end; ++b) count += buckets_[b].count;
+  return count;
 }
 
 double PoolModel::cost_now(const Bucket& bucket) const {
@@ -245,14 +244,14 @@ double PoolModel::owned(ServerId server) const {
   double count = 0;
   for (size_t i = 0; i < plan_.slices.size(); ++i) {
     if (plan_.slices[i].owner == server) count += static_cast<double>(count_of(i));
-}
-return count;
+  }
+  return count;
 }
 
 double PoolModel::held(ServerId server) const {
   double count = 0;
   for (size_t i = 0; i < plan_.slices.size(); ++i) {
-  if (holds(plan_.slices[i], server)) count += static_cast<double>(count_of(i));
+    if (holds(plan_.slices[i], server)) count += static_cast<double>(count_of(i));
   }
   return count;
 }

@@ -53,7 +53,7 @@ class PoolModel {
   // Of the last step.
   const Plan& plan() const { return plan_; }
   double owned(ServerId server) const;
-double held(ServerId server) const;
+  double held(ServerId server) const;
   // Unbroken runs of the curve, over the servers that own any.
   double runs_each() const;
 
@@ -69,7 +69,7 @@ double held(ServerId server) const;
   void plan_next();
   std::pair<size_t, size_t> buckets_of(size_t slice) const;
   uint64_t count_of(size_t slice) const;
-double cost_now(const Bucket& bucket) const;
+  double cost_now(const Bucket& bucket) const;
   SliceLoad profile(size_t slice) const;
   // Moves the buckets to their slices in `plan_`. Returns the arrivals and departures of each slice.
   std::map<SliceId, double> migrate();

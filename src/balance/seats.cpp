@@ -12,11 +12,23 @@ constexpr int kPatienceSteps = 24;
 // One slice too many makes 1.125 and two make 1.25. Anything worse is not worth waiting out.
 constexpr double kBearableImbalance = 1.35;
 
+constexpr double kDutiesGain = 0.05;
+
 bool is_bearable(const Draft& draft) {
   const double limit_s = kBearableImbalance * draft.ideal_s();
   return std::all_of(draft.workers.begin(), draft.workers.end(), [&](const Worker& worker) {
     return worker.work == 0 || (worker.finish_s() <= limit_s && worker.owned <= worker.most_owned);
   });
+}
+
+double typical_duties_per_speed(const Draft& draft) {
+  double duties = 0;
+  double speed = 0;
+  for (const Worker& worker : draft.workers) {
+    duties += worker.duties();
+    speed += worker.may_own() ? worker.speed : 0;
+  }
+  return duties / speed;
 }
 
 }  // namespace
@@ -115,6 +127,7 @@ void Seats::seat_newcomers(const Draft& draft, const std::vector<WorkerIndex>& n
     for (size_t c = first_cells[i]; c < first_cells[i + 1]; ++c) work += draft.cells[c].work;
     places.push_back({worker.lab, work / worker.speed});
   }
+  const double duties_per_speed = typical_duties_per_speed(draft);
   for (const WorkerIndex newcomer : newcomers) {
     const Worker& worker = draft.workers[newcomer];
     const auto need = [&](const Place& place) { return place.lab == worker.lab ? place.load_s : -1; };
@@ -122,7 +135,7 @@ void Seats::seat_newcomers(const Draft& draft, const std::vector<WorkerIndex>& n
                                        [&](const Place& a, const Place& b) { return need(a) < need(b); });
     const bool has_host = host != places.end() && host->lab == worker.lab;
     const auto seat = seats_.begin() + (host - places.begin());
-    seats_.insert(seat, {worker.id, has_host ? seat->from : Key{}});
+    seats_.insert(seat, {worker.id, has_host ? seat->from : Key{}, duties_per_speed * worker.speed});
     if (has_host) host->load_s /= 2;
     places.insert(host, {worker.lab, has_host ? host->load_s : 0});
   }
@@ -130,7 +143,13 @@ void Seats::seat_newcomers(const Draft& draft, const std::vector<WorkerIndex>& n
 
 bool Seats::resize(const Draft& draft) {
   if (steps_waited_ > 0) return false;
-  const std::vector<size_t> first_cells = repartition(draft, order(draft), bounds(draft));
+  std::vector<Claimant> claimants;
+  for (Seat& seat : seats_) {
+    const Worker& worker = draft.workers[draft.find(seat.server)];
+    seat.duties += (seat.duties == 0 ? 1 : kDutiesGain) * (worker.duties() - seat.duties);
+    claimants.push_back({&worker, seat.duties});
+  }
+  const std::vector<size_t> first_cells = repartition(draft, claimants, bounds(draft));
   for (size_t i = 0; i < seats_.size(); ++i) seats_[i].from = draft.cells[first_cells[i]].from;
   return true;
 }

@@ -45,7 +45,7 @@ void Speeds::update(Record& record, double speed, bool disturbed) {
     return;
   }
   if (std::abs(error) > jump) record.outlier = speed;
-  if (disturbed) return;
+  if (disturbed || speed < kAlarmingSpeed * record.speed) return;
   const double tamed = std::clamp(error, -jump, jump);
   record.steps = std::min(record.steps + 1, kSmoothedSteps);
   record.speed *= std::exp(tamed / record.steps);
