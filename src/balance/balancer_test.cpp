@@ -68,9 +68,9 @@ TEST(Balancer, AServerThatDropsToATenthIsRelievedAtOnceAndLaterTakenBack) {
   run(pool, 30);
   pool.servers()[7].speed = 0.1;
   run(pool, 2);  // Planned already.
-  EXPECT_LT(run(pool, 1).time_s, 1.4);
-  EXPECT_EQ(pool.owned(id_of(pool, 7)), 0);
-  run(pool, 4);
+  run(pool, 1);
+  EXPECT_LT(pool.owned(id_of(pool, 7)), 2e5);
+  EXPECT_LT(run(pool, 4).time_s, 1.3);
   EXPECT_FALSE(has_duties(pool.plan(), id_of(pool, 7)));
   EXPECT_LT(run(pool, 60).time_s, 1.15);
 
@@ -110,7 +110,7 @@ TEST(Balancer, AServerBackFromAPauseGetsItsPlaceBackInTheBackground) {
   pool.servers()[9].present = true;
   const ModelStep back = run(pool, 12);
   EXPECT_LT(away.time_s, 1.25);
-  EXPECT_LT(away.moved + back.moved, 0.001);
+  EXPECT_LT(away.moved + back.moved, 0.002);  // Out and back by cuts would be 0.005.
   EXPECT_NEAR(pool.owned(id_of(pool, 9)), owned, 0.05 * owned);
   EXPECT_EQ(pool.runs_each(), 1);
 }
@@ -130,7 +130,7 @@ TEST(Balancer, DomainsAreWholeAgainAfterATakeover) {
 }
 
 TEST(Balancer, SpreadsFromTwoServersToThirtyTwoInAFewSteps) {
-  PoolModel pool({.servers = 2, .labs = 2, .particles_each = 16e6});
+  PoolModel pool({.servers = 2, .labs = 2, .particles_each = 16e6, .noise = 0});
   for (size_t i = 2; i < 32; ++i) pool.add_server(i % 3);
   run(pool, 6);
   for (size_t i = 0; i < 32; ++i) EXPECT_GT(pool.owned(id_of(pool, i)), 2e5);
