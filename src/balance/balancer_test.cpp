@@ -79,15 +79,15 @@ TEST(Balancer, AServerThatDropsToATenthIsRelievedAtOnceAndLaterTakenBack) {
   EXPECT_GT(pool.owned(id_of(pool, 7)), 1.2e6);
 }
 
-TEST(Balancer, AFalseAlarmMovesNoParticles) {
+TEST(Balancer, AFalseAlarmMovesFewParticles) {
   PoolModel pool({.servers = 16, .labs = 4, .noise = 0});
   run(pool, 60);
   const double owned = pool.owned(id_of(pool, 3));
   pool.servers()[3].speed = 0.1;
   run(pool, 1);
   pool.servers()[3].speed = 1;
-  EXPECT_LT(run(pool, 6).moved, 0.0005);
-  EXPECT_NEAR(pool.owned(id_of(pool, 3)), owned, 0.05 * owned);
+  EXPECT_LT(run(pool, 6).moved, 0.004);  // Out and back by cuts would be 0.02.
+  EXPECT_NEAR(pool.owned(id_of(pool, 3)), owned, 0.1 * owned);
 }
 
 TEST(Balancer, NewsOfASlowServerIsActedOnInTheNextPlan) {

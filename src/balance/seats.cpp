@@ -127,7 +127,6 @@ void Seats::seat_newcomers(const Draft& draft, const std::vector<WorkerIndex>& n
     for (size_t c = first_cells[i]; c < first_cells[i + 1]; ++c) work += draft.cells[c].work;
     places.push_back({worker.lab, work / worker.speed});
   }
-  const double duties_per_speed = typical_duties_per_speed(draft);
   for (const WorkerIndex newcomer : newcomers) {
     const Worker& worker = draft.workers[newcomer];
     const auto need = [&](const Place& place) { return place.lab == worker.lab ? place.load_s : -1; };
@@ -135,7 +134,7 @@ void Seats::seat_newcomers(const Draft& draft, const std::vector<WorkerIndex>& n
                                        [&](const Place& a, const Place& b) { return need(a) < need(b); });
     const bool has_host = host != places.end() && host->lab == worker.lab;
     const auto seat = seats_.begin() + (host - places.begin());
-    seats_.insert(seat, {worker.id, has_host ? seat->from : Key{}, duties_per_speed * worker.speed});
+    seats_.insert(seat, {worker.id, has_host ? seat->from : Key{}});
     if (has_host) host->load_s /= 2;
     places.insert(host, {worker.lab, has_host ? host->load_s : 0});
   }
@@ -143,11 +142,13 @@ void Seats::seat_newcomers(const Draft& draft, const std::vector<WorkerIndex>& n
 
 bool Seats::resize(const Draft& draft) {
   if (steps_waited_ > 0) return false;
+  const double duties_per_speed = typical_duties_per_speed(draft);
   std::vector<Claimant> claimants;
   for (Seat& seat : seats_) {
     const Worker& worker = draft.workers[draft.find(seat.server)];
-    seat.duties += (seat.duties == 0 ? 1 : kDutiesGain) * (worker.duties() - seat.duties);
-    claimants.push_back({&worker, seat.duties});
+    const double typical = duties_per_speed * worker.speed;
+    seat.duties += kDutiesGain * std::min(worker.duties() / typical - seat.duties, seat.duties);
+    claimants.push_back({&worker, seat.duties * typical});
   }
   const std::vector<size_t> first_cells = repartition(draft, claimants, bounds(draft));
   for (size_t i = 0; i < seats_.size(); ++i) seats_[i].from = draft.cells[first_cells[i]].from;

@@ -33,7 +33,7 @@ class Seats {
   struct Seat {
     ServerId server = 0;
     Key from;
-    double duties = 0;  // Smoothed, since every swap changes them for a while. 0 until known.
+    double duties = 1;  // Over those typical for its speed. Smoothed, since followers soon undo most of what swaps do.
   };
 
   void group_by_lab(const Draft& draft);

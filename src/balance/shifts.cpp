@@ -6,8 +6,8 @@ namespace driftwell::balance {
 namespace {
 
 // The particles that a server may send and receive in one step, as shares of those that it owns. Moving a particle
-// costs about as much as a step of it, so a step may lose about what three steps will gain.
-constexpr double kBudgetForImbalance = 3;
+// costs about as much as a step of it, so a step may lose about what six steps will gain.
+constexpr double kBudgetForImbalance = 6;
 constexpr double kLeastBudget = 0.06;
 constexpr double kLeastBudgetIfHot = 0.2;  // A moving hot spot leaves a trail of scattered cells, which must not grow.
 constexpr double kMostBudget = 0.8;

@@ -103,16 +103,16 @@ class Slicer {
     });
   }
 
-  // The first piece keeps the slice's identity.
+  // A fresh slice is divided evenly. An oversized one gives up one piece a step, since that piece has to move.
   void split_and_keep(DraftSlice slice) {
     const double size = slice.count / usual_count(slice.owner);
     // One that is about to lose cells to another seat will shrink by itself.
     const bool settled =
         draft_.cells[slice.begin].home == slice.owner && draft_.cells[slice.end - 1].home == slice.owner;
     const bool oversized = !slice.fresh && size > kSplitSize && settled && may_tidy(slice.owner);
-    if (oversized) tidied_[slice.owner] += slice.count;
-    const double pieces = slice.fresh || oversized ? std::max(1.0, std::round(size)) : 1;
-    const double piece_count = slice.count / pieces;
+    if (oversized) tidied_[slice.owner] += slice.count / size;
+    const double pieces = slice.fresh ? std::max(1.0, std::round(size)) : oversized ? 2 : 1;
+    const double piece_count = oversized ? slice.count - slice.count / size : slice.count / pieces;
     const size_t end = slice.end;
     double count = 0;
     double made = 1;

@@ -63,8 +63,10 @@ void Speeds::observe(const std::vector<Account>& accounts) {
 
   for (const Account& account : accounts) {
     const double speed = account.work / account.busy_s / pace;
+    const bool disturbed = account.moving > kDisturbedShare * account.work;
+    if (disturbed && !records_.contains(account.server)) continue;
     const auto [entry, is_new] = records_.try_emplace(account.server, Record{speed, kFirstNoise * kFirstNoise, 1});
-    if (!is_new) update(entry->second, speed, account.moving > kDisturbedShare * account.work);
+    if (!is_new) update(entry->second, speed, disturbed);
     entry->second.last_seen = step_;
   }
   const double shift = std::pow(pace, 0.25);
