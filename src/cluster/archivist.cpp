@@ -98,7 +98,7 @@ void Archivist::settled() {
   const History& history = witness_.history();
   if (!clerk_ || clerk_->charter().run().id() != run_ || history.end() <= seen_end_) return;
   const uint64_t every = clerk_->charter().run().keep_every();
-  const Step from = std::max(floor_, seen_end_ - std::min(seen_end_.value, kRunAheadSteps));
+  const Step from = std::max(floor_, overlap_before(seen_end_));
   for (Step step = from; every > 0 && step < history.end(); step = step + 1) {
     if (step.value % every == 0) keep(step);
   }

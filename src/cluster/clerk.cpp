@@ -108,7 +108,8 @@ Step Clerk::brief_newcomers(const std::set<ServerId>& tree) {
   for (const ServerId id : tree) {
     if (!briefed_.insert(id).second) continue;
     const pb::Standing& standing = roster_.at(id);
-    lacking = std::min(lacking, standing.run() == draft_.run().id() ? Step{standing.history_end()} : Step{});
+    lacking =
+        std::min(lacking, standing.run() == draft_.run().id() ? overlap_before({standing.history_end()}) : Step{});
     amended_ = true;
   }
   return lacking;

@@ -79,6 +79,9 @@ struct Context : Environment {
 // goes out a step early, so this leaves one step of slack.
 constexpr uint64_t kRunAheadSteps = 4;
 
+// Where to start when telling a server of the commits that it lacks: its last few may have been replaced.
+inline Step overlap_before(Step end) { return end - std::min(end.value, kRunAheadSteps); }
+
 // The patience never grows past this many times Timing::suspicion.
 constexpr int kMostPatience = 16;
 

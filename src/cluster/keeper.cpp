@@ -13,7 +13,6 @@ constexpr size_t kScrubBytes = 4 << 20;
 // A quarter of what the steps send, so that copying an anchor does not show in their times.
 constexpr double kErrandBytesPerSecond = 4e6;
 constexpr size_t kMostWaitingCopies = 16;
-constexpr Duration kHungDisk = 60s;
 constexpr size_t kDiskTestBytes = 1 << 20;
 
 }  // namespace
@@ -52,11 +51,11 @@ Keeper::Keeper(Context& context, Handlers handlers)
 void Keeper::store(SliceRecord record) {
   waiting_.push_back(std::move(record));
   // Records that come in one turn of the loop share a sync.
-  if (waiting_.size() == 1 || !writing_since_) context_.clock.after({}, [this] { write(); });
+  if (waiting_.size() == 1 || !watch_.writing()) context_.clock.after({}, [this] { write(); });
 }
 
 void Keeper::write() {
-  if (writing_since_) return;
+  if (watch_.writing()) return;
   // When a slice changes hands, the new owner's record can overtake the old one's.
   std::vector<SliceRecord> batch;
   std::erase_if(waiting_, [&](const SliceRecord& record) {
@@ -65,11 +64,11 @@ void Keeper::write() {
     return ready;
   });
   if (batch.empty()) return;
-  writing_since_ = context_.now();
+  watch_.begin();
   context_.attempt(
       Queue::store, [this, batch = std::move(batch)] { context_.store.write(batch); },
       [this](const std::exception_ptr& failure) {
-        writing_since_.reset();
+        watch_.end();
         failure ? handlers_.failed(failure) : handlers_.stored();
         write();
       });
@@ -109,16 +108,14 @@ void Keeper::test_disk(std::function<void(const std::exception_ptr&)> done) {
   context_.attempt(Queue::store, test, std::move(done));
 }
 
-void Keeper::tick() {
+void Keeper::tick(bool was_paused) {
   if (const uint64_t losses = context_.store.losses(); losses != losses_) {
     losses_ = losses;
     context_.event("damaged copy found");
     handlers_.failed(std::make_exception_ptr(DataError("a stored copy is damaged")));
   }
-  if (writing_since_ && context_.now() - *writing_since_ > kHungDisk) {
-    writing_since_ = context_.now();
-    handlers_.failed(std::make_exception_ptr(DiskError("a write has not ended in {} s", seconds(kHungDisk))));
-  }
+  if (was_paused) watch_.forgive();
+  if (const std::exception_ptr failure = watch_.failure()) handlers_.failed(failure);
   next_chore();
 }
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/context.h"
+#include "cluster/disk_watch.h"
 
 namespace driftwell {
 
@@ -38,7 +38,7 @@ class Keeper {
   // Checks that the disk has room for more work, then calls `done` with the failure or null.
   void test_disk(std::function<void(const std::exception_ptr&)> done);
 
-  void tick();
+  void tick(bool was_paused);
 
  private:
   void write();
@@ -49,7 +49,7 @@ class Keeper {
   Context& context_;
   Handlers handlers_;
   std::vector<SliceRecord> waiting_;
-  std::optional<Instant> writing_since_;
+  DiskWatch watch_{context_};
 
   Physics physics_;
   std::optional<Retention> retention_;

@@ -133,7 +133,8 @@ void Member::tick() {
   petitioner_.tick(dismissed_ ? 0 : leader());
   if (!dismissed_) {
     polls_.tick();
-    keeper_.tick();
+    witness_.tick(was_paused);
+    keeper_.tick(was_paused);
     if (session_) session_->tick(was_paused);
     if (leader_ && !stepping_down_) leader_->tick(was_paused);
     for (const Council& seat : seats_) {

@@ -98,7 +98,7 @@ void Member::answer(const pb::Poll::Question& question, bool vouched, Polls::Rep
     *answers.mutable_charter() = charter;
   }
   if (charter.run().id() == question.run()) {
-    for (const pb::Commit* commit : witness_.history().since({question.history_end()}))
+    for (const pb::Commit* commit : witness_.history().since(overlap_before({question.history_end()})))
       *answers.add_commits() = *commit;
     if (witness_.floor()) answers.set_floor(witness_.floor()->value);
   }

@@ -12,7 +12,10 @@ constexpr int kAskingLife = 6;  // In units of the patience: the longest that a 
 void merge(pb::Answers& into, pb::Answers from) {
   for (pb::Standing& server : *from.mutable_servers()) *into.add_servers() = std::move(server);
   if (edition(from.charter()) > edition(into.charter())) into.mutable_charter()->Swap(from.mutable_charter());
-  const auto end = [](const pb::Answers& a) { return a.commits().empty() ? 0 : a.commits().rbegin()->step() + 1; };
+  const auto end = [](const pb::Answers& a) {
+    return a.commits().empty() ? std::pair<uint64_t, uint64_t>()
+                               : std::pair(a.commits().rbegin()->step() + 1, a.commits().rbegin()->epoch());
+  };
   if (end(from) > end(into)) into.mutable_commits()->Swap(from.mutable_commits());
   if (from.has_floor()) into.set_floor(std::max(into.floor(), from.floor()));
 }

@@ -63,6 +63,9 @@ History History::before(Step step) const {
 }
 
 void History::add(pb::Commit commit) {
+  if (const pb::Commit* known = find({commit.step()}); known && known->epoch() < commit.epoch()) {
+    if (known->tally().state_low() != commit.tally().state_low()) *this = before({commit.step()});
+  }
   if (commit.step() >= end().value) push(std::make_shared<const pb::Commit>(std::move(commit)));
 }
 

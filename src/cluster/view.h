@@ -35,7 +35,8 @@ class History {
   Step end() const { return empty() ? Step{} : Step{newest().step() + 1}; }
   History before(Step step) const;
 
-  // Ignores a commit that is not newer than all the others.
+  // Ignores a commit that is not newer than all the others, unless it is a later epoch's and has another digest. Then
+  // the one before came from faulty hardware and never reached a majority, and goes with all that followed it.
   void add(pb::Commit commit);
   // Bounds the size. Keeps the steps that the charter names, and all from its anchor or from `floor` on.
   void thin(const pb::Charter& charter, Step floor);

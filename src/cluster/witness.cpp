@@ -101,7 +101,12 @@ void Witness::mark_complete() {
 
 void Witness::save(Task done) {
   waiters_.push_back(std::move(done));
-  if (!writing_) write();
+  if (!watch_.writing()) write();
+}
+
+void Witness::tick(bool was_paused) {
+  if (was_paused) watch_.forgive();
+  if (const std::exception_ptr failure = watch_.failure()) on_disk_error_(failure);
 }
 
 void Witness::write() {
@@ -124,12 +129,12 @@ void Witness::write() {
     } else {
       for (const Task& waiter : waiters) waiter();
     }
-    writing_ = false;
+    watch_.end();
     if (!waiters_.empty()) write();
   };
   unsaved_.Clear();
   changed_ = must_rewrite_ = false;
-  writing_ = true;
+  watch_.begin();
   context_.attempt(Queue::witness, std::move(job), std::move(done));
 }
 

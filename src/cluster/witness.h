@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/context.h"
+#include "cluster/disk_watch.h"
 #include "store/journal.h"
 
 namespace driftwell {
@@ -31,6 +31,7 @@ class Witness {
 
   // Runs `done` once everything so far is durable, or never if the disk fails.
   void save(Task done);
+  void tick(bool was_paused);
 
   struct State {
     Epoch promised;
@@ -50,7 +51,7 @@ class Witness {
   pb::Testimony unsaved_;
   bool changed_ = false;
   bool must_rewrite_ = true;
-  bool writing_ = false;
+  DiskWatch watch_{context_};
   Step thinned_at_;
   std::vector<Task> waiters_;
 };
