@@ -89,6 +89,7 @@ void Conductor::announce(Planned planned) {
   go.set_patience_ms(parts_.context.patience_ms());
   for (const auto& entry : planned.plan->parents) {
     if (latest_.plan->parents.contains(entry.first)) continue;
+    go.add_newcomers(entry.first);
     *go.add_contacts() = contact_of(parts_.roster.at(entry.first).server());
   }
   parts_.session.announce(std::move(message));

@@ -32,6 +32,7 @@ class Conductor {
 
   // Begins no more steps.
   void hold() { held_ = true; }
+  bool held() const { return held_; }
   // Step `step` cannot be computed, so the run ends with the one before.
   void doom(Step step, const std::string& why);
 

@@ -155,18 +155,18 @@ void Leader::resign(Campaign::Outcome lost, bool dismissed) {
 }
 
 void Leader::take(ServerId from, const pb::Complaint& complaint) {
-  if (ending_ || Epoch{complaint.epoch()} != epoch_ || !office_->roster.contains(from)) return;
-  const auto name = [&](ServerId id) { return office_->roster.at(id).server().name(); };
+  if (ending_ || Epoch{complaint.epoch()} != epoch_ || !participant(from)) return;
+  const auto name = [&](ServerId id) { return participant(id)->server().name(); };
   if (complaint.has_voter_died()) {
     if (office_->registrar) office_->registrar->voter_died(from, complaint.voter_died());
   } else if (complaint.has_off_grid()) {
     if (office_->conductor) office_->conductor->doom({complaint.step()}, complaint.off_grid());
   } else if (complaint.has_stuck()) {
     reopen(fmt::format("{} says that {}", name(from), complaint.stuck()));
-  } else if (office_->roster.contains(complaint.silent())) {
+  } else if (participant(complaint.silent())) {
     // One of the two must go if the link between them stays broken, and it cannot be the leader.
     const ServerId suspect = complaint.silent() == context_.self ? from : complaint.silent();
-    suspicions_.suspect(suspect, office_->roster.at(suspect).incarnation());
+    suspicions_.suspect(suspect, participant(suspect)->incarnation());
     reopen(fmt::format("{} hears nothing from {}", name(from), name(complaint.silent())), suspect);
   }
 }
@@ -189,7 +189,8 @@ void Leader::settled() {
 
 bool Leader::stepping() const {
   const Conductor* conductor = office_->conductor.get();
-  return conductor && conductor->wants_more_steps() && !conductor->replaying() && !office_->winding_down;
+  return conductor && conductor->wants_more_steps() && !conductor->replaying() && !conductor->held() &&
+         !office_->winding_down;
 }
 
 // Opens a new epoch for changes that no next step will carry.

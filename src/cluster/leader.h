@@ -39,6 +39,8 @@ class Leader {
   struct Office {
     Roster roster;
     std::set<ServerId> seen;  // Everyone who has had a part in this epoch.
+    // Those who have left the roster, with the last step that needs them. Its tree still counts on them.
+    std::map<ServerId, std::pair<pb::Standing, Step>> released;
     Outset outset;
     std::unique_ptr<Clerk> clerk;
     std::unique_ptr<Registrar> registrar;
@@ -66,6 +68,7 @@ class Leader {
   // leader_crew.cpp: servers coming and going.
   const pb::Charter& charter() const;
   bool shunned(ServerId server) const;
+  const pb::Standing* participant(ServerId server) const;
   Crew crew() const;
   Crew next_crew(const Plan& current);
   bool can_spare(const Roster& roster, ServerId server) const;

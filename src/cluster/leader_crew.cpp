@@ -18,6 +18,15 @@ bool Leader::shunned(ServerId server) const {
   return departing_.contains(server) || std::any_of(members.begin(), members.end(), is_barred);
 }
 
+// Null unless the epoch depends on this server.
+const pb::Standing* Leader::participant(ServerId server) const {
+  if (const auto found = office_->roster.find(server); found != office_->roster.end()) return &found->second;
+  const auto released = office_->released.find(server);
+  if (released == office_->released.end()) return nullptr;
+  const std::optional<Version>& settled = office_->clerk->settled_version();
+  return settled && settled->step > released->second.second ? nullptr : &released->second.first;
+}
+
 Crew Leader::crew() const {
   Crew crew{.leader = context_.self, .copies = std::max(charter().run().copies(), 2U)};
   std::set<ServerId> barred;
@@ -51,9 +60,9 @@ Crew Leader::next_crew(const Plan& current) {
     const ServerId id = entry.first;
     const auto is_held = [&](const SlicePlan& slice) { return holds(slice, id); };
     const bool relieved = std::none_of(current.slices.begin(), current.slices.end(), is_held);
-    if (relieved && id != context_.self && office_->roster.contains(id) && can_spare(office_->roster, id) &&
-        office_->clerk->has_briefed(id)) {
-      office_->roster.erase(id);
+    if (relieved && office_->conductor && id != context_.self && office_->roster.contains(id) &&
+        can_spare(office_->roster, id) && office_->clerk->has_briefed(id)) {
+      office_->released[id] = {std::move(office_->roster.extract(id).mapped()), office_->conductor->planned()};
     }
   }
   return crew();
@@ -90,8 +99,8 @@ void Leader::take(ServerId from, const pb::Hello& hello) {
     departing_.erase(departure);
   }
 
-  if (!ending_ && office_->roster.contains(from)) {
-    const bool restarted = office_->roster.at(from).incarnation() != standing.incarnation();
+  if (!ending_ && participant(from)) {
+    const bool restarted = participant(from)->incarnation() != standing.incarnation();
     const Epoch promised{standing.promised()};
     if (restarted || promised > epoch_ || (promised == epoch_ && hello.orphaned())) {
       reopen(fmt::format("{} has dropped out", standing.server().name()));
@@ -146,7 +155,7 @@ void Leader::dismiss_departed() {
   std::erase_if(departing_, [&](const auto& entry) {
     const ServerId id = entry.first;
     const Departure& departure = entry.second;
-    if (office.roster.contains(id) || plan->parents.contains(id)) return false;
+    if (participant(id) || plan->parents.contains(id)) return false;
     if (departure.for_good && find_member(*parts_.witness.charter(), id)) {
       office.clerk->strike(id);
       return false;

@@ -12,6 +12,12 @@ namespace {
 
 constexpr size_t kMostEarlyPlans = 64;
 
+// A newcomer that relays hands its whole plan on, so `start` alone does not show that none came before.
+bool is_first_plan(const pb::Go& go, ServerId server) {
+  const bool joins = std::find(go.newcomers().begin(), go.newcomers().end(), server) != go.newcomers().end();
+  return go.has_start() && (joins || go.step() == go.start().version().step());
+}
+
 }  // namespace
 
 Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
@@ -91,7 +97,9 @@ void Session::dispatch(ServerId from, pb::Message message) {
 void Session::take_plans() {
   while (!early_plans_.empty()) {
     const pb::Go& go = early_plans_.begin()->second;
-    if (team_.layouts.empty() ? !go.has_start() : Step{go.step()} != team_.layouts.rbegin()->first + 1) return;
+    if (team_.layouts.empty() ? !is_first_plan(go, parts_.context.self)
+                              : Step{go.step()} != team_.layouts.rbegin()->first + 1)
+      return;
     take_plan(early_plans_.extract(early_plans_.begin()).mapped());
   }
 }

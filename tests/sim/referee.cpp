@@ -69,7 +69,7 @@ void Referee::observe(Host& host, const PoolView& view) {
   seen.caught_up = view.caught_up;
   if (end <= shown()) return;
   world_.timeline.count(host.name(), "(sim) a newer step is shown");
-  world_.timeline.trace("{}: shows step {} of epoch {}", host.name(), end - 1, view.history.newest().epoch());
+  world_.timeline.trace("{}: shows step {} of epoch {:x}", host.name(), end - 1, view.history.newest().epoch());
   first_shown_.resize(end, world_.timeline.now());
   if (promises_apply_ && inspect_disks_) check_first_showing(view);
 }

@@ -45,7 +45,7 @@ void trace_packets(World& world) {
     printer.PrintToString(*body, &text);
     std::map<ServerId, std::string> names;
     for (const Host& host : world.hosts) names[host.id] = host.name();
-    world.timeline.trace("    {} > {} in epoch {}: {}", names[from], names[to], parse<pb::Frame>(packet.head).epoch(),
+    world.timeline.trace("    {} > {} in epoch {:x}: {}", names[from], names[to], parse<pb::Frame>(packet.head).epoch(),
                          text);
   };
 }
