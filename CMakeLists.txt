@@ -12,6 +12,7 @@ add_compile_options(-ffp-contract=off -fno-math-errno)
 
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
+include(cmake/embed.cmake)
 enable_testing()
 
 # Each folder may use only those listed before it.
@@ -25,7 +26,8 @@ driftwell_module(formats USES dynamics hdf5::hdf5)
 driftwell_module(env USES base)
 driftwell_module(store USES env dynamics driftwell_proto)
 driftwell_module(cluster USES store balance)
-driftwell_module(query USES cluster formats nlohmann_json::nlohmann_json PNG::PNG)
+driftwell_module(query USES cluster formats nlohmann_json::nlohmann_json PNG::PNG ZLIB::ZLIB Boost::headers)
+driftwell_embed(query web src/query/openapi.json)
 driftwell_module(platform USES query PkgConfig::grpc OpenSSL::SSL Boost::url prometheus-cpp::core)
 driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 
@@ -33,6 +35,7 @@ driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 set_source_files_properties(
   src/world/curve.cpp src/world/digest.cpp src/world/packing.cpp
   src/dynamics/diagnostics.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
+  src/query/binner.cpp src/query/selector.cpp src/query/sums.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
 
 add_executable(driftwell src/cli/main.cpp)

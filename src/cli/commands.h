@@ -10,6 +10,7 @@ void add_run_command(CLI::App& app);
 void add_evolve_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_query_command(CLI::App& app);
 void add_server_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
 void add_found_command(CLI::App& app);

@@ -154,8 +154,10 @@ class SnapshotWriter::Files {
   }
 
   SnapshotHeader header(size_t number) const {
-    return {counts_[number], totals_,        static_cast<int64_t>(counts_.size()),
-            options_.time,   options_.units, Provenance{options_.physics, options_.step.value, digest_}};
+    const SnapshotWhole whole =
+        options_.whole.value_or(SnapshotWhole{static_cast<int64_t>(counts_.size()), totals_, digest_});
+    return {counts_[number], whole.totals,   whole.files,
+            options_.time,   options_.units, Provenance{options_.physics, options_.step.value, whole.digest}};
   }
 
   std::optional<fs::path> path_;

@@ -4,11 +4,13 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/ids.h"
 #include "formats/units.h"
 #include "gravity/force_pass.h"
+#include "world/digest.h"
 
 namespace driftwell {
 
@@ -23,6 +25,13 @@ struct SnapshotFields {
   bool residuals = true;
 };
 
+// For a snapshot whose files have separate writers: what each header says of them all.
+struct SnapshotWhole {
+  int64_t files = 0;
+  std::array<uint64_t, kTypes> totals{};
+  Digest digest;
+};
+
 struct SnapshotOptions {
   Physics physics;
   Units units;
@@ -31,6 +40,7 @@ struct SnapshotOptions {
   SnapshotFields fields;
   // If not 0, "name.hdf5" is written as "name.0.hdf5", "name.1.hdf5" and so on, each with this many particles at most.
   uint64_t particles_per_file = 0;
+  std::optional<SnapshotWhole> whole;
 };
 
 // Nothing appears under its final name before `finish`, and a writer that is destroyed earlier leaves nothing behind.

@@ -31,6 +31,10 @@ class HttpClient {
   // Throws InputError if the URL is senseless.
   explicit HttpClient(HttpClientConfig config);
 
+  HttpClient with_timeout(std::chrono::milliseconds timeout) const {
+    return HttpClient({config_.url, config_.token, config_.tls, timeout});
+  }
+
   // `target` is a path with its query string. Returns any status, with header names in lower case. With a `sink`, the
   // body of a 200 goes there as it arrives.
   HttpResponse request(const std::string& method, const std::string& target, ByteView body = {},

@@ -11,8 +11,8 @@
 
 namespace driftwell {
 
-// The commits from `from` on, in order; a long list comes in parts. If there is none yet and the run may still advance,
-// waits up to `wait_s` for one.
+// The commits from `from` on, in order; a long list comes in parts. If there is none yet, waits up to `wait_s` for one,
+// or for the run to stop or go on, or for its snapshots to be written.
 pb::HistoryPage fetch_history(const HttpClient& client, Step from, double wait_s);
 
 // Repeats the request for a while if it is refused for now (429 and 503). Returns a 2xx response.

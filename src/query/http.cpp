@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
+#include "query/json.h"
 
 namespace driftwell {
 namespace {
@@ -33,10 +33,7 @@ std::optional<StringMap> match_path(std::string_view pattern, std::string_view p
 }
 
 HttpResponse error_response(int status, const std::string& message) {
-  HttpResponse response{.status = status};
-  // The message may quote the request, which need not be UTF-8.
-  response.body = nlohmann::json{{"error", message}}.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  response.body += '\n';
+  HttpResponse response = json_response({{"error", message}}, status);
   if (status == 429 || status == 503) response.headers["Retry-After"] = "1";
   if (status == 401) response.headers["WWW-Authenticate"] = "Bearer";
   return response;

@@ -23,8 +23,13 @@ struct Grid {
   double velocity_unit = 1;  // Velocities have no origin and no centre.
   double mass_scale = 1;     // A power of two near the total mass, which keeps forces in the range of a float.
 
-  double position(int axis, int64_t integer) const;
-  double velocity(int64_t integer) const;
+  double position(int axis, int64_t integer) const {
+    // The distance from the centre may need all 64 bits besides its sign. Written so that it needs no branch.
+    const int64_t below = integer < kPositionCentre ? -1 : 0;
+    const uint64_t distance = ((static_cast<uint64_t>(integer) - kPositionCentre) ^ below) - below;
+    return position_origin[axis] + static_cast<double>(distance) * static_cast<double>(below | 1) * position_unit;
+  }
+  double velocity(int64_t integer) const { return static_cast<double>(integer) * velocity_unit; }
   bool operator==(const Grid&) const = default;
 };
 

@@ -1,0 +1,108 @@
+// `driftwell query`: one request to a pool's HTTP API, with its answer written to a file or to stdout.
+#include <filesystem>
+#include <fstream>
+#include <iostream>
+#include <set>
+#include <sstream>
+
+#include "cli/commands.h"
+#include "cli/pool_source.h"
+#include "platform/http_pool.h"
+
+namespace driftwell {
+namespace {
+
+namespace fs = std::filesystem;
+
+const std::set<std::string> kAboutTheRun{"status", "history", "steps", "tracks", "snapshots"};
+const std::set<std::string> kAboutAStep{"particles",  "sums",    "profile", "histogram",
+                                        "projection", "centres", "pin",     "force-check"};
+
+struct QueryOptions {
+  std::string kind;
+  std::vector<std::string> parameters;
+  std::string from;
+  std::string step = "latest";
+  fs::path ids_file;
+  fs::path out;
+};
+
+std::string target_of(const QueryOptions& options) {
+  StringMap parameters;
+  for (const std::string& parameter : options.parameters) {
+    const size_t equals = parameter.find('=');
+    if (equals == std::string::npos) throw InputError("write '{}' as NAME=VALUE", parameter);
+    parameters[parameter.substr(0, equals)] = parameter.substr(equals + 1);
+  }
+  const std::string extension = options.out.extension();
+  if (std::set<std::string>{".hdf5", ".npz", ".npy", ".png"}.contains(extension)) {
+    parameters.emplace("format", extension.substr(1));
+  }
+  const bool binary_by_default = options.kind == "particles" || options.kind == "projection";
+  if (binary_by_default && (options.out.empty() || extension == ".json")) parameters.emplace("format", "json");
+  const std::string folder = kAboutAStep.contains(options.kind) ? "/v1/steps/" + options.step + "/" : "/v1/";
+  return http_target(folder + options.kind, parameters);
+}
+
+HttpResponse ask(const QueryOptions& options, std::ostream& out) {
+  std::ostringstream ids;
+  if (!options.ids_file.empty()) ids << std::ifstream(options.ids_file).rdbuf();
+  const bool post = options.kind == "pin" || !options.ids_file.empty();
+  HttpResponse response;
+  const auto live = [&](const HttpClient& client) {
+    // A force check is silent until it is done.
+    response = request_patiently(client.with_timeout(std::chrono::hours(1)), post ? "POST" : "GET", target_of(options),
+                                 ids.str(), [&](ByteView bytes) { out << bytes; });
+  };
+  read_pool(options.from, live, [&](const RunFolder&) {
+    throw InputError("the run in {} is not live; start it with `driftwell run --stay`, or use `driftwell export`",
+                     options.from);
+  });
+  return response;
+}
+
+void query(const QueryOptions& options) {
+  if (options.out.empty()) {
+    ask(options, std::cout);
+    return;
+  }
+  // Under another name until it is whole.
+  const fs::path partial = fs::path(options.out) += ".partial";
+  std::ofstream file(partial, std::ios::binary);
+  if (!file) throw InputError("cannot write {}", options.out.string());
+  try {
+    HttpResponse response = ask(options, file);
+    if (!file.flush()) throw Error("cannot write {}", options.out.string());
+    fs::rename(partial, options.out);
+    const std::string& step = response.headers["driftwell-step"];
+    std::cerr << "wrote " << options.out.string() << (step.empty() ? "" : ", of step " + step) << '\n';
+  } catch (...) {
+    fs::remove(partial);
+    throw;
+  }
+}
+
+}  // namespace
+
+void add_query_command(CLI::App& app) {
+  const auto options = std::make_shared<QueryOptions>();
+  std::set<std::string> kinds = kAboutTheRun;
+  kinds.insert(kAboutAStep.begin(), kAboutAStep.end());
+  CLI::App& command = *app.add_subcommand("query", "Ask a live pool about its particles");
+  command.add_option("kind", options->kind, "What to ask for")->required()->check(CLI::IsMember(kinds));
+  command.add_option("parameters", options->parameters, "The query's parameters, each as NAME=VALUE");
+  command.add_option("--from", options->from, "Any server's URL (token in DRIFTWELL_TOKEN), or a live run's folder")
+      ->required();
+  command.add_option("--step", options->step, "A step's number")->capture_default_str();
+  command.add_option("--ids", options->ids_file, "A file of particle IDs to select")->check(CLI::ExistingFile);
+  command.add_option("--out", options->out,
+                     "Where to write; .hdf5, .npz, .npy, .png or .json. By default JSON on stdout");
+  command.footer(
+      "Examples (docs/api.md lists every parameter):\n"
+      "  driftwell query --from URL projection types=2,3 --out merger.png\n"
+      "  driftwell query --from URL particles sphere=0,0,0,5 --out core.hdf5\n"
+      "  driftwell query --from URL profile centre=0,0,0 rmax=50 --step 1200");
+  command.callback([options] { query(*options); });
+}
+
+}  // namespace driftwell

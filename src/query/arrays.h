@@ -1,0 +1,57 @@
+// Named arrays, and their encodings as JSON and as NumPy's .npy and .npz. All are written as streams.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "query/http.h"
+
+namespace driftwell {
+
+enum class Element { float64, uint64, uint8 };
+
+struct Array {
+  std::string name;
+  Element element = Element::float64;
+  std::vector<uint64_t> shape;  // Empty for a scalar.
+  // Gives the elements in C order, a whole number of them at a time. May be called again.
+  std::function<void(const BodySink&)> emit;
+};
+
+template <class T>
+ByteView bytes_of(const std::vector<T>& values) {
+  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)};
+}
+
+template <class T>
+Array make_array(std::string name, std::vector<T> values, std::vector<uint64_t> shape) {
+  static_assert(std::is_same_v<T, double> || std::is_same_v<T, uint64_t>);
+  return {std::move(name), std::is_same_v<T, double> ? Element::float64 : Element::uint64, std::move(shape),
+          [kept = std::make_shared<const std::vector<T>>(std::move(values))](const BodySink& sink) {
+            sink(bytes_of(*kept));
+          }};
+}
+template <class T>
+Array make_array(std::string name, std::vector<T> values) {
+  const uint64_t size = values.size();
+  return make_array(std::move(name), std::move(values), {size});
+}
+template <class T>
+Array make_scalar(std::string name, T value) {
+  return make_array(std::move(name), std::vector{value}, {});
+}
+
+size_t size_of(Element element);
+
+// `format` is "json" for an object, "npz" for an archive, or "npy" for the first array alone.
+HttpResponse stream_arrays(std::vector<Array> arrays, const std::string& format);
+
+// The start of a .npy file of `rows` records, with a field for each array. Their shapes start with `rows`.
+Bytes npy_record_header(const std::vector<Array>& fields, uint64_t rows);
+
+// Runs the stream, to make an answer that can be kept.
+HttpResponse collect_body(HttpResponse response);
+
+}  // namespace driftwell

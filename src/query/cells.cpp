@@ -1,0 +1,47 @@
+#include "query/cells.h"
+
+#include <cmath>
+
+#include "dynamics/portable_math.h"
+
+namespace driftwell {
+
+pb::Binning::Axis make_axis(pb::Quantity quantity, uint64_t bins, double low, double high, bool logarithmic) {
+  if (logarithmic && low <= 0) throw HttpError(400, "a logarithmic range must start above 0");
+  if (!(high - low > 1e-9 * std::abs(high))) throw HttpError(400, "a range must rise, by more than rounding errors");
+  pb::Binning::Axis axis;
+  axis.set_quantity(quantity);
+  axis.set_bins(bins);
+  axis.set_low(low);
+  axis.set_high(high);
+  if (!logarithmic) return axis;
+  const double per_bin = portable::log(std::min(high / low, 1e200)) / static_cast<double>(bins);
+  for (uint64_t bin = 0; bin < bins; ++bin) axis.add_edges(low * portable::exp(per_bin * static_cast<double>(bin)));
+  axis.add_edges(high);
+  return axis;
+}
+
+std::vector<double> edges_of(const pb::Binning::Axis& axis) {
+  std::vector<double> edges(axis.edges().begin(), axis.edges().end());
+  for (size_t bin = edges.size(); bin <= axis.bins(); ++bin) {
+    edges.push_back(std::lerp(axis.low(), axis.high(), static_cast<double>(bin) / axis.bins()));
+  }
+  return edges;
+}
+
+void add_moment(pb::Binning& binning, pb::Quantity first, pb::Quantity second) {
+  pb::Binning::Moment& moment = *binning.add_moments();
+  moment.set_first(first);
+  moment.set_second(second);
+}
+
+void confine(pb::Selection& selection, const pb::Binning& binning, const std::array<double, 3>& reach) {
+  for (const double side : {-1, 1}) {
+    for (int axis = 0; axis < 3; ++axis) {
+      const double centre = binning.centre(axis);
+      selection.add_box(centre + side * (reach[axis] + 1e-12 * (reach[axis] + std::abs(centre))));
+    }
+  }
+}
+
+}  // namespace driftwell

@@ -1,0 +1,39 @@
+// The two things that queries ask of the leader: the state of the servers, and that a step be kept.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "query/memo.h"
+#include "query/service.h"
+
+namespace driftwell {
+
+// Any thread but the loop. Methods block.
+class Commands {
+ public:
+  Commands(Clock& clock, const ViewWatch& watch, CommandSender sender);
+
+  // UNAVAILABLE if there is no reply in good time.
+  pb::Reply send(pb::Command command);
+  // At most `max_age` old.
+  std::shared_ptr<const pb::Reply> status(Duration max_age);
+
+  // Both throw a 410 if the step is gone, and a 503 if there is no leader to ask.
+  void pin(Step step, std::chrono::seconds duration);
+  // Makes sure that a step can be asked for for 30 s more, and pins it only if it has to.
+  void keep_askable(Step step);
+
+ private:
+  Clock& clock_;
+  const ViewWatch& watch_;
+  const CommandSender sender_;
+  Memo<pb::Reply> replies_;
+  std::mutex mutex_;
+  std::map<std::pair<RunId, Step>, Instant> pinned_until_;
+};
+
+// The seconds for which `keep_askable` pins.
+constexpr std::chrono::seconds kBriefPin(60);
+
+}  // namespace driftwell

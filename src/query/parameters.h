@@ -1,0 +1,49 @@
+// Reads a request's parameters. Whatever is wrong with one is a 400 that says what to change.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "proto/query_tasks.pb.h"
+#include "query/http.h"
+
+namespace driftwell {
+
+constexpr size_t kMostIds = 100'000;
+constexpr size_t kMostIdBytes = 24 * kMostIds;  // As text, in a request's body.
+
+class Parameters {
+ public:
+  // Keeps the reference.
+  explicit Parameters(const HttpRequest& request) : request_(request) {}
+
+  std::optional<std::string> text(const std::string& name);
+  // Separated by commas. Empty if the parameter is absent.
+  std::vector<std::string> words(const std::string& name);
+  // The first of `options` if the parameter is absent.
+  std::string choice(const std::string& name, const std::vector<std::string>& options);
+  // Any of `options`, in their order. Empty if the parameter is absent.
+  std::vector<std::string> choices(const std::string& name, const std::vector<std::string>& options);
+
+  // `form` names the numbers, such as "x,y,z". They are all there, or none is if the parameter is absent.
+  std::vector<double> numbers(const std::string& name, const std::string& form);
+  std::optional<double> positive(const std::string& name);
+  std::vector<uint64_t> wholes(const std::string& name, uint64_t least, uint64_t most);
+  std::optional<uint64_t> whole(const std::string& name, uint64_t least, uint64_t most);
+
+  // From `sphere`, `box`, `types`, `sample`, and `ids` or the body.
+  pb::Selection selection();
+
+  // Refuses any parameter that has not been asked for, since a misspelt one would otherwise be ignored in silence.
+  void finish() const;
+
+ private:
+  std::vector<uint64_t> ids();
+
+  const HttpRequest& request_;
+  std::set<std::string> known_;
+};
+
+}  // namespace driftwell

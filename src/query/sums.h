@@ -1,0 +1,20 @@
+// The partial result of a reduction. Adding two is exact, so neither the slices nor the servers can show in the bits.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "dynamics/reproducible_sum.h"
+
+namespace driftwell {
+
+struct Sums {
+  std::vector<uint64_t> words;  // Counts and fixed-point masses. Runs of zeros cost nothing to send.
+  std::vector<ReproducibleSum> moments;
+
+  Bytes encode() const;
+  // Adds encoded sums, growing to their size. Throws DataError on bad bytes.
+  void add(ByteView encoded);
+};
+
+}  // namespace driftwell

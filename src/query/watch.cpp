@@ -1,0 +1,93 @@
+#include "query/watch.h"
+
+#include <algorithm>
+
+#include "query/http.h"
+
+namespace driftwell {
+namespace {
+
+constexpr std::chrono::milliseconds kSightingEvery(250);
+constexpr size_t kMostSightings = 240;
+
+HttpError stopping() { return {503, "this server is stopping; ask another"}; }
+
+}  // namespace
+
+ViewWatch::ViewWatch(Clock& clock)
+    : clock_(clock),
+      view_(std::make_shared<const PoolView>(
+          PoolView{.charter = std::make_shared<pb::Charter>(), .plan = std::make_shared<Plan>()})) {}
+
+void ViewWatch::update(ViewPtr view) {
+  const std::lock_guard lock(mutex_);
+  if (view->charter->run().id() != view_->charter->run().id()) sightings_.clear();
+  if (!view->history.empty() && (sightings_.empty() || view->last_heard >= sightings_.back().at + kSightingEvery)) {
+    sightings_.push_back({view->last_heard, Step{view->history.newest().step()}});
+    if (sightings_.size() > kMostSightings) sightings_.pop_front();
+  }
+  view_.swap(view);
+  changed_.notify_all();
+}
+
+ViewPtr ViewWatch::view() const {
+  const std::lock_guard lock(mutex_);
+  return view_;
+}
+
+ViewPtr ViewWatch::trusted_view() const {
+  ViewPtr newest = view();
+  if (!newest->caught_up) {
+    throw HttpError(503, "this server has not heard from a majority of the pool since it started{}{}",
+                    newest->waiting.empty() ? "" : ": ", newest->waiting);
+  }
+  return newest;
+}
+
+ViewPtr ViewWatch::wait(Duration longest, const std::function<bool(const PoolView&)>& ready) const {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, longest, [&] { return stopped_ || ready(*view_); });
+  if (stopped_) throw stopping();
+  return view_;
+}
+
+void ViewWatch::sleep(Duration duration) const {
+  wait(duration, [](const PoolView&) { return false; });
+}
+
+bool ViewWatch::was_current(Step step, Duration age) const {
+  const Instant then = now() - age;
+  const std::lock_guard lock(mutex_);
+  return std::any_of(sightings_.begin(), sightings_.end(),
+                     [&](const Sighting& sighting) { return sighting.at >= then && sighting.newest <= step; });
+}
+
+void ViewWatch::stop() {
+  const std::lock_guard lock(mutex_);
+  stopped_ = true;
+  changed_.notify_all();
+}
+
+void ViewWatch::throw_if_stopped() const {
+  if (stopped()) throw stopping();
+}
+
+bool ViewWatch::stopped() const {
+  const std::lock_guard lock(mutex_);
+  return stopped_;
+}
+
+const pb::Server* find_server(const pb::Charter& charter, ServerId server) {
+  for (const pb::Enrolment& member : charter.members()) {
+    if (server_id(member.server().name()) == server) return &member.server();
+  }
+  return nullptr;
+}
+
+bool is_at_rest(const PoolView& view) {
+  const pb::Run& run = view.charter->run();
+  if (run.id() == 0 || run.state() != pb::Run::RUNNING) return true;
+  return run.has_last_step() && !view.history.empty() && view.history.newest().step() >= run.last_step();
+}
+
+}  // namespace driftwell

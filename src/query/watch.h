@@ -1,0 +1,58 @@
+// The newest view of the pool, for threads that want to read it or wait for it to change.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "cluster/view.h"
+
+namespace driftwell {
+
+using ViewPtr = std::shared_ptr<const PoolView>;
+
+// Any thread.
+class ViewWatch {
+ public:
+  explicit ViewWatch(Clock& clock);
+
+  Instant now() const { return clock_.now(); }
+  void update(ViewPtr view);
+  ViewPtr view() const;
+  // The same, but throws a 503 if this server may not answer for the pool.
+  ViewPtr trusted_view() const;
+
+  // Returns the view that satisfies `ready`, or the newest once the time is up. Both throw a 503 after `stop`.
+  ViewPtr wait(Duration longest, const std::function<bool(const PoolView&)>& ready) const;
+  void sleep(Duration duration) const;
+
+  // Whether no later step than this had been shown `age` ago, as far as this server can be sure.
+  bool was_current(Step step, Duration age) const;
+
+  void stop();
+  void throw_if_stopped() const;
+  bool stopped() const;
+
+ private:
+  struct Sighting {
+    Instant at;
+    Step newest;
+  };
+
+  Clock& clock_;
+  mutable std::mutex mutex_;
+  mutable std::condition_variable changed_;
+  ViewPtr view_;
+  std::deque<Sighting> sightings_;  // Of the last minute, oldest first.
+  bool stopped_ = false;
+};
+
+// Null if it is not a member.
+const pb::Server* find_server(const pb::Charter& charter, ServerId server);
+
+// Whether the run will commit no more steps unless someone tells it to.
+bool is_at_rest(const PoolView& view);
+
+}  // namespace driftwell
