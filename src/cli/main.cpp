@@ -26,7 +26,18 @@ int run_program(int argc, char** argv) {
   CLI::App app("Driftwell runs one gravity simulation on many servers.", "driftwell");
   app.set_version_flag("--version", fmt::format("driftwell {} (physics {})", DRIFTWELL_VERSION, kPhysicsVersion));
   app.require_subcommand(0, 1);
+  add_run_command(app);
   add_evolve_command(app);
+  add_export_command(app);
+  add_status_command(app);
+  add_query_command(app);
+  add_server_command(app);
+  add_doctor_command(app);
+  add_found_command(app);
+  add_invite_command(app);
+  add_submit_command(app);
+  add_control_commands(app);
+  add_access_commands(app);
 
   try {
     app.parse(argc, argv);
