@@ -90,7 +90,7 @@ std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional
     require_on_grid(motion.drift(particles_, chunk.begin, chunk.end, Direction::forward), particles_, kTooFar);
   });
 
-  Undo& undo = unfinished_.emplace();
+  Undo& undo = unfinished_.emplace(Undo{});
   const std::vector<Cuts::Stray> strays = cuts.strays(particles_, home.value_or(SIZE_MAX));
   std::vector<Indices> bound_for(strays.empty() ? 0 : cuts.starts().size());
   undo.holes.reserve(strays.size());
