@@ -30,10 +30,11 @@ sanitize-address sanitize-thread: sanitize-%:
 	cmake --build build/$* --parallel $(JOBS)
 	@tools/test.sh build/$* $(JOBS) unit
 
-# dist/driftwell/, and a tarball of it that needs nothing but a bare Debian 12.
+# dist/driftwell/, and a tarball and a .deb of it that need nothing but a bare Debian 12.
 dist: all
 	@tools/install-packages.sh dist
 	tools/bundle.sh
+	tools/deb.sh
 
 clean:
 	rm -rf build dist

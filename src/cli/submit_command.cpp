@@ -75,7 +75,7 @@ class ScratchFolder {
 void check_room(const pb::Charter& charter, bool replace) {
   if (!charter.has_run()) return;
   const pb::Run::State state = charter.run().state();
-  if (replace && (state == pb::Run::STOPPED || state == pb::Run::FAILED)) return;
+  if (replace && (state == pb::Run::STOPPED || state == pb::Run::FAILED || charter.run().has_last_step())) return;
   throw InputError("the pool holds a run: export what you need of it, stop it, and submit with --replace");
 }
 

@@ -58,6 +58,10 @@ class Server:
         if self._process:
             self._process.wait()
 
+    def wait(self):
+        """For a server that `start` ran: waits for it to end, and returns its exit status."""
+        return self._process.wait(PATIENCE_S)
+
     def start(self, *flags, **options):
         """Runs the server again, with more flags if given. `options` go to Popen."""
         with open(self._log, "ab") as log:

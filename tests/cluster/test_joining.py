@@ -1,0 +1,119 @@
+"""Labs form a pool with the commands of docs/operating.md, and operate it while a run goes on."""
+
+import json
+import shutil
+import signal
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from support.consortium import Consortium
+from support.program import wait_until
+
+IC = "merger:n=4000,seed=8"
+
+
+@pytest.fixture
+def labs(tmp_path):
+    with Consortium(tmp_path, ["a", "b", "c"]) as consortium:
+        consortium.start("a", consortium.invite("north"), "--found")
+        consortium.start("b", consortium.invite("south"))
+        consortium.start("c", consortium.invite("east"))
+        consortium.wait_for_members("a", "b", "c")
+        yield consortium
+
+
+def wait_for_step(labs, step):
+    return wait_until(lambda: (status := labs.status()).get("step") == step and status, f"step {step}")
+
+
+def test_a_pool_takes_in_a_server_loses_one_and_restarts_each_in_turn(labs, driftwell, reference, tmp_path):
+    (tmp_path / "run.toml").write_text(f'ic = "{IC}"\nname = "first"\nkeep_every = 1000\n')
+    labs.operate("submit", tmp_path / "run.toml")
+    labs.advance()
+    assert labs.status()["run"]["name"] == "first"
+
+    labs.start("d", tmp_path / "south.invitation", "--memory", "1GiB", "--disk", "1GB", "--bandwidth", "20MB")
+    labs.start("e", tmp_path / "east.invitation")
+    labs.wait_for_members(*"abcde")
+    labs.advance()
+
+    labs.servers.pop("b").kill()
+    labs.advance()
+    labs.operate("remove", "b")
+    labs.wait_for_members(*"acde")
+
+    for server in labs.servers.values():
+        driftwell("leave", "--dir", server.dir)
+        assert server.wait() == 0
+        labs.advance()
+        server.start()
+        labs.wait_for_members(*"acde")
+    labs.assert_digests(lambda steps: reference(IC, steps))
+
+
+def test_the_first_server_does_not_found_again_after_losing_its_data(labs, reference):
+    labs.operate("submit", "--ic", IC)
+    labs.advance()
+    first = labs.servers["a"]
+    first.kill()
+    shutil.rmtree(first.dir)
+    first.start()
+    wait_until(lambda: labs.states().get("a") == "working", "it to work again")
+    labs.advance()
+    assert labs.log("a").read_text().count("founded the pool") == 1
+    labs.assert_digests(lambda steps: reference(IC, steps))
+
+
+def test_pause_resume_and_stop(labs):
+    labs.operate("submit", "--ic", IC)
+    labs.advance()
+    labs.operate("pause")
+    wait_until(lambda: labs.status()["run"]["state"] == "paused", "the pause")
+    assert labs.operate("submit", "--ic", IC, "--replace", check=False).returncode == 2
+
+    last = labs.status()["step"] + 20
+    labs.operate("resume", "--steps", last)
+    wait_for_step(labs, last)
+    labs.operate("stop")
+    assert labs.operate("submit", "--ic", IC, check=False).returncode == 2
+
+
+def test_a_file_is_uploaded_and_a_kept_step_is_branched_from(labs, driftwell, reference, tmp_path):
+    digests = reference(IC, 12)
+    driftwell("evolve", "--ic", IC, "--steps", 2, "--out", tmp_path / "two.hdf5")
+    labs.operate("submit", "--ic", tmp_path / "two.hdf5", "--steps", 10, "--keep-every", 4, "--scratch", tmp_path)
+    assert wait_for_step(labs, 10)["digest"] == digests[12]
+
+    labs.seen.clear()
+    labs.operate("submit", "--branch", 4, "--steps", 3, "--replace", "--scratch", tmp_path)
+    assert wait_for_step(labs, 3)["digest"] == digests[9]
+
+
+def test_an_operator_can_send_a_server_away_and_sigint_ends_one_at_once(labs):
+    labs.operate("submit", "--ic", IC)
+    labs.advance()
+    labs.operate("leave", "c")
+    assert labs.servers["c"].wait() == 0
+    labs.advance()
+    labs.servers["b"].signal(signal.SIGINT)
+    assert labs.servers["b"].wait() == 0
+
+
+def test_metrics_doctor_and_the_modes_of_secrets(labs, driftwell, tmp_path):
+    labs.operate("submit", "--ic", IC, "--steps", 2)
+    wait_for_step(labs, 2)
+    text = labs.request("a", "/metrics").body.decode()
+    samples = {sample.name: sample.value for family in text_string_to_metric_families(text) for sample in family.samples}
+    assert samples["driftwell_step"] == 2 and samples["driftwell_members"] == 3
+    assert samples["driftwell_sent_bytes_total"] > 0
+
+    flags = labs.flags("new", tmp_path / "south.invitation")
+    assert "FAILED" not in driftwell("doctor", *flags).stdout
+    clash = driftwell("doctor", *flags, "--listen", labs.servers["a"].url.removeprefix("http://"), check=False)
+    assert clash.returncode == 1 and "cannot listen" in clash.stdout
+
+    secrets = [*tmp_path.glob("*.invitation"), *tmp_path.glob("*.credentials/*"), *labs.pool.rglob("*")]
+    assert {path.stat().st_mode & 0o777 for path in secrets if path.is_file()} == {0o600}
+    key_line = json.loads((tmp_path / "north.invitation").read_text())["lab_key"].splitlines()[1]
+    assert not any(secret in labs.log("a").read_text() for secret in (labs.token, key_line))

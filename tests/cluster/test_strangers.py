@@ -1,0 +1,223 @@
+"""Every port of a live pool turns strangers away, and the run is none the worse."""
+
+import concurrent.futures
+import contextlib
+import datetime
+import json
+import random
+import socket
+import ssl
+import struct
+import time
+import urllib.request
+
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+
+from support.consortium import ETCD_PORTS, HTTP_PORT, PEER_PORT, Consortium
+from support.program import PATIENCE_S, wait_until
+
+IC = "merger:n=3000,seed=9"
+HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+DATA, HEADERS, RESET, SETTINGS, GOAWAY = 0, 1, 3, 4, 7
+
+
+@pytest.fixture
+def labs(tmp_path, reference):
+    with Consortium(tmp_path, ["a", "b", "c"]) as consortium:
+        for name, lab in zip("abc", ["north", "south", "east"]):
+            consortium.start(name, consortium.invite(lab), *(["--found"] if name == "a" else []))
+        consortium.wait_for_members("a", "b", "c")
+        consortium.operate("submit", "--ic", IC)
+        consortium.advance()
+        yield consortium
+        consortium.advance()
+        assert all(consortium.servers[name].alive() for name in "abc")
+        consortium.assert_digests(lambda steps: reference(IC, steps))
+
+
+def frame(kind, payload=b"", flags=0, stream=0):
+    return len(payload).to_bytes(3, "big") + struct.pack(">BBI", kind, flags, stream) + payload
+
+
+def listening(host, port):
+    with socket.socket() as probe:
+        return probe.connect_ex((host, port)) == 0
+
+
+def member_ports(labs):
+    """Each server's port for other servers, and a voter's port for etcd."""
+    hosts = [labs.host(name) for name in "abc"]
+    wait_until(lambda: sum(server["voter"] for server in labs.status().get("servers", [])) == 3, "a full council")
+    def voter_port():
+        ports = [port for port in ETCD_PORTS if listening(hosts[1], port)]
+        return len(ports) == 1 and ports[0]
+    return [(host, PEER_PORT) for host in hosts] + [(hosts[1], wait_until(voter_port, "one etcd port"))]
+
+
+def connect(address, identity=None):
+    """`identity` is the files of a chain and its key."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.set_alpn_protocols(["h2"] if address[1] == PEER_PORT else ["http/1.1"])
+    if identity:
+        context.load_cert_chain(*identity)
+    return context.wrap_socket(socket.create_connection(address, PATIENCE_S))
+
+
+def is_answered(address, identity):
+    question = HTTP2_PREFACE + frame(SETTINGS) if address[1] == PEER_PORT else b"GET /version HTTP/1.0\r\n\r\n"
+    with contextlib.suppress(ssl.SSLError, ConnectionError), connect(address, identity) as connection:
+        connection.sendall(question)
+        return connection.recv(1) != b""
+    return False
+
+
+def identity_of(labs, name):
+    folder = labs.folder / f"{name}.credentials"
+    return folder / "server.pem", folder / "server.key"
+
+
+def resigned(labs, name, days_left):
+    """That server's identity, with a certificate that differs only in its dates."""
+    chain, key = identity_of(labs, name)
+    invitation = json.loads((chain.parent / "invitation.json").read_text())
+    old = x509.load_pem_x509_certificate(chain.read_bytes())
+    expires = datetime.datetime.utcnow() + datetime.timedelta(days=days_left)
+    builder = x509.CertificateBuilder(old.issuer, old.subject, old.public_key(), old.serial_number,
+                                      expires - datetime.timedelta(days=30), expires, list(old.extensions))
+    new = builder.sign(serialization.load_pem_private_key(invitation["lab_key"].encode(), None), hashes.SHA256())
+    file = labs.folder / f"{days_left}.pem"
+    file.write_bytes(new.public_bytes(serialization.Encoding.PEM) + invitation["lab_certificate"].encode())
+    return file, key
+
+
+def wait_for_hangup(connection, drip=b""):
+    """Keeps sending `drip` until the other side closes the connection. Fails if it never does."""
+    deadline = time.monotonic() + PATIENCE_S
+    connection.settimeout(0.5)
+    with connection, contextlib.suppress(ConnectionError, ssl.SSLError):
+        while time.monotonic() < deadline:
+            with contextlib.suppress(TimeoutError):
+                connection.sendall(drip)
+                if not connection.recv(1 << 16):
+                    return
+        pytest.fail(f"{connection.getpeername()} never hung up")
+
+
+def test_missing_foreign_and_expired_certificates(labs, tmp_path):
+    with Consortium(tmp_path / "other", ["x"]) as other:
+        # It even has a member's name and lab, and knows where the pool is.
+        other.start("c", other.invite("east"), "--seed", f"a={labs.host('a')}:{PEER_PORT}")
+        wait_until(lambda: "another pool" in other.log("c").read_text(), "the stranger to learn why")
+        for address in member_ports(labs):
+            assert is_answered(address, resigned(labs, "c", days_left=1))
+            assert not is_answered(address, resigned(labs, "c", days_left=-1))
+            assert not is_answered(address, identity_of(other, "c"))
+            assert not is_answered(address, None)
+
+
+def test_an_expired_invitation_and_a_stolen_name(labs):
+    late = labs.start("late", labs.invite("west", "--expires", "0s"))
+    thief = labs.start("thief", labs.invite("thieves"))
+    labs.wait_for_members("a", "b", "c", "thief")
+    labs.operate("remove", "thief")
+    thief.wait()
+    thief.command[thief.command.index("--name") + 1] = "c"
+    thief.start()
+    assert late.wait() == 2 and "invitation has expired" in labs.log("late").read_text()
+    assert thief.wait() == 2 and "enrolled in the lab east" in labs.log("thief").read_text()
+    labs.wait_for_members("a", "b", "c")
+
+
+@pytest.mark.parametrize("kind, name", [("server", "d"), ("lab", "west")])
+def test_revocation_cuts_off_a_running_server(labs, kind, name):
+    revoked = labs.start("d", labs.invite("west"))
+    labs.wait_for_members(*"abcd")
+    labs.operate("revoke", kind, name)
+    revoked.wait()
+    labs.wait_for_members(*"abc")
+
+    revoked.start()
+    assert revoked.wait() == 2 and "revoked" in labs.log("d").read_text()
+    etcd = member_ports(labs)[-1]
+    assert is_answered(etcd, identity_of(labs, "c")) and not is_answered(etcd, identity_of(labs, "d"))
+
+    labs.operate("revoke", kind, name, "--undo")
+    revoked.start()
+    labs.wait_for_members(*"abcd")
+
+
+def test_tokens(labs):
+    researcher = labs.operate("token", "ada").stdout.strip()
+    assert labs.operate("token").stdout.split() == ["ada", "founder"]
+    for name in "abc":
+        wait_until(lambda: labs.request(name, "/v1/status", token=researcher).status == 200, "the token to spread")
+        for path, body in [("commands", b'{"set_state": "STOPPED"}'), ("slices", b"x"), ("charter", None)]:
+            assert labs.request(name, f"/v1/admin/{path}", body, token=researcher).status == 403
+            assert labs.request(name, f"/v1/admin/{path}", body, token="founder.00").status == 401
+        assert labs.request(name, "/metrics", token="wrong").status == 401
+        assert labs.request(name, "/v1/admin/commands", b"{nonsense").status == 400
+        assert labs.request(name, "/v1/admin/slices", b"nonsense").status == 400
+
+    labs.operate("revoke", "token", "ada")
+    for name in "abc":
+        wait_until(lambda: labs.request(name, "/v1/status", token=researcher).status == 401, "the revocation")
+    assert labs.operate("revoke", "token", "founder", check=False).returncode == 2
+
+
+def test_http_is_encrypted_off_loopback(labs):
+    with socket.create_server(("", 0)) as probe:
+        port = probe.getsockname()[1]
+    labs.start("d", labs.invite("west"), "--listen", f"0.0.0.0:{port}")
+    labs.wait_for_members(*"abcd")
+    trust = ssl.create_default_context(cafile=labs.pool / "keys/pool.pem")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust))
+    opener.addheaders = [("Authorization", f"Bearer {labs.token}")]
+    assert opener.open(f"https://{labs.host('d')}:{port}/metrics").status == 200
+    with pytest.raises(OSError):
+        opener.open(f"http://{labs.host('d')}:{port}/metrics")
+
+
+def test_random_oversized_and_endless_requests(labs):
+    http = (labs.host("a"), HTTP_PORT)
+    ports = member_ports(labs)
+    chance = random.Random(1)
+    attacks = []
+    for address in [*ports, http]:
+        for size in (10, 1000, 100_000):
+            attacks.append((socket.create_connection(address), chance.randbytes(size)))
+        attacks.append((socket.create_connection(address), b""))
+
+    head = f"POST /v1/admin/commands HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {labs.token}\r\n".encode()
+    for opening, drip in [(head, b"X"), (head + b"X: ", b"x" * 100_000), (head + b"Content-Length: 9999999999\r\n\r\n", b"x")]:
+        attacks.append((socket.create_connection(http), drip))
+        attacks[-1][0].sendall(opening)
+    # A member's certificate gets past TLS, but no further.
+    for address in ports:
+        attacks.append((connect(address, identity_of(labs, "c")), chance.randbytes(1000)))
+
+    with concurrent.futures.ThreadPoolExecutor(len(attacks)) as threads:
+        hangups = [threads.submit(wait_for_hangup, *attack) for attack in attacks]
+        labs.advance()
+        for hangup in hangups:
+            hangup.result()
+
+
+@pytest.mark.parametrize("size", [100, 300_000])
+def test_a_member_that_sends_a_senseless_or_oversized_message_is_cut_off(labs, size):
+    fields = {":method": "POST", ":scheme": "https", ":path": "/driftwell.Peer/Link", ":authority": "a",
+              "content-type": "application/grpc", "te": "trailers"}
+    block = b"".join(bytes([0, len(key)]) + key.encode() + bytes([len(value)]) + value.encode()
+                     for key, value in fields.items())
+    message = struct.pack(">BI", 0, size) + b"\xff" * size
+    with connect((labs.host("a"), PEER_PORT), identity_of(labs, "c")) as connection:
+        connection.sendall(HTTP2_PREFACE + frame(SETTINGS) + frame(HEADERS, block, flags=4, stream=1))
+        with contextlib.suppress(ConnectionError, ssl.SSLError):
+            for start in range(0, len(message), 16384):
+                connection.sendall(frame(DATA, message[start:start + 16384], stream=1))
+            answers = connection.makefile("rb")
+            while (header := answers.read(9)) and header[3] not in (RESET, GOAWAY):
+                assert header[3] != DATA
+                answers.read(int.from_bytes(header[:3], "big"))

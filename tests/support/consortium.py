@@ -1,0 +1,108 @@
+"""A pool that is founded and joined as docs/operating.md describes, with a loopback address for each server."""
+
+import contextlib
+import json
+import random
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+from support.pool import Answer, Server
+from support.program import BINARY, driftwell, wait_until
+
+PEER_PORT = 17400
+ETCD_PORTS = (PEER_PORT + 1, PEER_PORT + 2)
+HTTP_PORT = PEER_PORT + 3
+
+
+class Consortium:
+    """Use it in a `with`. The first three servers to be named are the seeds."""
+
+    def __init__(self, folder, names):
+        self.folder = Path(folder)
+        self.pool = self.folder / "pool"
+        self.servers = {}
+        self.seen = {}  # The digest of each step that a status has shown.
+        # A random block of addresses, so that tests never compete for ports.
+        chance = random.SystemRandom()
+        self._block = f"127.{chance.randrange(1, 255)}.{chance.randrange(256)}"
+        self._hosts = {}
+        seeds = [flag for name in names for flag in ("--seed", f"{name}={self.host(name)}:{PEER_PORT}")]
+        driftwell("found", "--pool", self.pool, *seeds)
+        self.token = (self.pool / "token").read_text().strip()
+
+    def host(self, name):
+        return self._hosts.setdefault(name, f"{self._block}.{len(self._hosts) + 1}")
+
+    def operate(self, command, *arguments, check=True):
+        return driftwell(command, "--pool", self.pool, *arguments, check=check)
+
+    def invite(self, lab, *flags):
+        file = self.folder / f"{lab}.invitation"
+        self.operate("invite", "--lab", lab, "--out", file, *flags)
+        return file
+
+    def flags(self, name, invitation):
+        return ["--dir", self.folder / name, "--invitation", invitation, "--name", name, "--machine", name,
+                "--address", f"{self.host(name)}:{PEER_PORT}", "--threads", 1]
+
+    def start(self, name, invitation, *flags):
+        entry = {"name": name, "lab": invitation.stem, "pid": 0, "dir": self.folder / name,
+                 "url": f"http://{self.host(name)}:{HTTP_PORT}",
+                 "command": list(map(str, [BINARY, "server", *self.flags(name, invitation), *flags]))}
+        server = self.servers[name] = Server(entry, self.log(name))
+        server.start()
+        return server
+
+    def log(self, name):
+        return self.folder / f"{name}.log"
+
+    def request(self, name, path, body=None, token=None):
+        headers = {"Authorization": f"Bearer {token or self.token}"}
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            response = opener.open(urllib.request.Request(self.servers[name].url + path, body, headers), timeout=30)
+        except urllib.error.HTTPError as refusal:
+            response = refusal
+        with response:
+            return Answer(response.status, response.headers, response.read())
+
+    def status(self):
+        """From the first server that answers, or empty."""
+        for name in self.servers:
+            with contextlib.suppress(OSError):
+                answer = self.request(name, "/v1/status")
+                if answer.status == 200:
+                    status = json.loads(answer.body)
+                    if status.get("digest") and status["step"] is not None:
+                        assert self.seen.setdefault(status["step"], status["digest"]) == status["digest"]
+                    return status
+        return {}
+
+    def states(self):
+        return {server["name"]: server["state"] for server in self.status().get("servers", [])}
+
+    def wait_for_members(self, *names):
+        """Until exactly these are enrolled, and all of them take part."""
+        def settled():
+            states = self.states()
+            return set(states) == set(names) and set(states.values()) <= {"working", "idle"}
+        wait_until(settled, f"the members to be {names}")
+
+    def advance(self, steps=3):
+        """Waits for that many more commits."""
+        goal = wait_until(lambda: self.status() and self.seen and [max(self.seen)], "a first step")[0] + steps
+        wait_until(lambda: self.status() and max(self.seen) >= goal, f"step {goal}")
+
+    def assert_digests(self, reference):
+        """`reference(steps)` gives the digests up to that step."""
+        digests = reference(max(self.seen))
+        assert self.seen == {step: digests[step] for step in self.seen}
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for server in self.servers.values():
+            if server.alive():
+                server.kill()
