@@ -33,3 +33,8 @@ the one attribute that marks that dialect. A test loads both kinds.
 Debian's serial HDF5 is thread-safe, with one lock for the whole process; the build refuses one that is not. Conversion
 happens outside the lock. Groups of up to 65,536 particles are stored plainly and larger ones in chunks, so that a small
 cutout is not padded to a chunk's size.
+
+## A full disk
+
+The first writer reported a full disk properly and then crashed at exit: HDF5 1.10 keeps the identifier of a file that
+failed to close, and its exit handler closes it again. We turn that handler off, since we close everything ourselves.

@@ -76,7 +76,9 @@ void evolve(const EvolveOptions& options) {
                                  .time = initial.start_time + static_cast<double>(options.steps) * physics.dt,
                                  .fields = {.acceleration = options.forces, .potential = options.forces},
                                  .particles_per_file = options.particles_per_file};
-  { const SnapshotWriter trial(options.out, snapshot); }  // A bad path is refused before the work, not after it.
+  const bool writes = options.out != "/dev/null";
+  if (writes)
+    const SnapshotWriter trial(options.out, snapshot);  // A bad path is refused before the work, not after it.
 
   LoneRun run(physics, load(initial));
   StepPrinter printer({options.json, initial.start_time, physics.dt, options.steps, started});
@@ -91,6 +93,7 @@ void evolve(const EvolveOptions& options) {
     }
   }
 
+  if (!writes) return;
   const std::span<const Force> forces = options.forces ? run.compute_forces() : std::span<const Force>();
   SnapshotWriter writer(options.out, snapshot);
   writer.append(run.particles(), forces);
@@ -106,7 +109,9 @@ void add_evolve_command(CLI::App& app) {
   command.add_option("--steps", options->steps, "The step to stop at; the initial conditions are step 0")
       ->required()
       ->check(whole_number(0, INT64_MAX));
-  command.add_option("--out", options->out, "The GADGET HDF5 file to write")->type_name("FILE")->required();
+  command.add_option("--out", options->out, "The GADGET HDF5 file to write, or /dev/null")
+      ->type_name("FILE")
+      ->required();
   command.add_option("--particles-per-file", options->particles_per_file, "Split it as name.0.hdf5, name.1.hdf5, ...")
       ->check(whole_number(1, INT64_MAX));
   command.add_option("--threads", options->threads, "Compute threads (default: one for each core)")

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <mutex>
 
 namespace driftwell::hdf5 {
 namespace {
@@ -14,8 +15,13 @@ constexpr hsize_t kChunkRows = 1 << 14;
 constexpr size_t kMemoryFileIncrement = 1 << 20;
 constexpr hssize_t kMostAttributeValues = 1 << 16;
 
-// The library prints its errors unless each thread tells it not to.
-void silence() { H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr); }
+// Comes before a thread's first use of the library, which otherwise prints its errors, and whose clean-up at exit
+// crashes once a file has failed to close, as on a full disk.
+void prepare() {
+  static std::once_flag once;
+  std::call_once(once, H5dont_atexit);
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+}
 
 [[noreturn]] void throw_last_error() {
   std::string reason = "unknown HDF5 error";
@@ -24,6 +30,12 @@ void silence() { H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr); }
     return 0;
   };
   H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, keep_innermost, &reason);
+  // The system's own words, where there are any, are buried among addresses and sizes.
+  constexpr std::string_view kSystemWords = "error message = '";
+  if (const size_t at = reason.find(kSystemWords); at != std::string::npos) {
+    reason.erase(0, at + kSystemWords.size());
+    reason = reason.substr(0, reason.find('\''));
+  }
   std::erase(reason, '\n');
   throw DataError("{}", reason);
 }
@@ -43,7 +55,7 @@ hid_t native_type() {
 
 // Locks fail on many cluster file systems, and nobody else knows the name of a file while it is being written.
 Handle access_without_locks() {
-  silence();
+  prepare();
   Handle access(H5Pcreate(H5P_FILE_ACCESS));
   checked(H5Pset_file_locking(access.id(), false, true));
   return access;
@@ -70,7 +82,7 @@ void Handle::close() {
 }
 
 bool is_file(const std::filesystem::path& path) {
-  silence();
+  prepare();
   return H5Fis_hdf5(path.c_str()) > 0;
 }
 
@@ -105,7 +117,7 @@ Handle open_child(const Handle& parent, const std::string& name) {
 }
 
 Handle create_group(const Handle& parent, const std::string& name) {
-  silence();
+  prepare();
   return Handle(H5Gcreate2(parent.id(), name.c_str(), H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT));
 }
 
@@ -159,7 +171,7 @@ bool Table::holds_integers() const { return H5Tget_class(Handle(H5Dget_type(data
 bool Table::is_signed() const { return H5Tget_sign(Handle(H5Dget_type(dataset_.id())).id()) == H5T_SGN_2; }
 
 std::pair<Handle, Handle> Table::select(size_t first_row, size_t values) const {
-  silence();
+  prepare();
   const std::array<hsize_t, 2> start{first_row, 0}, shape{values / columns_, columns_};
   Handle in_file(H5Dget_space(dataset_.id()));
   checked(H5Sselect_hyperslab(in_file.id(), H5S_SELECT_SET, start.data(), nullptr, shape.data(), nullptr));

@@ -1,8 +1,10 @@
 #include "formats/snapshot_writer.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <fstream>
 #include <future>
 #include <numeric>
@@ -59,6 +61,27 @@ TEST_F(SnapshotWriterTest, LeavesNothingUnlessFinished) {
   options_.particles_per_file = 10;
   SnapshotWriter(folder_ / "part.hdf5", options_).append(make_particles(25, 0));
   EXPECT_TRUE(fs::is_empty(folder_));
+}
+
+TEST_F(SnapshotWriterTest, ReportsAFullDiskAndWorksAgainAfterward) {
+  const Particles particles = make_particles(100'000, 0);
+  const auto write = [&] {
+    SnapshotWriter writer(folder_ / "big.hdf5", options_);
+    writer.append(particles);
+    writer.finish();
+  };
+  std::signal(SIGXFSZ, SIG_IGN);
+  rlimit usual{};
+  ::getrlimit(RLIMIT_FSIZE, &usual);
+  for (const rlim_t room : {1000, 100'000, 5'000'000, 11'000'000}) {
+    const rlimit scant{room, usual.rlim_max};
+    ::setrlimit(RLIMIT_FSIZE, &scant);
+    EXPECT_THROW(write(), DiskError);
+    ::setrlimit(RLIMIT_FSIZE, &usual);
+    EXPECT_TRUE(fs::is_empty(folder_));
+  }
+  write();
+  EXPECT_EQ(read_back("big.hdf5"), tally(particles));
 }
 
 TEST_F(SnapshotWriterTest, BuildsFilesInMemoryOnSeveralThreadsAtOnce) {
