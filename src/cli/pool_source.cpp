@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cstdlib>
+#include "cli/admin/pool_folder.h"
+#include "cli/admin/remote_pool.h"
 
 namespace driftwell {
 namespace {
@@ -39,12 +40,11 @@ bool ask_local_servers(const RunFolder& folder, const std::function<void(const H
 
 void read_pool(const std::string& from, const std::function<void(const HttpClient&)>& live,
                const std::function<void(const RunFolder&)>& stopped) {
-  if (from.find("://") != std::string::npos) {
-    const char* token = std::getenv("DRIFTWELL_TOKEN");
-    if (token == nullptr || *token == '\0') throw InputError("set DRIFTWELL_TOKEN to a token for {}", from);
-    std::string secret = token;
-    secret.erase(secret.find_last_not_of(" \r\n") + 1);
-    return ask(HttpClient({from, secret}), live);
+  if (is_url(from)) return ask(RemotePool(from).client(), live);
+  if (PoolFolder::was_founded(from)) {
+    RemotePool pool(from);
+    pool.request("GET", "/v1/status");  // Finds a server that answers.
+    return ask(pool.client(), live);
   }
   const RunFolder folder(from);
   if (!folder.holds_run()) throw InputError("{} holds no run", from);

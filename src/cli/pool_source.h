@@ -1,4 +1,4 @@
-// What `--from` names: the URL of a live pool, or the folder of a `run`, live or stopped.
+// What `--from` names: the URL of a live pool, its operator's folder, or the folder of a `run`, live or stopped.
 #pragma once
 
 #include <functional>

@@ -32,6 +32,7 @@ def test_a_pool_takes_in_a_server_loses_one_and_restarts_each_in_turn(labs, drif
     labs.operate("submit", tmp_path / "run.toml")
     labs.advance()
     assert labs.status()["run"]["name"] == "first"
+    assert json.loads(driftwell("status", "--from", labs.pool, "--json").stdout)["n"] == 4000
 
     labs.start("d", tmp_path / "south.invitation", "--memory", "1GiB", "--disk", "1GB", "--bandwidth", "20MB")
     labs.start("e", tmp_path / "east.invitation")

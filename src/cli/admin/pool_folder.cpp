@@ -25,6 +25,8 @@ PoolFolder PoolFolder::found(const std::filesystem::path& root, const std::vecto
   return PoolFolder(root);
 }
 
+bool PoolFolder::was_founded(const std::filesystem::path& root) { return std::filesystem::exists(root / kPatternFile); }
+
 PoolFolder::PoolFolder(std::filesystem::path root) : root_(std::move(root)) {
   if (!Authority::exists(RunFolder(root_).keys())) {
     throw InputError("{} is not a folder that `driftwell found` or `driftwell run` made", root_.string());
@@ -36,7 +38,7 @@ Authority PoolFolder::authority() const { return Authority(RunFolder(root_).keys
 std::filesystem::path PoolFolder::token_file() const { return RunFolder(root_).token_file(); }
 
 pb::Invitation PoolFolder::pattern() const {
-  if (std::filesystem::exists(root_ / kPatternFile)) return read_invitation(root_ / kPatternFile);
+  if (was_founded(root_)) return read_invitation(root_ / kPatternFile);
   const RunFolder run(root_);
   const std::vector<LocalServer> servers = run.read_servers();
   if (servers.empty()) throw InputError("{} names no servers", root_.string());

@@ -13,6 +13,7 @@ class PoolFolder {
  public:
   // Throws InputError if the folder holds a pool already.
   static PoolFolder found(const std::filesystem::path& root, const std::vector<Seed>& seeds);
+  static bool was_founded(const std::filesystem::path& root);
   // Throws InputError if it holds none.
   explicit PoolFolder(std::filesystem::path root);
 

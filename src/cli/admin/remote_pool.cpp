@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kPatience = 30s;
 constexpr auto kPause = 200ms;
-constexpr auto kLongestSilence = 20s;
+constexpr auto kLongestSilence = 15s;  // A server gives up on the leader sooner.
 
 }  // namespace
 
@@ -24,9 +24,9 @@ CLI::Option* add_pool_option(CLI::App& command, std::string& pool) {
 }
 
 RemotePool::RemotePool(const std::string& pool) {
-  if (pool.find("://") != std::string::npos) {
+  if (is_url(pool)) {
     const char* const token = std::getenv("DRIFTWELL_TOKEN");
-    if (!token) throw InputError("with a URL, DRIFTWELL_TOKEN must hold an operator's token");
+    if (!token || *token == '\0') throw InputError("set DRIFTWELL_TOKEN to a token for {}", pool);
     urls_ = {pool};
     token_ = token;
   } else {
@@ -38,16 +38,15 @@ RemotePool::RemotePool(const std::string& pool) {
   token_.erase(token_.find_last_not_of("\r\n ") + 1);
 }
 
-HttpClient RemotePool::client(const std::string& url) const {
-  return HttpClient({.url = url, .token = token_, .timeout = kLongestSilence});
-}
+HttpClient RemotePool::client(const std::string& url) const { return HttpClient({.url = url, .token = token_}); }
 
 HttpResponse RemotePool::request(const std::string& method, const std::string& target, ByteView body) {
   const auto deadline = std::chrono::steady_clock::now() + kPatience;
   while (true) {
     std::string trouble;
     try {
-      return expect_success(client().request(method, target, body));
+      return expect_success(HttpClient({.url = urls_.front(), .token = token_, .timeout = kLongestSilence})
+                                .request(method, target, body));
     } catch (const HttpError& error) {
       if (error.status < 500 && error.status != 429) throw InputError("{}", error.what());
       trouble = error.what();

@@ -10,6 +10,8 @@
 
 namespace driftwell {
 
+inline bool is_url(const std::string& text) { return text.find("://") != std::string::npos; }
+
 // Adds --pool, whose value is for RemotePool.
 CLI::Option* add_pool_option(CLI::App& command, std::string& pool);
 
