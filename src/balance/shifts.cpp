@@ -58,6 +58,16 @@ double imbalance(const Draft& draft, const std::vector<Run>& runs) {
   return (now_s - latest_s()) / draft.ideal_s();
 }
 
+double hot_share(const std::vector<DraftCell>& cells) {
+  double hot = 0;
+  double all = 0;
+  for (const DraftCell& cell : cells) {
+    hot += cell.hot ? cell.work : 0;
+    all += cell.work;
+  }
+  return hot > 0 ? hot / all : 0;
+}
+
 double affordable_fraction(const Draft& draft, const std::vector<Run>& runs) {
   std::vector<double> sent(draft.workers.size());
   std::vector<double> received(draft.workers.size());
@@ -65,9 +75,10 @@ double affordable_fraction(const Draft& draft, const std::vector<Run>& runs) {
     sent[run.from] += run.count;
     received[run.to] += run.count;
   }
-  const bool hot = std::any_of(draft.cells.begin(), draft.cells.end(), [](const DraftCell& cell) { return cell.hot; });
-  const double least = hot ? kLeastBudgetIfHot : kLeastBudget;
-  const double budget = std::clamp(kBudgetForImbalance * imbalance(draft, runs), least, kMostBudget);
+  // The dealing of hot cells makes up for as much imbalance as they are of the work.
+  const double hot = hot_share(draft.cells);
+  const double least = hot > 0 ? kLeastBudgetIfHot : kLeastBudget;
+  const double budget = std::clamp(kBudgetForImbalance * (imbalance(draft, runs) - hot), least, kMostBudget);
   double fraction = 1;
   for (size_t i = 0; i < draft.workers.size(); ++i) {
     const double owned = draft.workers[i].owned;
