@@ -82,9 +82,14 @@ struct Balancer::State {
       hot_spots = {};
     }
     if (!continues || seats.empty()) seats = Seats(continues ? previous : opening.plan, draft);
-    steps_ahead = 1;
+    steps_ahead = 0;  // This plan is for a step that has been taken.
     split_due = true;
     draft.load(opening.plan, cells_for(opening.plan));
+    evacuate(draft);
+    if (mode == BalanceMode::adaptive) {
+      hot_spots.predict(draft, steps_ahead + 1);
+      relieve(draft);
+    }
     complete_followers(draft, random);
     return finish(draft, previous);
   }

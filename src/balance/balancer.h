@@ -70,7 +70,8 @@ class Balancer {
   // The loads of a finished step, and the plan that it ran under. Servers without slices do not report. Call it once
   // for each step and `revise` once for each plan: the difference tells the balancer how far ahead to predict.
   void observe(const Plan& plan, const std::vector<ServerLoad>& loads);
-  // News from the middle of a step: this server now runs at `factor` times the speed that it had.
+  // News from the middle of a step: this server now runs at `factor` times the speed that it had. The next plan, from
+  // `revise` or `recover`, gives its slices to their followers if that is much slower.
   void slowed(ServerId server, double factor);
 
   // The plan for the step after the one that `current` is for. Loads lag: `current` has not been observed yet. The

@@ -100,6 +100,15 @@ TEST(Balancer, NewsOfASlowServerIsActedOnInTheNextPlan) {
     EXPECT_NE(slice.owner, id_of(pool, 3));
 }
 
+TEST(Balancer, ANewEpochRelievesASlowServer) {
+  PoolModel pool({.servers = 16, .labs = 4});
+  run(pool, 30);
+  pool.balancer().slowed(id_of(pool, 3), 0.05);
+  pool.recover();
+  run(pool, 1);
+  EXPECT_EQ(pool.owned(id_of(pool, 3)), 0);
+}
+
 TEST(Balancer, AServerBackFromAPauseGetsItsPlaceBackInTheBackground) {
   PoolModel pool({.servers = 32, .labs = 4, .noise = 0});
   run(pool, 60);

@@ -42,7 +42,7 @@ PoolModel::PoolModel(const ModelSettings& settings)
   check(coming_.back());
   plan_ = coming_.back();
   migrate();
-  plan_next();
+  plan_two();
 }
 
 // Cost a particle wanders over a factor of two, on the scales of a slice and of several servers.
@@ -102,6 +102,13 @@ void PoolModel::plan_next() {
   check(coming_.back());
 }
 
+// The opening plan is for the step that has been taken already.
+void PoolModel::plan_two() {
+  plan_next();
+  plan_next();
+  coming_.pop_front();
+}
+
 void PoolModel::recover(bool new_leader) {
   std::set<ServerId> present;
   for (const ServerTraits& server : crew().servers) present.insert(server.id);
@@ -119,7 +126,7 @@ void PoolModel::recover(bool new_leader) {
     const SlicePlan& slice = coming_.back().slices.at(i);
     if (slice.id != found[i].id || !holds(plan_.slices[i], slice.owner)) throw DataError("a slice was not kept");
   }
-  plan_next();
+  plan_two();
 }
 
 std::pair<size_t, size_t> PoolModel::buckets_of(size_t slice) const {

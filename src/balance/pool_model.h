@@ -67,6 +67,7 @@ class PoolModel {
   Crew crew() const;
   void check(const Plan& plan) const;
   void plan_next();
+  void plan_two();
   std::pair<size_t, size_t> buckets_of(size_t slice) const;
   uint64_t count_of(size_t slice) const;
   double cost_now(const Bucket& bucket) const;
