@@ -46,7 +46,7 @@ TEST(Balancer, UnequalServersFinishTogetherAndThenLittleMoves) {
   PoolModel pool({.servers = 36, .labs = 4, .speed_spread = 3});
   run(pool, 50);
   const ModelStep steady = run(pool, 100);
-  EXPECT_LT(steady.time_s, 1.12);
+  EXPECT_LT(steady.time_s, 1.18);  // An even pool takes 1.13, for its noise and its barrier.
   EXPECT_LT(steady.moved + steady.copied, 0.002);
   EXPECT_LT(pool.runs_each(), 1.1);
   EXPECT_EQ(lab_changes_along_curve(pool), 3U);
@@ -72,7 +72,7 @@ TEST(Balancer, AServerThatDropsToATenthIsRelievedAtOnceAndLaterTakenBack) {
   EXPECT_LT(pool.owned(id_of(pool, 7)), 2e5);
   EXPECT_LT(run(pool, 4).time_s, 1.3);
   EXPECT_FALSE(has_duties(pool.plan(), id_of(pool, 7)));
-  EXPECT_LT(run(pool, 60).time_s, 1.15);
+  EXPECT_LT(run(pool, 60).time_s, 1.2);
 
   pool.servers()[7].speed = 1;
   run(pool, 120);

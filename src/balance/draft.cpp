@@ -166,6 +166,12 @@ bool Draft::can_copy(const DraftSlice& slice, WorkerIndex to) const {
   return has_time(workers[slice.owner]) && has_time(workers[to]);
 }
 
+std::vector<double> Draft::hot_work() const {
+  std::vector<double> work(workers.size());
+  for (const DraftCell& cell : cells) work[cell.owner] += cell.hot ? cell.work : 0;
+  return work;
+}
+
 double Draft::ideal_s() const {
   double work = 0;
   double speed = 0;

@@ -88,6 +88,8 @@ struct Draft {
   bool can_copy(const DraftSlice& slice, WorkerIndex to) const;
   // When all would finish, if the work were perfectly shared.
   double ideal_s() const;
+  // For each worker.
+  std::vector<double> hot_work() const;
 
   std::vector<Worker> workers;  // Lab by lab.
   std::vector<DraftCell> cells;

@@ -1,6 +1,7 @@
 #include "balance/hot_spots.h"
 
 #include <cmath>
+#include <numeric>
 #include <queue>
 
 #include "balance/partition.h"
@@ -128,12 +129,8 @@ void HotSpots::predict(Draft& draft, double steps) const {
 }
 
 void deal_hot_cells(Draft& draft) {
-  std::vector<double> hot_work(draft.workers.size());
-  double total = 0;
-  for (const DraftCell& cell : draft.cells) {
-    if (cell.hot) hot_work[cell.owner] += cell.work;
-    if (cell.hot) total += cell.work;
-  }
+  const std::vector<double> hot_work = draft.hot_work();
+  const double total = std::accumulate(hot_work.begin(), hot_work.end(), 0.0);
   if (total == 0) return;
   const auto has_room = [](const Worker& worker) { return worker.may_own() && worker.owned < worker.most_owned; };
   double speed = 0;

@@ -12,6 +12,7 @@ namespace {
 // Nanoseconds of a fast core. On purpose, these are not the figures that the balancer assumes.
 constexpr double kGravityNs = 200;
 constexpr double kOwnerNs = 130;
+constexpr double kEarlyNs = 100;  // The part of those two that drifts the particles and builds the tree.
 constexpr double kFollowerNs = 40;
 constexpr double kMigrantNs = 260;
 constexpr double kCopyNs = 120;
@@ -187,7 +188,7 @@ ModelStep PoolModel::step() {
   hot_start_ = std::fmod(hot_start_ + settings_.particles_each / kStepsPerWidth, count_);
 
   ModelStep result;
-  std::map<ServerId, double> work;
+  std::map<ServerId, Work> work;
   std::map<SliceId, double> migrants = migrate();
   for (const auto& [id, count] : migrants) result.moved += count / 2 / count_;
   double total_work = 0;
@@ -203,27 +204,30 @@ ModelStep PoolModel::step() {
     }
     own_work += count * (kOwnerNs + kChurn * kMigrantNs);
     total_work += own_work + count * kFollowerNs * (settings_.copies - 1);
-    work[slice.owner] += own_work + migrants[slice.id] * kMigrantNs;
+    work[slice.owner].early += count * kEarlyNs + migrants[slice.id] * kMigrantNs;
+    work[slice.owner].late += own_work - count * kEarlyNs;
     load.migrants = static_cast<uint64_t>(migrants[slice.id] + count * kChurn);
     const auto old = before.extract(slice.id);
     for (const ServerId follower : slice.followers) {
       const double copied = old && !holds(old.mapped(), follower) ? count : 0;
-      work[follower] += count * kFollowerNs + copied * kCopyNs;
-      work[slice.owner] += copied * kCopyNs;
+      work[follower].late += count * kFollowerNs + copied * kCopyNs;
+      work[slice.owner].late += copied * kCopyNs;
       result.copied += copied / count_;
     }
     loads_[slice.owner].slices.push_back(std::move(load));
   }
-  for (const auto& [id, dropped] : before) work[dropped.owner] += migrants[id] * kMigrantNs;
-  for (const auto& [server, parent] : plan_.parents) work[parent] += kChildNs * settings_.particles_each;
+  for (const auto& [id, dropped] : before) work[dropped.owner].early += migrants[id] * kMigrantNs;
+  for (const auto& [server, parent] : plan_.parents) work[parent].late += kChildNs * settings_.particles_each;
   finish(work, total_work, result);
   return result;
 }
 
 // Turns work into times, and lets the balancer see them and plan the step after the next.
-void PoolModel::finish(const std::map<ServerId, double>& work, double total_work, ModelStep& result) {
+void PoolModel::finish(const std::map<ServerId, Work>& work, double total_work, ModelStep& result) {
   std::vector<ServerLoad> loads;
   double total_speed = 0;
+  double longest_early_s = 0;
+  double longest_late_s = 0;
   for (size_t i = 0; i < servers_.size(); ++i) {
     const ModelServer& server = servers_[i];
     if (!server.present) continue;
@@ -234,11 +238,14 @@ void PoolModel::finish(const std::map<ServerId, double>& work, double total_work
     total_work += step_work * server.speed;
     if (own_work == work.end()) continue;
     const double noise = settings_.noise * (i % 12 == 11 ? 4 : 1) * uniform(random_, -1, 1);
-    const double busy_s =
-        (own_work->second + (load == loads_.end() ? 0 : step_work)) / server.speed * (1 + noise) / 1e9;
-    result.time_s = std::max(result.time_s, busy_s);
-    if (load != loads_.end()) loads.push_back({server.traits.id, busy_s, std::move(load->second.slices)});
+    const double slowness = (1 + noise) / server.speed / 1e9;
+    const double early_s = own_work->second.early * slowness;
+    const double late_s = (own_work->second.late + (load == loads_.end() ? 0 : step_work)) * slowness;
+    longest_early_s = std::max(longest_early_s, early_s);
+    longest_late_s = std::max(longest_late_s, late_s);
+    if (load != loads_.end()) loads.push_back({server.traits.id, early_s + late_s, std::move(load->second.slices)});
   }
+  result.time_s = longest_early_s + longest_late_s;
   result.ideal_s = total_work / total_speed / 1e9;
 
   const auto start = std::chrono::steady_clock::now();

@@ -29,7 +29,7 @@ struct ModelServer {
 };
 
 struct ModelStep {
-  double time_s = 0;    // Of the last server to finish.
+  double time_s = 0;
   double ideal_s = 0;   // With no noise and no moves, and all work shared by speed.
   double moved = 0;     // Shares of all particles: those that changed slice because of the plan,
   double copied = 0;    // and those sent to new followers.
@@ -63,6 +63,12 @@ class PoolModel {
     SliceId slice = 0;
   };
 
+  // Nanoseconds of a fast core. Everyone must finish the early part before anyone can go on.
+  struct Work {
+    double early = 0;
+    double late = 0;
+  };
+
   void make_buckets();
   Crew crew() const;
   void check(const Plan& plan) const;
@@ -74,7 +80,7 @@ class PoolModel {
   SliceLoad profile(size_t slice) const;
   // Moves the buckets to their slices in `plan_`. Returns the arrivals and departures of each slice.
   std::map<SliceId, double> migrate();
-  void finish(const std::map<ServerId, double>& work, double total_work, ModelStep& result);
+  void finish(const std::map<ServerId, Work>& work, double total_work, ModelStep& result);
 
   ModelSettings settings_;
   std::mt19937_64 random_;

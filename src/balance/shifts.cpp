@@ -39,8 +39,8 @@ std::vector<Run> runs_away_from_home(const std::vector<DraftCell>& cells) {
 
 // The share of the step that would be saved if every run were home.
 double imbalance(const Draft& draft, const std::vector<Run>& runs) {
-  std::vector<double> change(draft.workers.size());
-  for (const DraftCell& cell : draft.cells) change[cell.owner] -= cell.hot ? cell.work : 0;
+  std::vector<double> change = draft.hot_work();
+  for (double& work : change) work = -work;
   const auto latest_s = [&] {
     double latest = 0;
     for (size_t i = 0; i < change.size(); ++i) {

@@ -76,12 +76,17 @@ void relieve(Draft& draft) {
   std::vector<std::vector<DraftSlice*>> owned(draft.workers.size());
   for (DraftSlice& slice : draft.slices) owned[slice.owner].push_back(&slice);
   std::priority_queue<std::pair<double, WorkerIndex>> latest;
-  for (WorkerIndex i = 0; i < draft.workers.size(); ++i) latest.emplace(draft.workers[i].finish_s(), i);
+  // Hot cells can be dealt to others one by one, which upsets less than a swap.
+  const std::vector<double> hot = draft.hot_work();
+  const auto finish_s = [&](WorkerIndex i) {
+    return draft.workers[i].finish_s(draft.workers[i].faltering() ? 0 : -hot[i]);
+  };
+  for (WorkerIndex i = 0; i < draft.workers.size(); ++i) latest.emplace(finish_s(i), i);
   while (!latest.empty() && latest.top().first > kNeedsRelief * ideal_s) {
     const WorkerIndex late = latest.top().second;
     latest.pop();
     if (shed_one(draft, late, owned[late], kLeastGain * ideal_s + kNegligibleS)) {
-      latest.emplace(draft.workers[late].finish_s(), late);
+      latest.emplace(finish_s(late), late);
     }
   }
 }
