@@ -44,6 +44,8 @@ class Clerk {
   std::optional<Step> newest_shown() const;
   const Plan* settled_plan() const { return settled_plan_.get(); }
   bool has_briefed(ServerId server) const { return enrolled_.contains(server); }
+  // Whether the next decree will go to this server.
+  bool reaches(ServerId server) const { return tree_plan_->parents.contains(server); }
   bool idle() const { return !in_flight_ && !due_; }
   // The run that the epoch opened with.
   RunId opening_run() const { return run_; }

@@ -75,6 +75,7 @@ class Leader {
   void welcome();
   void dismiss_departed();
   void hand_over();
+  void dismiss(ServerId server, const Departure& departure);
   void dismiss(ServerId server, uint64_t incarnation, bool refused, const std::string& why);
 
   // leader_commands.cpp.
@@ -102,6 +103,7 @@ class Leader {
   std::set<ServerId> knocking_;
   std::map<ServerId, std::string> unfit_;
   std::map<ServerId, Departure> departing_;
+  std::map<ServerId, Departure> dismissed_;
   std::optional<Instant> lacking_since_;
   Duration stall_limit_;
 

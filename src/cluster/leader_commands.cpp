@@ -173,8 +173,10 @@ std::string Leader::send_away(const std::string& name, bool for_good) {
   }
   Roster staying = office_->roster;
   for (const auto& entry : departing_) staying.erase(entry.first);
-  if (!can_spare(staying, id))
+  if (!can_spare(staying, id)) {
+    departing_.erase(id);  // It may have been granted in an epoch that had more servers.
     return fmt::format("without {} the pool would lack a majority, or a second machine", name);
+  }
   departing_[id].incarnation = present->second.incarnation();
   departing_[id].for_good |= for_good;
   return "";

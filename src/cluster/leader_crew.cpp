@@ -29,6 +29,7 @@ const pb::Standing* Leader::participant(ServerId server) const {
 
 Crew Leader::crew() const {
   Crew crew{.leader = context_.self, .copies = std::max(charter().run().copies(), 2U)};
+  std::set<std::string> machines;
   std::set<ServerId> barred;
   for (const pb::Enrolment& member : charter().members()) {
     if (!member.barred().empty()) barred.insert(id_of(member.server()));
@@ -38,7 +39,10 @@ Crew Leader::crew() const {
     crew.servers.push_back({id, server.lab(), server.machine(), std::max(server.threads(), 1U), server.memory_bytes(),
                             server.disk_bytes(), is_voter(charter().council(), id),
                             departing_.contains(id) || barred.contains(id)});
+    if (!crew.servers.back().draining) machines.insert(server.machine());
   }
+  // Otherwise a departing server would be kept for ever, for the sake of a third copy.
+  crew.copies = std::clamp<uint32_t>(machines.size(), 2, crew.copies);
   return crew;
 }
 
@@ -54,14 +58,15 @@ bool Leader::can_spare(const Roster& roster, ServerId server) const {
   return is_majority(charter(), rest) && (machines.size() >= 2 || !charter().has_run());
 }
 
-// A departing server leaves the crew once it has held nothing for a step.
+// A departing server leaves the crew once it has held nothing for a step, and has no vote.
 Crew Leader::next_crew(const Plan& current) {
   for (const auto& entry : departing_) {
     const ServerId id = entry.first;
     const auto is_held = [&](const SlicePlan& slice) { return holds(slice, id); };
-    const bool relieved = std::none_of(current.slices.begin(), current.slices.end(), is_held);
-    if (relieved && office_->conductor && id != context_.self && office_->roster.contains(id) &&
-        can_spare(office_->roster, id) && office_->clerk->has_briefed(id)) {
+    const bool relieved = std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
+                          !is_voter(charter().council(), id) && !is_voter(charter().next_council(), id);
+    if (relieved && id != context_.self && office_->roster.contains(id) && can_spare(office_->roster, id) &&
+        office_->clerk->has_briefed(id)) {
       office_->released[id] = {std::move(office_->roster.extract(id).mapped()), office_->conductor->planned()};
     }
   }
@@ -73,6 +78,10 @@ void Leader::take(ServerId from, const pb::Hello& hello) {
   if (const std::string why = refusal(context_, charter(), standing); !why.empty()) {
     context_.event("server refused");
     return dismiss(from, standing.incarnation(), true, why);
+  }
+  if (const auto gone = dismissed_.find(from); gone != dismissed_.end()) {
+    if (gone->second.incarnation == standing.incarnation()) return dismiss(from, gone->second);  // It has not heard.
+    dismissed_.erase(gone);
   }
   highest_promise_ = std::max(highest_promise_, Epoch{standing.promised()});
   suspicions_.sighted(from, standing.incarnation());
@@ -96,7 +105,8 @@ void Leader::take(ServerId from, const pb::Hello& hello) {
   }
   const auto departure = departing_.find(from);
   if (departure != departing_.end() && departure->second.incarnation != standing.incarnation()) {
-    departing_.erase(departure);
+    departure->second.incarnation = standing.incarnation();
+    if (!departure->second.for_good) departing_.erase(departure);
   }
 
   if (!ending_ && participant(from)) {
@@ -162,7 +172,7 @@ void Leader::dismiss_departed() {
     }
     if (!office.clerk->idle() && departure.for_good) return false;
     context_.event("server dismissed");
-    dismiss(id, departure.incarnation, false, departure.for_good ? "it was removed" : "its work is handed over");
+    dismiss(id, dismissed_[id] = departure);
     return true;
   });
   for (const auto& entry : std::map(requests_)) {
@@ -183,6 +193,10 @@ void Leader::hand_over() {
   if (!office.clerk->idle()) return;
   context_.event("leader handed over");
   resign({}, true);
+}
+
+void Leader::dismiss(ServerId server, const Departure& departure) {
+  dismiss(server, departure.incarnation, false, departure.for_good ? "it was removed" : "its work is handed over");
 }
 
 void Leader::dismiss(ServerId server, uint64_t incarnation, bool refused, const std::string& why) {

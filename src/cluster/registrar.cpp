@@ -83,7 +83,9 @@ std::vector<ServerId> Registrar::choose_voters() const {
   for (const bool seated : {true, false}) {
     for (const auto& entry : roster_) {
       const ServerId id = entry.first;
-      if (id != context_.self && !shunned_(id) && is_voter(clerk_.charter().council(), id) == seated) {
+      // A voter takes its seat on a decree, and a newcomer gets none until a step with it has been committed.
+      if (id != context_.self && !shunned_(id) && clerk_.reaches(id) &&
+          is_voter(clerk_.charter().council(), id) == seated) {
         candidates.push_back(id);
       }
     }
@@ -120,8 +122,8 @@ void Registrar::keep_council() {
     const auto is_shunned = [&](const pb::Council::Voter& voter) {
       return voter.server() != context_.self && roster_.contains(voter.server()) && shunned_(voter.server());
     };
-    const size_t shunned = std::count_if(council.voters().begin(), council.voters().end(), is_shunned);
-    if (usable(council) && !failing && live_voters(council) >= choose_voters().size() + shunned) return;
+    const bool has_shunned = std::any_of(council.voters().begin(), council.voters().end(), is_shunned);
+    if (usable(council) && !failing && !has_shunned && live_voters(council) >= choose_voters().size()) return;
   }
 
   pb::Council next;

@@ -48,6 +48,12 @@ std::shared_ptr<const Plan> Session::plan() const {
 
 void Session::receive(ServerId from, Lane lane, const pb::Frame& frame, const SharedBytes& body) {
   if (closed_) return;
+  if (frame.kind() == pb::Frame::PING && has_left(from)) {
+    // It missed its dismissal, and would take an answer for a sign that it still belongs.
+    pb::Notice notice;
+    notice.set_close(epoch().value);
+    parts_.context.notify(from, notice);
+  }
   try {
     team_.links.receive(from, lane, frame, body);
   } catch (const DataError&) {
@@ -170,6 +176,12 @@ void Session::watch_neighbours() {
   team_.links.watch(neighbours);
 }
 
+bool Session::has_left(ServerId server) const {
+  const auto includes = [&](const auto& entry) { return entry.second->plan->parents.contains(server); };
+  return settled_plan_ && !settled_plan_->parents.contains(server) &&
+         std::none_of(team_.layouts.begin(), team_.layouts.end(), includes);
+}
+
 void Session::report(pb::Up up) {
   if (closed_) return;
   try {
@@ -218,6 +230,7 @@ void Session::take_decree(pb::Decree decree) {
 void Session::settle(uint64_t number, bool pass_on) {
   if (!unsettled_ || unsettled_->number() != number) return;
   const pb::Decree decree = *std::exchange(unsettled_, std::nullopt);
+  settled_plan_ = team_.layout({decree.step()})->plan;
   if (pass_on) {
     pb::Message message;
     message.set_settled(number);

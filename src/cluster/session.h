@@ -62,6 +62,7 @@ class Session {
   void take_decree(pb::Decree decree);
   void settle(uint64_t number, bool pass_on);
   void watch_neighbours();
+  bool has_left(ServerId server) const;
   void suspect(ServerId server);
   void report(pb::Up up);
 
@@ -78,6 +79,7 @@ class Session {
   std::map<Step, pb::Go> early_plans_;
   std::vector<std::pair<ServerId, pb::Message>> early_work_;  // What came before the first plan.
   std::optional<pb::Decree> unsettled_;
+  std::shared_ptr<const Plan> settled_plan_;
   Instant opened_{};
   bool confirmed_ = false;
   bool closed_ = false;

@@ -29,16 +29,25 @@ NodeConfig Host::config() {
   for (const pb::Server& other : world_.scenario.servers) {
     if (other.name() != name() && config.seeds.size() < kMostSeeds) config.seeds.push_back(other);
   }
-  config.on_view = [this](const std::shared_ptr<const PoolView>& view) { world_.on_view(*this, *view); };
+  config.on_view = [this](const std::shared_ptr<const PoolView>& view) {
+    if (view->caught_up) note_membership(*view->charter);
+    world_.on_view(*this, *view);
+  };
+  config.seen_charter = seen_charter_;
   config.on_event = [this, &timeline](const char* event) { timeline.count(name(), event); };
   config.on_dismissed = [this, &timeline, start = starts_](bool refused, const std::string& why) {
     timeline.count(name(), refused ? "(sim) exits, refused" : "(sim) exits, dismissed");
     timeline.trace("{}: because {}", name(), why);
-    if (removed) wanted = false;
     timeline.after({}, [this, start] { start == starts_ ? crash() : void(); });
-    timeline.after(timeline.chance.between(1s, 5s), [this] { wanted ? this->start() : void(); });
+    timeline.after(timeline.chance.between(1s, 5s), [this] { world_.on_exit(*this); });
   };
   return config;
+}
+
+void Host::note_membership(const pb::Charter& charter) {
+  std::vector<std::string> members;
+  for (const pb::Enrolment& member : charter.members()) members.push_back(member.server().name());
+  if (std::exchange(seen_members_, members) != members) seen_charter_ = edition(charter);
 }
 
 void Host::start() {

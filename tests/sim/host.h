@@ -26,6 +26,7 @@ struct World {
   std::deque<Host> hosts;
 
   std::function<void(Host&)> on_start;
+  std::function<void(Host&)> on_exit;  // A while after the pool dismissed it.
   std::function<void(Host&, const PoolView&)> on_view;
 };
 
@@ -57,8 +58,7 @@ class Host {
   const pb::Server server;
   const ServerId id;
   MemoryDisk disk;
-  bool wanted = false;   // Its owner starts it again whenever it stops,
-  bool removed = false;  // until the pool dismisses it for good.
+  bool wanted = false;  // Its owner starts it again whenever it stops.
 
  private:
   struct Process {
@@ -73,12 +73,16 @@ class Host {
   };
 
   NodeConfig config();
+  void note_membership(const pb::Charter& charter);
   void check_fuse();
 
   World& world_;
   std::unique_ptr<Process> process_;
   uint64_t starts_ = 0;
   bool fuse_lit_ = false;
+  // Kept with a server's credentials, apart from its disk: the last charter in which it saw the members change.
+  Edition seen_charter_;
+  std::vector<std::string> seen_members_;
 };
 
 }  // namespace driftwell::sim

@@ -2,6 +2,13 @@
 
 namespace driftwell::sim {
 
+Operator::Operator(World& world, Referee& referee) : world_(world), chance_(world.timeline.chance), referee_(referee) {
+  world_.on_exit = [this](Host& host) {
+    retire_removed();
+    if (host.wanted) host.start();
+  };
+}
+
 void Operator::found_pool() {
   const Scenario& scenario = world_.scenario;
   const size_t founders = scenario.founding == Scenario::Founding::one_by_one ? 1 : scenario.members;
@@ -128,7 +135,6 @@ void Operator::remove(Host& host) {
     return;
   world_.timeline.count(host.name(), "(operator) removes a server");
   removed_ = &host;
-  host.removed = true;
   referee_.note_removal(host);
   ask_removal(host);
 }
@@ -139,12 +145,19 @@ void Operator::ask_removal(const Host& host) {
   ask(command);
 }
 
+// A removed server that went on running would be enrolled again, as a new one.
+void Operator::retire_removed() {
+  if (!removed_ || !removed_->wanted || referee_.is_member(*removed_)) return;
+  removed_->wanted = false;
+  removed_->crash();
+}
+
 bool Operator::satisfied() {
   const bool paused = referee_.charter().run().state() == pb::Run::PAUSED;
   if (paused) set_state(pb::Run::RUNNING);
-  const bool lingers = removed_ && referee_.is_member(*removed_);
+  retire_removed();
+  const bool lingers = removed_ && removed_->wanted;
   if (lingers) ask_removal(*removed_);
-  if (removed_ && !lingers) removed_->wanted = false;
   return !paused && !lingers;
 }
 

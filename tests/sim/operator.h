@@ -8,7 +8,7 @@ namespace driftwell::sim {
 
 class Operator {
  public:
-  Operator(World& world, Referee& referee) : world_(world), chance_(world.timeline.chance), referee_(referee) {}
+  Operator(World& world, Referee& referee);
 
   // Writes the first disks, starts the servers, and sees to it that the run is submitted.
   void found_pool();
@@ -28,6 +28,7 @@ class Operator {
   void leave_note();
   void set_state(pb::Run::State state);
   void remove(Host& host);
+  void retire_removed();
   void ask_removal(const Host& host);
 
   World& world_;

@@ -49,7 +49,6 @@ bool Referee::is_member(const Host& host) const {
 bool Referee::is_majority(const HostSet& servers) const { return has_majority(*charter_, servers); }
 
 void Referee::observe(Host& host, const PoolView& view) {
-  const auto edition = [](const pb::Charter& charter) { return std::pair(charter.epoch(), charter.revision()); };
   if (edition(*view.charter) > edition(*charter_)) charter_ = view.charter;
   Seen& seen = seen_.at(host.id);
   const uint64_t end = view.history.end().value;

@@ -66,7 +66,7 @@ class Simulation {
   std::vector<Host*> members() {
     std::vector<Host*> found;
     for (Host& host : world_.hosts) {
-      if (host.wanted && !host.removed) found.push_back(&host);
+      if (host.wanted) found.push_back(&host);
     }
     return found;
   }
