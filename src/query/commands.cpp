@@ -51,8 +51,10 @@ void Commands::pin(Step step, std::chrono::seconds duration) {
   command.mutable_pin()->set_step(step.value);
   command.mutable_pin()->set_seconds(static_cast<uint32_t>(duration.count()));
   const pb::Reply reply = send(command);
-  if (reply.outcome() == pb::Reply::REFUSED)
-    throw HttpError(410, "step {} cannot be kept: {}", step.value, reply.message());
+  if (reply.outcome() == pb::Reply::REFUSED) {
+    // If the step is still there, too many are pinned, or it is about to go.
+    throw HttpError(is_stored(*watch_.view(), step) ? 429 : 410, "step {} cannot be kept: {}", step.value, reply.message());
+  }
   if (reply.outcome() != pb::Reply::DONE) {
     throw HttpError(503, "the pool has no leader to promise that step {} will be kept", step.value);
   }

@@ -19,7 +19,7 @@ class Commands {
   // At most `max_age` old.
   std::shared_ptr<const pb::Reply> status(Duration max_age);
 
-  // Both throw a 410 if the step is gone, and a 503 if there is no leader to ask.
+  // Both throw a 410 if the step is gone, a 429 if too many are pinned, and a 503 if there is no leader to ask.
   void pin(Step step, std::chrono::seconds duration);
   // Makes sure that a step can be asked for for 30 s more, and pins it only if it has to.
   void keep_askable(Step step);

@@ -209,7 +209,7 @@ HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request
   const ViewPtr view = pool.watch.trusted_view();
   const pb::Charter& charter = *view->charter;
   Json kept = Json::array();
-  for (const Step step : kept_steps(*view)) {
+  for (const Step step : kept_steps(charter)) {
     if (view->history.find(step) == nullptr) continue;
     kept.push_back({{"step", step.value},
                     {"time", StepReader::time_of(charter.run(), step)},

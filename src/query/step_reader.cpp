@@ -63,12 +63,6 @@ Step latest_step(const PoolAccess& pool) {
   return Step{pool.locator.latest().map->version().step()};
 }
 
-bool is_stored(const PoolView& view, Step step) {
-  if (step >= view.floor) return true;
-  const std::vector<Step> kept = kept_steps(view);
-  return std::binary_search(kept.begin(), kept.end(), step);
-}
-
 }  // namespace
 
 StepReader::StepReader(const PoolAccess& pool, const std::string& name, std::string user)
@@ -252,15 +246,6 @@ Particles StepReader::pick_all(const pb::Selection& selection) {
       selection, {}, [&](uint64_t total) { all.reserve(total); },
       [&](const Bytes& packed) { all.append(unpack(packed)); });
   return sorted_by_id(all);
-}
-
-std::vector<Step> kept_steps(const PoolView& view) {
-  const pb::Charter& charter = *view.charter;
-  std::set<Step> steps;
-  for (const uint64_t step : charter.kept()) steps.insert(Step{step});
-  for (const auto& pin : charter.pins()) steps.insert(Step{pin.first});
-  if (charter.has_anchor()) steps.insert(Step{charter.anchor()});
-  return {steps.begin(), steps.end()};
 }
 
 Particles sorted_by_id(const Particles& particles) {

@@ -92,9 +92,6 @@ class StepReader {
   std::optional<Slices> only_;
 };
 
-// The steps that the charter names, which stay stored below the floor. Rising.
-std::vector<Step> kept_steps(const PoolView& view);
-
 Particles sorted_by_id(const Particles& particles);
 
 }  // namespace driftwell

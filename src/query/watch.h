@@ -49,6 +49,8 @@ class ViewWatch {
   bool stopped_ = false;
 };
 
+bool is_stored(const PoolView& view, Step step);
+
 // Null if it is not a member.
 const pb::Server* find_server(const pb::Charter& charter, ServerId server);
 
