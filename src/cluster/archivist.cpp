@@ -13,7 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kAnchorCopies = 3;
-constexpr int kMostPins = 64;
+// Queries pin each ageing step that they answer about, and a small run has many steps but needs little disk for them.
+constexpr uint64_t kMostPins = 64, kMostSmallPins = 2048, kMostPinnedParticles = 100'000'000;
 constexpr int kMostKept = 1000;
 constexpr uint32_t kLongestPinSeconds = 24 * 3600;
 constexpr size_t kKeptStepsPerCensus = 2;
@@ -72,8 +73,10 @@ std::string Archivist::pin(Clerk& clerk, Step step, uint32_t seconds) {
   if (step >= witness_.history().end()) return fmt::format("step {} is not committed yet", step.value);
   if (step < floor_ && !kept_steps(charter).contains(step)) return fmt::format("step {} is no longer kept", step.value);
   if (seconds > kLongestPinSeconds) return fmt::format("a pin lasts at most {} s", kLongestPinSeconds);
-  if (charter.pins_size() >= kMostPins && !charter.pins().contains(step.value)) {
-    return fmt::format("{} steps are pinned already, which is the most", kMostPins);
+  const uint64_t particles = std::max<uint64_t>(witness_.history().newest().tally().count(), 1);
+  const uint64_t most = std::clamp(kMostPinnedParticles / particles, kMostPins, kMostSmallPins);
+  if (charter.pins().size() >= most && !charter.pins().contains(step.value)) {
+    return fmt::format("{} steps are pinned already, which is the most", most);
   }
   expire_pins(clerk);
   Instant& until = pinned_until_[step];

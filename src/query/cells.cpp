@@ -8,7 +8,8 @@ namespace driftwell {
 
 pb::Binning::Axis make_axis(pb::Quantity quantity, uint64_t bins, double low, double high, bool logarithmic) {
   if (logarithmic && low <= 0) throw HttpError(400, "a logarithmic range must start above 0");
-  if (!(high - low > std::max(1e-9 * std::abs(high), 1e-200))) throw HttpError(400, "a range must rise, by more than rounding errors");
+  if (!(high - low > std::max(1e-9 * std::abs(high), 1e-200)))
+    throw HttpError(400, "a range must rise, by more than rounding errors");
   pb::Binning::Axis axis;
   axis.set_quantity(quantity);
   axis.set_bins(bins);

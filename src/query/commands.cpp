@@ -53,7 +53,8 @@ void Commands::pin(Step step, std::chrono::seconds duration) {
   const pb::Reply reply = send(command);
   if (reply.outcome() == pb::Reply::REFUSED) {
     // If the step is still there, too many are pinned, or it is about to go.
-    throw HttpError(is_stored(*watch_.view(), step) ? 429 : 410, "step {} cannot be kept: {}", step.value, reply.message());
+    throw HttpError(is_stored(*watch_.view(), step) ? 429 : 410, "step {} cannot be kept: {}", step.value,
+                    reply.message());
   }
   if (reply.outcome() != pb::Reply::DONE) {
     throw HttpError(503, "the pool has no leader to promise that step {} will be kept", step.value);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "cluster/quorum.h"
 #include "proto/query.pb.h"
 #include "query/json.h"
 #include "query/parameters.h"
@@ -120,8 +121,8 @@ Json describe_servers(const PoolView& view, const pb::Reply& reply) {
 }
 
 Json name_of(const PoolView& view, ServerId server) {
-  const pb::Server* found = find_server(*view.charter, server);
-  return found == nullptr ? Json() : Json(found->name());
+  const pb::Enrolment* found = find_member(*view.charter, server);
+  return found == nullptr ? Json() : Json(found->server().name());
 }
 
 Json steps_per_hour(const History& history) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "cluster/quorum.h"
 #include "query/answers.h"
 #include "query/files.h"
 #include "query/json.h"
@@ -216,10 +217,11 @@ HttpResponse Snapshots::answer_list(const HttpRequest& request) {
 
   std::map<std::string, Json> files;  // Servers that share a folder all list the same.
   for (const pb::Findings::File& file : findings.files()) {
-    const pb::Server* server = find_server(*view->charter, file.server());
-    if (server == nullptr) continue;
-    files[file.name()] = {
-        {"name", file.name()}, {"bytes", file.bytes()}, {"url", server->url() + "/v1/snapshots/" + file.name()}};
+    const pb::Enrolment* member = find_member(*view->charter, file.server());
+    if (member == nullptr) continue;
+    files[file.name()] = {{"name", file.name()},
+                          {"bytes", file.bytes()},
+                          {"url", member->server().url() + "/v1/snapshots/" + file.name()}};
   }
   Json json{
       {"pending", snapshots_pending(*view)}, {"silent_servers", findings.failures_size()}, {"files", Json::array()}};

@@ -77,13 +77,8 @@ bool ViewWatch::stopped() const {
   return stopped_;
 }
 
-bool is_stored(const PoolView& view, Step step) { return step >= view.floor || kept_steps(*view.charter).contains(step); }
-
-const pb::Server* find_server(const pb::Charter& charter, ServerId server) {
-  for (const pb::Enrolment& member : charter.members()) {
-    if (server_id(member.server().name()) == server) return &member.server();
-  }
-  return nullptr;
+bool is_stored(const PoolView& view, Step step) {
+  return step >= view.floor || kept_steps(*view.charter).contains(step);
 }
 
 bool is_at_rest(const PoolView& view) {

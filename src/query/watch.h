@@ -51,9 +51,6 @@ class ViewWatch {
 
 bool is_stored(const PoolView& view, Step step);
 
-// Null if it is not a member.
-const pb::Server* find_server(const pb::Charter& charter, ServerId server);
-
 // Whether the run will commit no more steps unless someone tells it to.
 bool is_at_rest(const PoolView& view);
 

@@ -1,0 +1,84 @@
+#include <gtest/gtest.h>
+
+#include "query/json.h"
+#include "query/test_pool.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kParticles = 20000;
+const std::string kSums = "/v1/steps/latest/sums";
+
+// A busy machine may make servers seem silent. That costs a 503, which a client answers by trying again.
+HttpResponse get_patiently(TestPool& pool, size_t server, const std::string& path, const StringMap& parameters = {}) {
+  HttpResponse response = pool.get(server, path, parameters);
+  for (int attempt = 0; attempt < 20 && response.status == 503; ++attempt)
+    response = pool.get(server, path, parameters);
+  EXPECT_EQ(response.status, 200) << response.body;
+  return response;
+}
+
+Bytes sums_on_two_servers() {
+  TestPool pool(2, 1, kParticles);
+  return get_patiently(pool, 1, kSums).body;
+}
+
+TEST(QueryService, AWideQueryGoesThroughTheTreeAndGivesTheSameBits) {
+  TestPool pool(300, 20, kParticles);
+  EXPECT_EQ(get_patiently(pool, 299, kSums).body, sums_on_two_servers());
+  EXPECT_LT(pool.most_peers(), 150U);
+}
+
+TEST(QueryService, RoutesAroundASilentRootAndRelays) {
+  TestPool pool(100, 4, kParticles);
+  get_patiently(pool, 99, "/v1/steps/0");
+  pool.cut_off({0, 2, 24, 50});
+  EXPECT_EQ(get_patiently(pool, 99, kSums).body, sums_on_two_servers());
+}
+
+TEST(QueryService, LostAndRepeatedPacketsChangeNoAnswer) {
+  TestPool pool(50, 7, kParticles);
+  pool.lose_and_repeat(0.05);
+  const Bytes expected = sums_on_two_servers();
+  for (const size_t server : {0, 3, 49}) EXPECT_EQ(get_patiently(pool, server, kSums).body, expected);
+  const Json all = Json::parse(get_patiently(pool, 7, "/v1/steps/0/particles", {{"format", "json"}}).body);
+  EXPECT_EQ(all["ids"].get<std::set<uint64_t>>().size(), kParticles);
+  EXPECT_EQ(all["ids"].size(), kParticles);
+}
+
+TEST(QueryService, RefusesRatherThanLeaveOutASlice) {
+  TestPool pool(7, 7, kParticles);
+  get_patiently(pool, 0, "/v1/steps/0");
+  pool.cut_off({3, 4});
+  EXPECT_EQ(pool.get(0, "/v1/steps/0/sums").status, 503);
+}
+
+TEST(QueryService, IgnoresAVersionThatIsNotWhole) {
+  TestPool pool(3, 3, kParticles);
+  SliceRecord stray = SampleRun(2, kParticles, 1).bases().front();
+  stray.info.version.epoch = Epoch{9};
+  for (size_t server = 0; server < 3; ++server) pool.store(server).write({stray});
+  EXPECT_EQ(get_patiently(pool, 2, kSums).body, sums_on_two_servers());
+}
+
+TEST(QueryService, CannotSeeAStepThatIsStoredButNotShown) {
+  TestPool pool(3, 3, kParticles);
+  pool.step();
+  EXPECT_EQ(get_patiently(pool, 1, kSums).headers["Driftwell-Step"], "0");
+  EXPECT_NE(pool.get(1, "/v1/steps/1/sums").status, 200);
+}
+
+TEST(QueryService, LatestDoesNotGoBackOnAServerThatLags) {
+  TestPool pool(5, 5, kParticles);
+  pool.step();
+  pool.show(0, 1);
+  EXPECT_EQ(get_patiently(pool, 0, kSums).headers["Driftwell-Step"], "1");
+  pool.cut_off({0});
+  EXPECT_EQ(pool.get(3, kSums).status, 503);
+  pool.show(1, 5);
+  EXPECT_EQ(get_patiently(pool, 3, kSums).headers["Driftwell-Step"], "1");
+  EXPECT_EQ(pool.get(0, kSums).status, 503);
+}
+
+}  // namespace
+}  // namespace driftwell
