@@ -55,6 +55,7 @@ class Link : public std::enable_shared_from_this<Link> {
   ServerId peer = 0;
   std::optional<Identity> identity;  // Set while the peer is welcome.
   Instant last_packet{};
+  Instant roused{};  // When a packet was last sent after a long quiet.
 
  private:
   struct Caller {

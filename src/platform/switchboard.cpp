@@ -8,8 +8,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kBeat = 1s;
-constexpr Duration kStale = 2s;   // Of silence, before another link is dialled,
-constexpr Duration kDead = 15s;   // and before this one is closed.
+// A link with no packets for this long beats only this often: after a roll call the leader has one to every server.
+constexpr Duration kQuiet = 10s;
+constexpr Duration kStale = 2s;   // Of silence when beats are due, before another link is dialled,
+constexpr Duration kDead = 20s;   // and of any silence, before this one is closed.
 constexpr Duration kIdle = 5min;  // With nothing but beats.
 constexpr Duration kRecent = 1min;
 constexpr Duration kWantedFor = 2s;  // After a packet or a broken link, a peer is dialled for this long.
@@ -20,8 +22,6 @@ constexpr Duration kNewChannelEvery = 20s;  // gRPC backs off for minutes when a
 
 constexpr Duration kKeepForUnreachable = 10s;
 constexpr Duration kKeepForGone = 500ms;  // A refusal may be older than the peer's restart.
-
-bool mentions(const std::string& text, const char* words) { return text.find(words) != std::string::npos; }
 
 }  // namespace
 
@@ -72,6 +72,10 @@ void Switchboard::tick() {
   allowance_bytes_ = std::min(allowance_bytes_ + rate * seconds(elapsed), rate * seconds(2 * kTick));
 
   for (auto next = links_.begin(); next != links_.end();) tend(*(next++)->second);
+  if (now >= next_review_) {
+    next_review_ = now + kBeat;
+    for (auto next = links_.begin(); next != links_.end();) review(*(next++)->second);
+  }
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     Peer& peer = entry->second;
     tend(peer);
@@ -94,8 +98,12 @@ Switchboard::Peer& Switchboard::peer_of(ServerId id) {
   return peer;
 }
 
+bool Switchboard::quiet(const Link& link) const { return clock_.now() - link.last_packet > kQuiet; }
+
 bool Switchboard::fresh(const Link* link) const {
-  return link && clock_.now() - std::max(link->last_read(), awake_since_) < kStale;
+  if (!link) return false;
+  const Duration silence = clock_.now() - std::max({link->last_read(), link->roused, awake_since_});
+  return silence < (quiet(*link) ? kQuiet + kStale : kStale);
 }
 
 void Switchboard::pump(Peer& peer) {
@@ -103,6 +111,7 @@ void Switchboard::pump(Peer& peer) {
   const bool held_back = config_.bytes_per_second > 0 && allowance_bytes_ <= 0;
   const Frame frame = peer.outbox.next_frame(held_back ? Lane::control : Lane::chores);
   if (frame.empty()) return;
+  if (quiet(*peer.link)) peer.link->roused = clock_.now();
   peer.link->last_packet = clock_.now();
   const size_t bytes = peer.link->write(frame);
   counters_.bytes_sent += bytes;
@@ -114,11 +123,16 @@ void Switchboard::tend(Link& link) {
   if (now - std::max(link.last_read(), awake_since_) > kDead) return retire(link);
   if (!link.identity) return;
   if (now - link.last_packet > kIdle) return retire(link);
-  if (const std::string why = config_.judge ? config_.judge(*link.identity) : ""; !why.empty()) {
+  const bool due = now - link.last_write() >= (quiet(link) ? kQuiet : kBeat);
+  if (due && link.writable()) counters_.bytes_sent += link.write({});
+}
+
+void Switchboard::review(Link& link) {
+  if (!link.identity || !config_.judge) return;
+  if (const std::string why = config_.judge(*link.identity); !why.empty()) {
     spdlog::warn("cut off {}: {}", link.identity->name, why);
-    return retire(link);
+    retire(link);
   }
-  if (now - link.last_write() >= kBeat && link.writable()) counters_.bytes_sent += link.write({});
 }
 
 void Switchboard::tend(Peer& peer) {
@@ -134,99 +148,6 @@ void Switchboard::tend(Peer& peer) {
   if (peer.was_reached && !peer.gone && now - peer.dialling_since > kHastyConnect) {
     dial(peer, peer.hasty, kHastyConnect);
   }
-}
-
-void Switchboard::dial(Peer& peer, Dialler& dialler, std::chrono::milliseconds timeout) {
-  if (dialler.attempt) return;
-  if (!dialler.channel) {
-    dialler.channel = make_channel("dns:///" + addresses_[peer.id], config_.tls ? &credentials_ : nullptr, timeout);
-  }
-  const auto link = std::make_shared<Link>(static_cast<Link::Owner&>(*this), clock_);
-  links_[link.get()] = link;
-  link->peer = peer.id;
-  dialler.attempt = link.get();
-  link->dial(dialler.channel, *listener_.queue, greeting_);
-}
-
-void Switchboard::stop_dialling(Peer& peer) {
-  for (Dialler* dialler : {&peer.patient, &peer.hasty}) {
-    // The peer may already be sending on a call that it has answered, so such a call is left to finish.
-    if (dialler->attempt && dialler->channel->GetState(false) != GRPC_CHANNEL_READY) retire(*dialler->attempt);
-    *dialler = {};
-  }
-}
-
-void Switchboard::accept_next() {
-  const auto link = std::make_shared<Link>(static_cast<Link::Owner&>(*this), clock_);
-  link->accept(listener_.service, *listener_.queue, [this, link] {
-    links_[link.get()] = link;
-    accept_next();
-  });
-}
-
-Identity Switchboard::identify(const Link& link, const pb::Greeting& greeting) const {
-  if (greeting.pool() != credentials_.pool()) throw DataError("it belongs to another pool");
-  if (!config_.tls) return {.name = greeting.name(), .lab = greeting.lab()};
-  return verify_chain(credentials_.invitation().pool_certificate(), link.peer_chain());
-}
-
-void Switchboard::on_greeting(Link& link, const pb::Greeting& greeting) {
-  Identity identity;
-  try {
-    identity = identify(link, greeting);
-    check_name(identity.name);
-    if (!greeting.address().empty()) Address::parse(greeting.address());
-  } catch (const Error& error) {
-    return turn_away(link, "a stranger", error.what());
-  }
-  const ServerId id = server_id(identity.name);
-  if (link.dialled() && id != link.peer) return turn_away(link, identity.name, identity.name + " answers there");
-  if (identity.name == greeting_.name()) return turn_away(link, identity.name, "another server has that name");
-  if (const std::string why = config_.judge ? config_.judge(identity) : ""; !why.empty()) {
-    return turn_away(link, identity.name, why);
-  }
-  if (link.dialled() && !greeting.refusal().empty()) {
-    events_.refused(fmt::format("{} refuses this server: {}", identity.name, greeting.refusal()));
-    return turn_away(link, identity.name, "it refuses this server: " + greeting.refusal());
-  }
-
-  if (!link.dialled()) link.greet(greeting_);
-  if (!greeting.address().empty()) addresses_.try_emplace(id, greeting.address());
-  link.peer = id;
-  link.identity = std::move(identity);
-  link.last_packet = clock_.now();
-  adopt(peer_of(id), link);
-}
-
-void Switchboard::turn_away(Link& link, const std::string& name, const std::string& why) {
-  if (link.dialled()) {
-    Peer& peer = peer_of(link.peer);
-    retire(link);
-    return rebuff(peer, why);
-  }
-  if (clock_.now() >= next_warning_) {
-    spdlog::warn("refused {}: {}", name, why);
-    next_warning_ = clock_.now() + kDead;
-  }
-  // The caller hangs up once it has read the reason, or else the link times out.
-  pb::Greeting refusal = greeting_;
-  refusal.set_refusal(why);
-  link.greet(refusal);
-}
-
-void Switchboard::adopt(Peer& peer, Link& link) {
-  for (Dialler* dialler : {&peer.patient, &peer.hasty}) {
-    if (dialler->attempt == &link) *dialler = {};
-  }
-  peer.was_reached = true;
-  peer.gone = false;
-  peer.next_hangup = {};
-  peer.trouble.clear();
-  // A peer that calls again has lost the old link, unless both dialled at once, in which case either will do.
-  if (peer.link != &link) peer.outbox.rewind();
-  peer.link = &link;
-  stop_dialling(peer);
-  pump(peer);
 }
 
 void Switchboard::on_packet(Link& link, Lane lane, Packet packet) {
@@ -250,34 +171,6 @@ void Switchboard::on_broken(Link& link, const std::string& why) {
   // Dialling at once tells whether its process is gone, or only the connection.
   if (was_used) peer.wanted_until = clock_.now() + kWantedFor;
   tend(peer);
-}
-
-// gRPC tells the causes apart only in words.
-void Switchboard::dial_failed(Peer& peer, const std::string& why) {
-  if (fresh(peer.link)) return;
-  peer.gone = mentions(why, "Connection refused");
-  if (peer.gone) {
-    report(peer, "nothing listens there");
-    if (clock_.now() < peer.next_hangup) return;
-    peer.next_hangup = clock_.now() + kBeat;
-    events_.hangup(peer.id);
-  } else if (mentions(why, "Ssl handshake failed")) {
-    rebuff(peer, "it belongs to another pool, its certificate has expired, or it does not use TLS");
-  } else {
-    report(peer, mentions(why, "failed to connect") ? "no answer" : why);
-  }
-}
-
-void Switchboard::rebuff(Peer& peer, const std::string& why) {
-  report(peer, why);
-  peer.gone = true;
-  peer.next_dial = clock_.now() + kBeat;
-  stop_dialling(peer);
-}
-
-void Switchboard::report(Peer& peer, const std::string& trouble) {
-  if (std::exchange(peer.trouble, trouble) != trouble)
-    spdlog::info("cannot reach {}: {}", addresses_[peer.id], trouble);
 }
 
 void Switchboard::retire(Link& link) {

@@ -77,9 +77,11 @@ class Switchboard final : Link::Owner {
   void retire(Link& link);
 
   Peer& peer_of(ServerId id);
+  bool quiet(const Link& link) const;
   bool fresh(const Link* link) const;
   void pump(Peer& peer);
   void tend(Link& link);
+  void review(Link& link);
   void tend(Peer& peer);
   void dial(Peer& peer, Dialler& dialler, std::chrono::milliseconds timeout);
   void stop_dialling(Peer& peer);
@@ -101,6 +103,7 @@ class Switchboard final : Link::Owner {
   std::set<ServerId> unflushed_;
   Instant last_tick_;
   Instant awake_since_{};  // Silence means nothing while this process itself is paused.
+  Instant next_review_{};
   Instant next_warning_{};
   double allowance_bytes_ = 0;
   ServerId first_served_ = 0;
