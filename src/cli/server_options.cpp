@@ -17,7 +17,6 @@ void check_ports(const Address& address) {
 }  // namespace
 
 void ServerOptions::add_to(CLI::App& command) {
-  given_.name = host_name();
   given_.machine = machine_identity();
   given_.threads = available_cores();
   given_.software = DRIFTWELL_VERSION;
@@ -25,7 +24,7 @@ void ServerOptions::add_to(CLI::App& command) {
   command.add_option("--invitation", invitation_, "The lab's invitation; needed only for the first start");
   command.add_option("--credentials", given_.credentials_dir, "The folder for its keys (default: DIR.credentials)");
   command.add_option("--snapshot-dir", given_.snapshot_dir, "Where it writes snapshots (default: DIR/snapshots)");
-  command.add_option("--name", given_.name, "Its name in the pool (default: the host's)");
+  command.add_option("--name", given_.name, "Its name in the pool (default: the host in --address)");
   command.add_option("--machine", given_.machine, "Servers with the same value never count as two copies");
   command.add_flag("--found", given_.found, "Become the first member of a new pool; for one server only, once");
   add_addresses(command);
@@ -50,11 +49,14 @@ void ServerOptions::add_limits(CLI::App& command) {
   command.add_option("--threads", given_.threads, "Compute threads (default: all cores)")
       ->check(whole_number(1, kMostThreads));
   command.add_option("--memory", given_.memory_bytes, "Take no more work than fits in this, such as 16GiB")
-      ->transform(size.description(""));
+      ->transform(size.description(""))
+      ->type_name("SIZE");
   command.add_option("--disk", given_.disk_bytes, "Store no more than this, such as 500GB")
-      ->transform(size.description(""));
+      ->transform(size.description(""))
+      ->type_name("SIZE");
   command.add_option("--bandwidth", given_.bytes_per_second, "Send other servers no more a second, such as 50MB")
-      ->transform(size.description(""));
+      ->transform(size.description(""))
+      ->type_name("SIZE");
 }
 
 void ServerOptions::resolve_addresses(ServerConfig& config) const {
@@ -83,13 +85,14 @@ void ServerOptions::resolve_addresses(ServerConfig& config) const {
 
 ServerConfig ServerOptions::resolve() const {
   ServerConfig config = given_;
-  check_name(config.name);
   config.dir = std::filesystem::absolute(config.dir / "").lexically_normal().parent_path();
   if (config.credentials_dir.empty()) config.credentials_dir = config.dir.string() + ".credentials";
   if (config.snapshot_dir.empty()) config.snapshot_dir = config.dir / "snapshots";
   if (!invitation_.empty()) config.invitation = read_invitation(invitation_);
   for (const std::string& seed : seeds_) config.seeds.push_back(parse_seed(seed));
   resolve_addresses(config);
+  if (config.name.empty()) config.name = config.address.host;
+  check_name(config.name);
   return config;
 }
 
