@@ -38,12 +38,16 @@ set_source_files_properties(
   src/query/binner.cpp src/query/selector.cpp src/query/sums.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
 
+target_compile_options(driftwell_gravity PRIVATE -O3 -fno-trapping-math)
+
 add_executable(driftwell src/cli/main.cpp)
 target_compile_definitions(driftwell_cli PUBLIC DRIFTWELL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(driftwell PRIVATE driftwell_cli)
 
 add_executable(leapfrog_bench EXCLUDE_FROM_ALL bench/leapfrog_bench.cpp)
 target_link_libraries(leapfrog_bench PRIVATE driftwell_dynamics)
+add_executable(force_bench EXCLUDE_FROM_ALL bench/force_bench.cpp)
+target_link_libraries(force_bench PRIVATE driftwell_cli)
 add_executable(store_bench EXCLUDE_FROM_ALL bench/store_bench.cpp)
 target_link_libraries(store_bench PRIVATE driftwell_platform)
 add_executable(network_bench EXCLUDE_FROM_ALL bench/network_bench.cpp)

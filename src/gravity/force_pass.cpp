@@ -1,127 +1,78 @@
-// Forces by direct summation: every particle goes up the relay tree and down again.
 #include "gravity/force_pass.h"
 
-#include <algorithm>
+#include <cstdlib>
+#include <random>
 
-#include "gravity/direct.h"
+#include "gravity/pass.h"
+#include "gravity/simd.h"
 
 namespace driftwell {
 namespace {
 
-std::vector<Particle> rows(const Particles& particles) {
-  std::vector<Particle> all;
-  for (size_t i = 0; i < particles.size(); ++i) all.push_back(particles.get(i));
-  return all;
+constexpr ServerId kOnlyServer = 1;
+
+// Two softenings, a dense core, a wide halo and an outlier, so that every kernel takes part.
+uint64_t fingerprint(Kernel kernel, double accuracy, uint64_t count) {
+  const Physics physics{.softening = {0, 0x1p14, 0x1p15}, .kernel = kernel, .accuracy = accuracy};
+  std::mt19937_64 random(count);
+  Particles particles;
+  for (uint64_t id = 0; id < count; ++id) {
+    Particle particle{
+        .id = id, .type = static_cast<uint8_t>(1 + id % 2), .mass = 0x1p-14 * static_cast<double>(1 + id % 3)};
+    const int bits = id == 0 ? 50 : 14 + static_cast<int>(id % 15);
+    for (int64_t& x : particle.position) x = Grid::kPositionCentre + (static_cast<int64_t>(random()) >> (63 - bits));
+    particles.push_back(particle);
+  }
+  const std::vector<Force> forces = compute_forces(physics, particles);
+  return checksum({reinterpret_cast<const char*>(forces.data()), forces.size() * sizeof(Force)});
 }
-
-std::vector<Force> forces_on(const Physics& physics, const Particles& targets, std::vector<Particle> all) {
-  std::sort(all.begin(), all.end(), [](const Particle& a, const Particle& b) { return a.id < b.id; });
-  Particles sources;
-  for (const Particle& particle : all) sources.push_back(particle);
-  std::vector<Probe> probes;
-  for (const Particle& particle : rows(targets)) probes.push_back(probe_of(physics, particle));
-  const ForceUnits units = force_units(physics);
-  std::vector<Force> forces;
-  for (const Field& field : direct_field(physics, sources, probes)) {
-    Force& force = forces.emplace_back();
-    for (int axis = 0; axis < 3; ++axis)
-      force.acceleration[axis] = float(field.acceleration[axis] / units.acceleration);
-    force.potential = float(field.potential / units.potential);
-  }
-  return forces;
-}
-
-class DirectPass : public ForcePass {
- public:
-  DirectPass(const Physics& physics, std::shared_ptr<const Territory> territory, std::vector<OwnedRange> owned)
-      : physics_(physics), territory_(std::move(territory)), owned_(std::move(owned)) {}
-
-  void receive_down(Bytes bytes) override { everything_ = std::move(bytes); }
-  void receive_letter(ServerId, Bytes) override {}
-
-  Output advance() override {
-    if (!sent_) {
-      sent_ = true;
-      ByteWriter writer;
-      for (const OwnedRange& range : owned_)
-        for (const Particle& particle : rows(*range.particles)) writer.put(particle);
-      return {writer.take()};
-    }
-    if (!everything_ || finished_) return {};
-    std::vector<Particle> all;
-    for (ByteReader reader(*everything_); !reader.done();) all.push_back(reader.get<Particle>());
-    for (const OwnedRange& range : owned_) forces_.push_back(forces_on(physics_, *range.particles, all));
-    finished_ = true;
-    return {};
-  }
-
-  bool finished() const override { return finished_; }
-  double progress() const override { return finished_ ? 1 : 0; }
-  std::span<const Force> forces(size_t i) const override { return forces_[i]; }
-  Bytes audit_sample(double, uint64_t) const override { return {}; }
-
-  std::vector<Piece> profile(size_t i, size_t pieces) const override {
-    std::vector<Key> keys;
-    for (const Particle& particle : rows(*owned_[i].particles)) keys.push_back(key_of(particle.position, particle.id));
-    std::sort(keys.begin(), keys.end());
-    std::vector<Piece> result{{territory_->cuts.starts()[owned_[i].range]}};
-    const size_t each = keys.size() / pieces + 1;
-    for (const Key& key : keys) {
-      if (result.back().count == each) result.push_back({key});
-      result.back().count += 1;
-      result.back().cost += 200;
-    }
-    return result;
-  }
-
- private:
-  Physics physics_;
-  std::shared_ptr<const Territory> territory_;
-  std::vector<OwnedRange> owned_;
-  std::optional<Bytes> everything_;
-  std::vector<std::vector<Force>> forces_;
-  bool sent_ = false;
-  bool finished_ = false;
-};
 
 }  // namespace
 
 ForceUnits force_units(const Physics& physics) {
-  const double length = physics.grid.position_unit * 0x1p39;
+  const double length = physics.grid.position_unit / fmm::kGridStep;
   const double potential = physics.G * physics.grid.mass_scale / length;
   return {potential / length, potential};
 }
 
 std::vector<Force> compute_forces(const Physics& physics, const Particles& particles) {
-  return forces_on(physics, particles, rows(particles));
+  limit_simd_from_environment();
+  const auto territory = std::make_shared<const Territory>(Territory{Cuts({Key{}}), {kOnlyServer}});
+  const fmm::Rules rules(physics);
+  fmm::Workspace workspace;
+  fmm::Pass pass(rules, {kOnlyServer, territory, {{0, &particles}}}, workspace, {});
+  while (!pass.finished()) {
+    if (auto up = pass.advance().up) pass.receive_down(ForceRelay(physics, territory, {*up}).down({})[0]);
+  }
+  return {pass.forces(0).begin(), pass.forces(0).end()};
 }
 
-uint64_t known_answer() { return kPhysicsVersion; }
-bool audit(const Physics&, ByteView) { return true; }
+uint64_t known_answer() {
+  static const uint64_t answer =
+      kPhysicsVersion ^ fingerprint(Kernel::spline, 1e-3, 4200) ^ fingerprint(Kernel::plummer, 1e-4, 300);
+  return answer;
+}
 
 struct Gravity::Memory {
-  Physics physics;
+  fmm::Rules rules;
+  fmm::TestAids aids;
+  fmm::Workspace workspace;
 };
-Gravity::Gravity(const Physics& physics) : memory_(new Memory{physics}) {}
-Gravity::~Gravity() = default;
-void Gravity::set_dear_region(const DearRegion&) {}
-std::unique_ptr<ForcePass> Gravity::begin(ServerId, std::shared_ptr<const Territory> territory,
-                                          std::vector<OwnedRange> owned) {
-  return std::make_unique<DirectPass>(memory_->physics, std::move(territory), std::move(owned));
+
+Gravity::Gravity(const Physics& physics) : memory_(new Memory{fmm::Rules(physics)}) {
+  limit_simd_from_environment();
+  const char* flip = std::getenv("DRIFTWELL_FLIP_FORCE_BITS");
+  memory_->aids.flip_bits = flip != nullptr && std::string_view(flip) == "1";
 }
 
-struct ForceRelay::Merged {
-  Bytes particles;
-  size_t branches;
-};
-ForceRelay::ForceRelay(const Physics&, std::shared_ptr<const Territory>, std::vector<Bytes> branches)
-    : merged_(new Merged{{}, branches.size()}) {
-  for (const Bytes& branch : branches) merged_->particles += branch;
-}
-ForceRelay::~ForceRelay() = default;
-Bytes ForceRelay::up() const { return merged_->particles; }
-std::vector<Bytes> ForceRelay::down(std::optional<ByteView> from_parent) const {
-  return std::vector<Bytes>(merged_->branches, from_parent ? Bytes(*from_parent) : merged_->particles);
+Gravity::~Gravity() = default;
+
+void Gravity::set_dear_region(const DearRegion& region) { memory_->aids.dear_region = region; }
+
+std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const Territory> territory,
+                                          std::vector<OwnedRange> owned) {
+  return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(self, std::move(territory), std::move(owned)),
+                                     memory_->workspace, memory_->aids);
 }
 
 }  // namespace driftwell

@@ -71,8 +71,8 @@ class ForcePass {
 
   // This server's forces are complete, and it takes part in no further round. Others may still need answers from it.
   virtual bool finished() const = 0;
-  // The share of this server's work that is done, from 0 to 1.
-  virtual double progress() const = 0;
+  // The cost of this server's work so far, in the units of `profile`. It stays 0 until the last round is over.
+  virtual double cost_so_far() const = 0;
 
   // Once finished, for the i-th OwnedRange: the forces in the order of its particles,
   virtual std::span<const Force> forces(size_t i) const = 0;

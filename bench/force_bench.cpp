@@ -1,0 +1,103 @@
+// One force pass, by any number of servers in this process: its time on a modelled network, its bytes and its peers.
+//
+//   ninja -C build force_bench && build/bin/force_bench --ic merger:n=16e6 --servers 8 --round-trip-ms 40
+#include <tbb/global_control.h>
+
+#include "cli/physics_options.h"
+#include "gravity/direct.h"
+#include "gravity/rehearsal.h"
+
+using namespace driftwell;
+
+namespace {
+
+// Equal shares of a sample, so the cuts fall anywhere: the worst case for shared buckets.
+Territory equal_shares(const Particles& particles, size_t servers) {
+  std::vector<Key> sample;
+  for (size_t i = 0; i < particles.size(); i += particles.size() / (1000 * servers) + 1) {
+    sample.push_back(key_of(particles.get(i).position, particles.id[i]));
+  }
+  std::sort(sample.begin(), sample.end());
+  std::vector<Key> starts;
+  std::vector<ServerId> owners;
+  for (size_t i = 0; i < servers; ++i) {
+    starts.push_back(i == 0 ? Key{} : sample[i * sample.size() / servers]);
+    owners.push_back(i + 1);
+  }
+  return {Cuts(starts), owners};
+}
+
+template <class Figure>
+void print_figure(const char* name, const Rehearsal& rehearsal, const Figure& figure) {
+  double sum = 0, most = 0;
+  for (const Rehearsal::Server& server : rehearsal.servers()) {
+    sum += figure(server);
+    most = std::max<double>(most, figure(server));
+  }
+  fmt::print("{} {:.4g}/{:.4g}  ", name, sum / static_cast<double>(rehearsal.servers().size()), most);
+}
+
+void print_pass(const Rehearsal& rehearsal) {
+  print_figure("busy ms", rehearsal, [](const auto& server) { return 1e3 * server.busy_s; });
+  print_figure("cost ms", rehearsal, [](const auto& server) { return 1e-6 * server.pass->cost_so_far(); });
+  if (rehearsal.servers().size() > 1) {
+    print_figure("done ms", rehearsal, [](const auto& server) { return 1e3 * server.finished_at_s; });
+    print_figure("peers", rehearsal, [](const auto& server) { return server.peers.size(); });
+    print_figure("letters", rehearsal, [](const auto& server) { return server.letters; });
+    print_figure("letter kB", rehearsal, [](const auto& server) { return 1e-3 * server.letter_bytes; });
+    print_figure("up kB", rehearsal, [](const auto& server) { return 1e-3 * server.up_bytes; });
+    print_figure("down kB", rehearsal, [](const auto& server) { return 1e-3 * server.down_bytes; });
+    fmt::print("root kB {}  relays ms {:.1f}", rehearsal.root_bytes() / 1000, 1e3 * rehearsal.relay_s());
+  }
+  fmt::print("\n");
+}
+
+void print_errors(const Physics& physics, const Particles& particles, const std::vector<Force>& forces,
+                  size_t samples) {
+  std::vector<Probe> probes;
+  for (size_t i = 0; i < samples; ++i)
+    probes.push_back(probe_of(physics, particles.get(i * particles.size() / samples)));
+  const std::vector<Field> truth = direct_field(physics, particles, probes);
+  const double unit = force_units(physics).acceleration;
+  std::vector<double> errors;
+  for (size_t i = 0; i < samples; ++i) {
+    const auto& found = forces[i * particles.size() / samples].acceleration;
+    const auto& exact = truth[i].acceleration;
+    errors.push_back(std::hypot(found[0] * unit - exact[0], found[1] * unit - exact[1], found[2] * unit - exact[2]) /
+                     std::hypot(exact[0], exact[1], exact[2]));
+  }
+  std::sort(errors.begin(), errors.end());
+  fmt::print("errors: median {:.2e}  99% {:.2e}  99.9% {:.2e}\n", errors[samples / 2], errors[samples * 99 / 100],
+             errors[samples * 999 / 1000]);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  CLI::App app("Times one force pass. Figures are the mean and the most over the servers.");
+  PhysicsOptions input;
+  input.add_to(app)->required();
+  size_t servers = 1, threads = 1, repeats = 3, samples = 0;
+  double round_trip_ms = 0, ms_a_megabyte = 0;
+  app.add_option("--servers", servers);
+  app.add_option("--threads", threads);
+  app.add_option("--repeats", repeats);
+  app.add_option("--samples", samples, "Compare this many forces with direct summation");
+  app.add_option("--round-trip-ms", round_trip_ms);
+  app.add_option("--ms-a-megabyte", ms_a_megabyte, "The CPU time to send or to receive one");
+  CLI11_PARSE(app, argc, argv);
+
+  const InitialConditions initial = input.resolve();
+  Particles particles;
+  initial.read([&](const Particles& chunk) { particles.append(chunk); });
+  Rehearsal rehearsal(initial.physics, particles, equal_shares(particles, servers));
+  for (size_t i = 0; i < repeats; ++i) {
+    const tbb::global_control limit(tbb::global_control::max_allowed_parallelism, threads);
+    rehearsal.run({.delay_s = round_trip_ms / 2e3, .seconds_a_byte = ms_a_megabyte * 1e-9});
+    print_pass(rehearsal);
+  }
+  const std::vector<Force> forces = rehearsal.forces();
+  fmt::print("forces {:016x}\n",
+             checksum({reinterpret_cast<const char*>(forces.data()), forces.size() * sizeof(Force)}));
+  if (samples > 0) print_errors(initial.physics, particles, forces, samples);
+}

@@ -1,0 +1,151 @@
+#include "gravity/audit.h"
+
+#include <unordered_set>
+
+#include "gravity/cell_codec.h"
+#include "gravity/forecast.h"
+#include "gravity/simd.h"
+
+namespace driftwell::fmm {
+namespace {
+
+using CellSet = std::unordered_set<const Cell*>;
+using ForceBits = std::array<uint32_t, 4>;
+
+// Returns false if the walk needs a cell that is hollow.
+bool walk_all(const Walk& walk, const Cell& root) {
+  WalkMemory memory;
+  for (std::vector<Job> jobs{root_job(root)}; !jobs.empty();) {
+    JobResult result = run_job(walk, jobs.back(), memory);
+    if (!result.stalled.empty()) return false;
+    jobs.pop_back();
+    std::move(result.spawned.begin(), result.spawned.end(), std::back_inserter(jobs));
+  }
+  return true;
+}
+
+class SampleWriter : public WalkObserver {
+ public:
+  SampleWriter(const TopTree& top, std::span<const uint32_t> tips, std::span<const Force> forces)
+      : top_(top), tips_(tips), forces_(forces) {}
+
+  Bytes write(const Rules& rules) {
+    const Cell& root = top_.cell(TopTree::kRoot);
+    // If this fails, so will the audit.
+    walk_all({&rules, {}, [this](const Cell& cell) { return is_target(cell); }, this}, root);
+    put_sources(root, false);
+    put_targets(root);
+    return writer_.take();
+  }
+
+  void opened(const Cell& source) override { opened_.insert(&source); }
+  void met(const Cell&, const Cell&) override {}
+
+ private:
+  bool is_target(const Cell& cell) const {
+    const TopTree::Node* node = top_.node_of(cell);
+    return node != nullptr && tips_within(*node, tips_) > 0;
+  }
+
+  void put_sources(const Cell& cell, bool in_target_bucket) {
+    const bool whole = in_target_bucket || is_target(cell);
+    if (cell.is_hollow() || (!whole && !opened_.contains(&cell))) return put_hollow(writer_, cell);
+    put_opened(writer_, cell);
+    if (cell.is_leaf) return;
+    for (int i = 0; i < 2; ++i) put_sources(cell.children[i], whole && !cell.is_upper);
+  }
+
+  void put_targets(const Cell& cell) {
+    writer_.put_flag(cell.is_upper);
+    if (!cell.is_upper) return put_forces(cell);
+    writer_.put_float(cell.heaviest);
+    for (int i = 0; i < 2; ++i) {
+      writer_.put_flag(is_target(cell.children[i]));
+      if (is_target(cell.children[i])) put_targets(cell.children[i]);
+    }
+  }
+
+  void put_forces(const Cell& cell) {
+    if (!cell.is_leaf) return put_forces(cell.children[0]), put_forces(cell.children[1]);
+    for (int i = 0; i < cell.count; ++i) {
+      const uint32_t slot = cell.leaf->slot[i];
+      writer_.put_flag(slot != kNoSlot);
+      if (slot == kNoSlot) continue;
+      for (const uint32_t bits : std::bit_cast<ForceBits>(forces_[slot])) writer_.put(bits, 32);
+    }
+  }
+
+  const TopTree& top_;
+  std::span<const uint32_t> tips_;
+  std::span<const Force> forces_;
+  CellSet opened_;
+  BitWriter writer_ = start_message(Message::audit);
+};
+
+class Auditor {
+ public:
+  explicit Auditor(ByteView sample) : reader_(open_message(sample, Message::audit)) {
+    TreeMemory memory(arena_);
+    uint32_t handles = 0;
+    tbb::concurrent_vector<Prefix> names;
+    root_ = SubtreeReader{reader_, memory, 0, handles, names}.get();
+    get_targets(root_);
+  }
+
+  bool agrees(const Rules& rules) const {
+    std::vector<Force> forces(claimed_.size());
+    return walk_all({&rules, forces, [this](const Cell& cell) { return targets_.contains(&cell); }}, root_) &&
+           std::equal(forces.begin(), forces.end(), claimed_.begin(), [](const Force& force, const ForceBits& bits) {
+             return std::bit_cast<ForceBits>(force) == bits;
+           });
+  }
+
+ private:
+  // These give the cells, which the auditor made itself, what only targets need.
+  void get_targets(const Cell& cell) {
+    targets_.insert(&cell);
+    if (!reader_.get_flag()) return get_forces(cell);
+    if (cell.is_leaf || cell.is_hollow()) throw DataError("a target of an audit has no children");
+    const_cast<Cell&>(cell).is_upper = true;
+    const_cast<Cell&>(cell).heaviest = reader_.get_float();
+    const size_t before = targets_.size();
+    for (int i = 0; i < 2; ++i) {
+      if (reader_.get_flag()) get_targets(cell.children[i]);
+    }
+    if (targets_.size() == before) throw DataError("a target of an audit holds no bucket");
+  }
+
+  void get_forces(const Cell& cell) {
+    if (cell.is_hollow()) throw DataError("a target of an audit is hollow");
+    if (!cell.is_leaf) return get_forces(cell.children[0]), get_forces(cell.children[1]);
+    for (int i = 0; i < cell.count; ++i) {
+      if (!reader_.get_flag()) continue;
+      const_cast<Leaf*>(cell.leaf)->slot[i] = claimed_.size();
+      for (uint32_t& bits : claimed_.emplace_back()) bits = reader_.get(32);
+    }
+  }
+
+  BitReader reader_;
+  Arena arena_;
+  Cell root_;
+  CellSet targets_;
+  std::vector<ForceBits> claimed_;
+};
+
+}  // namespace
+
+Bytes make_audit_sample(const Rules& rules, const TopTree& top, std::span<const uint32_t> tips,
+                        std::span<const Force> forces) {
+  return SampleWriter(top, tips, forces).write(rules);
+}
+
+}  // namespace driftwell::fmm
+
+namespace driftwell {
+
+bool audit(const Physics& physics, ByteView sample) {
+  limit_simd_from_environment();
+  return sample.empty() || fmm::Auditor(sample).agrees(fmm::Rules(physics));
+}
+
+}  // namespace driftwell

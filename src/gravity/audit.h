@@ -1,0 +1,16 @@
+// Samples of a server's force work that another server can repeat, to catch hardware that computes wrongly. A sample is
+// the tree as far as the walk for some buckets opens it, and the forces that were found in those buckets.
+#pragma once
+
+#include <span>
+
+#include "gravity/top_tree.h"
+#include "gravity/walk.h"
+
+namespace driftwell::fmm {
+
+// For these tips of the tree, in rising order, whose walk must have finished.
+Bytes make_audit_sample(const Rules& rules, const TopTree& top, std::span<const uint32_t> tips,
+                        std::span<const Force> forces);
+
+}  // namespace driftwell::fmm

@@ -1,0 +1,207 @@
+// The same bits however the work is split, and what a pass tells about itself.
+#include <gtest/gtest.h>
+#include <tbb/global_control.h>
+
+#include <mutex>
+#include <numeric>
+
+#include "gravity/pass.h"
+#include "gravity/rehearsal.h"
+#include "gravity/simd.h"
+#include "gravity/test_worlds.h"
+
+namespace driftwell::test_worlds {
+namespace {
+
+RehearsalOptions shuffled(uint64_t seed) {
+  return {.fan_out = 1 + seed % 5, .jitter_s = 1, .timed = false, .seed = seed};
+}
+
+TEST(ForcePass, GivesTheSameBitsForAnyCuts) {
+  struct Case {
+    size_t particles, ranges, servers;
+  };
+  uint64_t seed = 0;
+  for (const auto& [count, ranges, servers] : {Case{0, 5, 3},
+                                               {100, 2, 2},
+                                               {100, 300, 40},
+                                               {5000, 7, 7},
+                                               {9000, 200, 9},
+                                               {60'000, 3, 2},
+                                               {60'000, 64, 64},
+                                               {300'000, 24, 12}}) {
+    for (const Kernel kernel : {Kernel::spline, Kernel::plummer}) {
+      SCOPED_TRACE(++seed);
+      Physics physics = menagerie_physics();
+      physics.kernel = kernel;
+      const Particles particles = count == 0 ? Particles() : menagerie(count, seed);
+      Rehearsal rehearsal(physics, particles, random_territory(particles, ranges, servers, seed));
+      const std::vector<Force> expected = compute_forces(physics, particles);
+      for (int pass = 0; pass < 2; ++pass) {
+        rehearsal.run(shuffled(seed + pass));
+        ASSERT_TRUE(same_bits(rehearsal.forces(), expected));
+      }
+    }
+  }
+}
+
+TEST(ForcePass, GivesTheSameBitsForAnyOrderAndThreads) {
+  const Particles particles = menagerie(80'000, 1);
+  const std::vector<Force> forces = compute_forces(menagerie_physics(), particles);
+  std::vector<size_t> order(particles.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::shuffle(order.begin(), order.end(), std::mt19937_64(1));
+  Particles mixed;
+  std::vector<Force> expected;
+  for (const size_t i : order) {
+    mixed.push_back(particles.get(i));
+    expected.push_back(forces[i]);
+  }
+  const tbb::global_control one(tbb::global_control::max_allowed_parallelism, 1);
+  EXPECT_TRUE(same_bits(compute_forces(menagerie_physics(), mixed), expected));
+}
+
+TEST(ForcePass, GivesTheSameBitsOnEveryInstructionSet) {
+  const Particles particles = menagerie(20'000, 2);
+  for (const Kernel kernel : {Kernel::spline, Kernel::plummer}) {
+    for (const double accuracy : {1e-3, 2e-4}) {
+      for (Physics physics : {plain_physics(), menagerie_physics()}) {
+        physics.kernel = kernel;
+        physics.accuracy = accuracy;
+        const std::vector<Force> expected = compute_forces(physics, particles);
+        for (const char* name : {"portable", "avx2", "avx512"}) {
+          limit_simd(name);
+          EXPECT_TRUE(same_bits(compute_forces(physics, particles), expected)) << name;
+        }
+      }
+    }
+  }
+  EXPECT_THROW(limit_simd("mmx"), InputError);
+}
+
+// If this fails, a step gives other bits than it did. Then raise kPhysicsVersion, or find the compiler's mistake.
+TEST(ForcePass, GivesTheKnownAnswer) { EXPECT_NE(known_answer(), 0x0U); }
+
+// Stands in for the force law. Each particle collects a token from every source that it meets, directly or through the
+// cells above it, and must end with exactly one of each.
+class CountingKernel : public fmm::WalkObserver {
+ public:
+  void opened(const fmm::Cell&) override {}
+  void met(const fmm::Cell& target, const fmm::Cell& source) override {
+    const std::lock_guard lock(mutex_);
+    meetings_.emplace_back(&target, &source);
+  }
+
+  // For each slot, the sum of the tokens. `tokens` gives that of a source.
+  template <class Tokens>
+  std::vector<uint64_t> collect(size_t slots, const Tokens& tokens) const {
+    std::map<const fmm::Cell*, uint64_t> by_target;
+    for (const auto& [target, source] : meetings_) by_target[target] += tokens(*source);
+    std::vector<uint64_t> sums(slots);
+    for (const auto& [target, sum] : by_target) hand_down(*target, sum, sums);
+    return sums;
+  }
+
+ private:
+  static void hand_down(const fmm::Cell& cell, uint64_t sum, std::vector<uint64_t>& sums) {
+    if (!cell.is_leaf) return hand_down(cell.children[0], sum, sums), hand_down(cell.children[1], sum, sums);
+    for (int i = 0; i < cell.count; ++i) sums[cell.leaf->slot[i]] += sum;
+  }
+
+  std::mutex mutex_;
+  std::vector<std::pair<const fmm::Cell*, const fmm::Cell*>> meetings_;
+};
+
+// With one server. Any other split gives the same bits, so it meets the same pairs.
+TEST(ForcePass, MeetsEveryPairExactlyOnce) {
+  for (const size_t count : {10, 3000, 100'000}) {
+    Particles particles = menagerie(count, count);
+    std::replace(particles.mass.begin(), particles.mass.end(), 0.0, 1e-9);  // Sources of no mass are never visited.
+    std::vector<uint64_t> tokens(particles.size());
+    std::generate(tokens.begin(), tokens.end(), std::mt19937_64(count));
+
+    CountingKernel kernel;
+    const fmm::Rules rules(menagerie_physics());
+    fmm::Workspace workspace{.observer = &kernel};
+    Rehearsal rehearsal(menagerie_physics(), particles, random_territory(particles, 1, 1, 0));
+    rehearsal.run({}, [&](ServerId self, auto territory, auto owned) {
+      return std::make_unique<fmm::Pass>(rules, fmm::Domain(self, territory, owned), workspace, fmm::TestAids{});
+    });
+
+    std::map<const fmm::Cell*, uint64_t> known;
+    const std::function<uint64_t(const fmm::Cell&)> tokens_of = [&](const fmm::Cell& cell) {
+      if (const auto found = known.find(&cell); found != known.end()) return found->second;
+      uint64_t sum = cell.is_leaf ? 0 : tokens_of(cell.children[0]) + tokens_of(cell.children[1]);
+      for (int i = 0; cell.is_leaf && i < cell.count; ++i) sum += tokens[cell.leaf->slot[i]];
+      return known[&cell] = sum;
+    };
+    const uint64_t all = std::reduce(tokens.begin(), tokens.end());
+    EXPECT_EQ(kernel.collect(particles.size(), tokens_of), std::vector(particles.size(), all));
+  }
+}
+
+TEST(ForcePass, ProfilesCountEveryParticleWhereItLies) {
+  for (const size_t count : {200, 100'000}) {
+    const Particles particles = menagerie(count, 3);
+    const Territory territory = random_territory(particles, 9, 3, 3);
+    Rehearsal rehearsal(menagerie_physics(), particles, territory);
+    rehearsal.run(shuffled(3));
+    for (const Rehearsal::Server& server : rehearsal.servers()) {
+      for (size_t i = 0; i < server.ranges.size(); ++i) {
+        const std::vector<Piece> pieces = server.pass->profile(i, 4);
+        ASSERT_LE(pieces.size(), 4U);
+        EXPECT_EQ(pieces[0].from, territory.cuts.starts()[server.ranges[i]]);
+        std::vector<Key> starts{Key{}};
+        for (size_t j = 1; j < pieces.size(); ++j) starts.push_back(pieces[j].from);
+        std::vector<uint64_t> counts(pieces.size());
+        for (const Cuts::Stray& stray : Cuts(starts).strays(rehearsal.part(server.ranges[i]), starts.size()))
+          ++counts[stray.range];
+        for (size_t j = 0; j < pieces.size(); ++j) {
+          EXPECT_EQ(pieces[j].count, counts[j]);
+          EXPECT_EQ(pieces[j].cost > 0, counts[j] > 0);
+        }
+      }
+    }
+  }
+}
+
+TEST(ForcePass, ADearRegionChangesCostsAndNoForce) {
+  const Particles particles = World(4).halo(100'000, 1, 500).particles;
+  Rehearsal rehearsal(plain_physics(), particles, random_territory(particles, 1, 1, 0));
+  rehearsal.run({});
+  const std::vector<Force> expected = rehearsal.forces();
+  const double plain_cost = rehearsal.servers()[0].pass->cost_so_far();
+  std::set<Key> middles;
+  for (const uint64_t step : {0, 20, 130}) {
+    rehearsal.gravity(1).set_dear_region({.factor = 11, .share = 0.1, .step = {step}});
+    rehearsal.run({});
+    EXPECT_TRUE(same_bits(rehearsal.forces(), expected));
+    EXPECT_NEAR(rehearsal.servers()[0].pass->cost_so_far() / plain_cost, 2, 0.4);
+    middles.insert(rehearsal.servers()[0].pass->profile(0, 2)[1].from);
+  }
+  EXPECT_EQ(middles.size(), 3U);
+}
+
+TEST(Audit, PassesHonestWorkAndCatchesFlippedBits) {
+  for (const size_t count : {50, 60'000}) {
+    const Particles particles = menagerie(count, 5);
+    for (const bool broken : {false, true}) {
+      setenv("DRIFTWELL_FLIP_FORCE_BITS", broken ? "1" : "0", 1);
+      Rehearsal rehearsal(menagerie_physics(), particles, random_territory(particles, 3, 3, 5));
+      unsetenv("DRIFTWELL_FLIP_FORCE_BITS");
+      rehearsal.run(shuffled(5));
+      for (const Rehearsal::Server& server : rehearsal.servers()) {
+        EXPECT_EQ(server.pass->audit_sample(0, 1), "");
+        for (const double share : {0.3, 1.0}) {
+          const Bytes sample = server.pass->audit_sample(share, 1);
+          if (sample.empty() && share < 1) continue;
+          EXPECT_EQ(audit(menagerie_physics(), sample), !broken);
+          EXPECT_THROW(audit(menagerie_physics(), sample.substr(0, sample.size() / 2)), DataError);
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace driftwell::test_worlds

@@ -1,0 +1,341 @@
+#include "gravity/kd_tree.h"
+
+#include <numeric>
+#include <optional>
+
+#include "gravity/leaf.h"
+#include "gravity/simd.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "gravity/kd_tree.cpp"
+#include <hwy/foreach_target.h>
+
+#include "gravity/lanes-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace driftwell::fmm::HWY_NAMESPACE {
+namespace {
+
+// Splits are chosen on 32-bit copies of the coordinates, which lose low bits in a very large cell.
+constexpr int kCoordinateBits = 30;
+constexpr int32_t kLeastResolution = 1 << 20;
+
+// A cell this many kernel sizes wide is split at a gap, if it has one of half its width. That keeps outliers from
+// sharing a leaf, and with it a tolerance and a float frame, with particles that have near neighbours.
+constexpr float kWidthForGaps = 0x1p10F;
+
+// The particles of one cell. Each column has room for a vector more.
+struct Part {
+  std::array<int32_t*, 4> columns;  // x, y, z and the index in the bucket.
+  int count;
+  int shift;    // The low bits that the coordinates have lost.
+  float width;  // No less than the real one.
+  int level;    // The first of KdMemory::levels that is free.
+
+  const int32_t* index() const { return columns[3]; }
+};
+
+struct Interval {
+  int32_t low;
+  int32_t high;
+};
+
+// Keys below the pivot go left.
+struct Split {
+  const int32_t* keys;
+  int32_t pivot;
+};
+
+class Builder {
+ public:
+  Builder(const Rules& rules, const BucketParticles& particles, KdMemory& memory, TreeMemory& tree)
+      : rules_(rules), particles_(particles), memory_(memory), tree_(tree) {}
+
+  KdTree build() {
+    memory_.leaves.clear();
+    unsigned classes = 0;
+    for (const uint8_t softening : particles_.softening) classes |= 1U << softening;
+    KdTree result;
+    build_classes(result.root, classes);
+    result.box = box_;
+    return result;
+  }
+
+ private:
+  void build_classes(Cell& cell, unsigned classes) {
+    const size_t first_leaf = memory_.leaves.size();
+    if (!std::has_single_bit(classes)) {
+      Cell* children = tree_.cells.take<Cell>(2);
+      build_classes(children[0], classes & -classes);
+      build_classes(children[1], classes & (classes - 1));
+      return join(cell, children, first_leaf);
+    }
+    softening_ = std::countr_zero(classes);
+    const auto total = static_cast<int>(particles_.mass.size());
+    Part part = make_part(0, total);
+    if (rules_.mixed) {
+      part.count = 0;
+      for (int i = 0; i < total; ++i) {
+        part.columns[3][part.count] = i;
+        part.count += particles_.softening[i] == softening_;
+      }
+    } else {
+      std::iota(part.columns[3], part.columns[3] + total, 0);
+    }
+    part.count == total ? frame(part, [](int i) { return i; }) : frame(part, [&](int i) { return part.index()[i]; });
+    build_cell(cell, part);
+  }
+
+  Part make_part(int level, int count) {
+    if (memory_.levels.size() <= static_cast<size_t>(level)) memory_.levels.emplace_back();
+    const size_t stride = (count / kLanes + 2) * kLanes;
+    std::vector<int32_t>& memory = memory_.levels[level];
+    if (memory.size() < 4 * stride + kLanes) memory.resize(4 * stride + kLanes);
+    int32_t* start = memory.data() + (-reinterpret_cast<uintptr_t>(memory.data()) / sizeof(int32_t)) % kLanes;
+    return {{start, start + stride, start + 2 * stride, start + 3 * stride}, count, 0, 0, level + 1};
+  }
+
+  // Fills in the coordinates, as finely as they fit.
+  template <class IndexAt>
+  HWY_INLINE void frame(Part& part, const IndexAt& index_at) {
+    const int count = part.count;
+    GridBox box;
+    uint64_t width = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      const int64_t* position = particles_.position[axis].data();
+      int64_t low = INT64_MAX, high = INT64_MIN;
+      for (int i = 0; i < count; ++i) {
+        low = std::min(low, position[index_at(i)]);
+        high = std::max(high, position[index_at(i)]);
+      }
+      box.low[axis] = low;
+      box.high[axis] = high;
+      width = std::max(width, static_cast<uint64_t>(high) - static_cast<uint64_t>(low));
+    }
+    box_ += box;
+    const int shift = part.shift = std::max(0, static_cast<int>(std::bit_width(width)) - kCoordinateBits);
+    part.width = static_cast<float>(width) * kGridStep;
+    for (int axis = 0; axis < 3; ++axis) {
+      const int64_t* position = particles_.position[axis].data();
+      const uint64_t low = box.low[axis];
+      int32_t* column = part.columns[axis];
+      for (int i = 0; i < count; ++i) column[i] = static_cast<int32_t>((position[index_at(i)] - low) >> shift);
+    }
+  }
+
+  void build_cell(Cell& cell, Part part) {
+    const float width_for_gaps = kWidthForGaps * rules_.kernel_size[softening_];
+    if (part.count <= kLanes && part.width <= width_for_gaps) return build_leaf(cell, part);
+    Interval range;
+    int axis = longest_axis(part, range);
+    if (part.shift > 0 && range.high - range.low < kLeastResolution) {
+      frame(part, [&](int i) { return part.index()[i]; });
+      axis = longest_axis(part, range);
+    }
+    part.width = static_cast<float>(static_cast<uint64_t>(range.high - range.low) << part.shift) * kGridStep;
+    int32_t* keys = part.columns[axis];
+    store(all_ints(INT32_MAX), keys + part.count);  // So that the padding never goes left.
+    std::optional<Split> split = part.width > width_for_gaps ? split_at_gap(keys, part.count, range) : std::nullopt;
+    if (!split && part.count <= kLanes) return build_leaf(cell, part);
+
+    const Part right = partition(part, split ? *split : split_evenly(part, keys, range));
+    const size_t first_leaf = memory_.leaves.size();
+    Cell* children = tree_.cells.take<Cell>(2);
+    build_cell(children[0], part);
+    build_cell(children[1], right);
+    join(cell, children, first_leaf);
+  }
+
+  static HWY_INLINE int longest_axis(const Part& part, Interval& range) {
+    const int last = (part.count - 1) / kWidth * kWidth;
+    const auto in_last = hn::FirstN(kInts, part.count - last);
+    Interval ranges[3];
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+      const int32_t* column = part.columns[axis];
+      Ints low = hn::IfThenElse(in_last, load(column + last), all_ints(column[0])), high = low;
+      for (int i = 0; i < last; i += kWidth) {
+        low = hn::Min(low, load(column + i));
+        high = hn::Max(high, load(column + i));
+      }
+      ranges[axis] = {hn::GetLane(hn::MinOfLanes(kInts, low)), hn::GetLane(hn::MaxOfLanes(kInts, high))};
+    }
+    const int32_t x = ranges[0].high - ranges[0].low, y = ranges[1].high - ranges[1].low;
+    const int longest = ranges[2].high - ranges[2].low > std::max(x, y) ? 2 : y > x;
+    range = ranges[longest];
+    return longest;
+  }
+
+  static HWY_INLINE int count_below(const int32_t* keys, int count, int32_t pivot) {
+    size_t below = 0;
+    for (int i = 0; i < count; i += kWidth) below += hn::CountTrue(kInts, load(keys + i) < all_ints(pivot));
+    return static_cast<int>(below);
+  }
+
+  static std::optional<Split> split_at_gap(const int32_t* keys, int count, Interval range) {
+    const int32_t half = (range.high - range.low) / 2, middle = range.low + half;
+    int32_t below = range.low, above = range.high;
+    for (int i = 0; i < count; ++i) {
+      below = std::max(below, keys[i] <= middle ? keys[i] : range.low);
+      above = std::min(above, keys[i] > middle ? keys[i] : range.high);
+    }
+    return above - below > half ? std::optional(Split{keys, above}) : std::nullopt;
+  }
+
+  HWY_INLINE Split split_evenly(const Part& part, const int32_t* keys, Interval range) {
+    const int unit = part.count > kLanes * kLanes ? kLanes * kLanes : kLanes;
+    const int wanted = ((part.count - 1) / unit + 1) / 2 * unit;
+    for (int32_t low = range.low, high = range.high + 1;;) {
+      if (high - low <= 1) return split_ties(part, keys, low, wanted);
+      const int32_t pivot = low + (high - low) / 2;
+      const int below = count_below(keys, part.count, pivot);
+      if (below == wanted) return {keys, pivot};
+      low = below < wanted ? pivot : low;
+      high = below < wanted ? high : pivot;
+    }
+  }
+
+  // The split falls among particles whose key is `tie`.
+  HWY_NOINLINE Split split_ties(const Part& part, const int32_t* keys, int32_t tie, int wanted) {
+    std::vector<int32_t>& sides = memory_.sides;
+    sides.assign(part.count + kLanes, 1);
+    std::vector<int> tied;
+    for (int i = 0; i < part.count; ++i) {
+      if (keys[i] == tie) tied.push_back(i);
+      sides[i] = keys[i] >= tie;
+      wanted -= keys[i] < tie;
+    }
+    std::nth_element(tied.begin(), tied.begin() + wanted, tied.end(),
+                     [&](int a, int b) { return precedes(part.index()[a], part.index()[b]); });
+    for (int i = 0; i < wanted; ++i) sides[tied[i]] = 0;
+    return {sides.data(), 1};
+  }
+
+  bool precedes(int a, int b) const {
+    for (const std::vector<int64_t>& position : particles_.position) {
+      if (position[a] != position[b]) return position[a] < position[b];
+    }
+    return particles_.id(a) < particles_.id(b);
+  }
+
+  // Leaves the left side in `part`.
+  HWY_INLINE Part partition(Part& part, const Split split) {
+    Part right = make_part(part.level, part.count);
+    const std::array<int32_t*, 4> from = part.columns, to = right.columns;
+    int left_count = 0;
+    for (int i = 0, count = part.count; i < count; i += kWidth) {
+      const auto goes_left = load(split.keys + i) < all_ints(split.pivot);
+      DW_UNROLL for (int column = 0; column < 4; ++column) {
+        const Ints values = load(from[column] + i);
+        append(values, goes_left, from[column] + left_count);
+        append(values, hn::Not(goes_left), to[column] + (i - left_count));
+      }
+      left_count += static_cast<int>(hn::CountTrue(kInts, goes_left));
+    }
+    right.count = part.count - left_count;
+    right.shift = part.shift;
+    right.width = part.width;
+    part.count = left_count;
+    part.level = right.level;
+    return right;
+  }
+
+  // Any order will do that depends on the particles alone. That of a hash of the coordinates takes no branches.
+  HWY_INLINE Lanes<int32_t> leaf_order(const Part& part) const {
+    Lanes<int32_t> hash, rank, order;
+    for (int i = 0; i < kLanes; i += kWidth) {
+      const Ints sum = load(part.columns[0] + i) ^ hn::BitCast(kInts, scramble(part.columns[1] + i, 0x2545f491)) ^
+                       hn::BitCast(kInts, scramble(part.columns[2] + i, 0x9e3779b1));
+      store(hn::IfThenElse(hn::Iota(kInts, i) < all_ints(part.count), sum, all_ints(INT32_MAX)), &hash[i]);
+    }
+    for (int i = 0; i < kLanes; i += kWidth) {
+      Ints below = all_ints(0);
+      DW_UNROLL for (const int32_t other : hash) below =
+          hn::IfThenElse(all_ints(other) < load(&hash[i]), below + all_ints(1), below);
+      store(below, &rank[i]);
+    }
+    int sum_of_ranks = 0;
+    for (int i = 0; i < part.count; ++i) {
+      order[rank[i]] = part.index()[i];
+      sum_of_ranks += rank[i];
+    }
+    if (2 * sum_of_ranks != part.count * (part.count - 1)) {
+      std::copy_n(part.index(), part.count, order.begin());
+      std::sort(order.begin(), order.begin() + part.count, [&](int a, int b) { return precedes(a, b); });
+    }
+    std::fill(order.begin() + part.count, order.end(), order[0]);
+    return order;
+  }
+
+  static HWY_INLINE auto scramble(const int32_t* values, uint32_t odd_factor)
+      -> hn::Vec<hn::RebindToUnsigned<decltype(kInts)>> {
+    const hn::RebindToUnsigned<decltype(kInts)> unsigned_lanes;
+    return hn::BitCast(unsigned_lanes, load(values)) * hn::Set(unsigned_lanes, odd_factor);
+  }
+
+  [[gnu::flatten]] HWY_NOINLINE void build_leaf(Cell& cell, const Part& part) {
+    const Lanes<int32_t> order = leaf_order(part);
+    LeafParticles leaf;
+    for (int i = 0; i < kLanes; ++i) {
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) leaf.position[axis][i] = particles_.position[axis][order[i]];
+      leaf.mass[i] = particles_.mass[order[i]];
+      leaf.slot[i] = particles_.slot[order[i]];
+    }
+    for (int i = part.count; i < kLanes; ++i) {
+      leaf.mass[i] = 0;
+      leaf.slot[i] = kNoSlot;
+    }
+    leaf.count = part.count;
+    leaf.softening = softening_;
+    memory_.leaves.push_back(new (&cell) Cell(make_leaf(leaf, tree_)));
+  }
+
+  [[gnu::flatten]] HWY_NOINLINE void join(Cell& cell, const Cell* children, size_t first_leaf) const {
+    Cell parent = parent_of(children);
+    Floats farthest = all(0);
+    for (const Cell* leaf : std::span(memory_.leaves).subspan(first_leaf)) {
+      const Float3 centre = separation(parent.centre, leaf->centre);
+      for (int lane = 0; lane < kLanes; lane += kWidth) {
+        Floats3 d = load(leaf->leaf->offset, lane);
+        DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] += all(centre[axis]);
+        farthest = hn::Max(farthest, dot(d, d));
+      }
+    }
+    set_radius(parent, std::sqrt(hn::GetLane(hn::MaxOfLanes(kFloats, farthest))));
+    new (&cell) Cell(parent);
+  }
+
+  const Rules& rules_;
+  const BucketParticles& particles_;
+  KdMemory& memory_;
+  TreeMemory& tree_;
+  GridBox box_;
+  uint8_t softening_ = 0;
+};
+
+}  // namespace
+
+KdTree build_here(const Rules& rules, const BucketParticles& particles, KdMemory& memory, TreeMemory& tree) {
+  return Builder(rules, particles, memory, tree).build();
+}
+
+}  // namespace driftwell::fmm::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace driftwell::fmm {
+
+HWY_EXPORT(build_here);
+
+void BucketParticles::resize(size_t size) {
+  for (std::vector<int64_t>& column : position) column.resize(size);
+  mass.resize(size);
+  slot.resize(size);
+  softening.resize(size);
+}
+
+KdTree build_kd_tree(const Rules& rules, const BucketParticles& particles, KdMemory& memory, TreeMemory& tree) {
+  return HWY_DYNAMIC_DISPATCH(build_here)(rules, particles, memory, tree);
+}
+
+}  // namespace driftwell::fmm
+#endif

@@ -1,0 +1,104 @@
+// Arithmetic on SIMD lanes that gives the same bits on every instruction set. Lanes always hold targets and sources are
+// broadcast, so no sum runs across a vector, and its width cannot matter.
+//
+// Like every *-inl.h file, this is compiled once for each instruction set: see Highway's foreach_target.h.
+#if defined(DRIFTWELL_GRAVITY_LANES_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef DRIFTWELL_GRAVITY_LANES_INL_H
+#undef DRIFTWELL_GRAVITY_LANES_INL_H
+#else
+#define DRIFTWELL_GRAVITY_LANES_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <cmath>
+
+#include "gravity/cell.h"
+
+// Loops over terms and axes must vanish, so that their arrays can live in registers.
+#define DW_UNROLL _Pragma("GCC unroll 35")
+
+HWY_BEFORE_NAMESPACE();
+namespace driftwell::fmm::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr hn::CappedTag<float, kLanes> kFloats;
+constexpr hn::CappedTag<int32_t, kLanes> kInts;
+constexpr int kWidth = hn::MaxLanes(kFloats);  // Sixteen lanes take kLanes / kWidth vectors.
+using Floats = hn::Vec<decltype(kFloats)>;
+using Ints = hn::Vec<decltype(kInts)>;
+using Mask = hn::Mask<decltype(kFloats)>;
+using Floats3 = std::array<Floats, 3>;
+
+HWY_INLINE Floats all(float value) { return hn::Set(kFloats, value); }
+HWY_INLINE Ints all_ints(int32_t value) { return hn::Set(kInts, value); }
+HWY_INLINE Floats load(const float* from) { return hn::LoadU(kFloats, from); }
+HWY_INLINE Ints load(const int32_t* from) { return hn::LoadU(kInts, from); }
+HWY_INLINE void store(Floats values, float* to) { hn::StoreU(values, kFloats, to); }
+HWY_INLINE void store(Ints values, int32_t* to) { hn::StoreU(values, kInts, to); }
+HWY_INLINE Floats3 load(const std::array<Lanes<float>, 3>& from, int lane) {
+  return {load(&from[0][lane]), load(&from[1][lane]), load(&from[2][lane])};
+}
+
+// a * b + c, rounded once. Highway rounds twice where the CPU has no instruction for it.
+HWY_INLINE Floats fma(Floats a, Floats b, Floats c) {
+#if HWY_NATIVE_FMA
+  return hn::MulAdd(a, b, c);
+#else
+  float x[kWidth], y[kWidth], z[kWidth];
+  store(a, x), store(b, y), store(c, z);
+  for (int i = 0; i < kWidth; ++i) z[i] = std::fma(x[i], y[i], z[i]);
+  return load(z);
+#endif
+}
+HWY_INLINE Floats fma(Floats a, float b, Floats c) { return fma(a, all(b), c); }
+HWY_INLINE Floats fma(Floats a, Floats b, float c) { return fma(a, b, all(c)); }
+HWY_INLINE Floats fma(Floats a, float b, float c) { return fma(a, all(b), all(c)); }
+
+HWY_INLINE Floats dot(const Floats3& a, const Floats3& b) { return fma(a[0], b[0], fma(a[1], b[1], a[2] * b[2])); }
+HWY_INLINE Floats3 scaled(const Floats3& a, Floats factor) { return {a[0] * factor, a[1] * factor, a[2] * factor}; }
+
+// One bit for each lane, and back.
+HWY_INLINE uint32_t bits_of(Mask mask) {
+  uint8_t bytes[8] = {};
+  hn::StoreMaskBits(kFloats, mask, bytes);
+  uint16_t bits;
+  std::memcpy(&bits, bytes, sizeof bits);
+  return bits;
+}
+HWY_INLINE Mask mask_of(uint32_t bits) {
+  const uint64_t padded = bits & ((1 << kWidth) - 1);
+  return hn::LoadMaskBits(kFloats, reinterpret_cast<const uint8_t*>(&padded));
+}
+
+// Appends the chosen values. May write a whole vector.
+HWY_INLINE int append(Ints values, hn::Mask<decltype(kInts)> chosen, int32_t* to) {
+  store(hn::Compress(values, chosen), to);
+  return static_cast<int>(hn::CountTrue(kInts, chosen));
+}
+
+// A first guess y at 1/sqrt(x), from the bits of x alone: the CPUs' own estimates differ. Then x y^2 is in
+// [3/4, 27/32], and the polynomials below are minimax fits of its powers over that range.
+HWY_INLINE Floats guess_inverse_root(Floats x) {
+  constexpr hn::CappedTag<uint32_t, kLanes> kBits;
+  return hn::BitCast(kFloats, hn::Set(kBits, 0x5f200000) - hn::ShiftRight<1>(hn::BitCast(kBits, x)));
+}
+
+// x^(-1/2), to 1.6e-5 or, with a step of Newton's method, to rounding.
+HWY_INLINE Floats inverse_root(Floats x, bool precise) {
+  const Floats guess = guess_inverse_root(x), t = x * guess * guess;
+  const Floats root = guess * fma(fma(t, 0.6631532F, -1.7609289F), t, 2.1023552F);
+  return precise ? root * fma(x * root * root, -0.5F, 1.5F) : root;
+}
+
+// factor * x^(-3/2), to 1.1e-4.
+HWY_INLINE Floats times_inverse_root_cubed(Floats factor, Floats x) {
+  const Floats guess = guess_inverse_root(x), square = guess * guess, t = x * square;
+  return (guess * factor * square) * fma(fma(t, 4.161861F, -9.289168F), t, 6.165259F);
+}
+
+}  // namespace driftwell::fmm::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,152 @@
+#include "gravity/pass.h"
+
+#include <random>
+
+#include "gravity/audit.h"
+#include "gravity/profile.h"
+#include "gravity/threads.h"
+
+namespace driftwell::fmm {
+namespace {
+
+// What one thread gets through in about 6 ms.
+constexpr size_t kParticlesBuiltInTurn = 200'000;
+constexpr size_t kParticlesWalkedInTurn = 45'000;
+constexpr size_t kLongerTurnsAlone = 32;  // With no letters to answer.
+
+// A server's summaries are nodes of at most this share of its particles. Finer ones mean fewer peers for everyone, and
+// more bytes through the root.
+constexpr uint64_t kSummariesPerServer = 16;
+
+void add_summaries(const Domain& domain, const TopTree& tree, uint32_t index, std::vector<Summary>& summaries) {
+  const TopTree::Node& node = tree.node(index);
+  if (node.children == 0 || (node.count <= domain.size() / kSummariesPerServer && domain.contains(node.name))) {
+    return summaries.push_back(tree.summary(index));
+  }
+  add_summaries(domain, tree, node.children, summaries);
+  add_summaries(domain, tree, node.children + 1, summaries);
+}
+
+}  // namespace
+
+Pass::Pass(const Rules& rules, Domain domain, Workspace& workspace, const TestAids& aids)
+    : rules_(rules), domain_(std::move(domain)), workspace_(workspace), aids_(aids) {
+  workspace_.reset();
+}
+
+void Pass::receive_letter(ServerId from, Bytes bytes) {
+  auto& inbox = kind_of(bytes) == Message::bucket_part ? parts_ : letters_;
+  inbox.push_back({from, std::move(bytes)});
+}
+
+ForcePass::Output Pass::advance() {
+  Output output;
+  if (stage_ == Stage::unsorted) {
+    buckets_.emplace(rules_, domain_, workspace_);
+    stage_ = Stage::awaiting_census;
+    return {encode_claims(buckets_->claims()), {}, true};
+  }
+  if (stage_ == Stage::awaiting_census && down_) {
+    output.letters = buckets_->share(decode_shared_buckets(*std::exchange(down_, {})));
+    stage_ = Stage::building;
+    output.more = !output.letters.empty();
+    if (output.more) return output;
+  }
+  if (stage_ <= Stage::building) {
+    build(output);
+  } else if (stage_ == Stage::awaiting_top && down_) {
+    plant_top_tree(*std::exchange(down_, {}));
+    if (remote_) remote_->send_requests(output.letters);
+    output.more = !finished();
+  } else if (remote_) {
+    walk(output);
+  }
+  return output;
+}
+
+size_t Pass::turn(size_t particles) const {
+  return particles * thread_count() * (domain_.contains({}) ? kLongerTurnsAlone : 1);
+}
+
+void Pass::build(Output& output) {
+  if (stage_ == Stage::building) {
+    for (const RemoteCells::Received& part : std::exchange(parts_, {})) buckets_->receive_part(part.from, part.bytes);
+  }
+  output.more = buckets_->build(turn(kParticlesBuiltInTurn));
+  if (!buckets_->complete()) return;
+  std::vector<Summary> summaries;
+  if (domain_.size() > 0) add_summaries(domain_, TopTree(own_summaries()), TopTree::kRoot, summaries);
+  output.up = encode_summaries(summaries, domain_.self());
+  stage_ = Stage::awaiting_top;
+}
+
+std::vector<Summary> Pass::own_summaries() const {
+  std::vector<Summary> summaries;
+  summaries.reserve(buckets_->all().size());
+  for (const Buckets::Bucket& bucket : buckets_->all()) summaries.push_back(*bucket.summary);
+  return summaries;
+}
+
+void Pass::plant_top_tree(ByteView summaries) {
+  std::vector<Summary> tips = own_summaries();
+  if (tips.empty()) return finish();
+  for (const Summary& summary : decode_summaries(summaries)) tips.push_back(summary);
+  sort_summaries(tips);
+  std::vector<uint32_t> own_tips;
+  for (uint32_t tip = 0; tip < tips.size(); ++tip) {
+    if (tips[tip].cell.keeper == 0) own_tips.push_back(tip);
+  }
+  top_.emplace(tips);
+  remote_.emplace(rules_, *top_, workspace_).foresee(own_tips);
+  // The staged particles are all in leaves by now.
+  static_assert(sizeof(Force) == sizeof(Staged));
+  forces_ = workspace_.sort.staged.hold<Force>(domain_.size());
+  agenda_.emplace(rules_, *top_, std::move(own_tips), forces_, workspace_).make_dear(aids_.dear_region);
+  stage_ = Stage::walking;
+}
+
+void Pass::walk(Output& output) {
+  if (!letters_.empty()) {
+    remote_->receive(std::exchange(letters_, {}), output.letters);
+    agenda_->wake();
+  }
+  if (output.letters.empty()) agenda_->work(turn(kParticlesWalkedInTurn), *remote_);  // Else a peer is waiting.
+  remote_->send_requests(output.letters);
+  output.more = agenda_->has_work();
+  if (stage_ == Stage::walking && agenda_->finished()) finish();
+}
+
+void Pass::finish() {
+  stage_ = Stage::finished;
+  constexpr uint32_t kFlippedBit = 1 << 16;  // Of the mantissa: half a percent.
+  for (size_t slot = 0; aids_.flip_bits && slot < forces_.size(); slot += kLanes) {
+    float& component = forces_[slot].acceleration[0];
+    component = std::bit_cast<float>(std::bit_cast<uint32_t>(component) ^ kFlippedBit);
+  }
+}
+
+std::span<const Force> Pass::forces(size_t i) const {
+  DW_CHECK(finished());
+  return forces_.subspan(domain_.first_slot(i), domain_.ranges()[i].particles->size());
+}
+
+std::vector<Piece> Pass::profile(size_t i, size_t pieces) const {
+  DW_CHECK(finished());
+  return profile_range(domain_, *buckets_, agenda_ ? agenda_->bucket_costs() : std::span<const double>(), i, pieces);
+}
+
+// Buckets that follow each other, since they share most of their sources.
+Bytes Pass::audit_sample(double share, uint64_t seed) const {
+  DW_CHECK(finished());
+  if (!agenda_ || !(share > 0)) return {};
+  const std::span<const uint32_t> own = agenda_->own_tips();
+  std::mt19937_64 random(seed);
+  const double dither = static_cast<double>(random() >> 11) * 0x1p-53;
+  const auto count = static_cast<size_t>(std::min(share, 1.0) * static_cast<double>(own.size()) + dither);
+  std::vector<uint32_t> tips;
+  for (size_t i = 0, first = random() % own.size(); i < count; ++i) tips.push_back(own[(first + i) % own.size()]);
+  std::sort(tips.begin(), tips.end());
+  return tips.empty() ? Bytes() : make_audit_sample(rules_, *top_, tips, forces_);
+}
+
+}  // namespace driftwell::fmm

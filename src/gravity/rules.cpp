@@ -1,0 +1,48 @@
+#include "gravity/rules.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace driftwell::fmm {
+namespace {
+
+// Fitted so that the reference accuracy holds with a margin on many kinds of input: see journal/force-accuracy.md.
+constexpr double kReferenceAccuracy = 1e-3;
+constexpr double kReferenceTolerance = 5e-4;
+constexpr double kReferenceAngle = 0.9;
+constexpr double kReferenceUpperAngle = 0.6;
+
+// The fast pair force is off by up to 1e-4, and by 5e-4 inside the spline.
+constexpr double kPreciseBelow = 5e-4;
+constexpr double kFinestAccuracy = 1e-7;  // Floats give no more.
+
+}  // namespace
+
+Rules::Rules(const Physics& physics)
+    : plummer(physics.kernel == Kernel::plummer),
+      precise(physics.accuracy < kPreciseBelow),
+      inverse_mass_scale(1 / physics.grid.mass_scale) {
+  std::set<double> lengths(physics.softening.begin(), physics.softening.end());
+  if (lengths.size() > 1) lengths.erase(0);
+  mixed = lengths.size() > 1;
+  kernel_size.fill(1);
+  for (int type = 0; type < kTypes; ++type) {
+    const auto length = lengths.lower_bound(physics.softening[type]);
+    class_of_type[type] = std::distance(lengths.begin(), length);
+    const double steps = *length * (plummer ? 1 : kSplineReach) / physics.grid.position_unit;
+    kernel_size[class_of_type[type]] = static_cast<float>(std::clamp(steps, 1.0, 0x1p64)) * kGridStep;
+  }
+
+  const double accuracy = std::max(physics.accuracy, kFinestAccuracy), ratio = accuracy / kReferenceAccuracy;
+  const double fourth_root = std::sqrt(std::sqrt(ratio));
+  // The octupole, which is left out, shrinks more slowly than the error that the tolerance bounds.
+  tolerance = static_cast<float>(kReferenceTolerance * ratio * std::min(1.0, fourth_root));
+  angle = static_cast<float>(kReferenceAngle * std::min(1.0, std::sqrt(fourth_root)));
+  upper_angle = static_cast<float>(kReferenceUpperAngle * std::min(1.0, fourth_root));
+  core = plummer ? 1 : 0.5F;
+  // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
+  clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;
+}
+
+}  // namespace driftwell::fmm

@@ -1,0 +1,45 @@
+// The numbers that steer the multipole method, all derived from the physics. docs/gravity.md explains them.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "gravity/cell.h"
+#include "world/physics.h"
+
+namespace driftwell::fmm {
+
+constexpr double kSplineReach = 2.8;  // The spline is Newtonian from this many Plummer-equivalent lengths.
+
+constexpr int kPacketLevels = 4;  // Of the tree, from a target to its lanes.
+
+// A source is opened when the target's radius is below this many of its own, and else left to the target's children.
+// The larger figure is for targets that are leaves, whose particles are dearer to visit than a source's children.
+constexpr float kOpeningRatio = 1;
+constexpr float kOpeningRatioForLeaves = 1.5F;
+
+// Float offsets within a cell of radius r are good to 2^-24 r, which is too coarse for distances below this times r.
+constexpr float kBlur = 0x1p-11F;
+
+struct Rules {
+  explicit Rules(const Physics& physics);
+
+  bool plummer;
+  bool precise;  // The fast approximations of 1/sqrt and of the spline are not good enough.
+  bool mixed;    // There is more than one softening length.
+
+  // Types with equal softening form a class, and classes are numbered from the finest.
+  std::array<uint8_t, kTypes> class_of_type{};
+  std::array<float, 8> kernel_size{};  // For each class: the spline's reach, or Plummer's length.
+  double inverse_mass_scale;
+
+  float tolerance;    // The error allowed to one interaction, as a share of the target's acceleration.
+  float angle;        // The most that the radii of an accepted pair may sum to, over their distance.
+  float upper_angle;  // The same for targets above the buckets, whose acceleration is known only roughly.
+  float core;         // In kernel sizes: nearer than this, the softened field is no rougher than here.
+  float clearance;    // In kernel sizes: from here on, the difference between two softenings does not matter.
+
+  float mass_of(double user_mass) const { return static_cast<float>(user_mass * inverse_mass_scale); }
+};
+
+}  // namespace driftwell::fmm

@@ -1,0 +1,25 @@
+#include "gravity/simd.h"
+
+#include <hwy/targets.h>
+
+#include <cstdlib>
+#include <mutex>
+
+#include "base/errors.h"
+
+namespace driftwell {
+
+void limit_simd(std::string_view name) {
+  if (name == "avx512") return hwy::DisableTargets(0);
+  if (name == "avx2") return hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL);
+  if (name == "portable") return hwy::DisableTargets(~int64_t{HWY_STATIC_TARGET});
+  throw InputError("DRIFTWELL_SIMD must be avx512, avx2 or portable, not '{}'", name);
+}
+
+void limit_simd_from_environment() {
+  static std::once_flag once;
+  const char* name = std::getenv("DRIFTWELL_SIMD");
+  if (name != nullptr && *name != '\0') std::call_once(once, limit_simd, name);
+}
+
+}  // namespace driftwell
