@@ -126,8 +126,7 @@ Testimony enrol_again(const RunFolder& folder, const std::vector<pb::Server>& me
   revise(*testimony.charter.mutable_run(), testimony.history);
 
   std::vector<Seat> seats = take_seats(pool, folder, members);
-  // Otherwise the pool makes up for missing copies by itself, and faster.
-  if (!surplus.empty()) gather_needed_steps(pool, testimony, seats);
+  gather_needed_steps(pool, testimony, seats);
   enrol(pool, folder, members, testimony);
   for (const fs::path& dir : surplus) {
     std::error_code still_mounted;
