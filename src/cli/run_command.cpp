@@ -13,6 +13,7 @@
 #include "cli/local/run_watch.h"
 #include "cli/physics_options.h"
 #include "cli/run_options.h"
+#include "platform/authority.h"
 
 namespace driftwell {
 namespace {
@@ -118,9 +119,14 @@ void announce(const RunFolder& folder, const LocalPool& pool, const PoolShape& s
   spdlog::info(
       "{} servers in {} labs, all on this machine: this is a rehearsal of durability, as one disk holds every copy",
       shape.servers, shape.labs);
-  const std::string url =
-      proxy ? fmt::format("{}://{}", shape.public_host ? "https" : "http", proxy->address().text()) : pool.urls()[0];
+  std::string url = pool.urls()[0];
+  if (proxy) {
+    Address address = proxy->address();
+    if (address.wildcard()) address.host = host_name();
+    url = fmt::format("{}://{}", shape.public_host ? "https" : "http", address.text());
+  }
   spdlog::info("the pool answers at {}/ with the token in {}", url, folder.token_file().string());
+  if (shape.public_host) spdlog::info("clients should trust {}", Authority(folder.keys()).certificate_file().string());
 }
 
 void watch_to_the_end(RunWatch& watch, const Options& options) {

@@ -23,6 +23,7 @@ struct Address {
   Address plus(int ports) const { return {host, static_cast<uint16_t>(port + ports)}; }
   bool numeric() const;
   bool loopback() const;
+  bool wildcard() const { return host == "0.0.0.0" || host == "::"; }
 };
 
 std::string host_name();

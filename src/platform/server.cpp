@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <set>
 
 #include "platform/admin_routes.h"
 #include "platform/custodian.h"
@@ -31,11 +32,15 @@ constexpr Duration kLeaderless = 5s;  // After this long with no leader, a serve
 constexpr uint64_t kQueryShareOfMemory = 8;
 
 std::vector<std::string> certified_hosts(const ServerConfig& config) {
-  std::vector<std::string> hosts = {config.address.host};
+  std::set<std::string> hosts = {config.address.host};
   const size_t start = config.url.find("//") + 2;
-  const std::string host = Address::parse(config.url.substr(start, config.url.find('/', start) - start)).host;
-  if (host != hosts[0]) hosts.push_back(host);
-  return hosts;
+  hosts.insert(Address::parse(config.url.substr(start, config.url.find('/', start) - start)).host);
+  // Where the others know it by a loopback address, users can only know it by where it listens.
+  for (const Address& listener : config.http) {
+    if (!config.address.loopback() || listener.loopback()) continue;
+    hosts.insert(listener.wildcard() ? host_name() : listener.host);
+  }
+  return {hosts.begin(), hosts.end()};
 }
 
 pb::Server describe(const ServerConfig& config, const Identity& identity) {
