@@ -50,6 +50,7 @@ void Archivist::restart() {
 void Archivist::begin(Clerk& clerk, Epoch epoch) {
   clerk_ = &clerk;
   epoch_ = epoch;
+  unreviewed_ = clerk.charter().kept().size();
   next_census_ = context_.now() + context_.config.timing.suspicion;
 }
 
@@ -169,7 +170,7 @@ void Archivist::take_census() {
         if (conclusive) review(steps, answers);
         if (!errands_.empty() || (conclusive && clerk_->charter().has_next_anchor())) {
           next_census_ = {};
-        } else if (!conclusive) {
+        } else if (!conclusive || unreviewed_ > 0) {
           next_census_ = context_.now() + context_.config.timing.suspicion + kCensusRestPerServer * size;
         }
       }));
@@ -197,7 +198,9 @@ void Archivist::review(const std::vector<Step>& steps, const pb::Answers& answer
     clerk_->amend().set_anchor(step.value);
     clerk_->amend().clear_next_anchor();
   }
-  if (errands_.empty()) next_kept_ += kKeptStepsPerCensus;
+  if (!errands_.empty()) return;
+  next_kept_ += kKeptStepsPerCensus;
+  unreviewed_ -= std::min(unreviewed_, kKeptStepsPerCensus);
 }
 
 bool Archivist::order_copies(const WholeVersion& whole, size_t wanted, const Roster& roster) {

@@ -52,6 +52,7 @@ class Archivist {
 
   std::vector<pb::Poll::Errand> errands_;
   size_t next_kept_ = 0;
+  size_t unreviewed_ = 0;  // Kept steps that may have lost a holder when the last epoch ended.
   Instant next_census_{};
   std::optional<Lifetime> census_;
 };

@@ -10,6 +10,7 @@ namespace {
 // In units of the patience: how long a council may fail before it is replaced, and how long a new one gets to form.
 constexpr int kFailingCouncil = 3;
 constexpr int kFormingCouncil = 12;
+constexpr int kFoundingsBeforeAlert = 4;
 
 }  // namespace
 
@@ -115,7 +116,14 @@ void Registrar::keep_council() {
   const pb::Charter& charter = clerk_.charter();
   if (!charter.has_run()) return;
   if (charter.has_next_council()) {
-    if (usable(charter.next_council()) && now - founded_ < kFormingCouncil * context_.patience) return;
+    const int rest = usable(charter.next_council()) ? kFormingCouncil : std::min(failed_foundings_, kFormingCouncil);
+    if (now - founded_ < rest * context_.patience) return;
+    if (++failed_foundings_ == kFoundingsBeforeAlert) {
+      clerk_.alert(
+          fmt::format("{} councils in a row did not form, so steps may not commit; check etcd and its two ports, "
+                      "first on the leader, {}, with `driftwell doctor`",
+                      failed_foundings_, context_.config.self.name()));
+    }
   } else {
     const pb::Council& council = charter.council();
     const bool failing = failing_since_ && now - *failing_since_ > kFailingCouncil * context_.patience;
@@ -125,7 +133,11 @@ void Registrar::keep_council() {
     const bool has_shunned = std::any_of(council.voters().begin(), council.voters().end(), is_shunned);
     if (usable(council) && !failing && !has_shunned && live_voters(council) >= choose_voters().size()) return;
   }
+  found_council();
+}
 
+void Registrar::found_council() {
+  const pb::Charter& charter = clerk_.charter();
   pb::Council next;
   next.set_id(context_.random() | 1);
   next.set_slot(charter.has_council() ? 1 - charter.council().slot() % 2 : 0);
@@ -138,7 +150,7 @@ void Registrar::keep_council() {
   spdlog::info("Founding a council of {} voters", next.voters_size());
   context_.event("council founded");
   *clerk_.amend().mutable_next_council() = std::move(next);
-  founded_ = now;
+  founded_ = context_.now();
 }
 
 void Registrar::try_next_council() {
@@ -155,6 +167,7 @@ void Registrar::try_next_council() {
                              *charter.mutable_council() = charter.next_council();
                              charter.clear_next_council();
                              failing_since_.reset();
+                             failed_foundings_ = 0;
                              write();
                            }));
 }

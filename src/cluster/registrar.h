@@ -29,6 +29,7 @@ class Registrar {
   bool usable(const pb::Council& council) const;
   std::vector<ServerId> choose_voters() const;
   void keep_council();
+  void found_council();
   void try_next_council();
   void write();
 
@@ -45,6 +46,7 @@ class Registrar {
   std::optional<Instant> failing_since_;
   std::set<std::pair<uint64_t, ServerId>> dead_voters_;
   Instant founded_;
+  int failed_foundings_ = 0;  // In a row.
   bool trying_next_ = false;
   Instant next_review_{};
   Lifetime lifetime_;
