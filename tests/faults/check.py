@@ -18,11 +18,12 @@ from faults import answers, promises, reference
 from faults.history import History
 
 COMPLAINTS_SHOWN = 5
+EVERYTHING = "1: a whole step has each particle once, bit for bit"
 
 
 def judge_answer(exchange, particles, _physics):
     complaint = answers.judge(exchange, particles)
-    yield (f"3: {exchange['kind']} is exactly the step that it names",
+    yield (EVERYTHING if exchange["kind"] == "everything" else f"3: {exchange['kind']} is of the step that it names",
            complaint and f"{promises.describe(exchange)}, step {exchange['step']}: {complaint}")
 
 
@@ -36,8 +37,8 @@ def judge_disks(folders, step, particles, physics):
 def tasks_by_step(history):
     tasks = collections.defaultdict(list)
     for answer in history.answers:
-        if answer["kind"] != "status":
-            tasks[answer["step"]].append(functools.partial(judge_answer, answer))
+        for step in answers.steps_covered(answer):
+            tasks[step].append(functools.partial(judge_answer, {**answer, "step": step}))
     for event in history.events("disks"):
         step = history.shown.newest_at(event["at"])
         tasks[step].append(functools.partial(judge_disks, sorted((history.folder / event["folder"]).iterdir()), step))
@@ -52,6 +53,8 @@ def check(history, ic, flags=()):
         "2: no server goes back past a commit": promises.no_server_goes_back(history),
         "3: every answer names the step asked for": promises.answers_name_their_step(history),
         "4: every digest is that of evolve": promises.digests_match(history, truth),
+        "4: equal questions get equal answers": promises.answers_never_vary(history),
+        "4: every energy is that of evolve": promises.energies_match(history, truth),
         "5: without a majority nothing advances": promises.minorities_stop(history),
         "latest never goes back for a client": promises.latest_never_goes_back(history),
         "a named step stays for 30 s": promises.named_steps_stay(history),

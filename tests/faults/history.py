@@ -18,9 +18,11 @@ def asked_step(exchange):
 
 def told_step(exchange):
     """The step that an answer was about, if there was one."""
-    if exchange["status"] != 200:
+    if exchange["status"] != 200 or "malformed" in exchange:
         return None
-    return exchange.get("answer", {}).get("step") if exchange["kind"] == "status" else exchange.get("step")
+    if exchange["kind"] == "history":
+        return max((commit["step"] for commit in exchange["answer"]), default=None)
+    return exchange["answer"]["step"] if exchange["kind"] == "status" else exchange.get("step")
 
 
 class Timeline:

@@ -25,9 +25,12 @@ def describe(exchange):
 
 
 def summaries(history):
-    """(where, {step, n, digest, time}) for every status and every printed line."""
+    """(where, {step, n, digest}) for every printed line, status and entry of the history."""
     yield from ((f"the line for step {commit['step']}", commit) for commit in history.commits)
-    yield from ((describe(answer), answer["answer"]) for answer in history.answers if answer["kind"] == "status")
+    for answer in history.answers:
+        if answer["kind"] in ("status", "history"):
+            entries = answer["answer"] if answer["kind"] == "history" else [answer["answer"]]
+            yield from ((describe(answer), entry) for entry in entries)
 
 
 def every_step_has_n(history, truth):
@@ -39,6 +42,25 @@ def digests_match(history, truth):
     for where, summary in summaries(history):
         wanted = truth[summary["step"]]["digest"]
         yield None if summary["digest"] == wanted else f"{where} has digest {summary['digest']}, not {wanted}"
+
+
+def energies_match(history, truth):
+    for where, summary in summaries(history):
+        if "energy" in summary:
+            wanted = truth[summary["step"]].get("energy")
+            yield None if summary["energy"] == wanted else f"{where} has energy {summary['energy']}, not {wanted}"
+
+
+def answers_never_vary(history):
+    """Whoever is asked, and whoever holds the slices. A subsample has the same IDs in every step."""
+    first = {}
+    for answer in history.answers:
+        if answer["kind"] not in ("status", "history"):
+            question = (None if answer["kind"] == "subsample" else answer["step"], answer["path"].rpartition("/")[2])
+            earlier = first.setdefault(question, answer)
+            if earlier is not answer:
+                same = all(earlier.get(content) == answer.get(content) for content in ("answer", "sha256"))
+                yield None if same else f"{describe(answer)} differs from {describe(earlier)}"
 
 
 def lines_come_once_and_in_order(history):

@@ -9,6 +9,7 @@ DRIFTWELL_TOKEN. Each line has `sent` and `got` (Unix times that never jump), `c
 import argparse
 import base64
 import collections
+import hashlib
 import http.client
 import json
 import os
@@ -24,6 +25,12 @@ STATUS_POLLS_PER_S = 30  # Over all servers. It sets the resolution of the gaps 
 TIMEOUT_S = 4
 RECALL_S = 25  # A step that was named must be there for 30 s.
 STATUS_FIELDS = ("step", "time", "n", "digest", "leader")
+COMMIT_FIELDS = ("step", "n", "digest", "energy")
+RECORD_BYTES = 65  # Coordinates, velocities, mass, ID and type.
+LOW_IDS = 5000
+REPEATED_SHARE = 0.1  # Asked again, of any server.
+QUESTION_SHARES = {"cutout_hdf5": 20, "everything": 5, "cutout": 25, "id_list": 10, "subsample": 3, "tracks": 4,
+                   "sums": 7, "profile": 10, "histogram": 5, "projection": 5, "centres": 2, "history": 4}
 
 _CLOCK_OFFSET = time.time() - time.monotonic()
 
@@ -48,7 +55,8 @@ class Recorder:
         self._out = open(options.out, "w", buffering=1)
 
     def ask(self, client, url, kind, path, keep):
-        """Sends a request and records the exchange, with `keep(body)` for its content. Returns the line's length."""
+        """Sends a request and records the exchange, with `keep(body)` for its content. Returns the step that was
+        named, if any, and the length of the line."""
         line = {"sent": now(), "client": client, "url": url, "kind": kind, "path": path}
         try:
             line["status"], step, body = self._fetch(url, path)
@@ -62,7 +70,7 @@ class Recorder:
             self._out.write(text)
             if line["status"] == 200 and "step" in line:
                 self.named.append((line["sent"], line["step"]))
-        return len(text)
+        return line.get("step"), len(text)
 
     @staticmethod
     def _content(status, step, body, keep):
@@ -101,41 +109,118 @@ def watch_status(recorder, url):
         recorder.ask("watcher", url, "status", "/v1/status", keep)
 
 
+def keep_json(body):
+    return {"answer": json.loads(body)}
+
+
+def keep_hash(body):
+    return {"sha256": hashlib.sha256(body).hexdigest()}
+
+
+def keep_history(body):
+    return {"answer": [{field: commit.get(field) for field in COMMIT_FIELDS} for commit in json.loads(body)["commits"]]}
+
+
+def keep_records(body):
+    """The count and the hash of a .npy file's particles, in whatever order they came."""
+    start = 10 + int.from_bytes(body[8:10], "little")
+    records = sorted(body[at:at + RECORD_BYTES] for at in range(start, len(body), RECORD_BYTES))
+    return {"count": len(records), **keep_hash(b"".join(records))}
+
+
+def listed(*numbers):
+    return ",".join(f"{number:.8g}" for number in numbers)
+
+
 class Researcher:
-    """Asks any server for the latest step, for one that was named lately, or for one that may not exist yet."""
+    """Asks any server about the latest step, one that was named lately, or one that may not exist yet."""
 
     def __init__(self, recorder, number):
         self.recorder, self.options, self.name = recorder, recorder.options, f"researcher{number}"
         self.random = random.Random(f"{self.options.seed}/{number}")
-        self.centre = [self.random.gauss(0, self.options.extent / 3) for _ in range(3)]
-        self.radius = self.options.extent / 50
+        self.file_radius = self.options.extent / 50
 
     def run(self):
         pause_s = 0
         while not self.recorder.stopping.wait(pause_s):
-            kind, tail, keep = self.question()
-            path = f"/v1/steps/{self.step()}/{tail}"
-            length = self.recorder.ask(self.name, self.random.choice(self.options.urls), kind, path, keep)
+            kind = self.random.choices(list(QUESTION_SHARES), QUESTION_SHARES.values())[0]
+            path, keep = getattr(self, kind)()
+            first, second = self.random.choices(self.options.urls, k=2)
+            step, length = self.recorder.ask(self.name, first, kind, path, keep)
+            if step is not None and (kind == "centres" or self.random.random() < REPEATED_SHARE):
+                path = path.replace("/latest/", f"/{step}/")
+                length += self.recorder.ask(self.name, second, kind, path, keep)[1]
             share_s = max(self.random.expovariate(self.options.rate), length / self.options.bytes_per_s)
             pause_s = share_s * self.options.clients
 
-    def step(self):
+    def about_a_step(self, question):
         recent, choice = self.recorder.recent_steps(), self.random.random()
         if not recent or choice < 0.5:
-            return "latest"
-        return self.random.choice(recent) if choice < 0.8 else max(recent) + self.random.randint(1, 5)
+            step = "latest"
+        else:
+            step = self.random.choice(recent) if choice < 0.8 else max(recent) + self.random.randint(1, 5)
+        return f"/v1/steps/{step}/{question}"
 
-    def question(self):
-        self.centre = [0.98 * x + self.random.gauss(0, self.radius / 5) for x in self.centre]
-        sphere = ",".join(f"{value:.6f}" for value in (*self.centre, self.radius))
-        return "cutout_hdf5", f"particles?sphere={sphere}&format=hdf5", self.keep_file
+    def place(self):
+        return [self.random.gauss(0, self.options.extent / 3) for _ in range(3)]
+
+    def size(self):
+        return self.options.extent * self.random.uniform(0.1, 1)
+
+    def ids(self, count):
+        return ",".join(str(self.random.randint(1, LOW_IDS)) for _ in range(count))
+
+    # The questions. Each gives a path, and what to keep of the answer.
+
+    def cutout_hdf5(self):
+        sphere = listed(*(x / 10 for x in self.place()), self.file_radius)
+        return self.about_a_step(f"particles?sphere={sphere}&format=hdf5"), self.keep_file
 
     def keep_file(self, body):
         """Keeps the whole file, and steers the radius so that files take about a tenth of a second's allowance."""
         packed = zlib.compress(body)
-        self.radius *= 0.7 if len(packed) > self.options.bytes_per_s / 10 else 1.15
-        self.radius = min(self.radius, 100 * self.options.extent)
+        self.file_radius *= 0.6 if len(packed) > self.options.bytes_per_s / 10 else 1.3
+        self.file_radius = min(self.file_radius, 100 * self.options.extent)
         return {"file": base64.b64encode(packed).decode()}
+
+    def everything(self):
+        return self.about_a_step("particles?format=npy"), keep_records
+
+    def cutout(self):
+        centre, size = self.place(), self.size() / 2
+        box = listed(*(x - size for x in centre), *(x + size for x in centre))
+        region = self.random.choice([f"sphere={listed(*centre, size)}", f"box={box}", f"box={box}&types=2,3"])
+        return self.about_a_step(f"particles?{region}&format=npy"), keep_records
+
+    def id_list(self):
+        return self.about_a_step(f"particles?ids={self.ids(40)}&format=npy"), keep_records
+
+    def subsample(self):
+        return self.about_a_step("particles?sample=0.01&fields=ids&format=npy"), keep_hash
+
+    def tracks(self):
+        recent = self.recorder.recent_steps() or [0]
+        return f"/v1/tracks?ids={self.ids(3)}&steps={','.join(map(str, self.random.choices(recent, k=2)))}", keep_json
+
+    def sums(self):
+        return self.about_a_step(f"sums?sphere={listed(*self.place(), 2 * self.size())}"), keep_json
+
+    def profile(self):
+        return self.about_a_step(f"profile?centre={listed(*self.place())}&rmax={listed(self.size())}&bins=8"), keep_json
+
+    def histogram(self):
+        axes = f"x=r&xrange={listed(0, self.size())}&xbins=5&y=vz&yrange=-200,200&ybins=4"
+        return self.about_a_step(f"histogram?{axes}"), keep_json
+
+    def projection(self):
+        view = f"centre={listed(*self.place())}&width={listed(3 * self.size())}"
+        return self.about_a_step(f"projection?axis=z&{view}&pixels=6&format=json"), keep_json
+
+    def centres(self):
+        return self.about_a_step("centres"), keep_hash
+
+    def history(self):
+        return f"/v1/history?from={max(self.recorder.recent_steps(), default=0)}&points=8", keep_history
 
 
 def main():
