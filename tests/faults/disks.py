@@ -14,7 +14,8 @@ from faults.reference import PARTICLE
 BLOCK_BYTES = 4096
 FRAME = struct.Struct("<Q4sIQ")  # Checksum, magic, size of the head, size of the body.
 DESCRIPTION = struct.Struct("<II8xQQQ112xQQ")  # Slice, is a change, step, epoch, parent's epoch, size, checksum.
-BLOCK_PARTICLES = 256
+BLOCK_PARTICLES = 512
+STREAMS = 8
 LONG_GAP = 255
 POSITION_CENTRE = 0x1555555555555555
 
@@ -39,6 +40,8 @@ class Reader:
     def column(self, count):
         width, shift, base = self.number(1), self.number(1), self.number()
         bits = np.unpackbits(np.frombuffer(self.take((count * width + 7) // 8), np.uint8), bitorder="little")
+        if count == BLOCK_PARTICLES:
+            bits = bits.reshape(width, STREAMS, 64).swapaxes(0, 1).reshape(STREAMS, 64, width).swapaxes(0, 1).ravel()
         offsets = bits[:count * width].reshape(count, width) @ (np.uint64(1) << np.arange(width, dtype=np.uint64))
         return ((offsets << np.uint64(shift)) + np.uint64(base)).view(np.int64)
 

@@ -228,7 +228,7 @@ def main():
     parser.add_argument("urls", nargs="+", help="one for each server")
     parser.add_argument("--out", required=True)
     parser.add_argument("--seconds", type=float, default=600, help="SIGTERM ends it sooner")
-    parser.add_argument("--clients", type=int, default=8)
+    parser.add_argument("--clients", type=int, default=16)
     parser.add_argument("--rate", type=float, default=20, help="queries a second in all, at most")
     parser.add_argument("--bytes-per-s", type=float, default=36000, help="how fast the queries' record may grow")
     parser.add_argument("--extent", type=float, default=100, help="the rough radius of the system")
