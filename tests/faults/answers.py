@@ -65,8 +65,9 @@ def judge_records(exchange, query, particles):
 def judge_tracks(exchange, query, particles):
     answer, wanted = exchange["answer"], select(query, particles)
     row = answer["steps"].index(exchange["step"])
-    same = [answer["ids"], answer["coordinates"][row], answer["velocities"][row]] == [
-        wanted[field].tolist() for field in ("id", "position", "velocity")]
+    same = answer["ids"] == wanted["id"].tolist() and all(
+        np.array_equal(np.reshape(answer[name], (len(answer["steps"]), len(wanted), 3))[row], wanted[field])
+        for name, field in (("coordinates", "position"), ("velocities", "velocity")))
     return None if same else "the tracks do not pass through that step"
 
 
