@@ -42,6 +42,8 @@ class Conductor {
   // It is computing steps that had been committed before.
   bool replaying() const { return checked_ < parts_.witness.history().end() && replay_; }
   Step planned() const { return planned_; }
+  // Every server has computed the steps up to this one.
+  Step observed() const { return observed_; }
   const Planned& latest() const { return latest_; }
   Instant last_progress() const { return last_progress_; }
 

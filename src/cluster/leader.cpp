@@ -161,6 +161,8 @@ void Leader::take(ServerId from, const pb::Complaint& complaint) {
     if (office_->registrar) office_->registrar->voter_died(from, complaint.voter_died());
   } else if (complaint.has_off_grid()) {
     if (office_->conductor) office_->conductor->doom({complaint.step()}, complaint.off_grid());
+  } else if (complaint.has_overdue()) {
+    office_->stragglers.add(from, {complaint.step()}, context_.now());
   } else if (complaint.has_stuck()) {
     reopen(fmt::format("{} says that {}", name(from), complaint.stuck()));
   } else if (participant(complaint.silent())) {
@@ -220,6 +222,18 @@ void Leader::review_epoch() {
   if (office.clerk->idle() && (!conductor || conductor->quiet() || failed)) reopen("servers come or go");
 }
 
+void Leader::review_stragglers() {
+  const std::set<ServerId> slow =
+      office_->stragglers.take(context_.now(), office_->conductor->observed(), office_->roster.size());
+  const auto adaptive = static_cast<uint32_t>(BalanceMode::adaptive);
+  if (slow.empty() || !stepping() || charter().run().balance_mode() != adaptive) return;
+  context_.event("step taken from a straggler");
+  context_.workers.submit(
+      Queue::plan, [planner = planner_, slow] { planner->slowed(slow); }, [] {});
+  const auto first = participant(*slow.begin());
+  reopen(fmt::format("{} turned very slow", slow.size() == 1 && first ? first->server().name() : "some servers"));
+}
+
 void Leader::tick(bool was_paused) {
   suspicions_.tick();
   if (ending_ || !office_->clerk) return;
@@ -232,6 +246,7 @@ void Leader::tick(bool was_paused) {
   Conductor* conductor = office_->conductor.get();
   if (!conductor || ending_) return;
   conductor->proceed();
+  review_stragglers();
   if (!conductor->replaying()) lacking_since_.reset();
   if (was_paused) office_->opened = context_.now();
   const Instant progress = std::max(conductor->last_progress(), office_->opened);

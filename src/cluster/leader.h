@@ -10,6 +10,7 @@
 #include "cluster/campaign.h"
 #include "cluster/conductor.h"
 #include "cluster/outset.h"
+#include "cluster/stragglers.h"
 #include "cluster/suspicions.h"
 
 namespace driftwell {
@@ -45,6 +46,7 @@ class Leader {
     std::unique_ptr<Clerk> clerk;
     std::unique_ptr<Registrar> registrar;
     std::unique_ptr<Conductor> conductor;
+    Stragglers stragglers;
     Instant opened{};
     bool winding_down = false;  // A new epoch follows once the steps under way are settled.
     bool welcoming = false;
@@ -63,6 +65,7 @@ class Leader {
   void resign(Campaign::Outcome lost, bool dismissed);
   void settled();
   void review_epoch();
+  void review_stragglers();
   bool stepping() const;
 
   // leader_crew.cpp: servers coming and going.

@@ -14,7 +14,7 @@ void Meter::charge(const char* phase) {
 }
 
 void Meter::charge_work(const char* phase) {
-  busy_s_ += seconds(team_.context.now() - mark_);
+  busy_s_ += uncharged_s();
   charge(phase);
 }
 

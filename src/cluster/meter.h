@@ -13,6 +13,7 @@ class Meter {
   void charge(const char* phase);
   void charge_work(const char* phase);
   double busy_s() const { return busy_s_; }
+  double uncharged_s() const { return seconds(team_.context.now() - mark_); }
 
   // Ends a step's account, and starts the next.
   pb::Costs take(bool is_leader);

@@ -114,6 +114,11 @@ void Pipeline::proceed() {
   }
 }
 
+bool Pipeline::overdue(bool was_paused) {
+  if (was_paused) pacer_.forgive();
+  return computing_ && pacer_.overdue(meter_.busy_s() + meter_.uncharged_s(), cost_);
+}
+
 const char* Pipeline::awaited() const {
   if (stage_ == Stage::planning) return "wait_plan";
   if (stage_ == Stage::migrating) return "wait_migrants";
@@ -204,6 +209,7 @@ void Pipeline::advance_pass() {
     Inbox inbox;
     ForcePass::Output output;
     bool finished = false;
+    double cost = 0;
   };
   const auto turn = std::make_shared<Turn>();
   Inbox& inbox = inboxes_[pass_->step];
@@ -218,11 +224,13 @@ void Pipeline::advance_pass() {
         for (auto& letter : turn->inbox.letters) pass.receive_letter(letter.first, std::move(letter.second));
         turn->output = pass.advance();
         turn->finished = pass.finished();
+        turn->cost = pass.cost_so_far();
       },
       [this, turn] {
         pass_->answered_rounds += turn->inbox.downs.size();
         pass_->more = turn->output.more;
         pass_->finished = turn->finished;
+        if (pass_->step == step_) cost_ = turn->cost;
         if (turn->output.up) {
           pb::Up up = report(pb::Up::FORCE, pass_->step);
           up.set_round(++pass_->rounds);
@@ -278,6 +286,7 @@ void Pipeline::end_step(Produce produce) {
   up.set_workers(previous_layout_->owned.empty() ? 0 : 1);
   for (const SliceLoad& load : produce.loads) up.mutable_costs()->set_migrants(up.costs().migrants() + load.migrants);
 
+  pacer_.end_step(team_.context.now(), std::exchange(cost_, 0));
   step_ = step_ + 1;
   stage_ = Stage::planning;
 }

@@ -8,6 +8,7 @@
 
 #include "cluster/keeper.h"
 #include "cluster/meter.h"
+#include "cluster/stragglers.h"
 #include "cluster/workshop.h"
 
 namespace driftwell {
@@ -28,6 +29,9 @@ class Pipeline {
   // More is durable in this server's store.
   void stored();
   void settle(Step step) { settled_ = step; }
+
+  // Whether this server has turned so slow that the leader should know. Call it at every tick.
+  bool overdue(bool was_paused);
 
   Step step() const { return step_; }
 
@@ -63,6 +67,8 @@ class Pipeline {
   Keeper& keeper_;
   Handlers handlers_;
   Meter meter_;
+  Pacer pacer_;
+  double cost_ = 0;  // Of this step's forces, so far.
 
   Step step_;
   Stage stage_ = Stage::planning;

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kIdleFanOut = 16;
 // The first slices then differ by a few per cent, and a server's eight together by less.
 constexpr size_t kLandmarksPerServer = 2048;
+// A guess, which the balancer corrects when it next tries the server.
+constexpr double kStragglerSpeed = 0.1;
 
 std::vector<Key> sample_of(const Model& model, const Grid& grid, size_t servers) {
   const size_t size = std::min(model.blocks(), kLandmarksPerServer * servers);
@@ -72,6 +74,10 @@ Planned Planner::open(const pb::Run& run, const Crew& crew, const std::optional<
     }
   }
   return planned;
+}
+
+void Planner::slowed(const std::set<ServerId>& servers) {
+  for (const ServerId server : servers) balancer_->slowed(server, kStragglerSpeed);
 }
 
 Planned Planner::next(const Crew& crew, std::shared_ptr<const Plan> current,

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "balance/balancer.h"
@@ -41,6 +42,8 @@ class Planner {
   // Starts from `found`, or without it from the run's model.
   Planned open(const pb::Run& run, const Crew& crew, const std::optional<WholeVersion>& found, const Plan& previous);
   Planned next(const Crew& crew, std::shared_ptr<const Plan> current, const std::vector<Observation>& observations);
+  // These servers have turned very slow, so the next plan should do without them.
+  void slowed(const std::set<ServerId>& servers);
 
  private:
   uint64_t seed_;

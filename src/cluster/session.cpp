@@ -308,6 +308,14 @@ void Session::tick(bool was_paused) {
   team_.links.tick();
 
   Context& context = parts_.context;
+  if (pipeline_ && pipeline_->overdue(was_paused)) {
+    // Said only once: if it is lost, the balancer hears of it when the step ends.
+    pb::Notice notice;
+    notice.mutable_complaint()->set_epoch(epoch().value);
+    notice.mutable_complaint()->set_step(pipeline_->step().value);
+    notice.mutable_complaint()->set_overdue(true);
+    context.notify(leader_, notice);
+  }
   if (context.now() - complained_ < context.repeat_every()) return;
   complained_ = context.now();
   std::erase_if(complaints_, [&](const pb::Complaint& complaint) {

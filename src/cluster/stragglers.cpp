@@ -1,0 +1,50 @@
+#include "cluster/stragglers.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace driftwell {
+namespace {
+
+// Starting again costs about two steps, so it does not pay for a server that is less slow than this,
+constexpr double kOverdueSteps = 2.5;
+// nor when steps are so short that a roll call takes longer than many of them.
+constexpr double kLeastDelayS = 1;
+
+// Servers that turn slow together are overdue at about the same time, and one new epoch should do for them all.
+constexpr Duration kGathering = std::chrono::milliseconds(200);
+// If more than one in so many are slow, the rest could not do their work any sooner.
+constexpr size_t kRarity = 3;
+
+}  // namespace
+
+void Pacer::end_step(Instant now, double cost) {
+  const Instant began = std::exchange(ended_, now);
+  step_s_[steps_ % step_s_.size()] = steps_ == 0 ? 0 : seconds(now - began);
+  ++steps_;
+  cost_ = cost;
+  settled_ = false;
+}
+
+bool Pacer::overdue(double busy_s, double cost_so_far) {
+  // The first steps of an epoch are never given up, so the run advances whatever happens.
+  if (settled_ || steps_ <= step_s_.size() || cost_ <= 0) return false;
+  const double due_s = *std::max_element(step_s_.begin(), step_s_.end()) * std::max(1.0, cost_so_far / cost_);
+  settled_ = busy_s > std::max(kOverdueSteps * due_s, due_s + kLeastDelayS);
+  return settled_;
+}
+
+void Stragglers::add(ServerId server, Step step, Instant now) {
+  if (servers_.empty()) first_heard_ = now;
+  servers_.insert(server);
+  step_ = std::max(step_, step);
+}
+
+std::set<ServerId> Stragglers::take(Instant now, Step finished, size_t crew_size) {
+  if (now - first_heard_ < kGathering) return {};
+  const std::set<ServerId> servers = std::exchange(servers_, {});
+  const bool worthwhile = step_ > finished && servers.size() <= std::max<size_t>(crew_size / kRarity, 1);
+  return worthwhile ? servers : std::set<ServerId>{};
+}
+
+}  // namespace driftwell

@@ -1,0 +1,45 @@
+// Catches a server that turns very slow in the middle of a step. The balancer would hear of it only when the step
+// ends, with the next one planned already, so the pool would crawl through two. It is quicker to give the step up and
+// open a new epoch, in which the server's followers compute its slices.
+#pragma once
+
+#include <array>
+#include <set>
+
+#include "base/ids.h"
+#include "env/runtime.h"
+
+namespace driftwell {
+
+// Each server watches itself, since only it can tell its own slowness from waiting for others, or from dearer work.
+class Pacer {
+ public:
+  // A step has ended, whose forces cost this server `cost`.
+  void end_step(Instant now, double cost);
+  // The process stood still for a while, which says nothing about its speed from now on.
+  void forgive() { settled_ = true; }
+  // Whether the step has kept this server busy for far too long. True at most once a step.
+  bool overdue(double busy_s, double cost_so_far);
+
+ private:
+  std::array<double, 3> step_s_{};  // The last few, with their waits.
+  size_t steps_ = 0;
+  Instant ended_{};
+  double cost_ = 0;
+  bool settled_ = false;  // Nothing more is to be said about this step.
+};
+
+// The leader's list of those who say that they are overdue.
+class Stragglers {
+ public:
+  void add(ServerId server, Step step, Instant now);
+  // Those for whom the step should be given up now, if any. `finished` is the last step that all have computed.
+  std::set<ServerId> take(Instant now, Step finished, size_t crew_size);
+
+ private:
+  std::set<ServerId> servers_;
+  Step step_;
+  Instant first_heard_{};
+};
+
+}  // namespace driftwell

@@ -1,0 +1,51 @@
+#include "cluster/stragglers.h"
+
+#include <gtest/gtest.h>
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+Pacer after_steps(int steps, Duration each) {
+  Pacer pacer;
+  for (int step = 0; step < steps; ++step) pacer.end_step(Instant{} + step * each, 100);
+  return pacer;
+}
+
+TEST(Pacer, SpeaksOnceWhenAStepTakesFarTooLong) {
+  Pacer pacer = after_steps(5, 1s);
+  EXPECT_FALSE(pacer.overdue(2, 10));
+  EXPECT_TRUE(pacer.overdue(3, 10));
+  EXPECT_FALSE(pacer.overdue(4, 10));
+}
+
+TEST(Pacer, DearWorkIsNotSlowness) { EXPECT_FALSE(after_steps(5, 1s).overdue(10, 900)); }
+
+TEST(Pacer, IgnoresShortStepsAndTheFirstOfAnEpoch) {
+  EXPECT_FALSE(after_steps(5, 10ms).overdue(0.5, 10));
+  EXPECT_FALSE(after_steps(3, 1s).overdue(100, 10));
+}
+
+TEST(Pacer, APauseIsNotSlowness) {
+  Pacer pacer = after_steps(5, 1s);
+  pacer.forgive();
+  EXPECT_FALSE(pacer.overdue(10, 10));
+}
+
+TEST(Stragglers, AreGatheredAndActedOnOnlyIfThatHelps) {
+  const Instant start = Instant{} + 1h;
+  const auto two_late_in_step_7 = [&] {
+    Stragglers stragglers;
+    stragglers.add(1, Step{7}, start);
+    stragglers.add(2, Step{7}, start + 100ms);
+    return stragglers;
+  };
+  EXPECT_TRUE(two_late_in_step_7().take(start + 150ms, Step{6}, 10).empty());
+  EXPECT_EQ(two_late_in_step_7().take(start + 1s, Step{6}, 10), (std::set<ServerId>{1, 2}));
+  EXPECT_TRUE(two_late_in_step_7().take(start + 1s, Step{7}, 10).empty());
+  EXPECT_TRUE(two_late_in_step_7().take(start + 1s, Step{6}, 4).empty());
+}
+
+}  // namespace
+}  // namespace driftwell

@@ -1,0 +1,30 @@
+"""Work leaves a slow server and comes back, and neither that nor a dear region changes a digest."""
+
+from support.program import wait_until
+from throttle import Throttle
+
+IC = "plummer:n=4e5,seed=5"
+COUNT = 400_000
+
+
+def test_a_slow_server_is_relieved_and_then_put_back_to_work(start_pool, reference):
+    pool = start_pool("--ic", IC, "--servers", 4)
+    pool.wait_for_step(3)
+    leader = pool.status()["leader"]
+    slow = next(server for server in pool.servers if server.name != leader)
+
+    def share():
+        servers = (pool.status(pool.server(leader)) or {}).get("servers", [])
+        return next((entry["particles"] / COUNT for entry in servers if entry["name"] == slow.name), float("nan"))
+
+    with Throttle(slow.pid, 0.1):
+        wait_until(lambda: share() < 0.1, "the slow server to lose its work")
+    wait_until(lambda: share() > 0.1, "it to be given work again")
+    assert pool.stop() == 0
+    assert pool.digests == reference(IC, pool.step)
+
+
+def test_a_dear_region_changes_no_digest(start_pool, reference):
+    pool = start_pool("--ic", IC, "--servers", 4, "--steps", 12, "--dear-region", 30)
+    assert pool.wait() == 0
+    assert pool.digests == reference(IC, 12)
