@@ -14,6 +14,7 @@ constexpr double kRangeInSoftenings = 1e14;                  // The promise to o
 constexpr double kLeastUnitsInSize = 0x1p15;  // What that promise leaves to a system one softening length wide.
 constexpr double kLeastUnitsInBend = 0x1p8;
 constexpr double kLongestRunInSteps = 0x1p32;  // Over a century at a step a second.
+constexpr double kLongestUnstableRunInSteps = 0x1p14;
 constexpr double kPointMassBendInSoftenings = 0x1p10;
 constexpr double kPointMassSizeInPromises = 4;
 constexpr double kPointMassRangeInSizes = 0x1p32;
@@ -66,7 +67,9 @@ double farthest_travel(const InputExtent& extent, const Scales& scales, double g
   const double width = unstable ? scales.finest_softening : std::min(scales.finest_softening, scales.reach);
   const double radius = std::max(scales.size, width);
   const double pull = scales.pull(gm, radius);
-  return (extent.top_speed + std::sqrt(pull * radius) + pull * scales.step) * scales.step * kLongestRunInSteps;
+  const double steps = unstable ? kLongestUnstableRunInSteps : kLongestRunInSteps;
+  return (extent.top_speed * kLongestRunInSteps + (std::sqrt(pull * radius) + pull * scales.step) * steps) *
+         scales.step;
 }
 
 double choose_position_unit(const InputExtent& extent, const Scales& scales, double gm) {

@@ -9,7 +9,8 @@ from support import direct, workloads
 
 
 def assert_accurate(result, workload, samples=1000):
-    assert not direct.misses(direct.report(result.snapshot(), workload, samples))
+    if misses := direct.misses(direct.report(result.snapshot(), workload, samples)):
+        pytest.fail(f"errors at the percentiles {direct.PERCENTILES}: {misses}")
 
 
 @pytest.mark.parametrize("kernel", ["spline", "plummer"])

@@ -80,4 +80,5 @@ def report(snapshot, workload, samples):
 
 def misses(measured):
     """The lines of a report that are over their limits."""
-    return {name: found.tolist() for name, (found, limits) in measured.items() if not np.all(found <= limits)}
+    return {name: " ".join(map("{:.1e}".format, found)) for name, (found, limits) in measured.items()
+            if not np.all(found <= limits)}
