@@ -81,7 +81,7 @@ class EtcdConsensus::Seat {
     thread_.join();
   }
 
-  bool running() const { return process_.running(); }
+  bool running() { return process_.running(); }
 
   // `done` runs on this seat's thread.
   template <class Answer, class Request>

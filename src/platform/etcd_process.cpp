@@ -1,6 +1,7 @@
 #include "platform/etcd_process.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -90,7 +91,7 @@ fs::path find_etcd() {
                              (path ? path : "/usr/bin"));
   for (std::string folder; std::getline(folders, folder, ':');) {
     const fs::path program = fs::path(folder) / "etcd";
-    if (::access(program.c_str(), X_OK) == 0) return fs::absolute(program);
+    if (fs::is_regular_file(program, ignored) && ::access(program.c_str(), X_OK) == 0) return fs::absolute(program);
   }
   throw Error("etcd is neither beside this program nor on the PATH: install Debian's etcd-server");
 }
@@ -123,15 +124,25 @@ EtcdProcess::EtcdProcess(const EtcdConfig& config, const Council& council)
 }
 
 EtcdProcess::~EtcdProcess() {
-  ::kill(pid_, SIGKILL);
-  while (::waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
+  if (pid_ != 0) {
+    ::kill(pid_, SIGKILL);
+    while (::waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
+  }
   std::error_code ignored;
   fs::remove_all(folder_, ignored);
 }
 
-bool EtcdProcess::running() const {
-  siginfo_t state{};
-  return ::waitid(P_PID, pid_, &state, WEXITED | WNOHANG | WNOWAIT) == 0 && state.si_pid == 0;
+bool EtcdProcess::running() {
+  int status = 0;
+  if (pid_ == 0 || ::waitpid(pid_, &status, WNOHANG) == 0) return pid_ != 0;
+  pid_ = 0;
+  if (WIFSIGNALED(status)) {
+    spdlog::warn("this server's etcd was ended by signal {}", WTERMSIG(status));
+  } else {
+    spdlog::error("this server's etcd gave up with status {}; it says why on stderr, and `driftwell doctor` may too",
+                  WEXITSTATUS(status));
+  }
+  return false;
 }
 
 // Through the descriptor, since a socket's path can have only 108 bytes.

@@ -32,15 +32,15 @@ class EtcdProcess {
   EtcdProcess(const EtcdConfig& config, const Council& council);
   ~EtcdProcess();
 
-  // Any thread.
-  bool running() const;
+  // Logs its end, the first time that it is seen.
+  bool running();
   // For gRPC. A Unix socket, which only this server's user can reach.
   std::string client_target() const;
 
  private:
   std::filesystem::path folder_;
   Descriptor directory_;
-  pid_t pid_ = 0;
+  pid_t pid_ = 0;  // 0 once it has ended.
 };
 
 }  // namespace driftwell
