@@ -138,7 +138,7 @@ class Researcher:
     def __init__(self, recorder, number):
         self.recorder, self.options, self.name = recorder, recorder.options, f"researcher{number}"
         self.random = random.Random(f"{self.options.seed}/{number}")
-        self.file_radius = self.options.extent / 50
+        self.file_radius = self.options.extent * min(1, self.options.bytes_per_s / 1e6)
 
     def run(self):
         pause_s = 0
@@ -179,7 +179,7 @@ class Researcher:
     def keep_file(self, body):
         """Keeps the whole file, and steers the radius so that files take about a tenth of a second's allowance."""
         packed = zlib.compress(body)
-        self.file_radius *= 0.6 if len(packed) > self.options.bytes_per_s / 10 else 1.3
+        self.file_radius *= 0.6 if len(packed) > self.options.bytes_per_s / 10 else 1.4
         self.file_radius = min(self.file_radius, 100 * self.options.extent)
         return {"file": base64.b64encode(packed).decode()}
 

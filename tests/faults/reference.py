@@ -61,13 +61,13 @@ def replay(ic, flags, last_step, tasks):
     generators, which are given its particles and physics. One chain of `evolve` gives the lines, and side chains from
     its snapshots visit the steps."""
     cores = len(os.sched_getaffinity(0))
-    stride = last_step // (4 * cores) + 1
+    stride = last_step // cores + 1
     with tempfile.TemporaryDirectory() as name, concurrent.futures.ProcessPoolExecutor(cores) as executor:
         folder, futures = Path(name), []
-        lines = _evolve(ic, 0, folder / "0.hdf5", flags, cores)
+        lines = _evolve(ic, 0, folder / "0.hdf5", flags, min(cores, 4))
         for first in range(0, last_step + 1, stride):
             start = folder / f"{first}.hdf5"
-            stretch = _evolve(start, stride, folder / f"{first + stride}.hdf5", flags, min(cores, 8))
+            stretch = _evolve(start, stride, folder / f"{first + stride}.hdf5", flags, min(cores, 4))
             assert stretch[0]["digest"] == lines[-1]["digest"], "a snapshot did not continue with the same bits"
             lines += stretch[1:]
             visits = [(step, tasks[step]) for step in range(first, first + stride) if step in tasks]
