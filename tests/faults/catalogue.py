@@ -270,10 +270,12 @@ def damage_live_disk(stage):
 
 
 def expect_reason(stage, victim, keep_up=lambda: None):
+    """Both the victim and the pool say what is wrong."""
     def gave_up():
         keep_up()
-        entry = next(server for server in stage.status()["servers"] if server["name"] == victim.name)
-        return entry["state"] != "working" and entry.get("why")
+        status = stage.status(stage.others([victim])[0])
+        entry = next(server for server in status["servers"] if server["name"] == victim.name)
+        return entry["state"] != "working" and "disk" in stage.status(victim)["waiting"] and entry["why"]
 
     stage.note("victims", names=[victim])
     stage.note("reason", why=stage.expect(gave_up, f"{victim} to give up its work and say why"))

@@ -67,8 +67,8 @@ class Stage:
 
     # Whom to aim at.
 
-    def status(self):
-        return wait_until(self.pool.status, "any server's status", STALL_S)
+    def status(self, machine=None):
+        return self.expect(lambda: self.pool.status(machine and machine.server), f"a status from {machine or 'anyone'}")
 
     def leader(self):
         name = wait_until(lambda: self.status().get("leader"), "a leader", STALL_S)
