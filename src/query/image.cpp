@@ -16,7 +16,7 @@ constexpr size_t kColours = 256;
 constexpr double kWidestRange = 1e6;
 constexpr double kBelowFaintest = 0.4;  // So that a lone particle is not quite black.
 
-// Night blue through violet and ember to white, at evenly rising lightness.
+// Night blue through violet and ember to white.
 std::array<uint8_t, 3 * kColours> make_palette() {
   constexpr std::array<std::array<double, 3>, 9> kStops{{{2, 3, 10},
                                                          {14, 20, 62},
@@ -29,7 +29,9 @@ std::array<uint8_t, 3 * kColours> make_palette() {
                                                          {255, 253, 240}}};
   std::array<uint8_t, 3 * kColours> palette{};
   for (size_t colour = 0; colour < kColours; ++colour) {
-    const double place = static_cast<double>(colour * (kStops.size() - 1)) / (kColours - 1);
+    // Bent toward the dark end, or the halo, which fills most of a picture, would outshine the galaxies.
+    const double share = static_cast<double>(colour) / (kColours - 1);
+    const double place = share * std::sqrt(share) * (kStops.size() - 1);
     const size_t stop = std::min(static_cast<size_t>(place), kStops.size() - 2);
     for (size_t channel = 0; channel < 3; ++channel) {
       const double value =

@@ -54,6 +54,13 @@ bool is_within(const GridBox& box, const Particles& particles, size_t index) {
   return inside;
 }
 
+// Clears the flags of the values outside the bounds, and returns whether any flag is left.
+uint8_t mark(const int64_t* values, size_t size, int64_t low, int64_t high, uint8_t* __restrict flags) {
+  uint8_t any = 0;
+  for (size_t i = 0; i < size; ++i) any |= flags[i] &= (values[i] >= low) & (values[i] <= high);
+  return any;
+}
+
 // Without a branch, since the outcome is as good as random.
 template <class Test>
 std::span<uint32_t> keep_if(std::span<uint32_t> indices, const Test& test) {
@@ -105,11 +112,9 @@ size_t Selector::coarse_scan(const Particles& particles, size_t begin, size_t en
   std::array<uint8_t, kSelectionBlock> inside;
   inside.fill(1);
   for (int axis = 0; axis < 3; ++axis) {
-    const int64_t* column = particles.position[axis].data() + begin;
-    const uint8_t any = vectorized([&inside, column, size, low = bounds_->low[axis], high = bounds_->high[axis]] {
-      uint8_t found = 0;
-      for (size_t i = 0; i < size; ++i) found |= inside[i] &= (column[i] >= low) & (column[i] <= high);
-      return found;
+    const uint8_t any = vectorized([&] {
+      return mark(particles.position[axis].data() + begin, size, bounds_->low[axis], bounds_->high[axis],
+                  inside.data());
     });
     if (any == 0) return 0;
   }
