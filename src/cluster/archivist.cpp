@@ -37,10 +37,9 @@ Archivist::Archivist(Context& context, const Witness& witness, Polls& polls)
 void Archivist::restart() {
   const History& history = witness_.history();
   run_ = witness_.charter()->run().id();
-  seen_end_ = history.end();
+  seen_end_ = {};
   floor_ = witness_.floor().value_or(history.empty() ? Step{} : Step{history.newest().step()});
   shown_.clear();
-  if (!history.empty()) shown_.emplace_back(context_.now(), Step{history.newest().step()});
   pinned_until_.clear();
   std::chrono::duration<double> age{};
   for (const pb::Commit* commit : history.since({witness_.charter()->anchor() + 1})) age += 1s * commit->interval_s();
@@ -103,8 +102,8 @@ void Archivist::settled() {
   if (!clerk_ || clerk_->charter().run().id() != run_ || history.end() <= seen_end_) return;
   const uint64_t every = clerk_->charter().run().keep_every();
   const Step from = std::max(floor_, overlap_before(seen_end_));
-  for (Step step = from; every > 0 && step < history.end(); step = step + 1) {
-    if (step.value % every == 0) keep(step);
+  for (const pb::Commit* commit : history.since(from)) {
+    if (every > 0 && commit->step() % every == 0) keep({commit->step()});
   }
   seen_end_ = history.end();
   shown_.emplace_back(context_.now(), seen_end_ - 1);

@@ -148,8 +148,7 @@ bool Campaign::learn(pb::Answers& answers) {
 bool Campaign::has_quorum(const Roster& present) const {
   const pb::Charter& charter = *witness_.charter();
   return present.contains(context_.self) && is_majority(charter, ids_of(present)) &&
-         (brief_.trust_disks ||
-          (edition(charter) >= context_.config.seen_charter && knows_everything(charter, present)));
+         (brief_.trust_disks || knows_everything(charter, present));
 }
 
 bool Campaign::has_newest_step(const Roster& present) const {

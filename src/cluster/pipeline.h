@@ -34,6 +34,8 @@ class Pipeline {
   bool overdue(bool was_paused);
 
   Step step() const { return step_; }
+  // The first step whose plan is still needed here.
+  Step unreported() const { return unstored_.empty() ? step_ : unstored_.begin()->first; }
 
  private:
   enum class Stage {

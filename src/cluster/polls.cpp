@@ -1,6 +1,7 @@
 #include "cluster/polls.h"
 
 #include "cluster/witness.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -18,6 +19,13 @@ void merge(pb::Answers& into, pb::Answers from) {
   };
   if (end(from) > end(into)) into.mutable_commits()->Swap(from.mutable_commits());
   if (from.has_floor()) into.set_floor(std::max(into.floor(), from.floor()));
+}
+
+// Here a bad answer can still be ignored. Whoever weighs the merged answers need not expect one.
+void check_slices(const pb::Answers& answers) {
+  for (const pb::Standing& server : answers.servers()) {
+    for (const pb::SliceInfo& slice : server.slices()) from_wire(slice);
+  }
 }
 
 using Children = std::map<ServerId, std::vector<ServerId>>;
@@ -152,6 +160,7 @@ void Polls::receive(ServerId from, pb::Answers answers) {
   if (branch == asking->second.branches.end()) return;
 
   if (answers.state() == pb::Answers::COMPLETE) {
+    check_slices(answers);
     asking->second.branches.erase(branch);
     merge(asking->second.answers, std::move(answers));
     conclude(id);

@@ -41,6 +41,9 @@ bool is_majority(const pb::Charter& charter, const std::set<ServerId>& servers) 
 }
 
 bool knows_everything(const pb::Charter& charter, const Roster& present) {
+  for (const auto& [id, standing] : present) {
+    if (edition(charter) < Edition(standing.seen_charter_epoch(), standing.seen_charter_revision())) return false;
+  }
   return before_and_after(charter, [&](const std::vector<ServerId>& members) {
     size_t answered = 0;
     size_t informed = 0;

@@ -17,7 +17,8 @@ pb::Enrolment* find_member(pb::Charter& charter, ServerId server);
 bool is_majority(const pb::Charter& charter, const std::set<ServerId>& servers);
 
 // Whether these servers must know of everything that a majority ever stored, even if all the disks of one lab have
-// been replaced by old copies. A server that has caught up is above that suspicion.
+// been replaced by old copies. A server that has caught up is above that suspicion. They do not if one of them has seen
+// a later charter.
 bool knows_everything(const pb::Charter& charter, const Roster& present);
 
 template <class Value>

@@ -194,7 +194,8 @@ void Session::report(pb::Up up) {
 void Session::take_decree(pb::Decree decree) {
   const Step step{decree.step()};
   const SharedLayout layout = team_.layout(step);
-  if (!layout || (decree.has_charter() && Epoch{decree.charter().epoch()} != epoch())) {
+  if (!layout || (pipeline_ && pipeline_->unreported() < step) ||
+      (decree.has_charter() && Epoch{decree.charter().epoch()} != epoch())) {
     throw DataError("a decree came out of turn");
   }
   settle(decree.number() - 1, false);
@@ -256,6 +257,7 @@ void Session::fail(const std::exception_ptr& failure) {
     complaint.set_step(pipeline_->step().value);
   } catch (const Error& error) {
     spdlog::warn("This epoch cannot go on: {}", error.what());
+    parts_.context.event("epoch stuck");
     complaint.set_stuck(error.what());
   }
   complain(std::move(complaint));

@@ -10,7 +10,7 @@
 namespace driftwell::sim {
 namespace {
 
-constexpr rlim_t kCpuSecondsForASeed = 120;
+constexpr rlim_t kCpuSecondsForASeed = 60;
 constexpr size_t kMostReportBytes = 1 << 20;
 
 Bytes encode(const Outcome& outcome) {

@@ -13,12 +13,18 @@ void Councils::Seat::sit(const std::vector<Council>& councils) {
     const auto [entry, is_new] = councils_.registers_.try_emplace(council.id, Register{.council = council});
     Register& shared = entry->second;
     if (is_new) shared.opens = councils_.timeline_.now() + councils_.timeline_.chance.between(50ms, 600ms);
-    require(shared.council == council, "two servers disagree about council {:x}", council.id);
-    require(shared.seats.emplace(self_, this).second, "a restarted voter came back to council {:x}", council.id);
-    for (const uint64_t other : sitting_) {
-      require(councils_.registers_.at(other).council.slot != council.slot, "a server has two voters on one port");
-    }
+    if (councils_.strict) check_seat(council);
+    shared.seats[self_] = this;
     sitting_.insert(council.id);
+  }
+}
+
+void Councils::Seat::check_seat(const Council& council) const {
+  const Register& shared = councils_.registers_.at(council.id);
+  require(shared.council == council, "two servers disagree about council {:x}", council.id);
+  require(!shared.seats.contains(self_), "a restarted voter came back to council {:x}", council.id);
+  for (const uint64_t other : sitting_) {
+    require(councils_.registers_.at(other).council.slot != council.slot, "a server has two voters on one port");
   }
 }
 

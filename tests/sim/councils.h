@@ -27,6 +27,7 @@ class Councils {
    private:
     friend Councils;
 
+    void check_seat(const Council& council) const;
     void leave(uint64_t council);
 
     Councils& councils_;
@@ -37,6 +38,8 @@ class Councils {
   };
 
   Councils(Timeline& timeline, Fabric& fabric) : timeline_(timeline), fabric_(fabric) {}
+
+  bool strict = true;  // Whether a server that takes a seat it should not is a violation.
 
  private:
   struct Register {

@@ -52,7 +52,7 @@ void Faults::heal() {
     host->set_disk_health(MemoryDisk::Health::good);
     for (size_t queue = 0; queue < kQueues; ++queue) host->slow_down(static_cast<Queue>(queue), 1);
     host->resume();
-    host->start();
+    due_for_restart_.contains(host->id) ? host->restart() : host->start();
   }
 }
 
@@ -242,10 +242,8 @@ bool Faults::corrupt_disk() {
     world_.timeline.trace("{}: {} is damaged", host.name(), file.value_or("nothing"));
   }
   // Only a restart reads the journal again.
-  world_.timeline.after(spell(), [&host] {
-    host.crash();
-    if (host.wanted) host.start();
-  });
+  due_for_restart_.insert(host.id);
+  later(spell(), [this, &host] { due_for_restart_.erase(host.id) > 0 ? host.restart() : void(); });
   return true;
 }
 

@@ -58,6 +58,7 @@ class Faults {
   Referee& referee_;
   std::vector<Kind> kinds_;
   std::map<ServerId, std::vector<MemoryDisk>> backups_;
+  HostSet due_for_restart_;
   bool healed_ = false;
 };
 

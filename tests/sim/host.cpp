@@ -34,7 +34,10 @@ NodeConfig Host::config() {
     world_.on_view(*this, *view);
   };
   config.seen_charter = seen_charter_;
-  config.on_event = [this, &timeline](const char* event) { timeline.count(name(), event); };
+  config.on_event = [this, &timeline](const char* event) {
+    timeline.count(name(), event);
+    world_.on_event(*this, event);
+  };
   config.on_dismissed = [this, &timeline, start = starts_](bool refused, const std::string& why) {
     timeline.count(name(), refused ? "(sim) exits, refused" : "(sim) exits, dismissed");
     timeline.trace("{}: because {}", name(), why);
@@ -73,6 +76,11 @@ void Host::crash() {
   process_.reset();
   world_.fabric.set_refusing(id, true);
   if (fuse_lit_) set_disk_health(MemoryDisk::Health::good);
+}
+
+void Host::restart() {
+  crash();
+  if (wanted) start();
 }
 
 void Host::cut_power() {

@@ -27,6 +27,7 @@ struct World {
 
   std::function<void(Host&)> on_start;
   std::function<void(Host&)> on_exit;  // A while after the pool dismissed it.
+  std::function<void(Host&, std::string_view event)> on_event;
   std::function<void(Host&, const PoolView&)> on_view;
 };
 
@@ -43,6 +44,7 @@ class Host {
   // Each of these does nothing if it makes no sense just now.
   void start();
   void crash();
+  void restart();
   void cut_power();
   // Cuts the power in the middle of some job, once the disk has done this many more operations.
   void cut_power_after(uint64_t operations);

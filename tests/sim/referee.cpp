@@ -38,6 +38,12 @@ Referee::Referee(World& world, const Options& options)
     seen_[host.id] = {.owed = shown()};
     if (damaged_.contains(host.id)) damaged_.at(host.id).restarted = true;
   };
+  // A new epoch mends almost anything, and would hide a bug whose only symptom is an error.
+  world_.on_event = [this](Host& host, std::string_view event) {
+    const bool ever_damaged = intact_from_ > 0;
+    require(ever_damaged || (event != "epoch stuck" && event != "bad packet"),
+            "{} reports '{}' with no damage to blame", host.name(), event);
+  };
   world_.on_view = [this](Host& host, const PoolView& view) { observe(host, view); };
 }
 

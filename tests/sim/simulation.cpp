@@ -91,10 +91,13 @@ class Simulation {
 
   void garble() {
     world_.on_view = [](Host&, const PoolView&) {};
+    world_.on_event = [](Host&, std::string_view) {};
+    world_.councils.strict = false;
     garble_packets(world_);
-    for (int round = 0; round < 8; ++round) {
+    for (int round = 0; round < 10; ++round) {
       timeline().run(1500ms);
       operator_.meddle();
+      if (round % 3 == 2) world_.hosts[timeline().chance.below(world_.scenario.members)].restart();
     }
   }
 

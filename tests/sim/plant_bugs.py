@@ -1,0 +1,109 @@
+#!/usr/bin/python3
+"""Shows that the simulator can fail: plants one bug at a time in a scratch copy of the tree, and runs it.
+
+Usage: plant_bugs.py [--seeds N] [--jobs J] [NAME...]
+Prints a Markdown table, and exits with status 1 if a bug went unnoticed.
+"""
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+SCRATCH = ROOT / "build" / "planted"
+
+# Each edit is a file under src/, a text that occurs in it, and what replaces the first occurrence.
+BUGS = {
+    "slices-not-synced": [("store/slice_file.cpp", "file_->sync();", "")],
+    "journal-not-synced": [("store/journal.cpp", "\n  file->sync();", "")],
+    "commit-on-one-copy": [
+        ("cluster/pipeline.cpp", "is_durable = [&](SliceId slice) {",
+         "is_durable = [&](SliceId slice) { if (team_.layout(step)->find(slice)->owner != team_.context.self) return true;"),
+    ],
+    "copies-on-one-machine": [
+        ("balance/draft.cpp", "workers[holder].machine == workers[worker].machine", "holder == worker"),
+    ],
+    "no-epoch-fence": [
+        ("cluster/member.cpp", "Epoch{frame.epoch()} == session_->epoch()", "Epoch{frame.epoch()} <= session_->epoch()"),
+    ],
+    "no-majority-rule": [
+        ("cluster/quorum.cpp", "return 2 * present > members.size();", "return present > 0;"),
+        ("cluster/quorum.cpp", "return answered == members.size() ||", "return answered > 0 ||"),
+    ],
+    "no-catch-up-rule": [("cluster/quorum.cpp", "if (!standing.caught_up())", "if (false)")],
+    "repeated-migration-batch": [
+        ("cluster/pipeline.cpp", "void Pipeline::arrive() {",
+         "void Pipeline::arrive() { if (auto& all = inboxes_[step_].batches; step_.value % 9 == 8 && !all.empty())"
+         " all.push_back(pb::Migrants(all[0]));"),
+    ],
+    "uncommitted-step-shown": [
+        ("cluster/member.cpp", "void Member::accepted() {",
+         "void Member::accepted() { if (draft_view_.caught_up) { draft_view_.history = witness_.history(); publish(); }"),
+    ],
+    "pins-ignored": [("cluster/view.cpp", "steps.insert({pin.first});", "(void)pin;")],
+    "kick-depends-on-the-split": [
+        ("dynamics/leapfrog.cpp", "  Undo& undo = *unfinished_;",
+         "  Undo& undo = *unfinished_; if (undo.holes.size() == 3 && undo.stayed < particles_.size())"
+         " particles_.velocity[0].back() ^= 1;"),
+    ],
+}
+
+
+def copy_tree():
+    SCRATCH.mkdir(parents=True, exist_ok=True)
+    for entry in ROOT.iterdir():
+        if entry.name in ("build", "dist", ".git"):
+            continue
+        if entry.is_dir():
+            shutil.rmtree(SCRATCH / entry.name, ignore_errors=True)
+            shutil.copytree(entry, SCRATCH / entry.name, copy_function=shutil.copy)
+        else:
+            shutil.copy(entry, SCRATCH)
+    subprocess.run(["cmake", "--preset", "release"], cwd=SCRATCH, check=True, stdout=subprocess.DEVNULL)
+
+
+def failures_with(edits, seeds, jobs):
+    """The simulator's complaints, by seed."""
+    try:
+        for name, old, new in edits:
+            path = SCRATCH / "src" / name
+            if old not in path.read_text():
+                sys.exit(f"src/{name} no longer holds {old!r}: the bug must be planted anew")
+            path.write_text(path.read_text().replace(old, new, 1))
+        build = subprocess.run(["ninja", "-C", SCRATCH / "build", f"-j{jobs}", "driftwell_sim"], capture_output=True, text=True)
+        if build.returncode != 0:
+            sys.exit(build.stdout)
+        command = [SCRATCH / "build/bin/driftwell_sim", "--seeds", f"1..{seeds}", "--jobs", str(jobs), "--most-failures", "20"]
+        output = subprocess.run(command, capture_output=True, text=True).stdout
+    finally:
+        for name, _, _ in edits:
+            shutil.copy(ROOT / "src" / name, SCRATCH / "src" / name)
+    failures = {int(seed): why for seed, why in re.findall(r"^seed (\d+) FAILED: (?:at \S+ s, )?(.*)", output, re.M)}
+    return failures, int(re.search(r"^(\d+) seeds", output, re.M)[1])
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", default=list(BUGS))
+    parser.add_argument("--seeds", type=int, default=2000)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+
+    copy_tree()
+    print("| Bug | First seed to fail | Seeds that fail | Usual complaint |\n|---|---|---|---|")
+    missed = False
+    for name in arguments.names:
+        failures, tried = failures_with(BUGS[name], arguments.seeds, arguments.jobs)
+        missed |= not failures
+        kinds = Counter(re.sub(r"\d+", "#", why.split(":")[0]) for why in failures.values())
+        usual = kinds.most_common(1)[0][0] if failures else "NOT CAUGHT"
+        print(f"| `{name}` | {min(failures, default='none')} | {len(failures)} of {tried} | {usual} |", flush=True)
+    return int(missed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
