@@ -168,7 +168,13 @@ void Leader::take(ServerId from, const pb::Complaint& complaint) {
   } else if (participant(complaint.silent())) {
     // One of the two must go if the link between them stays broken, and it cannot be the leader.
     const ServerId suspect = complaint.silent() == context_.self ? from : complaint.silent();
-    suspicions_.suspect(suspect, participant(suspect)->incarnation());
+    const auto is_under = [&](ServerId child, ServerId parent) {
+      const auto& parents = parts_.session->plan()->parents;
+      return parents.contains(child) && parents.at(child) == parent;
+    };
+    const bool distant =
+        parts_.session->plan() && !is_under(from, complaint.silent()) && !is_under(complaint.silent(), from);
+    suspicions_.suspect(suspect, participant(suspect)->incarnation(), distant);
     reopen(fmt::format("{} hears nothing from {}", name(from), name(complaint.silent())), suspect);
   }
 }

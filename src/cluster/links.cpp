@@ -9,7 +9,8 @@ namespace {
 
 // A dead server is found by its neighbours in the relay tree. Between others only a broken route is left to find, and
 // first contact can be slow, so both get more time.
-constexpr int kStrangerPatience = 3;
+constexpr int kDistantPatience = 2;
+constexpr int kStrangerPatience = 4;
 constexpr uint64_t kMostEarlyMessages = 4096;
 
 }  // namespace
@@ -132,8 +133,8 @@ void Links::tick() {
   std::vector<ServerId> silent;
   for (auto& [server, peer] : peers_) {
     if (!peer.awaited()) continue;
-    const bool familiar = peer.watched && peer.incarnation != 0;
-    if (now - peer.silent_since > context_.patience * (familiar ? 1 : kStrangerPatience)) silent.push_back(server);
+    const int patience = peer.incarnation == 0 ? kStrangerPatience : peer.watched ? 1 : kDistantPatience;
+    if (now - peer.silent_since > context_.patience * patience) silent.push_back(server);
     if (now - peer.pinged >= context_.repeat_every()) ping(server, peer);
   }
   for (const ServerId server : silent) handlers_.silent(server);

@@ -8,14 +8,16 @@ namespace {
 // All in units of Timing::suspicion.
 constexpr int kLongestBench = 32;
 constexpr int kStrikesLast = 128;
-constexpr int kPatienceHalfLife = 64;
+constexpr int kPatienceHalfLife = 16;
+constexpr int kGrowthRest = 8;
 
 }  // namespace
 
-void Suspicions::suspect(ServerId server, uint64_t incarnation) {
+void Suspicions::suspect(ServerId server, uint64_t incarnation, bool long_silence) {
   Record& record = records_[server];
   if (record.incarnation != incarnation) record = {incarnation};
   record.open = true;
+  record.long_silence = long_silence;
   record.suspected = context_.now();
 }
 
@@ -29,8 +31,13 @@ void Suspicions::sighted(ServerId server, uint64_t incarnation) {
   const Duration unit = context_.config.timing.suspicion;
   if (context_.now() - record.suspected > 2 * context_.patience) return;  // It really was away.
   context_.event("suspicion proved wrong");
-  context_.patience = std::min(context_.patience * 5 / 4, kMostPatience * unit);
-  if (++record.strikes < 2) return;
+  // Many servers that seem silent mean overload, which patience cures. The same one again means a bad link.
+  if (record.strikes == 0 || context_.now() >= next_growth_) {
+    context_.patience = std::min(context_.patience * 4 / 3, kMostPatience * unit);
+    next_growth_ = context_.now() + kGrowthRest * unit;
+  }
+  record.strikes += record.long_silence ? 2 : 1;
+  if (record.strikes < 2) return;
   context_.event("server benched");
   record.benched_until = context_.now() + std::min(1 << std::min(record.strikes, 8), kLongestBench) * unit;
 }

@@ -12,7 +12,8 @@ class Suspicions {
  public:
   explicit Suspicions(Context& context) : context_(context), decayed_(context.now()) {}
 
-  void suspect(ServerId server, uint64_t incarnation);
+  // `long_silence`: so long that if the server turns out to be alive, a link must be broken.
+  void suspect(ServerId server, uint64_t incarnation, bool long_silence);
   // The server has been heard from.
   void sighted(ServerId server, uint64_t incarnation);
   bool benched(ServerId server) const;
@@ -22,6 +23,7 @@ class Suspicions {
   struct Record {
     uint64_t incarnation = 0;
     bool open = false;
+    bool long_silence = false;
     int strikes = 0;
     Instant suspected{};
     Instant benched_until{};
@@ -29,6 +31,7 @@ class Suspicions {
   Context& context_;
   std::map<ServerId, Record> records_;
   Instant decayed_;
+  Instant next_growth_{};
 };
 
 }  // namespace driftwell
