@@ -35,6 +35,13 @@ The first version took 281 ns a particle for the merger. We expected the generat
 the conversions to the grid and the tables, each waiting on the one before. Inlining the conversions and taking 32
 particles through each stage in turn gave 150. We aimed for 100 and stopped: two million particles now take 0.3 s, once.
 
+## How near equilibrium
+
+Speeds are Gaussian, from the Jeans equations, with the disc's mass taken as spherical. For a galaxy left alone for
+0.1 Gyr (200,000 particles, softening 0.1) the half-mass radius of the halo changes by 0.1%, that of the disc by -5% and
+that of the bulge by +8%, after a swing to +17%. With a tenth of the particles the bulge ends at +19%. We blamed the
+disc's hot centre and capped its radial dispersion; that changed those figures by under 1%, so it is gone again.
+
 ## Defaults
 
 Softening and step both scale with the spacing of the particles. A step that suits the accelerations grows only as the

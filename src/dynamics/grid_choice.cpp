@@ -28,7 +28,8 @@ constexpr double kUnitsInWeakestKick = 0x1p14;  // Rounding then adds 2e-5 to a 
 constexpr uint64_t kFewParticles = 100'000;     // Below this, bytes cost nothing and single orbits matter,
 constexpr double kRefinementForFew = 0x1p16;    // so the unit is this much finer.
 constexpr double kHeadroomOverEscapeSpeed = 0x1p4;
-constexpr double kHeadroomOverTypicalKick = 0x1p16;
+constexpr double kLeastHeadroomOverKick = 0x1p12;
+constexpr double kMostHeadroomOverKick = 0x1p40;
 
 double power_of_two_above(double value) {
   int exponent = 0;
@@ -99,9 +100,12 @@ double choose_velocity_unit(const InputExtent& extent, const Scales& scales, dou
   // A cold start has no speeds to go by: it can fall as deep as all the mass within one softening length.
   const double gm = G * extent.total_mass;
   const double escape_speed = std::sqrt(2 * gm / std::max(scales.finest_softening, position_unit));
-  const double typical_kick = scales.pull(gm, std::max(scales.size, scales.finest_softening)) * scales.step;
-  const double range =
-      extent.top_speed * 2 + escape_speed * kHeadroomOverEscapeSpeed + typical_kick * kHeadroomOverTypicalKick;
+  // A step too long for a close passage flings a particle faster still. Allow for that while ordinary kicks can bear
+  // it.
+  const double ordinary_kick = scales.pull(gm, std::max(scales.size, scales.finest_softening)) * scales.step;
+  const double hardest_kick = std::clamp(scales.pull(gm, scales.finest_softening) * scales.step,
+                                         ordinary_kick * kLeastHeadroomOverKick, ordinary_kick * kMostHeadroomOverKick);
+  const double range = 2 * (extent.top_speed + hardest_kick) + escape_speed * kHeadroomOverEscapeSpeed;
   return power_of_two_above(range > 0 ? std::max(wanted, range / kVelocityRoom) : position_unit / scales.step);
 }
 

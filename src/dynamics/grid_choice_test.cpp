@@ -53,6 +53,12 @@ TEST(GridChoice, LetsAColdSystemFallToTheBottomOfItsPotential) {
   EXPECT_LT(*velocity_on_grid(grid, 1000), int64_t{1} << 36);
 }
 
+TEST(GridChoice, AllowsForTheKickOfACloseCallWithAStar) {
+  const Physics physics{.softening = {0, 1e8}, .dt = 1e4, .G = 6.67e-8};
+  const InputExtent dust{1'000'000, {-7e13, -7e13, -1e12}, {7e13, 7e13, 1e12}, 1.5e13, 0, 2e33, 1e20};
+  EXPECT_TRUE(velocity_on_grid(choose_grid(dust, physics), physics.G * dust.total_mass / 1e16 * physics.dt));
+}
+
 TEST(GridChoice, RefusesWhatNoGridCanResolve) {
   InputExtent extent = galaxy();
   extent.high[2] = 1e25;

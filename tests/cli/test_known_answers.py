@@ -57,9 +57,9 @@ def test_a_cold_sphere_collapses_in_its_free_fall_time(evolve):
 def test_a_built_in_galaxy_is_near_equilibrium(evolve):
     model, flags = "merger:n=30000,separation=2000,speed=0", ("--softening", 0.1, "--dt", 0.0005)
     start, end = evolve(model, 0, *flags).snapshot(), evolve(model, 200, *flags).snapshot()
-    for type in 1, 2, 3:
+    for type, tolerance in (1, 0.03), (2, 0.1), (3, 0.25):  # Softening and heavy halo particles swell the bulge.
         rows = (start.type == type) & (start.position[:, 0] < 0)
-        assert np.median(radii(end[rows])) == pytest.approx(np.median(radii(start[rows])), rel=0.12)
+        assert np.median(radii(end[rows])) == pytest.approx(np.median(radii(start[rows])), rel=tolerance)
 
 
 def test_the_diagnostics_match_direct_summation(evolve):
