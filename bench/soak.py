@@ -81,9 +81,10 @@ def main():
     parser.add_argument("--particles", type=int, default=2000)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
-    campaign.enter_namespaces()
+    out = campaign.prepare(options.out)
+    ic = f"merger:n={options.particles},seed={options.seed}"
 
-    with campaign.staged_run(options.out, options.particles, options.seed, queries_per_s=3) as stage:
+    with campaign.staged_run(out, ic, options.seed, queries_per_s=3) as stage:
         stopping = threading.Event()
         sampler = threading.Thread(target=sample, args=(stage, stopping), daemon=True)
         sampler.start()
@@ -92,7 +93,7 @@ def main():
             stage.pool.wait_for_step(min(stage.pool.step + STEPS_BETWEEN_FAULTS, options.steps))
         stopping.set()
         sampler.join()
-    plot(options.out)
+    plot(out)
 
 
 if __name__ == "__main__":

@@ -18,6 +18,7 @@ from faults.machines import shell
 from faults.record import unix_time
 from faults.stage import Stage
 from support.pool import Pool
+from support.program import driftwell
 
 # The pool gets a loopback, mounts and processes of its own. However the campaign ends, they end with it.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -25,10 +26,13 @@ DAY_S = 86400
 FAULTS = {fault.__name__: fault for group in GROUPS.values() for fault in group}
 
 
-def enter_namespaces():
+def prepare(out):
+    """Moves this program into its namespaces, and makes the folder for the record."""
     if os.getpid() != 1:
         os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv])
     shell("ip", "link", "set", "lo", "up")
+    out.mkdir(parents=True)
+    return out.resolve()
 
 
 def inflict(stage, fault):
@@ -46,11 +50,9 @@ def save_commits(pool, out):
 
 
 @contextlib.contextmanager
-def staged_run(out, particles, seed, *flags, queries_per_s=20):
+def staged_run(out, ic, seed, *flags, servers=7, queries_per_s=20):
     """Yields the Stage of a healthy pool under load. Ends with a power cut, so that the disks can be checked."""
-    out, ic = out.resolve(), f"merger:n={particles},seed={seed}"
-    out.mkdir(parents=True)
-    with Pool(out / "run", "--ic", ic, "--servers", 7, "--labs", 3, *flags) as pool:
+    with Pool(out / "run", "--ic", ic, "--servers", servers, "--labs", 3, *flags) as pool:
         stage = Stage(pool, out, seed)
         stage.note("run", ic=ic)
         try:
@@ -72,13 +74,21 @@ def main():
     parser.add_argument("--out", type=Path, required=True, help="a new folder")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--particles", type=int, default=20000)
+    parser.add_argument("--servers", type=int, default=7, help="some faults need at least 7")
+    parser.add_argument("--from-file", action="store_true", help="so that step 0 cannot be made again from the model")
     parser.add_argument("--rounds", type=int, default=1, help="how often to go through the faults, in random order")
     options = parser.parse_args()
-    enter_namespaces()
+    out = prepare(options.out)
+    ic = f"merger:n={options.particles},seed={options.seed}"
+    if options.from_file:
+        driftwell("evolve", "--ic", ic, "--steps", 0, "--out", out / "ic.hdf5")
+        ic = out / "ic.hdf5"
 
     sets = {"all": list(FAULTS.values()), **GROUPS}
     faults = [fault for name in options.faults for fault in sets.get(name) or [FAULTS[name]]]
-    with staged_run(options.out, options.particles, options.seed, "--balance", "scrambled") as stage:
+    with staged_run(out, ic, options.seed, "--balance", "scrambled", servers=options.servers) as stage:
+        if options.from_file:
+            stage.expect(lambda: json.loads(stage.pool.request("/v1/steps").body)["kept"], "the first anchor")
         for _ in range(options.rounds):
             for fault in stage.random.sample(faults, len(faults)):
                 inflict(stage, fault)

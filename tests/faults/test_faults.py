@@ -11,6 +11,12 @@ from faults.campaign import UNSHARE
 from faults.catalogue import GROUPS
 
 HERE = Path(__file__).parent
+CAMPAIGNS = {
+    **{group: [group] for group in GROUPS},
+    "losses_with_only_an_anchor": ["losses", "--from-file"],
+    "three_servers": ["--servers=3", "kill_leader", "pause_worker", "cut_off_leader", "terminate", "kill_one_etcd",
+                      "return_on_old_disk", "return_on_empty_disk", "return_on_damaged_disk", "black_out"],
+}
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -20,10 +26,10 @@ def privileges():
         pytest.skip(f"faults need namespaces, nftables and loop devices, which take root: {probe.stderr.strip()}")
 
 
-@pytest.mark.parametrize("group", GROUPS)
-def test_promises_hold(group, tmp_path):
+@pytest.mark.parametrize("name", CAMPAIGNS)
+def test_promises_hold(name, tmp_path):
     record = tmp_path / "record"
-    campaign = subprocess.run([sys.executable, HERE / "campaign.py", group, "--out", record])
+    campaign = subprocess.run([sys.executable, HERE / "campaign.py", *CAMPAIGNS[name], "--out", record])
     check = subprocess.run([sys.executable, HERE / "check.py", record])
     assert (campaign.returncode, check.returncode) == (0, 0), f"the record and the logs are in {record}"
     shutil.rmtree(record)
