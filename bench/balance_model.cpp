@@ -53,6 +53,11 @@ std::string steady(ModelSettings settings, double even) {
   return settled(pool, even);
 }
 
+std::string shared(ModelSettings settings, double even) {
+  settings.wander = 0.2;
+  return steady(settings, even);
+}
+
 std::string throttled(ModelSettings settings, double even) {
   PoolModel pool(settings);
   for (size_t i = 0; i < settings.servers; ++i) {
@@ -163,10 +168,15 @@ int main(int argc, char** argv) {
              settings.servers, settings.labs, even);
 
   const std::pair<const char*, std::function<std::string(ModelSettings, double)>> cases[] = {
-      {"Speeds spread over 1.6", steady},    {"1/4 at half, 1/20 at a tenth", throttled},
-      {"Moving region at 30x", hot_region},  {"Collapse", collapse},
-      {"One drops to a tenth", sudden_drop}, {"One away in every 60 steps", outages},
-      {"From 2 servers to all", growth},     {"Fan-out", fan_out}};
+      {"Speeds spread over 1.6", steady},
+      {"The same, wandering by 20%", shared},
+      {"1/4 at half, 1/20 at a tenth", throttled},
+      {"Moving region at 30x", hot_region},
+      {"Collapse", collapse},
+      {"One drops to a tenth", sudden_drop},
+      {"One away in every 60 steps", outages},
+      {"From 2 servers to all", growth},
+      {"Fan-out", fan_out}};
   for (const auto& [name, measure] : cases) {
     settings.mode = BalanceMode::adaptive;
     fmt::print("{:<29} adaptive  {}\n", name, measure(settings, even));

@@ -20,6 +20,7 @@ constexpr double kStepNs = 10;    // For each particle of an even share: the top
 constexpr double kChildNs = 0.5;  // The same, for each child of a relay.
 constexpr double kChurn = 0.04;   // Arrivals and departures a particle-step.
 
+constexpr double kLingering = 0.5;
 constexpr double kBucketCount = 2800;
 constexpr double kStepsPerWidth = 20;
 
@@ -229,7 +230,7 @@ void PoolModel::finish(const std::map<ServerId, Work>& work, double total_work, 
   double longest_early_s = 0;
   double longest_late_s = 0;
   for (size_t i = 0; i < servers_.size(); ++i) {
-    const ModelServer& server = servers_[i];
+    ModelServer& server = servers_[i];
     if (!server.present) continue;
     const auto own_work = work.find(server.traits.id);
     const auto load = loads_.find(server.traits.id);
@@ -238,7 +239,11 @@ void PoolModel::finish(const std::map<ServerId, Work>& work, double total_work, 
     total_work += step_work * server.speed;
     if (own_work == work.end()) continue;
     const double noise = settings_.noise * (i % 12 == 11 ? 4 : 1) * uniform(random_, -1, 1);
-    const double slowness = (1 + noise) / server.speed / 1e9;
+    if (settings_.wander > 0) {
+      const double reach = settings_.wander * std::sqrt(3 * (1 - kLingering * kLingering));
+      server.hindrance = kLingering * server.hindrance + uniform(random_, -reach, reach);
+    }
+    const double slowness = (1 + noise) * std::exp(server.hindrance) / server.speed / 1e9;
     const double early_s = own_work->second.early * slowness;
     const double late_s = (own_work->second.late + (load == loads_.end() ? 0 : step_work)) * slowness;
     longest_early_s = std::max(longest_early_s, early_s);

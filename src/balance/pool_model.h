@@ -16,6 +16,7 @@ struct ModelSettings {
   double particles_each = 2e6;
   double speed_spread = 1;  // The fastest server over the slowest.
   double noise = 0.03;      // Every step's time is off by up to this much; on one server in twelve, by four times it.
+  double wander = 0;        // Other users' load: the spread of the logarithm of speed, which lingers for a few steps.
   double hot_factor = 1;    // For one server's share of the particles, which moves by its own width in 20 steps.
   uint32_t copies = 2;
   BalanceMode mode = BalanceMode::adaptive;
@@ -26,6 +27,7 @@ struct ModelServer {
   ServerTraits traits;
   double speed = 1;  // Over a fast core's.
   bool present = true;
+  double hindrance = 0;  // The present value of its wander.
 };
 
 struct ModelStep {

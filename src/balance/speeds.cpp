@@ -9,10 +9,14 @@
 namespace driftwell::balance {
 namespace {
 
-constexpr int kSmoothedSteps = 16;    // Noise of 12% either way leaves an error of about 1.3%.
-constexpr double kFirstNoise = 0.06;  // Assumed until a server has shown its own.
+constexpr int kSmoothedSteps = 16;   // Noise of 12% either way leaves an error of about 1.3%.
+constexpr double kFirstNoise = 0.1;  // Assumed until the pool has shown its own.
+constexpr double kPoolNoiseGain = 0.25;
+constexpr double kNoiseOverMedianError = 1.48;  // For a normal distribution.
 constexpr double kNoiseGain = 0.05;
-constexpr double kLeastJump = 0.15;      // Two steps running that are this far out, as a logarithm, are a new speed.
+constexpr double kPaceGain = 0.25;
+constexpr double kLeastJump = 0.15;  // Two steps running that are this far out, as a logarithm, are a new speed.
+constexpr double kJumpOverNoise = 3;
 constexpr double kAlarmingSpeed = 0.45;  // One step at less than this share of the usual speed is acted on.
 constexpr double kDisturbedShare = 0.1;  // Of a step's work spent on moves, whose cost is known only roughly.
 
@@ -33,9 +37,13 @@ double threads_of(const ServerTraits& server) { return std::max(server.threads, 
 
 }  // namespace
 
-void Speeds::update(Record& record, double speed, bool disturbed) {
+Speeds::Speeds() : pool_noise_(kFirstNoise) {}
+
+double Speeds::noise_of(const Record& record) const { return std::max(pool_noise_, std::sqrt(record.variance)); }
+
+void Speeds::update(Record& record, double speed, bool disturbed) const {
   const double error = std::log(speed / record.speed);
-  const double jump = disturbed ? -std::log(kAlarmingSpeed) : std::max(kLeastJump, 2.5 * std::sqrt(record.variance));
+  const double jump = std::max(disturbed ? -std::log(kAlarmingSpeed) : kLeastJump, kJumpOverNoise * noise_of(record));
   const std::optional<double> outlier = std::exchange(record.outlier, std::nullopt);
   if (std::abs(error) > jump && outlier && (*outlier < record.speed) == (error < 0)) {
     // The first of the two may have begun at the old speed.
@@ -60,16 +68,19 @@ void Speeds::observe(const std::vector<Account>& accounts) {
     if (const double known = speed(account.server); known > 0) ratios.push_back(account.work / account.busy_s / known);
   }
   const double pace = ratios.empty() ? 1 : median(ratios);
+  for (double& ratio : ratios) ratio = std::abs(std::log(ratio / pace));
+  // With two servers, a change in one could not be told from noise in both.
+  if (ratios.size() > 2) pool_noise_ += kPoolNoiseGain * (kNoiseOverMedianError * median(ratios) - pool_noise_);
 
   for (const Account& account : accounts) {
     const double speed = account.work / account.busy_s / pace;
     const bool disturbed = account.moving > kDisturbedShare * account.work;
     if (disturbed && !records_.contains(account.server)) continue;
-    const auto [entry, is_new] = records_.try_emplace(account.server, Record{speed, kFirstNoise * kFirstNoise, 1});
+    const auto [entry, is_new] = records_.try_emplace(account.server, Record{.speed = speed, .steps = 1});
     if (!is_new) update(entry->second, speed, disturbed);
     entry->second.last_seen = step_;
   }
-  const double shift = std::pow(pace, 0.25);
+  const double shift = std::pow(pace, kPaceGain);
   for (auto& [server, record] : records_) {
     record.speed *= shift;
     if (record.outlier) *record.outlier *= shift;
@@ -125,10 +136,10 @@ std::vector<Rating> Speeds::rate(const Crew& crew) {
   std::vector<Rating> ratings;
   for (const ServerTraits& server : crew.servers) {
     const auto entry = records_.find(server.id);
-    const Record guess{typical_thread * threads_of(server), kFirstNoise * kFirstNoise, 1};
+    const Record guess{.speed = typical_thread * threads_of(server), .steps = 1};
     const Record& record = entry == records_.end() ? guess : entry->second;
     // A step waits for the unluckiest server, so an unsteady one is rated below its mean.
-    const double noise = std::sqrt(record.variance);
+    const double noise = noise_of(record);
     const double caution = std::exp(-noise) * (record.next_rest > 0 ? kTrialLoad : 1);
     const bool alarming = record.outlier && *record.outlier < kAlarmingSpeed * record.speed;
     ratings.push_back({.speed = caution * record.speed,

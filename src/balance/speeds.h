@@ -19,6 +19,8 @@ struct Rating {
 
 class Speeds {
  public:
+  Speeds();
+
   void observe(const std::vector<Account>& accounts);
   void slowed(ServerId server, double factor);
 
@@ -38,11 +40,14 @@ class Speeds {
     uint64_t next_rest = 0;  // How long it will sit out if its trial fails. 0 unless it has been benched.
   };
 
-  static void update(Record& record, double speed, bool disturbed);
+  // The spread of the logarithm of one step's speed.
+  double noise_of(const Record& record) const;
+  void update(Record& record, double speed, bool disturbed) const;
   void review_bench(const Crew& crew, double typical_thread);
 
   std::map<ServerId, Record> records_;
-  uint64_t step_ = 0;  // Counts observations.
+  double pool_noise_ = 0;  // That of a typical server, which is known long before any one server's own.
+  uint64_t step_ = 0;      // Counts observations.
 };
 
 }  // namespace driftwell::balance

@@ -76,10 +76,11 @@ void relieve(Draft& draft) {
   std::vector<std::vector<DraftSlice*>> owned(draft.workers.size());
   for (DraftSlice& slice : draft.slices) owned[slice.owner].push_back(&slice);
   std::priority_queue<std::pair<double, WorkerIndex>> latest;
-  // Hot cells can be dealt to others one by one, which upsets less than a swap.
+  // A server gets the benefit of the doubt. Its hot cells can be dealt to others, which upsets less than a swap.
   const std::vector<double> hot = draft.hot_work();
   const auto finish_s = [&](WorkerIndex i) {
-    return draft.workers[i].finish_s(draft.workers[i].faltering() ? 0 : -hot[i]);
+    const Worker& worker = draft.workers[i];
+    return worker.faltering() ? worker.finish_s() : worker.finish_s(-hot[i]) / (1 + worker.doubt);
   };
   for (WorkerIndex i = 0; i < draft.workers.size(); ++i) latest.emplace(finish_s(i), i);
   while (!latest.empty() && latest.top().first > kNeedsRelief * ideal_s) {
