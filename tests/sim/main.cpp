@@ -18,7 +18,8 @@ int main(int argc, char** argv) {
   std::string seeds = "1..2000";
   app.add_option("--seed", seed, "Run one seed, in this process");
   app.add_option("--seeds", seeds, "Run the seeds FIRST..LAST")->capture_default_str();
-  app.add_option("--jobs", campaign.jobs, "How many seeds to run at once")->check(CLI::PositiveNumber);
+  app.add_option("--jobs", campaign.jobs, "How many seeds to run at once, or the threads of one calm seed")
+      ->check(CLI::PositiveNumber);
   app.add_option("--most-failures", campaign.most_failures, "Stop after so many");
   app.add_flag("--twice", campaign.twice, "Check that each seed repeats itself exactly");
   app.add_flag("--trace", options.trace, "Print all that happens");
@@ -28,7 +29,9 @@ int main(int argc, char** argv) {
   app.add_flag("--garbled", options.garbled, "Alter packets, and check only that nothing crashes");
   CLI11_PARSE(app, argc, argv);
 
-  const tbb::global_control one_thread(tbb::global_control::max_allowed_parallelism, 1);
+  // A campaign forks, so it can have no threads. They change no result.
+  const tbb::global_control threads(tbb::global_control::max_allowed_parallelism,
+                                    seed && options.calm ? campaign.jobs : 1);
   const google::protobuf::LogSilencer no_complaints_of_bad_text;
   spdlog::set_pattern("           %v");
   spdlog::set_level(options.trace ? spdlog::level::debug : spdlog::level::off);

@@ -47,6 +47,13 @@ Referee::Referee(World& world, const Options& options)
   world_.on_view = [this](Host& host, const PoolView& view) { observe(host, view); };
 }
 
+Duration Referee::longest_gap(uint64_t step) const {
+  Duration longest{};
+  for (step = std::max<uint64_t>(step, 1); step < shown(); ++step)
+    longest = std::max(longest, first_shown_[step] - first_shown_[step - 1]);
+  return longest;
+}
+
 bool Referee::is_member(const Host& host) const {
   const auto sets = memberships(*charter_);
   return sets[0].contains(host.id) || sets[1].contains(host.id);

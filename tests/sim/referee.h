@@ -15,6 +15,8 @@ class Referee {
 
   // The first step that no server has shown yet.
   uint64_t shown() const { return first_shown_.size(); }
+  // The longest that any step from `step` on came after the one before it.
+  Duration longest_gap(uint64_t step) const;
   // The newest that any server has known.
   const pb::Charter& charter() const { return *charter_; }
   bool is_member(const Host& host) const;

@@ -36,7 +36,9 @@ void Scenario::choose_servers(Chance& chance, const Options& options) {
 }
 
 void Scenario::choose_run(Chance& chance, const Options& options) {
-  const size_t count = options.particles.value_or(chance.among({3, 20, 40, 40, 90}));
+  constexpr size_t kSeveralBuckets = 5000;  // Enough for a tree with a top, and for requests between servers.
+  const size_t count =
+      options.particles.value_or(chance.happens(0.02) ? kSeveralBuckets : chance.among({3, 20, 40, 40, 90}));
   if (options.calm || chance.happens(0.3)) {
     const auto model =
         Model::parse(fmt::format("{}:n={},seed={}", options.calm ? "merger" : "collapse", count, chance.below(1000)));

@@ -48,14 +48,23 @@ class Simulation {
     require_progress(4, "after everything healed");
     for (const Host* host : members()) operator_.check_notes(*host->view()->charter);
     if (!referee_.all_repaired() || timeline().chance.happens(0.5)) return;
-    if (!faults_.amputate().empty()) require_progress(7, "without a minority");
+    const Duration ordinary_step = referee_.longest_gap(referee_.shown() - 3);
+    const uint64_t before = referee_.shown();
+    if (faults_.amputate().empty()) return;
+    require_progress(7, "without a minority");
+    // A figure, not a promise: a pool that has just been through a storm is more patient than usual.
+    const double delay = seconds(referee_.longest_gap(before) - 2 * ordinary_step);
+    timeline().count("referee", delay < 2   ? "(gap) two steps and under 2 s"
+                                : delay < 5 ? "(gap) two steps and 2 to 5 s"
+                                            : "(gap) two steps and over 5 s");
   }
 
   void storm() {
     const Scenario& scenario = world_.scenario;
     Chance& chance = timeline().chance;
     world_.fabric.weather = scenario.weather;
-    if (chance.happens(0.8)) timeline().run(10s, [&] { return referee_.shown() > 1; });
+    const uint64_t head_start = chance.among({0, 2, 2, 2, 10});
+    timeline().run(10s, [&] { return referee_.shown() >= head_start; });
     const double meddling = chance.among({0.0, 0.3, 0.6});
     for (const Instant end = timeline().now() + scenario.storm; timeline().now() < end;) {
       chance.happens(meddling) ? operator_.meddle() : faults_.strike();
@@ -103,14 +112,15 @@ class Simulation {
 
   // The first steps are left out: they make the first copies and the first anchor.
   void count_traffic() {
-    constexpr uint64_t kWarmUp = 4, kCounted = 6;
-    require_progress(kWarmUp + kCounted, "in calm weather");
-    const auto view = world_.hosts.front().view();
-    for (const pb::Commit* commit : view->history.since({kWarmUp})) {
-      const pb::Costs& costs = commit->costs();
-      fmt::print("step {}: at most {} peers and {} bytes a server; {} messages at the leader\n", commit->step(),
-                 costs.most_peers(), costs.busiest_bytes(), costs.leader_messages());
-    }
+    constexpr uint64_t kWarmUp = 5, kCounted = 5;
+    const auto run_until_shown = [&](uint64_t steps) {
+      require(timeline().run(kTimeToRecover, [&] { return referee_.shown() >= steps; }), "a calm pool is stuck");
+    };
+    run_until_shown(kWarmUp);
+    const uint64_t first = referee_.shown();
+    Traffic traffic(world_);
+    run_until_shown(first + kCounted);
+    traffic.print(*world_.hosts.front().view(), first, referee_.shown() - first);
   }
 
   Options options_;

@@ -50,6 +50,30 @@ void trace_packets(World& world) {
   };
 }
 
+Traffic::Traffic(World& world) {
+  world.fabric.tap = [this](ServerId from, ServerId to, Lane, const Packet& packet) {
+    if (!packet.body) return;
+    peers_[from].insert(to);
+    peers_[to].insert(from);
+    ++packets_[from];
+    ++packets_[to];
+  };
+}
+
+void Traffic::print(const PoolView& view, uint64_t first, uint64_t steps) const {
+  for (const pb::Commit* commit : view.history.since({first})) {
+    fmt::print("step {}: a server sends to at most {} peers, and at most {} bytes\n", commit->step(),
+               commit->costs().most_peers(), commit->costs().busiest_bytes());
+  }
+  std::vector<size_t> peers;
+  for (const auto& entry : peers_) peers.push_back(entry.second.size());
+  std::sort(peers.begin(), peers.end());
+  fmt::print("over all {} steps, either way: {} peers for the median server, and {} at most\n", steps,
+             peers[peers.size() / 2], peers.back());
+  fmt::print("the leader: {} peers, and {} messages a step, sent and received\n", peers_.at(view.leader).size(),
+             packets_.at(view.leader) / steps);
+}
+
 void garble_packets(World& world) {
   Chance& chance = world.timeline.chance;
   const double share = chance.among({0.003, 0.01, 0.05});
