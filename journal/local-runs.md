@@ -33,3 +33,14 @@ a child, and is found at the end by its `--dir`.
 and needs hundreds of gigabytes at full size. A second, out-of-core tree walk would have to be kept bit-identical by
 hand. Instead the particles are sorted into batches on disk, and each batch plays one server of the ordinary force pass.
 A pass cannot be saved, but it is deterministic, so a batch repeats it from its recorded messages at each turn.
+
+For 8M particles in four batches, on a busy shared 32-core AMD EPYC virtual machine, the export peaked at 357 MB and took
+40 s of CPU, against 1,047 MB and 19 s in one batch, with the same bits. The first version peaked at 1,022 MB even in
+batches: glibc's heap fragmented as each turn freed and allocated its arrays. Returning large blocks to the system cured
+that, at the price of page faults. Without forces, an export of 16M particles takes 81 MB, and loading them from a file
+219 MB.
+
+## What was wrong at first
+
+A resume restored missing copies only when it had surplus folders to empty, and left the rest to the pool. Random cycles
+of kill, delete one folder and resume then lost kept steps, which the pool repairs slowly. Now every resume restores them.

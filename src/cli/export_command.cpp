@@ -1,4 +1,6 @@
 // `driftwell export`: writes a committed step from a live pool, or from the folder of a stopped run.
+#include <malloc.h>
+
 #include "cli/commands.h"
 #include "cli/physics_options.h"
 #include "cli/pool_source.h"
@@ -6,6 +8,10 @@
 
 namespace driftwell {
 namespace {
+
+// Larger blocks go back to the system when freed. Without that, the batches of --forces fragment the heap to three
+// times what they need.
+constexpr int kLargeBlockBytes = 1 << 20;
 
 struct Options : ExportOptions {
   std::string from;
@@ -27,6 +33,7 @@ void add_export_command(CLI::App& app) {
   command.add_option("--particles-per-file", options->particles_per_file, "Write several files, of at most this size")
       ->check(whole_number(1, INT64_MAX));
   command.callback([options] {
+    if (options->forces) ::mallopt(M_MMAP_THRESHOLD, kLargeBlockBytes);
     read_pool(
         options->from, [&](const HttpClient& client) { export_live(*options, client); },
         [&](const RunFolder& folder) { export_stopped(*options, folder); });

@@ -4,6 +4,7 @@
 
 #include "balance/balancer.h"
 #include "cli/physics_options.h"
+#include "query/snapshots.h"
 
 namespace driftwell {
 namespace {
@@ -34,7 +35,6 @@ void RunOptions::add_to(CLI::App& command) {
       ->check(whole_number(0, kMostSteps));
   command.add_option("--keep-bytes", keep_bytes, "The pool's disk budget for kept steps, such as 200GB")
       ->transform(CLI::AsSizeValue(true));
-  command.add_flag("--keep-forces", keep_forces, "Keep those steps with their accelerations and potentials");
   command.add_option("--snapshot-every", snapshot_every, "Write a GADGET HDF5 snapshot of every k-th step")
       ->check(whole_number(0, kMostSteps));
   command.add_option(
@@ -53,8 +53,7 @@ void RunOptions::apply(pb::Run& run) const {
   if (copies) run.set_copies(*copies);
   if (keep_every) run.set_keep_every(*keep_every);
   if (keep_bytes) run.set_keep_bytes(*keep_bytes);
-  if (keep_forces) run.set_keep_forces(true);
-  if (snapshot_every) (*run.mutable_labels())["snapshot_every"] = std::to_string(*snapshot_every);
+  if (snapshot_every) (*run.mutable_labels())[kSnapshotEveryLabel] = std::to_string(*snapshot_every);
   if (audit_share) run.set_audit_share(within(*audit_share, 0, 1, "--audit-share"));
   if (balance) run.set_balance_mode(static_cast<uint32_t>(kBalanceModes.at(*balance)));
   if (dear_region) run.set_dear_region(within(*dear_region, 1, kDearestRegion, "--dear-region"));

@@ -15,7 +15,6 @@ struct RunOptions {
   std::optional<uint32_t> copies;
   std::optional<uint64_t> keep_every;
   std::optional<uint64_t> keep_bytes;
-  bool keep_forces = false;
   std::optional<uint64_t> snapshot_every;
   std::optional<double> audit_share;
   std::optional<std::string> balance;

@@ -4,9 +4,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "cli/local/step_log.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
+#include "query/step_reader.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -31,7 +31,7 @@ Json status_of_folders(const RunFolder& folder) {
   if (!testimony.history.empty()) {
     const pb::Commit& commit = testimony.history.newest();
     status["step"] = commit.step();
-    status["time"] = time_of(run, Step{commit.step()});
+    status["time"] = StepReader::time_of(run, Step{commit.step()});
     status["n"] = commit.tally().count();
     status["digest"] = from_wire(commit.tally()).state.hex();
   }

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include "cli/local/step_log.h"
 #include "cli/local/stopped_pool.h"
 #include "formats/snapshot_writer.h"
 #include "platform/http_pool.h"
+#include "query/step_reader.h"
 #include "store/spilled_forces.h"
 #include "store/wire.h"
 
@@ -60,7 +60,7 @@ class Export {
     return {.physics = from_wire(run.physics()),
             .units = Units::decode(units == run.labels().end() ? "" : units->second),
             .step = step,
-            .time = time_of(run, step),
+            .time = StepReader::time_of(run, step),
             .fields = {.acceleration = options.forces, .potential = options.forces},
             .particles_per_file = options.particles_per_file};
   }

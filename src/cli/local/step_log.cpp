@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "query/step_reader.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -33,10 +34,6 @@ LastLine find_last_line(const std::filesystem::path& file) {
 
 std::optional<Step> last_logged_step(const std::filesystem::path& file) { return find_last_line(file).step; }
 
-double time_of(const pb::Run& run, Step step) {
-  return run.start_time() + static_cast<double>(step.value) * run.physics().dt();
-}
-
 StepLog::StepLog(const std::filesystem::path& file) {
   const LastLine last = find_last_line(file);
   last_ = last.step;
@@ -50,7 +47,7 @@ void StepLog::append(const pb::Run& run, const pb::Commit& commit) {
   if (!out_ || (last_ && step <= *last_)) return;
   last_ = step;
   nlohmann::ordered_json line{{"step", commit.step()},
-                              {"time", time_of(run, step)},
+                              {"time", StepReader::time_of(run, step)},
                               {"n", commit.tally().count()},
                               {"digest", from_wire(commit.tally()).state.hex()}};
   if (commit.step() > 0) {

@@ -13,8 +13,6 @@ namespace driftwell {
 
 std::optional<Step> last_logged_step(const std::filesystem::path& file);
 
-double time_of(const pb::Run& run, Step step);
-
 class StepLog {
  public:
   // Goes on after the file's last whole line.
