@@ -78,8 +78,10 @@ def plot_of_settings(arguments):
         (line,) = axes.loglog(seconds, column, "o-", label=label)
         axes.axhline(limit, color=line.get_color(), linestyle=":", linewidth=1)
     for setting, step_s, (median, *_) in zip(SETTINGS, seconds, errors):
-        axes.annotate(f"{setting:.0e}", (step_s, median), (-6, -12), textcoords="offset points", ha="center", fontsize=8)
-    axes.xaxis.set(major_formatter="{x:g}", minor_formatter="", major_locator=matplotlib.ticker.LogLocator(subs=(1, 2, 5)))
+        axes.annotate(f"{setting:.0e}", (step_s, median), (-6, -12), textcoords="offset points", ha="center",
+                      fontsize=8)
+    ticks = matplotlib.ticker.LogLocator(subs=(1, 2, 5))
+    axes.xaxis.set(major_formatter="{x:g}", minor_formatter="", major_locator=ticks)
     axes.set(xlabel="Seconds a step, on one thread", ylabel="Relative force error",
              title=f"--accuracy on a merger of {arguments.n:,} particles")
     axes.legend(title="Dotted: the reference")

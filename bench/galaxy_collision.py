@@ -59,7 +59,8 @@ def draw_galaxies(snapshots, discs, path):
 
 def draw_energy(lines, path):
     """Returns the largest relative error."""
-    time, kinetic, potential, total = ([line[key] for line in lines] for key in ("time", "kinetic", "potential", "energy"))
+    keys = "time", "kinetic", "potential", "energy"
+    time, kinetic, potential, total = ([line[key] for line in lines] for key in keys)
     time, error = np.multiply(time, GYR), np.subtract(total, total[0]) / abs(total[0])
     figure = matplotlib.figure.Figure(figsize=(7, 5.5), layout="constrained")
     upper, lower = figure.subplots(2, sharex=True)

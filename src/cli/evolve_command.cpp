@@ -54,14 +54,9 @@ pb::Commit take_step(LoneRun& run, const Physics& physics, uint64_t step) {
   const SliceStepper::Finished finished = run.kick_and_drift();
   lap("kick");
 
-  const Conserved conserved = finished.diagnostics.result(physics);
   commit.set_step(step);
   *commit.mutable_tally() = to_wire(finished.tally);
-  commit.set_kinetic(conserved.kinetic);
-  commit.set_potential(conserved.potential);
-  commit.mutable_momentum()->Add(conserved.momentum.begin(), conserved.momentum.end());
-  commit.mutable_angular_momentum()->Add(conserved.angular_momentum.begin(), conserved.angular_momentum.end());
-  commit.set_advised_dt(conserved.advised_dt);
+  describe(finished.diagnostics.result(physics), commit);
   commit.mutable_costs()->set_slowest_busy_s(commit.interval_s());
   return commit;
 }

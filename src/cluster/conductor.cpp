@@ -6,17 +6,6 @@
 #include "store/wire.h"
 
 namespace driftwell {
-namespace {
-
-void describe(const Conserved& conserved, pb::Commit& commit) {
-  commit.set_kinetic(conserved.kinetic);
-  commit.set_potential(conserved.potential);
-  commit.mutable_momentum()->Add(conserved.momentum.begin(), conserved.momentum.end());
-  commit.mutable_angular_momentum()->Add(conserved.angular_momentum.begin(), conserved.angular_momentum.end());
-  commit.set_advised_dt(conserved.advised_dt);
-}
-
-}  // namespace
 
 Conductor::Conductor(Parts parts, Version start, Planned opening)
     : parts_(std::move(parts)),

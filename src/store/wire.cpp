@@ -46,6 +46,14 @@ pb::Physics to_wire(const Physics& physics) {
   return wire;
 }
 
+void describe(const Conserved& conserved, pb::Commit& commit) {
+  commit.set_kinetic(conserved.kinetic);
+  commit.set_potential(conserved.potential);
+  commit.mutable_momentum()->Add(conserved.momentum.begin(), conserved.momentum.end());
+  commit.mutable_angular_momentum()->Add(conserved.angular_momentum.begin(), conserved.angular_momentum.end());
+  commit.set_advised_dt(conserved.advised_dt);
+}
+
 Physics from_wire(const pb::Physics& wire) {
   Physics physics;
   physics.softening = finite_array<kTypes>(wire.softening(), "softening");

@@ -1,6 +1,8 @@
 // Converts the world's types to and from their Protocol Buffers form. `from_wire` throws DataError on nonsense.
 #pragma once
 
+#include "dynamics/diagnostics.h"
+#include "proto/pool.pb.h"
 #include "proto/world.pb.h"
 #include "store/store.h"
 
@@ -11,6 +13,7 @@ pb::Tally to_wire(const Tally& tally);
 pb::Version to_wire(const Version& version);
 pb::SliceInfo to_wire(const SliceInfo& info);
 Bytes key_to_wire(const Key& key);
+void describe(const Conserved& conserved, pb::Commit& commit);
 
 Physics from_wire(const pb::Physics& physics);
 Tally from_wire(const pb::Tally& tally);

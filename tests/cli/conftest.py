@@ -40,7 +40,8 @@ def evolve(driftwell, tmp_path):
         out = tmp_path / f"out{next(numbers)}.hdf5"
         if isinstance(ic, Workload):
             ic, flags = write_hdf5(tmp_path / "workload.hdf5", ic.snapshot), [*ic.flags(), *flags]
-        done = driftwell("evolve", "--ic", ic, "--steps", steps, "--out", out, "--json", "--threads", threads, *flags, env=env)
+        done = driftwell("evolve", "--ic", ic, "--steps", steps, "--out", out, "--json", "--threads", threads, *flags,
+                         env=env)
         return Evolved(out, json_lines(done.stdout), done.stderr)
 
     return run

@@ -20,7 +20,8 @@ def attempt(driftwell, tmp_path):
     def run(ic, changes=()):
         flags = {"--ic": ic, "--softening": 0.05, "--dt": 5e-4, "--G": 1, "--steps": 0, "--threads": 1,
                  "--out": tmp_path / "out.hdf5"} | dict(changes)
-        return driftwell("evolve", "--json", *(x for flag in flags.items() if flag[1] is not None for x in flag), check=False)
+        words = (word for flag, value in flags.items() if value is not None for word in (flag, value))
+        return driftwell("evolve", "--json", *words, check=False)
 
     return run
 
@@ -38,7 +39,8 @@ def refused(attempt, tmp_path):
 
 
 @pytest.mark.parametrize("flag, value", [
-    *(("--softening", value) for value in (None, 0, -1, "nan", "inf", "wide", "1,2", "1,1,1,1,0,1", "1,1,1,1,1,1,", "")),
+    *(("--softening", value) for value in (None, 0, -1, "nan", "inf", "wide", "")),
+    *(("--softening", lengths) for lengths in ("1,2", "1,1,1,1,0,1", "1,1,1,1,1,1,")),
     *(("--dt", value) for value in (None, 0, "nan", "inf", "1e999", "1s")),
     *(("--G", value) for value in (None, 0, -1, "nan")),
     *(("--steps", value) for value in (None, -1, 1.5, "many")),

@@ -14,7 +14,7 @@ MODEL = "merger:n=20000,seed=3"
 
 
 def results(evolved):
-    return [{key: line.get(key) for key in ("digest", "energy", "momentum", "angular_momentum")} for line in evolved.lines]
+    return [[line.get(key) for key in ("digest", "energy", "momentum", "angular_momentum")] for line in evolved.lines]
 
 
 def test_any_number_of_threads(evolve):
@@ -30,7 +30,9 @@ def test_every_simd_target(target, evolve):
 
 
 @pytest.mark.parametrize("make, count, steps", [
-    (workloads.hotspot, 10_000, STEPS), (workloads.half_coincident, 20_000, 3), (workloads.masses_over_decades, 150_000, 1),
+    (workloads.hotspot, 10_000, STEPS),
+    (workloads.half_coincident, 20_000, 3),
+    (workloads.masses_over_decades, 150_000, 1),
 ])
 def test_shuffled_input(make, count, steps, rng, evolve):
     workload = make(rng, count)
@@ -80,4 +82,5 @@ def test_an_edited_export_is_taken_as_it_reads(edit, rng, evolve, tmp_path):
         edit(file)
     edited = evolve(export.path, 1)
     assert "edited" in edited.stderr
-    assert edited.digests == evolve(write_hdf5(tmp_path / "plain.hdf5", export.snapshot()), 1, *workload.flags()).digests
+    plain = write_hdf5(tmp_path / "plain.hdf5", export.snapshot())
+    assert edited.digests == evolve(plain, 1, *workload.flags()).digests

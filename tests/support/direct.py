@@ -57,8 +57,8 @@ def errors(snapshot, workload, targets):
     size = np.maximum(np.linalg.norm(acceleration, axis=1), 0.1 * pulls * workload.cancels)
     pairs = ((np.linalg.norm(snapshot.acceleration[targets] - acceleration, axis=1), size),
              (np.abs(snapshot.potential[targets] - potential), -potential))
-    with np.errstate(divide="ignore", invalid="ignore"):
-        return [np.nan_to_num(np.where(error == 0, 0, error / np.abs(scale)), nan=9, posinf=9) for error, scale in pairs]
+    with np.errstate(over="ignore"):
+        return [error / np.maximum(scale, np.finfo(float).tiny) for error, scale in pairs]
 
 
 def report(snapshot, workload, samples):

@@ -107,7 +107,8 @@ def write_gadget(path, snapshot, files=1, real="f4", ids="u4", order="<", labell
     parts = _parts(path, snapshot, files, "")
     for name, part in parts:
         part = part.by_type()
-        header = struct.pack(order + "6i6d2d2i6I2i", *part.counts(), *table, time, 0, 0, 0, *snapshot.counts(), 0, files)
+        header = struct.pack(order + "6i6d2d2i6I2i", *part.counts(), *table, time, 0, 0, 0,
+                             *snapshot.counts(), 0, files)
         columns = [(b"POS ", part.position, real), (b"VEL ", part.velocity, real), (b"ID  ", part.id, ids),
                    *([(b"POT ", np.zeros(len(part)), real)] if labelled else []),
                    (b"MASS", part.mass[table[part.type] == 0], real)]

@@ -26,7 +26,8 @@ class Workload:
 
 def on_spheres(rng, radii):
     z, azimuth = rng.uniform(-1, 1, len(radii)), rng.uniform(0, 2 * np.pi, len(radii))
-    return radii[:, None] * np.column_stack([np.sqrt(1 - z * z) * np.cos(azimuth), np.sqrt(1 - z * z) * np.sin(azimuth), z])
+    planar = np.sqrt(1 - z * z)
+    return radii[:, None] * np.column_stack([planar * np.cos(azimuth), planar * np.sin(azimuth), z])
 
 
 def blob(rng, n, mass=100.0, scale=10.0, centre=0.0, type=1):
@@ -45,7 +46,8 @@ def galaxy(rng, n, weight, centre):
     stars = n // 3
     radius, azimuth = rng.exponential(3, (2, stars)).sum(axis=0), rng.uniform(0, 2 * np.pi, stars)
     sheet = np.column_stack([radius * np.cos(azimuth), radius * np.sin(azimuth), rng.logistic(0, 0.15, stars)])
-    whole = cusp(n - stars - n // 12, 83, 30, 1) + Snapshot.of(sheet, 0, weight * 4 / stars, 2) + cusp(n // 12, 1, 0.7, 3)
+    disc = Snapshot.of(sheet, 0, weight * 4 / stars, 2)
+    whole = cusp(n - stars - n // 12, 83, 30, 1) + disc + cusp(n // 12, 1, 0.7, 3)
     turn = np.linalg.qr(rng.normal(size=(3, 3)))[0]
     whole.position = whole.position * np.cbrt(weight) @ turn + centre
     whole.velocity = rng.normal(0, 120, (n, 3))
@@ -134,7 +136,8 @@ def outliers(rng, n):
 
 @awkward
 def escapers(rng, n):
-    return Workload(blob(rng, n - 20) + Snapshot.of(rng.normal(size=(20, 3)), on_spheres(rng, np.geomspace(1e4, 1e14, 20)), 100 / n, 2))
+    rest, starts = blob(rng, n - 20), rng.normal(size=(20, 3))
+    return Workload(rest + Snapshot.of(starts, on_spheres(rng, np.geomspace(1e4, 1e14, 20)), 100 / n, 2))
 
 
 @awkward
@@ -224,8 +227,9 @@ def nested_clumps(rng, n):
 
 def in_units(workload, length, mass, speed):
     snapshot = workload.snapshot
-    return Workload(Snapshot.of(snapshot.position * length, snapshot.velocity * speed, snapshot.mass * mass, snapshot.type),
-                    workload.softening * length, workload.dt * length / speed, workload.G * length * speed**2 / mass)
+    scaled = Snapshot.of(snapshot.position * length, snapshot.velocity * speed, snapshot.mass * mass, snapshot.type)
+    G = workload.G * length * speed**2 / mass
+    return Workload(scaled, workload.softening * length, workload.dt * length / speed, G)
 
 
 @awkward
