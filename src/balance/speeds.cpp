@@ -24,6 +24,8 @@ constexpr double kDisturbedShare = 0.1;  // Of a step's work spent on moves, who
 constexpr double kBenchedSpeed = 0.2;
 constexpr double kMostBenched = 0.1;  // Of the pool's whole speed.
 constexpr double kTrialLoad = 0.7;    // A benched server is tried on work that holds nobody up if it is still slow.
+// With little work, a server's overheads make it look slow. So while it finishes this early, it is given more instead.
+constexpr double kEarlyFinish = 0.4;
 constexpr uint64_t kTrialSteps = 3;
 constexpr uint64_t kFirstRest = 8;
 constexpr uint64_t kLongestRest = 128;
@@ -38,6 +40,10 @@ double threads_of(const ServerTraits& server) { return std::max(server.threads, 
 }  // namespace
 
 Speeds::Speeds() : pool_noise_(kFirstNoise) {}
+
+bool Speeds::is_alarming(const Record& record) {
+  return record.outlier && *record.outlier < kAlarmingSpeed * record.speed;
+}
 
 double Speeds::noise_of(const Record& record) const { return std::max(pool_noise_, std::sqrt(record.variance)); }
 
@@ -64,9 +70,12 @@ void Speeds::observe(const std::vector<Account>& accounts) {
   ++step_;
   // What slows all servers alike, such as a busy network, says nothing about how to share the work.
   std::vector<double> ratios;
+  std::vector<double> times;
   for (const Account& account : accounts) {
+    times.push_back(account.busy_s);
     if (const double known = speed(account.server); known > 0) ratios.push_back(account.work / account.busy_s / known);
   }
+  const double typical_busy_s = median(times);
   const double pace = ratios.empty() ? 1 : median(ratios);
   for (double& ratio : ratios) ratio = std::abs(std::log(ratio / pace));
   // With two servers, a change in one could not be told from noise in both.
@@ -79,16 +88,20 @@ void Speeds::observe(const std::vector<Account>& accounts) {
     const auto [entry, is_new] = records_.try_emplace(account.server, Record{.speed = speed, .steps = 1});
     if (!is_new) update(entry->second, speed, disturbed);
     entry->second.last_seen = step_;
+    entry->second.had_time = account.busy_s < kEarlyFinish * typical_busy_s;
   }
   const double shift = std::pow(pace, kPaceGain);
   for (auto& [server, record] : records_) {
     record.speed *= shift;
     if (record.outlier) *record.outlier *= shift;
     // Relieved of all its slices, it can no longer confirm or deny its one slow step.
-    if (record.outlier && record.last_seen + 1 < step_) {
-      record.speed = *std::exchange(record.outlier, std::nullopt);
+    if (record.last_seen + 1 >= step_) continue;
+    if (is_alarming(record)) {
+      record.speed = *record.outlier;
       record.steps = 2;
+      record.had_time = false;
     }
+    record.outlier.reset();
   }
 }
 
@@ -117,6 +130,7 @@ void Speeds::review_bench(const Crew& crew, double typical_thread) {
       continue;
     }
     allowance -= record.speed;
+    if (record.had_time) continue;
     if (record.next_rest == 0 || (record.last_seen > record.benched_until + kTrialSteps && !record.outlier)) {
       const uint64_t rest = std::max(record.next_rest, kFirstRest);
       record.benched_until = step_ + rest;
@@ -141,9 +155,9 @@ std::vector<Rating> Speeds::rate(const Crew& crew) {
     // A step waits for the unluckiest server, so an unsteady one is rated below its mean.
     const double noise = noise_of(record);
     const double caution = std::exp(-noise) * (record.next_rest > 0 ? kTrialLoad : 1);
-    const bool alarming = record.outlier && *record.outlier < kAlarmingSpeed * record.speed;
+
     ratings.push_back({.speed = caution * record.speed,
-                       .speed_now = caution * (alarming ? *record.outlier : record.speed),
+                       .speed_now = caution * (is_alarming(record) ? *record.outlier : record.speed),
                        .doubt = 2 * noise / std::sqrt(record.steps),
                        .benched = step_ < record.benched_until});
   }

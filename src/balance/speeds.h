@@ -21,6 +21,7 @@ class Speeds {
  public:
   Speeds();
 
+  // There is at least one account.
   void observe(const std::vector<Account>& accounts);
   void slowed(ServerId server, double factor);
 
@@ -35,11 +36,13 @@ class Speeds {
     double variance = 0;            // Of the logarithm of one step's speed.
     int steps = 0;                  // Observed since the speed last jumped.
     std::optional<double> outlier;  // The last step's speed, if it was far from `speed`.
+    bool had_time = false;          // It finished its last step long before the others.
     uint64_t last_seen = 0;
     uint64_t benched_until = 0;
     uint64_t next_rest = 0;  // How long it will sit out if its trial fails. 0 unless it has been benched.
   };
 
+  static bool is_alarming(const Record& record);
   // The spread of the logarithm of one step's speed.
   double noise_of(const Record& record) const;
   void update(Record& record, double speed, bool disturbed) const;
