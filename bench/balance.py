@@ -125,10 +125,10 @@ class Bench:
         return f"{step_s / ideal_s:.2f} of ideal"
 
     def drop(self, mode):
-        ideal_s = self.even_s * self.servers / (self.servers - 0.9)
+        ideal_s = self.even_s * self.servers / (self.servers - 1 + self.options.drop_to)
         with Trial(self, mode) as trial:
             trial.run(SETTLING_STEPS)
-            trial.throttle(trial.workers()[0], 0.1)
+            trial.throttle(trial.workers()[0], self.options.drop_to)
             times = trial.run(12 if mode == "adaptive" else 4)
         return "steps over ideal: " + " ".join(f"{step_s / ideal_s:.2f}" for step_s in times)
 
@@ -150,7 +150,7 @@ CASES = {
     "even": "An even pool",
     "slow": "A quarter at half speed, a twentieth at a tenth",
     "hot": "A moving region at 30 times the force work",
-    "drop": "One server drops to a tenth",
+    "drop": "One server's speed drops",
     "pause": "One pause of 10 s a minute",
 }
 
@@ -167,6 +167,7 @@ def main():
     parser.add_argument("--particles", type=float, default=2e6, help="for each server")
     parser.add_argument("--labs", type=int, default=4)
     parser.add_argument("--steps", type=int, default=40, help="measured in each case")
+    parser.add_argument("--drop-to", type=float, default=0.1, help="the speed in the case 'drop'")
     parser.add_argument("--modes", default="adaptive,fixed")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--scratch", help="where the servers keep their data")

@@ -11,11 +11,11 @@ namespace {
 
 // Nanoseconds of a fast core. On purpose, these are not the figures that the balancer assumes.
 constexpr double kGravityNs = 200;
-constexpr double kOwnerNs = 130;
-constexpr double kEarlyNs = 100;  // The part of those two that drifts the particles and builds the tree.
-constexpr double kFollowerNs = 40;
-constexpr double kMigrantNs = 260;
-constexpr double kCopyNs = 120;
+constexpr double kOwnerNs = 80;
+constexpr double kEarlyNs = 60;  // The part of those two that drifts the particles and builds the tree.
+constexpr double kFollowerNs = 30;
+constexpr double kMigrantNs = 220;
+constexpr double kCopyNs = 100;
 constexpr double kStepNs = 10;    // For each particle of an even share: the top of the tree, and answering peers.
 constexpr double kChildNs = 0.5;  // The same, for each child of a relay.
 constexpr double kChurn = 0.04;   // Arrivals and departures a particle-step.

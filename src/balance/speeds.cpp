@@ -14,18 +14,20 @@ constexpr double kFirstNoise = 0.1;  // Assumed until the pool has shown its own
 constexpr double kPoolNoiseGain = 0.25;
 constexpr double kNoiseOverMedianError = 1.48;  // For a normal distribution.
 constexpr double kNoiseGain = 0.05;
+constexpr double kTrendGain = 0.25;
+constexpr double kTrendOverNoise = 1.4;  // Noise alone gets this far less than once in a thousand steps.
 constexpr double kPaceGain = 0.25;
 constexpr double kLeastJump = 0.15;  // Two steps running that are this far out, as a logarithm, are a new speed.
 constexpr double kJumpOverNoise = 3;
 constexpr double kAlarmingSpeed = 0.45;  // One step at less than this share of the usual speed is acted on.
-constexpr double kDisturbedShare = 0.1;  // Of a step's work spent on moves, whose cost is known only roughly.
+constexpr double kDisturbedShare = 0.2;  // Of a step's work spent on moves, whose cost is known only roughly.
 
 // Below this share of a typical thread's speed a server adds little, and every round has to wait for its answers.
-constexpr double kBenchedSpeed = 0.2;
-constexpr double kMostBenched = 0.1;  // Of the pool's whole speed.
-constexpr double kTrialLoad = 0.7;    // A benched server is tried on work that holds nobody up if it is still slow.
+constexpr double kBenchedSpeed = 0.25;
+constexpr double kMostBenched = 0.07;  // Of the pool's whole speed.
+constexpr double kTrialLoad = 0.5;     // A benched server is tried on work that holds nobody up if it is still slow.
 // With little work, a server's overheads make it look slow. So while it finishes this early, it is given more instead.
-constexpr double kEarlyFinish = 0.4;
+constexpr double kEarlyFinish = 0.35;
 constexpr uint64_t kTrialSteps = 3;
 constexpr uint64_t kFirstRest = 8;
 constexpr uint64_t kLongestRest = 128;
@@ -56,14 +58,18 @@ void Speeds::update(Record& record, double speed, bool disturbed) const {
     const bool agree = std::abs(std::log(speed / *outlier)) < jump;
     record.speed = agree ? std::sqrt(speed * *outlier) : speed;
     record.steps = 2;
+    record.trend = 0;
     return;
   }
   if (std::abs(error) > jump) record.outlier = speed;
   if (disturbed || speed < kAlarmingSpeed * record.speed) return;
   const double tamed = std::clamp(error, -jump, jump);
-  record.steps = std::min(record.steps + 1, kSmoothedSteps);
+  // Noise is what differs from the last few errors. What they have in common is a speed that is creeping away.
+  record.variance += kNoiseGain * ((tamed - record.trend) * (tamed - record.trend) - record.variance);
+  record.trend += kTrendGain * (tamed - record.trend);
+  const bool creeping = std::abs(record.trend) > kTrendOverNoise * noise_of(record);
+  record.steps = std::min(record.steps + 1, creeping ? kSmoothedSteps / 4 : kSmoothedSteps);
   record.speed *= std::exp(tamed / record.steps);
-  record.variance += kNoiseGain * (tamed * tamed - record.variance);
 }
 
 void Speeds::observe(const std::vector<Account>& accounts) {

@@ -34,6 +34,7 @@ class Speeds {
   struct Record {
     double speed = 0;
     double variance = 0;            // Of the logarithm of one step's speed.
+    double trend = 0;               // The mean of its last few errors.
     int steps = 0;                  // Observed since the speed last jumped.
     std::optional<double> outlier;  // The last step's speed, if it was far from `speed`.
     bool had_time = false;          // It finished its last step long before the others.

@@ -3,14 +3,14 @@
 
 namespace driftwell::balance {
 
-// These follow the design study's figures for 2M particles: 0.1 s to drift, kick and log them, as much again to follow
-// them, and 7 ns a byte sent and received, at about 30 bytes a particle. They need not be exact, since an error that
-// stays the same from step to step ends up in the measured speeds.
-inline constexpr double kGravityWork = 200;   // A particle's gravity, until it has been measured.
-inline constexpr double kOwnerWork = 100;     // A particle's step, apart from its gravity.
-inline constexpr double kFollowerWork = 50;   // Receiving and storing a particle's step.
-inline constexpr double kMigrantWork = 200;   // A departure or an arrival, and passing it on to the follower.
-inline constexpr double kCopyWork = 100;      // Sending or receiving a particle for a new follower.
+// From the phases of real steps, in which drifting, sorting and kicking took a quarter as long as the forces, and from
+// 7 ns a byte sent and received on the test nodes. They need not be exact, since an error that stays the same from
+// step to step ends up in the measured speeds.
+inline constexpr double kGravityWork = 150;   // A particle's gravity, until it has been measured.
+inline constexpr double kOwnerWork = 45;      // The rest of a particle's step.
+inline constexpr double kFollowerWork = 25;   // Receiving and storing a particle's step.
+inline constexpr double kMigrantWork = 130;   // A departure or an arrival, and passing it on to the follower.
+inline constexpr double kCopyWork = 70;       // Sending or receiving a particle for a new follower.
 inline constexpr double kStepWork = 2e6;      // Taking part in a step at all.
 inline constexpr double kThreadSpeed = 1e9;   // Work a second, until one has been measured.
 inline constexpr double kNegligibleS = 2e-3;  // Nothing is moved to save less time than this.
