@@ -16,8 +16,8 @@ Agenda::Agenda(const Rules& rules, const TopTree& top, std::vector<uint32_t> own
     : top_(top),
       workspace_(workspace),
       own_tips_(std::move(own_tips)),
-      walk_{&rules, forces, [this](const Cell& cell) { return tips_within(*top_.node_of(cell), own_tips_) > 0; },
-            workspace.observer},
+      walk_{rules.for_tree(top.cell(TopTree::kRoot)), forces,
+            [this](const Cell& cell) { return tips_within(*top_.node_of(cell), own_tips_) > 0; }, workspace.observer},
       costs_(own_tips_.size()),
       dearness_(own_tips_.size(), 1) {
   add(root_job(top.cell(TopTree::kRoot)));

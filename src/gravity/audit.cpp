@@ -32,7 +32,7 @@ class SampleWriter : public WalkObserver {
   Bytes write(const Rules& rules) {
     const Cell& root = top_.cell(TopTree::kRoot);
     // If this fails, so will the audit.
-    walk_all({&rules, {}, [this](const Cell& cell) { return is_target(cell); }, this}, root);
+    walk_all({rules.for_tree(root), {}, [this](const Cell& cell) { return is_target(cell); }, this}, root);
     put_sources(root, false);
     put_targets(root);
     return writer_.take();
@@ -94,7 +94,8 @@ class Auditor {
 
   bool agrees(const Rules& rules) const {
     std::vector<Force> forces(claimed_.size());
-    return walk_all({&rules, forces, [this](const Cell& cell) { return targets_.contains(&cell); }}, root_) &&
+    return walk_all({rules.for_tree(root_), forces, [this](const Cell& cell) { return targets_.contains(&cell); }},
+                    root_) &&
            std::equal(forces.begin(), forces.end(), claimed_.begin(), [](const Force& force, const ForceBits& bits) {
              return std::bit_cast<ForceBits>(force) == bits;
            });

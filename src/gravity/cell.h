@@ -43,7 +43,7 @@ struct Cell {
   float mass = 0;
   float radius = 0;      // Reaches every particle.
   float spread = 0;      // The size that sets the error of its expansion: about the rms radius.
-  float error_size = 0;  // The cube root of mass * spread^4.
+  float error_size = 0;  // (mass spread^3)^(2/5).
   union {                // Null until the server that keeps them has sent them.
     const Cell* children = nullptr;
     const Leaf* leaf;
@@ -97,10 +97,11 @@ inline int64_t displaced(int64_t position, float length) {
 
 inline float norm(const Float3& v) { return std::sqrt(v[0] * v[0] + v[1] * v[1] + v[2] * v[2]); }
 
-// Within 4%, from a third of the exponent, and the same on every CPU.
-inline float rough_cube_root(float x) {
-  constexpr uint32_t kTwoThirdsOfBias = 0x2a510000;
-  return std::bit_cast<float>(std::bit_cast<uint32_t>(x) / 3 + kTwoThirdsOfBias);
+// x^(2/5) within 4%, from the bits of x, and the same on every CPU.
+inline float rough_two_fifths_power(float x) {
+  constexpr int32_t kThreeFifthsOfBias = 0x26150000;
+  return std::bit_cast<float>(static_cast<int32_t>(static_cast<float>(std::bit_cast<int32_t>(x)) * 0.4F) +
+                              kThreeFifthsOfBias);
 }
 
 // Sets the radius, and what follows from it and the moments.
@@ -109,7 +110,7 @@ inline void set_radius(Cell& cell, float radius) {
   cell.radius = radius;
   // The rms radius hides light particles far from a heavy one, but they dominate the higher moments.
   cell.spread = std::max(rms, std::sqrt(0.5F * rms * radius));
-  cell.error_size = rough_cube_root(cell.mass * cell.spread) * cell.spread;
+  cell.error_size = rough_two_fifths_power(cell.mass * cell.spread) * rough_two_fifths_power(cell.spread * cell.spread);
 }
 
 // Adds second moments, given in the order of Cell::quadrupole.

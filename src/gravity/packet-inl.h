@@ -14,7 +14,7 @@ namespace driftwell::fmm::HWY_NAMESPACE {
 class Packet {
  public:
   Packet(const Walk& walk, const Cell& target)
-      : rules_(*walk.rules),
+      : rules_(walk.rules),
         target_(target),
         scale_(std::max(target.radius, kLeastScale)),
         lane_limit_(target.count > kLanes * kLanes ? kLanes * kLanes : kLanes) {
@@ -24,6 +24,7 @@ class Packet {
       const Float3 offset = separation(target.centre, cell.centre);
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) offset_[axis][lane] = offset[axis];
       radius_[lane] = cell.radius;
+      mass_[lane] = cell.mass;
       heaviest_[lane] = cell.heaviest;
       finest_[lane] = rules_.kernel_size[cell.finest];
       widest_[lane] = rules_.kernel_size[cell.widest];
@@ -35,7 +36,7 @@ class Packet {
   float tolerance(int lane) const { return tolerance_[lane]; }
   float scale() const { return scale_; }
 
-  // Moves the inherited expansion to each lane, and sets its tolerance from a rough sum over the inherited sources.
+  // Moves the inherited expansion to each lane, and sets its tolerance.
   HWY_NOINLINE void inherit(const Expansion& expansion, const Sources& sources, int count, Bequest& bequest) {
     for (int lane = 0; lane < count_; lane += kWidth) {
       const Floats3 offset = load(offset_, lane);
@@ -43,21 +44,10 @@ class Packet {
       rescale(terms, scale_ / expansion.scale);
       DW_UNROLL for (int k = 0; k < kTerms; ++k) store(terms[k], &bequest.terms[k][lane]);
 
-      Floats3 acceleration{terms[1], terms[2], terms[3]};
-      Floats pulls = all(0);
-      const Floats radius = load(&radius_[lane]), size = load(&widest_[lane]), heaviest = load(&heaviest_[lane]);
-      const Floats own_blur = fma(radius, radius * all(0.25F), size * size * all(rules_.plummer ? 1 : 0.15F));
-      for (int i = 0; i < count; ++i) {
-        const Cell& cell = *sources.cell[i];
-        const Floats3 d = sources.separation(i, offset, kGridStep);
-        const Floats w = inverse_root(dot(d, d) + fma(all(cell.variance), 0.5F, own_blur), false);
-        // No particle feels itself, however heavy.
-        const Floats pull = hn::Max(all(cell.mass) - heaviest, all(0)) * w * w, inward = hn::Neg(pull * w);
-        pulls += pull;
-        DW_UNROLL for (int axis = 0; axis < 3; ++axis) acceleration[axis] = fma(inward, d[axis], acceleration[axis]);
-      }
-      store(fma(pulls, kShareOfPulls, length_of(acceleration)) * all(rules_.tolerance), &tolerance_[lane]);
+      store(tolerance_for(lane, {terms[1], terms[2], terms[3]}, sources, count), &tolerance_[lane]);
     }
+    for (int lane = 0; lane < kLanes; ++lane)
+      error_factor_[lane] = 1 / rough_two_fifths_power(kOctupoleShare * tolerance_[lane]);
   }
 
   // Fills in the masks of these sources. With D the distance, or the core's size if that is more, a lane accepts if
@@ -72,7 +62,9 @@ class Packet {
       const Floats3 offset = scaled(load(offset_, lane), unit);
       const Floats radius = load(&radius_[lane]) * unit, blurred = radius + all(kBlur * target_.radius) * unit;
       const Floats opens_above = load(&radius_[lane]) * all(1 / ratio);
+      const Floats small_below = load(&radius_[lane]) * all(kSmallSource);
       const Floats tolerance = load(&tolerance_[lane]) * all(scale_) * all(scale_);
+      const Floats octupole = load(&error_factor_[lane]) * unit * unit;
       const Floats least_mass = load(&heaviest_[lane]) * all(kLeastMassForCore);
       const Floats finest = load(&finest_[lane]), widest = load(&widest_[lane]);
       for (int i = begin; i < end; ++i) {
@@ -83,15 +75,18 @@ class Packet {
         const Floats distance2 = hn::IfThenElse(mass > least_mass, hn::Max(square, size * size * core), square);
         const Floats radii = fma(unit, cell.radius, blurred), extent = fma(unit, cell.spread, radius);
         const Floats extent2 = extent * extent;
+        const Floats weight = hn::IfThenElse(all(cell.radius) < small_below, mass * all(kSmallSourceWeight), mass);
         Mask accepts = hn::And(radii * radii < distance2 * angle_squared,
-                               extent2 * mass * extent2 <= distance2 * tolerance * distance2 * distance2);
+                               extent2 * weight * extent2 <= distance2 * tolerance * distance2 * distance2);
+        accepts = hn::And(accepts, all(cell.error_size) * octupole <= distance2);
         Mask opens = opens_above < all(cell.radius);
         if constexpr (kMixed) {
           const Floats clear = fma(size, rules_.clearance, radii);
           const Mask torn =
               hn::And(hn::Max(finest, all(rules_.kernel_size[cell.finest])) < pair_size, square < clear * clear);
           accepts = hn::AndNot(torn, accepts);
-          opens = hn::Or(opens, hn::And(torn, finest == widest));
+          const Mask unmixes = hn::And(finest == widest, radius * radius < square * all(kAngleToUnmix * kAngleToUnmix));
+          opens = hn::Or(opens, hn::And(torn, unmixes));
         }
         note(sources.far[i], lane, accepts);
         note(sources.near[i], lane, square < size * size * newtonian);
@@ -148,8 +143,40 @@ class Packet {
 
  private:
   static constexpr float kLeastScale = 0x1p8F * kGridStep;
+  static constexpr float kSplineAsPlummer = 0.2F;  // The squared length that gives the same force near 0.
+  // A lane's outermost particles feel less than its centre. This many of its squared radii are added to each distance.
+  static constexpr float kLaneBlur = 3;
   // Where pulls cancel, the tolerance still has this share of their sum.
-  static constexpr float kShareOfPulls = 0.1F;
+  static constexpr float kShareOfPulls = 0.022F;
+  // Where a lane's own field rivals the whole, its many neighbours all err by the full tolerance, which must shrink.
+  static constexpr float kGraininess = 10;
+  // Many small sources on one side of a lane err the same way, so each counts as heavier than it is.
+  static constexpr float kSmallSource = 0.5F, kSmallSourceWeight = 8;
+  // A lane of one softening class opens a source of several, whatever their sizes, once it is this small for the
+  // distance.
+  static constexpr float kAngleToUnmix = 0.25F;
+
+  // From the acceleration at each lane: the inherited part, and a rough sum over the inherited sources.
+  HWY_INLINE Floats tolerance_for(int lane, Floats3 acceleration, const Sources& sources, int count) const {
+    const Floats3 offset = load(offset_, lane);
+    const Floats radius = load(&radius_[lane]), size = load(&widest_[lane]), heaviest = load(&heaviest_[lane]);
+    const Floats softening = size * size * all(rules_.plummer ? 1 : kSplineAsPlummer);
+    const Floats radius2 = radius * radius, own_blur = radius2 * all(kLaneBlur);
+    Floats pulls = all(0);
+    for (int i = 0; i < count; ++i) {
+      const Cell& cell = *sources.cell[i];
+      const Floats3 d = sources.separation(i, offset, kGridStep);
+      const Floats distance2 = dot(d, d), square = distance2 + fma(all(cell.variance), 0.5F, own_blur);
+      // No particle feels itself, however heavy, nor a heap that it is part of.
+      const Floats minus_mass = hn::IfThenElseZero(distance2 > radius2, hn::Min(heaviest - all(cell.mass), all(0)));
+      const Floats inward = times_inverse_root_cubed(minus_mass, square + softening);
+      pulls = fma(inward, square * guess_inverse_root(square), pulls);
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) acceleration[axis] = fma(inward, d[axis], acceleration[axis]);
+    }
+    const Floats field = fma(pulls, -kShareOfPulls, length_of(acceleration)) + all(0x1p-126F);
+    const Floats own_field = (load(&mass_[lane]) - heaviest) / fma(radius, radius, softening);
+    return field * (field / fma(own_field, kGraininess, field)) * all(rules_.tolerance);
+  }
 
   // Lanes stop at the next tier: buckets, then cells of 16 leaves, then leaves.
   void gather(const Walk& walk, const Cell& cell, int level) {
@@ -182,7 +209,7 @@ class Packet {
   int count_ = 0;
   Lanes<const Cell*> cell_;
   alignas(64) std::array<Lanes<float>, 3> offset_;
-  Lanes<float> radius_, heaviest_, finest_, widest_, tolerance_;
+  Lanes<float> radius_, mass_, heaviest_, finest_, widest_, tolerance_{}, error_factor_;
 };
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE

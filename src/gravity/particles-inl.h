@@ -16,14 +16,18 @@ namespace driftwell::fmm::HWY_NAMESPACE {
 class LeafTarget {
  public:
   LeafTarget(const Rules& rules, const Cell& target, float tolerance)
-      : rules_(rules), target_(target), leaf_(*target.leaf), inverse_root_tolerance_(1 / rough_cube_root(tolerance)) {}
+      : rules_(rules),
+        target_(target),
+        leaf_(*target.leaf),
+        error_factor_(1 / rough_two_fifths_power(kOctupoleShare * tolerance)) {}
 
-  // Puts these sources on the lists. The test is that of a packet, with targets of no size.
+  // Puts these sources on the lists. With D the least distance to a particle, or the core's size if that is more, a
+  // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
   template <bool kMixed>
   HWY_NOINLINE void judge(Sources& queue, int begin, int end) const {
     const Sources sources = queue;
     const float inverse_angle = 1 / rules_.angle, blur = kBlur * target_.radius * inverse_angle;
-    const float least_mass = kLeastMassForCore * target_.heaviest, error_factor = inverse_root_tolerance_;
+    const float least_mass = kLeastMassForCore * target_.heaviest, error_factor = error_factor_;
     const float own_size = rules_.kernel_size[target_.widest], core = rules_.core * rules_.core;
     const float newtonian = rules_.plummer ? INFINITY : 1;
     Floats3 offset[kLanes / kWidth];
@@ -187,7 +191,7 @@ class LeafTarget {
   const Rules& rules_;
   const Cell& target_;
   const Leaf& leaf_;
-  float inverse_root_tolerance_;
+  float error_factor_;
   bool met_itself_ = false;
   bool fast_self_ = false;
 };

@@ -9,13 +9,14 @@ namespace {
 
 // Fitted so that the reference accuracy holds with a margin on many kinds of input: see journal/force-accuracy.md.
 constexpr double kReferenceAccuracy = 1e-3;
-constexpr double kReferenceTolerance = 5e-4;
+constexpr double kReferenceTolerance = 9.6e-4;
 constexpr double kReferenceAngle = 0.9;
 constexpr double kReferenceUpperAngle = 0.6;
+constexpr double kClassesForFree = 2.2;
 
 // The fast pair force is off by up to 1e-4, and by 5e-4 inside the spline.
-constexpr double kPreciseBelow = 5e-4;
-constexpr double kFinestAccuracy = 1e-7;  // Floats give no more.
+constexpr double kPreciseBelow = 3e-4;
+constexpr double kFinestAccuracy = 1e-6;  // Floats give no more.
 
 }  // namespace
 
@@ -36,11 +37,13 @@ Rules::Rules(const Physics& physics)
 
   const double accuracy = std::max(physics.accuracy, kFinestAccuracy), ratio = accuracy / kReferenceAccuracy;
   const double fourth_root = std::sqrt(std::sqrt(ratio));
-  // The octupole, which is left out, shrinks more slowly than the error that the tolerance bounds.
-  tolerance = static_cast<float>(kReferenceTolerance * ratio * std::min(1.0, fourth_root));
+  // The errors of all interactions add up. A finer tolerance makes more of them, and so do interleaved classes.
+  const double crowding = std::min(1.0, std::sqrt(ratio * std::sqrt(fourth_root))) *
+                          std::min(1.0, kClassesForFree / static_cast<double>(lengths.size()));
+  tolerance = static_cast<float>(kReferenceTolerance * ratio * crowding);
   angle = static_cast<float>(kReferenceAngle * std::min(1.0, std::sqrt(fourth_root)));
   upper_angle = static_cast<float>(kReferenceUpperAngle * std::min(1.0, fourth_root));
-  core = plummer ? 1 : 0.5F;
+  core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;
 }

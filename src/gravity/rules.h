@@ -18,6 +18,9 @@ constexpr int kPacketLevels = 4;  // Of the tree, from a target to its lanes.
 constexpr float kOpeningRatio = 1;
 constexpr float kOpeningRatioForLeaves = 1.5F;
 
+// The first term that M2P leaves out is the octupole. It gets this share of the tolerance.
+constexpr float kOctupoleShare = 0.62F;
+
 // Float offsets within a cell of radius r are good to 2^-24 r, which is too coarse for distances below this times r.
 constexpr float kBlur = 0x1p-11F;
 
@@ -38,6 +41,13 @@ struct Rules {
   float upper_angle;  // The same for targets above the buckets, whose acceleration is known only roughly.
   float core;         // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;    // In kernel sizes: from here on, the difference between two softenings does not matter.
+
+  // For the walk of this tree. With few particles single orbits matter, and time does not.
+  Rules for_tree(const Cell& root) const {
+    Rules rules = *this;
+    rules.precise |= !root.is_upper && root.count <= kLanes * kLanes;
+    return rules;
+  }
 
   float mass_of(double user_mass) const { return static_cast<float>(user_mass * inverse_mass_scale); }
 };

@@ -48,7 +48,7 @@ HWY_INLINE Radial soften(const Rules& rules, const Floats3& separation, Floats s
       inverse_root(rules.plummer ? square + size_squared : hn::Max(square, size_squared), rules.precise);
   radial.direction = scaled(separation, radial.inverse_length);
   DW_UNROLL for (int n = 0; n < 5; ++n) radial.g[n] = all(kNewton[n]);
-  if (!rules.plummer) {
+  if (!rules.plummer && !hn::AllFalse(kFloats, square < size_squared)) {
     const auto inside = spline_derivatives(dot(radial.direction, radial.direction), rules.precise);
     DW_UNROLL for (int n = 0; n < 5; ++n) radial.g[n] = hn::IfThenElse(square < size_squared, inside[n], radial.g[n]);
   }

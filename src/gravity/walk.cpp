@@ -50,7 +50,7 @@ class Walker {
     std::fill_n(sources_.lanes, inheritance.sources, (1 << packet.count()) - 1);
     int end = inheritance.sources;
     for (int begin = 0; begin < end;) {
-      walk_.rules->mixed ? packet.judge<true>(sources_, begin, end) : packet.judge<false>(sources_, begin, end);
+      walk_.rules.mixed ? packet.judge<true>(sources_, begin, end) : packet.judge<false>(sources_, begin, end);
       packet.sort(sources_, begin, end);
       begin = end;
       end = open(target, end);
@@ -77,10 +77,10 @@ class Walker {
   void visit_leaf(const Cell& target, const Inheritance& inheritance) {
     for (const uint32_t slot : target.leaf->slot)
       __builtin_prefetch(walk_.forces.data() + (slot < walk_.forces.size() ? slot : 0), 1);
-    LeafTarget leaf(*walk_.rules, target, inheritance.tolerance);
+    LeafTarget leaf(walk_.rules, target, inheritance.tolerance);
     int end = inheritance.sources;
     for (int begin = 0; begin < end;) {
-      walk_.rules->mixed ? leaf.judge<true>(sources_, begin, end) : leaf.judge<false>(sources_, begin, end);
+      walk_.rules.mixed ? leaf.judge<true>(sources_, begin, end) : leaf.judge<false>(sources_, begin, end);
       begin = end;
       end = open(target, end);
     }

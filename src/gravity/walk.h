@@ -44,7 +44,7 @@ class WalkObserver {
 };
 
 struct Walk {
-  const Rules* rules;
+  Rules rules;
   std::span<Force> forces;                     // By slot. Those that do not fit are dropped.
   std::function<bool(const Cell&)> is_wanted;  // Asked of buckets and the cells above them.
   WalkObserver* observer = nullptr;

@@ -1,0 +1,137 @@
+// The forces against direct summation, and direct summation against formulas.
+#include <gtest/gtest.h>
+
+#include "gravity/direct.h"
+#include "gravity/test_worlds.h"
+
+namespace driftwell::test_worlds {
+namespace {
+
+struct Errors {
+  std::vector<double> force;  // Rising.
+  double worst_potential = 0;
+
+  double quantile(double q) const { return force[static_cast<size_t>(q * static_cast<double>(force.size() - 1))]; }
+};
+
+// Of the last particles, or of an even sample of all.
+Errors errors_of(const Physics& physics, const Particles& particles, size_t last = 0) {
+  const std::vector<Force> forces = compute_forces(physics, particles);
+  std::vector<size_t> sample;
+  std::vector<Probe> probes;
+  for (size_t i = last > 0 ? particles.size() - last : 0;
+       i<particles.size(); i += last> 0 ? 1 : particles.size() / 2000 + 1) {
+    sample.push_back(i);
+    probes.push_back(probe_of(physics, particles.get(i)));
+  }
+  const std::vector<Field> truth = direct_field(physics, particles, probes);
+  const ForceUnits units = force_units(physics);
+  Errors errors;
+  for (size_t i = 0; i < sample.size(); ++i) {
+    const auto& [a, potential] = forces[sample[i]];
+    const auto& exact = truth[i].acceleration;
+    const double unit = units.acceleration;
+    errors.force.push_back(std::hypot(a[0] * unit - exact[0], a[1] * unit - exact[1], a[2] * unit - exact[2]) /
+                           std::hypot(exact[0], exact[1], exact[2]));
+    EXPECT_TRUE(std::isfinite(errors.force.back()) && std::isfinite(potential));
+    errors.worst_potential =
+        std::max(errors.worst_potential, std::abs(potential * units.potential / truth[i].potential - 1));
+  }
+  std::sort(errors.force.begin(), errors.force.end());
+  return errors;
+}
+
+void expect_accurate(const Physics& physics, const Particles& particles) {
+  const Errors errors = errors_of(physics, particles);
+  EXPECT_LE(errors.quantile(0.5), physics.accuracy);
+  EXPECT_LE(errors.quantile(0.99), 5 * physics.accuracy);
+  EXPECT_LE(errors.quantile(0.999), 20 * physics.accuracy);
+  EXPECT_LE(errors.worst_potential, 5 * physics.accuracy);
+}
+
+TEST(DirectSummation, GivesTheKernels) {
+  Physics physics = plain_physics();
+  const Particles source = World(1).add({0, 0, 0}, 2).particles;
+  const auto field_at = [&](double x) {
+    const Probe probe{World(1).add({x, 0, 0}, 0).particles.get(0).position};
+    return direct_field(physics, source, {&probe, 1})[0];
+  };
+  EXPECT_DOUBLE_EQ(field_at(0).potential, -2 / kSoftening);
+  EXPECT_DOUBLE_EQ(field_at(3).acceleration[0], -2 / (9 * kSoftening * kSoftening));
+  for (const double x : {0.5, 1.375, 2.0, 2.75}) {
+    const double slope = (field_at(x + 0x1p-10).potential - field_at(x - 0x1p-10).potential) / (0x1p-9 * kSoftening);
+    EXPECT_NEAR(field_at(x).acceleration[0] / -slope, 1, 1e-5);
+  }
+  physics.kernel = Kernel::plummer;
+  EXPECT_DOUBLE_EQ(field_at(0.75).potential, -2 / (1.25 * kSoftening));
+}
+
+TEST(Accuracy, HoldsForBothKernelsAndEverySize) {
+  for (const Kernel kernel : {Kernel::spline, Kernel::plummer}) {
+    for (const size_t count : {2, 17, 300, 5000, 60'000}) {
+      for (const double scale : {0.3, 30.0, 1e7}) {
+        SCOPED_TRACE(fmt::format("kernel {}, {} particles, scale {}", static_cast<int>(kernel), count, scale));
+        Physics physics = plain_physics();
+        physics.kernel = kernel;
+        expect_accurate(physics, World(count).halo(count, 1, scale).particles);
+      }
+    }
+  }
+}
+
+TEST(Accuracy, FollowsTheSetting) {
+  for (const double accuracy : {1e-2, 5e-4, 1e-4, 1e-5}) {
+    SCOPED_TRACE(accuracy);
+    Physics physics = plain_physics();
+    physics.accuracy = accuracy;
+    expect_accurate(physics, World(2).halo(20'000, 0.7, 100).halo(10'000, 0.3, 10, 300).particles);
+  }
+}
+
+TEST(Accuracy, HoldsForAwkwardParticles) {
+  for (const Kernel kernel : {Kernel::spline, Kernel::plummer}) {
+    Physics physics = menagerie_physics();
+    physics.kernel = kernel;
+    expect_accurate(physics, menagerie(600, 3));
+    expect_accurate(physics, menagerie(50'000, 4));
+  }
+}
+
+TEST(Accuracy, HoldsAcrossTheWholeGrid) {
+  World world(5);
+  world.halo(3000, 0.3, 10, -3.2e14).halo(3000, 0.3, 10, 2.3e14).add({0, 2.3e14, -3.2e14}, 0.1).add({0, -3.2e14, 0}, 0);
+  expect_accurate(plain_physics(), world.particles);
+  EXPECT_LE(errors_of(plain_physics(), world.particles, 2).quantile(1), 1e-3);
+}
+
+TEST(Accuracy, HoldsForTightBinariesInAWideCluster) {
+  Particles particles = World(6).halo(5000, 0.5, 1e9).particles;
+  for (size_t i = 0; i < 5000; i += 2) {
+    Particle companion = particles.get(i);
+    companion.id += 1;
+    for (int64_t& x : companion.position) x += 200'000;
+    particles.push_back(companion);
+  }
+  expect_accurate(plain_physics(), particles);
+}
+
+TEST(Accuracy, HoldsForAStarAmongDust) {
+  const Particles particles = World(7).halo(30'000, 1e-9, 20, 10).add({0, 0, 0}, 1).particles;
+  expect_accurate(plain_physics(), particles);
+  const Errors star = errors_of(plain_physics(), particles, 1);
+  EXPECT_LE(star.force[0], 2e-3);
+  EXPECT_LE(star.worst_potential, 2e-3);
+}
+
+TEST(Accuracy, NothingPullsOnALoneParticleOrWithinAHeap) {
+  EXPECT_TRUE(compute_forces(plain_physics(), {}).empty());
+  EXPECT_TRUE(same_bits(compute_forces(plain_physics(), World(8).add({1, 2, 3}, 1).particles), std::vector<Force>(1)));
+  const double unit = force_units(plain_physics()).potential;
+  for (const Force& force : compute_forces(plain_physics(), World(9).halo(20'000, 1, 0).particles)) {
+    ASSERT_EQ(force.acceleration, (std::array<float, 3>{}));
+    ASSERT_NEAR(force.potential * unit * kSoftening, -1, 1e-3);
+  }
+}
+
+}  // namespace
+}  // namespace driftwell::test_worlds
