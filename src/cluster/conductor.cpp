@@ -106,6 +106,7 @@ void Conductor::take(pb::Up report) {
 
 // A step waits for its loads too, as relays forget its plan once it is committed.
 void Conductor::check_stored() {
+  if (parts_.clerk.charter().run().id() != start_.run) return;  // The history is the new run's by now.
   while (checked_ <= observed_ && stored_.contains(checked_)) {
     const Step step = checked_;
     StoredStep stored{step == start_.step ? start_ : Version{start_.run, step, parts_.session.epoch()}};

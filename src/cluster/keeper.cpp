@@ -54,6 +54,11 @@ void Keeper::store(SliceRecord record) {
   if (waiting_.size() == 1 || !watch_.writing()) context_.clock.after({}, [this] { write(); });
 }
 
+void Keeper::abandon() {
+  waiting_.clear();
+  epoch_.emplace();
+}
+
 void Keeper::write() {
   if (watch_.writing()) return;
   // When a slice changes hands, the new owner's record can overtake the old one's.
@@ -66,7 +71,15 @@ void Keeper::write() {
   if (batch.empty()) return;
   watch_.begin();
   context_.attempt(
-      Queue::store, [this, batch = std::move(batch)] { context_.store.write(batch); },
+      Queue::store,
+      [this, batch = std::move(batch), epoch = epoch_->token()] {
+        try {
+          context_.store.write(batch);
+        } catch (const DataError&) {
+          // A write can be so slow that a later epoch has let the parent go, and has no use for the record.
+          if (!epoch.expired()) throw;
+        }
+      },
       [this](const std::exception_ptr& failure) {
         watch_.end();
         failure ? handlers_.failed(failure) : handlers_.stored();

@@ -25,7 +25,7 @@ class Keeper {
 
   void store(SliceRecord record);
   // Forgets the records that have not begun to be written, as their epoch is over.
-  void abandon() { waiting_.clear(); }
+  void abandon();
 
   // Nothing is deleted until this is called, and none after `hold`.
   void retain(const Physics& physics, Retention retention);
@@ -49,6 +49,7 @@ class Keeper {
   Context& context_;
   Handlers handlers_;
   std::vector<SliceRecord> waiting_;
+  std::optional<Lifetime> epoch_{std::in_place};
   DiskWatch watch_{context_};
 
   Physics physics_;

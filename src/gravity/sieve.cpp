@@ -35,7 +35,7 @@ struct Stop {
 };
 
 // The entries of a table in the order of the curve, for each state in which the curve may enter it.
-constexpr auto kRoutes = [] {
+const auto kRoutes = [] {
   std::array<std::array<Stop, kTableSize>, hilbert::kStates> routes{};
   for (uint8_t first_state = 0; first_state < hilbert::kStates; ++first_state) {
     for (uint32_t rank = 0; rank < kTableSize; ++rank) {

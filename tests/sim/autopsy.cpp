@@ -2,7 +2,7 @@
 
 namespace driftwell::sim {
 
-Autopsy::Autopsy(const World& world, const HostSet& ignored) : scenario_(world.scenario) {
+Autopsy::Autopsy(const World& world, const Job& job, const HostSet& ignored) : job_(job) {
   for (const Host& host : world.hosts) {
     if (!ignored.contains(host.id)) remains_.emplace_back(host);
   }
@@ -11,7 +11,7 @@ Autopsy::Autopsy(const World& world, const HostSet& ignored) : scenario_(world.s
 size_t Autopsy::copies(Step step, const Tally& whole) {
   std::set<Version> versions;
   for (const Remains& each : remains_) {
-    for (const Version& version : each.store.versions(scenario_.run.id())) {
+    for (const Version& version : each.store.versions(job_.run.id())) {
       if (version.step == step) versions.insert(version);
     }
   }
@@ -26,7 +26,7 @@ size_t Autopsy::copies(const Version& version, const Tally& whole) {
   for (Remains& each : remains_) {
     for (const SliceInfo& info : each.store.slices(version)) {
       try {
-        const Tally rebuilt = tally(each.store.load(scenario_.physics, info.slice, version).particles);
+        const Tally rebuilt = tally(each.store.load(job_.physics, info.slice, version).particles);
         if (rebuilt.count == 0) continue;
         if (!machines.contains(info.slice)) sum += rebuilt;
         machines[info.slice].insert(each.host.server.machine());
@@ -45,7 +45,8 @@ HostSet Autopsy::witnesses(Step step) {
   HostSet found;
   for (Remains& each : remains_) {
     const std::optional<Testimony> testimony = read_testimony(each.disk);
-    if (testimony && testimony->history.find(step)) found.insert(each.host.id);
+    if (testimony && testimony->charter.run().id() == job_.run.id() && testimony->history.find(step))
+      found.insert(each.host.id);
   }
   return found;
 }

@@ -13,7 +13,7 @@ using HostSet = std::set<ServerId>;
 class Autopsy {
  public:
   // Leaves out the disks of the `ignored`.
-  explicit Autopsy(const World& world, const HostSet& ignored = {});
+  Autopsy(const World& world, const Job& job, const HostSet& ignored = {});
 
   // On how many machines each slice of the step can be rebuilt, in its best version whose slices add up to `whole`.
   size_t copies(Step step, const Tally& whole);
@@ -31,7 +31,7 @@ class Autopsy {
 
   size_t copies(const Version& version, const Tally& whole);
 
-  const Scenario& scenario_;
+  const Job& job_;
   std::deque<Remains> remains_;
 };
 

@@ -28,7 +28,8 @@ Faults::Faults(World& world, Referee& referee) : world_(world), chance_(world.ti
                               {"empty disks", &Faults::empty_disks},
                               {"old disks", &Faults::old_disks},
                               {"both holders destroyed", &Faults::destroy_both_holders},
-                              {"whole-pool outage", &Faults::outage}};
+                              {"whole-pool outage", &Faults::outage},
+                              {"old disks and absentees return first", &Faults::ambush}};
   kinds_.push_back(chance_.among(all));
   for (const Kind& kind : all) {
     if (chance_.happens(0.4)) kinds_.push_back(kind);
@@ -66,7 +67,7 @@ HostSet Faults::amputate() {
     working.insert(host->id);
     machines.insert(host->server.machine());
   }
-  if (!referee_.is_majority(working) || machines.size() < std::max(2U, world_.scenario.run.copies())) return {};
+  if (!referee_.is_majority(working) || machines.size() < std::max(2U, referee_.job().run.copies())) return {};
 
   const uint64_t how = chance_.below(3);
   for (Host* host : group) {
@@ -281,6 +282,27 @@ bool Faults::outage() {
     host->cut_power();
     restart_later(*host);
   }
+  return true;
+}
+
+// The worst case for old disks. Some servers miss a few steps, then everything stops, and the first to come back are
+// those and a lab whose disks have forgotten the same steps.
+bool Faults::ambush() {
+  const Group forgetful = lab_of(victim());
+  Group absent = wanted();
+  std::erase_if(absent, [&](const Host* host) { return ids_of(forgetful).contains(host->id) || chance_.happens(0.3); });
+  absent.resize(std::min(absent.size(), (wanted().size() - 1) / 2));
+  for (Host* host : absent) host->crash();
+
+  later(chance_.between(1s, 3s), [this, forgetful, absent, backup = backups_.begin()->second.size() - 1] {
+    const bool old = damage(forgetful, true);
+    for (Host* host : wanted()) {
+      host->cut_power();
+      const bool forgets = old && ids_of(forgetful).contains(host->id);
+      if (forgets) host->disk = backups_.at(host->id)[backup];
+      later(forgets || ids_of(absent).contains(host->id) ? 10ms : 3s, [host] { host->restart(); });
+    }
+  });
   return true;
 }
 

@@ -39,6 +39,7 @@ class Faults {
   bool old_disks();
   bool destroy_both_holders();
   bool outage();
+  bool ambush();
 
   Group wanted() const;
   Host& victim();

@@ -70,6 +70,17 @@ void Host::start() {
       Environment{process.runtime, process.runtime, process.port, process.seat, disk, process.store}, config());
 }
 
+bool Host::upload(const SliceRecord& record) {
+  if (!responsive()) return false;
+  try {
+    process_->store.write({record});
+    return true;
+  } catch (const DiskError&) {
+    check_fuse();
+    return false;
+  }
+}
+
 void Host::crash() {
   if (!up()) return;
   world_.timeline.trace("{}: ends", name());

@@ -41,6 +41,9 @@ class Host {
   // Null while it is down.
   std::shared_ptr<const PoolView> view() const { return up() ? process_->node->view() : nullptr; }
 
+  // Returns whether the record is now durable here.
+  bool upload(const SliceRecord& record);
+
   // Each of these does nothing if it makes no sense just now.
   void start();
   void crash();

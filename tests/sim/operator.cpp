@@ -16,9 +16,11 @@ void Operator::found_pool() {
   testimony.charter.set_pool(kPoolId);
   testimony.charter.set_epoch(testimony.promised.value);
   for (size_t i = 0; i < founders; ++i) *testimony.charter.add_members()->mutable_server() = scenario.servers[i];
-  if (scenario.founding == Scenario::Founding::with_run) *testimony.charter.mutable_run() = scenario.run;
+  if (scenario.founding == Scenario::Founding::with_run) *testimony.charter.mutable_run() = scenario.job.run;
   for (size_t i = 0; i < founders; ++i) write_testimony(world_.hosts[i].disk, testimony);
-  if (scenario.run.model().empty()) store_initial_conditions();
+  for (const SliceRecord& record : slices_of(scenario.job)) {
+    Store(world_.hosts[record.info.slice % scenario.members].disk, scenario.store).write({record});
+  }
 
   for (size_t i = 0; i < scenario.members; ++i) {
     Host& host = world_.hosts[i];
@@ -29,23 +31,23 @@ void Operator::found_pool() {
 }
 
 // Each slice goes to one server only: the pool must make the second copy before it shows step 0.
-void Operator::store_initial_conditions() {
-  const Scenario& scenario = world_.scenario;
+std::vector<SliceRecord> Operator::slices_of(const Job& job) {
+  if (!job.uploaded()) return {};
   std::set<Key> starts{Key{}};
-  for (uint64_t cuts = chance_.below(2 * scenario.members); cuts > 0; --cuts) {
-    const Particle mark = scenario.initial.get(chance_.below(scenario.initial.size()));
+  for (uint64_t cuts = chance_.below(2 * world_.scenario.members); cuts > 0; --cuts) {
+    const Particle mark = job.initial.get(chance_.below(job.initial.size()));
     starts.insert(key_of(mark.position, mark.id));
   }
   const Cuts cuts({starts.begin(), starts.end()});
   std::vector<Particles> slices(starts.size());
-  for (const auto stray : cuts.strays(scenario.initial, SIZE_MAX))
-    slices[stray.range].push_back(scenario.initial.get(stray.index));
-  for (SliceId slice = 0; slice < slices.size(); ++slice) {
-    const SliceInfo info{
-        slice, {scenario.run.id(), {}, {}}, cuts.starts()[slice], tally(slices[slice]), bounds(slices[slice])};
-    Store(world_.hosts[slice % scenario.members].disk, scenario.store)
-        .write({{info, std::nullopt, share(pack(slices[slice]))}});
+  for (const auto stray : cuts.strays(job.initial, SIZE_MAX))
+    slices[stray.range].push_back(job.initial.get(stray.index));
+  std::vector<SliceRecord> records;
+  for (SliceId id = 0; id < slices.size(); ++id) {
+    const SliceInfo info{id, {job.run.id(), {}, {}}, cuts.starts()[id], tally(slices[id]), bounds(slices[id])};
+    records.push_back({info, std::nullopt, share(pack(slices[id]))});
   }
+  return records;
 }
 
 void Operator::ask(const pb::Command& command, Task on_done) {
@@ -62,17 +64,52 @@ void Operator::ask(const pb::Command& command, Task on_done) {
 }
 
 void Operator::insist_on_run() {
-  if (referee_.shown() > 0) return;
+  if (referee_.shown() > 0 || replacing_) return;
   pb::Command command;
-  *command.mutable_submit()->mutable_run() = world_.scenario.run;
+  *command.mutable_submit()->mutable_run() = world_.scenario.job.run;
   ask(command);
   world_.timeline.after(1s, [this] { insist_on_run(); });
+}
+
+void Operator::replace_run() {
+  const std::optional<Job>& sequel = world_.scenario.sequel;
+  if (!sequel || replacing_ || removed_ || referee_.shown() == 0 || !referee_.all_repaired()) return;
+  replacing_ = true;
+  to_upload_ = slices_of(*sequel);
+  if (sequel->uploaded()) referee_.note_upload();
+  insist_on_sequel();
+}
+
+void Operator::insist_on_sequel() {
+  const Job& sequel = *world_.scenario.sequel;
+  if (&referee_.job() == &sequel) return;
+  world_.timeline.after(500ms, [this] { insist_on_sequel(); });
+  pb::Command command;
+  if (!to_upload_.empty()) {
+    command.set_expect_run(sequel.run.id());
+    return ask(command, [this] { upload_sequel(); });
+  }
+  command.set_set_state(pb::Run::STOPPED);
+  ask(command, [this, &sequel] {
+    pb::Command submit;
+    *submit.mutable_submit()->mutable_run() = sequel.run;
+    submit.mutable_submit()->set_replace(true);
+    ask(submit);
+  });
+}
+
+void Operator::upload_sequel() {
+  std::erase_if(to_upload_, [&](const SliceRecord& record) {
+    Host& host = world_.hosts[chance_.below(world_.hosts.size())];
+    const auto view = host.view();
+    return view && view->caught_up && view->charter->incoming_run() == record.info.version.run && host.upload(record);
+  });
 }
 
 void Operator::meddle() {
   Host& host = world_.hosts[chance_.below(world_.hosts.size())];
   pb::Command command;
-  switch (chance_.below(7)) {
+  switch (chance_.below(9)) {
     case 0:
       return pin();
     case 1:
@@ -88,6 +125,9 @@ void Operator::meddle() {
     case 5:
       command.set_status(true);
       return ask(command);
+    case 6:
+    case 7:
+      return replace_run();
     default:
       Host& spare = world_.hosts[chance_.between(world_.scenario.members, world_.hosts.size() - 1)];
       if (&spare == removed_ || spare.wanted) return;
@@ -104,7 +144,10 @@ void Operator::pin() {
   pb::Command command;
   command.mutable_pin()->set_step(step.value);
   command.mutable_pin()->set_seconds(kLength.count());
-  ask(command, [this, step, until = world_.timeline.now() + kByTheFastestClock] { referee_.note_pin(step, until); });
+  ask(command, [this, step, began_in_sequel = &referee_.job() != &world_.scenario.job,
+                until = world_.timeline.now() + kByTheFastestClock] {
+    if (!replacing_ || began_in_sequel) referee_.note_pin(step, until);
+  });
 }
 
 void Operator::leave_note() {
@@ -131,7 +174,8 @@ void Operator::remove(Host& host) {
   for (const Host& other : world_.hosts) {
     if (&other != &host && referee_.is_member(other)) machines.insert(other.server.machine());
   }
-  if (removed_ || !referee_.is_member(host) || machines.size() < 3 || !referee_.all_repaired() || referee_.shown() == 0)
+  if (removed_ || replacing_ || !referee_.is_member(host) || machines.size() < 3 || !referee_.all_repaired() ||
+      referee_.shown() == 0)
     return;
   world_.timeline.count(host.name(), "(operator) removes a server");
   removed_ = &host;
@@ -153,7 +197,8 @@ void Operator::retire_removed() {
 }
 
 bool Operator::satisfied() {
-  const bool paused = referee_.charter().run().state() == pb::Run::PAUSED;
+  const bool paused = referee_.charter().run().state() != pb::Run::RUNNING;
+  if (replacing_ && &referee_.job() == &world_.scenario.job) return false;
   if (paused) set_state(pb::Run::RUNNING);
   retire_removed();
   const bool lingers = removed_ && removed_->wanted;

@@ -20,10 +20,13 @@ class Operator {
   void check_notes(const pb::Charter& charter) const;
 
  private:
-  void store_initial_conditions();
+  std::vector<SliceRecord> slices_of(const Job& job);
   void ask(
       const pb::Command& command, Task on_done = [] {});
   void insist_on_run();
+  void replace_run();
+  void insist_on_sequel();
+  void upload_sequel();
   void pin();
   void leave_note();
   void set_state(pb::Run::State state);
@@ -35,6 +38,8 @@ class Operator {
   Chance& chance_;
   Referee& referee_;
   Host* removed_ = nullptr;
+  bool replacing_ = false;
+  std::vector<SliceRecord> to_upload_;
   uint64_t notes_left_ = 0;
   std::set<std::string> confirmed_notes_;
 };

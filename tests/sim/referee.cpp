@@ -33,15 +33,14 @@ bool has_majority(const pb::Charter& charter, const HostSet& servers) {
 }  // namespace
 
 Referee::Referee(World& world, const Options& options)
-    : world_(world), inspect_disks_(!options.calm), reference_(world.scenario.physics, world.scenario.initial) {
+    : world_(world), inspect_disks_(!options.calm), job_(&world.scenario.job) {
   world_.on_start = [this](Host& host) {
-    seen_[host.id] = {.owed = shown()};
+    seen_[host.id] = {.owed_job = job_, .owed = shown(), .job = &world_.scenario.job};
     if (damaged_.contains(host.id)) damaged_.at(host.id).restarted = true;
   };
   // A new epoch mends almost anything, and would hide a bug whose only symptom is an error.
   world_.on_event = [this](Host& host, std::string_view event) {
-    const bool ever_damaged = intact_from_ > 0;
-    require(ever_damaged || (event != "epoch stuck" && event != "bad packet"),
+    require(ever_damaged_ || (event != "epoch stuck" && event != "bad packet"),
             "{} reports '{}' with no damage to blame", host.name(), event);
   };
   world_.on_view = [this](Host& host, const PoolView& view) { observe(host, view); };
@@ -66,32 +65,59 @@ void Referee::observe(Host& host, const PoolView& view) {
   Seen& seen = seen_.at(host.id);
   const uint64_t end = view.history.end().value;
   require(view.caught_up || end == 0, "{} shows steps before it has caught up", host.name());
-  for (const pb::Commit* commit : view.history.since({seen.end})) check_commit(host, *commit);
+  if (!view.caught_up) return;
 
-  if (promises_apply_) {
-    require(end >= seen.end, "{} went back from {} steps to {}", host.name(), seen.end, end);
-    require(!view.caught_up || end >= seen.owed, "{} answers with {} steps, but {} were shown before it started",
-            host.name(), end, seen.owed);
-    require(view.charter->run().state() != pb::Run::FAILED, "the run failed: {}", view.charter->run().failure());
-    for (const pb::Enrolment& member : view.charter->members()) {
-      require(member.barred().empty(), "{} is barred, though honest: {}", member.server().name(), member.barred());
-    }
-  }
+  const std::optional<Job>& sequel = world_.scenario.sequel;
+  const Job& job = sequel && view.charter->run().id() == sequel->run.id() ? *sequel : world_.scenario.job;
+  if (promises_apply_) check_order(host, seen, job, view);
+  for (const pb::Commit* commit : view.history.since({seen.job == &job ? seen.end : 0}))
+    check_commit(host, job, *commit);
+  seen.job = &job;
   seen.end = end;
-  seen.caught_up = view.caught_up;
-  if (end <= shown()) return;
+  seen.caught_up = true;
+
+  if (&job != job_ && &job != &world_.scenario.job) begin_sequel();
+  if (&job != job_ || end <= shown()) return;
+  if (&job != &world_.scenario.job) uploading_ = false;
   world_.timeline.count(host.name(), "(sim) a newer step is shown");
   world_.timeline.trace("{}: shows step {} of epoch {:x}", host.name(), end - 1, view.history.newest().epoch());
   first_shown_.resize(end, world_.timeline.now());
   if (promises_apply_ && inspect_disks_) check_first_showing(view);
 }
 
+// Promise 2: nobody goes back on what was shown.
+void Referee::check_order(const Host& host, const Seen& seen, const Job& job, const PoolView& view) const {
+  const auto place = [&](const Job* in, uint64_t end) { return std::pair(in != &world_.scenario.job, end); };
+  const uint64_t end = view.history.end().value;
+  require(place(&job, end) >= place(seen.job, seen.end), "{} went back from {} steps to {}", host.name(), seen.end,
+          end);
+  require(place(&job, end) >= place(seen.owed_job, seen.owed),
+          "{} answers with {} steps, but {} were shown before it started", host.name(), end, seen.owed);
+  require(view.charter->run().state() != pb::Run::FAILED, "the run failed: {}", view.charter->run().failure());
+  for (const pb::Enrolment& member : view.charter->members()) {
+    require(member.barred().empty(), "{} is barred, though honest: {}", member.server().name(), member.barred());
+  }
+}
+
+void Referee::begin_sequel() {
+  world_.timeline.count("referee", "(sim) the run is replaced");
+  job_ = &*world_.scenario.sequel;
+  first_shown_.clear();
+  pins_.clear();
+  intact_from_ = damaged_.empty() ? 0 : kStepsInFlight;
+  for (auto& entry : damaged_) entry.second.shown = 0;
+}
+
+Reference::Result Referee::expected(const Job& job, uint64_t step) {
+  return references_.try_emplace(&job, job.physics, job.initial).first->second.at(step);
+}
+
 // Promises 1 and 4: the same particles, with the same bits, as one process gets.
-void Referee::check_commit(const Host& host, const pb::Commit& commit) {
-  const Reference::Result expected = reference_.at(commit.step());
-  require(from_wire(commit.tally()) == expected.tally, "{} shows step {} with {} particles and a wrong digest",
+void Referee::check_commit(const Host& host, const Job& job, const pb::Commit& commit) {
+  const Reference::Result right = expected(job, commit.step());
+  require(from_wire(commit.tally()) == right.tally, "{} shows step {} with {} particles and a wrong digest",
           host.name(), commit.step(), commit.tally().count());
-  require(commit.kinetic() == expected.conserved.kinetic && commit.potential() == expected.conserved.potential,
+  require(commit.kinetic() == right.conserved.kinetic && commit.potential() == right.conserved.potential,
           "{} shows step {} with wrong energies", host.name(), commit.step());
 }
 
@@ -103,7 +129,7 @@ void Referee::check_first_showing(const PoolView& view) {
   close_looks_ = std::max(0, close_looks_ - 1);
   world_.timeline.count("referee", "(sim) disks inspected");
 
-  Autopsy autopsy(world_);
+  Autopsy autopsy(world_, *job_);
   const Step step{commit.step()};
   const size_t copies = autopsy.copies(step, from_wire(commit.tally()));
   require(copies + machines_of(damaged()).size() >= 2, "step {} is shown with {} durable copies", step.value, copies);
@@ -127,7 +153,7 @@ void Referee::check_kept_steps(Autopsy& autopsy) {
   }
   for (const Step step : owed) {
     if (step.value < intact_from_ || step.value >= shown()) continue;
-    require(autopsy.copies(step, reference_.at(step.value).tally) > 0, "step {} should be kept, and is gone",
+    require(autopsy.copies(step, expected(*job_, step.value).tally) > 0, "step {} should be kept, and is gone",
             step.value);
   }
 }
@@ -153,7 +179,7 @@ std::set<std::string> Referee::machines_of(const HostSet& servers) const {
 }
 
 bool Referee::may_damage(const HostSet& servers, bool in_secret) {
-  if (shown() == 0 || (leaving_ && is_member(*leaving_))) return false;
+  if (shown() == 0 || uploading_ || (leaving_ && is_member(*leaving_))) return false;
   HostSet all = damaged();
   all.insert(servers.begin(), servers.end());
 
@@ -174,9 +200,10 @@ bool Referee::may_damage(const HostSet& servers, bool in_secret) {
   for (const Host& host : world_.hosts) {
     if (!is_member(host) || !host.wanted) all.insert(host.id);
   }
-  Autopsy rest(world_, all);
-  const auto survives = [&](uint64_t step) { return rest.copies(Step{step}, reference_.at(step).tally) > 0; };
+  Autopsy rest(world_, *job_, all);
+  const auto survives = [&](uint64_t step) { return rest.copies(Step{step}, expected(*job_, step).tally) > 0; };
   if (one_machine) return survives(shown() - 1);
+  if (charter_->run().id() != job_->run.id()) return false;
   return charter_->has_anchor() && survives(charter_->anchor()) &&
          (!charter_->has_next_anchor() || survives(charter_->next_anchor()));
 }
@@ -186,6 +213,7 @@ void Referee::note_damage(const HostSet& servers, bool in_secret) {
   for (const ServerId id : servers)
     damaged_[id] = {shown(), in_secret || (damaged_.contains(id) && damaged_.at(id).in_secret)};
   intact_from_ = shown() + kStepsInFlight;
+  ever_damaged_ = true;
 }
 
 }  // namespace driftwell::sim

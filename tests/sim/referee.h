@@ -13,6 +13,8 @@ class Referee {
  public:
   Referee(World& world, const Options& options);
 
+  // The newest run that any server has shown. Steps are counted in this one.
+  const Job& job() const { return *job_; }
   // The first step that no server has shown yet.
   uint64_t shown() const { return first_shown_.size(); }
   // The longest that any step from `step` on came after the one before it.
@@ -33,6 +35,8 @@ class Referee {
   void note_fault() { close_looks_ = 2; }
   // Its disk may leave with it at any moment.
   void note_removal(const Host& host) { leaving_ = &host; }
+  // Until its step 0 is shown, each uploaded slice has one copy.
+  void note_upload() { uploading_ = true; }
   void note_pin(Step step, Instant until) { pins_[step] = std::max(pins_[step], until); }
 
  private:
@@ -40,7 +44,9 @@ class Referee {
   static constexpr uint64_t kStepsInFlight = 6;
 
   struct Seen {
-    uint64_t owed = 0;  // What had been shown when the process started.
+    const Job* owed_job = nullptr;  // What had been shown when the process started.
+    uint64_t owed = 0;
+    const Job* job = nullptr;
     uint64_t end = 0;
     bool caught_up = false;
   };
@@ -51,16 +57,20 @@ class Referee {
   };
 
   void observe(Host& host, const PoolView& view);
-  void check_commit(const Host& host, const pb::Commit& commit);
+  void check_order(const Host& host, const Seen& seen, const Job& job, const PoolView& view) const;
+  void begin_sequel();
+  void check_commit(const Host& host, const Job& job, const pb::Commit& commit);
   void check_first_showing(const PoolView& view);
   void check_kept_steps(Autopsy& autopsy);
+  Reference::Result expected(const Job& job, uint64_t step);
   void forget_repaired();
   std::set<std::string> machines_of(const HostSet& servers) const;
   HostSet damaged() const;
 
   World& world_;
   bool inspect_disks_;
-  Reference reference_;
+  const Job* job_;
+  std::map<const Job*, Reference> references_;
   std::shared_ptr<const pb::Charter> charter_ = std::make_shared<pb::Charter>();
   std::vector<Instant> first_shown_;  // Of each step.
   std::map<ServerId, Seen> seen_;
@@ -70,6 +80,8 @@ class Referee {
   const Host* leaving_ = nullptr;
   uint64_t last_epoch_ = 0;
   int close_looks_ = 0;
+  bool ever_damaged_ = false;
+  bool uploading_ = false;
   bool promises_apply_ = true;
 };
 

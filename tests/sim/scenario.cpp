@@ -6,10 +6,45 @@
 #include "world/random_particles.h"
 
 namespace driftwell::sim {
+namespace {
+
+Job choose_job(Chance& chance, const Options& options) {
+  Job job;
+  auto& [run, physics, initial] = job;
+  constexpr size_t kSeveralBuckets = 5000;  // Enough for a tree with a top, and for requests between servers.
+  const size_t count =
+      options.particles.value_or(chance.happens(0.02) ? kSeveralBuckets : chance.among({3, 20, 40, 40, 90}));
+  if (options.calm || chance.happens(0.3)) {
+    const auto model =
+        Model::parse(fmt::format("{}:n={},seed={}", options.calm ? "merger" : "collapse", count, chance.below(1000)));
+    physics = model->physics();
+    for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, initial);
+    run.set_model(model->name());
+  } else {
+    // A cloud that a particle crosses in some twenty steps, so that many change slice in each.
+    physics = {.softening = {0, 0.05, 0.1, 0.2}, .dt = 0.1, .G = 4};
+    physics.grid = {.position_unit = 0x1p-30, .velocity_unit = 0x1p-30};
+    initial = random_particles(count, chance.bits());
+    *run.mutable_initial() = to_wire(tally(initial));
+  }
+  run.set_id(chance.bits() | 1);
+  run.set_name("simulated");
+  *run.mutable_physics() = to_wire(physics);
+  if (options.calm) return job;
+
+  run.set_balance_mode(static_cast<uint32_t>(
+      chance.among({BalanceMode::adaptive, BalanceMode::scrambled, BalanceMode::scrambled, BalanceMode::fixed})));
+  run.set_copies(chance.among({0, 0, 0, 0, 3}));
+  run.set_keep_every(chance.among({0, 0, 5}));
+  run.set_audit_share(chance.among({0.0, 0.0, 0.5}));
+  return job;
+}
+
+}  // namespace
 
 Scenario::Scenario(Chance& chance, const Options& options) {
   choose_servers(chance, options);
-  choose_run(chance, options);
+  job = choose_job(chance, options);
   if (!options.calm) choose_hardships(chance);
 }
 
@@ -35,37 +70,11 @@ void Scenario::choose_servers(Chance& chance, const Options& options) {
   }
 }
 
-void Scenario::choose_run(Chance& chance, const Options& options) {
-  constexpr size_t kSeveralBuckets = 5000;  // Enough for a tree with a top, and for requests between servers.
-  const size_t count =
-      options.particles.value_or(chance.happens(0.02) ? kSeveralBuckets : chance.among({3, 20, 40, 40, 90}));
-  if (options.calm || chance.happens(0.3)) {
-    const auto model =
-        Model::parse(fmt::format("{}:n={},seed={}", options.calm ? "merger" : "collapse", count, chance.below(1000)));
-    physics = model->physics();
-    for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, initial);
-    run.set_model(model->name());
-  } else {
-    // A cloud that a particle crosses in some twenty steps, so that many change slice in each.
-    physics = {.softening = {0, 0.05, 0.1, 0.2}, .dt = 0.1, .G = 4};
-    physics.grid = {.position_unit = 0x1p-30, .velocity_unit = 0x1p-30};
-    initial = random_particles(count, chance.bits());
-    *run.mutable_initial() = to_wire(tally(initial));
-  }
-  run.set_id(chance.bits() | 1);
-  run.set_name("simulated");
-  *run.mutable_physics() = to_wire(physics);
-}
-
 void Scenario::choose_hardships(Chance& chance) {
   founding = chance.among({Founding::with_run, Founding::with_run, Founding::then_submit, Founding::one_by_one});
-  // Particles are put on the disks before the start, and a server keeps them only for a run that its charter names.
-  if (run.model().empty()) founding = Founding::with_run;
-  run.set_balance_mode(static_cast<uint32_t>(
-      chance.among({BalanceMode::adaptive, BalanceMode::scrambled, BalanceMode::scrambled, BalanceMode::fixed})));
-  run.set_copies(chance.among({0, 0, 0, 0, 3}));
-  run.set_keep_every(chance.among({0, 0, 5}));
-  run.set_audit_share(chance.among({0.0, 0.0, 0.5}));
+  // As `driftwell run` does it. A sequel is uploaded to a live pool instead.
+  if (job.uploaded()) founding = Founding::with_run;
+  if (chance.happens(0.3)) sequel = choose_job(chance, {});
 
   timing.retention = chance.among<Duration>({1s, 3s, 45s});
   timing.anchor_every_steps = chance.among({4, 12, 2000});
@@ -87,8 +96,8 @@ std::string Scenario::describe() const {
   for (const pb::Server& server : servers)
     text += fmt::format(" {}({:x},{},{})", server.name(), server_id(server.name()), server.lab(), server.machine());
   return text + fmt::format("; founding {}, {} particles from '{}', balance mode {}, copies {}, {}% loss{}",
-                            static_cast<int>(founding), initial.size(), run.model(), run.balance_mode(), run.copies(),
-                            100 * weather.lost, reckless ? ", reckless" : "");
+                            static_cast<int>(founding), job.initial.size(), job.run.model(), job.run.balance_mode(),
+                            job.run.copies(), 100 * weather.lost, reckless ? ", reckless" : "");
 }
 
 }  // namespace driftwell::sim

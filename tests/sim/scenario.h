@@ -17,6 +17,16 @@ struct Options {
   bool trace = false;
 };
 
+// A run, and what it starts from.
+struct Job {
+  pb::Run run;
+  Physics physics;
+  Particles initial;
+
+  // Its particles are put in the servers' stores, and not made by them from a model.
+  bool uploaded() const { return run.model().empty(); }
+};
+
 struct Scenario {
   enum class Founding {
     with_run,     // Every disk starts with a charter that names all the servers and the run.
@@ -31,9 +41,8 @@ struct Scenario {
   size_t members;
   Founding founding = Founding::with_run;
 
-  pb::Run run;
-  Physics physics;
-  Particles initial;
+  Job job;
+  std::optional<Job> sequel;  // It may be submitted in place of the first.
 
   Timing timing;
   Store::Options store;
@@ -47,7 +56,6 @@ struct Scenario {
 
  private:
   void choose_servers(Chance& chance, const Options& options);
-  void choose_run(Chance& chance, const Options& options);
   void choose_hardships(Chance& chance);
 };
 

@@ -82,14 +82,19 @@ class Simulation {
 
   // Every server that should be there must come to show `steps` more steps.
   void require_progress(uint64_t steps, const char* when) {
-    const uint64_t goal = referee_.shown() + steps;
+    const Job* job = &referee_.job();
+    uint64_t goal = referee_.shown() + steps;
     std::string lagging;
     for (const Instant end = timeline().now() + kTimeToRecover; timeline().now() < end;) {
       timeline().run(500ms);
+      if (job != &referee_.job()) goal = steps;
+      job = &referee_.job();
       lagging = operator_.satisfied() ? "" : " the operator's commands are not carried out;";
       for (const Host* host : members()) {
         const auto view = host->view();
-        if (view && view->history.end().value >= goal && referee_.is_member(*host)) continue;
+        if (view && view->charter->run().id() == job->run.id() && view->history.end().value >= goal &&
+            referee_.is_member(*host))
+          continue;
         lagging += view ? fmt::format(" {} has {} steps ({});", host->name(), view->history.end().value, view->waiting)
                         : fmt::format(" {} is down;", host->name());
       }

@@ -55,6 +55,9 @@ Traffic::Traffic(World& world) {
     if (!packet.body) return;
     peers_[from].insert(to);
     peers_[to].insert(from);
+    const std::unique_ptr<Message> body = parse_body(packet);
+    const auto* kind = body->GetReflection()->GetOneofFieldDescriptor(*body, body->GetDescriptor()->oneof_decl(0));
+    receivers_by_kind_[kind->name()][from].insert(to);
     ++packets_[from];
     ++packets_[to];
   };
@@ -70,6 +73,15 @@ void Traffic::print(const PoolView& view, uint64_t first, uint64_t steps) const 
   std::sort(peers.begin(), peers.end());
   fmt::print("over all {} steps, either way: {} peers for the median server, and {} at most\n", steps,
              peers[peers.size() / 2], peers.back());
+  for (const auto& [kind, receivers] : receivers_by_kind_) {
+    size_t sum = 0, most = 0;
+    for (const auto& entry : receivers) {
+      sum += entry.second.size();
+      most = std::max(most, entry.second.size());
+    }
+    fmt::print("  {}: to {:.1f} peers on average, and {} at most\n", kind,
+               static_cast<double>(sum) / static_cast<double>(peers.size()), most);
+  }
   fmt::print("the leader: {} peers, and {} messages a step, sent and received\n", peers_.at(view.leader).size(),
              packets_.at(view.leader) / steps);
 }

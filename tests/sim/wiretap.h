@@ -18,6 +18,7 @@ class Traffic {
  private:
   std::map<ServerId, std::set<ServerId>> peers_;
   std::map<ServerId, uint64_t> packets_;
+  std::map<std::string, std::map<ServerId, std::set<ServerId>>> receivers_by_kind_;
 };
 
 // Alters some packets. Most changes are to one field of a valid message, so that they get past the parser.
