@@ -35,7 +35,7 @@ driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 set_source_files_properties(
   src/world/curve.cpp src/world/digest.cpp src/world/packing.cpp
   src/dynamics/diagnostics.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
-  src/query/binner.cpp src/query/selector.cpp src/query/sums.cpp
+  src/query/binner.cpp src/query/cached_slice.cpp src/query/sums.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
 
 target_compile_options(driftwell_gravity PRIVATE -O3 -fno-trapping-math)
@@ -56,3 +56,5 @@ add_subdirectory(tests/sim)
 add_subdirectory(tests/fuzz)
 add_executable(balance_model EXCLUDE_FROM_ALL bench/balance_model.cpp)
 target_link_libraries(balance_model PRIVATE driftwell_balance)
+add_executable(query_bench EXCLUDE_FROM_ALL bench/query_bench.cpp)
+target_link_libraries(query_bench PRIVATE driftwell_query benchmark::benchmark)

@@ -1,10 +1,10 @@
 #include "query/binner.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <numeric>
 
+#include "dynamics/portable_math.h"
 #include "world/vectorized.h"
 
 namespace driftwell {
@@ -15,15 +15,26 @@ namespace {
 constexpr int kCoarseBits = 60;
 constexpr double kFineSteps = 1 << 30;
 constexpr int32_t kOutside = -1;
-constexpr uint64_t kMostGuideKeys = 1 << 14;
 
 bool is_sound(const pb::Binning::Axis& axis) {
   if (axis.bins() == 0 || !(axis.low() < axis.high()) || !pb::Quantity_IsValid(axis.quantity())) return false;
-  if (axis.edges().empty()) return std::isfinite(axis.bins() / (axis.high() - axis.low()));
-  const auto out_of_order = [](double a, double b) { return !(a < b); };
-  return static_cast<uint32_t>(axis.edges_size()) == axis.bins() + 1 && axis.low() > 0 && axis.edges(0) == axis.low() &&
-         *axis.edges().rbegin() == axis.high() &&
-         std::adjacent_find(axis.edges().begin(), axis.edges().end(), out_of_order) == axis.edges().end();
+  if (!axis.logarithmic()) return std::isnormal(axis.bins() / (axis.high() - axis.low()));
+  return axis.low() > 0 && std::isnormal(axis.low()) && portable::log(axis.low()) < portable::log(axis.high());
+}
+
+// Narrows each cell down to a bin along one more axis, on which bins are even in `stretch` of the value.
+template <class Stretch>
+void place_along(const pb::Binning::Axis& axis, const Stretch& stretch, std::span<const double> values, int32_t* cell) {
+  const double low = axis.low(), high = axis.high(), start = stretch(low);
+  const auto bins = static_cast<int32_t>(axis.bins());
+  vectorized([=, scale = bins / (stretch(high) - start)] {
+#pragma omp simd
+    for (size_t i = 0; i < values.size(); ++i) {
+      const bool inside = (values[i] >= low) & (values[i] < high) & (cell[i] >= 0);
+      const auto bin = std::min(static_cast<int32_t>((stretch(inside ? values[i] : low) - start) * scale), bins - 1);
+      cell[i] = inside ? cell[i] * bins + bin : kOutside;
+    }
+  });
 }
 
 pb::Quantity along(pb::Quantity first, int axis) { return static_cast<pb::Quantity>(first + axis % 3); }
@@ -31,6 +42,7 @@ pb::Quantity along(pb::Quantity first, int axis) { return static_cast<pb::Quanti
 template <class Formula>
 void fill(double* out, size_t size, const Formula& formula) {
   vectorized([=] {
+#pragma omp simd
     for (size_t i = 0; i < size; ++i) out[i] = formula(i);
   });
 }
@@ -77,33 +89,20 @@ Binner::Binner(const pb::Binning& binning, const Grid& grid)
       grid_(grid),
       layout_(binning, grid),
       sums_(layout_.empty_sums()),
-      columns_(pb::Quantity_ARRAYSIZE) {
-  for (const auto& axis : binning.axes()) guides_.push_back(make_guide(axis));
-}
-
-// Positive doubles are ordered as their bits are.
-Binner::Guide Binner::make_guide(const pb::Binning::Axis& axis) {
-  Guide guide;
-  if (axis.edges().empty()) return guide;
-  const auto low = std::bit_cast<uint64_t>(axis.low()), high = std::bit_cast<uint64_t>(axis.high());
-  while ((high - low) >> guide.shift > kMostGuideKeys) ++guide.shift;
-  guide.first_key = low >> guide.shift;
-  uint32_t bin = 0;
-  for (uint64_t key = guide.first_key; key <= high >> guide.shift; ++key) {
-    const auto least = std::bit_cast<double>(key << guide.shift);
-    while (bin + 1 < axis.bins() && axis.edges(static_cast<int>(bin) + 1) <= least) ++bin;
-    guide.lowest_bin.push_back(bin);
-  }
-  return guide;
-}
+      columns_(pb::Quantity_ARRAYSIZE) {}
 
 void Binner::add(const Particles& particles, IndexSpan indices) {
   particles_ = &particles;
   indices_ = indices;
   computed_ = 0;
+  is_run_ = indices.back() - indices.front() + 1 == indices.size();
   std::fill_n(cell_.begin(), indices.size(), 0);
-  for (int i = 0; i < binning_.axes_size(); ++i) place(binning_.axes(i), guides_[i]);
-  add_words();
+  for (const auto& axis : binning_.axes()) place(axis);
+  using Adder = void (Binner::*)();
+  constexpr std::array<std::array<Adder, 3>, 2> kAdders{
+      {{&Binner::add_words<0, 0>, &Binner::add_words<0, 1>, &Binner::add_words<0, 2>},
+       {&Binner::add_words<1, 0>, &Binner::add_words<1, 1>, &Binner::add_words<1, 2>}}};
+  (this->*kAdders[layout_.count_words_][layout_.mass_words_])();
   if (!binning_.moments().empty()) add_moments();
 }
 
@@ -113,9 +112,17 @@ const Binner::Column& Binner::column(pb::Quantity quantity) {
   return columns_[quantity];
 }
 
+// Apart from the arithmetic, which can then be vectorised without the CPU's own gathers. Those are slower than this.
+template <class T>
+const T* Binner::gather(const std::vector<T>& from, std::array<T, kSelectionBlock>& space) const {
+  if (is_run_) return &from[indices_.front()];
+  for (size_t i = 0; i < indices_.size(); ++i) space[i] = from[indices_[i]];
+  return space.data();
+}
+
 void Binner::compute(pb::Quantity quantity, Column& out) {
   const size_t size = indices_.size();
-  const uint32_t* index = indices_.data();
+  std::array<int64_t, kSelectionBlock> integers;
   const auto of = [&](pb::Quantity first, int axis = 0) { return column(along(first, axis)).data(); };
   const auto dot = [&](pb::Quantity a, pb::Quantity b) {
     return [ax = of(a, 0), ay = of(a, 1), az = of(a, 2), bx = of(b, 0), by = of(b, 1), bz = of(b, 2)](size_t i) {
@@ -129,13 +136,13 @@ void Binner::compute(pb::Quantity quantity, Column& out) {
   } else if (quantity <= pb::QUANTITY_Z) {
     const int axis = quantity - pb::QUANTITY_X;
     fill(out.data(), size,
-         [=, grid = grid_, from = particles_->position[axis].data(),
-          centre = origin(binning_.centre(), axis)](size_t i) { return grid.position(axis, from[index[i]]) - centre; });
+         [=, grid = grid_, from = gather(particles_->position[axis], integers),
+          centre = origin(binning_.centre(), axis)](size_t i) { return grid.position(axis, from[i]) - centre; });
   } else if (quantity <= pb::QUANTITY_VZ) {
     const int axis = quantity - pb::QUANTITY_VX;
     fill(out.data(), size,
-         [=, grid = grid_, from = particles_->velocity[axis].data(),
-          frame = origin(binning_.velocity(), axis)](size_t i) { return grid.velocity(from[index[i]]) - frame; });
+         [=, grid = grid_, from = gather(particles_->velocity[axis], integers),
+          frame = origin(binning_.velocity(), axis)](size_t i) { return grid.velocity(from[i]) - frame; });
   } else if (quantity <= pb::QUANTITY_LZ) {
     const int axis = quantity - pb::QUANTITY_LX;
     fill(out.data(), size,
@@ -146,14 +153,14 @@ void Binner::compute(pb::Quantity quantity, Column& out) {
       return r[i] > 0 ? along_r(i) / r[i] : 0;
     });
   } else if (quantity == pb::QUANTITY_TYPE) {
-    fill(out.data(), size, [=, type = particles_->type.data()](size_t i) { return type[index[i]]; });
+    fill(out.data(), size, [this](size_t i) { return particles_->type[indices_[i]]; });
   } else {
     const pb::Quantity vector = quantity == pb::QUANTITY_R ? pb::QUANTITY_X : pb::QUANTITY_VX;
     fill(out.data(), size, [squared = dot(vector, vector)](size_t i) { return std::sqrt(squared(i)); });
   }
 }
 
-void Binner::place(const pb::Binning::Axis& axis, const Guide& guide) {
+void Binner::place(const pb::Binning::Axis& axis) {
   Column projected;
   if (axis.direction_size() == 3) {
     fill(projected.data(), indices_.size(),
@@ -161,42 +168,39 @@ void Binner::place(const pb::Binning::Axis& axis, const Guide& guide) {
           a = axis.direction(0), b = axis.direction(1),
           c = axis.direction(2)](size_t i) { return a * x[i] + b * y[i] + c * z[i]; });
   }
-  const double* values = axis.direction_size() == 3 ? projected.data() : column(axis.quantity()).data();
-  const double low = axis.low(), high = axis.high();
-  const auto bins = static_cast<int32_t>(axis.bins());
-  if (axis.edges().empty()) {
-    return vectorized([=, cell = cell_.data(), size = indices_.size(), scale = bins / (high - low)] {
-      for (size_t i = 0; i < size; ++i) {
-        const bool inside = (values[i] >= low) & (values[i] < high) & (cell[i] >= 0);
-        const auto bin = std::min(static_cast<int32_t>(inside ? (values[i] - low) * scale : 0), bins - 1);
-        cell[i] = inside ? cell[i] * bins + bin : kOutside;
-      }
-    });
-  }
-  const double* edges = axis.edges().data();
-  for (size_t i = 0; i < indices_.size(); ++i) {
-    const bool inside = (values[i] >= low) & (values[i] < high) & (cell_[i] >= 0);
-    const double value = inside ? values[i] : low;
-    uint32_t bin = guide.lowest_bin[(std::bit_cast<uint64_t>(value) >> guide.shift) - guide.first_key];
-    while (value >= edges[bin + 1]) ++bin;
-    cell_[i] = inside ? cell_[i] * bins + static_cast<int32_t>(bin) : kOutside;
+  const auto values =
+      std::span(axis.direction_size() == 3 ? projected : column(axis.quantity())).first(indices_.size());
+  if (axis.logarithmic()) {
+    place_along(
+        axis, [](double value) { return portable::log(value); }, values, cell_.data());
+  } else {
+    place_along(
+        axis, [](double value) { return value; }, values, cell_.data());
   }
 }
 
+// A particle outside every bin adds zeros to the first, since a branch for it would be mispredicted half of the time.
+template <size_t kCountWords, size_t kMassWords>
 void Binner::add_words() {
-  const BinLayout layout = layout_;  // A copy, which the stores below cannot alias.
-  const double quanta_per_mass = 1 / layout.mass_quantum_;
-  const double* mass = particles_->mass.data();
-  uint64_t* all_words = sums_.words.data();
-  for (size_t i = 0, size = indices_.size(); i < size; ++i) {
-    if (cell_[i] == kOutside) continue;
-    uint64_t* words = all_words + cell_[i] * layout.stride_;
-    if (layout.count_words_ == 1) ++*words++;
-    if (layout.mass_words_ == 0) continue;
-    const double quanta = mass[indices_[i]] * quanta_per_mass;
-    const auto whole = static_cast<int64_t>(quanta);
-    words[0] += whole;
-    if (layout.mass_words_ == 2) words[1] += static_cast<int64_t>((quanta - static_cast<double>(whole)) * kFineSteps);
+  const size_t size = indices_.size();
+  std::array<int64_t, kSelectionBlock> whole, fine;
+  if constexpr (kMassWords > 0) {
+    Column masses;
+    vectorized([&whole, &fine, size, mass = gather(particles_->mass, masses), scale = 1 / layout_.mass_quantum_] {
+#pragma omp simd
+      for (size_t i = 0; i < size; ++i) {
+        whole[i] = static_cast<int64_t>(mass[i] * scale);
+        fine[i] = static_cast<int64_t>((mass[i] * scale - static_cast<double>(whole[i])) * kFineSteps);
+      }
+    });
+  }
+  uint64_t* const all_words = sums_.words.data();
+  for (size_t i = 0; i < size; ++i) {
+    const int64_t inside = ~(cell_[i] >> 31);
+    uint64_t* words = all_words + (cell_[i] & inside) * (kCountWords + kMassWords);
+    if constexpr (kCountWords > 0) words[0] += 1 & inside;
+    if constexpr (kMassWords > 0) words[kCountWords] += whole[i] & inside;
+    if constexpr (kMassWords > 1) words[kCountWords + 1] += fine[i] & inside;
   }
 }
 

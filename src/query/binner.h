@@ -46,36 +46,31 @@ class Binner {
   // Keeps both references. Throws DataError on nonsense.
   Binner(const pb::Binning& binning, const Grid& grid);
 
-  // At most kSelectionBlock at a time.
+  // From 1 to kSelectionBlock at a time, rising.
   void add(const Particles& particles, IndexSpan indices);
   const Sums& sums() const { return sums_; }
 
  private:
   using Column = std::array<double, kSelectionBlock>;
 
-  // Finds bins of unequal width with next to no search, from the leading bits of a value.
-  struct Guide {
-    uint64_t first_key = 0;
-    unsigned shift = 0;
-    std::vector<uint32_t> lowest_bin;
-  };
-
-  static Guide make_guide(const pb::Binning::Axis& axis);
   const Column& column(pb::Quantity quantity);
   void compute(pb::Quantity quantity, Column& out);
-  void place(const pb::Binning::Axis& axis, const Guide& guide);
+  template <class T>
+  const T* gather(const std::vector<T>& from, std::array<T, kSelectionBlock>& space) const;
+  void place(const pb::Binning::Axis& axis);
+  template <size_t kCountWords, size_t kMassWords>
   void add_words();
   void add_moments();
 
   const pb::Binning& binning_;
   const Grid& grid_;
   const BinLayout layout_;
-  std::vector<Guide> guides_;
   Sums sums_;
 
   // Of the block in hand.
   const Particles* particles_ = nullptr;
   IndexSpan indices_;
+  bool is_run_ = false;                        // The indices are consecutive.
   std::array<int32_t, kSelectionBlock> cell_;  // Negative outside every bin.
   std::vector<Column> columns_;
   uint32_t computed_ = 0;  // A bit for each quantity.

@@ -5,28 +5,34 @@
 #include "dynamics/portable_math.h"
 
 namespace driftwell {
+namespace {
+
+constexpr double kNarrowest = 1e-200;
+
+}  // namespace
 
 pb::Binning::Axis make_axis(pb::Quantity quantity, uint64_t bins, double low, double high, bool logarithmic) {
-  if (logarithmic && low <= 0) throw HttpError(400, "a logarithmic range must start above 0");
-  if (!(high - low > std::max(1e-9 * std::abs(high), 1e-200)))
+  if (logarithmic && low < kNarrowest) throw HttpError(400, "a logarithmic range must start above 0");
+  if (!(high - low > std::max(1e-9 * std::abs(high), kNarrowest)))
     throw HttpError(400, "a range must rise, by more than rounding errors");
   pb::Binning::Axis axis;
   axis.set_quantity(quantity);
   axis.set_bins(bins);
   axis.set_low(low);
   axis.set_high(high);
-  if (!logarithmic) return axis;
-  const double per_bin = portable::log(std::min(high / low, 1e200)) / static_cast<double>(bins);
-  for (uint64_t bin = 0; bin < bins; ++bin) axis.add_edges(low * portable::exp(per_bin * static_cast<double>(bin)));
-  axis.add_edges(high);
+  axis.set_logarithmic(logarithmic);
   return axis;
 }
 
 std::vector<double> edges_of(const pb::Binning::Axis& axis) {
-  std::vector<double> edges(axis.edges().begin(), axis.edges().end());
-  for (size_t bin = edges.size(); bin <= axis.bins(); ++bin) {
-    edges.push_back(std::lerp(axis.low(), axis.high(), static_cast<double>(bin) / axis.bins()));
+  std::vector<double> edges{axis.low()};
+  for (size_t bin = 1; bin < axis.bins(); ++bin) {
+    const double share = static_cast<double>(bin) / axis.bins();
+    edges.push_back(axis.logarithmic()
+                        ? portable::exp(std::lerp(portable::log(axis.low()), portable::log(axis.high()), share))
+                        : std::lerp(axis.low(), axis.high(), share));
   }
+  edges.push_back(axis.high());
   return edges;
 }
 

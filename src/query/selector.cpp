@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
-
-#include "world/vectorized.h"
 
 namespace driftwell {
 namespace {
@@ -46,19 +43,12 @@ GridBox bounds_of(const pb::Selection& selection, const Grid& grid) {
   return bounds;
 }
 
-bool is_within(const GridBox& box, const Particles& particles, size_t index) {
-  bool inside = true;
-  for (int axis = 0; axis < 3; ++axis) {
-    inside &= (particles.position[axis][index] >= box.low[axis]) & (particles.position[axis][index] <= box.high[axis]);
-  }
-  return inside;
-}
-
-// Clears the flags of the values outside the bounds, and returns whether any flag is left.
-uint8_t mark(const int64_t* values, size_t size, int64_t low, int64_t high, uint8_t* __restrict flags) {
-  uint8_t any = 0;
-  for (size_t i = 0; i < size; ++i) any |= flags[i] &= (values[i] >= low) & (values[i] <= high);
-  return any;
+// Spreads IDs evenly, whatever pattern they have (the finaliser of SplitMix64). Subsamples depend on it.
+constexpr uint64_t scatter_id(uint64_t id) {
+  id += 0x9e3779b97f4a7c15;
+  id = (id ^ id >> 30) * 0xbf58476d1ce4e5b9;
+  id = (id ^ id >> 27) * 0x94d049bb133111eb;
+  return id ^ id >> 31;
 }
 
 // Without a branch, since the outcome is as good as random.
@@ -79,7 +69,7 @@ Selector::Selector(const pb::Selection& selection, const Grid& grid) : selection
   if ((sphere != 0 && sphere != 4) || (box != 0 && box != 6) || !(selection.sample() >= 0)) {
     throw DataError("a selection is malformed");
   }
-  if (sphere != 0 || box != 0) bounds_ = bounds_of(selection, grid);
+  bounds_ = bounds_of(selection, grid);
 }
 
 void Selector::scan(const CachedSlice& slice, const std::function<void(IndexSpan)>& visit) const {
@@ -90,45 +80,17 @@ void Selector::scan(const CachedSlice& slice, const std::function<void(IndexSpan
   };
   if (!selection_.ids().empty()) {
     std::vector<uint32_t> found = slice.find({selection_.ids().data(), static_cast<size_t>(selection_.ids_size())});
+    std::erase_if(found, [&](uint32_t index) { return !is_within(bounds_, particles, index); });
+    std::sort(found.begin(), found.end());
     for (size_t begin = 0; begin < found.size(); begin += kSelectionBlock) {
-      offer(within_bounds(particles, std::span(found).subspan(begin, std::min(kSelectionBlock, found.size() - begin))));
+      offer(std::span(found).subspan(begin, std::min(kSelectionBlock, found.size() - begin)));
     }
     return;
   }
   std::array<uint32_t, kSelectionBlock> block;
   for (size_t begin = 0; begin < particles.size(); begin += kSelectionBlock) {
-    const size_t end = std::min(particles.size(), begin + kSelectionBlock);
-    offer(std::span(block).first(coarse_scan(particles, begin, end, block.data())));
+    offer(std::span(block).first(slice.find(bounds_, begin, block.data())));
   }
-}
-
-size_t Selector::coarse_scan(const Particles& particles, size_t begin, size_t end, uint32_t* out) const {
-  const size_t size = end - begin;
-  if (!bounds_) {
-    std::iota(out, out + size, static_cast<uint32_t>(begin));
-    return size;
-  }
-  // An axis at a time, so that the later columns are not even read where the first has ruled everything out.
-  std::array<uint8_t, kSelectionBlock> inside;
-  inside.fill(1);
-  for (int axis = 0; axis < 3; ++axis) {
-    const uint8_t any = vectorized([&] {
-      return mark(particles.position[axis].data() + begin, size, bounds_->low[axis], bounds_->high[axis],
-                  inside.data());
-    });
-    if (any == 0) return 0;
-  }
-  size_t count = 0;
-  for (size_t i = 0; i < size; ++i) {
-    out[count] = static_cast<uint32_t>(begin + i);
-    count += inside[i];
-  }
-  return count;
-}
-
-std::span<uint32_t> Selector::within_bounds(const Particles& particles, std::span<uint32_t> indices) const {
-  if (!bounds_) return indices;
-  return keep_if(indices, [&](uint32_t index) { return is_within(*bounds_, particles, index); });
 }
 
 std::span<uint32_t> Selector::refine(const Particles& particles, std::span<uint32_t> indices) const {

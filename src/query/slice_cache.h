@@ -7,28 +7,11 @@
 #include <memory>
 #include <mutex>
 #include <set>
-#include <span>
 
+#include "query/cached_slice.h"
 #include "query/watch.h"
-#include "store/store.h"
 
 namespace driftwell {
-
-class CachedSlice {
- public:
-  explicit CachedSlice(SliceState state) : state_(std::move(state)) {}
-
-  const Particles& particles() const { return state_.particles; }
-  // The indices of those of `ids` that are here. Any thread.
-  std::vector<uint32_t> find(std::span<const uint64_t> ids) const;
-
- private:
-  friend class SliceCache;
-
-  SliceState state_;
-  mutable std::once_flag indexed_;
-  mutable std::vector<uint32_t> table_;  // Made when first needed.
-};
 
 // Any thread.
 class SliceCache {
@@ -62,13 +45,5 @@ class SliceCache {
   std::map<Name, Entry> entries_;
   std::set<SliceId> loading_;
 };
-
-// Spreads IDs evenly, whatever pattern they have (the finaliser of SplitMix64). Subsamples depend on it.
-constexpr uint64_t scatter_id(uint64_t id) {
-  id += 0x9e3779b97f4a7c15;
-  id = (id ^ id >> 30) * 0xbf58476d1ce4e5b9;
-  id = (id ^ id >> 27) * 0x94d049bb133111eb;
-  return id ^ id >> 31;
-}
 
 }  // namespace driftwell
