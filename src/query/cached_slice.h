@@ -17,7 +17,7 @@ class CachedSlice {
   explicit CachedSlice(SliceState state) : state_(std::move(state)) {}
 
   const Particles& particles() const { return state_.particles; }
-  // The indices of those of `ids` that are here.
+  // The indices of those of `ids` that are here, in the order of `ids`.
   std::vector<uint32_t> find(std::span<const uint64_t> ids) const;
   // Writes to `out` the indices of those of the kBlock particles from `begin` on that lie in `box`. Returns how many.
   size_t find(const GridBox& box, size_t begin, uint32_t* out) const;

@@ -1,8 +1,7 @@
 #include "query/holder.h"
 
-#include "dynamics/motion.h"
-#include "gravity/direct.h"
 #include "query/binner.h"
+#include "query/fields.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -10,18 +9,12 @@ namespace {
 
 constexpr uint64_t kReductionsShare = 16;  // One part in so many of the memory.
 constexpr std::chrono::seconds kReductionsLast(10);
-constexpr size_t kProbesAtOnce = 256;  // Between looks at the clock.
 
 // The same for two requests that must have the same findings.
 std::string key_of(pb::QueryTask task, const pb::Share& share) {
   task.clear_user();
   task.clear_lasting();
   return task.SerializeAsString() + share.SerializeAsString();
-}
-
-// A constant column packs into nothing.
-void blank(std::array<std::vector<int64_t>, 3>& columns) {
-  for (auto& column : columns) std::fill(column.begin(), column.end(), 0);
 }
 
 }  // namespace
@@ -41,7 +34,7 @@ pb::Findings Holder::work(const pb::QueryTask& task, const pb::Share& share, Ins
   const Job job{task, share, deadline, from_wire(view->charter->run().physics())};
   if (task.has_pick()) return pick(job);
   if (task.has_binning()) return *reductions_.get(key_of(task, share), kReductionsLast, [&] { return bin(job); });
-  if (task.has_direct_sum()) return sum_directly(job);
+  if (task.has_field_at()) return find_field(job);
   throw DataError("the task is of a kind that this version does not know");
 }
 
@@ -110,33 +103,20 @@ pb::Findings Holder::bin(const Job& job) {
   return findings;
 }
 
-pb::Findings Holder::sum_directly(const Job& job) {
-  const Particles targets = at_mid_step(job.physics, unpack(job.task.direct_sum().targets()));
-  std::vector<Probe> probes;
-  for (size_t i = 0; i < targets.size(); ++i) probes.push_back(probe_of(job.physics, targets.get(i)));
-  Sums sums{.moments = std::vector<ReproducibleSum>(kFieldTerms * probes.size())};
+pb::Findings Holder::find_field(const Job& job) {
+  const Particles targets = unpack(job.task.field_at().targets());
+  const auto carry_on = [&] {
+    if (watch_.stopped() || watch_.now() > job.deadline) throw Error("the direct sum ran out of time");
+  };
+  Sums sums;
   pb::Findings findings;
   findings.add_scanned(for_slices(job, [&](SliceId, const CachedSlice& slice) {
-    const Particles sources = at_mid_step(job.physics, slice.particles());
-    auto sum = sums.moments.begin();
-    for (size_t begin = 0; begin < probes.size(); begin += kProbesAtOnce) {
-      if (watch_.stopped() || watch_.now() > job.deadline) throw Error("the direct sum ran out of time");
-      const auto some = std::span(probes).subspan(begin, std::min(kProbesAtOnce, probes.size() - begin));
-      for (const Field& field : direct_field(job.physics, sources, some)) {
-        for (const double& component : field.acceleration) *sum++ += ReproducibleSum::of({&component, 1});
-        *sum++ += ReproducibleSum::of({&field.potential, 1});
-      }
-    }
+    if (job.task.field_at().method() == pb::FieldAt::TREE_POTENTIAL)
+      return add_tree_potential(job.physics, slice, targets, sums);
+    add_direct_field(job.physics, slice, targets, sums, carry_on);
   }));
   findings.add_sums(sums.encode());
   return findings;
-}
-
-Particles at_mid_step(const Physics& physics, Particles particles) {
-  if (Motion(physics).drift(particles, 0, particles.size(), Direction::forward)) {
-    throw DataError("a particle leaves the grid in the next step");
-  }
-  return particles;
 }
 
 }  // namespace driftwell

@@ -8,9 +8,6 @@
 
 namespace driftwell {
 
-// A direct sum has this many moments for each target: the acceleration, then the potential.
-constexpr size_t kFieldTerms = 4;
-
 // Any thread.
 class Holder {
  public:
@@ -33,7 +30,7 @@ class Holder {
   pb::Findings answer_census(const PoolView& view, const pb::QueryTask& task);
   pb::Findings pick(const Job& job);
   pb::Findings bin(const Job& job);
-  pb::Findings sum_directly(const Job& job);
+  pb::Findings find_field(const Job& job);
   // Takes a turn for each slice, so that a small query never waits for all of a large one. Returns their particles.
   uint64_t for_slices(const Job& job, const std::function<void(SliceId, const CachedSlice&)>& visit);
 
@@ -44,8 +41,5 @@ class Holder {
   Memo<pb::Findings> reductions_;
   LatestVoter voter_;
 };
-
-// The particles at the middle of the next step, where its forces are found.
-Particles at_mid_step(const Physics& physics, Particles particles);
 
 }  // namespace driftwell

@@ -137,4 +137,8 @@ Particles take_particles(const Particles& particles, IndexSpan indices) {
   return taken;
 }
 
+void blank(std::array<std::vector<int64_t>, 3>& columns) {
+  for (auto& column : columns) std::fill(column.begin(), column.end(), 0);
+}
+
 }  // namespace driftwell

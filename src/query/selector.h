@@ -34,5 +34,7 @@ class Selector {
 bool may_touch(const pb::Selection& selection, const pb::StepMap::Slice& slice);
 
 Particles take_particles(const Particles& particles, IndexSpan indices);
+// Zeroes positions or velocities that nobody needs, so that they pack into nothing.
+void blank(std::array<std::vector<int64_t>, 3>& columns);
 
 }  // namespace driftwell

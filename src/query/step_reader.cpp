@@ -6,7 +6,6 @@
 #include <numeric>
 
 #include "query/binner.h"
-#include "query/holder.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -200,10 +199,13 @@ std::array<uint64_t, kTypes> StepReader::count_types() {
   return counts;
 }
 
-Sums StepReader::sum_directly(const Particles& targets) {
+Sums StepReader::field_at(Particles targets, pb::FieldAt::Method method) {
+  if (targets.empty()) return {};
+  if (method == pb::FieldAt::TREE_POTENTIAL) blank(targets.velocity);
   pb::QueryTask task;
-  task.mutable_direct_sum()->set_targets(pack(targets));
-  return reduce(task, {.moments = std::vector<ReproducibleSum>(kFieldTerms * targets.size())});
+  task.mutable_field_at()->set_targets(pack(targets));
+  task.mutable_field_at()->set_method(method);
+  return reduce(task, {});
 }
 
 // The first pass counts everything and brings whatever is small. What it leaves is then fetched a few slices at a time.

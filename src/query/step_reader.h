@@ -58,7 +58,8 @@ class StepReader {
 
   Sums bin(const pb::Selection& selection, const pb::Binning& binning);
   std::array<uint64_t, kTypes> count_types();
-  Sums sum_directly(const Particles& targets);
+  // query/fields.h says what the sums are.
+  Sums field_at(Particles targets, pb::FieldAt::Method method);
 
   // Calls `on_total` with the number of selected particles, which may throw, and then `on_packed` with all of them in
   // parts. Only a bounded number are in memory at a time.

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "query/answers.h"
-#include "query/holder.h"
+#include "query/fields.h"
 
 namespace driftwell {
 namespace {
@@ -44,12 +44,12 @@ std::vector<Array> compare_forces(const Physics& physics, const Particles& befor
   for (size_t i = 0; i < before.size(); ++i) {
     double squared_error = 0, squared_size = 0;
     for (int axis = 0; axis < 3; ++axis) {
-      exact.push_back(sums.moments[kFieldTerms * i + axis].value());
+      exact.push_back(sums.moments.at(kFieldTerms * i + axis).value());
       applied.push_back(physics.grid.velocity(after.velocity[axis][i] - before.velocity[axis][i]) / physics.dt);
       squared_error += (applied.back() - exact.back()) * (applied.back() - exact.back());
       squared_size += exact.back() * exact.back();
     }
-    potential.push_back(sums.moments[kFieldTerms * i + 3].value());
+    potential.push_back(sums.moments.at(kFieldTerms * i + 3).value());
     errors.push_back(squared_error == 0 ? 0 : std::sqrt(squared_error / squared_size));
   }
   std::sort(errors.begin(), errors.end());
@@ -118,7 +118,10 @@ Answerer ask_force_check(Parameters& parameters) {
     if (before.empty()) throw HttpError(404, "no particle is selected");
     const Particles after = next.pick_all(by_ids(before));
     if (after.id != before.id) throw VersionChanged();
-    return table_response(reader, compare_forces(reader.physics(), before, after, reader.sum_directly(before)), format);
+    return table_response(
+        reader,
+        compare_forces(reader.physics(), before, after, reader.field_at(before, pb::FieldAt::DIRECT_AT_MID_STEP)),
+        format);
   };
 }
 

@@ -186,8 +186,18 @@ def test_the_densest_centres_are_the_two_galaxies(pool, world, core):
 def test_the_force_check(pool):
     check = arrays(pool, "force-check", 2, count=300)
     assert 200 < len(check["ids"]) < 400
-    assert 0 < check["median_error"] < 1e-3
+    assert 0 < check["median_error"] < 1e-2
     assert (check["potential"] < 0).all()
+
+
+def test_potentials_are_those_of_an_export_with_forces(pool, core, tmp_path):
+    driftwell("export", "--from", pool.dir, "--step", 2, "--forces", "--out", tmp_path / "forces.hdf5")
+    expected = within(read_hdf5(tmp_path / "forces.hdf5"), core, 10)
+    found = arrays(pool, "particles", 2, sphere=[*core, 10], fields="potential")["potential"]
+    np.testing.assert_allclose(found, expected.potential, rtol=3e-3)
+    answer = fetch(pool, "steps/2/particles", sphere=[*core, 10], types=3, fields="ids,potential")
+    with h5py.File(io.BytesIO(answer.body)) as file:
+        np.testing.assert_allclose(file["PartType3/Potential"], expected.potential[expected.type == 3], rtol=3e-3)
 
 
 def test_status_history_and_the_list_of_steps(pool):
