@@ -10,11 +10,11 @@ constexpr size_t kMostWaitingSamples = 8;
 
 }  // namespace
 
-void Auditor::send_sample(ServerId auditor, Step step, Bytes sample) {
+void Auditor::send_sample(ServerId auditor, const Version& version, Bytes sample) {
   pb::Notice notice;
   pb::Audit& audit = *notice.mutable_audit();
-  audit.set_run(witness_.charter()->run().id());
-  audit.set_step(step.value);
+  audit.set_run(version.run);
+  audit.set_step(version.step.value);
   audit.set_subject(context_.self);
   audit.set_auditor(auditor);
   audit.set_sample(std::move(sample));

@@ -12,7 +12,7 @@ class Auditor {
  public:
   Auditor(Context& context, const Witness& witness) : context_(context), witness_(witness) {}
 
-  void send_sample(ServerId auditor, Step step, Bytes sample);
+  void send_sample(ServerId auditor, const Version& version, Bytes sample);
   // A sample at the stage FIRST or APPEAL.
   void check(pb::Audit audit, ServerId leader);
 

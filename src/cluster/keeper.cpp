@@ -95,6 +95,11 @@ void Keeper::retain(const Physics& physics, Retention retention) {
   next_chore();
 }
 
+void Keeper::hold() {
+  retention_.reset();
+  until_hold_.emplace();
+}
+
 void Keeper::run_errands(const Physics& physics, std::deque<pb::Poll::Errand> errands) {
   physics_ = physics;
   errands_ = std::move(errands);
@@ -146,8 +151,11 @@ void Keeper::next_chore() {
   } else if (untidy_ && retention_) {
     untidy_ = false;
     const auto more = std::make_shared<bool>();
-    chore([this, more, physics = physics_, keep = *retention_] { *more = context_.store.tidy(physics, keep); },
-          [this, more] { untidy_ |= *more; });
+    // The chore may wait long for a core, and must not delete what has been uploaded since a newer charter came.
+    const auto tidy = [this, more, physics = physics_, keep = *retention_, valid = until_hold_->token()] {
+      if (!valid.expired()) *more = context_.store.tidy(physics, keep);
+    };
+    chore(tidy, [this, more] { untidy_ |= *more; });
   }
 }
 

@@ -29,7 +29,7 @@ class Keeper {
 
   // Nothing is deleted until this is called, and none after `hold`.
   void retain(const Physics& physics, Retention retention);
-  void hold() { retention_.reset(); }
+  void hold();
 
   // Replaces the errands that are left.
   void run_errands(const Physics& physics, std::deque<pb::Poll::Errand> errands);
@@ -54,6 +54,7 @@ class Keeper {
 
   Physics physics_;
   std::optional<Retention> retention_;
+  std::optional<Lifetime> until_hold_{std::in_place};
   bool untidy_ = false;
   bool in_chore_ = false;
   std::deque<pb::Poll::Errand> errands_;

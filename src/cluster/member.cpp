@@ -150,13 +150,14 @@ void Member::tick() {
 }
 
 void Member::start_session(Epoch epoch, ServerId leader) {
-  Session::Handlers handlers{
-      [this] { accepted(); }, [this](const pb::Decree& decree) { settled(decree); },
-      [this](pb::Up report) {
-        if (leader_ && !stepping_down_) leader_->take(std::move(report));
-      },
-      [this](const std::exception_ptr& failure) { disk_failed(failure); },
-      [this](ServerId auditor, Step step, Bytes sample) { auditor_.send_sample(auditor, step, std::move(sample)); }};
+  Session::Handlers handlers{[this] { accepted(); }, [this](const pb::Decree& decree) { settled(decree); },
+                             [this](pb::Up report) {
+                               if (leader_ && !stepping_down_) leader_->take(std::move(report));
+                             },
+                             [this](const std::exception_ptr& failure) { disk_failed(failure); },
+                             [this](ServerId auditor, const Version& version, Bytes sample) {
+                               auditor_.send_sample(auditor, version, std::move(sample));
+                             }};
   witness_.promise(epoch);
   session_ = std::make_unique<Session>(Session::Parts{context_, witness_, keeper_, workshop_}, epoch, leader,
                                        std::move(handlers));

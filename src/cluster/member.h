@@ -64,7 +64,7 @@ class Member {
   bool vouched_ = false;  // The session's roll call began after this process did.
   bool trusted_ = false;  // Its journal has been brought up to date since it started.
   bool trust_disks_ = false;
-  bool retiring_ = false;
+  Instant retired_until_{};  // It gave up the lead in order to depart, and lets others take it.
   bool dismissed_ = false;
   std::vector<Council> seats_;
 

@@ -169,7 +169,7 @@ void Member::seek_leader() {
     if (obstacle_.why.empty()) obstacle_.why = "this server has lost the leader";
   }
   if (now >= next_hello_) say_hello();
-  const bool eligible = unfit_.empty() && !retiring_ && find_member(*witness_.charter(), context_.self);
+  const bool eligible = unfit_.empty() && now >= retired_until_ && find_member(*witness_.charter(), context_.self);
   if (eligible && !campaign_ && now >= next_campaign_) stand();
 }
 
@@ -207,7 +207,7 @@ void Member::stand() {
         campaign_.reset();
         if (!outcome.won) return lost(std::move(outcome));
         const auto resign = [this](Campaign::Outcome defeat, bool departing) {
-          retiring_ |= departing;
+          if (departing) retired_until_ = context_.now() + kMostDeferrals * context_.patience;
           step_down();
           lost(std::move(defeat));
         };

@@ -261,7 +261,8 @@ void Pipeline::finish() {
           // A follower is in another lab, and the link to it is warm.
           const Layout& layout = *team_.layout(step_);
           const SlicePlan& slice = layout.plan->slices[layout.owned[team_.context.random() % layout.owned.size()]];
-          if (!slice.followers.empty()) handlers_.audit(slice.followers[0], step_, std::move(produce->audit_sample));
+          if (!slice.followers.empty())
+            handlers_.audit(slice.followers[0], team_.version(step_), std::move(produce->audit_sample));
         }
         end_step(std::move(*produce));
       });

@@ -17,7 +17,7 @@ class Pipeline {
  public:
   struct Handlers {
     std::function<void(pb::Up)> up;  // To this server's own post in the relay tree.
-    std::function<void(ServerId auditor, Step, Bytes sample)> audit;
+    std::function<void(ServerId auditor, const Version&, Bytes sample)> audit;
   };
   // The team has its first layout, which is for `first`.
   Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Step first, const pb::Go::Start& start, Handlers handlers);
