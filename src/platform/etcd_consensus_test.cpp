@@ -3,7 +3,7 @@
 #include <random>
 
 #include "platform/address.h"
-#include "platform/test_pool.h"
+#include "platform/test_bed.h"
 
 namespace driftwell {
 namespace {
@@ -60,7 +60,7 @@ class CouncilTest : public testing::Test {
     return value.value_or("no answer");
   }
 
-  TestPool pool_;
+  TestBed pool_;
   EventLoop loop_;
   Council council_;
   std::vector<std::unique_ptr<Credentials>> credentials_;

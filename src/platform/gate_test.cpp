@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "platform/test_pool.h"
+#include "platform/test_bed.h"
 #include "platform/tokens.h"
 
 namespace driftwell {
@@ -26,7 +26,7 @@ class GateTest : public testing::Test {
     return gate_.judge(identity);
   }
 
-  TestPool pool_;
+  TestBed pool_;
   pb::Charter charter_;
   Gate gate_;
 };
@@ -76,7 +76,7 @@ TEST_F(GateTest, OnlyAFreshChainThroughALabOfThisPoolProvesAnything) {
   EXPECT_EQ(verify_chain(pool, make_server_chain(lab, key, "a", {}, later)).lab, "north");
   EXPECT_THROW(verify_chain(pool, make_server_chain(lab, key, "a", {}, now - std::chrono::hours(1))), DataError);
   EXPECT_THROW(verify_chain(pool, lab.certificate), DataError);
-  EXPECT_THROW(verify_chain(pool, TestPool().enrol("a")->chain()), DataError);
+  EXPECT_THROW(verify_chain(pool, TestBed().enrol("a")->chain()), DataError);
   const Signer forged{make_lab_certificate(lab, key, "south", later), key};
   EXPECT_THROW(verify_chain(pool, make_server_chain(forged, key, "a", {}, later) + lab.certificate), DataError);
 }

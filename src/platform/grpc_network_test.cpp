@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "platform/test_pool.h"
+#include "platform/test_bed.h"
 
 namespace driftwell {
 namespace {
@@ -49,7 +49,7 @@ class NetworkTest : public testing::TestWithParam<bool> {
     return {loop_, pool_.enrol(name), config};
   }
 
-  TestPool pool_;
+  TestBed pool_;
   EventLoop loop_;
 };
 
@@ -106,7 +106,7 @@ TEST_P(NetworkTest, CutsAnOpenLinkOnceThePeerIsUnwelcome) {
 }
 
 TEST_P(NetworkTest, DeliversNothingFromAnotherPool) {
-  const TestPool other;
+  const TestBed other;
   Station stranger(loop_, other.enrol("a"), {.tls = GetParam()});
   Station b = start("b");
   stranger.call(b, Lane::control, {"hello"});

@@ -1,6 +1,6 @@
 #include "platform/posix_disk.h"
 
-#include "platform/test_pool.h"
+#include "platform/test_bed.h"
 
 namespace driftwell {
 namespace {
@@ -8,7 +8,7 @@ namespace {
 uint64_t append(Disk::Appender& file, std::vector<ByteView> parts) { return file.append(parts); }
 
 TEST(PosixDisk, ReadsBackAnyRangeOfPaddedAppends) {
-  const TestPool scratch;
+  const TestBed scratch;
   PosixDisk disk(scratch.folder / "a" / "b");
   const Bytes large = random_bytes(3'000'001);
   const auto file = disk.create("f");
@@ -25,7 +25,7 @@ TEST(PosixDisk, ReadsBackAnyRangeOfPaddedAppends) {
 }
 
 TEST(PosixDisk, KeepsToItsLimitAcrossRestarts) {
-  const TestPool scratch;
+  const TestBed scratch;
   const Bytes large(6 << 20, 'x');
   const auto folder = scratch.folder / "disk";
   append(*PosixDisk(folder).create("old"), {large});
@@ -38,7 +38,7 @@ TEST(PosixDisk, KeepsToItsLimitAcrossRestarts) {
 }
 
 TEST(PosixDisk, AFileThatWasDeletedCannotBeSynced) {
-  const TestPool scratch;
+  const TestBed scratch;
   PosixDisk disk(scratch.folder / "disk");
   const auto file = disk.create("f");
   std::filesystem::remove(scratch.folder / "disk" / "f");

@@ -11,8 +11,7 @@ namespace driftwell::fuzz {
 namespace {
 
 Target packed_particles() {
-  return {{pack(SampleRun(1, 5, 1).particles(0)), pack(SampleRun(1, 600, 2).particles(0))},
-          [](ByteView input) {
+  return {{pack(SampleRun(1, 5, 1).particles(0)), pack(SampleRun(1, 600, 2).particles(0))}, [](ByteView input) {
             const Particles particles = unpack(input);
             DW_CHECK(unpack(pack(particles)) == particles);
           }};
@@ -112,7 +111,8 @@ Target files() {
   MemoryDisk original = sample_disk(run);
   Target target;
   for (const std::string& name : original.list()) {
-    const Bytes bytes = kWithinFrame ? read_frame(original, name, 0)->head : original.read(name, 0, *original.size(name));
+    const Bytes bytes =
+        kWithinFrame ? read_frame(original, name, 0)->head : original.read(name, 0, *original.size(name));
     target.examples.push_back(static_cast<char>(target.examples.size()) + bytes);
   }
   target.read = [run, original](ByteView input) {
@@ -143,10 +143,13 @@ bool Target::feed(ByteView input) const {
 }
 
 const std::map<std::string, Target (*)()>& targets() {
-  static const std::map<std::string, Target (*)()> all{
-      {"packed_particles", packed_particles}, {"changes", changes},    {"diagnostics", diagnostics},
-      {"force_messages", force_messages},     {"audit_samples", audit_samples}, {"files", files<false>},
-      {"frame_heads", files<true>}};
+  static const std::map<std::string, Target (*)()> all{{"packed_particles", packed_particles},
+                                                       {"changes", changes},
+                                                       {"diagnostics", diagnostics},
+                                                       {"force_messages", force_messages},
+                                                       {"audit_samples", audit_samples},
+                                                       {"files", files<false>},
+                                                       {"frame_heads", files<true>}};
   return all;
 }
 

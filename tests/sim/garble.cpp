@@ -12,21 +12,21 @@ uint64_t garble_number(uint64_t number, Chance& chance) {
 
 void garble_element(Message& message, const FieldDescriptor* field, Chance& chance) {
   const auto* reflection = message.GetReflection();
-    const int size = reflection->FieldSize(message, field);
-    if (size == 0) return;
-    const auto index = static_cast<int>(chance.below(size));
-    if (field->message_type() && chance.happens(0.7))
-      return garble_field(*reflection->MutableRepeatedMessage(&message, field, index), chance);
-    if (field->message_type() && chance.happens(0.5)) {
-      return reflection->AddMessage(&message, field)->CopyFrom(reflection->GetRepeatedMessage(message, field, index));
-    }
-    if (field->cpp_type() == FieldDescriptor::CPPTYPE_STRING) {
-      Bytes bytes = reflection->GetRepeatedString(message, field, index);
-      garble_bytes(bytes, chance);
-      return reflection->SetRepeatedString(&message, field, index, bytes);
-    }
-    reflection->SwapElements(&message, field, index, size - 1);
-    return reflection->RemoveLast(&message, field);
+  const int size = reflection->FieldSize(message, field);
+  if (size == 0) return;
+  const auto index = static_cast<int>(chance.below(size));
+  if (field->message_type() && chance.happens(0.7))
+    return garble_field(*reflection->MutableRepeatedMessage(&message, field, index), chance);
+  if (field->message_type() && chance.happens(0.5)) {
+    return reflection->AddMessage(&message, field)->CopyFrom(reflection->GetRepeatedMessage(message, field, index));
+  }
+  if (field->cpp_type() == FieldDescriptor::CPPTYPE_STRING) {
+    Bytes bytes = reflection->GetRepeatedString(message, field, index);
+    garble_bytes(bytes, chance);
+    return reflection->SetRepeatedString(&message, field, index, bytes);
+  }
+  reflection->SwapElements(&message, field, index, size - 1);
+  return reflection->RemoveLast(&message, field);
 }
 
 }  // namespace
@@ -36,7 +36,8 @@ void garble_bytes(Bytes& bytes, Chance& chance) {
   if (bytes.empty() || chance.happens(0.1)) return bytes.resize(chance.below(bytes.size() + 9));
   for (uint64_t changes = chance.between(1, 3); changes > 0; --changes) {
     char& byte = bytes[chance.below(chance.happens(0.4) ? std::min(kHeaderBytes, bytes.size()) : bytes.size())];
-    byte = static_cast<char>(chance.among<uint64_t>({0, 0xff, 0x7f, chance.bits(), byte + 1ULL, byte ^ 1ULL << chance.below(8)}));
+    byte = static_cast<char>(
+        chance.among<uint64_t>({0, 0xff, 0x7f, chance.bits(), byte + 1ULL, byte ^ 1ULL << chance.below(8)}));
   }
 }
 

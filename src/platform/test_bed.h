@@ -10,10 +10,10 @@
 
 namespace driftwell {
 
-class TestPool {
+class TestBed {
  public:
-  TestPool() : folder(make_folder()), authority(folder / "keys") {}
-  ~TestPool() { std::filesystem::remove_all(folder); }
+  TestBed() : folder(make_folder()), authority(folder / "keys") {}
+  ~TestBed() { std::filesystem::remove_all(folder); }
 
   std::unique_ptr<Credentials> enrol(const std::string& name, const std::string& lab = "lab",
                                      std::chrono::seconds lifetime = std::chrono::hours(1)) const {
