@@ -6,6 +6,12 @@
 #include "store/wire.h"
 
 namespace driftwell {
+namespace {
+
+// A pass has built its tree when it has sent up its counts and then its cells. This only names the phases of a step.
+constexpr size_t kRoundsOfTheTree = 2;
+
+}  // namespace
 
 Pipeline::Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Step first, const pb::Go::Start& start,
                    Handlers handlers)
@@ -122,7 +128,7 @@ bool Pipeline::overdue(bool was_paused) {
 const char* Pipeline::awaited() const {
   if (stage_ == Stage::planning) return "wait_plan";
   if (stage_ == Stage::migrating) return "wait_migrants";
-  return pass_->answered_rounds < pass_->rounds ? "wait_top" : "wait_remote_mass";
+  return pass_->answered_rounds < kRoundsOfTheTree ? "wait_top" : "wait_remote_mass";
 }
 
 void Pipeline::compute(const char* phase, Task job, Task done) {
@@ -217,7 +223,7 @@ void Pipeline::advance_pass() {
   turn->inbox.letters.swap(inbox.letters);
 
   compute(
-      pass_->rounds == 0 ? "tree" : "forces",
+      pass_->rounds < kRoundsOfTheTree ? "tree" : "forces",
       [&workshop = workshop_, turn] {
         ForcePass& pass = workshop.pass();
         for (Bytes& down : turn->inbox.downs) pass.receive_down(std::move(down));
