@@ -259,6 +259,7 @@ void Workshop::deliver(const Assignment& assignment, const SlicePlan& plan, Byte
   const SlicePlan* before = assignment.previous_layout ? assignment.previous_layout->find(plan.id) : nullptr;
   Delivery changed{{slice.finished.back(), assignment.previous_version, share(std::move(change))}};
   Delivery whole{{slice.finished.back()}};
+  if (run_.labels().contains(kWholeSlicesLabel)) before = nullptr;
   for (const ServerId holder : holders_of(plan)) {
     (before && holds(*before, holder) ? changed : whole).holders.push_back(holder);
   }
