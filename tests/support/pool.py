@@ -52,6 +52,13 @@ class Server:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.pid, number)
 
+    def pin(self, cores):
+        """Confines every thread of the server's processes to these cores."""
+        for pid in group_members(self.pid):
+            for task in Path(f"/proc/{pid}/task").glob("*"):
+                with contextlib.suppress(OSError):
+                    os.sched_setaffinity(int(task.name), cores)
+
     def kill(self):
         self.signal(signal.SIGKILL)
         wait_until(lambda: not group_members(self.pid), f"{self.name} to die")
@@ -73,14 +80,14 @@ class Server:
 class Pool:
     """Starts `driftwell run --dir FOLDER --json FLAGS`. `lines` grows as steps commit. Use it in a `with`."""
 
-    def __init__(self, folder, *flags, env=None):
+    def __init__(self, folder, *flags, env=None, binary=BINARY):
         self.dir = Path(folder)
         self.log = self.dir.with_name(self.dir.name + ".log")
         self.lines = []
         self.arrivals = []  # When each line came, by time.monotonic.
         self._servers = None
         threads = [] if "--threads" in flags else ["--threads", 1]
-        command = [BINARY, "run", "--dir", self.dir, "--json", *threads, *flags]
+        command = [binary, "run", "--dir", self.dir, "--json", *threads, *flags]
         with open(self.log, "ab") as log:
             self.process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
                                             stderr=log, start_new_session=True, env={**os.environ, **(env or {})})
