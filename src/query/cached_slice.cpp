@@ -55,8 +55,18 @@ bool judge(const uint16_t* cells, size_t size, uint16_t low, uint16_t high, uint
 
 }  // namespace
 
-std::vector<uint32_t> CachedSlice::find(std::span<const uint64_t> ids) const {
+void CachedSlice::make_aids_like(const CachedSlice& other) const {
+  if (other.searched_by_id_) index();
+  for (int axis = 0; axis < 3 && other.searched_by_place_; ++axis) sketch(axis);
+}
+
+void CachedSlice::index() const {
   std::call_once(indexed_, [&] { table_ = make_table(particles().id); });
+}
+
+std::vector<uint32_t> CachedSlice::find(std::span<const uint64_t> ids) const {
+  searched_by_id_ = true;
+  index();
   const TableShape shape(particles().size());
   for (const uint64_t id : ids) __builtin_prefetch(&table_[shape.home(table_hash(id))]);
   std::vector<uint32_t> found;
@@ -98,6 +108,7 @@ size_t CachedSlice::find(const GridBox& box, size_t begin, uint32_t* out) const 
     if (low > high) return 0;
     if (low == own.low[axis] && high == own.high[axis]) continue;
     all_inside = false;
+    searched_by_place_.store(true, std::memory_order_relaxed);
     const Sketch& cut = sketch(axis);
     if (!vectorized([&] { return judge(&cut.cells[begin], size, cut.cell(low), cut.cell(high), verdicts.data()); }))
       return 0;

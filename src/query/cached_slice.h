@@ -1,6 +1,7 @@
 // A slice in memory, with two aids to finding particles in it. Each is made when it is first needed.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -22,6 +23,9 @@ class CachedSlice {
   // Writes to `out` the indices of those of the kBlock particles from `begin` on that lie in `box`. Returns how many.
   size_t find(const GridBox& box, size_t begin, uint32_t* out) const;
 
+  // Makes now those aids that `other` has needed.
+  void make_aids_like(const CachedSlice& other) const;
+
  private:
   friend class SliceCache;
 
@@ -34,6 +38,7 @@ class CachedSlice {
     std::vector<uint16_t> cells;
   };
 
+  void index() const;
   const Sketch& sketch(int axis) const;
 
   SliceState state_;
@@ -41,6 +46,8 @@ class CachedSlice {
   mutable std::vector<uint32_t> table_;
   mutable std::array<std::once_flag, 3> sketched_;
   mutable std::array<Sketch, 3> sketches_;
+  mutable std::atomic<bool> searched_by_id_ = false;
+  mutable std::atomic<bool> searched_by_place_ = false;
 };
 
 bool is_within(const GridBox& box, const Particles& particles, size_t index);

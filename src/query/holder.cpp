@@ -32,6 +32,7 @@ pb::Findings Holder::work(const pb::QueryTask& task, const pb::Share& share, Ins
   if (task.has_census()) return answer_census(*view, task);
 
   const Job job{task, share, deadline, from_wire(view->charter->run().physics())};
+  if (task.has_prepare()) return prepare(job);
   if (task.has_pick()) return pick(job);
   if (task.has_binning()) return *reductions_.get(key_of(task, share), kReductionsLast, [&] { return bin(job); });
   if (task.has_field_at()) return find_field(job);
@@ -63,12 +64,25 @@ uint64_t Holder::for_slices(const Job& job, const std::function<void(SliceId, co
   uint64_t particles = 0;
   for (const SliceId id : job.share.slices()) {
     budget_.take_turn(job.task.user(), job.task.urgency(), job.deadline, [&] {
-      const auto slice = slices_.get(job.physics, id, from_wire(job.task.version()), job.task.lasting());
+      const auto slice = slices_.get(job.physics, id, from_wire(job.task.version()),
+                                     job.task.lasting() ? SliceCache::Use::lasting : SliceCache::Use::passing);
       visit(id, *slice);
       particles += slice->particles().size();
     });
   }
   return particles;
+}
+
+// A slice that has just come to this server shows no demand, so all are taken if most are in demand.
+pb::Findings Holder::prepare(const Job& job) {
+  std::vector<SliceId> wanted(job.share.slices().begin(), job.share.slices().end());
+  const auto is_idle = [&](SliceId id) { return !slices_.is_in_demand(id); };
+  if (2 * std::count_if(wanted.begin(), wanted.end(), is_idle) >= std::ssize(wanted)) std::erase_if(wanted, is_idle);
+  for (const SliceId id : wanted) {
+    budget_.take_turn(job.task.user(), job.task.urgency(), job.deadline,
+                      [&] { slices_.prepare(job.physics, id, from_wire(job.task.version())); });
+  }
+  return {};
 }
 
 pb::Findings Holder::pick(const Job& job) {

@@ -28,6 +28,7 @@ class Holder {
   };
 
   pb::Findings answer_census(const PoolView& view, const pb::QueryTask& task);
+  pb::Findings prepare(const Job& job);
   pb::Findings pick(const Job& job);
   pb::Findings bin(const Job& job);
   pb::Findings find_field(const Job& job);

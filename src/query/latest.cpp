@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kSmallShare = 1e5;               // Particles a server. Up to this, following every step costs little.
 constexpr double kHoldSecondsPerParticle = 3e-6;  // About a hundred times the cost of bringing one up to date.
-constexpr double kLongestHoldSeconds = 6;         // With a step or two on top, within the promised 10 s.
+constexpr double kLongestHoldSeconds = 6;         // With the lookahead on top, well within the promised 10 s.
 constexpr double kHoldAtRestSeconds = 0.25;
 constexpr uint64_t kPaceSteps = 8;
 

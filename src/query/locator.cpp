@@ -29,10 +29,11 @@ HttpError incomplete(Step step) {
 
 }  // namespace
 
-Locator::Locator(const ViewWatch& watch, Peers& peers, Gatherer& gatherer)
+Locator::Locator(const ViewWatch& watch, Peers& peers, Gatherer& gatherer, std::function<void(Instant)> on_given)
     : watch_(watch),
       peers_(peers),
       gatherer_(gatherer),
+      on_given_(std::move(on_given)),
       proposer_(uint64_t{std::random_device()()} << 1 | 1),
       maps_(watch, kMapBytes, [](const pb::StepMap& map) { return map.SpaceUsedLong(); }) {}
 
@@ -50,6 +51,24 @@ StepMapPtr Locator::locate(Step step, bool fresh) {
 }
 
 Locator::Latest Locator::latest() {
+  Latest given = current_latest();
+  if (given.chosen_here) on_given_(given.until);
+  return given;
+}
+
+void Locator::propose_next(const pb::StepMap& map, Instant expiry) {
+  const std::lock_guard lock(mutex_);
+  next_ = map.version();
+  next_expiry_ = expiry;
+}
+
+Step Locator::step_to_propose(const PoolView& view) {
+  const std::lock_guard lock(mutex_);
+  const bool prepared = watch_.now() < next_expiry_ && next_.run() == view.charter->run().id() && !is_at_rest(view);
+  return Step{prepared ? next_.step() : view.history.newest().step()};
+}
+
+Locator::Latest Locator::current_latest() {
   const Instant arrival = watch_.now();
   const RunId run = watch_.trusted_view()->charter->run().id();
   std::unique_lock lock(mutex_);
@@ -88,7 +107,7 @@ Locator::Latest Locator::renew() {
 
 Locator::Latest Locator::choose_latest() {
   const ViewPtr view = view_with(watch_, Step{0});
-  Question question{.step = Step{view->history.newest().step()}, .proposal = pb::Census::Proposal()};
+  Question question{.step = step_to_propose(*view), .proposal = pb::Census::Proposal()};
   question.proposal->set_proposer(proposer_);
   question.proposal->set_hold_us(hold_for(*view).count());
   for (int attempt = 0; attempt < kProposals; ++attempt) {
@@ -98,7 +117,7 @@ Locator::Latest Locator::choose_latest() {
     Census census = take_census(question);
     if (census.accepted) {
       if (!known && !census.map) throw incomplete(question.step);
-      return {known ? known : remember(std::move(*census.map)), asked + Duration(question.proposal->hold_us())};
+      return {known ? known : remember(std::move(*census.map)), asked + Duration(question.proposal->hold_us()), true};
     }
     if (!census.objection) break;
     // Another's hold is not prolonged, or two proposers could keep one step the latest for ever.

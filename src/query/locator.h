@@ -15,7 +15,8 @@ using StepMapPtr = std::shared_ptr<const pb::StepMap>;
 // Any thread. Methods block, and throw a 503 if the pool cannot tell.
 class Locator {
  public:
-  Locator(const ViewWatch& watch, Peers& peers, Gatherer& gatherer);
+  // `on_given` is told whenever someone gets a latest step that this server chose, and until when that lasts.
+  Locator(const ViewWatch& watch, Peers& peers, Gatherer& gatherer, std::function<void(Instant)> on_given);
 
   // `fresh` is for when a map has proved wrong.
   StepMapPtr locate(Step step, bool fresh = false);
@@ -23,8 +24,13 @@ class Locator {
   struct Latest {
     StepMapPtr map;
     Instant until{};  // It is the answer for requests that came up to then.
+    bool chosen_here = false;
   };
   Latest latest();
+  // The same, without a call of `on_given`.
+  Latest current_latest();
+  // If this server chooses the latest before `expiry`, it proposes this step and not the newest.
+  void propose_next(const pb::StepMap& map, Instant expiry);
 
   pb::Located answer(const pb::Locate& request);
   // Forgets old maps, and returns whether any are left.
@@ -44,6 +50,7 @@ class Locator {
 
   Latest renew();
   Latest choose_latest();
+  Step step_to_propose(const PoolView& view);
   std::optional<pb::Located> ask_ancestors(const pb::Locate& request);
   Census take_census(const Question& question);
   pb::Findings ask_members(const PoolView& view, const Question& question, bool everyone);
@@ -52,12 +59,15 @@ class Locator {
   const ViewWatch& watch_;
   Peers& peers_;
   Gatherer& gatherer_;
+  const std::function<void(Instant)> on_given_;
   const uint64_t proposer_;
   Memo<pb::StepMap> maps_;
 
   std::mutex mutex_;
   std::condition_variable renewed_;
   Latest latest_;
+  pb::Version next_;
+  Instant next_expiry_{};
   bool renewing_ = false;
   uint64_t failures_ = 0;
   std::string failure_;

@@ -6,6 +6,7 @@
 #include "query/embedded.h"
 #include "query/files.h"
 #include "query/holder.h"
+#include "query/lookahead.h"
 #include "query/run_answers.h"
 #include "query/snapshots.h"
 #include "store/wire.h"
@@ -57,7 +58,8 @@ struct QueryService::Parts {
         budget(watch, config.threads, config.cpu_share),
         holder(watch, store, budget, config.memory_bytes - config.memory_bytes / kAnswersShare),
         gatherer(watch, peers, budget, [this](const auto&... arguments) { return work(arguments...); }),
-        locator(watch, peers, gatherer),
+        locator(watch, peers, gatherer, [this](Instant until) { lookahead.notice(until); }),
+        lookahead(watch, locator, gatherer),
         commands(clock, watch, std::move(send_command)),
         snapshots(pool, config.snapshot_folder),
         room{config.scratch_folder},
@@ -132,6 +134,7 @@ struct QueryService::Parts {
   Holder holder;
   Gatherer gatherer;
   Locator locator;
+  Lookahead lookahead;
   Commands commands;
   const PoolAccess pool{watch, peers, budget, gatherer, locator, commands};
   Snapshots snapshots;
@@ -149,6 +152,7 @@ QueryService::~QueryService() {
   stop();
   parts_->peers.drain();
   parts_->snapshots.join();
+  parts_->lookahead.join();
 }
 
 void QueryService::update(std::shared_ptr<const PoolView> view) {

@@ -18,8 +18,17 @@ class SliceCache {
  public:
   SliceCache(const ViewWatch& watch, Store& store, uint64_t most_bytes);
 
-  // Blocks, and throws as Store::load does. A `lasting` slice is copied, not used up, to roll a later one forward.
-  std::shared_ptr<const CachedSlice> get(const Physics& physics, SliceId slice, const Version& version, bool lasting);
+  enum class Use {
+    ahead,    // Nobody has asked for it yet.
+    passing,  // It may be used up to roll a later step forward.
+    lasting,  // It is copied instead.
+  };
+  // Blocks, and throws as Store::load does.
+  std::shared_ptr<const CachedSlice> get(const Physics& physics, SliceId slice, const Version& version, Use use);
+
+  bool is_in_demand(SliceId slice);
+  // Gets a version ready beside the one that is being asked about, if there is room. Blocks.
+  void prepare(const Physics& physics, SliceId slice, const Version& version);
 
   // Forgets slices that have not been used lately, and returns whether any are left.
   bool sweep();
@@ -29,12 +38,16 @@ class SliceCache {
   struct Entry {
     std::shared_ptr<CachedSlice> slice;
     Instant used{};
-    bool lasting = false;
+    Use use = Use::ahead;  // The strongest so far.
     unsigned readers = 0;
   };
 
-  std::shared_ptr<const CachedSlice> lend(const Name& name, bool lasting);
-  std::optional<SliceState> take_start(const Name& name, std::unique_lock<std::mutex>& lock);
+  using Entries = std::map<Name, Entry>;
+
+  std::shared_ptr<const CachedSlice> lend(const Name& name, Use use);
+  Entries::iterator predecessor(const Name& name);
+  uint64_t bytes_held() const;
+  std::optional<SliceState> take_start(const Name& name, Use use, std::unique_lock<std::mutex>& lock);
   void make_room(SliceId newcomer);
 
   const ViewWatch& watch_;
@@ -42,7 +55,7 @@ class SliceCache {
   const uint64_t most_bytes_;
   std::mutex mutex_;
   std::condition_variable loaded_;
-  std::map<Name, Entry> entries_;
+  Entries entries_;
   std::set<SliceId> loading_;
 };
 

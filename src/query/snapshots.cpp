@@ -9,6 +9,7 @@
 #include "query/answers.h"
 #include "query/files.h"
 #include "query/json.h"
+#include "query/step_map.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -56,17 +57,6 @@ pb::Errand make_errand(RunId run, Step step, Duration timeout) {
   errand.set_patience(4 * Peers::Calls::kUsualPatience);
   errand.set_timeout_us(timeout.count());
   return errand;
-}
-
-std::vector<pb::Share> split_into_files(const pb::StepMap& map) {
-  std::map<ServerId, pb::Share> shares;
-  for (const pb::StepMap::Slice& slice : map.slices()) shares[slice.holders(0)].add_slices(slice.id());
-  std::vector<pb::Share> files;
-  for (auto& [server, share] : shares) {
-    share.set_server(server);
-    files.push_back(std::move(share));
-  }
-  return files;
 }
 
 }  // namespace
@@ -132,7 +122,7 @@ void Snapshots::write_step(Step step) {
   StepReader reader(pool_, std::to_string(step.value), kUser);
   reader.set_urgency(pb::QueryTask::BULK);
   const std::array<uint64_t, kTypes> type_counts = reader.count_types();
-  const std::vector<pb::Share> files = split_into_files(reader.map());
+  const std::vector<pb::Share> files = first_holders(reader.map());
   std::map<ServerId, uint32_t> writers;
   for (uint32_t file = 0; file < files.size(); ++file) writers[files[file].server()] = file;
 

@@ -73,4 +73,15 @@ std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& comm
   return map;
 }
 
+std::vector<pb::Share> first_holders(const pb::StepMap& map) {
+  std::map<ServerId, pb::Share> shares;
+  for (const pb::StepMap::Slice& slice : map.slices()) shares[slice.holders(0)].add_slices(slice.id());
+  std::vector<pb::Share> listed;
+  for (auto& [server, share] : shares) {
+    share.set_server(server);
+    listed.push_back(std::move(share));
+  }
+  return listed;
+}
+
 }  // namespace driftwell
