@@ -1,5 +1,7 @@
 #include "gravity/domain.h"
 
+#include <algorithm>
+
 namespace driftwell::fmm {
 
 Domain::Domain(ServerId self, std::shared_ptr<const Territory> territory, std::vector<OwnedRange> owned)
@@ -8,6 +10,10 @@ Domain::Domain(ServerId self, std::shared_ptr<const Territory> territory, std::v
     DW_CHECK(range.particles->size() < UINT32_MAX - size());
     first_slots_.push_back(size() + range.particles->size());
   }
+}
+
+bool Domain::is_owner(ServerId server) const {
+  return std::find(territory_->owners.begin(), territory_->owners.end(), server) != territory_->owners.end();
 }
 
 bool Domain::contains(const Prefix& node) const {

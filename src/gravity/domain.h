@@ -15,6 +15,7 @@ class Domain {
 
   ServerId self() const { return self_; }
   const Cuts& cuts() const { return territory_->cuts; }
+  bool is_owner(ServerId server) const;
   const std::vector<OwnedRange>& ranges() const { return owned_; }
 
   // No other server can have a particle in this node.

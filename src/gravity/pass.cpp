@@ -40,6 +40,14 @@ void Pass::receive_letter(ServerId from, Bytes bytes) {
 }
 
 ForcePass::Output Pass::advance() {
+  Output output = take_turn();
+  for (const Letter& letter : output.letters) {
+    if (!domain_.is_owner(letter.to)) throw DataError("a message names a server that owns no particles");
+  }
+  return output;
+}
+
+ForcePass::Output Pass::take_turn() {
   Output output;
   if (stage_ == Stage::unsorted) {
     buckets_.emplace(rules_, domain_, workspace_);

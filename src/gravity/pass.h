@@ -39,6 +39,7 @@ class Pass : public ForcePass {
   void plant_top_tree(ByteView summaries);
   void walk(Output& output);
   void finish();
+  Output take_turn();
   size_t turn(size_t particles) const;
 
   const Rules& rules_;
