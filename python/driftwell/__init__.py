@@ -1,0 +1,16 @@
+"""Query a Driftwell gravity simulation while it runs.
+
+    import driftwell
+    run = driftwell.connect("https://pool.example.org:7403", token="...")
+    run.picture(types=[2, 3]).save("merger.png")
+
+`Step` lists the queries. docs/researchers.md is the guide.
+"""
+
+from .answers import Answer, Picture
+from .errors import BadRequest, DriftwellError, NotAllowed, NotFound, StepGone, Unavailable
+from .run import Run, connect
+from .step import Step
+
+__all__ = ["connect", "Run", "Step", "Answer", "Picture",
+           "DriftwellError", "BadRequest", "NotAllowed", "NotFound", "StepGone", "Unavailable"]

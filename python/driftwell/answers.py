@@ -1,0 +1,66 @@
+"""What queries return."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+
+from .units import DIMENSIONS, NUMBER, Units
+
+
+class Answer(dict):
+    """NumPy arrays and numbers by name, as `answer["mass"]` or `answer.mass`. `answer.units["mass"]` names the unit,
+    and `answer.step` and `answer.time` say which committed step it all comes from."""
+
+    def __init__(self, values, units):
+        super().__init__(values)
+        self.units = units
+
+    @classmethod
+    def from_archive(cls, file, **dimensions):
+        with np.load(file) as archive:
+            values = {name: array if array.ndim else array.item() for name, array in archive.items()}
+        units = Units(*(values.pop(f"unit_{name}") for name in ("length_cm", "mass_g", "velocity_cm_s")))
+        dimensions = {**DIMENSIONS, **dimensions}
+        return cls(values, {name: units.name(dimensions.get(name, NUMBER)) for name in values})
+
+    def quantity(self, name):
+        """The value with its unit attached, for conversions such as `.to("Msun")`. Needs unyt, which comes with yt."""
+        import unyt
+
+        return self[name] * unyt.Unit(self.units[name])
+
+    def __getattr__(self, name):
+        if name not in self:
+            raise AttributeError(f"this answer has no {name!r}; it has {', '.join(self)}")
+        return self[name]
+
+    def __dir__(self):
+        return [*super().__dir__(), *self]
+
+    def __repr__(self):
+        def describe(name, value):
+            small = np.size(value) <= 6
+            text = np.array2string(np.ravel(value) if np.ndim(value) else np.array(value), precision=5)
+            return f"  {name}: {text if small else f'{value.dtype}{list(value.shape)}'} {self.units[name]}".rstrip()
+
+        return "\n".join(["Answer(", *(describe(name, value) for name, value in self.items()), ")"])
+
+
+@dataclass(frozen=True)
+class Picture:
+    """A PNG of projected density, which a notebook shows by itself. Pass its `centre`, `width`, `vmin` and `vmax` to
+    another call to get a picture that can be compared with it."""
+
+    png: bytes = field(repr=False)
+    step: int
+    centre: tuple
+    width: float
+    vmin: float
+    vmax: float
+
+    def save(self, path):
+        Path(path).write_bytes(self.png)
+
+    def _repr_png_(self):
+        return self.png

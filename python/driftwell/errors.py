@@ -1,0 +1,30 @@
+"""What can go wrong, sorted by what the caller can do about it."""
+
+
+class DriftwellError(Exception):
+    """The base of them all."""
+
+
+class BadRequest(DriftwellError, ValueError):
+    """The query is malformed or too large. The message says what to change."""
+
+
+class NotAllowed(DriftwellError):
+    """The token is missing, wrong or revoked, or the query is for operators."""
+
+
+class NotFound(DriftwellError):
+    """There is no such thing yet: most often a step that has not been committed."""
+
+
+class StepGone(DriftwellError):
+    """The step is no longer kept. Pin a step to hold on to it."""
+
+
+class Unavailable(DriftwellError):
+    """No server gave a whole answer in the time allowed."""
+
+
+def error_for(status, message):
+    """The exception for an HTTP status that another attempt would not change."""
+    return {401: NotAllowed, 403: NotAllowed, 404: NotFound, 410: StepGone}.get(status, BadRequest)(message)

@@ -1,0 +1,164 @@
+"""HTTP to a pool: any server can answer, so a request goes on until one has answered it whole."""
+
+import ipaddress
+import json
+import random
+import threading
+import time
+from urllib.parse import urlsplit
+
+import numpy as np
+import requests
+from tqdm.auto import tqdm
+
+from .errors import DriftwellError, Unavailable, error_for
+
+CONNECT_TIMEOUT_S = 3
+# The silence after which a server counts as hung. It doubles each time, in case it is the query that is slow.
+FIRST_SILENCE_S = 15
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
+SERVERS_BEFORE_A_PAUSE = 3
+PIECE_BYTES = 1 << 20
+PROGRESS_AFTER_S = 2
+
+
+class _TryAgain(Exception):
+    def __init__(self, why, retry_after_s=0):
+        super().__init__(why)
+        self.retry_after_s = retry_after_s
+
+
+def _is_loopback(url):
+    host = urlsplit(url).hostname
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _as_text(value):
+    """A parameter as the API spells it. Lists may nest, so a sphere can be (centre, radius)."""
+    if isinstance(value, (bool, np.bool_)):
+        return "true" if value else "false"
+    if isinstance(value, str) or not np.iterable(value):
+        return str(value)
+    return ",".join(map(_as_text, value))
+
+
+def _complaint(response):
+    try:
+        return json.loads(response.content)["error"]
+    except (ValueError, KeyError, TypeError):
+        return f"{response.url} gave HTTP status {response.status_code}; is it a Driftwell server?"
+
+
+class Servers:
+    """The addresses of one pool. Threads may share it."""
+
+    def __init__(self, urls, token, ca, patience_s, progress):
+        self._urls = list(urls)  # The first is the one to ask.
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._verify = str(ca) if ca else True
+        self._patience_s = patience_s
+        self._progress = progress
+        self._has_answered = False
+        self._lock = threading.Lock()
+        self._thread = threading.local()
+
+    @property
+    def url(self):
+        with self._lock:
+            return self._urls[0]
+
+    def learn(self, urls):
+        """Adds servers to fall back on, except where the token would go unencrypted or to the wrong machine."""
+        scheme, is_local = urlsplit(self.url).scheme, _is_loopback(self.url)
+        usable = {url for url in urls if urlsplit(url).scheme == scheme and (is_local or not _is_loopback(url))}
+        with self._lock:
+            new = list(usable.difference(self._urls))
+            self._urls += random.sample(new, len(new))  # So that a dead server's clients spread out.
+
+    def fetch(self, file, path, parameters=None, method="GET", body=None, server=None):
+        """Leaves a whole answer in `file`, rewound, and returns its headers. With `server`, asks that one alone."""
+        query = {name: _as_text(value) for name, value in (parameters or {}).items() if value is not None}
+        deadline = time.monotonic() + self._patience_s
+        silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0
+        while True:
+            url, asked_pause_s = server or self.url, 0
+            try:
+                return self._attempt(file, method, url + path, query, body, silence_s)
+            except _TryAgain as refusal:
+                why, asked_pause_s = str(refusal), refusal.retry_after_s
+            except requests.RequestException as error:
+                why = self._explain(error, url, failures)
+                silence_s *= 2 if isinstance(error, requests.ReadTimeout) else 1
+            failures += 1
+            if time.monotonic() >= deadline:
+                raise Unavailable(f"no answer in {self._patience_s} s and {failures} attempts; lastly, from {url}: {why}")
+            self._move_on(url)
+            if asked_pause_s or failures % min(SERVERS_BEFORE_A_PAUSE, len(self._urls)) == 0:
+                time.sleep(max(asked_pause_s, pause_s) * random.uniform(1, 1.5))
+                pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+
+    def _explain(self, error, url, earlier_failures):
+        """Says why an attempt failed. If no address has ever worked, that is a mistake that waiting will not mend."""
+        if "CERTIFICATE_VERIFY_FAILED" in str(error):
+            why = "its certificate is not trusted: give the pool's pool.pem as ca=, or in DRIFTWELL_CA"
+        elif isinstance(error, requests.exceptions.SSLError):
+            why = f"TLS failed, so check the address and whether it starts with http:// ({error})"
+        elif isinstance(error, requests.Timeout):
+            why = "it does not answer"
+        else:
+            why = "the connection was refused or broken"
+        if not self._has_answered and earlier_failures + 1 >= len(self._urls):
+            raise Unavailable(f"cannot reach {url}: {why}") from None
+        return why
+
+    def _move_on(self, failed):
+        with self._lock:
+            if self._urls[0] == failed:
+                self._urls.append(self._urls.pop(0))
+
+    def _session(self):
+        if not hasattr(self._thread, "session"):
+            self._thread.session = requests.Session()
+            self._thread.session.trust_env = not _is_loopback(self.url)  # A proxy's loopback is not ours.
+        return self._thread.session
+
+    def _attempt(self, file, method, url, query, body, silence_s):
+        # As `auth`, and not as a header, which an entry in ~/.netrc would replace.
+        def authorise(request):
+            request.headers.update(self._headers)
+            return request
+
+        with self._session().request(method, url, params=query, data=body, auth=authorise, verify=self._verify,
+                                     stream=True, timeout=(CONNECT_TIMEOUT_S, silence_s)) as response:
+            self._has_answered = True
+            if response.status_code == 429 or response.status_code >= 500:
+                retry_after = response.headers.get("Retry-After", "")
+                raise _TryAgain(_complaint(response), int(retry_after) if retry_after.isdigit() else 0)
+            if response.status_code != 200:
+                raise error_for(response.status_code, _complaint(response))
+            self._download(response, file)
+            return response.headers
+
+    def _download(self, response, file):
+        promised = int(response.headers["Content-Length"]) if "Content-Length" in response.headers else None
+        file.seek(0)
+        file.truncate()
+        with tqdm(total=promised, unit="B", unit_scale=True, delay=PROGRESS_AFTER_S, leave=False,
+                  desc=urlsplit(response.url).path.rpartition("/")[2], disable=not self._progress) as bar:
+            for piece in response.iter_content(PIECE_BYTES):
+                bar.update(file.write(piece))
+        if promised is not None and response.raw.tell() != promised:
+            raise _TryAgain("the answer was cut off")
+        file.seek(0)
+
+
+def parse_address(address):
+    """Splits "URL" or a page's "URL/#token=..." into the URL, and the token or None."""
+    parts = urlsplit(address)
+    if parts.scheme not in ("http", "https") or not parts.hostname:
+        raise DriftwellError(f"{address.partition('#')[0]!r} is not a pool's URL, such as https://host:7403")
+    token = parts.fragment.removeprefix("token=") if parts.fragment.startswith("token=") else None
+    return f"{parts.scheme}://{parts.netloc}{parts.path.rstrip('/')}", token

@@ -1,0 +1,198 @@
+"""The queries about one committed step."""
+
+import contextlib
+import io
+import json
+import os
+import shutil
+import tempfile
+import threading
+import weakref
+from pathlib import Path
+
+import numpy as np
+
+from .answers import Answer, Picture
+from .errors import BadRequest, DriftwellError, NotFound, StepGone
+from .units import AXES, NUMBER
+
+# A pin cannot be taken back, so it is short and renewed: a script that dies holds the pool's disks for a minute.
+PIN_S = 60
+RENEW_EVERY_S = 15
+
+
+def id_list(ids):
+    """The body that selects these IDs, or None to select by no IDs."""
+    if ids is None:
+        return None
+    # Through Python's integers: NumPy would round a list that mixes IDs above and below 2**63.
+    return " ".join(map(str, ids.ravel().tolist() if isinstance(ids, np.ndarray) else ids if np.iterable(ids) else [ids]))
+
+
+@contextlib.contextmanager
+def whole_file(path):
+    """Opens a file that gets its name only once it is written in full."""
+    partial = Path(f"{path}.part")
+    try:
+        with open(partial, "w+b") as file:
+            yield file
+        os.replace(partial, path)
+    finally:
+        partial.unlink(missing_ok=True)
+
+
+class Step:
+    """One committed step, or with the name "latest", whichever is the latest when a query is asked.
+
+    Every query takes these keywords to select particles, and they combine:
+
+        sphere=(x, y, z, r), or (centre, r)
+        box=(xmin, ymin, zmin, xmax, ymax, zmax), or (low corner, high corner)
+        types=[2, 3]   GADGET's: 1 halo, 2 disc, 3 bulge
+        sample=0.01    a share of the particles, the same ones in every step
+        ids=[...]      up to 100,000 of them; unknown ones are left out
+    """
+
+    def __init__(self, servers, step):
+        self._servers = servers
+        self.step = step
+        self._highest = 0  # Of the steps that the name has stood for.
+        self._highest_lock = threading.Lock()
+
+    def __repr__(self):
+        return f"<step {self.step} at {self._servers.url}>"
+
+    def record(self):
+        """The step's `step`, `time`, `n`, `digest`, energies and momenta, as a dict."""
+        return self._json("")
+
+    def particles(self, fields=None, **selection):
+        """`coordinates`, `velocities`, `masses`, `ids` and `types`, or only those in `fields`. `potential` is computed
+        if it is among them."""
+        return self._arrays("/particles", dict(selection, fields=fields))
+
+    def save(self, path, fields=None, **selection):
+        """Writes the particles to a GADGET HDF5 file, without holding them in memory. Returns the step's number."""
+        with whole_file(path) as file:
+            return int(self._fetch(file, "/particles", dict(selection, fields=fields, format="hdf5"))["Driftwell-Step"])
+
+    def yt(self, fields=None, **selection):
+        """The particles as a yt dataset, whose domain is a cube around them."""
+        import yt
+
+        folder = tempfile.mkdtemp(prefix="driftwell-")
+        try:
+            path = Path(folder, "cutout.hdf5")
+            self.save(path, fields, **selection)
+            dataset = yt.load(path, bounding_box=_cube_around(path))
+        except BaseException:
+            shutil.rmtree(folder)
+            raise
+        weakref.finalize(dataset, shutil.rmtree, folder, ignore_errors=True)
+        return dataset
+
+    def sums(self, centre=None, velocity=None, **selection):
+        """`count`, `mass`, `type_counts`, `type_masses`, `centre_of_mass`, `mean_velocity`, `momentum`,
+        `angular_momentum` and `kinetic_energy`; the last three in the frame of `centre` and `velocity`."""
+        return self._arrays("/sums", dict(selection, centre=centre, velocity=velocity))
+
+    def profile(self, centre, rmax, rmin=None, bins=32, scale="log", kinematics=False, velocity=None, **selection):
+        """`edges`, `count`, `mass` and `density` of shells. `kinematics` adds `radial_velocity`, `radial_dispersion`
+        and `tangential_speed`, relative to `velocity`."""
+        return self._arrays("/profile", dict(selection, centre=centre, rmax=rmax, rmin=rmin, bins=bins, scale=scale,
+                                             kinematics=kinematics, velocity=velocity))
+
+    def histogram(self, x, xrange, y=None, yrange=None, **options):
+        """`mass` and `count`, indexed [x, y], with `x_edges` and `y_edges`. `x` and `y` are each one of x, y, z, vx,
+        vy, vz, lx, ly, lz, r, vr and speed. Also takes xbins, ybins, xscale="log", yscale, centre and velocity."""
+        return self._arrays("/histogram", dict(options, x=x, xrange=xrange, y=y, yrange=yrange),
+                            x_edges=AXES.get(x, NUMBER), y_edges=AXES.get(y, NUMBER))
+
+    def projection(self, axis="z", centre=None, width=None, pixels=512, weight="mass", **selection):
+        """Surface `density`, bottom row first, seen along "x", "y", "z" or any direction, with its `centre`, `width`,
+        `height`, and the directions `right` and `up`. `pixels` may be (columns, rows), and `weight` "count"."""
+        parameters = dict(selection, axis=axis, centre=centre, width=width, pixels=pixels, weight=weight)
+        return self._arrays("/projection", parameters, density=(-2, int(weight == "mass"), 0))
+
+    def picture(self, axis="z", centre=None, width=None, pixels=768, vmin=None, vmax=None, **selection):
+        """The projection as a Picture, on a logarithmic scale from the density `vmin` to `vmax`."""
+        file = io.BytesIO()
+        headers = self._fetch(file, "/projection", dict(selection, axis=axis, centre=centre, width=width, pixels=pixels,
+                                                        vmin=vmin, vmax=vmax, format="png"))
+
+        def numbers(name):
+            return tuple(map(float, headers[f"Driftwell-{name}"].split(",")))
+
+        return Picture(file.read(), int(headers["Driftwell-Step"]), numbers("Centre"), *numbers("Width"),
+                       *numbers("Range"))
+
+    def centres(self, count=2, **selection):
+        """At most `count` `centres`, densest first, with their `velocities`, `radii` and `densities`."""
+        return self._arrays("/centres", dict(selection, count=count))
+
+    def force_check(self, count=None, **selection):
+        """For operators: the forces that took this step to the next, beside direct summation."""
+        return self._arrays("/force-check", dict(selection, count=count))
+
+    @contextlib.contextmanager
+    def pin(self):
+        """Keeps the step for as long as the `with` lasts, and gives it with a fixed number."""
+        pinned = Step(self._servers, self._renew_pin())
+        ended = threading.Event()
+
+        def renew():
+            while not ended.wait(RENEW_EVERY_S):
+                # If the step is lost for good, the next query says so, in the thread that can act on it.
+                with contextlib.suppress(DriftwellError):
+                    pinned._renew_pin()
+
+        threading.Thread(target=renew, name="driftwell pin", daemon=True).start()
+        try:
+            yield pinned
+        finally:
+            ended.set()
+
+    def _renew_pin(self):
+        return self._json("/pin", "POST", seconds=PIN_S)["step"]
+
+    def _json(self, query, method="GET", **parameters):
+        file = io.BytesIO()
+        self._fetch(file, query, parameters, method)
+        return json.load(file)
+
+    def _arrays(self, query, parameters, **dimensions):
+        with tempfile.TemporaryFile() as file:
+            self._fetch(file, query, dict(parameters, format="npz"))
+            return Answer.from_archive(file, **dimensions)
+
+    def _fetch(self, file, query, parameters, method="GET"):
+        body = id_list(parameters.pop("ids", None))
+
+        def ask(step):
+            return self._servers.fetch(file, f"/v1/steps/{step}{query}", parameters, method if body is None else "POST",
+                                       body)
+
+        highest = self._highest
+        headers = ask(self.step)
+        if int(headers["Driftwell-Step"]) < highest:
+            try:
+                headers = ask(highest)
+            except (NotFound, StepGone):  # The pool has begun another run, from step 0.
+                self._highest = 0
+                headers = ask(self.step)
+        with self._highest_lock:
+            self._highest = max(self._highest, int(headers["Driftwell-Step"]))
+        return headers
+
+
+def _cube_around(path):
+    import h5py
+
+    with h5py.File(path) as file:
+        groups = [group["Coordinates"][:] for group in file.values() if "Coordinates" in group]
+    if not any(map(len, groups)):
+        raise BadRequest("yt needs at least one particle, with its coordinates, and this selects none")
+    coordinates = np.concatenate(groups)
+    low, high = coordinates.min(axis=0), coordinates.max(axis=0)
+    reach = 0.505 * (high - low).max() or 1  # yt leaves out a particle that lies on a face.
+    return np.stack([(low + high) / 2 - reach, (low + high) / 2 + reach], axis=1)

@@ -1,0 +1,135 @@
+"""The Python package against servers that misbehave on cue, and its installation."""
+
+import contextlib
+import shutil
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import pytest
+import unyt
+
+import driftwell
+from driftwell import servers, step, units
+from support.pool import Answer
+from support.program import wait_until
+from support.stand_in import json_answer, stand_in
+
+
+def record(number):
+    return json_answer({"step": number}, Driftwell_Step=number)
+
+
+def refusal(status, **headers):
+    return json_answer({"error": f"refused with {status}"}, status, **headers)
+
+
+@contextlib.contextmanager
+def scripted(*answers, **options):
+    """A Run whose server gives these answers in turn, and the last for ever; and the targets that it was asked for."""
+    asked = []
+
+    def respond(target):
+        if target == "/v1/status":
+            return json_answer({"servers": []})
+        asked.append(target)
+        return answers[min(len(asked), len(answers)) - 1]
+
+    with stand_in(respond) as url:
+        yield driftwell.connect(url, "token", **options), asked
+
+
+def test_it_installs_with_no_network(tmp_path):
+    source = shutil.copytree(Path(driftwell.__file__).parents[1], tmp_path / "source")
+    subprocess.run([sys.executable, "-m", "pip", "install", "--no-build-isolation", "--no-index", "--no-deps",
+                    "--target", tmp_path / "site", source], check=True)
+    subprocess.run([sys.executable, "-c", "from driftwell import connect"], cwd=tmp_path / "site", check=True)
+
+
+def test_it_waits_as_long_as_it_is_told():
+    with scripted(refusal(503), refusal(429, Retry_After=1), record(7)) as (run, asked):
+        started = time.monotonic()
+        assert run.record()["step"] == 7
+        assert len(asked) == 3 and time.monotonic() - started >= 1
+
+
+def test_it_gives_up_with_the_reason():
+    with scripted(refusal(503), patience_s=0.3) as (run, _), pytest.raises(driftwell.Unavailable, match="with 503"):
+        run.record()
+
+
+@pytest.mark.parametrize("status, error", [(400, driftwell.BadRequest), (413, driftwell.BadRequest),
+                                           (401, driftwell.NotAllowed), (404, driftwell.NotFound),
+                                           (410, driftwell.StepGone)])
+def test_a_final_refusal_is_not_repeated(status, error):
+    with scripted(refusal(status)) as (run, asked), pytest.raises(error, match=f"refused with {status}"):
+        run.sums()
+    assert len(asked) == 1
+
+
+@pytest.mark.parametrize("framing, body", [({"Content-Length": 100}, b"half of it"),
+                                           ({"Transfer-Encoding": "chunked"}, b"a\r\nhalf of it\r\n")])
+def test_a_cut_off_answer_never_passes_for_a_whole_one(framing, body, tmp_path):
+    cut, whole = Answer(200, {"Driftwell-Step": 1, **framing}, body), Answer(200, {"Driftwell-Step": 1}, b"whole")
+    with scripted(cut, whole) as (run, _):
+        run.save(tmp_path / "file")
+    with scripted(cut, patience_s=0) as (run, _), pytest.raises(driftwell.Unavailable):
+        run.save(tmp_path / "file")
+    assert {file.name: file.read_bytes() for file in tmp_path.iterdir()} == {"file": b"whole"}
+
+
+def test_a_hung_server_is_left_for_another(monkeypatch):
+    monkeypatch.setattr(servers, "FIRST_SILENCE_S", 0.2)
+    released = threading.Event()
+    with stand_in(lambda _: released.wait() and record(1)) as hung, scripted(record(2)) as (well, _):
+        try:
+            assert driftwell.connect([hung, well._servers.url], "token").record()["step"] == 2
+        finally:
+            released.set()
+
+
+def test_the_token_goes_to_no_less_safe_an_address():
+    pool = servers.Servers(["https://a.example:7403"], "token", None, 0, False)
+    pool.learn(["https://b.example:7403", "http://c.example:7403", "https://127.0.0.1:7403", ""])
+    assert pool._urls == ["https://a.example:7403", "https://b.example:7403"]
+
+
+def test_latest_never_goes_back_within_a_run():
+    with scripted(record(9), record(8), record(9), record(2), refusal(404), record(2)) as (run, asked):
+        assert [run.record()["step"] for _ in range(3)] == [9, 9, 2]
+    assert [target.rpartition("/")[2] for target in asked] == ["latest", "latest", "9", "latest", "9", "latest"]
+
+
+def test_a_pin_is_renewed(monkeypatch):
+    monkeypatch.setattr(step, "RENEW_EVERY_S", 0.01)
+    with scripted(record(5), refusal(410), record(5)) as (run, asked), run.pin() as pinned:
+        wait_until(lambda: len(asked) > 3, "renewals")
+        assert pinned.step == 5 and set(asked[1:]) == {"/v1/steps/5/pin?seconds=60"}
+
+
+def test_a_long_download_shows_progress(monkeypatch, capsys):
+    monkeypatch.setattr(servers, "PROGRESS_AFTER_S", 0)
+    for progress in True, False:
+        with scripted(record(1), progress=progress) as (run, _):
+            run.record()
+        assert ("B/s" in capsys.readouterr().err) == progress
+
+
+@pytest.mark.parametrize("arguments, message", [(["host:7403", "token"], "not a pool's URL"),
+                                                (["http://127.0.0.1:1"], "give the token"),
+                                                (["http://127.0.0.1:1/#token=abc"], "cannot reach"),
+                                                (["https://127.0.0.1:1", "token", "no.pem"], "no certificate file")])
+def test_mistakes_in_connecting_are_named(arguments, message, monkeypatch):
+    monkeypatch.delenv("DRIFTWELL_TOKEN", raising=False)
+    with pytest.raises(driftwell.DriftwellError, match=message):
+        driftwell.connect(*arguments)
+
+
+@pytest.mark.parametrize("length, mass, velocity", [(3.085678e21, 1.989e43, 1e5), (3.085678e18, 1.989e33, 100),
+                                                    (1, 1, 1), (4.4e21, 2.8e43, 2.07e7)])
+def test_names_of_units_mean_what_they_should(length, mass, velocity):
+    for dimensions in set(units.DIMENSIONS.values()):
+        named = (1 * unyt.Unit(units.Units(length, mass, velocity).name(dimensions))).in_cgs().value
+        assert named == pytest.approx(length**dimensions[0] * mass**dimensions[1] * velocity**dimensions[2], 1e-3, 0)

@@ -1,0 +1,136 @@
+"""The Python package, its guide and its example, against live pools."""
+
+import os
+import re
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from PIL import Image
+
+import driftwell
+from support import program
+from support.pool import Pool
+from support.snapshots import read_hdf5
+
+ROOT = Path(__file__).resolve().parents[2]
+IC = "merger:n=2e4,seed=23"
+STEPS = 6
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    flags = "--ic", IC, "--steps", STEPS, "--stay", "--keep-every", 2, "--snapshot-every", STEPS
+    with Pool(tmp_path_factory.mktemp("python") / "run", *flags) as started:
+        started.wait_for_step(STEPS)
+        yield started
+
+
+@pytest.fixture(scope="module")
+def run(pool):
+    connected = driftwell.connect(pool.servers[0].url, pool.token)
+    program.wait_until(lambda: connected.record()["step"] == STEPS, "the last step to be the latest")
+    return connected
+
+
+@pytest.fixture(scope="module")
+def world(tmp_path_factory):
+    path = tmp_path_factory.mktemp("world") / "last.hdf5"
+    program.driftwell("evolve", "--ic", IC, "--steps", STEPS, "--threads", 2, "--out", path)
+    return read_hdf5(path)
+
+
+def test_selections_give_the_right_particles(run, world, tmp_path):
+    centre = np.array([-11.5, -3, 0.25])
+    for selection, chosen in [
+        (dict(sphere=(centre, 9), types=2), (((world.position - centre) ** 2).sum(axis=1) <= 81) & (world.type == 2)),
+        (dict(box=(centre - 5, centre + 5)), (abs(world.position - centre) < 5).all(axis=1)),
+        (dict(ids=world.id[::2]), world.id % 2 == world.id[0] % 2),
+        (dict(ids=[2**64 - 1, 17]), world.id == 17),
+    ]:
+        found = run.particles(**selection)
+        assert found.step == run.save(tmp_path / "saved.hdf5", **selection) == STEPS
+        np.testing.assert_array_equal(found.coordinates, world.position[chosen])
+        np.testing.assert_array_equal(read_hdf5(tmp_path / "saved.hdf5").id, world.id[chosen])
+
+
+def test_reductions_and_their_units(run, world):
+    radius = np.linalg.norm(world.position, axis=1)
+    sums, shells = run.sums(), run.profile((0, 0, 0), 80, bins=8)
+    assert (sums.count, sums.mass) == (len(world), pytest.approx(world.mass.sum()))
+    np.testing.assert_array_equal(shells.count, np.histogram(radius, shells.edges)[0])
+
+    speeds = run.histogram("vx", (-400, 400), xbins=10)
+    np.testing.assert_array_equal(speeds.count, np.histogram(world.velocity[:, 0], 10, (-400, 400))[0])
+
+    seen = run.projection(centre=(0, 0, 0), width=100, pixels=(20, 10), weight="count")
+    counts = np.histogram2d(world.position[:, 1], world.position[:, 0], (10, 20), [(-25, 25), (-50, 50)])[0]
+    np.testing.assert_allclose(seen.density, counts / 25)
+
+    assert (speeds.units["x_edges"], seen.units["density"]) == ("km/s", "1/kpc**2")
+    assert shells.units["density"] == "(1e10*Msun)/kpc**3"
+    assert "count: 20000\n" in repr(sums)
+
+
+def test_the_run_as_a_whole(run, world, tmp_path):
+    assert run.kept_steps()[-3:] == [2, 4, 6]
+    assert run.history().step.tolist() == list(range(1, STEPS + 1))
+    np.testing.assert_array_equal(run.tracks(world.id[:5], first=3).coordinates[-1], world.position[:5])
+    assert len(run.at(2).force_check(ids=world.id[:5]).exact) == 5
+
+    program.wait_until(lambda: not run._get("snapshots")["pending"], "the snapshots")
+    files = run.download([entry for entry in run.snapshots() if f"0{STEPS}." in entry["name"]], tmp_path)
+    np.testing.assert_array_equal(read_hdf5(*files).position, world.position)
+
+
+def test_a_cutout_away_from_the_origin_is_whole_in_yt(run):
+    selection = dict(sphere=(24, 6, 0, 6))
+    data, expected = run.yt(**selection).all_data(), run.sums(**selection)
+    assert len(data["all", "particle_index"]) == expected.count
+    assert data["all", "particle_mass"].sum().to_value("Msun") == pytest.approx(expected.mass * 1e10, 1e-3)
+    with pytest.raises(driftwell.BadRequest, match="selects none"):
+        run.yt(sphere=(1e5, 0, 0, 1))
+
+
+def test_errors_say_what_to_change(run, pool):
+    with pytest.raises(driftwell.BadRequest, match="no parameter 'spere'"):
+        run.particles(spere=(0, 0, 0, 1))
+    with pytest.raises(driftwell.NotAllowed, match="token"):
+        driftwell.connect(pool.servers[0].url, "wrong")
+
+
+def test_the_movie(run, pool, tmp_path):
+    command = [sys.executable, ROOT / "python/examples/movie.py", pool.servers[0].url, tmp_path / "merger.gif"]
+    subprocess.run(command, check=True, env={**os.environ, "DRIFTWELL_TOKEN": pool.token, "PYTHONPATH": ROOT / "python"})
+    assert Image.open(tmp_path / "merger.gif").n_frames == len(run.kept_steps())
+
+
+def test_the_guide_on_a_moving_run(start_pool, tmp_path, monkeypatch):
+    pool = start_pool("--ic", IC, "--keep-every", 100)
+    pool.wait_for_step(101)
+    monkeypatch.chdir(tmp_path)
+    examples = re.findall(r"```python\n(.*?)```", (ROOT / "docs/researchers.md").read_text(), re.DOTALL)
+    exec("\n".join(examples), {"URL": pool.servers[0].url, "TOKEN": pool.token})
+    assert Image.open("merger.png").getbbox() and Image.open("disc.png").getbbox()
+
+
+def test_an_analysis_outlives_its_server(start_pool):
+    pool = start_pool("--ic", IC, "--servers", 4)
+    run = driftwell.connect(pool.servers[0].url, pool.token)
+    with run.pin() as pinned:
+        before = pinned.particles()
+        pool.servers[0].kill()
+        np.testing.assert_array_equal(pinned.particles().coordinates, before.coordinates)
+    program.wait_until(lambda: run.sums().step > pinned.step + 3, "later steps")
+
+
+def test_https_needs_the_pools_authority(start_pool):
+    pool = start_pool("--ic", "plummer:n=100", "--steps", 1, "--stay", "--listen", "0.0.0.0:0")
+    pool.wait_for_step(1)
+    url = re.search(r"https://[^/]+", pool.log.read_text())[0].replace(socket.gethostname(), "127.0.0.1")
+    with pytest.raises(driftwell.Unavailable, match="not trusted"):
+        driftwell.connect(url, pool.token)
+    assert driftwell.connect(url, pool.token, ca=pool.dir / "keys/pool.pem").sums().count == 100
