@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "query/binner.h"
-#include "query/cells.h"
+#include "query/answers/cells.h"
+#include "query/holder/binner.h"
 #include "store/sample_run.h"
 
 namespace driftwell {

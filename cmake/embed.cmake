@@ -1,5 +1,5 @@
 # driftwell_embed(NAME FOLDER files...) compiles everything under FOLDER, and the other files, into the library
-# driftwell_NAME, where query/embedded.h lists them.
+# driftwell_NAME, where query/answers/embedded.h lists them.
 function(driftwell_embed name folder)
   file(GLOB_RECURSE files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} ${folder}/*)
   list(APPEND files ${ARGN})
@@ -14,7 +14,7 @@ function(driftwell_embed name folder)
 
   set(source ${CMAKE_BINARY_DIR}/embedded.cpp)
   file(CONFIGURE OUTPUT ${source} @ONLY CONTENT
-    "#include \"query/embedded.h\"\n${symbols}driftwell::EmbeddedFiles driftwell::embedded_files() { return {\n${entries}}; }\n")
+    "#include \"query/answers/embedded.h\"\n${symbols}driftwell::EmbeddedFiles driftwell::embedded_files() { return {\n${entries}}; }\n")
   list(TRANSFORM files PREPEND ${PROJECT_SOURCE_DIR}/)
   set_source_files_properties(${source} PROPERTIES OBJECT_DEPENDS "${files}")
   target_sources(driftwell_${name} PRIVATE ${source})

@@ -5,7 +5,7 @@
 #include "balance/balancer.h"
 #include "cli/physics_options.h"
 #include "cluster/workshop.h"
-#include "query/snapshots.h"
+#include "query/answers/snapshots.h"
 
 namespace driftwell {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/commands.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
-#include "query/step_reader.h"
+#include "query/pool/step_reader.h"
 #include "store/wire.h"
 
 namespace driftwell {

@@ -6,7 +6,7 @@
 #include "cli/local/stopped_pool.h"
 #include "formats/snapshot_writer.h"
 #include "platform/http_pool.h"
-#include "query/step_reader.h"
+#include "query/pool/step_reader.h"
 #include "store/spilled_forces.h"
 #include "store/wire.h"
 

@@ -35,6 +35,10 @@ Duration hold_for(const PoolView& view) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(hold));
 }
 
+Duration hold_from_wire(uint64_t hold_us) {
+  return Duration(std::min(hold_us, static_cast<uint64_t>(kLongestHoldSeconds * std::micro::den)));
+}
+
 pb::Findings::Vote LatestVoter::vote(const pb::Version& proposed, const pb::Census::Proposal& proposal, Instant now) {
   const std::lock_guard lock(mutex_);
   if (proposed.run() != run_) {
@@ -48,7 +52,7 @@ pb::Findings::Vote LatestVoter::vote(const pb::Version& proposed, const pb::Cens
     held_until_ = {};
   }
   if (proposed.step() == step_ && proposal.hold_us() > 0) {
-    held_until_ = std::max(held_until_, now + Duration(proposal.hold_us()));
+    held_until_ = std::max(held_until_, now + hold_from_wire(proposal.hold_us()));
     held_for_ = held ? 0 : proposal.proposer();
   }
   pb::Findings::Vote vote;

@@ -12,6 +12,8 @@ namespace driftwell {
 
 // How long the newest step should stay the latest.
 Duration hold_for(const PoolView& view);
+// A hold that a peer names, cut to the longest there can be.
+Duration hold_from_wire(uint64_t hold_us);
 
 // One server's vote. Any thread.
 class LatestVoter {

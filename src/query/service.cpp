@@ -2,13 +2,13 @@
 
 #include <atomic>
 
-#include "query/answers.h"
-#include "query/embedded.h"
-#include "query/files.h"
-#include "query/holder.h"
-#include "query/lookahead.h"
-#include "query/run_answers.h"
-#include "query/snapshots.h"
+#include "query/answers/answers.h"
+#include "query/answers/embedded.h"
+#include "query/answers/files.h"
+#include "query/answers/run_answers.h"
+#include "query/answers/snapshots.h"
+#include "query/holder/holder.h"
+#include "query/pool/lookahead.h"
 #include "store/wire.h"
 
 namespace driftwell {

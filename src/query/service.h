@@ -1,5 +1,6 @@
 // One server's part in answering researchers: it takes their requests, and serves its slices to the other servers.
 // It learns of steps from PoolView alone, so it cannot see one that is not committed. docs/api.md describes the routes.
+// holder/ works on this server's slices, pool/ reaches those of the others, and answers/ has a part for each route.
 #pragma once
 
 #include <filesystem>

@@ -12,7 +12,7 @@
 #include <thread>
 
 #include "env/memory_disk.h"
-#include "query/arrays.h"
+#include "query/answers/arrays.h"
 #include "query/service.h"
 #include "store/sample_run.h"
 #include "store/wire.h"

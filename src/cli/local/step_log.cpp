@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "query/step_reader.h"
+#include "query/pool/step_reader.h"
 #include "store/wire.h"
 
 namespace driftwell {

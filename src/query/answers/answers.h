@@ -1,0 +1,54 @@
+// The queries about one step. Each reads its parameters first, so that a bad request costs the pool nothing, and
+// returns the function that answers it.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "formats/snapshot_writer.h"
+#include "query/answers/arrays.h"
+#include "query/answers/parameters.h"
+#include "query/answers/slots.h"
+#include "query/pool/step_reader.h"
+
+namespace driftwell {
+
+// What a server has for putting answers together.
+struct Room {
+  std::filesystem::path scratch_folder;
+  Slots small{32};
+  Slots large{4};  // Projections and the like: up to 100 MB of memory each.
+  Slots bulk{4};   // Those that go through the scratch folder, and downloads.
+};
+
+// A streamed response must be fit to be sent several times, and at once.
+using Answerer = std::function<HttpResponse(StepReader&, Room&)>;
+
+Answerer ask_particles(Parameters& parameters);
+Answerer ask_download(Parameters& parameters);
+
+Answerer ask_sums(Parameters& parameters);
+Answerer ask_profile(Parameters& parameters);
+Answerer ask_histogram(Parameters& parameters);
+Answerer ask_projection(Parameters& parameters);
+
+Answerer ask_centres(Parameters& parameters);
+Answerer ask_force_check(Parameters& parameters);
+
+// Not about one step, but made of queries that are.
+HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest& request);
+
+// Appends the step, its time and the units, and encodes all in one body.
+HttpResponse table_response(const StepReader& reader, std::vector<Array> arrays, const std::string& format);
+std::vector<Array> with_provenance(const StepReader& reader, std::vector<Array> arrays);
+
+SnapshotOptions snapshot_options(const StepReader& reader);
+
+// In the user's units, with x, y and z of each particle together.
+std::vector<double> coordinates_of(const Grid& grid, const Particles& particles);
+std::vector<double> velocities_of(const Grid& grid, const Particles& particles);
+
+// About `count` of the selected particles, the same whatever the slices, sorted by ID.
+Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t count);
+
+}  // namespace driftwell

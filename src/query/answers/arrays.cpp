@@ -1,0 +1,169 @@
+#include "query/answers/arrays.h"
+
+#include <fmt/compile.h>
+#include <fmt/ranges.h>
+#include <zlib.h>
+
+#include <cmath>
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kJsonPieceBytes = 128 << 10;
+
+std::string numpy_type(Element element) {
+  return element == Element::float64 ? "'<f8'" : element == Element::uint64 ? "'<u8'" : "'|u1'";
+}
+
+std::string numpy_shape(const std::vector<uint64_t>& shape) {
+  return fmt::format("({}{})", fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
+}
+
+// Version 1.0 of the format, as numpy.lib.format describes it.
+Bytes npy_header(const std::string& type, const std::vector<uint64_t>& shape) {
+  constexpr ByteView kMagic("\x93NUMPY\x01\x00", 8);
+  constexpr size_t kAlignment = 64;
+  std::string text = fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': {}}}", type, numpy_shape(shape));
+  text.append(kAlignment - 1 - (kMagic.size() + sizeof(uint16_t) + text.size()) % kAlignment, ' ') += '\n';
+  ByteWriter length;
+  length.put(static_cast<uint16_t>(text.size()));
+  return Bytes(kMagic) + length.take() + text;
+}
+
+void write_npy(const Array& array, const BodySink& sink) {
+  sink(npy_header(numpy_type(array.element), array.shape));
+  array.emit(sink);
+}
+
+// A ZIP archive without compression (PKWARE's APPNOTE, section 4.3). Sizes and checksums follow each member, so it
+// needs no seeking. It must stay under 4 GiB.
+class ZipStream {
+ public:
+  explicit ZipStream(const BodySink& sink) : sink_(sink) {}
+
+  void add(const std::string& name, const std::function<void(const BodySink&)>& contents) {
+    const uint32_t start = offset_;
+    write(pack_fields(kLocalHeader) + describe(name, 0, 0) + name);
+    uint32_t crc = 0, size = 0;
+    contents([&](ByteView bytes) {
+      if (bytes.empty()) return;  // To zlib a null pointer means "start again".
+      crc = crc32_z(crc, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
+      size += bytes.size();
+      write(bytes);
+    });
+    write(pack_fields(kDataDescriptor, crc, size, size));
+    directory_ += pack_fields(kDirectoryHeader, kVersion) + describe(name, crc, size) +
+                  pack_fields(kNone, kNone, kNone, uint32_t{0}, start) + name;
+    ++members_;
+  }
+
+  void finish() {
+    const auto size = static_cast<uint32_t>(directory_.size());
+    write(directory_ + pack_fields(kDirectoryEnd, kNone, kNone, members_, members_, size, offset_, kNone));
+  }
+
+ private:
+  static constexpr uint32_t kLocalHeader = 0x04034b50, kDataDescriptor = 0x08074b50;
+  static constexpr uint32_t kDirectoryHeader = 0x02014b50, kDirectoryEnd = 0x06054b50;
+  static constexpr uint16_t kVersion = 20, kSizesFollow = 8, kNone = 0, kFirstDayOf1980 = 0x21;
+
+  template <class... Fields>
+  static Bytes pack_fields(Fields... fields) {
+    ByteWriter out;
+    (out.put(fields), ...);
+    return out.take();
+  }
+  static Bytes describe(const std::string& name, uint32_t crc, uint32_t size) {
+    return pack_fields(kVersion, kSizesFollow, kNone, kNone, kFirstDayOf1980, crc, size, size,
+                       static_cast<uint16_t>(name.size()), kNone);
+  }
+  void write(ByteView bytes) {
+    sink_(bytes);
+    offset_ += bytes.size();
+  }
+
+  const BodySink& sink_;
+  uint32_t offset_ = 0;
+  uint16_t members_ = 0;
+  Bytes directory_;
+};
+
+void write_npz(const std::vector<Array>& arrays, const BodySink& sink) {
+  ZipStream zip(sink);
+  for (const Array& array : arrays) zip.add(array.name + ".npy", [&](const BodySink& to) { write_npy(array, to); });
+  zip.finish();
+}
+
+void append_element(Element element, ByteReader& in, std::string& text) {
+  std::array<char, 32> digits;
+  char* end = digits.data();
+  if (element != Element::float64) {
+    end = fmt::format_to(end, FMT_COMPILE("{}"), element == Element::uint8 ? in.get<uint8_t>() : in.get<uint64_t>());
+  } else if (const auto value = in.get<double>(); std::isfinite(value)) {
+    end = fmt::format_to(end, FMT_COMPILE("{}"), value);
+  } else {
+    text += "null";
+  }
+  text.append(digits.data(), end);
+}
+
+void write_json_array(const Array& array, std::string& text, const BodySink& sink) {
+  std::vector<uint64_t> spans;  // How many elements each level of brackets holds, innermost first.
+  uint64_t elements = 1;
+  for (auto extent = array.shape.rbegin(); extent != array.shape.rend(); ++extent) spans.push_back(elements *= *extent);
+  if (elements == 0) text += "[]";
+  uint64_t done = 0;
+  array.emit([&](ByteView bytes) {
+    for (ByteReader in(bytes); !in.done();) {
+      if (done > 0) text += ',';
+      for (const uint64_t span : spans) text.append(done % span == 0 ? 1 : 0, '[');
+      append_element(array.element, in, text);
+      ++done;
+      for (const uint64_t span : spans) text.append(done % span == 0 ? 1 : 0, ']');
+      if (text.size() < kJsonPieceBytes) continue;
+      sink(text);
+      text.clear();
+    }
+  });
+}
+
+void write_json(const std::vector<Array>& arrays, const BodySink& sink) {
+  std::string text;
+  for (const Array& array : arrays) {
+    text += fmt::format("{}\"{}\":", &array == &arrays.front() ? '{' : ',', array.name);
+    write_json_array(array, text, sink);
+  }
+  sink(text + "}\n");
+}
+
+}  // namespace
+
+size_t size_of(Element element) { return element == Element::uint8 ? sizeof(uint8_t) : sizeof(uint64_t); }
+
+HttpResponse stream_arrays(std::vector<Array> arrays, const std::string& format) {
+  return {.content_type = format == "json" ? "application/json" : "application/x-" + format,
+          .stream = [arrays = std::move(arrays), format](const BodySink& sink) {
+            if (format == "json") return write_json(arrays, sink);
+            if (format == "npz") return write_npz(arrays, sink);
+            write_npy(arrays.front(), sink);
+          }};
+}
+
+Bytes npy_record_header(const std::vector<Array>& fields, uint64_t rows) {
+  std::vector<std::string> types;
+  for (const Array& field : fields) {
+    types.push_back(fmt::format("('{}', {}, {})", field.name, numpy_type(field.element),
+                                numpy_shape({field.shape.begin() + 1, field.shape.end()})));
+  }
+  return npy_header(fmt::format("[{}]", fmt::join(types, ", ")), {rows});
+}
+
+HttpResponse collect_body(HttpResponse response) {
+  if (!response.stream) return response;
+  response.body.reserve(response.stream_bytes.value_or(0));
+  std::exchange(response.stream, nullptr)([&](ByteView bytes) { response.body += bytes; });
+  response.stream_bytes.reset();
+  return response;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,54 @@
+#include "query/answers/cells.h"
+
+#include <cmath>
+
+#include "dynamics/portable_math.h"
+
+namespace driftwell {
+namespace {
+
+constexpr double kNarrowest = 1e-200;
+
+}  // namespace
+
+pb::Binning::Axis make_axis(pb::Quantity quantity, uint64_t bins, double low, double high, bool logarithmic) {
+  if (logarithmic && low < kNarrowest) throw HttpError(400, "a logarithmic range must start above 0");
+  if (!(high - low > std::max(1e-9 * std::abs(high), kNarrowest)))
+    throw HttpError(400, "a range must rise, by more than rounding errors");
+  pb::Binning::Axis axis;
+  axis.set_quantity(quantity);
+  axis.set_bins(bins);
+  axis.set_low(low);
+  axis.set_high(high);
+  axis.set_logarithmic(logarithmic);
+  return axis;
+}
+
+std::vector<double> edges_of(const pb::Binning::Axis& axis) {
+  std::vector<double> edges{axis.low()};
+  for (size_t bin = 1; bin < axis.bins(); ++bin) {
+    const double share = static_cast<double>(bin) / axis.bins();
+    edges.push_back(axis.logarithmic()
+                        ? portable::exp(std::lerp(portable::log(axis.low()), portable::log(axis.high()), share))
+                        : std::lerp(axis.low(), axis.high(), share));
+  }
+  edges.push_back(axis.high());
+  return edges;
+}
+
+void add_moment(pb::Binning& binning, pb::Quantity first, pb::Quantity second) {
+  pb::Binning::Moment& moment = *binning.add_moments();
+  moment.set_first(first);
+  moment.set_second(second);
+}
+
+void confine(pb::Selection& selection, const pb::Binning& binning, const std::array<double, 3>& reach) {
+  for (const double side : {-1, 1}) {
+    for (int axis = 0; axis < 3; ++axis) {
+      const double centre = binning.centre(axis);
+      selection.add_box(centre + side * (reach[axis] + 1e-12 * (reach[axis] + std::abs(centre))));
+    }
+  }
+}
+
+}  // namespace driftwell

@@ -1,0 +1,50 @@
+// Helps to write a Binning, and to read its result.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "query/holder/binner.h"
+#include "query/pool/step_reader.h"
+
+namespace driftwell {
+
+constexpr uint64_t kMostBins = 2048;  // Along one axis.
+
+// Throws a 400 if the range is senseless.
+pb::Binning::Axis make_axis(pb::Quantity quantity, uint64_t bins, double low, double high, bool logarithmic = false);
+std::vector<double> edges_of(const pb::Binning::Axis& axis);
+
+void add_moment(pb::Binning& binning, pb::Quantity first, pb::Quantity second = pb::QUANTITY_ONE);
+
+// Gives the selection a box a little beyond `reach` from the binning's centre, so that far slices are left alone.
+void confine(pb::Selection& selection, const pb::Binning& binning, const std::array<double, 3>& reach);
+
+// Runs a Binning on the pool, and holds its sums.
+class Cells {
+ public:
+  Cells(StepReader& reader, const pb::Selection& selection, const pb::Binning& binning)
+      : layout_(binning, reader.physics().grid), sums_(reader.bin(selection, binning)) {}
+
+  template <class Formula>
+  auto each(const Formula& formula) const {
+    std::vector<decltype(formula(0))> values(layout_.cells());
+    for (size_t cell = 0; cell < values.size(); ++cell) values[cell] = formula(cell);
+    return values;
+  }
+  uint64_t count(size_t cell) const { return layout_.count(sums_, cell); }
+  double mass(size_t cell) const { return layout_.mass(sums_, cell); }
+  double moment(size_t cell, size_t which) const { return layout_.moment(sums_, cell, which); }
+  std::vector<uint64_t> counts() const {
+    return each([&](size_t cell) { return count(cell); });
+  }
+  std::vector<double> masses() const {
+    return each([&](size_t cell) { return mass(cell); });
+  }
+
+ private:
+  BinLayout layout_;
+  Sums sums_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,140 @@
+#include "query/answers/parameters.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+
+#include "world/particles.h"
+
+namespace driftwell {
+namespace {
+
+constexpr double kLargestNumber = 1e100;  // So that no square or cube of one overflows.
+
+std::vector<std::string> split(std::string_view text, std::string_view separators) {
+  std::vector<std::string> words;
+  for (size_t begin = 0; begin <= text.size();) {
+    const size_t end = std::min(text.find_first_of(separators, begin), text.size());
+    words.emplace_back(text.substr(begin, end - begin));
+    begin = end + 1;
+  }
+  return words;
+}
+
+template <class Number>
+std::optional<Number> parse_number(std::string_view word) {
+  if (word.starts_with('+') || word.starts_with(' ')) word.remove_prefix(1);
+  Number value{};
+  const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), value);
+  if (error != std::errc() || end != word.data() + word.size()) return std::nullopt;
+  return value;
+}
+
+uint64_t parse_whole(const std::string& name, const std::string& word, uint64_t least, uint64_t most) {
+  const auto value = parse_number<uint64_t>(word);
+  if (value && *value >= least && *value <= most) return *value;
+  throw HttpError(400, "{}: '{:.40}' is not a whole number from {} to {}", name, word, least, most);
+}
+
+void check_option(const std::string& name, const std::string& word, const std::vector<std::string>& options) {
+  if (std::find(options.begin(), options.end(), word) != options.end()) return;
+  throw HttpError(400, "{}: '{:.40}' is not one of {}", name, word, fmt::join(options, ", "));
+}
+
+}  // namespace
+
+std::optional<std::string> Parameters::text(const std::string& name) {
+  known_.insert(name);
+  const auto found = request_.parameters.find(name);
+  if (found == request_.parameters.end()) return std::nullopt;
+  return found->second;
+}
+
+std::vector<std::string> Parameters::words(const std::string& name) {
+  const auto given = text(name);
+  return given ? split(*given, ",") : std::vector<std::string>();
+}
+
+std::string Parameters::choice(const std::string& name, const std::vector<std::string>& options) {
+  std::string chosen = text(name).value_or(options.front());
+  check_option(name, chosen, options);
+  return chosen;
+}
+
+std::vector<std::string> Parameters::choices(const std::string& name, const std::vector<std::string>& options) {
+  const std::vector<std::string> given = words(name);
+  for (const std::string& word : given) check_option(name, word, options);
+  std::vector<std::string> chosen = options;
+  std::erase_if(chosen, [&](const auto& option) { return std::count(given.begin(), given.end(), option) == 0; });
+  return chosen;
+}
+
+std::vector<double> Parameters::numbers(const std::string& name, const std::string& form) {
+  std::vector<double> values;
+  for (const std::string& word : words(name)) {
+    const auto value = parse_number<double>(word);
+    if (!value || !std::isfinite(*value)) throw HttpError(400, "{}: '{:.40}' is not a finite number", name, word);
+    values.push_back(std::clamp(*value, -kLargestNumber, kLargestNumber));
+  }
+  if (!values.empty() && values.size() != split(form, ",").size()) throw HttpError(400, "write {}={}", name, form);
+  return values;
+}
+
+std::optional<double> Parameters::positive(const std::string& name) {
+  const std::vector<double> values = numbers(name, "NUMBER");
+  if (values.empty()) return std::nullopt;
+  if (values[0] < 1 / kLargestNumber) throw HttpError(400, "{} must be positive", name);
+  return values[0];
+}
+
+std::vector<uint64_t> Parameters::wholes(const std::string& name, uint64_t least, uint64_t most) {
+  std::vector<uint64_t> values;
+  for (const std::string& word : words(name)) values.push_back(parse_whole(name, word, least, most));
+  return values;
+}
+
+std::optional<uint64_t> Parameters::whole(const std::string& name, uint64_t least, uint64_t most) {
+  const auto given = text(name);
+  if (!given) return std::nullopt;
+  return parse_whole(name, *given, least, most);
+}
+
+std::vector<uint64_t> Parameters::ids() {
+  std::vector<uint64_t> ids = wholes("ids", 0, UINT64_MAX);
+  for (const std::string& word : split(request_.body, ",[] \t\r\n")) {
+    if (!word.empty()) ids.push_back(parse_whole("the body's IDs", word, 0, UINT64_MAX));
+  }
+  if (ids.empty() && request_.method == "POST") throw HttpError(400, "the body must list at least one ID");
+  std::sort(ids.begin(), ids.end());
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  if (ids.size() > kMostIds) throw HttpError(413, "ask for at most {} IDs at a time", kMostIds);
+  return ids;
+}
+
+pb::Selection Parameters::selection() {
+  pb::Selection selection;
+  for (const double value : numbers("sphere", "x,y,z,r")) selection.add_sphere(value);
+  if (!selection.sphere().empty() && selection.sphere(3) < 0) throw HttpError(400, "sphere: the radius is negative");
+  for (const double value : numbers("box", "xmin,ymin,zmin,xmax,ymax,zmax")) selection.add_box(value);
+  for (int axis = 0; axis < selection.box_size() / 2; ++axis) {
+    if (selection.box(axis) > selection.box(3 + axis)) throw HttpError(400, "write box=xmin,ymin,zmin,xmax,ymax,zmax");
+  }
+  for (const uint64_t type : wholes("types", 0, kTypes - 1)) selection.set_types(selection.types() | 1U << type);
+  if (const auto sample = positive("sample")) {
+    if (*sample > 1) throw HttpError(400, "sample is the share of the particles to take, so at most 1");
+    selection.set_sample(*sample);
+  }
+  for (const uint64_t id : ids()) selection.add_ids(id);
+  return selection;
+}
+
+void Parameters::finish() const {
+  for (const auto& [name, value] : request_.parameters) {
+    if (known_.contains(name)) continue;
+    throw HttpError(400, "there is no parameter '{:.40}' here; there are: {}", name, fmt::join(known_, ", "));
+  }
+}
+
+}  // namespace driftwell

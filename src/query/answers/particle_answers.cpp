@@ -1,0 +1,233 @@
+// Answers that hold the particles themselves. All of an answer is fetched before any is sent, so a failure is an
+// honest status code, and a slow client holds up nobody else.
+#include <algorithm>
+
+#include "proto/query.pb.h"
+#include "query/answers/answers.h"
+#include "query/answers/files.h"
+#include "query/holder/fields.h"
+
+namespace driftwell {
+namespace {
+
+constexpr uint64_t kMostInMemory = 200'000;
+constexpr uint64_t kMostParticles = 50'000'000;  // Keeps a .npz under 4 GiB.
+constexpr uint64_t kScratchBytesPerParticle = 120;
+constexpr uint64_t kScratchShare = 8;  // An answer may take one part in so many of the free disk.
+constexpr const char* kHdf5 = "application/x-hdf5";
+
+// Some of the particles of an answer.
+struct Batch {
+  const Physics& physics;
+  const Particles& particles;
+  std::span<const Force> forces;  // Empty unless potentials are wanted.
+};
+
+struct Column {
+  const char* name;
+  Element element;
+  uint64_t components;
+  Bytes (*extract)(const Batch&);
+};
+
+Bytes potentials_of(const Batch& batch) {
+  const double unit = force_units(batch.physics).potential;
+  std::vector<double> potentials;
+  for (const Force& force : batch.forces) potentials.push_back(unit * force.potential);
+  return Bytes(bytes_of(potentials));
+}
+
+// The last is given only when it is asked for.
+constexpr std::array<Column, 6> kFields{{
+    {"coordinates", Element::float64, 3,
+     [](const Batch& batch) { return Bytes(bytes_of(coordinates_of(batch.physics.grid, batch.particles))); }},
+    {"velocities", Element::float64, 3,
+     [](const Batch& batch) { return Bytes(bytes_of(velocities_of(batch.physics.grid, batch.particles))); }},
+    {"masses", Element::float64, 1, [](const Batch& batch) { return Bytes(bytes_of(batch.particles.mass)); }},
+    {"ids", Element::uint64, 1, [](const Batch& batch) { return Bytes(bytes_of(batch.particles.id)); }},
+    {"types", Element::uint8, 1, [](const Batch& batch) { return Bytes(bytes_of(batch.particles.type)); }},
+    {"potential", Element::float64, 1, potentials_of},
+}};
+
+std::vector<Column> read_fields(Parameters& parameters) {
+  std::vector<std::string> names;
+  for (const Column& field : kFields) names.emplace_back(field.name);
+  const std::vector<std::string> chosen = parameters.choices("fields", names);
+  if (chosen.empty()) return {kFields.begin(), kFields.end() - 1};
+  std::vector<Column> fields;
+  std::copy_if(kFields.begin(), kFields.end(), std::back_inserter(fields),
+               [&](const Column& field) { return std::count(chosen.begin(), chosen.end(), field.name) > 0; });
+  return fields;
+}
+
+bool has(const std::vector<Column>& fields, std::string_view name) {
+  return std::any_of(fields.begin(), fields.end(), [&](const Column& field) { return field.name == name; });
+}
+
+// The selected particles: in memory and sorted by ID if they are few, and otherwise packed in a file.
+struct Haul {
+  void for_each(const std::function<void(const Batch&)>& visit) const {
+    if (!file) return visit({physics, few, forces});
+    uint64_t offset = 0;
+    for (const size_t size : part_bytes)
+      visit({physics, unpack(file->read(std::exchange(offset, offset + size), size))});
+  }
+
+  Physics physics;
+  uint64_t count = 0;
+  Particles few;
+  std::vector<Force> forces;
+  std::shared_ptr<OpenFile> file;
+  std::vector<size_t> part_bytes;
+  Slots::Ticket ticket;
+};
+
+void check_room(const std::filesystem::path& folder, uint64_t count) {
+  std::filesystem::create_directories(folder);
+  const uint64_t fitting = std::filesystem::space(folder).available / kScratchShare / kScratchBytesPerParticle;
+  const uint64_t most = std::min(fitting, kMostParticles);
+  if (count <= most) return;
+  throw HttpError(413,
+                  "that is {} particles, and this server can give {} at a time; choose a smaller region, add "
+                  "sample={:.2g}, or use `driftwell export`",
+                  count, most, 0.9 * static_cast<double>(most) / static_cast<double>(count));
+}
+
+std::shared_ptr<const Haul> fetch(StepReader& reader, Room& room, const pb::Selection& selection,
+                                  const std::vector<Column>& fields) {
+  pb::Pick pick;
+  pick.set_without_positions(!has(fields, "coordinates") && !has(fields, "potential"));
+  pick.set_without_velocities(!has(fields, "velocities"));
+  const auto haul = std::make_shared<Haul>();
+  haul->physics = reader.physics();
+  haul->ticket = room.small.take(reader.user());
+  const auto on_total = [&](uint64_t total) {
+    haul->count = total;
+    if (total <= kMostInMemory) return haul->few.reserve(total);
+    if (has(fields, "potential")) {
+      throw HttpError(413,
+                      "that is {} particles, and potentials come for {} at a time; choose fewer, or use `driftwell "
+                      "export --forces`",
+                      total, kMostInMemory);
+    }
+    check_room(room.scratch_folder, total);
+    haul->ticket = room.bulk.take(reader.user());
+    haul->file = OpenFile::make_nameless(room.scratch_folder);
+    reader.set_urgency(pb::QueryTask::BULK);
+  };
+  reader.pick(selection, pick, on_total, [&](const Bytes& packed) {
+    if (!haul->file) return haul->few.append(unpack(packed));
+    haul->file->append(packed);
+    haul->part_bytes.push_back(packed.size());
+  });
+  haul->few = sorted_by_id(haul->few);
+  if (has(fields, "potential")) {  // Steps are stored without it, and it costs every server about a force pass.
+    haul->ticket = room.bulk.take(reader.user());
+    reader.set_urgency(pb::QueryTask::BULK);
+    haul->forces = tree_potentials(haul->physics, reader.field_at(haul->few, pb::FieldAt::TREE_POTENTIAL));
+    if (haul->forces.size() != haul->few.size()) throw DataError("some potentials are missing");
+  }
+  return haul;
+}
+
+HttpResponse as_hdf5(const StepReader& reader, const Room& room, const Haul& haul, const std::vector<Column>& fields) {
+  SnapshotOptions options = snapshot_options(reader);
+  options.fields = {.coordinates = has(fields, "coordinates"),
+                    .velocities = has(fields, "velocities"),
+                    .masses = has(fields, "masses"),
+                    .ids = has(fields, "ids"),
+                    .potential = has(fields, "potential"),
+                    .residuals = haul.count == reader.commit().tally().count()};
+  if (!haul.file) {
+    SnapshotWriter writer(options);
+    writer.append(haul.few, haul.forces);
+    return {.content_type = kHdf5, .body = writer.finish()};
+  }
+  const std::filesystem::path path = unused_name(room.scratch_folder);
+  SnapshotWriter writer(path, options);
+  haul.for_each([&](const Batch& part) { writer.append(part.particles); });
+  writer.finish();
+  auto file = std::make_shared<const OpenFile>(path);
+  std::filesystem::remove(path);
+  return stream_file(std::move(file), kHdf5, haul.ticket);
+}
+
+std::vector<Array> as_columns(const std::shared_ptr<const Haul>& haul, const std::vector<Column>& fields) {
+  std::vector<Array> columns;
+  for (const Column& field : fields) {
+    columns.push_back({field.name, field.element, {haul->count}, [=](const BodySink& sink) {
+                         haul->for_each([&](const Batch& part) { sink(field.extract(part)); });
+                       }});
+    if (field.components > 1) columns.back().shape.push_back(field.components);
+  }
+  return columns;
+}
+
+HttpResponse as_records(const std::shared_ptr<const Haul>& haul, const std::vector<Column>& fields) {
+  const Bytes header = npy_record_header(as_columns(haul, fields), haul->count);
+  size_t record_bytes = 0;
+  for (const Column& field : fields) record_bytes += field.components * size_of(field.element);
+  const auto interleave = [=](const Batch& part) {
+    Bytes records(part.particles.size() * record_bytes, '\0');
+    size_t offset = 0;
+    for (const Column& field : fields) {
+      const Bytes column = field.extract(part);
+      const size_t width = field.components * size_of(field.element);
+      for (size_t i = 0; i < part.particles.size(); ++i)
+        std::memcpy(&records[i * record_bytes + offset], &column[i * width], width);
+      offset += width;
+    }
+    return records;
+  };
+  return {.content_type = "application/x-npy",
+          .stream =
+              [=](const BodySink& sink) {
+                sink(header);
+                haul->for_each([&](const Batch& part) { sink(interleave(part)); });
+              },
+          .stream_bytes = header.size() + haul->count * record_bytes};
+}
+
+void send_frame(const BodySink& sink, ByteView frame) {
+  ByteWriter length;
+  length.put<uint64_t>(frame.size());
+  sink(length.take());
+  sink(frame);
+}
+
+}  // namespace
+
+Answerer ask_particles(Parameters& parameters) {
+  return [selection = parameters.selection(), fields = read_fields(parameters),
+          format = parameters.choice("format", {"hdf5", "npz", "npy", "json"})](StepReader& reader, Room& room) {
+    const auto haul = fetch(reader, room, selection, fields);
+    HttpResponse response = format == "hdf5" ? as_hdf5(reader, room, *haul, fields)
+                            : format == "npy"
+                                ? as_records(haul, fields)
+                                : stream_arrays(with_provenance(reader, as_columns(haul, fields)), format);
+    response.headers["Driftwell-Count"] = std::to_string(haul->count);
+    return haul->file ? response : collect_body(std::move(response));
+  };
+}
+
+// A whole step would not fit on one server's disk, so this alone is sent while it is fetched. It proves itself whole.
+Answerer ask_download(Parameters&) {
+  return [](StepReader& reader, Room& room) {
+    const Slots::Ticket ticket = room.bulk.take(reader.user());
+    reader.set_urgency(pb::QueryTask::BULK);
+    pb::StepHeader header;
+    *header.mutable_run() = reader.run();
+    *header.mutable_commit() = reader.commit();
+    for (const uint64_t count : reader.count_types()) header.add_type_counts(count);
+    return HttpResponse{.content_type = "application/octet-stream",
+                        .stream = [reader, header, ticket](const BodySink& sink) {
+                          send_frame(sink, header.SerializeAsString());
+                          run_serially([&] {
+                            StepReader(reader).pick(
+                                {}, {}, [](uint64_t) {}, [&](const Bytes& packed) { send_frame(sink, packed); });
+                          });
+                        }};
+  };
+}
+
+}  // namespace driftwell

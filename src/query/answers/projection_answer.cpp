@@ -1,0 +1,157 @@
+// Density projected along a line of sight.
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "query/answers/answers.h"
+#include "query/answers/cells.h"
+#include "query/answers/image.h"
+
+namespace driftwell {
+namespace {
+
+using Vector = std::array<double, 3>;
+
+constexpr uint64_t kFramingSample = 4096;
+constexpr double kFramedShare = 0.8;  // Of the particles, in a picture whose width is not given.
+constexpr uint64_t kMostJsonPixels = 1 << 20;
+
+struct Camera {
+  Vector right;
+  Vector up;
+  std::vector<double> centre;  // Empty until it is known.
+  std::optional<double> width;
+  uint64_t columns = 0;
+  uint64_t rows = 0;
+
+  double height() const { return *width * static_cast<double>(rows) / static_cast<double>(columns); }
+};
+
+double dot(const Vector& a, const Vector& b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; }
+
+Vector unit_cross(const Vector& a, const Vector& b) {
+  Vector product{a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]};
+  const double largest = std::max({std::abs(product[0]), std::abs(product[1]), std::abs(product[2])});
+  for (double& component : product) component /= largest;
+  const double length = std::sqrt(dot(product, product));
+  for (double& component : product) component /= length;
+  return product;
+}
+
+// The camera stands far out along the axis, with z up. For "y" it stands on the other side, to have x to the right.
+Vector read_axis(Parameters& parameters) {
+  const std::string name = parameters.text("axis").value_or("z");
+  if (name == "x") return {1, 0, 0};
+  if (name == "y") return {0, -1, 0};
+  if (name == "z") return {0, 0, 1};
+  if (parameters.words("axis").size() != 3) throw HttpError(400, "axis is x, y, z, or a direction such as 1,1,0");
+  const std::vector<double> given = parameters.numbers("axis", "x,y,z");
+  if (given == std::vector<double>(3)) throw HttpError(400, "axis: a direction cannot be 0,0,0");
+  return {given[0], given[1], given[2]};
+}
+
+Camera read_camera(Parameters& parameters) {
+  Camera camera{.centre = parameters.numbers("centre", "x,y,z"), .width = parameters.positive("width")};
+  const Vector sight = read_axis(parameters);
+  camera.right = unit_cross(sight[0] == 0 && sight[1] == 0 ? Vector{0, 1, 0} : Vector{0, 0, 1}, sight);
+  camera.up = unit_cross(sight, camera.right);
+  const std::vector<uint64_t> pixels = parameters.wholes("pixels", 1, kMostBins);
+  if (pixels.size() > 2) throw HttpError(400, "write pixels=N, or pixels=COLUMNS,ROWS");
+  camera.columns = pixels.empty() ? 512 : pixels.front();
+  camera.rows = pixels.empty() ? 512 : pixels.back();
+  return camera;
+}
+
+double quantile(std::vector<double> values, double share) {
+  if (values.empty()) return 0;
+  const auto place = values.begin() + static_cast<ptrdiff_t>(share * static_cast<double>(values.size() - 1));
+  std::nth_element(values.begin(), place, values.end());
+  return *place;
+}
+
+// Aims at the bulk of the particles, which a bounding box would not: one escaper makes that useless.
+void frame(Camera& camera, StepReader& reader, const pb::Selection& selection) {
+  const std::vector<double> sample =
+      coordinates_of(reader.physics().grid, draw_sample(reader, selection, kFramingSample));
+  std::vector<double> values(sample.size() / 3);
+  for (size_t axis = camera.centre.size(); axis < 3; ++axis) {
+    for (size_t i = 0; i < values.size(); ++i) values[i] = sample[3 * i + axis];
+    camera.centre.push_back((quantile(values, 1 - kFramedShare) + quantile(values, kFramedShare)) / 2);
+  }
+  if (camera.width) return;
+  const double aspect = static_cast<double>(camera.columns) / static_cast<double>(camera.rows);
+  for (size_t i = 0; i < values.size(); ++i) {
+    const Vector offset{sample[3 * i] - camera.centre[0], sample[3 * i + 1] - camera.centre[1],
+                        sample[3 * i + 2] - camera.centre[2]};
+    values[i] = std::max(std::abs(dot(offset, camera.right)), aspect * std::abs(dot(offset, camera.up)));
+  }
+  const auto& softening = reader.physics().softening;
+  camera.width = std::max(2.5 * quantile(values, kFramedShare), *std::max_element(softening.begin(), softening.end()));
+}
+
+pb::Binning::Axis screen_axis(const Vector& direction, uint64_t pixels, double length) {
+  const auto along = std::find(direction.begin(), direction.end(), 1.0) - direction.begin();
+  const bool aligned = along < 3 && std::count(direction.begin(), direction.end(), 0.0) == 2;
+  const auto quantity = static_cast<pb::Quantity>(pb::QUANTITY_X + (aligned ? along : 0));
+  pb::Binning::Axis axis = make_axis(quantity, pixels, -length / 2, length / 2);
+  if (!aligned) axis.mutable_direction()->Assign(direction.begin(), direction.end());
+  return axis;
+}
+
+std::vector<double> project(StepReader& reader, pb::Selection selection, const Camera& camera, bool by_count) {
+  pb::Binning binning;
+  binning.mutable_centre()->Assign(camera.centre.begin(), camera.centre.end());
+  *binning.add_axes() = screen_axis(camera.up, camera.rows, camera.height());
+  *binning.add_axes() = screen_axis(camera.right, camera.columns, *camera.width);
+  binning.set_count(by_count);
+  binning.set_mass_words(by_count ? 0 : 1);
+
+  Vector reach{INFINITY, INFINITY, INFINITY};
+  for (const auto& axis : binning.axes()) {
+    if (axis.direction().empty()) reach[axis.quantity() - pb::QUANTITY_X] = axis.high();
+  }
+  if (selection.box().empty()) confine(selection, binning, reach);
+
+  const Cells pixels(reader, selection, binning);
+  const double side = *camera.width / static_cast<double>(camera.columns), per_area = 1 / (side * side);
+  return pixels.each([&](size_t pixel) {
+    return (by_count ? static_cast<double>(pixels.count(pixel)) : pixels.mass(pixel)) * per_area;
+  });
+}
+
+}  // namespace
+
+Answerer ask_projection(Parameters& parameters) {
+  const Camera asked = read_camera(parameters);
+  const bool by_count = parameters.choice("weight", {"mass", "count"}) == "count";
+  const std::string format = parameters.choice("format", {"png", "npz", "npy", "json"});
+  if (format == "json" && asked.columns * asked.rows > kMostJsonPixels) {
+    throw HttpError(413, "that is too many pixels for JSON; use format=npz");
+  }
+  const auto low = parameters.positive("vmin"), high = parameters.positive("vmax");
+  if (low && high && *low >= *high) throw HttpError(400, "vmin must be below vmax");
+
+  return [=, selection = parameters.selection()](StepReader& reader, Room& room) {
+    const Slots::Ticket ticket = room.large.take(reader.user());
+    reader.set_urgency(pb::QueryTask::LARGE);
+    Camera camera = asked;
+    if (camera.centre.empty() || !camera.width) frame(camera, reader, selection);
+    std::vector<double> density = project(reader, selection, camera, by_count);
+    const auto listed = [](const Vector& vector) { return std::vector(vector.begin(), vector.end()); };
+    HttpResponse response =
+        format == "png"
+            ? picture_response(density, camera.columns, low, high)
+            : table_response(reader,
+                             {make_array("density", std::move(density), {camera.rows, camera.columns}),
+                              make_array("centre", camera.centre), make_scalar("width", *camera.width),
+                              make_scalar("height", camera.height()), make_array("right", listed(camera.right)),
+                              make_array("up", listed(camera.up))},
+                             format);
+    response.headers["Driftwell-Centre"] = fmt::format("{}", fmt::join(camera.centre, ","));
+    response.headers["Driftwell-Width"] = fmt::format("{}", *camera.width);
+    return response;
+  };
+}
+
+}  // namespace driftwell

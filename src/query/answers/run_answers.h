@@ -1,0 +1,14 @@
+// Answers about the run and the pool, which touch no particles.
+#pragma once
+
+#include "query/pool/step_reader.h"
+
+namespace driftwell {
+
+HttpResponse answer_status(const PoolAccess& pool, const HttpRequest& request);
+HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request);
+HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request);
+HttpResponse answer_step(const PoolAccess& pool, const HttpRequest& request);
+HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request);
+
+}  // namespace driftwell

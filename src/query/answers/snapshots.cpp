@@ -1,0 +1,231 @@
+#include "query/answers/snapshots.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "cluster/quorum.h"
+#include "query/answers/answers.h"
+#include "query/answers/files.h"
+#include "query/json.h"
+#include "query/pool/step_map.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+constexpr const char* kUser = "scheduled snapshots";
+constexpr const char* kNextNote = "snapshot_next";  // "RUN STEP": all before that step have been dealt with.
+constexpr std::string_view kPrefix = "snapshot_", kSuffix = ".hdf5";
+constexpr auto kWritingTime = 10min;
+constexpr auto kListingTime = 5s;
+constexpr auto kAfterFailure = 2s;
+constexpr int kRounds = 4;
+constexpr uint64_t kMostPinnedAhead = 16;
+constexpr uint64_t kBytesPerParticle = 80;
+constexpr uint64_t kDiskShare = 4;  // A file may take one part in so many of the free disk; the run needs the rest.
+
+uint64_t every(const pb::Run& run) {
+  const auto label = run.labels().find(kSnapshotEveryLabel);
+  return label == run.labels().end() ? 0 : std::strtoull(label->second.c_str(), nullptr, 10);
+}
+
+std::string note_prefix(const pb::Run& run) { return fmt::format("{:016x} ", run.id()); }
+
+Step next_due(const pb::Charter& charter) {
+  const auto note = charter.notes().find(kNextNote);
+  const std::string prefix = note_prefix(charter.run());
+  if (note == charter.notes().end() || !note->second.starts_with(prefix)) return Step{0};
+  const uint64_t next = std::strtoull(note->second.c_str() + prefix.size(), nullptr, 10), period = every(charter.run());
+  return Step{(next + period - 1) / period * period};
+}
+
+bool is_own_duty(const PoolView& view) { return view.leader == view.self && snapshots_pending(view); }
+
+bool is_snapshot_name(const std::string& name) {
+  return name.starts_with(kPrefix) && name.ends_with(kSuffix) && name.find('/') == std::string::npos;
+}
+
+pb::Errand make_errand(RunId run, Step step, Duration timeout) {
+  pb::Errand errand;
+  *errand.mutable_task()->mutable_version() = to_wire(Version{run, step});
+  errand.mutable_task()->set_user(kUser);
+  errand.set_patience(4 * Peers::Calls::kUsualPatience);
+  errand.set_timeout_us(timeout.count());
+  return errand;
+}
+
+}  // namespace
+
+bool snapshots_pending(const PoolView& view) {
+  return every(view.charter->run()) > 0 && !view.history.empty() &&
+         next_due(*view.charter).value <= view.history.newest().step();
+}
+
+Snapshots::Snapshots(const PoolAccess& pool, fs::path folder) : pool_(pool), folder_(std::move(folder)) {}
+
+void Snapshots::join() {
+  const std::lock_guard lock(mutex_);
+  if (leading_.joinable()) leading_.join();
+}
+
+void Snapshots::notice(const PoolView& view) {
+  if (!is_own_duty(view)) return;
+  const std::lock_guard lock(mutex_);
+  if (!leading_.joinable()) leading_ = std::thread([this] { lead(); });
+}
+
+void Snapshots::lead() {
+  for (Duration pause{}; !pool_.watch.stopped();) {
+    try {
+      pool_.watch.sleep(std::exchange(pause, {}));
+      const ViewPtr view = pool_.watch.wait(1h, is_own_duty);
+      if (is_own_duty(*view)) write_due(*view);
+    } catch (const std::exception& error) {
+      if (!pool_.watch.stopped()) spdlog::warn("a scheduled snapshot will be tried again: {}", error.what());
+      pause = kAfterFailure;
+    }
+  }
+}
+
+void Snapshots::write_due(const PoolView& view) {
+  const Step due = next_due(*view.charter);
+  const uint64_t period = every(view.charter->run());
+  try {
+    // Those that came due while the last was being written must not expire while this one is.
+    for (uint64_t ahead = 1; ahead <= kMostPinnedAhead && due.value + ahead * period <= view.history.newest().step();
+         ++ahead) {
+      const Step later = due + ahead * period;
+      if (!view.charter->pins().contains(later.value)) pool_.commands.pin(later, kWritingTime);
+    }
+    write_step(due);
+    spdlog::info("wrote the snapshot of step {}", due.value);
+  } catch (const HttpError& error) {
+    if (error.status != 410 && error.status != 507) throw;
+    spdlog::error("the snapshot of step {} is skipped: {}", due.value, error.what());
+  }
+  failures_in_a_row_ = 0;
+  pb::Command command;
+  command.mutable_note()->set_key(kNextNote);
+  command.mutable_note()->set_value(note_prefix(view.charter->run()) + std::to_string(due.value + 1));
+  if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
+  pool_.watch.wait(kAfterFailure,
+                   [&](const PoolView& now) { return !is_own_duty(now) || next_due(*now.charter) != due; });
+}
+
+// A file whose writer fails goes to any other server, which fetches the slices from whoever holds them.
+void Snapshots::write_step(Step step) {
+  StepReader reader(pool_, std::to_string(step.value), kUser);
+  reader.set_urgency(pb::QueryTask::BULK);
+  const std::array<uint64_t, kTypes> type_counts = reader.count_types();
+  const std::vector<pb::Share> files = first_holders(reader.map());
+  std::map<ServerId, uint32_t> writers;
+  for (uint32_t file = 0; file < files.size(); ++file) writers[files[file].server()] = file;
+
+  std::set<ServerId> failed;
+  for (int round = 0; round < kRounds; ++round) {
+    pb::Errand errand = make_errand(reader.run().id(), step, kWritingTime);
+    *errand.mutable_task()->mutable_version() = reader.map().version();
+    pb::SnapshotFiles& task = *errand.mutable_task()->mutable_write_snapshot();
+    task.mutable_type_counts()->Assign(type_counts.begin(), type_counts.end());
+    task.set_files(files.size());
+    task.mutable_file_of_server()->insert(writers.begin(), writers.end());
+    for (const auto& [server, file] : writers) (*errand.add_shares() = files[file]).set_server(server);
+
+    const pb::Findings findings = pool_.gatherer.gather(errand);
+    if (findings.failures().empty()) return;
+    std::vector<uint32_t> unwritten;
+    for (const auto& failure : findings.failures()) {
+      failed.insert(failure.share().server());
+      unwritten.push_back(writers.at(failure.share().server()));
+    }
+    writers.clear();
+    const ViewPtr view = pool_.watch.view();
+    for (const auto& [server, parent] : view->plan->parents) {
+      if (writers.size() < unwritten.size() && !failed.contains(server))
+        writers.emplace(server, unwritten[writers.size()]);
+    }
+    if (writers.size() < unwritten.size()) break;
+  }
+  if (++failures_in_a_row_ == kRounds) throw HttpError(507, "its files cannot be written; see the servers' logs");
+  throw Error("some files of step {} could not be written", step.value);
+}
+
+pb::Findings Snapshots::work(const pb::QueryTask& task, const pb::Share& share) {
+  pb::Findings findings;
+  const ViewPtr view = pool_.watch.view();
+  const fs::path folder = folder_of(view->charter->run());
+  if (task.has_list_snapshots()) {
+    std::error_code missing;
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
+      if (!is_snapshot_name(entry.path().filename())) continue;
+      pb::Findings::File& file = *findings.add_files();
+      file.set_server(view->self);
+      file.set_name(entry.path().filename());
+      file.set_bytes(entry.file_size());
+    }
+    return findings;
+  }
+
+  const pb::SnapshotFiles& files = task.write_snapshot();
+  const auto number = files.file_of_server().find(view->self);
+  if (number == files.file_of_server().end() || files.type_counts_size() != kTypes)
+    throw DataError("a bad snapshot task");
+  StepReader reader(pool_, std::to_string(task.version().step()), kUser);
+  reader.set_urgency(pb::QueryTask::BULK);
+  reader.restrict_to(task.version(), {share.slices().begin(), share.slices().end()});
+  SnapshotOptions options = snapshot_options(reader);
+  options.whole = {.files = files.files(), .digest = from_wire(reader.commit().tally()).state};
+  std::copy(files.type_counts().begin(), files.type_counts().end(), options.whole->totals.begin());
+
+  fs::create_directories(folder);
+  SnapshotWriter writer(folder / fmt::format("{}{:06}.{}{}", kPrefix, reader.step().value, number->second, kSuffix),
+                        options);
+  const auto check_room = [&](uint64_t count) {
+    if (count * kBytesPerParticle > fs::space(folder).available / kDiskShare)
+      throw DiskError("{} is too full", folder.string());
+  };
+  reader.pick({}, {}, check_room, [&](const Bytes& packed) { writer.append(unpack(packed)); });
+  writer.finish();
+  return findings;
+}
+
+fs::path Snapshots::folder_of(const pb::Run& run) const { return folder_ / fmt::format("run-{:016x}", run.id()); }
+
+HttpResponse Snapshots::answer_list(const HttpRequest& request) {
+  Parameters(request).finish();
+  const ViewPtr view = pool_.watch.trusted_view();
+  pb::Errand errand = make_errand(view->charter->run().id(), Step{}, kListingTime);
+  errand.mutable_task()->set_list_snapshots(true);
+  for (const auto& member : view->charter->members())
+    errand.add_shares()->set_server(server_id(member.server().name()));
+  const pb::Findings findings = pool_.gatherer.gather(errand);
+
+  std::map<std::string, Json> files;  // Servers that share a folder all list the same.
+  for (const pb::Findings::File& file : findings.files()) {
+    const pb::Enrolment* member = find_member(*view->charter, file.server());
+    if (member == nullptr) continue;
+    files[file.name()] = {{"name", file.name()},
+                          {"bytes", file.bytes()},
+                          {"url", member->server().url() + "/v1/snapshots/" + file.name()}};
+  }
+  Json json{
+      {"pending", snapshots_pending(*view)}, {"silent_servers", findings.failures_size()}, {"files", Json::array()}};
+  for (auto& [name, file] : files) json["files"].push_back(std::move(file));
+  return json_response(json);
+}
+
+HttpResponse Snapshots::answer_file(const HttpRequest& request) const {
+  const std::string& name = request.captures.at("name");
+  const fs::path path = folder_of(pool_.watch.trusted_view()->charter->run()) / name;
+  if (!is_snapshot_name(name) || !fs::is_regular_file(path)) {
+    throw HttpError(404, "this server has no such file; /v1/snapshots says where each is");
+  }
+  return stream_file(std::make_shared<const OpenFile>(path), "application/x-hdf5");
+}
+
+}  // namespace driftwell

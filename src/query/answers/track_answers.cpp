@@ -1,0 +1,128 @@
+// Answers that follow the same particles through several steps: their tracks, and the check of the forces on them.
+#include <algorithm>
+#include <cmath>
+
+#include "query/answers/answers.h"
+#include "query/holder/fields.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMostTrackSteps = 256;
+constexpr size_t kMostTrackPoints = 1'000'000;
+constexpr size_t kMostProbes = 10'000;
+constexpr std::chrono::minutes kDirectSumPin(10);
+
+pb::Selection by_ids(const Particles& particles) {
+  pb::Selection selection;
+  selection.mutable_ids()->Assign(particles.id.begin(), particles.id.end());
+  return selection;
+}
+
+std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view) {
+  std::vector<uint64_t> steps = parameters.wholes("steps", 0, UINT64_MAX);
+  const uint64_t first = parameters.whole("from", 0, UINT64_MAX).value_or(0);
+  const uint64_t last = parameters.whole("to", 0, UINT64_MAX).value_or(UINT64_MAX);
+  if (steps.empty() && !view.history.empty()) {
+    steps.assign(view.charter->kept().begin(), view.charter->kept().end());
+    steps.push_back(view.history.newest().step());
+  }
+  std::erase_if(steps, [&](uint64_t step) { return step < first || step > last; });
+  std::sort(steps.begin(), steps.end());
+  steps.erase(std::unique(steps.begin(), steps.end()), steps.end());
+  if (steps.empty()) throw HttpError(404, "no kept step is in that range; /v1/steps lists them");
+  return steps;
+}
+
+void append(std::vector<double>& all, const std::vector<double>& more) {
+  all.insert(all.end(), more.begin(), more.end());
+}
+
+std::vector<Array> compare_forces(const Physics& physics, const Particles& before, const Particles& after,
+                                  const Sums& sums) {
+  std::vector<double> exact, applied, potential, errors;
+  for (size_t i = 0; i < before.size(); ++i) {
+    double squared_error = 0, squared_size = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      exact.push_back(sums.moments.at(kFieldTerms * i + axis).value());
+      applied.push_back(physics.grid.velocity(after.velocity[axis][i] - before.velocity[axis][i]) / physics.dt);
+      squared_error += (applied.back() - exact.back()) * (applied.back() - exact.back());
+      squared_size += exact.back() * exact.back();
+    }
+    potential.push_back(sums.moments.at(kFieldTerms * i + 3).value());
+    errors.push_back(squared_error == 0 ? 0 : std::sqrt(squared_error / squared_size));
+  }
+  std::sort(errors.begin(), errors.end());
+  const auto percentile = [&](size_t percent) { return errors[(errors.size() - 1) * percent / 100]; };
+  return {make_scalar("median_error", percentile(50)),
+          make_scalar("p99_error", percentile(99)),
+          make_scalar("max_error", percentile(100)),
+          make_array("ids", before.id),
+          make_array("exact", exact, {before.size(), 3}),
+          make_array("applied", applied, {before.size(), 3}),
+          make_array("potential", potential)};
+}
+
+}  // namespace
+
+HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest& request) {
+  Parameters parameters(request);
+  const pb::Selection selection = parameters.selection();
+  const std::vector<uint64_t> steps = read_steps(parameters, *pool.watch.trusted_view());
+  const std::string format = parameters.choice("format", {"json", "npz"});
+  parameters.finish();
+  if (selection.ids().empty() || !selection.sphere().empty() || !selection.box().empty()) {
+    throw HttpError(400, "choose the particles with ids=1,2,3 or a POST body, and not by a region");
+  }
+  if (steps.size() > kMostTrackSteps || steps.size() * selection.ids_size() > kMostTrackPoints) {
+    throw HttpError(413, "ask for at most {} steps, and {} steps times IDs; narrow them with from and to",
+                    kMostTrackSteps, kMostTrackPoints);
+  }
+
+  const Slots::Ticket ticket = room.bulk.take(request.caller.name);
+  std::vector<double> times, coordinates, velocities;
+  std::optional<StepReader> reader;
+  Particles particles;
+  for (const uint64_t step : steps) {
+    const RunId run = reader ? reader->run().id() : 0;
+    reader.emplace(pool, std::to_string(step), request.caller.name);
+    if (run != 0 && run != reader->run().id()) throw VersionChanged();
+    reader->set_urgency(pb::QueryTask::BULK);
+    particles = reader->pick_all(selection);
+    times.push_back(reader->time());
+    append(coordinates, coordinates_of(reader->physics().grid, particles));
+    append(velocities, velocities_of(reader->physics().grid, particles));
+  }
+  const std::vector<uint64_t> shape{steps.size(), particles.size(), 3};
+  HttpResponse response = stream_arrays(
+      with_provenance(*reader, {make_array("steps", steps), make_array("times", times), make_array("ids", particles.id),
+                                make_array("coordinates", std::move(coordinates), shape),
+                                make_array("velocities", std::move(velocities), shape)}),
+      format);
+  response.headers[kStepHeader] = std::to_string(steps.back());
+  return response;
+}
+
+Answerer ask_force_check(Parameters& parameters) {
+  const pb::Selection selection = parameters.selection();
+  const auto count = parameters.whole("count", 1, kMostProbes);
+  if (static_cast<size_t>(selection.ids_size()) > kMostProbes) throw HttpError(413, "give at most {} IDs", kMostProbes);
+  return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
+    const Slots::Ticket ticket = room.bulk.take(reader.user());
+    StepReader next(reader.pool(), std::to_string(reader.step().value + 1), reader.user());
+    reader.pool().commands.pin(reader.step(), kDirectSumPin);
+    reader.set_urgency(pb::QueryTask::UNMETERED);
+    next.set_urgency(pb::QueryTask::UNMETERED);
+    const Particles before =
+        draw_sample(reader, selection, count.value_or(selection.ids().empty() ? 1000 : kMostProbes));
+    if (before.empty()) throw HttpError(404, "no particle is selected");
+    const Particles after = next.pick_all(by_ids(before));
+    if (after.id != before.id) throw VersionChanged();
+    return table_response(
+        reader,
+        compare_forces(reader.physics(), before, after, reader.field_at(before, pb::FieldAt::DIRECT_AT_MID_STEP)),
+        format);
+  };
+}
+
+}  // namespace driftwell

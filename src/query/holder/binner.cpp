@@ -1,0 +1,227 @@
+#include "query/holder/binner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "dynamics/portable_math.h"
+#include "world/vectorized.h"
+
+namespace driftwell {
+namespace {
+
+// Masses are summed in fixed point. The first word counts 2^-60 of the mass scale, which is near the total mass, and
+// the second 2^-30 of that, which leaves room for 2^34 particles.
+constexpr int kCoarseBits = 60;
+constexpr double kFineSteps = 1 << 30;
+constexpr int32_t kOutside = -1;
+
+bool is_sound(const pb::Binning::Axis& axis) {
+  if (axis.bins() == 0 || !(axis.low() < axis.high()) || !pb::Quantity_IsValid(axis.quantity())) return false;
+  if (!axis.logarithmic()) return std::isnormal(axis.bins() / (axis.high() - axis.low()));
+  return axis.low() > 0 && std::isnormal(axis.low()) && portable::log(axis.low()) < portable::log(axis.high());
+}
+
+// Narrows each cell down to a bin along one more axis, on which bins are even in `stretch` of the value.
+template <class Stretch>
+void place_along(const pb::Binning::Axis& axis, const Stretch& stretch, std::span<const double> values, int32_t* cell) {
+  const double low = axis.low(), high = axis.high(), start = stretch(low);
+  const auto bins = static_cast<int32_t>(axis.bins());
+  vectorized([=, scale = bins / (stretch(high) - start)] {
+#pragma omp simd
+    for (size_t i = 0; i < values.size(); ++i) {
+      const bool inside = (values[i] >= low) & (values[i] < high) & (cell[i] >= 0);
+      const auto bin = std::min(static_cast<int32_t>((stretch(inside ? values[i] : low) - start) * scale), bins - 1);
+      cell[i] = inside ? cell[i] * bins + bin : kOutside;
+    }
+  });
+}
+
+pb::Quantity along(pb::Quantity first, int axis) { return static_cast<pb::Quantity>(first + axis % 3); }
+
+template <class Formula>
+void fill(double* out, size_t size, const Formula& formula) {
+  vectorized([=] {
+#pragma omp simd
+    for (size_t i = 0; i < size; ++i) out[i] = formula(i);
+  });
+}
+
+}  // namespace
+
+pb::Binning::Axis type_axis() {
+  pb::Binning::Axis axis;
+  axis.set_quantity(pb::QUANTITY_TYPE);
+  axis.set_bins(kTypes);
+  axis.set_high(kTypes);
+  return axis;
+}
+
+BinLayout::BinLayout(const pb::Binning& binning, const Grid& grid)
+    : count_words_(binning.count() ? 1 : 0),
+      mass_words_(binning.mass_words()),
+      stride_(count_words_ + mass_words_),
+      moments_(binning.moments_size()),
+      mass_quantum_(std::ldexp(grid.mass_scale, -kCoarseBits)) {
+  bool sound = mass_words_ <= 2 && moments_ <= pb::Quantity_ARRAYSIZE;
+  for (const auto& axis : binning.axes()) {
+    cells_ *= axis.bins();
+    sound = sound && is_sound(axis) && cells_ <= (moments_ > 0 ? kMostCellsWithMoments : kMostCells);
+  }
+  for (const auto& moment : binning.moments()) {
+    sound = sound && pb::Quantity_IsValid(moment.first()) && pb::Quantity_IsValid(moment.second());
+  }
+  if (!sound) throw DataError("the bins are too many, too narrow or out of order");
+}
+
+Sums BinLayout::empty_sums() const {
+  return {std::vector<uint64_t>(cells_ * stride_), std::vector<ReproducibleSum>(cells_ * moments_)};
+}
+
+double BinLayout::mass(const Sums& sums, size_t cell) const {
+  const uint64_t* words = &sums.words[cell * stride_ + count_words_];
+  const double fine = mass_words_ == 2 ? static_cast<double>(words[1]) / kFineSteps : 0;
+  return (static_cast<double>(words[0]) + fine) * mass_quantum_;
+}
+
+Binner::Binner(const pb::Binning& binning, const Grid& grid)
+    : binning_(binning),
+      grid_(grid),
+      layout_(binning, grid),
+      sums_(layout_.empty_sums()),
+      columns_(pb::Quantity_ARRAYSIZE) {}
+
+void Binner::add(const Particles& particles, IndexSpan indices) {
+  particles_ = &particles;
+  indices_ = indices;
+  computed_ = 0;
+  is_run_ = indices.back() - indices.front() + 1 == indices.size();
+  std::fill_n(cell_.begin(), indices.size(), 0);
+  for (const auto& axis : binning_.axes()) place(axis);
+  using Adder = void (Binner::*)();
+  constexpr std::array<std::array<Adder, 3>, 2> kAdders{
+      {{&Binner::add_words<0, 0>, &Binner::add_words<0, 1>, &Binner::add_words<0, 2>},
+       {&Binner::add_words<1, 0>, &Binner::add_words<1, 1>, &Binner::add_words<1, 2>}}};
+  (this->*kAdders[layout_.count_words_][layout_.mass_words_])();
+  if (!binning_.moments().empty()) add_moments();
+}
+
+const Binner::Column& Binner::column(pb::Quantity quantity) {
+  if ((computed_ >> quantity & 1) == 0) compute(quantity, columns_[quantity]);
+  computed_ |= 1U << quantity;
+  return columns_[quantity];
+}
+
+// Apart from the arithmetic, which can then be vectorised without the CPU's own gathers. Those are slower than this.
+template <class T>
+const T* Binner::gather(const std::vector<T>& from, std::array<T, kSelectionBlock>& space) const {
+  if (is_run_) return &from[indices_.front()];
+  for (size_t i = 0; i < indices_.size(); ++i) space[i] = from[indices_[i]];
+  return space.data();
+}
+
+void Binner::compute(pb::Quantity quantity, Column& out) {
+  const size_t size = indices_.size();
+  std::array<int64_t, kSelectionBlock> integers;
+  const auto of = [&](pb::Quantity first, int axis = 0) { return column(along(first, axis)).data(); };
+  const auto dot = [&](pb::Quantity a, pb::Quantity b) {
+    return [ax = of(a, 0), ay = of(a, 1), az = of(a, 2), bx = of(b, 0), by = of(b, 1), bz = of(b, 2)](size_t i) {
+      return ax[i] * bx[i] + ay[i] * by[i] + az[i] * bz[i];
+    };
+  };
+  const auto origin = [](const auto& vector, int axis) { return axis < vector.size() ? vector[axis] : 0.0; };
+
+  if (quantity == pb::QUANTITY_ONE) {
+    std::fill_n(out.begin(), size, 1.0);
+  } else if (quantity <= pb::QUANTITY_Z) {
+    const int axis = quantity - pb::QUANTITY_X;
+    fill(out.data(), size,
+         [=, grid = grid_, from = gather(particles_->position[axis], integers),
+          centre = origin(binning_.centre(), axis)](size_t i) { return grid.position(axis, from[i]) - centre; });
+  } else if (quantity <= pb::QUANTITY_VZ) {
+    const int axis = quantity - pb::QUANTITY_VX;
+    fill(out.data(), size,
+         [=, grid = grid_, from = gather(particles_->velocity[axis], integers),
+          frame = origin(binning_.velocity(), axis)](size_t i) { return grid.velocity(from[i]) - frame; });
+  } else if (quantity <= pb::QUANTITY_LZ) {
+    const int axis = quantity - pb::QUANTITY_LX;
+    fill(out.data(), size,
+         [a = of(pb::QUANTITY_X, axis + 1), b = of(pb::QUANTITY_X, axis + 2), va = of(pb::QUANTITY_VX, axis + 1),
+          vb = of(pb::QUANTITY_VX, axis + 2)](size_t i) { return a[i] * vb[i] - b[i] * va[i]; });
+  } else if (quantity == pb::QUANTITY_VR) {
+    fill(out.data(), size, [along_r = dot(pb::QUANTITY_X, pb::QUANTITY_VX), r = of(pb::QUANTITY_R)](size_t i) {
+      return r[i] > 0 ? along_r(i) / r[i] : 0;
+    });
+  } else if (quantity == pb::QUANTITY_TYPE) {
+    fill(out.data(), size, [this](size_t i) { return particles_->type[indices_[i]]; });
+  } else {
+    const pb::Quantity vector = quantity == pb::QUANTITY_R ? pb::QUANTITY_X : pb::QUANTITY_VX;
+    fill(out.data(), size, [squared = dot(vector, vector)](size_t i) { return std::sqrt(squared(i)); });
+  }
+}
+
+void Binner::place(const pb::Binning::Axis& axis) {
+  Column projected;
+  if (axis.direction_size() == 3) {
+    fill(projected.data(), indices_.size(),
+         [x = column(pb::QUANTITY_X).data(), y = column(pb::QUANTITY_Y).data(), z = column(pb::QUANTITY_Z).data(),
+          a = axis.direction(0), b = axis.direction(1),
+          c = axis.direction(2)](size_t i) { return a * x[i] + b * y[i] + c * z[i]; });
+  }
+  const auto values =
+      std::span(axis.direction_size() == 3 ? projected : column(axis.quantity())).first(indices_.size());
+  if (axis.logarithmic()) {
+    place_along(
+        axis, [](double value) { return portable::log(value); }, values, cell_.data());
+  } else {
+    place_along(
+        axis, [](double value) { return value; }, values, cell_.data());
+  }
+}
+
+// A particle outside every bin adds zeros to the first, since a branch for it would be mispredicted half of the time.
+template <size_t kCountWords, size_t kMassWords>
+void Binner::add_words() {
+  const size_t size = indices_.size();
+  std::array<int64_t, kSelectionBlock> whole, fine;
+  if constexpr (kMassWords > 0) {
+    Column masses;
+    vectorized([&whole, &fine, size, mass = gather(particles_->mass, masses), scale = 1 / layout_.mass_quantum_] {
+#pragma omp simd
+      for (size_t i = 0; i < size; ++i) {
+        whole[i] = static_cast<int64_t>(mass[i] * scale);
+        fine[i] = static_cast<int64_t>((mass[i] * scale - static_cast<double>(whole[i])) * kFineSteps);
+      }
+    });
+  }
+  uint64_t* const all_words = sums_.words.data();
+  for (size_t i = 0; i < size; ++i) {
+    const int64_t inside = ~(cell_[i] >> 31);
+    uint64_t* words = all_words + (cell_[i] & inside) * (kCountWords + kMassWords);
+    if constexpr (kCountWords > 0) words[0] += 1 & inside;
+    if constexpr (kMassWords > 0) words[kCountWords] += whole[i] & inside;
+    if constexpr (kMassWords > 1) words[kCountWords + 1] += fine[i] & inside;
+  }
+}
+
+// ReproducibleSum takes its terms in runs, so the block is first sorted by cell.
+void Binner::add_moments() {
+  std::vector<uint32_t> starts(layout_.cells() + 2);  // The particles outside come first.
+  for (size_t i = 0; i < indices_.size(); ++i) ++starts[cell_[i] + 2];
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  std::array<uint32_t, kSelectionBlock> rank;
+  for (size_t i = 0; i < indices_.size(); ++i) rank[i] = starts[cell_[i] + 1]++;
+
+  Column terms;
+  for (int which = 0; which < binning_.moments_size(); ++which) {
+    const Column& first = column(binning_.moments(which).first());
+    const Column& second = column(binning_.moments(which).second());
+    for (size_t i = 0; i < indices_.size(); ++i) terms[rank[i]] = particles_->mass[indices_[i]] * first[i] * second[i];
+    for (size_t cell = 0; cell < layout_.cells(); ++cell) {
+      const auto run = std::span(terms).subspan(starts[cell], starts[cell + 1] - starts[cell]);
+      if (!run.empty()) sums_.moments[cell * layout_.moments_ + which] += ReproducibleSum::of(run);
+    }
+  }
+}
+
+}  // namespace driftwell

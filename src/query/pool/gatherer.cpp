@@ -1,0 +1,176 @@
+#include "query/pool/gatherer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "query/holder/sums.h"
+#include "query/http.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using Failure = pb::Findings::Failure;
+using Shares = std::vector<pb::Share>;
+
+constexpr size_t kMostAskedDirectly = 32;  // The relay tree's own fan-out.
+constexpr Duration kLongestErrand = std::chrono::hours(1);
+constexpr size_t kDeepestTree = 16;
+constexpr uint32_t kMostHops = 8;  // Servers may go by different plans for a moment, and so pass an errand in a circle.
+constexpr std::chrono::milliseconds kTimeToReturn(150);  // Each hop's deadline comes this much before its caller's.
+
+// From `from` to `to` along the tree, without `from`.
+std::vector<ServerId> path_between(const Plan& plan, ServerId from, ServerId to) {
+  std::vector<ServerId> up = ancestors(plan, from), down = ancestors(plan, to);
+  up.insert(up.begin(), from);
+  down.insert(down.begin(), to);
+  const auto meeting = std::find_first_of(up.begin(), up.end(), down.begin(), down.end());
+  if (meeting == up.end()) return {to};
+  std::vector<ServerId> path(up.begin() + 1, meeting + 1);
+  path.insert(path.end(), std::find(down.rbegin(), down.rend(), *meeting) + 1, down.rend());
+  return path;
+}
+
+// Appends without copying the large parts.
+void absorb(pb::Findings& all, pb::Findings part) {
+  for (auto& picked : *part.mutable_picked()) all.mutable_picked()->Add(std::move(picked));
+  for (auto& sums : *part.mutable_sums()) all.mutable_sums()->Add(std::move(sums));
+  for (auto& holdings : *part.mutable_holdings()) all.mutable_holdings()->Add(std::move(holdings));
+  part.clear_picked();
+  part.clear_sums();
+  part.clear_holdings();
+  all.MergeFrom(part);
+}
+
+void fold_sums(pb::Findings& findings) {
+  if (findings.sums_size() < 2) return;
+  Sums total;
+  for (const Bytes& encoded : findings.sums()) total.add(encoded);
+  findings.clear_sums();
+  findings.add_sums(total.encode());
+}
+
+}  // namespace
+
+class Gatherer::Round {
+ public:
+  Round(Gatherer& owner, const pb::Errand& errand)
+      : owner_(owner),
+        errand_(errand),
+        view_(owner.watch_.view()),
+        deadline_(owner.watch_.now() + Duration(std::min<uint64_t>(errand.timeout_us(), kLongestErrand.count()))),
+        calls_(owner.peers_, errand.patience(), deadline_) {}
+
+  pb::Findings run() {
+    Shares own, others;
+    for (const pb::Share& share : errand_.shares()) (share.server() == view_->self ? own : others).push_back(share);
+    send_on(std::move(others));
+    for (const pb::Share& share : own) work_on(share);
+    while (const auto outcome = calls_.next()) settle(*outcome);
+
+    const bool is_relay = errand_.hops() > 0;
+    if (is_relay) fold_sums(findings_);
+    owner_.budget_.charge(errand_.task().user(), received_bytes_ + (is_relay ? findings_.ByteSizeLong() : 0));
+    return std::move(findings_);
+  }
+
+ private:
+  struct Leg {
+    ServerId via = 0;
+    Shares shares;
+  };
+
+  ServerId next_hop(ServerId target) const {
+    for (const ServerId hop : path_between(*view_->plan, view_->self, target)) {
+      if (!avoided_.contains(hop) && !owner_.peers_.is_suspect(hop)) return hop;
+    }
+    return target;
+  }
+
+  void send_on(Shares shares) {
+    const bool direct = shares.size() <= kMostAskedDirectly || errand_.hops() >= kMostHops;
+    std::map<ServerId, Shares> legs;
+    for (pb::Share& share : shares)
+      legs[direct ? share.server() : next_hop(share.server())].push_back(std::move(share));
+
+    pb::PeerRequest request;
+    pb::Errand& errand = *request.mutable_errand();
+    *errand.mutable_task() = errand_.task();
+    errand.set_patience(errand_.patience());
+    errand.set_hops(errand_.hops() + 1);
+    errand.set_timeout_us(std::max(Duration(0), deadline_ - owner_.watch_.now() - kTimeToReturn).count());
+    for (auto& [via, carried] : legs) {
+      errand.mutable_shares()->Assign(carried.begin(), carried.end());
+      legs_[calls_.start(via, request.SerializeAsString())] = {via, std::move(carried)};
+    }
+  }
+
+  void work_on(const pb::Share& share) {
+    try {
+      absorb(findings_, owner_.worker_(errand_.task(), share, deadline_));
+    } catch (const HttpError& error) {
+      fail(share, error.status == 429 ? Failure::BUSY : Failure::UNABLE);
+    } catch (const std::exception& error) {
+      spdlog::info("cannot serve a query of step {}: {}", errand_.task().version().step(), error.what());
+      fail(share, Failure::UNABLE);
+    }
+  }
+
+  void settle(const Peers::Calls::Outcome& outcome) {
+    Leg leg = std::move(legs_.extract(outcome.id).mapped());
+    if (outcome.reply) {
+      received_bytes_ += outcome.reply->size();
+      return absorb(findings_, parse<pb::Findings>(*outcome.reply));
+    }
+    avoided_.insert(leg.via);
+    Shares stranded;
+    for (pb::Share& share : leg.shares) {
+      if (outcome.silent && share.server() != leg.via) {
+        stranded.push_back(std::move(share));
+      } else {
+        fail(share, outcome.silent ? Failure::SILENT : Failure::BUSY);
+      }
+    }
+    send_on(std::move(stranded));
+  }
+
+  void fail(const pb::Share& share, Failure::Cause cause) {
+    Failure& failure = *findings_.add_failures();
+    *failure.mutable_share() = share;
+    failure.set_cause(cause);
+  }
+
+  Gatherer& owner_;
+  const pb::Errand& errand_;
+  const ViewPtr view_;
+  const Instant deadline_;
+  Peers::Calls calls_;
+  std::map<uint64_t, Leg> legs_;
+  std::set<ServerId> avoided_;
+  pb::Findings findings_;
+  size_t received_bytes_ = 0;
+};
+
+Gatherer::Gatherer(const ViewWatch& watch, Peers& peers, Budget& budget, Worker worker)
+    : watch_(watch), peers_(peers), budget_(budget), worker_(std::move(worker)) {}
+
+pb::Findings Gatherer::gather(const pb::Errand& errand) {
+  pb::Findings findings = Round(*this, errand).run();
+  for (const Failure& failure : findings.failures()) {
+    if (failure.cause() == Failure::SILENT) peers_.suspect(failure.share().server());
+  }
+  return findings;
+}
+
+std::vector<ServerId> ancestors(const Plan& plan, ServerId server) {
+  std::vector<ServerId> line;
+  for (auto link = plan.parents.find(server);
+       link != plan.parents.end() && link->second != 0 && line.size() < kDeepestTree;
+       link = plan.parents.find(link->second)) {
+    line.push_back(link->second);
+  }
+  return line;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,37 @@
+// Spreads a task over servers and merges what they find. A few servers are asked directly, and many through the relay
+// tree, so that no server talks to all the others. Silent relays are routed around.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "proto/query_tasks.pb.h"
+#include "query/budget.h"
+#include "query/pool/peers.h"
+
+namespace driftwell {
+
+// Any thread.
+class Gatherer {
+ public:
+  // Does this server's share. Throws if it cannot: a 429 if it is too busy.
+  using Worker = std::function<pb::Findings(const pb::QueryTask&, const pb::Share&, Instant deadline)>;
+
+  Gatherer(const ViewWatch& watch, Peers& peers, Budget& budget, Worker worker);
+
+  // Blocks. Each of the errand's shares is either in the findings exactly once, or among their failures.
+  pb::Findings gather(const pb::Errand& errand);
+
+ private:
+  class Round;
+
+  const ViewWatch& watch_;
+  Peers& peers_;
+  Budget& budget_;
+  const Worker worker_;
+};
+
+// The server's parent in the relay tree, then that one's, and so on to the root.
+std::vector<ServerId> ancestors(const Plan& plan, ServerId server);
+
+}  // namespace driftwell

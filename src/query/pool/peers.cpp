@@ -1,0 +1,149 @@
+#include "query/pool/peers.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+#include <thread>
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMostServed = 256;
+constexpr std::chrono::seconds kSuspicionLasts(10);
+constexpr size_t kHeadBytes = 1 + sizeof(uint64_t);
+
+}  // namespace
+
+Peers::Peers(Network& network, const ViewWatch& watch, Handler handler)
+    : network_(network),
+      watch_(watch),
+      handler_(std::move(handler)),
+      next_id_(uint64_t{std::random_device()()} << 32) {  // So that no reply to an earlier process can match.
+  network_.on_packet(Lane::query, [this](ServerId from, const Packet& packet) { receive(from, packet); });
+}
+
+bool Peers::is_suspect(ServerId server) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = suspected_at_.find(server);
+  return found != suspected_at_.end() && watch_.now() < found->second + kSuspicionLasts;
+}
+
+void Peers::suspect(ServerId server) {
+  const std::lock_guard lock(mutex_);
+  suspected_at_[server] = watch_.now();
+}
+
+void Peers::drain() {
+  std::unique_lock lock(mutex_);
+  draining_ = true;
+  served_.wait(lock, [&] { return serving_.empty(); });
+}
+
+void Peers::send(ServerId to, Kind kind, uint64_t id, SharedBytes body) {
+  ByteWriter head;
+  head.put(kind);
+  head.put(id);
+  network_.send(to, Lane::query, {head.take(), std::move(body)});
+}
+
+void Peers::receive(ServerId from, const Packet& packet) {
+  if (packet.head.size() != kHeadBytes) return;
+  ByteReader head(packet.head);
+  const auto kind = head.get<Kind>();
+  const auto id = head.get<uint64_t>();
+  const SharedBytes body = packet.body ? packet.body : share({});
+
+  const std::lock_guard lock(mutex_);
+  if (kind == Kind::request) return serve(from, id, body);
+  if (kind == Kind::probe) return send(from, serving_.contains({from, id}) ? Kind::working : Kind::unknown, id);
+
+  // Only an answer shows that the link works both ways.
+  suspected_at_.erase(from);
+  for (auto& [other_id, other] : calls_) {
+    if (other.server == from) other.unanswered_probes = 0;
+  }
+  const auto found = calls_.find(id);
+  if (found == calls_.end() || found->second.server != from || found->second.over) return;
+  Call& call = found->second;
+  if (kind == Kind::unknown) send(from, Kind::request, id, call.request);  // The request or the reply was lost.
+  if (kind == Kind::reply) call.reply = body;
+  call.over = kind == Kind::reply || kind == Kind::refusal;
+  if (call.over) call.wake->notify_one();
+}
+
+void Peers::serve(ServerId from, uint64_t id, SharedBytes request) {
+  if (serving_.contains({from, id})) return;
+  if (draining_ || serving_.size() >= kMostServed) return send(from, Kind::refusal, id);
+  const auto work = [this, from, id, request = std::move(request)] {
+    try {
+      send(from, Kind::reply, id, share(handler_(*request)));
+    } catch (const std::exception& error) {
+      spdlog::debug("refused a peer's query: {}", error.what());
+      send(from, Kind::refusal, id);
+    }
+    const std::lock_guard lock(mutex_);
+    serving_.erase({from, id});
+    served_.notify_all();
+  };
+  try {
+    std::thread(work).detach();
+    serving_.insert({from, id});
+  } catch (const std::system_error&) {
+    send(from, Kind::refusal, id);
+  }
+}
+
+Peers::Calls::Calls(Peers& peers, unsigned patience, Instant deadline)
+    : peers_(peers), patience_(patience), deadline_(deadline) {}
+
+Peers::Calls::~Calls() {
+  const std::lock_guard lock(peers_.mutex_);
+  for (const uint64_t id : ids_) peers_.calls_.erase(id);
+}
+
+uint64_t Peers::Calls::start(ServerId server, Bytes request) {
+  const std::lock_guard lock(peers_.mutex_);
+  const uint64_t id = peers_.next_id_++;
+  const Call& call = peers_.calls_[id] = {server, share(std::move(request)), &wake_};
+  if (ids_.empty()) next_probe_ = peers_.watch_.now() + kProbeEvery;
+  ids_.insert(id);
+  peers_.send(server, Kind::request, id, call.request);
+  return id;
+}
+
+std::optional<Peers::Calls::Outcome> Peers::Calls::take_finished() {
+  const Instant now = peers_.watch_.now();
+  for (const uint64_t id : ids_) {
+    const Call& call = peers_.calls_.at(id);
+    const bool silent = !call.over && call.unanswered_probes > patience_;
+    if (!call.over && !silent && now < deadline_) continue;
+    if (silent) peers_.suspected_at_[call.server] = now;
+    Outcome outcome{id, call.reply, silent};
+    peers_.calls_.erase(id);
+    ids_.erase(id);
+    return outcome;
+  }
+  return std::nullopt;
+}
+
+std::optional<Peers::Calls::Outcome> Peers::Calls::next() {
+  std::unique_lock lock(peers_.mutex_);
+  while (!ids_.empty()) {
+    if (auto outcome = take_finished()) return outcome;
+    peers_.watch_.throw_if_stopped();
+    const Instant now = peers_.watch_.now();
+    if (now < next_probe_) {
+      wake_.wait_for(lock, next_probe_ - now);
+      continue;
+    }
+    next_probe_ = now + kProbeEvery;
+    for (const uint64_t id : ids_) {
+      Call& call = peers_.calls_.at(id);
+      ++call.unanswered_probes;
+      peers_.send(call.server, Kind::probe, id);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace driftwell
