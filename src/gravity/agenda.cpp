@@ -16,7 +16,7 @@ Agenda::Agenda(const Rules& rules, const TopTree& top, std::vector<uint32_t> own
     : top_(top),
       workspace_(workspace),
       own_tips_(std::move(own_tips)),
-      walk_{rules.for_tree(top.cell(TopTree::kRoot)), forces,
+      walk_{rules.for_tree(top.cell(TopTree::kRoot), top.count()), forces,
             [this](const Cell& cell) { return tips_within(*top_.node_of(cell), own_tips_) > 0; }, workspace.observer},
       costs_(own_tips_.size()),
       dearness_(own_tips_.size(), 1) {
@@ -25,7 +25,7 @@ Agenda::Agenda(const Rules& rules, const TopTree& top, std::vector<uint32_t> own
 
 void Agenda::make_dear(const DearRegion& region) {
   if (region.factor <= 1 || region.share <= 0) return;
-  const auto total = static_cast<double>(top_.node(TopTree::kRoot).count);
+  const auto total = static_cast<double>(top_.count());
   const double turns = kDearRegionStart + region.share * static_cast<double>(region.step.value) / kStepsToMoveByWidth;
   const double start = (turns - std::floor(turns)) * total, width = std::min(region.share, 1.0) * total;
   double rank = 0;

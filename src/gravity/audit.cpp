@@ -32,7 +32,9 @@ class SampleWriter : public WalkObserver {
   Bytes write(const Rules& rules) {
     const Cell& root = top_.cell(TopTree::kRoot);
     // If this fails, so will the audit.
-    walk_all({rules.for_tree(root), {}, [this](const Cell& cell) { return is_target(cell); }, this}, root);
+    walk_all({rules.for_tree(root, top_.count()), {}, [this](const Cell& cell) { return is_target(cell); }, this},
+             root);
+    writer_.put_number(top_.count());
     put_sources(root, false);
     put_targets(root);
     return writer_.take();
@@ -84,18 +86,19 @@ class SampleWriter : public WalkObserver {
 
 class Auditor {
  public:
-  explicit Auditor(ByteView sample) : reader_(open_message(sample, Message::audit)) {
+  explicit Auditor(ByteView sample) : reader_(open_message(sample, Message::audit)), count_(reader_.get_number()) {
     TreeMemory memory(arena_);
     uint32_t handles = 0;
     tbb::concurrent_vector<Prefix> names;
-    root_ = SubtreeReader{reader_, memory, 0, handles, names}.get();
+    SubtreeReader{reader_, memory, 0, handles, names}.get(&root_);
     get_targets(root_);
   }
 
   bool agrees(const Rules& rules) const {
     std::vector<Force> forces(claimed_.size());
-    return walk_all({rules.for_tree(root_), forces, [this](const Cell& cell) { return targets_.contains(&cell); }},
-                    root_) &&
+    return walk_all(
+               {rules.for_tree(root_, count_), forces, [this](const Cell& cell) { return targets_.contains(&cell); }},
+               root_) &&
            std::equal(forces.begin(), forces.end(), claimed_.begin(), [](const Force& force, const ForceBits& bits) {
              return std::bit_cast<ForceBits>(force) == bits;
            });
@@ -127,6 +130,7 @@ class Auditor {
   }
 
   BitReader reader_;
+  uint64_t count_;
   Arena arena_;
   Cell root_;
   CellSet targets_;

@@ -15,6 +15,9 @@
 #include "gravity/arena.h"
 #include "world/particles.h"
 
+// Loops over terms and axes must vanish, so that their arrays can live in registers.
+#define DW_UNROLL _Pragma("GCC unroll 35")
+
 namespace driftwell::fmm {
 
 constexpr float kGridStep = 0x1p-39F;
@@ -39,7 +42,7 @@ struct WideLeaf : Leaf {
 };
 
 struct Cell {
-  GridVector centre{};  // Of mass, if there is any.
+  GridVector centre{};  // Of mass, if there is any. Must come first.
   float mass = 0;
   float radius = 0;      // Reaches every particle.
   float spread = 0;      // The size that sets the error of its expansion: about the rms radius.
@@ -88,11 +91,13 @@ inline Float3 separation(const GridVector& from, const GridVector& to) {
 
 // Stops at the edge of the grid.
 inline int64_t displaced(int64_t position, float length) {
-  const float steps = std::abs(length) / kGridStep + 0.5F;
-  const uint64_t whole = steps < 0x1p64F ? static_cast<uint64_t>(steps) : UINT64_MAX;
-  const int64_t edge = length < 0 ? INT64_MIN : INT64_MAX;
-  const __int128 moved = position + (length < 0 ? -__int128{whole} : __int128{whole});
-  return moved == static_cast<int64_t>(moved) ? static_cast<int64_t>(moved) : edge;
+  const float steps = length / kGridStep + std::copysign(0.5F, length);
+  int64_t moved;
+  if (std::abs(steps) < 0x1p62F && !__builtin_add_overflow(position, static_cast<int64_t>(steps), &moved)) [[likely]] {
+    return moved;
+  }
+  const __int128 far = position + static_cast<__int128>(std::abs(steps) < 0x1p65F ? steps : 0);
+  return static_cast<int64_t>(std::clamp<__int128>(far, INT64_MIN, INT64_MAX));
 }
 
 inline float norm(const Float3& v) { return std::sqrt(v[0] * v[0] + v[1] * v[1] + v[2] * v[2]); }
@@ -121,10 +126,10 @@ inline void add_second_moments(Cell& cell, const std::array<float, 6>& second) {
   cell.quadrupole[5] = -(cell.quadrupole[0] + cell.quadrupole[3]);
 }
 
-// The parent of two adjacent cells, still without its radius.
-inline Cell parent_of(const Cell* children) {
+// Makes the parent of two adjacent cells in place, still without its radius.
+inline Cell& make_parent(const Cell* children, void* place) {
   const Cell &a = children[0], &b = children[1];
-  Cell cell;
+  Cell& cell = *new (place) Cell;
   cell.children = children;
   cell.mass = a.mass + b.mass;
   cell.heaviest = std::max(a.heaviest, b.heaviest);

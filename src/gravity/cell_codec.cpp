@@ -1,6 +1,7 @@
 #include "gravity/cell_codec.h"
 
 #include "gravity/leaf.h"
+#include "world/vectorized.h"
 
 namespace driftwell::fmm {
 namespace {
@@ -59,7 +60,7 @@ void put_particles(BitWriter& writer, const Cell& cell) {
   put_masses(writer, cell);
 }
 
-Cell get_particles(BitReader& reader, TreeMemory& memory) {
+void get_particles(BitReader& reader, TreeMemory& memory, Cell* place) {
   LeafParticles leaf;
   leaf.count = static_cast<int>(reader.get(kLaneBits)) + 1;
   leaf.softening = reader.get(kClassBits);
@@ -73,7 +74,7 @@ Cell get_particles(BitReader& reader, TreeMemory& memory) {
     std::fill(position.begin() + leaf.count, position.end(), position[0]);
   }
   get_masses(reader, leaf);
-  return make_leaf(leaf, memory);
+  vectorized([&] { make_leaf(leaf, memory, place); });
 }
 
 }  // namespace
@@ -118,24 +119,21 @@ void put_foreign(BitWriter& writer, const Cell& cell, const Prefix& name) {
   writer.put_name(name);
 }
 
-Cell SubtreeReader::get(int depth) {
+void SubtreeReader::get(Cell* place, int depth) {
   if (depth > kDeepestTree) throw DataError("a tree is too deep");
   const auto form = static_cast<Form>(reader.get(kFormBits));
-  if (form == Form::leaf) return get_particles(reader, memory);
+  if (form == Form::leaf) return get_particles(reader, memory, place);
   if (form == Form::inner) {
     const float radius = reader.get_float();
     Cell* children = memory.cells.take<Cell>(2);
-    new (&children[0]) Cell(get(depth + 1));
-    new (&children[1]) Cell(get(depth + 1));
-    Cell cell = parent_of(children);
-    set_radius(cell, radius);
-    return cell;
+    get(children, depth + 1);
+    get(children + 1, depth + 1);
+    return set_radius(make_parent(children, place), radius);
   }
-  Cell cell = get_moments(reader);
+  Cell& cell = *new (place) Cell(get_moments(reader));
   cell.by_name = form == Form::foreign;
   cell.keeper = cell.by_name ? reader.get_server() : writer;
   cell.handle = cell.by_name ? names.push_back(reader.get_name()) - names.begin() : next_handle++;
-  return cell;
 }
 
 }  // namespace driftwell::fmm

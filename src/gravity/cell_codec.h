@@ -26,7 +26,7 @@ struct SubtreeReader {
   uint32_t& next_handle;
   tbb::concurrent_vector<Prefix>& names;  // The handles of foreign cells point here.
 
-  Cell get(int depth = 0);
+  void get(Cell* place, int depth = 0);
 };
 
 }  // namespace driftwell::fmm

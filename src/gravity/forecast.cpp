@@ -97,9 +97,10 @@ std::vector<Target> describe_targets(const Rules& rules, const TopTree& tree, st
     targets.push_back({kind, cell.centre, cell.radius, node.outline, 0});
     cells.push_back(&cell);
   }
+  const Rules walk_rules = rules.for_tree(tree.cell(TopTree::kRoot), tree.count());
   tbb::parallel_for(tbb::blocked_range<size_t>(0, targets.size(), 64), [&](const auto& run) {
     for (size_t i = run.begin(); i < run.end(); ++i)
-      targets[i].tolerance = ToleranceGuess(rules, tree, *cells[i]).value();
+      targets[i].tolerance = ToleranceGuess(walk_rules, tree, *cells[i]).value();
   });
   return targets;
 }

@@ -3,7 +3,6 @@
 #include <numeric>
 #include <optional>
 
-#include "gravity/leaf.h"
 #include "gravity/simd.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -53,10 +52,13 @@ class Builder {
 
   KdTree build() {
     memory_.leaves.clear();
+    memory_.parents.clear();
     unsigned classes = 0;
     for (const uint8_t softening : particles_.softening) classes |= 1U << softening;
     KdTree result;
     build_classes(result.root, classes);
+    make_leaves();
+    make_parents();
     result.box = box_;
     return result;
   }
@@ -240,12 +242,12 @@ class Builder {
   }
 
   // Any order will do that depends on the particles alone. That of a hash of the coordinates takes no branches.
-  HWY_INLINE Lanes<int32_t> leaf_order(const Part& part) const {
-    Lanes<int32_t> hash, rank, order;
+  HWY_INLINE void order_leaf(const Part& part, Lanes<int32_t>& order) const {
+    Lanes<int32_t> hash, rank;
     for (int i = 0; i < kLanes; i += kWidth) {
       const Ints sum = load(part.columns[0] + i) ^ hn::BitCast(kInts, scramble(part.columns[1] + i, 0x2545f491)) ^
                        hn::BitCast(kInts, scramble(part.columns[2] + i, 0x9e3779b1));
-      store(hn::IfThenElse(hn::Iota(kInts, i) < all_ints(part.count), sum, all_ints(INT32_MAX)), &hash[i]);
+      store(hn::IfThenElse(counting_from(i) < all_ints(part.count), sum, all_ints(INT32_MAX)), &hash[i]);
     }
     for (int i = 0; i < kLanes; i += kWidth) {
       Ints below = all_ints(0);
@@ -262,8 +264,7 @@ class Builder {
       std::copy_n(part.index(), part.count, order.begin());
       std::sort(order.begin(), order.begin() + part.count, [&](int a, int b) { return precedes(a, b); });
     }
-    std::fill(order.begin() + part.count, order.end(), order[0]);
-    return order;
+    if (part.count < kLanes) std::fill(order.begin() + part.count, order.end(), order[0]);
   }
 
   static HWY_INLINE auto scramble(const int32_t* values, uint32_t odd_factor)
@@ -272,36 +273,63 @@ class Builder {
     return hn::BitCast(unsigned_lanes, load(values)) * hn::Set(unsigned_lanes, odd_factor);
   }
 
-  [[gnu::flatten]] HWY_NOINLINE void build_leaf(Cell& cell, const Part& part) {
-    const Lanes<int32_t> order = leaf_order(part);
-    LeafParticles leaf;
+  HWY_NOINLINE void build_leaf(Cell& cell, const Part& part) {
+    KdMemory::PlannedLeaf& leaf = memory_.leaves.emplace_back();
+    order_leaf(part, leaf.order);
+    leaf.cell = &cell;
+    leaf.count = part.count;
+    leaf.softening = softening_;
+  }
+
+  void join(Cell& cell, const Cell* children, size_t first_leaf) {
+    memory_.parents.push_back({&cell, children, first_leaf, memory_.leaves.size()});
+  }
+
+  HWY_INLINE void gather(const KdMemory::PlannedLeaf& plan, LeafParticles& leaf) const {
+    const int64_t *x = particles_.position[0].data(), *y = particles_.position[1].data(),
+                  *z = particles_.position[2].data();
+    const float* mass = particles_.mass.data();
+    const uint32_t* slot = particles_.slot.data();
     for (int i = 0; i < kLanes; ++i) {
-      DW_UNROLL for (int axis = 0; axis < 3; ++axis) leaf.position[axis][i] = particles_.position[axis][order[i]];
-      leaf.mass[i] = particles_.mass[order[i]];
-      leaf.slot[i] = particles_.slot[order[i]];
+      const int32_t from = plan.order[i];
+      leaf.position[0][i] = x[from];
+      leaf.position[1][i] = y[from];
+      leaf.position[2][i] = z[from];
+      leaf.mass[i] = mass[from];
+      leaf.slot[i] = slot[from];
     }
-    for (int i = part.count; i < kLanes; ++i) {
+    for (int i = plan.count; i < kLanes; ++i) {
       leaf.mass[i] = 0;
       leaf.slot[i] = kNoSlot;
     }
-    leaf.count = part.count;
-    leaf.softening = softening_;
-    memory_.leaves.push_back(new (&cell) Cell(make_leaf(leaf, tree_)));
+    leaf.count = plan.count;
+    leaf.softening = plan.softening;
   }
 
-  [[gnu::flatten]] HWY_NOINLINE void join(Cell& cell, const Cell* children, size_t first_leaf) const {
-    Cell parent = parent_of(children);
-    Floats farthest = all(0);
-    for (const Cell* leaf : std::span(memory_.leaves).subspan(first_leaf)) {
-      const Float3 centre = separation(parent.centre, leaf->centre);
-      for (int lane = 0; lane < kLanes; lane += kWidth) {
-        Floats3 d = load(leaf->leaf->offset, lane);
-        DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] += all(centre[axis]);
-        farthest = hn::Max(farthest, dot(d, d));
-      }
+  [[gnu::flatten]] HWY_NOINLINE void make_leaves() const {
+    for (std::span<const KdMemory::PlannedLeaf> rest = memory_.leaves; !rest.empty();) {
+      const size_t count = std::min(rest.size(), memory_.gathered.size());
+      for (size_t i = 0; i < count; ++i) gather(rest[i], memory_.gathered[i]);
+      for (size_t i = 0; i < count; ++i) make_leaf(memory_.gathered[i], tree_, rest[i].cell);
+      rest = rest.subspan(count);
     }
-    set_radius(parent, std::sqrt(hn::GetLane(hn::MaxOfLanes(kFloats, farthest))));
-    new (&cell) Cell(parent);
+  }
+
+  [[gnu::flatten]] HWY_NOINLINE void make_parents() const {
+    for (const KdMemory::PlannedParent& plan : memory_.parents) make_parent(plan.children, plan.cell);
+    for (const KdMemory::PlannedParent& plan : memory_.parents) {
+      Floats farthest = all(0);
+      for (size_t i = plan.first_leaf; i < plan.end_leaf; ++i) {
+        const Cell& leaf = *memory_.leaves[i].cell;
+        const Float3 centre = separation(plan.cell->centre, leaf.centre);
+        for (int lane = 0; lane < kLanes; lane += kWidth) {
+          Floats3 d = load(leaf.leaf->offset, lane);
+          DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] += all(centre[axis]);
+          farthest = hn::Max(farthest, dot(d, d));
+        }
+      }
+      set_radius(*plan.cell, std::sqrt(hn::GetLane(hn::MaxOfLanes(kFloats, farthest))));
+    }
   }
 
   const Rules& rules_;

@@ -5,7 +5,7 @@
 #include <functional>
 #include <vector>
 
-#include "gravity/cell.h"
+#include "gravity/leaf.h"
 #include "gravity/rules.h"
 
 namespace driftwell::fmm {
@@ -25,7 +25,23 @@ struct BucketParticles {
 struct KdMemory {
   std::vector<std::vector<int32_t>> levels;
   std::vector<int32_t> sides;
-  std::vector<const Cell*> leaves;
+
+  // Splitting comes first and only plans the cells. Making them is then a few long loops with no branch to mispredict.
+  struct PlannedLeaf {
+    Lanes<int32_t> order;  // Indices in the bucket.
+    Cell* cell;
+    int count;
+    uint8_t softening;
+  };
+  struct PlannedParent {
+    Cell* cell;
+    const Cell* children;
+    size_t first_leaf;
+    size_t end_leaf;
+  };
+  std::vector<PlannedLeaf> leaves;
+  std::vector<PlannedParent> parents;  // Each after its children.
+  std::array<LeafParticles, 16> gathered;
 };
 
 struct KdTree {

@@ -15,9 +15,6 @@
 
 #include "gravity/cell.h"
 
-// Loops over terms and axes must vanish, so that their arrays can live in registers.
-#define DW_UNROLL _Pragma("GCC unroll 35")
-
 HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {
 
@@ -72,10 +69,34 @@ HWY_INLINE Mask mask_of(uint32_t bits) {
   return hn::LoadMaskBits(kFloats, reinterpret_cast<const uint8_t*>(&padded));
 }
 
-// Appends the chosen values. May write a whole vector.
+#if HWY_TARGET == HWY_AVX2
+// For each mask, the lanes that it chooses. Highway has such a table, but GCC 12 copies it to the stack on every use.
+alignas(32) inline constexpr auto kChosenLanes = [] {
+  std::array<std::array<int32_t, 8>, 256> table{};
+  for (int mask = 0; mask < 256; ++mask) {
+    for (int lane = 0, count = 0; lane < 8; ++lane) {
+      if (mask >> lane & 1) table[mask][count++] = lane;
+    }
+  }
+  return table;
+}();
+#endif
+
+// Appends the chosen values, and returns their number. May write a whole vector.
 HWY_INLINE int append(Ints values, hn::Mask<decltype(kInts)> chosen, int32_t* to) {
+#if HWY_TARGET == HWY_AVX2
+  const int32_t* lanes = kChosenLanes[bits_of(hn::RebindMask(kFloats, chosen))].data();
+  store(hn::TableLookupLanes(values, hn::SetTableIndices(kInts, lanes)), to);
+#else
   store(hn::Compress(values, chosen), to);
+#endif
   return static_cast<int>(hn::CountTrue(kInts, chosen));
+}
+
+// first, first + 1, ...
+HWY_INLINE Ints counting_from(int first) {
+  alignas(64) static constexpr Lanes<int32_t> kCounting{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  return load(kCounting.data()) + all_ints(first);
 }
 
 // A first guess y at 1/sqrt(x), from the bits of x alone: the CPUs' own estimates differ. Then x y^2 is in
@@ -92,10 +113,12 @@ HWY_INLINE Floats inverse_root(Floats x, bool precise) {
   return precise ? root * fma(x * root * root, -0.5F, 1.5F) : root;
 }
 
-// factor * x^(-3/2), to 1.1e-4.
+// factor * x^(-3/2), to 1.1e-4, over a constant that a caller can apply once to a whole sum. The polynomial is
+// written as a square plus a constant, which takes two operations.
+constexpr float kInverseRootCubedUnit = 4.161861F;
 HWY_INLINE Floats times_inverse_root_cubed(Floats factor, Floats x) {
-  const Floats guess = guess_inverse_root(x), square = guess * guess, t = x * square;
-  return (guess * factor * square) * fma(fma(t, 4.161861F, -9.289168F), t, 6.165259F);
+  const Floats guess = guess_inverse_root(x), square = guess * guess, u = fma(x, square, -1.11598730F);
+  return (guess * factor * square) * fma(u, u, 0.23594307F);
 }
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE

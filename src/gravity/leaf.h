@@ -28,17 +28,26 @@ inline float weighted_sum(const Lanes<float>& a, const Lanes<float>& b) {
   return (sum[0] + sum[2]) + (sum[1] + sum[3]);
 }
 
-inline Lanes<float> offsets_from(int64_t origin, const Lanes<int64_t>& position) {
-  // Halved, the differences cannot overflow.
-  uint64_t span = 0;
-  for (int i = 0; i < kLanes; ++i) span |= static_cast<uint64_t>((position[i] >> 1) - (origin >> 1)) + (1 << 29);
-  Lanes<float> offset;
-  if (span < 1 << 30) {
-    for (int i = 0; i < kLanes; ++i) offset[i] = static_cast<float>(static_cast<int32_t>(position[i] - origin));
-  } else {
-    for (int i = 0; i < kLanes; ++i) offset[i] = steps_between(origin, position[i]);
+// Whether differences of these positions fit in 32 bits.
+inline bool is_narrow(const std::array<Lanes<int64_t>, 3>& position) {
+  uint64_t spans = 0;
+  for (int i = 0; i < kLanes; ++i) {
+    // Halved, the differences cannot overflow.
+    const auto span = [&](int axis) {
+      return static_cast<uint64_t>((position[axis][i] >> 1) - (position[axis][0] >> 1)) + (1 << 27);
+    };
+    spans |= span(0) | span(1) | span(2);
   }
-  for (float& length : offset) length *= kGridStep;
+  return spans < 1 << 28;
+}
+
+template <bool kNarrow>
+Lanes<float> offsets_from(int64_t origin, const Lanes<int64_t>& position) {
+  Lanes<float> offset;
+  for (int i = 0; i < kLanes; ++i) {
+    const auto low_bits = static_cast<int32_t>(static_cast<uint32_t>(position[i]) - static_cast<uint32_t>(origin));
+    offset[i] = (kNarrow ? static_cast<float>(low_bits) : steps_between(origin, position[i])) * kGridStep;
+  }
   return offset;
 }
 
@@ -55,46 +64,47 @@ inline Lanes<float> product(const Lanes<float>& a, const Lanes<float>& b) {
   return result;
 }
 
+template <bool kNarrow>
+void fill_leaf(const LeafParticles& particles, const Lanes<float>& weight, Leaf& leaf, Cell& cell) {
+  DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+    const Lanes<int64_t>& position = particles.position[axis];
+    cell.centre[axis] = displaced(position[0], weighted_sum(weight, offsets_from<kNarrow>(position[0], position)));
+    leaf.offset[axis] = offsets_from<kNarrow>(cell.centre[axis], position);
+  }
+  leaf.mass = particles.mass;
+  leaf.slot = particles.slot;
+}
+
 }  // namespace detail
 
-inline Cell make_leaf(const LeafParticles& particles, TreeMemory& memory) {
+inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* place) {
   using namespace detail;
-  Cell cell;
+  Cell& cell = *new (place) Cell;
   cell.is_leaf = true;
   cell.count = particles.count;
   cell.finest = cell.widest = particles.softening;
   cell.heaviest = largest(particles.mass);
 
+  static constexpr Lanes<float> kOnes{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1};
+  cell.mass = weighted_sum(kOnes, particles.mass);
+  // Tracers get a centre too. Unused lanes count towards it, which does no harm.
+  const Lanes<float>& shares = cell.mass > 0 ? particles.mass : kOnes;
+  const float total = cell.mass > 0 ? cell.mass : kLanes;
   Lanes<float> weight;
-  weight.fill(1);
-  cell.mass = weighted_sum(weight, particles.mass);
-  if (cell.mass > 0) {
-    for (int i = 0; i < kLanes; ++i) weight[i] = particles.mass[i] / cell.mass;
-  } else {
-    for (int i = 0; i < kLanes; ++i) weight[i] = i < particles.count ? 1.0F / static_cast<float>(particles.count) : 0;
-  }
+  for (int i = 0; i < kLanes; ++i) weight[i] = shares[i] / total;
 
-  std::array<Lanes<float>, 3> offset;
-  for (int axis = 0; axis < 3; ++axis) {
-    const Lanes<int64_t>& position = particles.position[axis];
-    cell.centre[axis] = displaced(position[0], weighted_sum(weight, offsets_from(position[0], position)));
-    offset[axis] = offsets_from(cell.centre[axis], position);
-  }
-  const Lanes<float>&x = offset[0], &y = offset[1], &z = offset[2];
+  Leaf& leaf = *new (memory.leaves.take<Leaf>()) Leaf;
+  is_narrow(particles.position) ? fill_leaf<true>(particles, weight, leaf, cell)
+                                : fill_leaf<false>(particles, weight, leaf, cell);
+  const Lanes<float>&x = leaf.offset[0], &y = leaf.offset[1], &z = leaf.offset[2];
   const Lanes<float> wx = product(weight, x), wy = product(weight, y), wz = product(weight, z);
   add_second_moments(cell, {weighted_sum(wx, x), weighted_sum(wx, y), weighted_sum(wx, z), weighted_sum(wy, y),
                             weighted_sum(wy, z), weighted_sum(wz, z)});
   Lanes<float> square;
   for (int i = 0; i < kLanes; ++i) square[i] = x[i] * x[i] + y[i] * y[i] + z[i] * z[i];
   set_radius(cell, std::sqrt(largest(square)));
-
-  if (cell.radius < kWideRadius) {
-    cell.leaf = new (memory.leaves.take<Leaf>()) Leaf{offset, particles.mass, particles.slot};
-  } else {
-    cell.leaf =
-        new (memory.leaves.take<WideLeaf>()) WideLeaf{{offset, particles.mass, particles.slot}, particles.position};
-  }
-  return cell;
+  cell.leaf = &leaf;
+  if (cell.radius >= kWideRadius) cell.leaf = new (memory.leaves.take<WideLeaf>()) WideLeaf{leaf, particles.position};
 }
 
 inline Lanes<int64_t> exact_positions(const Cell& cell, int axis) {

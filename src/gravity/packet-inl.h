@@ -108,7 +108,7 @@ class Packet {
     // walks only its own lanes, so they must not depend on the others.
     const Ints follow = all_ints(target_.is_upper ? 0 : -1);
     for (int i = begin; i < end; i += kWidth) {
-      const Ints places = hn::Iota(kInts, i), lanes = load(sources.lanes + i), inside = load(sources.near + i);
+      const Ints places = counting_from(i), lanes = load(sources.lanes + i), inside = load(sources.near + i);
       const Ints refused = hn::AndNot(load(sources.far + i), lanes), opening = refused & load(sources.small + i);
       const Ints following = hn::IfThenElseZero(opening > all_ints(0), (lanes ^ refused) & follow);
       const Ints accepted = lanes ^ refused ^ following;
@@ -168,8 +168,9 @@ class Packet {
       const Floats3 d = sources.separation(i, offset, kGridStep);
       const Floats distance2 = dot(d, d), square = distance2 + fma(all(cell.variance), 0.5F, own_blur);
       // No particle feels itself, however heavy, nor a heap that it is part of.
-      const Floats minus_mass = hn::IfThenElseZero(distance2 > radius2, hn::Min(heaviest - all(cell.mass), all(0)));
-      const Floats inward = times_inverse_root_cubed(minus_mass, square + softening);
+      const Floats minus_mass =
+          hn::IfThenElseZero(distance2 > radius2 + all(cell.variance), hn::Min(heaviest - all(cell.mass), all(0)));
+      const Floats inward = times_inverse_root_cubed(minus_mass * all(kInverseRootCubedUnit), square + softening);
       pulls = fma(inward, square * guess_inverse_root(square), pulls);
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) acceleration[axis] = fma(inward, d[axis], acceleration[axis]);
     }

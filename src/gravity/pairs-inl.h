@@ -31,43 +31,51 @@ class FastKernel {
     DW_UNROLL for (int i = 0; i < 5; ++i) fit_[i] = kFit[i] * size * size;
   }
 
-  // `offset` is from the centre of the source. A leaf that acts on itself gives the first of its lanes in `own_lane`.
+  // Adds to `pull` in units of kInverseRootCubedUnit. `offset` is from the centre of the source. A leaf that acts on
+  // itself gives the first of its lanes in `own_lane`.
   template <bool kSelf>
   HWY_INLINE void add(const Cell& source, const Floats3& offset, int own_lane, Pull& pull) const {
     const Leaf& leaf = *source.leaf;
-    for (int first = 0; first < source.count; first += kTogether) {
+    for (int first = 0, count = source.count; first < count; first += kTogether) {
       Floats3 d[kTogether];
-      Floats for_force[kTogether], for_potential[kTogether];
+      Floats square[kTogether];
       DW_UNROLL for (int j = 0; j < kTogether; ++j) {
         DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[j][axis] = offset[axis] - all(leaf.offset[axis][first + j]);
-        for_force[j] = fma(d[j][0], d[j][0], fma(d[j][1], d[j][1], fma(d[j][2], d[j][2], plummer_square_)));
-        for_potential[j] = for_force[j];
+        square[j] = fma(d[j][0], d[j][0], fma(d[j][1], d[j][1], fma(d[j][2], d[j][2], plummer_square_)));
       }
-      Floats least = for_force[0];
-      DW_UNROLL for (int j = 1; j < kTogether; ++j) least = hn::Min(least, for_force[j]);
-      if (!hn::AllFalse(kFloats, least < all(spline_square_))) {
-        DW_UNROLL for (int j = 0; j < kTogether; ++j) widen(for_force[j], for_potential[j]);
-      }
-      DW_UNROLL for (int j = 0; j < kTogether; ++j) {
-        Floats mass = all(leaf.mass[first + j]);
-        if (kSelf) mass = hn::IfThenZeroElse(mask_of(1U << (first + j) >> own_lane), mass);
-        const Floats strength = times_inverse_root_cubed(mass, for_force[j]);
-        pull.psi = fma(strength, for_potential[j], pull.psi);
-        DW_UNROLL for (int axis = 0; axis < 3; ++axis) pull.outward[axis] =
-            fma(strength, d[j][axis], pull.outward[axis]);
+      Floats least = square[0];
+      DW_UNROLL for (int j = 1; j < kTogether; ++j) least = hn::Min(least, square[j]);
+      if (hn::AllFalse(kFloats, least < all(spline_square_))) {
+        DW_UNROLL for (int j = 0; j < kTogether; ++j) {
+          add_pair(mass_of<kSelf>(leaf, first + j, own_lane), d[j], square[j], square[j], pull);
+        }
+      } else {
+        DW_UNROLL for (int j = 0; j < kTogether; ++j) {
+          add_softened_pair(mass_of<kSelf>(leaf, first + j, own_lane), d[j], square[j], pull);
+        }
       }
     }
   }
 
  private:
-  static constexpr int kTogether = 4;  // Sources in flight, to hide the latency of each.
+  static constexpr int kTogether = kWidth == kLanes ? 4 : 2;  // Sources in flight, as many as the registers hold.
+
+  template <bool kSelf>
+  static HWY_INLINE Floats mass_of(const Leaf& leaf, int j, int own_lane) {
+    return kSelf ? hn::IfThenZeroElse(mask_of(1U << j >> own_lane), all(leaf.mass[j])) : all(leaf.mass[j]);
+  }
+
+  static HWY_INLINE void add_pair(Floats mass, const Floats3& d, Floats for_force, Floats for_potential, Pull& pull) {
+    const Floats strength = times_inverse_root_cubed(mass, for_force);
+    pull.psi = fma(strength, for_potential, pull.psi);
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) pull.outward[axis] = fma(strength, d[axis], pull.outward[axis]);
+  }
 
   // The potential is the force's factor times r^2 + c (a + b s), which is a fit to 5e-4 as well.
-  HWY_INLINE void widen(Floats& for_force, Floats& for_potential) const {
-    const Floats s = hn::Max(fma(for_force, slope_, 1.F), all(0)), s2 = s * s;
+  HWY_INLINE void add_softened_pair(Floats mass, const Floats3& d, Floats square, Pull& pull) const {
+    const Floats s = hn::Max(fma(square, slope_, 1.F), all(0)), s2 = s * s;
     const Floats c = s2 * s2 * fma(fma(fma(fma(s, fit_[4], fit_[3]), s, fit_[2]), s, fit_[1]), s, fit_[0]);
-    for_potential = fma(c, fma(s, -0.23555776F, 1.50822995F), for_force);
-    for_force += c;
+    add_pair(mass, d, square + c, fma(c, fma(s, -0.23555776F, 1.50822995F), square), pull);
   }
 
   float plummer_square_;
@@ -106,7 +114,7 @@ HWY_NOINLINE inline void add_exact_pairs(const Rules& rules, const Cell& target,
   for (int j = 0; j < source.count; ++j) {
     Floats3 d;
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
-      d[axis] = coarse ? load(&detail::offsets_from(from[axis][j], to[axis])[lane])
+      d[axis] = coarse ? load(&detail::offsets_from<false>(from[axis][j], to[axis])[lane])
                        : load(&target.leaf->offset[axis][lane]) + all(offset[axis] - source.leaf->offset[axis][j]);
     }
     const Radial radial = soften(rules, d, all(size));

@@ -112,7 +112,7 @@ class LeafTarget {
     const Ints zero = all_ints(0);
     store(zero, sources.lanes + end);
     for (int i = begin; i < end; i += kWidth) {
-      const Ints places = hn::Iota(kInts, i);
+      const Ints places = counting_from(i);
       const auto massive = load(sources.lanes + i) > zero, is_leaf = load(sources.small + i) > zero;
       const auto refused = hn::And(massive, load(sources.far + i) > zero), accepted = hn::AndNot(refused, massive);
       const auto inside = load(sources.near + i) > zero;
@@ -176,16 +176,22 @@ class LeafTarget {
 
   template <bool kMixed>
   HWY_NOINLINE void add_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
-    Pull pull = total;
-    const FastKernel own_kernel(rules_, rules_.kernel_size[target_.widest]);
+    Pull pull{all(0), {all(0), all(0), all(0)}};
+    const FastKernel own(rules_, rules_.kernel_size[target_.widest]);
     for (const int32_t i : std::span<const int32_t>(sources.passed_list)) {
       const Cell& cell = *sources.cell[i];
-      const FastKernel kernel =
-          kMixed && cell.widest > target_.widest ? FastKernel(rules_, rules_.kernel_size[cell.widest]) : own_kernel;
-      kernel.add<false>(cell, sources.separation(i, offset, kGridStep), 0, pull);
+      const Floats3 from_source = sources.separation(i, offset, kGridStep);
+      if (kMixed && cell.widest > target_.widest) {
+        FastKernel(rules_, rules_.kernel_size[cell.widest]).add<false>(cell, from_source, 0, pull);
+      } else {
+        own.add<false>(cell, from_source, 0, pull);
+      }
     }
-    if (fast_self_) own_kernel.add<true>(target_, offset, lane, pull);
-    total = pull;
+    if (fast_self_) own.add<true>(target_, offset, lane, pull);
+    total.psi = fma(pull.psi, kInverseRootCubedUnit, total.psi);
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+      total.outward[axis] = fma(pull.outward[axis], kInverseRootCubedUnit, total.outward[axis]);
+    }
   }
 
   const Rules& rules_;

@@ -133,7 +133,8 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
   BitReader reader = open_message(reply, Message::reply);
   SubtreeReader subtrees{reader, workspace_.threads.local().tree, from, peer.next_handle, names_};
   for (const Cell* hollow : std::exchange(peer.awaited, {})) {
-    const Cell whole = subtrees.get();
+    Cell whole;
+    subtrees.get(&whole);
     if (whole.is_hollow() || whole.is_leaf != hollow->is_leaf || whole.centre != hollow->centre ||
         whole.radius != hollow->radius) {
       throw DataError("a reply does not hold the cell that was asked for");

@@ -18,6 +18,12 @@ constexpr double kClassesForFree = 2.2;
 constexpr double kPreciseBelow = 3e-4;
 constexpr double kFinestAccuracy = 1e-6;  // Floats give no more.
 
+// In a small run time hardly matters, and a few particles make up a whole percentile, so it gets a wider margin.
+// With very few, single orbits matter.
+constexpr double kSmallRun = 200'000;
+constexpr double kLeastShareForSmallRuns = 0.3;
+constexpr uint64_t kFewBodies = 256;
+
 }  // namespace
 
 Rules::Rules(const Physics& physics)
@@ -46,6 +52,15 @@ Rules::Rules(const Physics& physics)
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;
+}
+
+Rules Rules::for_tree(const Cell& root, uint64_t count) const {
+  Rules rules = *this;
+  rules.precise |= count <= kFewBodies;
+  const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
+  rules.tolerance *= static_cast<float>(std::clamp(smallness, kLeastShareForSmallRuns, 1.0));
+  rules.compact = root.radius < 0x1p49F * kGridStep;
+  return rules;
 }
 
 }  // namespace driftwell::fmm

@@ -31,6 +31,8 @@ struct Rules {
   bool precise;  // The fast approximations of 1/sqrt and of the spline are not good enough.
   bool mixed;    // There is more than one softening length.
 
+  bool compact = false;  // No two particles are 2^51 grid steps apart, which allows a shortcut.
+
   // Types with equal softening form a class, and classes are numbered from the finest.
   std::array<uint8_t, kTypes> class_of_type{};
   std::array<float, 8> kernel_size{};  // For each class: the spline's reach, or Plummer's length.
@@ -42,12 +44,8 @@ struct Rules {
   float core;         // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;    // In kernel sizes: from here on, the difference between two softenings does not matter.
 
-  // For the walk of this tree. With few particles single orbits matter, and time does not.
-  Rules for_tree(const Cell& root) const {
-    Rules rules = *this;
-    rules.precise |= !root.is_upper && root.count <= kLanes * kLanes;
-    return rules;
-  }
+  // For the walk of a tree with this many particles.
+  Rules for_tree(const Cell& root, uint64_t count) const;
 
   float mass_of(double user_mass) const { return static_cast<float>(user_mass * inverse_mass_scale); }
 };

@@ -33,7 +33,9 @@ class Sources {
   List passed_list{};  // Left to the next stage: a packet's lanes, or a leaf's particles.
   List open_list{};    // To be replaced by their children.
 
-  explicit Sources(SourceColumns& columns) : columns_(columns) { point_at_columns(); }
+  Sources(const Rules& rules, SourceColumns& columns) : columns_(columns), compact_(rules.compact) {
+    point_at_columns();
+  }
 
   void clear_lists() { far_list.size = near_list.size = passed_list.size = 0; }
 
@@ -46,8 +48,25 @@ class Sources {
   HWY_INLINE void locate(int begin, int end, const GridVector origin) const {
     const Cell* const* cells = cell;
     std::array<float, 4>* out = steps;
+    if (!compact_) [[unlikely]] {
+      for (int i = begin; i < end; ++i) {
+        for (int axis = 0; axis < 3; ++axis) out[i][axis] = steps_between(origin[axis], cells[i]->centre[axis]);
+      }
+      return;
+    }
+    // The same floats, three at once: an integer below 2^51, added to the bits of this double, adds to its value.
+    using Words = uint64_t __attribute__((vector_size(32)));
+    using Doubles = double __attribute__((vector_size(32)));
+    using Quad = float __attribute__((vector_size(16)));
+    constexpr double kCarrier = 0x1.8p52;
+    constexpr auto kBits = std::bit_cast<uint64_t>(kCarrier);
+    const Words shift{kBits - origin[0], kBits - origin[1], kBits - origin[2], kBits}, three{~0UL, ~0UL, ~0UL, 0};
     for (int i = begin; i < end; ++i) {
-      DW_UNROLL for (int axis = 0; axis < 3; ++axis) out[i][axis] = steps_between(origin[axis], cells[i]->centre[axis]);
+      Words centre;
+      std::memcpy(&centre, cells[i], sizeof centre);
+      const Quad rounded =
+          __builtin_convertvector(reinterpret_cast<Doubles>((centre & three) + shift) - kCarrier, Quad);
+      std::memcpy(&out[i], &rounded, sizeof rounded);
     }
   }
 
@@ -105,6 +124,7 @@ class Sources {
   }
 
   SourceColumns& columns_;
+  bool compact_;
 };
 
 // Appends the places at which a mask has any bit.

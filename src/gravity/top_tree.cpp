@@ -119,7 +119,7 @@ void TopTree::build(uint32_t index, std::span<const Summary> tips, uint32_t firs
 // The radius is the lesser of two bounds: from the children's spheres, and from the corners of their outlines.
 void TopTree::join(uint32_t index) {
   Node& node = nodes_[index];
-  Cell& cell = cells_[index] = parent_of(&cells_[node.children]);
+  Cell& cell = make_parent(&cells_[node.children], &cells_[index]);
   cell.is_upper = true;
   cell.count = 0;
   node.count = 0;

@@ -57,6 +57,7 @@ class TopTree {
   const Node& node(uint32_t index) const { return nodes_[index]; }
   const Cell& cell(uint32_t index) const { return cells_[index]; }
   const Node& tip(uint32_t tip) const { return nodes_[tips_[tip]]; }
+  uint64_t count() const { return nodes_[kRoot].count; }
   Summary summary(uint32_t index) const;
 
   // Null for a cell below the tips.

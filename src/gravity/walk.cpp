@@ -20,7 +20,7 @@ constexpr double kFastPairsCost = 45, kExactPairsCost = 200;
 
 class Walker {
  public:
-  Walker(const Walk& walk, WalkMemory& memory) : walk_(walk), memory_(memory), sources_(memory.sources) {}
+  Walker(const Walk& walk, WalkMemory& memory) : walk_(walk), memory_(memory), sources_(walk.rules, memory.sources) {}
 
   JobResult run(const Job& job) {
     sources_.reserve(job.sources.size());
@@ -123,7 +123,7 @@ class Walker {
     List places{sources_.far_list.items, 0};
     const int32_t* lanes = bequest.lanes.data();
     for (int i = 0; i < count; i += kWidth)
-      append_nonzero(places, hn::Iota(kInts, i), load(lanes + i) & all_ints(1 << lane));
+      append_nonzero(places, counting_from(i), load(lanes + i) & all_ints(1 << lane));
     const Cell* const* from = bequest.cell.data();
     const Cell** to = sources_.cell;
     for (int i = 0; i < places.size; ++i) to[i] = from[places.items[i]];
