@@ -39,16 +39,17 @@ def pin(group, core):
 class Trial:
     """One pool, stepping, with its servers pinned. `throttle` slows one until the trial ends."""
 
-    def __init__(self, bench, mode, *flags, model="merger"):
+    def __init__(self, bench, mode, *flags):
         self.bench = bench
         self._stack = contextlib.ExitStack()
         options = bench.options
         folder = Path(self._stack.enter_context(tempfile.TemporaryDirectory(dir=options.scratch)))
         servers = len(options.cores)
         self.count = int(options.particles * servers)
-        self.ic = f"{model}:n={self.count},seed={options.seed}"
+        self.ic = f"merger:n={self.count},seed={options.seed}"
         self.pool = self._stack.enter_context(
-            Pool(folder / "run", "--ic", self.ic, "--servers", servers, "--labs", options.labs, "--balance", mode, *flags))
+            Pool(folder / "run", "--ic", self.ic, "--servers", servers, "--labs", options.labs, "--balance", mode,
+                 *flags))
 
     def __enter__(self):
         try:

@@ -131,6 +131,34 @@ TEST(AnyPool, FoundSlicesMayStartAnywhere) {
   }
 }
 
+std::vector<ServerLoad> senseless_loads(const Plan& plan, std::mt19937_64& random) {
+  std::vector<ServerLoad> loads;
+  const auto any_count = [&] { return pick<uint64_t>(random, {0, 1, 100000, ~0ULL}); };
+  for (const SlicePlan& slice : plan.slices) {
+    SliceLoad load{.id = slice.id, .migrants = any_count()};
+    for (size_t pieces = random() % 5; pieces > 0; --pieces) {
+      const Key from = pick(random, {Key{}, slice.from, Key{{random()}}, Key{{random()}}, kLastKey});
+      load.profile.push_back({from, any_count(), pick(random, {0.0, 1e-40, 1e7, 3e38})});
+    }
+    loads.push_back({pick(random, {slice.owner, 1U, 99U}), pick(random, {0.0, 1e-300, 0.5, 1e300}), {load}});
+  }
+  return loads;
+}
+
+TEST(AnyPool, SenselessLoadsStillGiveLegalPlans) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    Balancer balancer(pick(random, {BalanceMode::adaptive, BalanceMode::fixed, BalanceMode::scrambled}), seed);
+    Plan plan = balancer.first_plan(crew_of(5), {Key{{1ULL << 60}}, Key{{1ULL << 62}}, Key{{1ULL << 63}}}, 1000000);
+    for (int step = 0; step < 30; ++step) {
+      balancer.observe(plan, senseless_loads(plan, random));
+      const Plan next = balancer.revise(crew_of(5), plan);
+      validate_transition(plan, next);
+      plan = next;
+    }
+  }
+}
+
 TEST(AnyPool, WithoutARunThereIsStillATree) {
   const Plan plan = Balancer(BalanceMode::adaptive, 1).revise(crew_of(1), {});
   EXPECT_EQ(plan, (Plan{{}, {{1, 0}}}));

@@ -218,7 +218,7 @@ ModelStep PoolModel::step() {
     loads_[slice.owner].slices.push_back(std::move(load));
   }
   for (const auto& [id, dropped] : before) work[dropped.owner].early += migrants[id] * kMigrantNs;
-  for (const auto& [server, parent] : plan_.parents) work[parent].late += kChildNs * settings_.particles_each;
+  for (const auto& [server, parent] : plan_.parents) work[parent].late += kChildNs * even_share();
   finish(work, total_work, result);
   return result;
 }
@@ -234,7 +234,7 @@ void PoolModel::finish(const std::map<ServerId, Work>& work, double total_work, 
     if (!server.present) continue;
     const auto own_work = work.find(server.traits.id);
     const auto load = loads_.find(server.traits.id);
-    const double step_work = kStepNs * settings_.particles_each;
+    const double step_work = kStepNs * even_share();
     total_speed += server.speed;
     total_work += step_work * server.speed;
     if (own_work == work.end()) continue;

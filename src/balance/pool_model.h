@@ -72,6 +72,7 @@ class PoolModel {
   };
 
   void make_buckets();
+  double even_share() const { return count_ / static_cast<double>(servers_.size()); }
   Crew crew() const;
   void check(const Plan& plan) const;
   void plan_next();

@@ -9,16 +9,19 @@
 namespace driftwell::balance {
 namespace {
 
-constexpr int kSmoothedSteps = 16;   // Noise of 12% either way leaves an error of about 1.3%.
-constexpr double kFirstNoise = 0.1;  // Assumed until the pool has shown its own.
-constexpr double kPoolNoiseGain = 0.25;
-constexpr double kNoiseOverMedianError = 1.48;  // For a normal distribution.
+constexpr int kSmoothedSteps = 16;  // Noise of 12% either way leaves an error of about 1.3%.
+// The weight of the newest step in other running means: of what many servers show at once, and of what one does.
+constexpr double kPoolGain = 0.25;
 constexpr double kNoiseGain = 0.05;
 constexpr double kTrendGain = 0.25;
-constexpr double kTrendOverNoise = 1.4;  // Noise alone gets this far less than once in a thousand steps.
-constexpr double kPaceGain = 0.25;
-constexpr double kLeastJump = 0.15;  // Two steps running that are this far out, as a logarithm, are a new speed.
-constexpr double kJumpOverNoise = 3;
+
+// Errors and noise are in the logarithm of speed.
+constexpr double kFirstNoise = 0.1;             // Assumed until the pool has shown its own.
+constexpr double kNoiseOverMedianError = 1.48;  // For a normal distribution.
+constexpr double kTrendOverNoise = 1.4;         // 3.7 standard deviations of the trend that noise alone makes.
+constexpr double kJumpOverNoise = 3;            // Two steps running that are this far out are a new speed,
+constexpr double kLeastJump = 0.15;             // however steady the server has been.
+
 constexpr double kAlarmingSpeed = 0.45;  // One step at less than this share of the usual speed is acted on.
 constexpr double kDisturbedShare = 0.2;  // Of a step's work spent on moves, whose cost is known only roughly.
 
@@ -85,7 +88,7 @@ void Speeds::observe(const std::vector<Account>& accounts) {
   const double pace = ratios.empty() ? 1 : median(ratios);
   for (double& ratio : ratios) ratio = std::abs(std::log(ratio / pace));
   // With two servers, a change in one could not be told from noise in both.
-  if (ratios.size() > 2) pool_noise_ += kPoolNoiseGain * (kNoiseOverMedianError * median(ratios) - pool_noise_);
+  if (ratios.size() > 2) pool_noise_ += kPoolGain * (kNoiseOverMedianError * median(ratios) - pool_noise_);
 
   for (const Account& account : accounts) {
     const double speed = account.work / account.busy_s / pace;
@@ -96,7 +99,7 @@ void Speeds::observe(const std::vector<Account>& accounts) {
     entry->second.last_seen = step_;
     entry->second.had_time = account.busy_s < kEarlyFinish * typical_busy_s;
   }
-  const double shift = std::pow(pace, kPaceGain);
+  const double shift = std::pow(pace, kPoolGain);
   for (auto& [server, record] : records_) {
     record.speed *= shift;
     if (record.outlier) *record.outlier *= shift;

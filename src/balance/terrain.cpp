@@ -9,6 +9,10 @@
 namespace driftwell::balance {
 namespace {
 
+// Whatever a server reports, speeds must stay finite.
+constexpr double kShortestS = 1e-6;
+constexpr double kLongestS = 1e6;
+
 Key end_of(const Plan& plan, size_t slice) {
   return slice + 1 < plan.slices.size() ? plan.slices[slice + 1].from : kLastKey;
 }
@@ -92,7 +96,8 @@ std::vector<Account> Terrain::observe(const Plan& plan, const std::vector<Server
   for (const ServerLoad& load : loads) {
     const Account& account = accounts[load.id];
     if (load.busy_s <= 0 || load.slices.empty()) continue;
-    result.push_back({load.id, kStepWork + account.work + account.moving, account.moving, load.busy_s});
+    result.push_back({load.id, kStepWork + account.work + account.moving, account.moving,
+                      std::clamp(load.busy_s, kShortestS, kLongestS)});
   }
   return result;
 }

@@ -17,7 +17,7 @@ def test_a_slow_server_is_relieved_and_then_put_back_to_work(start_pool, referen
         servers = (pool.status(pool.server(leader)) or {}).get("servers", [])
         return next((entry["particles"] / COUNT for entry in servers if entry["name"] == slow.name), float("nan"))
 
-    with Throttle(slow.pid, 0.1):
+    with Throttle(slow.pid, 0.04):
         wait_until(lambda: share() < 0.1, "the slow server to lose its work")
     wait_until(lambda: share() > 0.1, "it to be given work again")
     assert pool.stop() == 0

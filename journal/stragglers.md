@@ -1,0 +1,43 @@
+# A step that a straggler holds up is given up, and its followers compute it
+
+Waiting for the loads costs two slow steps. Opening a new epoch at once costs about half as much.
+
+## The problem
+
+A server that drops to a tenth of its speed reports it when its step ends, and by then the next step is planned. The
+pool crawls through both.
+
+## Options
+
+1. **Swap when the loads arrive.** The slow server's followers own its slices from the third step on.
+2. **Give the step up.** A server that has been busy 2.5 times as long as its recent steps took tells the leader. The
+   leader opens a new epoch, as for a failure, and its plan gives the slices to their followers. A step is a pure
+   function, so doing it again is harmless.
+
+Both were built, and timed alternately on 8 pinned servers with 1M particles each, on a busy shared 32-core AMD EPYC
+virtual machine. One server was throttled to 7% of the time. Its steps grew only five to seven times longer, as it had
+been sharing its core's resources before. For the first option the second was switched off by its threshold.
+
+| Seed | Option | Step before, s | The next four, s | Steps lost in eight |
+|---|---|---|---|---|
+| 1 | Swap | 0.58 | 3.67, 4.36, 0.66, 0.76 | 13.1 |
+| 1 | Give up | 0.63 | 3.71, 0.59, 0.82, 0.79 | 6.9 |
+| 2 | Swap | 0.69 | 2.92, 3.03, 0.65, 0.68 | 6.6 |
+| 2 | Give up | 0.70 | 3.73, 0.53, 0.69, 0.64 | 3.9 |
+| 3 | Swap | 0.64 | 4.11, 3.95, 0.90, 0.46 | 11.8 |
+| 3 | Give up | 0.62 | 3.39, 1.12, 0.04, 0.45 | 5.4 |
+
+Giving up wins, and its cost does not grow with the slowness. Swaps stay as well: they cost nothing, and they handle
+milder drops, short steps and the first three steps of an epoch, which are never given up so that the run must advance.
+
+## Not built
+
+Followers that compute every slice too, with the first result winning, would double the work of every step to guard
+against a rare event. Starting them only when a server is late, without a new epoch, would save the roll call, which
+took about 0.1 s here. But two servers would then answer for one range within one force pass.
+
+## False alarms
+
+Only the server itself can tell slowness from waiting for others, so it does the judging. It allows for its forces
+having become dearer, and ignores a step in which its process was paused. The leader waits 0.2 s for others, and does
+nothing if the step has ended meanwhile or if more than a third are slow.
