@@ -9,14 +9,24 @@ namespace {
 
 // A dead server is found by its neighbours in the relay tree. Between others only a broken route is left to find, and
 // first contact can be slow, so both get more time.
-constexpr int kDistantPatience = 2;
-constexpr int kStrangerPatience = 4;
+constexpr int kDistantPatience = 3;
+constexpr int kStrangerPatience = 6;
+// More than this is worth a ping, to free the memory.
+constexpr size_t kBulkyBytes = 1 << 20;
 constexpr uint64_t kMostEarlyMessages = 4096;
 
 }  // namespace
 
 bool Links::Peer::awaited() const {
   return watched || std::any_of(streams.begin(), streams.end(), [](auto& s) { return !s.unacknowledged.empty(); });
+}
+
+size_t Links::Peer::unacknowledged_bytes() const {
+  size_t bytes = 0;
+  for (const Stream& stream : streams) {
+    for (const SharedBytes& body : stream.unacknowledged) bytes += body->size();
+  }
+  return bytes;
 }
 
 Links::Links(Context& context, Epoch epoch, Handlers handlers)
@@ -30,6 +40,11 @@ pb::Frame Links::frame(pb::Frame::Kind kind, uint64_t number) const {
   return frame;
 }
 
+pb::Frame Links::with_counts(pb::Frame frame, const Peer& peer) const {
+  for (const Stream& stream : peer.streams) frame.add_received(stream.received);
+  return frame;
+}
+
 Links::Peer& Links::await(ServerId server) {
   Peer& peer = peers_[server];
   if (!peer.awaited()) peer.silent_since = peer.pinged = context_.now();
@@ -40,8 +55,9 @@ void Links::send(std::span<const ServerId> to, Lane lane, const pb::Message& mes
   if (to.empty()) return;
   const SharedBytes body = share(message.SerializeAsString());
   for (const ServerId server : to) {
-    Stream& stream = await(server).streams[static_cast<size_t>(lane)];
-    context_.send(server, lane, frame(pb::Frame::MESSAGE, stream.sent()), body);
+    Peer& peer = await(server);
+    Stream& stream = peer.streams[static_cast<size_t>(lane)];
+    context_.send(server, lane, with_counts(frame(pb::Frame::MESSAGE, stream.sent()), peer), body);
     stream.unacknowledged.push_back(body);
     traffic_.peers.insert(server);
     traffic_.bytes[message.kind_case()] += body->size();
@@ -56,13 +72,13 @@ void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const Share
   Stream& stream = peer.streams[static_cast<size_t>(lane)];
 
   if (head.kind() == pb::Frame::MESSAGE && body) {
+    take_counts(peer, head);
     take_message(from, stream, head.number(), body);
   } else if (head.kind() == pb::Frame::PING) {
-    pb::Frame ack = frame(pb::Frame::ACK);
-    for (const Stream& each : peer.streams) ack.add_received(each.received);
-    context_.send(from, Lane::control, std::move(ack));
+    context_.send(from, Lane::control, with_counts(frame(pb::Frame::ACK), peer));
   } else if (head.kind() == pb::Frame::ACK) {
-    take_ack(peer, head);
+    take_counts(peer, head);
+    peer.silent_since = peer.heard = context_.now();
   } else if (head.kind() == pb::Frame::PROBE && stream.received < head.number()) {
     pb::Frame request = frame(pb::Frame::RESEND, head.number());
     request.set_lane(static_cast<uint32_t>(lane));
@@ -84,13 +100,12 @@ void Links::take_message(ServerId from, Stream& stream, uint64_t number, const S
   }
 }
 
-void Links::take_ack(Peer& peer, const pb::Frame& ack) {
-  if (ack.received_size() != static_cast<int>(kLanes)) throw DataError("an acknowledgement has the wrong size");
-  peer.silent_since = peer.heard = context_.now();
-  for (size_t lane = 0; lane < kLanes; ++lane) {
+void Links::take_counts(Peer& peer, const pb::Frame& head) {
+  for (int lane = 0; lane < std::min(head.received_size(), static_cast<int>(kLanes)); ++lane) {
     Stream& stream = peer.streams[lane];
-    for (; stream.acknowledged < std::min(ack.received(static_cast<int>(lane)), stream.sent()); ++stream.acknowledged) {
+    for (; stream.acknowledged < std::min(head.received(lane), stream.sent()); ++stream.acknowledged) {
       stream.unacknowledged.pop_front();
+      peer.silent_since = context_.now();
     }
   }
 }
@@ -135,7 +150,13 @@ void Links::tick() {
     if (!peer.awaited()) continue;
     const int patience = peer.incarnation == 0 ? kStrangerPatience : peer.watched ? 1 : kDistantPatience;
     if (now - peer.silent_since > context_.patience * patience) silent.push_back(server);
-    if (now - peer.pinged >= context_.repeat_every()) ping(server, peer);
+    if (now - peer.pinged < context_.repeat_every()) continue;
+    // Once pinged, a peer is pinged until it owes nothing from before, so that a loss is soon repaired.
+    const auto is_behind = [](const Stream& stream) { return stream.acknowledged < stream.sent_at_ping; };
+    if (peer.watched || now - peer.silent_since > context_.patience * 3 / 2 ||
+        std::any_of(peer.streams.begin(), peer.streams.end(), is_behind) || peer.unacknowledged_bytes() > kBulkyBytes) {
+      ping(server, peer);
+    }
   }
   for (const ServerId server : silent) handlers_.silent(server);
 }

@@ -25,7 +25,8 @@ class Links {
   // Throws DataError.
   void receive(ServerId from, Lane lane, const pb::Frame& frame, const SharedBytes& body);
 
-  // These are pinged all the time, and others only while they owe an acknowledgement.
+  // These are pinged all the time. Others are pinged only when an acknowledgement is overdue: small packets cost a
+  // server as much as its large ones, and most acknowledgements ride with the next step's messages.
   void watch(const std::set<ServerId>& servers);
   void tick();
   void hangup(ServerId server);
@@ -62,13 +63,15 @@ class Links {
     Instant heard{};
 
     bool awaited() const;
+    size_t unacknowledged_bytes() const;
   };
 
   Peer& await(ServerId server);
   pb::Frame frame(pb::Frame::Kind kind, uint64_t number = 0) const;
+  pb::Frame with_counts(pb::Frame frame, const Peer& peer) const;
   void ping(ServerId server, Peer& peer);
   void take_message(ServerId from, Stream& stream, uint64_t number, const SharedBytes& body);
-  void take_ack(Peer& peer, const pb::Frame& ack);
+  void take_counts(Peer& peer, const pb::Frame& head);
   void resend(ServerId to, Peer& peer, const pb::Frame& request);
 
   Context& context_;

@@ -127,8 +127,10 @@ void Member::take(const pb::Dismissal& dismissal) {
 void Member::tick() {
   const Timing& timing = context_.config.timing;
   const Instant now = context_.now();
-  const bool was_paused = now - std::exchange(ticked_, now) > timing.tick + context_.patience / 2;
+  const Duration interval = now - std::exchange(ticked_, now);
+  const bool was_paused = interval > timing.tick + context_.patience / 2;
   context_.clock.after(timing.tick, [this] { tick(); });
+  if (was_paused) spdlog::warn("This server stood still for {:.1f} s", seconds(interval));
 
   petitioner_.tick(dismissed_ ? 0 : leader());
   if (!dismissed_) {
