@@ -101,7 +101,7 @@ void Keeper::hold() {
 }
 
 void Keeper::run_errands(const Physics& physics, std::deque<pb::Poll::Errand> errands) {
-  physics_ = physics;
+  errand_physics_ = physics;
   errands_ = std::move(errands);
   next_chore();
 }
@@ -178,7 +178,7 @@ void Keeper::chore(Task job, Task done) {
 void Keeper::run_errand(const pb::Poll::Errand& errand) {
   const auto notice = std::make_shared<pb::Notice>();
   chore(
-      [this, notice, errand, physics = physics_] {
+      [this, notice, errand, physics = errand_physics_] {
         const SliceState slice = context_.store.load(physics, errand.slice(), from_wire(errand.version()));
         *notice->mutable_copy()->mutable_info() = to_wire(slice.info);
         notice->mutable_copy()->set_payload(pack(slice.particles));

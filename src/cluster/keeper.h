@@ -58,6 +58,7 @@ class Keeper {
   bool untidy_ = false;
   bool in_chore_ = false;
   std::deque<pb::Poll::Errand> errands_;
+  Physics errand_physics_;  // They may be left over from a run that has been replaced.
   std::deque<SliceRecord> copies_;
   Instant next_errand_{};
   Instant next_scrub_{};

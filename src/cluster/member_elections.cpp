@@ -83,7 +83,8 @@ void Member::answer(const pb::Poll::Question& question, bool vouched, Polls::Rep
   if (willing && question.errands_size() > 0) {
     std::deque<pb::Poll::Errand> mine;
     for (const pb::Poll::Errand& errand : question.errands()) {
-      if (errand.from() == context_.self) mine.push_back(errand);
+      if (errand.from() == context_.self && errand.version().run() == witness_.charter()->run().id())
+        mine.push_back(errand);
     }
     keeper_.run_errands(from_wire(witness_.charter()->run().physics()), std::move(mine));
   }
