@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "cluster/node.h"
+#include "cluster/stragglers.h"
 #include "proto/cluster.pb.h"
 
 namespace driftwell {
@@ -71,6 +72,7 @@ struct Context : Environment {
   std::mt19937_64 random;
   const uint64_t incarnation;
   Duration patience;  // How long a silent server is waited for.
+  Pacer pacer;
   std::map<ServerId, Sighting> sightings;
   std::function<void(ServerId, Lane, Packet)> deliver;
 };

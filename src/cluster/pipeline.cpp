@@ -22,6 +22,7 @@ Pipeline::Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Step first, c
       meter_(team),
       step_(first),
       settled_(team.start.step) {
+  team.context.pacer.begin_epoch(team.start.run);
   if (first != team.start.step) {
     compute(
         "load", [&workshop, run = team.run] { workshop.join(run); }, [] {});
@@ -121,8 +122,8 @@ void Pipeline::proceed() {
 }
 
 bool Pipeline::overdue(bool was_paused) {
-  if (was_paused) pacer_.forgive();
-  return computing_ && pacer_.overdue(meter_.busy_s() + meter_.uncharged_s(), cost_);
+  if (was_paused) team_.context.pacer.forgive();
+  return computing_ && team_.context.pacer.overdue(meter_.busy_s() + meter_.uncharged_s(), cost_);
 }
 
 const char* Pipeline::awaited() const {
@@ -293,7 +294,7 @@ void Pipeline::end_step(Produce produce) {
   up.set_workers(previous_layout_->owned.empty() ? 0 : 1);
   for (const SliceLoad& load : produce.loads) up.mutable_costs()->set_migrants(up.costs().migrants() + load.migrants);
 
-  pacer_.end_step(team_.context.now(), std::exchange(cost_, 0));
+  team_.context.pacer.end_step(team_.context.now(), std::exchange(cost_, 0));
   step_ = step_ + 1;
   stage_ = Stage::planning;
 }

@@ -8,7 +8,6 @@
 
 #include "cluster/keeper.h"
 #include "cluster/meter.h"
-#include "cluster/stragglers.h"
 #include "cluster/workshop.h"
 
 namespace driftwell {
@@ -69,7 +68,6 @@ class Pipeline {
   Keeper& keeper_;
   Handlers handlers_;
   Meter meter_;
-  Pacer pacer_;
   double cost_ = 0;  // Of this step's forces, so far.
 
   Step step_;

@@ -18,19 +18,24 @@ constexpr size_t kRarity = 3;
 
 }  // namespace
 
+void Pacer::begin_epoch(RunId run) {
+  if (std::exchange(run_, run) != run) steps_ = 0;
+  opening_ = true;
+}
+
 void Pacer::end_step(Instant now, double cost) {
   const Instant began = std::exchange(ended_, now);
-  step_s_[steps_ % step_s_.size()] = steps_ == 0 ? 0 : seconds(now - began);
-  ++steps_;
-  cost_ = cost;
   settled_ = false;
+  if (std::exchange(opening_, false)) return;
+  step_s_[steps_++ % step_s_.size()] = seconds(now - began);
+  cost_ = cost;
 }
 
 bool Pacer::overdue(double busy_s, double cost_so_far) {
-  // The first steps of an epoch are never given up, so the run advances whatever happens.
-  if (settled_ || steps_ <= step_s_.size() || cost_ <= 0) return false;
+  if (settled_ || opening_ || steps_ < step_s_.size() || cost_ <= 0) return false;
   const double due_s = *std::max_element(step_s_.begin(), step_s_.end()) * std::max(1.0, cost_so_far / cost_);
   settled_ = busy_s > std::max(kOverdueSteps * due_s, due_s + kLeastDelayS);
+  if (settled_) steps_ = 0;  // It speaks again only after more steps, so the run advances whatever happens.
   return settled_;
 }
 

@@ -14,6 +14,8 @@ namespace driftwell {
 // Each server watches itself, since only it can tell its own slowness from waiting for others, or from dearer work.
 class Pacer {
  public:
+  // The pace carries over from the last epoch, as servers often turn slow one after another. Opening is not a step.
+  void begin_epoch(RunId run);
   // A step has ended, whose forces cost this server `cost`.
   void end_step(Instant now, double cost);
   // The process stood still for a while, which says nothing about its speed from now on.
@@ -24,6 +26,8 @@ class Pacer {
  private:
   std::array<double, 3> step_s_{};  // The last few, with their waits.
   size_t steps_ = 0;
+  RunId run_ = 0;
+  bool opening_ = true;
   Instant ended_{};
   double cost_ = 0;
   bool settled_ = false;  // Nothing more is to be said about this step.

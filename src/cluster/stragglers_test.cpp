@@ -22,9 +22,19 @@ TEST(Pacer, SpeaksOnceWhenAStepTakesFarTooLong) {
 
 TEST(Pacer, DearWorkIsNotSlowness) { EXPECT_FALSE(after_steps(5, 1s).overdue(10, 900)); }
 
-TEST(Pacer, IgnoresShortStepsAndTheFirstOfAnEpoch) {
+TEST(Pacer, IgnoresShortStepsAndTheFirstOfARun) {
   EXPECT_FALSE(after_steps(5, 10ms).overdue(0.5, 10));
   EXPECT_FALSE(after_steps(3, 1s).overdue(100, 10));
+}
+
+TEST(Pacer, KeepsThePaceIntoTheNextEpochButSpeaksOnlyOnce) {
+  Pacer pacer = after_steps(5, 1s);
+  for (const bool speaks : {true, false}) {
+    pacer.begin_epoch(0);
+    EXPECT_FALSE(pacer.overdue(100, 0));
+    pacer.end_step(Instant{} + 1min, 0);
+    EXPECT_EQ(pacer.overdue(3, 10), speaks);
+  }
 }
 
 TEST(Pacer, APauseIsNotSlowness) {
