@@ -241,7 +241,7 @@ void Leader::review_stragglers() {
 }
 
 void Leader::tick(bool was_paused) {
-  suspicions_.tick();
+  suspicions_.tick(charter().members().size());
   if (ending_ || !office_->clerk) return;
   office_->registrar->tick();
   archivist_.tick();

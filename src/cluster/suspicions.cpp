@@ -11,6 +11,10 @@ constexpr int kStrikesLast = 128;
 constexpr int kPatienceHalfLife = 16;
 constexpr int kGrowthRest = 8;
 
+// Among 64 virtual machines one fell silent for over a second about twice a minute. Each such hiccup costs a new epoch
+// unless it is waited out, and they come more often the more servers there are.
+constexpr int64_t kServersPerUnitOfPatience = 300;
+
 }  // namespace
 
 void Suspicions::suspect(ServerId server, uint64_t incarnation, bool long_silence) {
@@ -47,12 +51,13 @@ bool Suspicions::benched(ServerId server) const {
   return found != records_.end() && context_.now() < found->second.benched_until;
 }
 
-void Suspicions::tick() {
+void Suspicions::tick(size_t pool_size) {
   const Duration unit = context_.config.timing.suspicion;
   const Instant now = context_.now();
   if (now - decayed_ < unit) return;
   decayed_ = now;
-  context_.patience -= (context_.patience - unit) * 2 / (3 * kPatienceHalfLife);
+  const Duration least = unit + unit * static_cast<int64_t>(pool_size) / kServersPerUnitOfPatience;
+  context_.patience = std::max(least, context_.patience - (context_.patience - least) * 2 / (3 * kPatienceHalfLife));
   std::erase_if(records_, [&](const auto& entry) { return now - entry.second.suspected > kStrikesLast * unit; });
 }
 

@@ -17,7 +17,7 @@ class Suspicions {
   // The server has been heard from.
   void sighted(ServerId server, uint64_t incarnation);
   bool benched(ServerId server) const;
-  void tick();
+  void tick(size_t pool_size);
 
  private:
   struct Record {
