@@ -11,7 +11,8 @@ namespace driftwell::sim {
 namespace {
 
 constexpr rlim_t kCpuSecondsForASeed = 60;
-constexpr size_t kMostReportBytes = 1 << 20;
+constexpr size_t kMostReportBytes = 1 << 16;
+constexpr uint64_t kSeedsBetweenReports = 5000;
 
 Bytes encode(const Outcome& outcome) {
   ByteWriter out;
@@ -78,6 +79,7 @@ size_t run_campaign(const Campaign& campaign, const Options& options) {
     const Child child = running.extract(wait(&status)).mapped();
     const Outcome outcome = collect(child, status);
     if (!outcome.violation.empty()) fmt::print("seed {} FAILED: {}\n", child.seed, outcome.violation);
+    if (child.seed % kSeedsBetweenReports == 0) fmt::print("at seed {}, {} have failed\n", child.seed, failures);
     failures += !outcome.violation.empty();
     for (const auto& [event, count] : outcome.counts) {
       times[event] += count;
