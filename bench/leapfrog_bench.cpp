@@ -73,7 +73,7 @@ void measure(double dt) {
       }
     });
     each_slice("finish", [&](size_t i) {
-      bytes[i] = owners[i].finish(std::span(forces).first(owners[i].particles().size())).change;
+      bytes[i] = *owners[i].finish(std::span(forces).first(owners[i].particles().size())).change;
       owners[i].forget(1);
       change_bytes += bytes[i].size();
     });

@@ -279,7 +279,7 @@ void Pipeline::end_step(Produce produce) {
   for (Delivery& delivery : produce.deliveries) {
     if (std::erase(delivery.holders, team_.context.self) > 0) keeper_.store(delivery.record);
     if (delivery.holders.empty()) continue;
-    if (!delivery.record.parent) team_.context.event("follower filled");
+    if (delivery.fills) team_.context.event("follower filled");
     pb::Message message;
     *message.mutable_record() = to_wire(delivery.record);
     team_.links.send(delivery.holders, Lane::store, message);

@@ -127,7 +127,7 @@ Produce Workshop::open(const pb::Run& run, const Assignment& assignment, bool ge
 
     std::vector<ServerId> lacking = generating ? holders_of(plan) : std::vector<ServerId>();
     for (auto [fill, end] = fills.equal_range(plan.id); fill != end; ++fill) lacking.push_back(fill->second);
-    if (!lacking.empty()) produce.deliveries.push_back({{info}, std::move(lacking)});
+    if (!lacking.empty()) produce.deliveries.push_back({{info}, std::move(lacking), true});
   }
   each_in_parallel(produce.deliveries.size(), [&](size_t i) {
     SliceRecord& record = produce.deliveries[i].record;
@@ -248,20 +248,24 @@ Produce Workshop::finish(const Assignment& assignment, uint64_t audit_seed) {
     slices_.at(plan.id).finished.push_back({plan.id, assignment.version, plan.from, results[i].tally, results[i].box});
     produce.tally += results[i].tally;
     *produce.diagnostics += results[i].diagnostics;
-    deliver(assignment, plan, std::move(results[i].change), produce);
+    deliver(assignment, i, std::move(results[i].change), produce);
   }
   return produce;
 }
 
-// A holder that has the step before gets the change, and any other gets the whole slice.
-void Workshop::deliver(const Assignment& assignment, const SlicePlan& plan, Bytes change, Produce& produce) {
+// A holder that has the step before gets the change, and any other gets the whole slice. Now and then all get it whole,
+// as a new base: that costs a tenth of their replaying the log. Every server takes its slices in turn in the same few
+// steps, so that the other steps wait for nobody's base.
+void Workshop::deliver(const Assignment& assignment, size_t owned, SharedBytes change, Produce& produce) {
+  const SlicePlan& plan = assignment.layout->plan->slices[assignment.layout->owned[owned]];
   const Slice& slice = slices_.at(plan.id);
   const SlicePlan* before = assignment.previous_layout ? assignment.previous_layout->find(plan.id) : nullptr;
-  Delivery changed{{slice.finished.back(), assignment.previous_version, share(std::move(change))}};
-  Delivery whole{{slice.finished.back()}};
   if (run_.labels().contains(kWholeSlicesLabel)) before = nullptr;
+  const bool base_is_due = (assignment.version.step.value + owned) % store_.options().fold_steps == 0;
+  Delivery changed{{slice.finished.back(), assignment.previous_version, std::move(change)}};
+  Delivery whole{.record = {slice.finished.back()}, .fills = !base_is_due};
   for (const ServerId holder : holders_of(plan)) {
-    (before && holds(*before, holder) ? changed : whole).holders.push_back(holder);
+    (before && holds(*before, holder) && !base_is_due ? changed : whole).holders.push_back(holder);
   }
   if (!changed.holders.empty()) produce.deliveries.push_back(std::move(changed));
   if (!whole.holders.empty()) {

@@ -29,6 +29,7 @@ struct Assignment {
 struct Delivery {
   SliceRecord record;
   std::vector<ServerId> holders;
+  bool fills = false;  // The holders have nothing of the slice so far.
 };
 
 // What a step, or the opening of an epoch, leaves to be stored and reported.
@@ -77,7 +78,7 @@ class Workshop {
   void load(SliceId slice, const Version& version);
   void generate(const Assignment& assignment);
   std::map<ServerId, pb::Migrants> address(std::map<size_t, Particles> by_range, const Assignment& assignment);
-  void deliver(const Assignment& assignment, const SlicePlan& plan, Bytes change, Produce& produce);
+  void deliver(const Assignment& assignment, size_t owned, SharedBytes change, Produce& produce);
 
   const ServerId self_;
   Store& store_;

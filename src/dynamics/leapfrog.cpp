@@ -118,8 +118,12 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces) {
   DW_CHECK(unfinished_ && forces.size() == particles_.size());
   const Motion motion(physics_);
   Undo& undo = *unfinished_;
-  Bytes change = encode_migration(undo.holes, undo.stayed, particles_);
-  undo.kicks.resize(forces.size() * motion.kick_bytes());
+  const auto change = std::make_shared<Bytes>(encode_migration(undo.holes, undo.stayed, particles_));
+  const size_t kick_bytes = forces.size() * motion.kick_bytes();
+  change->resize(change->size() + kick_bytes);
+  const std::span<char> kicks = std::span(*change).last(kick_bytes);
+  undo.change = change;
+  undo.kicks = {kicks.data(), kicks.size()};
 
   const Summary summary = sum_chunks(particles_.size(), [&](Chunk chunk) {
     Summary sum;
@@ -127,7 +131,7 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces) {
       Diagnostics::Velocities before;
       for (int axis = 0; axis < 3; ++axis)
         std::copy_n(&particles_.velocity[axis][begin], end - begin, &before[axis][0]);
-      require_on_grid(motion.round_kicks(forces, begin, end, undo.kicks), particles_, kTooFast);
+      require_on_grid(motion.round_kicks(forces, begin, end, kicks), particles_, kTooFast);
       require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);
       sum.diagnostics += Diagnostics::measure(physics_, particles_, begin, forces.subspan(begin, end - begin), before);
       require_on_grid(motion.drift(particles_, begin, end, Direction::forward), particles_, kTooFar);
@@ -137,11 +141,9 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces) {
     return sum;
   });
 
-  change.reserve(change.size() + undo.kicks.size());
-  change += undo.kicks;
   finished_.push_back(std::move(undo));
   unfinished_.reset();
-  return {std::move(change), summary.tally, summary.box, summary.diagnostics};
+  return {change, summary.tally, summary.box, summary.diagnostics};
 }
 
 void SliceStepper::undo_migration(const Undo& undo) {

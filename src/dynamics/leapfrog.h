@@ -40,7 +40,7 @@ class SliceStepper {
   void arrive(Particles arrivals);  // Any number of times.
 
   struct Finished {
-    Bytes change;  // Departures, arrivals and kicks.
+    SharedBytes change;  // Departures, arrivals and kicks.
     Tally tally;
     GridBox box;
     Diagnostics diagnostics;
@@ -60,7 +60,8 @@ class SliceStepper {
     std::vector<uint32_t> holes;  // Where the departed were, rising.
     Particles departed;
     size_t stayed = 0;  // The arrivals follow these.
-    Bytes kicks;
+    SharedBytes change;
+    ByteView kicks;  // The end of the change.
   };
 
   void undo_migration(const Undo& undo);

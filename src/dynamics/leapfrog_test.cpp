@@ -64,7 +64,7 @@ struct SlicedWorld {
     diagnostics = {};
     for (size_t i = 0; i < owners.size(); ++i) {
       const auto finished = owners[i].finish(well(physics, owners[i].particles()));
-      apply_change(physics, finished.change, followers[i]);
+      apply_change(physics, *finished.change, followers[i]);
       ASSERT_EQ(followers[i], owners[i].particles());
       ASSERT_EQ(finished.box, bounds(followers[i]));
       ASSERT_EQ(finished.tally, tally(followers[i]));
@@ -121,7 +121,7 @@ TEST(Leapfrog, ADissolvedSliceGivesUpEverything) {
   Particles follower = random_particles(500, 4);
   SliceStepper owner(physics, follower);
   EXPECT_EQ(owner.depart(Cuts({Key{}}), std::nullopt).at(0).size(), 500);
-  apply_change(physics, owner.finish({}).change, follower);
+  apply_change(physics, *owner.finish({}).change, follower);
   EXPECT_TRUE(follower.empty());
 }
 

@@ -71,7 +71,8 @@ struct [[gnu::packed, gnu::may_alias]] Loose {
 };
 
 template <class Word>
-Motion::Offender round_kicks_to(std::span<const Force> forces, size_t begin, size_t end, double scale, Bytes& kicks) {
+Motion::Offender round_kicks_to(std::span<const Force> forces, size_t begin, size_t end, double scale,
+                                std::span<char> kicks) {
   const size_t stride = forces.size() * sizeof(Word);
   return move_each(begin, end, [forces = forces.data(), out = kicks.data(), stride, scale](size_t i) -> int64_t {
     const auto& acceleration = forces[i].acceleration;
@@ -129,7 +130,8 @@ Motion::Offender Motion::drift(Particles& particles, size_t begin, size_t end, D
   return offender;
 }
 
-Motion::Offender Motion::round_kicks(std::span<const Force> forces, size_t begin, size_t end, Bytes& kicks) const {
+Motion::Offender Motion::round_kicks(std::span<const Force> forces, size_t begin, size_t end,
+                                     std::span<char> kicks) const {
   return (wide_ ? round_kicks_to<int32_t> : round_kicks_to<int16_t>)(forces, begin, end, kick_scale_, kicks);
 }
 

@@ -26,7 +26,7 @@ class Motion {
 
   // `kicks` are those of all the particles: the words for x, then for y, then for z.
   size_t kick_bytes() const { return 3 * (wide_ ? sizeof(int32_t) : sizeof(int16_t)); }
-  Offender round_kicks(std::span<const Force> forces, size_t begin, size_t end, Bytes& kicks) const;
+  Offender round_kicks(std::span<const Force> forces, size_t begin, size_t end, std::span<char> kicks) const;
   Offender kick(Particles& particles, size_t begin, size_t end, ByteView kicks, Direction direction) const;
 
   // An acceleration with the rounding of a kick's mantissas, in the units of a Force.

@@ -26,29 +26,14 @@ std::vector<SliceInfo> FoldSchedule::next(const Catalog& catalog, const Retentio
   return due.empty() ? next_kept(catalog, retention) : due;
 }
 
-// Always the longest chain, at an even rate. That settles into a round in which each is folded at `fold_steps_`.
-std::vector<SliceInfo> FoldSchedule::next_settled(const Catalog& catalog, const Version& settled) {
+std::vector<SliceInfo> FoldSchedule::next_settled(const Catalog& catalog, const Version& settled) const {
   const auto held = catalog.versions().find(settled);
   if (held == catalog.versions().end()) return {};
-  const auto slices = static_cast<int64_t>(held->second.size());
-  if (settled.run == last_settled_.run && settled.step > last_settled_.step) {
-    const auto steps =
-        static_cast<int64_t>(std::min<uint64_t>(settled.step.value - last_settled_.step.value, fold_steps_));
-    credit_ = std::min(credit_ + slices * steps, slices * fold_steps_);
-  }
-  last_settled_ = settled;
-
-  std::multimap<int64_t, SliceInfo, std::greater<>> by_depth;
+  std::vector<SliceInfo> overdue;
   for (const auto& [slice, entry] : held->second) {
-    if (!entry.base) by_depth.emplace(catalog.depth(entry), entry.info);
+    if (!entry.base && catalog.depth(entry) >= fold_steps_ * 3 / 2) overdue.push_back(entry.info);
   }
-  // Credit does not survive a restart, so a chain may also become too long without it.
-  if (by_depth.empty() || (credit_ < fold_steps_ && by_depth.begin()->first < fold_steps_ * 3 / 2)) return {};
-  std::vector<SliceInfo> longest_first;
-  for (const auto& [depth, info] : by_depth) longest_first.push_back(info);
-  std::vector<SliceInfo> due = one_file_of(std::move(longest_first));
-  credit_ = std::max(credit_, fold_steps_) - fold_steps_ * static_cast<int64_t>(due.size());
-  return due;
+  return one_file_of(std::move(overdue));
 }
 
 // A kept step needs a base of its own only once the floor has passed it, when it alone holds on to a log. Most pins

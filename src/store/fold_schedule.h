@@ -1,5 +1,5 @@
-// Chooses which slices get a new base next. Folds are paced by the run's steps, so that every step pays for the same
-// few, and no step for all.
+// Chooses which slices a holder must rebuild from its own log, to give them a new base. Owners send new bases in good
+// time, so this is left with the kept steps, and with slices that missed their turn by changing hands.
 #pragma once
 
 #include <vector>
@@ -20,11 +20,9 @@ class FoldSchedule {
 
  private:
   std::vector<SliceInfo> next_kept(const Catalog& catalog, const Retention& retention);
-  std::vector<SliceInfo> next_settled(const Catalog& catalog, const Version& settled);
+  std::vector<SliceInfo> next_settled(const Catalog& catalog, const Version& settled) const;
 
-  int64_t fold_steps_;
-  Version last_settled_;
-  int64_t credit_ = 0;   // Each settled step earns one for each slice, and a fold costs `fold_steps_`.
+  uint64_t fold_steps_;
   Step last_kept_fold_;  // The settled step at that time.
 };
 

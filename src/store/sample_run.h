@@ -56,7 +56,7 @@ class SampleRun {
     }
     std::vector<SliceRecord> records;
     for (SliceId slice = 0; slice < slices_.size(); ++slice) {
-      Bytes change = steppers[slice].finish(forces(steppers[slice].particles().size())).change;
+      Bytes change = *steppers[slice].finish(forces(steppers[slice].particles().size())).change;
       slices_[slice] = steppers[slice].particles();
       infos_[slice] = info(slice);
       records.push_back({infos_[slice], parent, share(std::move(change))});

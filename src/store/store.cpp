@@ -312,6 +312,8 @@ uint64_t Store::losses() const {
   return impl_->losses;
 }
 
+const Store::Options& Store::options() const { return impl_->options; }
+
 uint64_t Store::bytes_stored() const {
   const std::lock_guard lock(impl_->mutex);
   uint64_t total = 0;

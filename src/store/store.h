@@ -51,7 +51,7 @@ struct SliceState {
 
 // What must stay loadable. The rest may go, and so may all of any other run but step 0 of `incoming_run`.
 struct Retention {
-  Version settled;      // The newest version that is safe on all of its holders. It is folded now and then.
+  Version settled;      // The newest version that is safe on all of its holders. Its overlong logs are folded.
   Step floor;           // Every version of this and later steps. Never above `settled`.
   std::set<Step> kept;  // Every version of these steps. They are folded once they are below the floor.
   RunId incoming_run = 0;
@@ -61,7 +61,7 @@ class Store {
  public:
   struct Options {
     bool read_only = false;
-    uint32_t fold_steps = 48;       // A new base after about this many changes.
+    uint32_t fold_steps = 48;       // Owners send a new base this often. A log half as long again is folded.
     uint64_t log_bytes = 64 << 20;  // A new log file after this many. Old ones go whole, so this much may be wasted.
   };
 
@@ -93,6 +93,7 @@ class Store {
   uint64_t losses() const;
 
   uint64_t bytes_stored() const;
+  const Options& options() const;
 
  private:
   struct Impl;

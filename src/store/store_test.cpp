@@ -177,20 +177,18 @@ TEST_F(StoreTest, ADeleteDuringALoadIsNoLoss) {
   EXPECT_EQ(store.losses(), 0);
 }
 
-TEST(Store, SpreadsLargeFoldsOverTheSteps) {
+TEST(Store, FoldsOnlyTheLogsThatGetNoNewBaseInTime) {
   SampleRun run(4, 120'000, 2);
   MemoryDisk disk;
   Store store(disk, {.fold_steps = 8});
   store.write(run.bases());
-  size_t folds = 0;
-  for (int step = 0; step < 25; ++step) {
-    store.write(run.step());
+  for (int step = 1; step <= 40; ++step) {
+    const auto changes = run.step();
+    store.write(step == 8 || step == 16 ? run.bases() : changes);
     const size_t files = disk.list().size();
     tidy_all(store, run, 100);
-    EXPECT_LE(disk.list().size() - files, 1);
-    folds += disk.list().size() - files;
+    EXPECT_EQ(disk.list().size() - files, step == 28 || step == 40 ? 4 : 0) << "at step " << step;
   }
-  EXPECT_EQ(folds, 4 * 24 / 8);
 }
 
 TEST(Store, APowerCutAtAnyOperationLosesNothingRetained) {
