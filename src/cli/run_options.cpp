@@ -4,7 +4,6 @@
 
 #include "balance/balancer.h"
 #include "cli/physics_options.h"
-#include "cluster/workshop.h"
 #include "query/answers/snapshots.h"
 
 namespace driftwell {
@@ -45,7 +44,6 @@ void RunOptions::add_to(CLI::App& command) {
       ->check(CLI::IsMember(kBalanceModes));
   command.add_option("--dear-region", dear_region,
                      "A test aid: force work costs this many times more in a moving region");
-  command.add_flag("--whole-slices", whole_slices, "Store whole slices at every step, and no changes")->group("");
 }
 
 void RunOptions::apply(pb::Run& run) const {
@@ -56,7 +54,6 @@ void RunOptions::apply(pb::Run& run) const {
   if (keep_every) run.set_keep_every(*keep_every);
   if (keep_bytes) run.set_keep_bytes(*keep_bytes);
   if (snapshot_every) (*run.mutable_labels())[kSnapshotEveryLabel] = std::to_string(*snapshot_every);
-  if (whole_slices) (*run.mutable_labels())[kWholeSlicesLabel] = "1";
   if (audit_share) run.set_audit_share(within(*audit_share, 0, 1, "--audit-share"));
   if (balance) run.set_balance_mode(static_cast<uint32_t>(kBalanceModes.at(*balance)));
   if (dear_region) run.set_dear_region(within(*dear_region, 1, kDearestRegion, "--dear-region"));

@@ -19,7 +19,6 @@ struct RunOptions {
   std::optional<double> audit_share;
   std::optional<std::string> balance;
   std::optional<double> dear_region;
-  bool whole_slices = false;
 
   // This object must stay where it is until the command line has been parsed.
   void add_to(CLI::App& command);

@@ -260,7 +260,6 @@ void Workshop::deliver(const Assignment& assignment, size_t owned, SharedBytes c
   const SlicePlan& plan = assignment.layout->plan->slices[assignment.layout->owned[owned]];
   const Slice& slice = slices_.at(plan.id);
   const SlicePlan* before = assignment.previous_layout ? assignment.previous_layout->find(plan.id) : nullptr;
-  if (run_.labels().contains(kWholeSlicesLabel)) before = nullptr;
   const bool base_is_due = (assignment.version.step.value + owned) % store_.options().fold_steps == 0;
   Delivery changed{{slice.finished.back(), assignment.previous_version, std::move(change)}};
   Delivery whole{.record = {slice.finished.back()}, .fills = !base_is_due};

@@ -14,9 +14,6 @@
 
 namespace driftwell {
 
-// A run with this label stores every slice whole at every step, for comparison with the log of changes.
-constexpr const char* kWholeSlicesLabel = "whole_slices";
-
 // One step as this server is to compute it.
 struct Assignment {
   Version version;
