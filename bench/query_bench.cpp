@@ -77,7 +77,7 @@ void bin(benchmark::State& state, pb::Binning binning, const std::array<double, 
     for (const CachedSlice& slice : slices) {
       selector.scan(slice, [&](IndexSpan block) { binner.add(slice.particles(), block); });
     }
-    benchmark::DoNotOptimize(binner.sums().encode());
+    state.counters["bytes"] = static_cast<double>(binner.sums().encode().size());
   }
 }
 

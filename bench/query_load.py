@@ -200,6 +200,17 @@ def timed_steps(client, activity):
     return result, [commit["interval_s"] for commit in client.json("history", **{"from": first + 2})["commits"]]
 
 
+def query_cpu(options):
+    """The CPU seconds that each server says that queries have cost it."""
+
+    def ask(number):
+        status, _, body = Client(options, number).ask("status")
+        return status == 200 and json.loads(body)
+
+    with ThreadPoolExecutor(32) as threads:
+        return {status["server"]: status["query_cpu_s"] for status in threads.map(ask, range(len(options.urls))) if status}
+
+
 def summarise(queries):
     times = sorted(1000 * query.latency for query in queries if query.status == 200)
     shares = dict(p50_ms=0.5, p90_ms=0.9, p99_ms=0.99, max_ms=1) if times else {}
@@ -234,7 +245,9 @@ def main():
         options.urls = [server["url"] for server in client.json("status")["servers"]]
     _, quiet = timed_steps(client, lambda: time.sleep(options.quiet))
     workload = Workload(client, options.seed)
+    before = query_cpu(options)
     queries, loaded = timed_steps(client, lambda: run_load(options, workload))
+    shares = sorted(100 * (spent - before[name]) / options.seconds for name, spent in query_cpu(options).items() if name in before)
     quiet += timed_steps(client, lambda: time.sleep(options.quiet))[1]
 
     report = dict(seed=options.seed, rate=options.rate, seconds=options.seconds)
@@ -245,6 +258,7 @@ def main():
         report[f"{name}_steps_per_hour"] = round(3600 * len(intervals) / sum(intervals)) if intervals else None
     if quiet and loaded:
         report["steps_lost_percent"] = round(100 - 100 * report["loaded_steps_per_hour"] / report["quiet_steps_per_hour"], 1)
+    report["metered_cpu_percent"] = dict(median=round(shares[len(shares) // 2], 1), most=[round(x, 1) for x in shares[-5:]])
     if options.log:
         with open(options.log, "w") as log:
             for query in queries:

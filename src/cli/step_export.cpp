@@ -56,9 +56,8 @@ class Export {
 
  private:
   static SnapshotOptions describe(const ExportOptions& options, const pb::Run& run, Step step) {
-    const auto units = run.labels().find(Units::kLabel);
     return {.physics = from_wire(run.physics()),
-            .units = Units::decode(units == run.labels().end() ? "" : units->second),
+            .units = StepReader::units_of(run),
             .step = step,
             .time = StepReader::time_of(run, step),
             .fields = {.acceleration = options.forces, .potential = options.forces},

@@ -17,10 +17,13 @@ using namespace std::chrono_literals;
 constexpr double kBurstSeconds = 1.5;  // For each thread. Enough to rebuild all of a server's slices from their bases.
 constexpr double kReserve = 0.2;       // The part of the bucket that only small queries may use.
 constexpr double kDeepestDebt = 0.1;   // Of the bucket, so that one dear query does not shut everyone out for long.
+constexpr double kSmallRunFactor = 4;  // A small run leaves the CPU idle for much of each step.
 constexpr double kUsageFadesSeconds = 10;
-constexpr double kSecondsPerByte = 3.5e-9;  // A one-core machine spends 0.45 s to send 64 MB and receive as much.
-constexpr size_t kMostWaitingPerUser = 12;
-constexpr size_t kMostWaiting = 64;
+// For each end. gRPC, TLS and the kernel were seen to take about 0.3 ms a packet and 10 ms a MB on one-core machines.
+constexpr uint64_t kPacketNs = 200'000, kByteNs = 7;
+// When the bucket is low. A longer queue would only add to the wait, and to the probes of those who wait.
+constexpr size_t kMostWaitingPerUser = 3;
+constexpr size_t kMostWaiting = 16;
 constexpr auto kSmallAfter = 2s;  // A large query that has waited this long goes with the small ones.
 constexpr auto kRecheckEvery = 20ms;
 
@@ -49,8 +52,8 @@ void Budget::take_turn(const std::string& user, Urgency urgency, Instant deadlin
     cpu_seconds_since_last_call();
     return;
   }
-  const bool small = urgency == pb::QueryTask::SMALL;
-  begin_turn({user, small, watch_.now()}, urgency, deadline);
+  const bool small = urgency == pb::QueryTask::SMALL || urgency == pb::QueryTask::ADMITTED;
+  begin_turn({user, urgency, small, watch_.now()}, deadline);
   try {
     work();
   } catch (...) {
@@ -60,13 +63,14 @@ void Budget::take_turn(const std::string& user, Urgency urgency, Instant deadlin
   end_turn(user, small);
 }
 
-void Budget::begin_turn(const Waiter& waiter, Urgency urgency, Instant deadline) {
+void Budget::begin_turn(const Waiter& waiter, Instant deadline) {
   std::unique_lock lock(mutex_);
   refill();
   const auto of_this_user = [&](const Waiter& other) { return other.user == waiter.user; };
   const auto own = static_cast<size_t>(std::count_if(waiters_.begin(), waiters_.end(), of_this_user));
   const bool crowded = own >= kMostWaitingPerUser || (own > 0 && waiters_.size() >= kMostWaiting);
-  if (crowded && urgency != pb::QueryTask::BULK && balance_ < kReserve * capacity_) throw overloaded();
+  const bool refusable = waiter.urgency == pb::QueryTask::SMALL || waiter.urgency == pb::QueryTask::LARGE;
+  if (crowded && refusable && balance_ < kReserve * capacity_) throw overloaded();
 
   const auto place = waiters_.insert(waiters_.end(), waiter);
   bool started = false;
@@ -87,18 +91,34 @@ void Budget::end_turn(const std::string& user, bool small) {
   changed_.notify_all();
 }
 
-void Budget::charge(const std::string& user, size_t bytes) {
-  const double cost = cpu_seconds_since_last_call() + static_cast<double>(bytes) * kSecondsPerByte;
+void Budget::charge(const std::string& user) {
+  const double cost = cpu_seconds_since_last_call();
   const std::lock_guard lock(mutex_);
   refill();
-  balance_ = std::max(balance_ - cost, -kDeepestDebt * capacity_);
+  spend(cost);
   usage_[user] += cost;
+}
+
+void Budget::charge_packet(size_t bytes) { packets_ns_ += kPacketNs + kByteNs * bytes; }
+
+double Budget::spent() {
+  const std::lock_guard lock(mutex_);
+  refill();
+  return spent_;
+}
+
+void Budget::spend(double cost) {
+  balance_ = std::max(balance_ - cost, -kDeepestDebt * capacity_);
+  spent_ += cost;
 }
 
 void Budget::refill() {
   const double elapsed = seconds(watch_.now() - refilled_);
   refilled_ = watch_.now();
-  balance_ = is_at_rest(*watch_.view()) ? capacity_ : std::min(capacity_, balance_ + elapsed * rate_);
+  spend(static_cast<double>(packets_ns_.exchange(0)) * 1e-9);
+  const ViewPtr view = watch_.view();
+  const double rate = is_small(*view) ? kSmallRunFactor * rate_ : rate_;
+  balance_ = is_at_rest(*view) ? capacity_ : std::min(capacity_, balance_ + elapsed * rate);
   const double fading = std::exp(-elapsed / kUsageFadesSeconds);
   for (auto& [user, used] : usage_) used *= fading;
   std::erase_if(usage_, [](const auto& entry) { return entry.second < 1e-6; });
@@ -115,9 +135,13 @@ bool Budget::may_start(const Waiter& waiter) const {
   // One more than the threads, since a turn may be waiting for the disk.
   const auto has_room = [&](const Waiter& one) { return (one.small ? running_small_ : running_large_) <= threads_; };
   const auto rank = [&](const Waiter& one) { return std::tuple(!is_urgent(one), usage_of(one.user), one.since); };
-  if (!has_room(waiter) || balance_ <= (is_urgent(waiter) ? 0 : kReserve * capacity_)) return false;
-  return std::none_of(waiters_.begin(), waiters_.end(),
-                      [&](const Waiter& other) { return has_room(other) && rank(other) < rank(waiter); });
+  const auto is_able = [&](const Waiter& one) {
+    return has_room(one) &&
+           (one.urgency == pb::QueryTask::ADMITTED || balance_ > (is_urgent(one) ? 0 : kReserve * capacity_));
+  };
+  return is_able(waiter) && std::none_of(waiters_.begin(), waiters_.end(), [&](const Waiter& other) {
+           return is_able(other) && rank(other) < rank(waiter);
+         });
 }
 
 void run_serially(const std::function<void()>& work) { tbb::task_arena(1).execute(work); }

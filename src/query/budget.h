@@ -2,6 +2,7 @@
 // one busy core, and are held to their share by a bucket of CPU seconds that refills at a fixed rate.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <list>
@@ -25,19 +26,25 @@ class Budget {
   // least of late. Throws a 429 if the queue is too long or the deadline passes.
   void take_turn(const std::string& user, Urgency urgency, Instant deadline, const std::function<void()>& work);
 
-  // Charges the CPU time that this thread has used since it was last charged, and that of sending or receiving `bytes`.
-  void charge(const std::string& user, size_t bytes = 0);
+  // Charges the CPU time that this thread has used since it was last charged.
+  void charge(const std::string& user);
+  // Charges for a packet sent or received, whose cost falls on other threads. Never waits.
+  void charge_packet(size_t bytes);
+  // All that has been charged, in CPU seconds.
+  double spent();
 
  private:
   struct Waiter {
     const std::string& user;
+    Urgency urgency;
     bool small;
     Instant since;
   };
 
-  void begin_turn(const Waiter& waiter, Urgency urgency, Instant deadline);
+  void begin_turn(const Waiter& waiter, Instant deadline);
   void end_turn(const std::string& user, bool small);
   void refill();
+  void spend(double cost);
   bool may_start(const Waiter& waiter) const;
   double usage_of(const std::string& user) const;
 
@@ -46,9 +53,11 @@ class Budget {
   const double rate_;      // CPU seconds a second.
   const double capacity_;  // CPU seconds.
 
+  std::atomic<uint64_t> packets_ns_ = 0;  // Not yet taken from the balance.
   std::mutex mutex_;
   std::condition_variable changed_;
   double balance_;
+  double spent_ = 0;
   Instant refilled_{};
   std::map<std::string, double> usage_;  // CPU seconds, fading.
   std::list<Waiter> waiters_;

@@ -49,9 +49,10 @@ class BudgetTest : public testing::Test {
 
 TEST_F(BudgetTest, RefillsForSmallQueriesBeforeLargeOnes) {
   EXPECT_TRUE(admits(pb::QueryTask::LARGE));
-  budget_.charge("vera", kDearBytes);
+  budget_.charge_packet(kDearBytes);
   EXPECT_FALSE(admits(pb::QueryTask::SMALL));
   EXPECT_TRUE(admits(pb::QueryTask::UNMETERED));
+  EXPECT_TRUE(admits(pb::QueryTask::ADMITTED));
   clock_.time = clock_.now() + 3s;
   EXPECT_TRUE(admits(pb::QueryTask::SMALL));
   EXPECT_FALSE(admits(pb::QueryTask::LARGE));
@@ -60,7 +61,7 @@ TEST_F(BudgetTest, RefillsForSmallQueriesBeforeLargeOnes) {
 }
 
 TEST_F(BudgetTest, HoldsNothingBackFromARunThatIsPaused) {
-  budget_.charge("vera", kDearBytes);
+  budget_.charge_packet(kDearBytes);
   set_state(pb::Run::PAUSED);
   EXPECT_TRUE(admits(pb::QueryTask::LARGE));
 }

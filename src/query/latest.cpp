@@ -5,7 +5,6 @@
 namespace driftwell {
 namespace {
 
-constexpr double kSmallShare = 1e5;               // Particles a server. Up to this, following every step costs little.
 constexpr double kHoldSecondsPerParticle = 3e-6;  // About a hundred times the cost of bringing one up to date.
 constexpr double kLongestHoldSeconds = 6;         // With the lookahead on top, well within the promised 10 s.
 constexpr double kHoldAtRestSeconds = 0.25;
@@ -24,9 +23,8 @@ double seconds_to_last_step(const PoolView& view) {
 }  // namespace
 
 Duration hold_for(const PoolView& view) {
-  const double share = static_cast<double>(view.history.newest().tally().count()) /
-                       static_cast<double>(std::max<size_t>(view.plan->parents.size(), 1));
-  double hold = share <= kSmallShare ? 0 : std::min(share * kHoldSecondsPerParticle, kLongestHoldSeconds);
+  double hold =
+      is_small(view) ? 0 : std::min(particles_per_server(view) * kHoldSecondsPerParticle, kLongestHoldSeconds);
   if (is_at_rest(view)) {
     hold = std::max(hold, kHoldAtRestSeconds);
   } else if (view.charter->run().has_last_step()) {

@@ -54,8 +54,8 @@ struct QueryService::Parts {
   Parts(Clock& clock, Network& network, Store& store, CommandSender send_command, const QueryConfig& config)
       : clock(clock),
         watch(clock),
-        peers(network, watch, [this](ByteView request) { return serve_peer(request); }),
         budget(watch, config.threads, config.cpu_share),
+        peers(network, watch, budget, [this](ByteView request) { return serve_peer(request); }),
         holder(watch, store, budget, config.memory_bytes - config.memory_bytes / kAnswersShare),
         gatherer(watch, peers, budget, [this](const auto&... arguments) { return work(arguments...); }),
         locator(watch, peers, gatherer, [this](Instant until) { lookahead.notice(until); }),
@@ -87,7 +87,12 @@ struct QueryService::Parts {
       budget.take_turn(user, pb::QueryTask::SMALL, watch.now() + kAdmissionTime, [] {});
       return answerer(reader, room);
     }));
-    budget.charge(user);
+    response.stream = [this, user, stream = std::move(response.stream)](const BodySink& sink) {
+      stream([&](ByteView bytes) {
+        sink(bytes);
+        budget.charge(user);
+      });
+    };
     commands.keep_askable(reader.step());
     response.headers[kStepHeader] = std::to_string(reader.step().value);
     return response;
@@ -129,8 +134,8 @@ struct QueryService::Parts {
 
   Clock& clock;
   ViewWatch watch;
-  Peers peers;
   Budget budget;
+  Peers peers;
   Holder holder;
   Gatherer gatherer;
   Locator locator;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kSightingEvery(250);
 constexpr size_t kMostSightings = 240;
+constexpr double kSmallShare = 1e5;
 
 HttpError stopping() { return {503, "this server is stopping; ask another"}; }
 
@@ -80,6 +81,14 @@ bool ViewWatch::stopped() const {
 bool is_stored(const PoolView& view, Step step) {
   return step >= view.floor || kept_steps(*view.charter).contains(step);
 }
+
+double particles_per_server(const PoolView& view) {
+  if (view.history.empty()) return 0;
+  return static_cast<double>(view.history.newest().tally().count()) /
+         static_cast<double>(std::max<size_t>(view.plan->parents.size(), 1));
+}
+
+bool is_small(const PoolView& view) { return !view.history.empty() && particles_per_server(view) <= kSmallShare; }
 
 bool is_at_rest(const PoolView& view) {
   const pb::Run& run = view.charter->run();

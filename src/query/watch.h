@@ -51,6 +51,10 @@ class ViewWatch {
 
 bool is_stored(const PoolView& view, Step step);
 
+double particles_per_server(const PoolView& view);
+// Whether the run's steps are so short that they wait for messages and disks more than for the CPU.
+bool is_small(const PoolView& view);
+
 // Whether the run will commit no more steps unless someone tells it to.
 bool is_at_rest(const PoolView& view);
 

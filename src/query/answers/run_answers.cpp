@@ -160,6 +160,7 @@ HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
   if (!view->history.empty()) json.update(describe(charter.run(), view->history.newest()));
   json.update({{"leader", name_of(*view, view->leader)},
                {"server", name_of(*view, view->self)},
+               {"query_cpu_s", pool.budget.spent()},
                {"run", describe(charter.run())},
                {"steps_per_hour", steps_per_hour(view->history)},
                {"waiting", view->waiting},

@@ -14,6 +14,7 @@ constexpr std::chrono::seconds kReductionsLast(10);
 std::string key_of(pb::QueryTask task, const pb::Share& share) {
   task.clear_user();
   task.clear_lasting();
+  task.clear_urgency();
   return task.SerializeAsString() + share.SerializeAsString();
 }
 

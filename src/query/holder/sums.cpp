@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace driftwell {
 namespace {
@@ -9,42 +10,100 @@ namespace {
 constexpr uint64_t kMostWords = 1 << 23;
 constexpr uint64_t kMostMoments = 1 << 16;
 
-// Each word that is not zero is stored as a tag and its low bytes. The tag holds how many those are, under the number
-// of zeros skipped before it. A longer run of zeros than the tag can hold follows it in four bytes.
-constexpr unsigned kLengthBits = 3;
-constexpr uint32_t kLongGap = 0xff >> kLengthBits;
-constexpr size_t kMostEntryBytes = 1 + sizeof(uint32_t) + sizeof(uint64_t);
+// Most pixels of a picture hold a few particles of one mass, so most words are small multiples of one unit. Each word
+// that is not zero gets a tag: the number of zeros before it, over a code. A longer run of zeros than the tag can hold
+// follows it in four bytes.
+constexpr unsigned kCodeBits = 4;
+constexpr uint32_t kLongGap = 0xff >> kCodeBits;
+constexpr unsigned kLeastRawBytes = 2;                 // Codes 0 to 6: the word follows, in 2 to 8 bytes.
+constexpr unsigned kNewUnit = 7;                       // A unit follows, and no word.
+constexpr unsigned kMostInTag = 6;                     // Codes 8 to 13: that many units, from 1 to 6.
+constexpr unsigned kInOneByte = 14, kInTwoBytes = 15;  // The number of units follows.
+constexpr uint64_t kMostUnits = 0xffff;
+constexpr unsigned kMissesPerSearch = 8;  // Looking for a unit is dear, and in vain where several masses mix.
+constexpr size_t kMostEntryBytes = 2 * (1 + sizeof(uint64_t)) + sizeof(uint32_t);
+
+class WordEncoder {
+ public:
+  explicit WordEncoder(char* out) : out_(out) {}
+  char* end() const { return out_; }
+
+  void put(uint32_t gap, uint64_t word) {
+    uint64_t units = units_in(word);
+    if (units == 0 && ++misses_ % kMissesPerSearch == 0) units = try_new_unit(word);
+    previous_ = word;
+    if (units == 0) {
+      const unsigned bytes = std::max<unsigned>((std::bit_width(word) + 7) / 8, kLeastRawBytes);
+      return put_entry(gap, bytes - kLeastRawBytes, word, bytes);
+    }
+    const unsigned bytes = (units > kMostInTag ? 1 : 0) + (units > 0xff ? 1 : 0);
+    put_entry(gap, kNewUnit + std::min<uint64_t>(units, kMostInTag) + bytes, units, bytes);
+  }
+
+ private:
+  // 0 unless it is a small multiple.
+  uint64_t units_in(uint64_t word) const {
+    const auto units = static_cast<uint64_t>(std::min(static_cast<double>(word) * per_unit_ + 0.5, double{kMostUnits}));
+    return units * unit_ == word ? units : 0;
+  }
+
+  uint64_t try_new_unit(uint64_t word) {
+    const uint64_t common = std::gcd(word, previous_);
+    if (word / common > kMostUnits) return 0;
+    unit_ = common;
+    per_unit_ = 1 / static_cast<double>(common);
+    put_entry(0, kNewUnit, common, sizeof common);
+    return word / common;
+  }
+
+  void put_entry(uint32_t gap, unsigned code, uint64_t value, unsigned bytes) {
+    *out_++ = static_cast<char>(std::min(gap, kLongGap) << kCodeBits | code);
+    std::memcpy(out_, &gap, sizeof gap);
+    out_ += gap >= kLongGap ? sizeof gap : 0;
+    std::memcpy(out_, &value, sizeof value);
+    out_ += bytes;
+  }
+
+  char* out_;
+  uint64_t unit_ = 1;
+  double per_unit_ = 1;
+  uint64_t previous_ = 0;
+  unsigned misses_ = 0;
+};
 
 Bytes encode_words(const std::vector<uint64_t>& words) {
   const auto zeros = static_cast<size_t>(std::count(words.begin(), words.end(), 0));
-  Bytes bytes((words.size() - zeros) * kMostEntryBytes, '\0');
-  char* out = bytes.data();
-  uint32_t gap = 0;
-  for (const uint64_t word : words) {
-    if (word == 0) {
-      ++gap;
-      continue;
-    }
-    const unsigned length = (std::bit_width(word) + 7) / 8;
-    *out++ = static_cast<char>(std::min(gap, kLongGap) << kLengthBits | (length - 1));
-    if (gap >= kLongGap) out = static_cast<char*>(std::memcpy(out, &gap, sizeof gap)) + sizeof gap;
-    out = static_cast<char*>(std::memcpy(out, &word, sizeof word)) + length;
-    gap = 0;
+  const auto space = std::make_unique_for_overwrite<char[]>((words.size() - zeros) * kMostEntryBytes);
+  WordEncoder encoder(space.get());
+  for (size_t index = 0, after_last = 0; index < words.size(); ++index) {
+    if (words[index] == 0) continue;
+    encoder.put(static_cast<uint32_t>(index - std::exchange(after_last, index + 1)), words[index]);
   }
-  bytes.resize(out - bytes.data());
-  return bytes;
+  return {space.get(), encoder.end()};
+}
+
+uint64_t take_value(ByteReader& in, unsigned bytes) {
+  const ByteView low = in.take(bytes);
+  uint64_t value = 0;
+  for (size_t i = 0; i < low.size(); ++i) value |= uint64_t{static_cast<uint8_t>(low[i])} << 8 * i;
+  return value;
 }
 
 void add_words(ByteView bytes, std::vector<uint64_t>& words) {
   ByteReader in(bytes);
-  for (size_t index = 0; !in.done(); ++index) {
+  uint64_t unit = 1;
+  for (size_t index = 0; !in.done();) {
     const auto tag = in.get<uint8_t>();
-    index += tag >> kLengthBits == kLongGap ? in.get<uint32_t>() : tag >> kLengthBits;
+    const unsigned code = tag & ((1 << kCodeBits) - 1);
+    index += tag >> kCodeBits == kLongGap ? in.get<uint32_t>() : tag >> kCodeBits;
     if (index >= words.size()) throw DataError("a sum lies outside its array");
-    const ByteView low = in.take((tag & ((1 << kLengthBits) - 1)) + 1);
-    uint64_t word = 0;
-    for (size_t i = 0; i < low.size(); ++i) word |= uint64_t{static_cast<uint8_t>(low[i])} << 8 * i;
-    words[index] += word;
+    if (code == kNewUnit) {
+      unit = in.get<uint64_t>();
+    } else if (code < kNewUnit) {
+      words[index++] += take_value(in, code + kLeastRawBytes);
+    } else {
+      words[index++] += unit * (code < kInOneByte ? code - kNewUnit : take_value(in, code == kInTwoBytes ? 2 : 1));
+    }
   }
 }
 

@@ -58,20 +58,17 @@ class Gatherer::Round {
   Round(Gatherer& owner, const pb::Errand& errand)
       : owner_(owner),
         errand_(errand),
+        task_(errand.task()),
         view_(owner.watch_.view()),
         deadline_(owner.watch_.now() + Duration(std::min<uint64_t>(errand.timeout_us(), kLongestErrand.count()))),
         calls_(owner.peers_, errand.patience(), deadline_) {}
 
   pb::Findings run() {
-    Shares own, others;
-    for (const pb::Share& share : errand_.shares()) (share.server() == view_->self ? own : others).push_back(share);
-    send_on(std::move(others));
-    for (const pb::Share& share : own) work_on(share);
+    dispatch({errand_.shares().begin(), errand_.shares().end()});
     while (const auto outcome = calls_.next()) settle(*outcome);
 
-    const bool is_relay = errand_.hops() > 0;
-    if (is_relay) fold_sums(findings_);
-    owner_.budget_.charge(errand_.task().user(), received_bytes_ + (is_relay ? findings_.ByteSizeLong() : 0));
+    if (errand_.hops() > 0) fold_sums(findings_);
+    owner_.budget_.charge(task_.user());
     return std::move(findings_);
   }
 
@@ -81,22 +78,48 @@ class Gatherer::Round {
     Shares shares;
   };
 
-  ServerId next_hop(ServerId target) const {
-    for (const ServerId hop : path_between(*view_->plan, view_->self, target)) {
-      if (!avoided_.contains(hop) && !owner_.peers_.is_suspect(hop)) return hop;
-    }
-    return target;
+  // The first of `path` that is not known to be silent, or else `otherwise`.
+  ServerId first_alive(const std::vector<ServerId>& path, ServerId otherwise) const {
+    const auto alive = [&](ServerId hop) { return !avoided_.contains(hop) && !owner_.peers_.is_suspect(hop); };
+    const auto found = std::find_if(path.begin(), path.end(), alive);
+    return found == path.end() ? otherwise : *found;
   }
 
-  void send_on(Shares shares) {
+  // A wide query costs every server, so it first climbs to the top of the tree, which lets it in or refuses it for all.
+  void dispatch(Shares shares) {
+    const bool refusable = task_.urgency() == pb::QueryTask::SMALL || task_.urgency() == pb::QueryTask::LARGE;
     const bool direct = shares.size() <= kMostAskedDirectly || errand_.hops() >= kMostHops;
+    if (!direct && refusable && (task_.has_pick() || task_.has_binning())) {
+      if (const ServerId above = first_alive(ancestors(*view_->plan, view_->self), 0); above != 0) {
+        return send({{above, std::move(shares)}});
+      }
+      if (!admit(shares)) return;
+    }
     std::map<ServerId, Shares> legs;
-    for (pb::Share& share : shares)
-      legs[direct ? share.server() : next_hop(share.server())].push_back(std::move(share));
+    for (pb::Share& share : shares) {
+      const ServerId to = share.server();
+      legs[direct ? to : first_alive(path_between(*view_->plan, view_->self, to), to)].push_back(std::move(share));
+    }
+    const auto own = legs.extract(view_->self);
+    send(std::move(legs));
+    if (own) std::for_each(own.mapped().begin(), own.mapped().end(), [&](const pb::Share& share) { work_on(share); });
+  }
 
+  bool admit(const Shares& shares) {
+    try {
+      owner_.budget_.take_turn(task_.user(), task_.urgency(), deadline_, [] {});
+      task_.set_urgency(pb::QueryTask::ADMITTED);
+      return true;
+    } catch (const HttpError&) {
+      for (const pb::Share& share : shares) fail(share, Failure::BUSY);
+      return false;
+    }
+  }
+
+  void send(std::map<ServerId, Shares> legs) {
     pb::PeerRequest request;
     pb::Errand& errand = *request.mutable_errand();
-    *errand.mutable_task() = errand_.task();
+    *errand.mutable_task() = task_;
     errand.set_patience(errand_.patience());
     errand.set_hops(errand_.hops() + 1);
     errand.set_timeout_us(std::max(Duration(0), deadline_ - owner_.watch_.now() - kTimeToReturn).count());
@@ -108,11 +131,11 @@ class Gatherer::Round {
 
   void work_on(const pb::Share& share) {
     try {
-      absorb(findings_, owner_.worker_(errand_.task(), share, deadline_));
+      absorb(findings_, owner_.worker_(task_, share, deadline_));
     } catch (const HttpError& error) {
       fail(share, error.status == 429 ? Failure::BUSY : Failure::UNABLE);
     } catch (const std::exception& error) {
-      spdlog::info("cannot serve a query of step {}: {}", errand_.task().version().step(), error.what());
+      spdlog::info("cannot serve a query of step {}: {}", task_.version().step(), error.what());
       fail(share, Failure::UNABLE);
     }
   }
@@ -120,7 +143,6 @@ class Gatherer::Round {
   void settle(const Peers::Calls::Outcome& outcome) {
     Leg leg = std::move(legs_.extract(outcome.id).mapped());
     if (outcome.reply) {
-      received_bytes_ += outcome.reply->size();
       return absorb(findings_, parse<pb::Findings>(*outcome.reply));
     }
     avoided_.insert(leg.via);
@@ -132,7 +154,7 @@ class Gatherer::Round {
         fail(share, outcome.silent ? Failure::SILENT : Failure::BUSY);
       }
     }
-    send_on(std::move(stranded));
+    dispatch(std::move(stranded));
   }
 
   void fail(const pb::Share& share, Failure::Cause cause) {
@@ -143,13 +165,13 @@ class Gatherer::Round {
 
   Gatherer& owner_;
   const pb::Errand& errand_;
+  pb::QueryTask task_;
   const ViewPtr view_;
   const Instant deadline_;
   Peers::Calls calls_;
   std::map<uint64_t, Leg> legs_;
   std::set<ServerId> avoided_;
   pb::Findings findings_;
-  size_t received_bytes_ = 0;
 };
 
 Gatherer::Gatherer(const ViewWatch& watch, Peers& peers, Budget& budget, Worker worker)

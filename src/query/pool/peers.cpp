@@ -10,13 +10,16 @@ namespace {
 
 constexpr size_t kMostServed = 256;
 constexpr std::chrono::seconds kSuspicionLasts(10);
+// Probes are dear, so most calls should be over before the first, and a server that has answered one is left in peace.
+constexpr std::chrono::milliseconds kFirstProbe(150), kProbeAgain(100), kProbeAfterAnswer(400);
 constexpr size_t kHeadBytes = 1 + sizeof(uint64_t);
 
 }  // namespace
 
-Peers::Peers(Network& network, const ViewWatch& watch, Handler handler)
+Peers::Peers(Network& network, const ViewWatch& watch, Budget& budget, Handler handler)
     : network_(network),
       watch_(watch),
+      budget_(budget),
       handler_(std::move(handler)),
       next_id_(uint64_t{std::random_device()()} << 32) {  // So that no reply to an earlier process can match.
   network_.on_packet(Lane::query, [this](ServerId from, const Packet& packet) { receive(from, packet); });
@@ -43,6 +46,7 @@ void Peers::send(ServerId to, Kind kind, uint64_t id, SharedBytes body) {
   ByteWriter head;
   head.put(kind);
   head.put(id);
+  budget_.charge_packet(body ? body->size() : 0);
   network_.send(to, Lane::query, {head.take(), std::move(body)});
 }
 
@@ -52,6 +56,7 @@ void Peers::receive(ServerId from, const Packet& packet) {
   const auto kind = head.get<Kind>();
   const auto id = head.get<uint64_t>();
   const SharedBytes body = packet.body ? packet.body : share({});
+  budget_.charge_packet(body->size());
 
   const std::lock_guard lock(mutex_);
   if (kind == Kind::request) return serve(from, id, body);
@@ -66,6 +71,7 @@ void Peers::receive(ServerId from, const Packet& packet) {
   if (found == calls_.end() || found->second.server != from || found->second.over) return;
   Call& call = found->second;
   if (kind == Kind::unknown) send(from, Kind::request, id, call.request);  // The request or the reply was lost.
+  if (kind == Kind::working) call.next_probe = watch_.now() + kProbeAfterAnswer;
   if (kind == Kind::reply) call.reply = body;
   call.over = kind == Kind::reply || kind == Kind::refusal;
   if (call.over) call.wake->notify_one();
@@ -104,8 +110,7 @@ Peers::Calls::~Calls() {
 uint64_t Peers::Calls::start(ServerId server, Bytes request) {
   const std::lock_guard lock(peers_.mutex_);
   const uint64_t id = peers_.next_id_++;
-  const Call& call = peers_.calls_[id] = {server, share(std::move(request)), &wake_};
-  if (ids_.empty()) next_probe_ = peers_.watch_.now() + kProbeEvery;
+  const Call& call = peers_.calls_[id] = {server, share(std::move(request)), &wake_, peers_.watch_.now() + kFirstProbe};
   ids_.insert(id);
   peers_.send(server, Kind::request, id, call.request);
   return id;
@@ -126,22 +131,28 @@ std::optional<Peers::Calls::Outcome> Peers::Calls::take_finished() {
   return std::nullopt;
 }
 
+// Returns when the next is due.
+Instant Peers::Calls::send_probes() {
+  const Instant now = peers_.watch_.now();
+  Instant due = deadline_;
+  for (const uint64_t id : ids_) {
+    Call& call = peers_.calls_.at(id);
+    if (now >= call.next_probe) {
+      call.next_probe = now + kProbeAgain;
+      if (++call.unanswered_probes > patience_) return now;
+      peers_.send(call.server, Kind::probe, id);
+    }
+    due = std::min(due, call.next_probe);
+  }
+  return due;
+}
+
 std::optional<Peers::Calls::Outcome> Peers::Calls::next() {
   std::unique_lock lock(peers_.mutex_);
   while (!ids_.empty()) {
     if (auto outcome = take_finished()) return outcome;
     peers_.watch_.throw_if_stopped();
-    const Instant now = peers_.watch_.now();
-    if (now < next_probe_) {
-      wake_.wait_for(lock, next_probe_ - now);
-      continue;
-    }
-    next_probe_ = now + kProbeEvery;
-    for (const uint64_t id : ids_) {
-      Call& call = peers_.calls_.at(id);
-      ++call.unanswered_probes;
-      peers_.send(call.server, Kind::probe, id);
-    }
+    wake_.wait_for(lock, send_probes() - peers_.watch_.now());
   }
   return std::nullopt;
 }

@@ -10,7 +10,7 @@
 #include <set>
 
 #include "env/network.h"
-#include "query/watch.h"
+#include "query/budget.h"
 
 namespace driftwell {
 
@@ -21,7 +21,7 @@ class Peers {
   using Handler = std::function<Bytes(ByteView request)>;
   class Calls;
 
-  Peers(Network& network, const ViewWatch& watch, Handler handler);
+  Peers(Network& network, const ViewWatch& watch, Budget& budget, Handler handler);
 
   // Whether the server fell silent lately and has not been heard since.
   bool is_suspect(ServerId server) const;
@@ -37,6 +37,7 @@ class Peers {
     ServerId server = 0;
     SharedBytes request;
     std::condition_variable* wake = nullptr;
+    Instant next_probe{};
     unsigned unanswered_probes = 0;
     bool over = false;
     SharedBytes reply;
@@ -48,6 +49,7 @@ class Peers {
 
   Network& network_;
   const ViewWatch& watch_;
+  Budget& budget_;
   const Handler handler_;
 
   mutable std::mutex mutex_;
@@ -62,8 +64,7 @@ class Peers {
 // One thread's calls, which are under way together. Those left at its end are abandoned.
 class Peers::Calls {
  public:
-  static constexpr Duration kProbeEvery = std::chrono::milliseconds(80);
-  static constexpr unsigned kUsualPatience = 5;
+  static constexpr unsigned kUsualPatience = 4;
 
   struct Outcome {
     uint64_t id = 0;
@@ -83,11 +84,11 @@ class Peers::Calls {
 
  private:
   std::optional<Outcome> take_finished();
+  Instant send_probes();
 
   Peers& peers_;
   const unsigned patience_;
   const Instant deadline_;
-  Instant next_probe_{};
   std::set<uint64_t> ids_;
   std::condition_variable wake_;
 };

@@ -128,7 +128,7 @@ pb::Errand StepReader::make_errand(const pb::QueryTask& task, const Slices& slic
   full.set_urgency(urgency_);
   full.set_lasting(by_number_);
   // Probes queue behind large replies.
-  const unsigned slack = urgency_ >= pb::QueryTask::BULK ? 6 : 1;
+  const unsigned slack = urgency_ == pb::QueryTask::BULK || urgency_ == pb::QueryTask::UNMETERED ? 6 : 1;
   errand.set_patience((Peers::Calls::kUsualPatience << round) * slack);
   errand.set_timeout_us(time_allowed(urgency_).count());
 
