@@ -137,7 +137,7 @@ inline bool Forecast::opens(const Target& target, const Cell& cell) const {
         std::max({unit * target.outline.low[axis] - d[axis], d[axis] - unit * target.outline.high[axis], 0.0F});
   }
   // The largest lane inside the target that would rather open this cell than be opened. Only particles open a leaf.
-  const bool is_bucket = target.kind == Target::Kind::bucket;
+  const bool is_bucket = target.kind == Target::Kind::bucket || !cell.is_upper;
   const float lane = cell.is_leaf ? 0
                      : is_bucket  ? std::min(kOpeningRatioForLeaves * cell.radius, kLaneShareOfBucket * target.radius)
                                   : std::min(kOpeningRatio * cell.radius, target.radius);

@@ -23,13 +23,34 @@ void for_opened_tips(const TopTree& top, uint32_t index, Forecast& forecast, For
   for_opened_tips(top, children + 1, forecast, openers, visit);
 }
 
+void attach(const Cell& hollow, const Cell& whole) {
+  if (whole.is_hollow() || whole.is_leaf != hollow.is_leaf || whole.centre != hollow.centre ||
+      whole.radius != hollow.radius) {
+    throw DataError("a reply does not hold the cell that was asked for");
+  }
+  if (!hollow.is_hollow()) return;
+  Cell& cell = const_cast<Cell&>(hollow);  // No walk runs meanwhile.
+  cell.count = whole.count;
+  whole.is_leaf ? void(cell.leaf = whole.leaf) : void(cell.children = whole.children);
+}
+
 }  // namespace
 
 // Writes subtrees, as deep as they are asked for or forecast.
 class RemoteCells::Answer {
  public:
-  Answer(const RemoteCells& remote, Peer& peer, std::span<const Target> targets)
-      : top_(remote.top_), peer_(peer), forecast_(remote.rules_, targets) {}
+  Answer(const RemoteCells& remote, Peer& peer, std::span<const Target> targets, Message kind = Message::reply)
+      : top_(remote.top_), peer_(peer), forecast_(remote.rules_, targets), writer_(start_message(kind)) {}
+
+  bool offer(const Prefix& name) {
+    const Cell& cell = *top_.find(name);
+    if (forecast_.openers(cell, forecast_.everyone()).empty()) return false;
+    writer_.put_flag(true);
+    writer_.put_name(name);
+    add(cell, 1);
+    return true;
+  }
+  void end_offers() { writer_.put_flag(false); }
 
   void add(const Cell& cell, int levels) { add(cell, levels, forecast_.everyone()); }
   Bytes take() { return writer_.take(); }
@@ -52,7 +73,7 @@ class RemoteCells::Answer {
   const TopTree& top_;
   Peer& peer_;
   Forecast forecast_;
-  BitWriter writer_ = start_message(Message::reply);
+  BitWriter writer_;
 };
 
 RemoteCells::RemoteCells(const Rules& rules, const TopTree& top, Workspace& workspace)
@@ -77,6 +98,35 @@ void RemoteCells::foresee(std::span<const uint32_t> own_tips) {
   }
 }
 
+void RemoteCells::push(std::span<const Summary> published, std::vector<Letter>& out) {
+  std::map<ServerId, std::vector<uint32_t>> tips;
+  for (uint32_t tip = 0; tip < top_.node(TopTree::kRoot).end_tip; ++tip) {
+    const ServerId keeper = top_.find(top_.tip(tip).name)->keeper;
+    if (keeper != 0) tips[keeper].push_back(tip);
+  }
+  for (const auto& [server, theirs] : tips) {
+    const std::vector<Target> targets = describe_targets(rules_, top_, theirs, 0);
+    Answer answer(*this, peers_[server], targets, Message::push);
+    bool any = false;
+    for (const Summary& summary : published) any |= answer.offer(summary.name);
+    answer.end_offers();
+    if (any) out.push_back({server, answer.take()});
+  }
+}
+
+void RemoteCells::take_push(ServerId from, Peer& peer, ByteView bytes) {
+  BitReader reader = open_message(bytes, Message::push);
+  SubtreeReader subtrees{reader, workspace_.threads.local().tree, from, peer.next_handle, names_};
+  peer.has_pushed = true;
+  while (reader.get_flag()) {
+    const Cell* hollow = top_.find(reader.get_name());
+    Cell whole;
+    subtrees.get(&whole);
+    if (hollow != nullptr && hollow->keeper == from && hollow->is_hollow()) attach(*hollow, whole);
+  }
+  std::erase_if(peer.next.cells, [](const Cell* cell) { return !cell->is_hollow(); });
+}
+
 void RemoteCells::want(const Cell& cell, int levels) {
   if (!asked_.insert(&cell).second) return;
   Request& request = peers_[cell.keeper].next;
@@ -84,9 +134,9 @@ void RemoteCells::want(const Cell& cell, int levels) {
   request.levels = std::clamp(levels, request.levels, kMostLevels);
 }
 
-void RemoteCells::send_requests(std::vector<Letter>& out) {
+void RemoteCells::send_requests(std::vector<Letter>& out, bool patient) {
   for (auto& [server, peer] : peers_) {
-    if (peer.next.cells.empty() || !peer.awaited.empty()) continue;
+    if (peer.next.cells.empty() || !peer.awaited.empty() || (patient && !peer.has_pushed)) continue;
     out.push_back({server, encode(peer.next)});
     peer.awaited = std::exchange(peer.next, {}).cells;
   }
@@ -135,17 +185,16 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
   for (const Cell* hollow : std::exchange(peer.awaited, {})) {
     Cell whole;
     subtrees.get(&whole);
-    if (whole.is_hollow() || whole.is_leaf != hollow->is_leaf || whole.centre != hollow->centre ||
-        whole.radius != hollow->radius) {
-      throw DataError("a reply does not hold the cell that was asked for");
-    }
-    Cell& cell = const_cast<Cell&>(*hollow);  // No walk runs meanwhile.
-    cell.count = whole.count;
-    whole.is_leaf ? void(cell.leaf = whole.leaf) : void(cell.children = whole.children);
+    attach(*hollow, whole);
   }
 }
 
 void RemoteCells::receive(std::span<const Received> letters, std::vector<Letter>& out) {
+  // A push comes before any reply, and must be read first.
+  const auto is_push = [](const Received& letter) { return kind_of(letter.bytes) == Message::push; };
+  for (const Received& letter : letters) {
+    if (is_push(letter)) take_push(letter.from, peers_[letter.from], letter.bytes);
+  }
   // A peer has at most one request and one reply under way, and the two touch different things.
   std::set<std::pair<ServerId, Message>> seen;
   for (const Received& letter : letters) {
@@ -158,7 +207,7 @@ void RemoteCells::receive(std::span<const Received> letters, std::vector<Letter>
     Peer& peer = peers_.at(letter.from);
     if (kind_of(letter.bytes) == Message::request) {
       answers[i] = answer(peer, letter.bytes);
-    } else {
+    } else if (!is_push(letter)) {
       fill_in(letter.from, peer, letter.bytes);
     }
   });

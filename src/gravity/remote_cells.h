@@ -28,12 +28,15 @@ class RemoteCells {
 
   // Asks for what the walk for these tips of the top tree is likely to need.
   void foresee(std::span<const uint32_t> own_tips);
+  // The other way: sends each peer, unasked, what its summaries suggest that it will need of these.
+  void push(std::span<const Summary> published, std::vector<Letter>& out);
   // Asks for a hollow cell, and this many levels below it.
   void want(const Cell& cell, int levels);
 
   // Answers requests, and fills in the cells that replies bring.
   void receive(std::span<const Received> letters, std::vector<Letter>& out);
-  void send_requests(std::vector<Letter>& out);
+  // While `patient`, nothing is asked of a peer that has not pushed yet.
+  void send_requests(std::vector<Letter>& out, bool patient);
 
  private:
   struct Request {
@@ -45,12 +48,14 @@ class RemoteCells {
     Request next;
     std::vector<const Cell*> awaited;
     uint32_t next_handle = 0;
+    bool has_pushed = false;
     std::vector<const Cell*> lent;  // The hollow cells sent to it, by handle.
   };
   class Answer;
 
   Bytes encode(const Request& request) const;
   Bytes answer(Peer& peer, ByteView request) const;
+  void take_push(ServerId from, Peer& peer, ByteView bytes);
   void fill_in(ServerId from, Peer& peer, ByteView reply);
 
   const Rules& rules_;
