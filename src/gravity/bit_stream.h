@@ -21,7 +21,8 @@ class BitWriter {
     pending_ = used_ == 0 ? 0 : value >> (width - used_);
   }
   void put_flag(bool flag) { put(flag, 1); }
-  void put_float(float value) { put(std::bit_cast<uint32_t>(value), 32); }
+  // Its leading bits.
+  void put_float(float value, int width = 32) { put(std::bit_cast<uint32_t>(value) >> (32 - width), width); }
 
   // Shorter for smaller numbers.
   void put_number(uint64_t value) {
@@ -88,7 +89,7 @@ class BitReader {
     return word & ((uint64_t{1} << width) - 1);
   }
   bool get_flag() { return get(1) != 0; }
-  float get_float() { return std::bit_cast<float>(static_cast<uint32_t>(get(32))); }
+  float get_float(int width = 32) { return std::bit_cast<float>(static_cast<uint32_t>(get(width)) << (32 - width)); }
   uint64_t get_number() { return get(static_cast<int>(get(6)) + 1); }
 
   // The length of a list whose items take at least this many bytes each.

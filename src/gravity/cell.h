@@ -109,8 +109,20 @@ inline float rough_two_fifths_power(float x) {
                               kThreeFifthsOfBias);
 }
 
+// Moments keep only so many of a float's leading bits, since cells are most of what servers send each other. A
+// quadrupole is a correction of a few percent, so its rounding is far below the error of the expansion.
+constexpr int kQuadrupoleBits = 16;
+constexpr int kSizeBits = 21;
+
+template <int kBits, bool kUp = false>
+float shortened(float value) {
+  constexpr uint32_t kDropped = (1U << (32 - kBits)) - 1;
+  return std::bit_cast<float>((std::bit_cast<uint32_t>(value) + (kUp ? kDropped : kDropped / 2)) & ~kDropped);
+}
+
 // Sets the radius, and what follows from it and the moments.
 inline void set_radius(Cell& cell, float radius) {
+  radius = shortened<kSizeBits, true>(radius);
   const float rms = std::sqrt(cell.variance);
   cell.radius = radius;
   // The rms radius hides light particles far from a heavy one, but they dominate the higher moments.
@@ -121,8 +133,11 @@ inline void set_radius(Cell& cell, float radius) {
 // Adds second moments, given in the order of Cell::quadrupole.
 inline void add_second_moments(Cell& cell, const std::array<float, 6>& second) {
   const float trace = second[0] + second[3] + second[5];
-  cell.variance += trace;
-  for (int i = 0; i < 5; ++i) cell.quadrupole[i] += 1.5F * second[i] - (i % 3 == 0 ? 0.5F * trace : 0);
+  cell.variance = shortened<kSizeBits>(cell.variance + trace);
+  for (int i = 0; i < 5; ++i) {
+    const float traceless = 1.5F * second[i] - (i % 3 == 0 ? 0.5F * trace : 0);
+    cell.quadrupole[i] = shortened<kQuadrupoleBits>(cell.quadrupole[i] + traceless);
+  }
   cell.quadrupole[5] = -(cell.quadrupole[0] + cell.quadrupole[3]);
 }
 

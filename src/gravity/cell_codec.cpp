@@ -84,8 +84,10 @@ void put_moments(BitWriter& writer, const Cell& cell) {
   writer.put(cell.finest, kClassBits);
   writer.put(cell.widest, kClassBits);
   writer.put_position(cell.centre);
-  for (const float value : {cell.mass, cell.variance, cell.radius}) writer.put_float(value);
-  for (int i = 0; i < 5; ++i) writer.put_float(cell.quadrupole[i]);
+  writer.put_float(cell.mass);
+  writer.put_float(cell.variance, kSizeBits);
+  writer.put_float(cell.radius, kSizeBits);
+  for (int i = 0; i < 5; ++i) writer.put_float(cell.quadrupole[i], kQuadrupoleBits);
 }
 
 Cell get_moments(BitReader& reader) {
@@ -95,16 +97,16 @@ Cell get_moments(BitReader& reader) {
   cell.widest = reader.get(kClassBits);
   cell.centre = reader.get_position();
   cell.mass = reader.get_float();
-  cell.variance = reader.get_float();
-  set_radius(cell, reader.get_float());
-  for (int i = 0; i < 5; ++i) cell.quadrupole[i] = reader.get_float();
+  cell.variance = reader.get_float(kSizeBits);
+  set_radius(cell, reader.get_float(kSizeBits));
+  for (int i = 0; i < 5; ++i) cell.quadrupole[i] = reader.get_float(kQuadrupoleBits);
   cell.quadrupole[5] = -(cell.quadrupole[0] + cell.quadrupole[3]);
   return cell;
 }
 
 void put_opened(BitWriter& writer, const Cell& cell) {
   put_form(writer, cell.is_leaf ? Form::leaf : Form::inner);
-  cell.is_leaf ? put_particles(writer, cell) : writer.put_float(cell.radius);
+  cell.is_leaf ? put_particles(writer, cell) : writer.put_float(cell.radius, kSizeBits);
 }
 
 void put_hollow(BitWriter& writer, const Cell& cell) {
@@ -124,7 +126,7 @@ void SubtreeReader::get(Cell* place, int depth) {
   const auto form = static_cast<Form>(reader.get(kFormBits));
   if (form == Form::leaf) return get_particles(reader, memory, place);
   if (form == Form::inner) {
-    const float radius = reader.get_float();
+    const float radius = reader.get_float(kSizeBits);
     Cell* children = memory.cells.take<Cell>(2);
     get(children, depth + 1);
     get(children + 1, depth + 1);

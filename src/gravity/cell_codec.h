@@ -10,7 +10,7 @@
 namespace driftwell::fmm {
 
 // One cell as a source, with nothing below it.
-constexpr size_t kLeastMomentBytes = 32;
+constexpr size_t kLeastMomentBytes = 20;
 void put_moments(BitWriter& writer, const Cell& cell);
 Cell get_moments(BitReader& reader);
 

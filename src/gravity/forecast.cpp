@@ -8,9 +8,9 @@ namespace driftwell::fmm {
 namespace {
 
 // Fitted to trade bytes against follow-up requests: see journal/remote-cells.md.
-constexpr float kToleranceMargin = 0.7F;
-constexpr float kLaneInset = 0.5F;           // A lane's centre is at least this many of its radii inside its bucket.
-constexpr float kLaneShareOfBucket = 0.45F;  // The radius of a bucket's largest lanes, over its own.
+constexpr float kToleranceMargin = 0.6F;
+constexpr float kLaneInset = 0.5F;          // A lane's centre is at least this many of its radii inside its bucket.
+constexpr float kLaneShareOfBucket = 0.6F;  // The radius of a bucket's largest lanes, over its own.
 
 constexpr int kKindBits = 2;
 
@@ -19,12 +19,16 @@ class ToleranceGuess {
  public:
   ToleranceGuess(const Rules& rules, const TopTree& tree, const Cell& target)
       : rules_(rules), tree_(tree), target_(target) {
+    const float size = rules.kernel_size[target.widest];
+    softening_ = size * size * (rules.plummer ? 1 : kSplineAsPlummer);
     add(TopTree::kRoot);
   }
 
   float value() const {
-    const double pull = std::sqrt(sum_[0] * sum_[0] + sum_[1] * sum_[1] + sum_[2] * sum_[2]) + 0.05 * pulls_;
-    return kToleranceMargin * rules_.tolerance * static_cast<float>(pull);
+    const double pull = std::sqrt(sum_[0] * sum_[0] + sum_[1] * sum_[1] + sum_[2] * sum_[2]) + kShareOfPulls * pulls_;
+    const double own = target_.mass / (target_.radius * target_.radius + softening_);
+    return pull > 0 ? kToleranceMargin * rules_.tolerance * static_cast<float>(pull * pull / (pull + kGraininess * own))
+                    : 0;
   }
 
  private:
@@ -33,13 +37,13 @@ class ToleranceGuess {
     const Float3 d = separation(target_.centre, cell.centre);
     const float square = d[0] * d[0] + d[1] * d[1] + d[2] * d[2];
     const uint32_t children = tree_.node(index).children;
-    if (children != 0 && cell.radius > target_.radius && square < cell.radius * cell.radius) {
+    if (children != 0 && cell.radius > target_.radius && square < 2 * cell.radius * cell.radius) {
       add(children);
       add(children + 1);
       return;
     }
-    const float size = rules_.core * rules_.kernel_size[target_.widest];
-    const double blurred = square + 0.25F * target_.radius * target_.radius + 0.5F * cell.variance + size * size;
+
+    const double blurred = square + kLaneBlur * target_.radius * target_.radius + 0.5F * cell.variance + softening_;
     const double pull = cell.mass / blurred, strength = pull / std::sqrt(blurred);
     pulls_ += pull;
     for (int axis = 0; axis < 3; ++axis) sum_[axis] += strength * d[axis];
@@ -50,13 +54,15 @@ class ToleranceGuess {
   const Cell& target_;
   std::array<double, 3> sum_{};
   double pulls_ = 0;
+  float softening_;
 };
 
 // The walk's test, in a range where nothing overflows.
-bool refuses(const Cell& cell, double radius, double distance2, double angle, double tolerance) {
+bool refuses(const Cell& cell, double radius, double distance2, double angle, float tolerance) {
   const double radii = radius + cell.radius, extent2 = (radius + cell.spread) * (radius + cell.spread);
   return (radii * radii >= angle * angle * distance2) |
-         (cell.mass * extent2 * extent2 > tolerance * distance2 * distance2 * distance2);
+         (cell.mass * extent2 * extent2 > tolerance * distance2 * distance2 * distance2) |
+         (cell.error_size > rough_two_fifths_power(kOctupoleShare * tolerance) * distance2);
 }
 
 }  // namespace

@@ -143,13 +143,6 @@ class Packet {
 
  private:
   static constexpr float kLeastScale = 0x1p8F * kGridStep;
-  static constexpr float kSplineAsPlummer = 0.2F;  // The squared length that gives the same force near 0.
-  // A lane's outermost particles feel less than its centre. This many of its squared radii are added to each distance.
-  static constexpr float kLaneBlur = 3;
-  // Where pulls cancel, the tolerance still has this share of their sum.
-  static constexpr float kShareOfPulls = 0.022F;
-  // Where a lane's own field rivals the whole, its many neighbours all err by the full tolerance, which must shrink.
-  static constexpr float kGraininess = 10;
   // Many small sources on one side of a lane err the same way, so each counts as heavier than it is.
   static constexpr float kSmallSource = 0.5F, kSmallSourceWeight = 8;
   // A lane of one softening class opens a source of several, whatever their sizes, once it is this small for the
@@ -162,6 +155,7 @@ class Packet {
     const Floats radius = load(&radius_[lane]), size = load(&widest_[lane]), heaviest = load(&heaviest_[lane]);
     const Floats softening = size * size * all(rules_.plummer ? 1 : kSplineAsPlummer);
     const Floats radius2 = radius * radius, own_blur = radius2 * all(kLaneBlur);
+    const Mask may_be_heap = radius < size;
     Floats pulls = all(0);
     for (int i = 0; i < count; ++i) {
       const Cell& cell = *sources.cell[i];
@@ -169,7 +163,8 @@ class Packet {
       const Floats distance2 = dot(d, d), square = distance2 + fma(all(cell.variance), 0.5F, own_blur);
       // No particle feels itself, however heavy, nor a heap that it is part of.
       const Floats minus_mass =
-          hn::IfThenElseZero(distance2 > radius2 + all(cell.variance), hn::Min(heaviest - all(cell.mass), all(0)));
+          hn::IfThenElseZero(distance2 >= hn::IfThenElseZero(may_be_heap, radius2 + all(cell.variance)),
+                             hn::Min(heaviest - all(cell.mass), all(0)));
       const Floats inward = times_inverse_root_cubed(minus_mass * all(kInverseRootCubedUnit), square + softening);
       pulls = fma(inward, square * guess_inverse_root(square), pulls);
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) acceleration[axis] = fma(inward, d[axis], acceleration[axis]);

@@ -16,7 +16,7 @@ constexpr size_t kLongerTurnsAlone = 32;  // With no letters to answer.
 
 // A server's summaries are nodes of at most this share of its particles. Finer ones mean fewer peers for everyone, and
 // more bytes through the root.
-constexpr uint64_t kSummariesPerServer = 16;
+constexpr uint64_t kSummariesPerServer = 32;
 
 void add_summaries(const Domain& domain, const TopTree& tree, uint32_t index, std::vector<Summary>& summaries) {
   const TopTree::Node& node = tree.node(index);

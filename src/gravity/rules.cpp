@@ -9,9 +9,9 @@ namespace {
 
 // Fitted so that the reference accuracy holds with a margin on many kinds of input: see journal/force-accuracy.md.
 constexpr double kReferenceAccuracy = 1e-3;
-constexpr double kReferenceTolerance = 9.6e-4;
+constexpr double kReferenceTolerance = 9.3e-4;
 constexpr double kReferenceAngle = 0.9;
-constexpr double kReferenceUpperAngle = 0.6;
+constexpr double kReferenceUpperAngle = 0.75;
 constexpr double kClassesForFree = 2.2;
 
 // The fast pair force is off by up to 1e-4, and by 5e-4 inside the spline.

@@ -18,7 +18,15 @@ constexpr int kPacketLevels = 4;  // Of the tree, from a target to its lanes.
 constexpr float kOpeningRatio = 1;
 constexpr float kOpeningRatioForLeaves = 1.5F;
 
-// The first term that M2P leaves out is the octupole. It gets this share of the tolerance.
+// A lane's tolerance comes from a rough sum of the pulls on it. Its outermost particles feel less than its centre, so
+// this many of its squared radii are added to each squared distance.
+constexpr float kLaneBlur = 3;
+constexpr float kSplineAsPlummer = 0.2F;  // The squared length that gives the same force near 0.
+constexpr float kShareOfPulls = 0.022F;   // Where pulls cancel, this share of their sum still counts.
+// Where a lane's own field rivals the whole, its many neighbours all err by the full tolerance, which must shrink.
+constexpr float kGraininess = 10;
+
+// The first term that a source's moments leave out is the octupole. It gets this share of the tolerance.
 constexpr float kOctupoleShare = 0.62F;
 
 // Float offsets within a cell of radius r are good to 2^-24 r, which is too coarse for distances below this times r.

@@ -43,12 +43,14 @@ Outline Outline::get(BitReader& reader) {
 Bytes encode_summaries(std::span<const Summary> summaries, ServerId sender) {
   BitWriter writer = start_message(Message::summaries);
   writer.put_number(summaries.size());
+  float heaviest = 0;
   for (const Summary& summary : summaries) {
     writer.put_name(summary.name);
     writer.put_number(summary.count);
     summary.outline.put(writer);
     put_moments(writer, summary.cell);
-    writer.put_float(summary.cell.heaviest);
+    writer.put_flag(summary.cell.heaviest != heaviest);
+    if (summary.cell.heaviest != heaviest) writer.put_float(heaviest = summary.cell.heaviest);
     writer.put_server(summary.cell.keeper != 0 ? summary.cell.keeper : sender);
   }
   return writer.take();
@@ -57,9 +59,11 @@ Bytes encode_summaries(std::span<const Summary> summaries, ServerId sender) {
 std::vector<Summary> decode_summaries(ByteView bytes) {
   BitReader reader = open_message(bytes, Message::summaries);
   std::vector<Summary> summaries(reader.get_count(kLeastMomentBytes));
+  float heaviest = 0;
   for (Summary& summary : summaries) {
     summary = {reader.get_name(), reader.get_number(), Outline::get(reader), get_moments(reader)};
-    summary.cell.heaviest = reader.get_float();
+    if (reader.get_flag()) heaviest = reader.get_float();
+    summary.cell.heaviest = heaviest;
     summary.cell.keeper = reader.get_server();
     if (summary.cell.keeper == 0) throw DataError("a part of the tree has no keeper");
   }
@@ -140,7 +144,7 @@ void TopTree::join(uint32_t index) {
     radius = std::max(radius, std::min(norm(offset) + cells_[child].radius, norm(corner)));
   }
   set_radius(cell, radius);
-  node.outline = Outline::around(low, high, radius);
+  node.outline = Outline::around(low, high, cell.radius);
 }
 
 Summary TopTree::summary(uint32_t index) const {
