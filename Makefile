@@ -1,6 +1,6 @@
 # Each target first installs the Debian packages that it lacks (tools/packages.txt).
 JOBS ?= $(shell tools/jobs.sh)
-DEMO_FLAGS ?= --ic merger:n=2e5 --servers 4 --steps 1000
+DEMO_FLAGS ?= --ic merger:n=2e5 --servers 4 --steps 1000 --keep-every 20
 
 .PHONY: all demo test sanitize sanitize-address sanitize-thread dist clean
 
@@ -10,10 +10,11 @@ all:
 	cmake --preset release --log-level=WARNING
 	cmake --build build --parallel $(JOBS) --target driftwell
 
-# A galaxy merger on a local cluster.
+# A galaxy merger on a local cluster, to watch at the link that it prints.
 demo: all
 	rm -rf build/demo
-	build/bin/driftwell run --dir build/demo $(DEMO_FLAGS)
+	build/bin/driftwell run --dir build/demo --print-link $(DEMO_FLAGS)
+	@echo "To go on, and keep the page up: build/bin/driftwell run --dir build/demo --print-link"
 
 test:
 	@tools/install-packages.sh build test dist

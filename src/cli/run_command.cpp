@@ -34,6 +34,7 @@ struct Options {
   bool stay = false;
   bool json = false;
   bool no_tls = false;
+  bool print_link = false;
   StepPrinter::Clock::time_point started = StepPrinter::Clock::now();
 };
 
@@ -114,8 +115,8 @@ Testimony resume(const RunFolder& folder, const LocalPool& pool, const RunOption
   });
 }
 
-void announce(const RunFolder& folder, const LocalPool& pool, const PoolShape& shape,
-              const std::optional<Proxy>& proxy) {
+void announce(const RunFolder& folder, const LocalPool& pool, const PoolShape& shape, const std::optional<Proxy>& proxy,
+              bool print_link) {
   spdlog::info(
       "{} servers in {} labs, all on this machine: this is a rehearsal of durability, as one disk holds every copy",
       shape.servers, shape.labs);
@@ -126,6 +127,7 @@ void announce(const RunFolder& folder, const LocalPool& pool, const PoolShape& s
     url = fmt::format("{}://{}", shape.public_host ? "https" : "http", address.text());
   }
   spdlog::info("the pool answers at {}/ with the token in {}", url, folder.token_file().string());
+  if (print_link) spdlog::info("watch it at {}/#token={}", url, folder.read_token());
   if (shape.public_host) spdlog::info("clients should trust {}", Authority(folder.keys()).certificate_file().string());
 }
 
@@ -177,7 +179,7 @@ void run(const Options& options) {
   catch_signals();
   const Testimony testimony = is_new ? found(folder, pool, *ic, settings) : resume(folder, pool, options.run);
   ic.reset();
-  announce(folder, pool, shape, proxy);
+  announce(folder, pool, shape, proxy, options.print_link);
   try {
     serve(options, folder, pool, testimony, proxy);
   } catch (const StartError&) {
@@ -204,6 +206,7 @@ void add_run_command(CLI::App& app) {
   command.add_option("--listen", options->listen, "HOST:PORT at which the pool answers, whichever servers are up");
   command.add_flag("--stay", options->stay, "Go on answering after the last step, until SIGINT or SIGTERM");
   command.add_flag("--json", options->json, "Print a line of JSON for each step as it commits");
+  command.add_flag("--print-link", options->print_link, "Print a link to the page, with the secret token in it");
   command.add_flag("--no-tls", options->no_tls, "Leave the links between the servers unencrypted");
   command.callback([options] { run(*options); });
 }

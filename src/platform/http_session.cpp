@@ -39,6 +39,12 @@ HttpRequest parse_target(const Parser::value_type& message) {
   return request;
 }
 
+// The page turns to other servers when its own dies, so browsers may call from any origin. That gives a hostile site
+// nothing: the only credential is the token, which a browser never sends by itself.
+const StringMap kCrossOrigin{{"Access-Control-Allow-Origin", "*"}, {"Access-Control-Expose-Headers", "*"}};
+const StringMap kPreflight{{"Access-Control-Allow-Headers", "Authorization, Content-Type"},
+                           {"Access-Control-Max-Age", "3600"}};
+
 class Session {
  public:
   Session(HttpSocket& socket, const HttpServerConfig& config, const std::vector<Route>& routes,
@@ -81,6 +87,9 @@ class Session {
   }
 
   HttpResponse answer(Parser& parser) {
+    if (parser.get().method() == http::verb::options && parser.get().count(http::field::origin) > 0) {
+      return {.headers = kPreflight};
+    }
     try {
       HttpRequest request = parse_target(parser.get());
       token_ = bearer_token(parser.get());
@@ -158,6 +167,7 @@ class Session {
     header.result(response.status);
     header.set(http::field::content_type, response.content_type);
     for (const auto& [name, value] : response.headers) header.set(name, value);
+    for (const auto& [name, value] : kCrossOrigin) header.set(name, value);
     header.keep_alive(reusable_);
     if (chunked) {
       header.chunked(true);

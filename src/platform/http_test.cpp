@@ -73,6 +73,11 @@ TEST_F(Http, ChecksTokensBeforeAnythingElse) {
   EXPECT_EQ(client().get("/v1/echo/hi").status, 405);
 }
 
+TEST_F(Http, AllowsOtherOriginsButNotWithoutAToken) {
+  EXPECT_THAT(answer_to("OPTIONS /v1/stream HTTP/1.1\r\nOrigin: http://other\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(answer_to("GET /v1/stream HTTP/1.1\r\nOrigin: http://other\r\n\r\n"), StartsWith("HTTP/1.1 401"));
+}
+
 TEST_F(Http, ACutOffAnswerDoesNotPassForAWhole) {
   EXPECT_EQ(client().get("/v1/stream").body.size(), 1U << 20);
   EXPECT_THROW(client().get("/v1/stream?fail"), ConnectionError);

@@ -16,8 +16,16 @@ constexpr size_t kColours = 256;
 constexpr double kWidestRange = 1e6;
 constexpr double kBelowFaintest = 0.4;  // So that a lone particle is not quite black.
 
+using Palette = std::array<uint8_t, 3 * kColours>;
+
+Palette grey_palette() {
+  Palette palette{};
+  for (size_t i = 0; i < palette.size(); ++i) palette[i] = static_cast<uint8_t>(i / 3);
+  return palette;
+}
+
 // Night blue through violet and ember to white.
-std::array<uint8_t, 3 * kColours> make_palette() {
+Palette colour_palette() {
   constexpr std::array<std::array<double, 3>, 9> kStops{{{2, 3, 10},
                                                          {14, 20, 62},
                                                          {42, 40, 118},
@@ -27,7 +35,7 @@ std::array<uint8_t, 3 * kColours> make_palette() {
                                                          {250, 160, 78},
                                                          {254, 216, 134},
                                                          {255, 253, 240}}};
-  std::array<uint8_t, 3 * kColours> palette{};
+  Palette palette{};
   for (size_t colour = 0; colour < kColours; ++colour) {
     // Bent toward the dark end, or the halo, which fills most of a picture, would outshine the galaxies.
     const double share = static_cast<double>(colour) / (kColours - 1);
@@ -59,7 +67,7 @@ ColourRange choose_range(std::span<const double> values, std::optional<double> l
   return range;
 }
 
-Bytes render_png(std::span<const double> values, size_t width, ColourRange range) {
+Bytes render_png(std::span<const double> values, size_t width, ColourRange range, const Palette& palette) {
   const double log_low = portable::log(range.low);
   const double colours_per_log = (kColours - 1) / std::max(portable::log(range.high) - log_low, 1e-9);
   std::vector<uint8_t> pixels(values.size());
@@ -78,7 +86,7 @@ Bytes render_png(std::span<const double> values, size_t width, ColourRange range
   png_alloc_size_t size = PNG_IMAGE_PNG_SIZE_MAX(image);
   Bytes file(size, '\0');
   const auto bottom_up = -static_cast<png_int_32>(width);
-  if (png_image_write_to_memory(&image, file.data(), &size, 0, pixels.data(), bottom_up, make_palette().data()) == 0) {
+  if (png_image_write_to_memory(&image, file.data(), &size, 0, pixels.data(), bottom_up, palette.data()) == 0) {
     throw Error("cannot make a PNG: {}", image.message);
   }
   return file.substr(0, size);
@@ -87,10 +95,10 @@ Bytes render_png(std::span<const double> values, size_t width, ColourRange range
 }  // namespace
 
 HttpResponse picture_response(std::span<const double> values, size_t width, std::optional<double> low,
-                              std::optional<double> high) {
+                              std::optional<double> high, bool grey) {
   const ColourRange range = choose_range(values, low, high);
   return {.content_type = "image/png",
-          .body = render_png(values, width, range),
+          .body = render_png(values, width, range, grey ? grey_palette() : colour_palette()),
           .headers = {{"Driftwell-Range", fmt::format("{},{}", range.low, range.high)}}};
 }
 

@@ -11,6 +11,6 @@ namespace driftwell {
 // A PNG of `values`, which start with the bottom row. Colours go with the logarithm, from black at `low` to nearly
 // white at `high`. An end that is not given is chosen so that both the densest core and the faint tails show.
 HttpResponse picture_response(std::span<const double> values, size_t width, std::optional<double> low,
-                              std::optional<double> high);
+                              std::optional<double> high, bool grey = false);
 
 }  // namespace driftwell

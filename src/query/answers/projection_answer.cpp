@@ -130,6 +130,7 @@ Answerer ask_projection(Parameters& parameters) {
     throw HttpError(413, "that is too many pixels for JSON; use format=npz");
   }
   const auto low = parameters.positive("vmin"), high = parameters.positive("vmax");
+  const bool grey = parameters.choice("palette", {"colour", "grey"}) == "grey";
   if (low && high && *low >= *high) throw HttpError(400, "vmin must be below vmax");
 
   return [=, selection = parameters.selection()](StepReader& reader, Room& room) {
@@ -141,7 +142,7 @@ Answerer ask_projection(Parameters& parameters) {
     const auto listed = [](const Vector& vector) { return std::vector(vector.begin(), vector.end()); };
     HttpResponse response =
         format == "png"
-            ? picture_response(density, camera.columns, low, high)
+            ? picture_response(density, camera.columns, low, high, grey)
             : table_response(reader,
                              {make_array("density", std::move(density), {camera.rows, camera.columns}),
                               make_array("centre", camera.centre), make_scalar("width", *camera.width),

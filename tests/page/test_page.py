@@ -1,0 +1,126 @@
+"""The live page in Chromium, against real pools. Screenshots are left in each test's folder."""
+
+import re
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+from selenium.webdriver import ActionChains, Keys
+
+from support.browser import Page, large_status
+from support.program import wait_until
+from support.stand_in import json_answer, stand_in
+
+IC = "merger:n=2e4,seed=31"
+
+
+@pytest.fixture
+def page(tmp_path):
+    with Page() as opened:
+        yield opened
+        opened.driver.save_screenshot(str(tmp_path / "last.png"))
+        assert opened.script_errors() == []
+
+
+def pictured_step(page):
+    found = re.fullmatch(r"step ([\d,]+)", page.text("#moment span"))
+    return int(found[1].replace(",", "")) if found else -1
+
+
+def centre_x(view):
+    return float(view["centre"].split(",")[0])
+
+
+def wait_for_projection(page, what, condition):
+    """Returns the parameters of the next projection to be fetched that meets the condition."""
+
+    def fetched():
+        queries = [parse_qs(urlsplit(url).query) for url in page.requests() if "/projection" in url]
+        views = [{name: values[0] for name, values in query.items()} for query in queries if "centre" in query]
+        return next(filter(condition, views), None)
+
+    return wait_until(fetched, what)
+
+
+def test_the_printed_link_shows_a_merger_that_can_be_explored(start_pool, page):
+    pool = start_pool("--ic", IC, "--steps", 30, "--keep-every", 10, "--stay", "--print-link")
+    pool.wait_for_step(30)
+    page.driver.get(re.search(r"http://\S+#token=\S+", pool.log.read_text())[0])
+    wait_until(lambda: pictured_step(page) == 30, "the picture")
+    assert pool.token not in page.driver.current_url
+    assert page.each("#types button") == ["Halo", "Disc", "Bulge"]
+    assert 0.001 < (page.brightness("#sky")[200:-200] > 160).mean() < 0.2
+    page.wait_for("#state", "finished")
+    page.wait_for("#phase-key", "forces")
+    wait_until(lambda: len(page.each(".chart .bold", "e.points.length")) == 2, "the charts")
+    assert page.each("#energy-chart .bold", "e.points.length") == [30]
+
+    first = wait_for_projection(page, "the first view", lambda view: True)
+    page.find("#zoom-in").click()
+    wait_for_projection(page, "a zoom", lambda view: float(view["width"]) < float(first["width"]))
+    ActionChains(page.driver).drag_and_drop_by_offset(page.find("#sky"), 100, 0).perform()
+    wait_for_projection(page, "a pan", lambda view: centre_x(view) < centre_x(first) - 1)
+    page.find("#axes [value=x]").click()
+    page.find("#types [value='3']").click()
+    wait_for_projection(page, "the disc along x", lambda view: (view["axis"], view["types"]) == ("x", "2"))
+
+    page.find("#slider").send_keys(Keys.HOME, Keys.RIGHT)
+    wait_until(lambda: pictured_step(page) == 10, "a kept step")
+    page.find("#play").click()
+    wait_until(lambda: page.each("#live", "e.ariaPressed") == ["true"] and pictured_step(page) == 30, "the play to end")
+
+
+def test_it_asks_for_a_token(start_pool, page):
+    pool = start_pool("--ic", "plummer:n=500", "--steps", 0, "--stay")
+    page.driver.get(pool.servers[0].url)
+    page.wait_for("#door", "needs a token")
+    page.find("#door input").send_keys("wrong", Keys.ENTER)
+    page.wait_for("#door", "wrong")
+    page.find("#door input").clear()
+    page.find("#door input").send_keys(pool.token, Keys.ENTER)
+    wait_until(lambda: pictured_step(page) == 0, "the picture")
+
+
+def test_it_goes_on_through_deaths_and_says_whom_the_run_waits_for(start_pool, page, tmp_path):
+    pool = start_pool("--ic", IC, "--servers", 4, "--labs", 4)
+    own, second, *others = pool.servers
+    page.driver.get(f"{own.url}/#token={pool.token}")
+    page.wait_for("#servers", "4 / 4")
+
+    own.kill()
+    died_at = pool.step
+    wait_until(lambda: pictured_step(page) > died_at + 10, "pictures from another server")
+    page.wait_for("#pool .row.down", own.name)
+    page.wait_for("#servers", "3 / 4")
+    page.driver.save_screenshot(str(tmp_path / "one_dead.png"))
+
+    second.kill()
+    page.wait_for("#notice", "no majority")
+    page.wait_for("#notice", f"waits for {own.name} and {second.name}")
+    page.driver.save_screenshot(str(tmp_path / "waiting.png"))
+
+    waited_at = pool.step
+    second.start()
+    wait_until(lambda: pictured_step(page) > waited_at + 10 and not page.text("#notice"), "the run to go on")
+
+    for server in second, *others:
+        server.kill()
+    page.wait_for("#notice", "No server answers")
+
+
+def test_a_thousand_servers_fit_on_a_screen(start_pool, page):
+    pool = start_pool("--ic", IC, "--steps", 5, "--stay")
+    pool.wait_for_step(5)
+    status = large_status(wait_until(lambda: "costs" in (status := pool.status() or {}) and status, "a status"))
+    with stand_in(lambda target: json_answer(status) if "/status" in target else pool.request(target)) as url:
+        page.driver.get(f"{url}/#token={pool.token}")
+        page.wait_for("#pool-summary", "1,000 servers in 40 labs")
+        tiles = page.each(".tiles i", "e.getBoundingClientRect().toJSON()")
+        assert len(tiles) == 1000 and min(min(tile["width"], tile["height"]) for tile in tiles) >= 6
+        assert page.each("#pool", "e.scrollHeight <= e.clientHeight + 1") == [True]
+        assert "25 down: node1.lab8" in page.text("#pool-detail")
+        assert "<b>wrong</b>" in page.text("#alerts")
+
+        pointer = ActionChains(page.driver)
+        pointer.w3c_actions.pointer_action.move_to_location(round(tiles[333]["x"]) + 3, round(tiles[333]["y"]) + 3)
+        pointer.perform()
+        page.wait_for("#pool-detail", "node9.lab14 in lab14 · barred")

@@ -1,0 +1,75 @@
+// The pool's public HTTP API, from whichever of its servers answers.
+
+const TOKEN_KEY = 'driftwell token';
+const PATIENCE_MS = 4000;
+const HOME_TURN = 4;
+
+export class ApiError extends Error {
+  // A status of 0 means that there was no whole answer.
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+const isLoopback = (url) => /^(localhost|127\.[\d.]+|\[::1\])$/.test(url.hostname);
+
+export class Api {
+  #bases = [new URL('.', location).href.slice(0, -1)];  // The first is the one to ask.
+
+  get token() {
+    return sessionStorage.getItem(TOKEN_KEY) ?? '';
+  }
+
+  set token(token) {
+    sessionStorage.setItem(TOKEN_KEY, token.trim());
+  }
+
+  // A fragment is never sent to a server. It leaves the address bar too, which a whole lecture hall may be reading.
+  takeTokenFromLink() {
+    const token = new URLSearchParams(location.hash.slice(1)).get('token');
+    if (!token) return;
+    this.token = token;
+    history.replaceState(null, '', location.pathname);
+  }
+
+  // Adds servers to fall back on, except where the token would go unencrypted or to the wrong machine.
+  learn(urls) {
+    const known = new Set(this.#bases);
+    for (const url of urls) {
+      if (known.has(url) || !url.startsWith(`${location.protocol}//`)) continue;
+      if (isLoopback(new URL(url)) && !isLoopback(location)) continue;
+      // In a random place, so that the viewers of a dead server spread out, and do not try its whole lab in turn.
+      this.#bases.splice(1 + Math.floor(Math.random() * this.#bases.length), 0, url);
+    }
+  }
+
+  // A browser may trust the certificate of the page's own server alone, so that one is never far down the line.
+  moveOn() {
+    this.#bases.push(this.#bases.shift());
+    const home = this.#bases.findIndex((base) => base.startsWith(location.origin));
+    if (home > HOME_TURN) this.#bases.splice(HOME_TURN, 0, ...this.#bases.splice(home, 1));
+  }
+
+  // Gives {headers, body}, or throws an ApiError. The next request after a failure goes to another server.
+  async get(path, parameters = {}, timeoutMs = PATIENCE_MS) {
+    const base = this.#bases[0];
+    try {
+      const response = await fetch(`${base}/v1/${path}?${new URLSearchParams(parameters)}`, {
+        headers: {Authorization: `Bearer ${this.token}`},
+        cache: 'no-store',
+        signal: AbortSignal.timeout(timeoutMs),
+      });
+      if (!response.ok) throw new ApiError(response.status, (await response.json()).error);
+      return {headers: response.headers, body: await response.blob()};
+    } catch (error) {
+      const failure = error instanceof ApiError ? error : new ApiError(0, 'no answer');
+      if ((failure.status === 0 || failure.status >= 500) && base === this.#bases[0]) this.moveOn();
+      throw failure;
+    }
+  }
+
+  async json(...request) {
+    return JSON.parse(await (await this.get(...request)).body.text());
+  }
+}

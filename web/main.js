@@ -1,0 +1,80 @@
+// The live page: polls the pool, and hands what it says to the panels.
+
+import {Api, ApiError} from './api.js';
+import {showHistory, showPhases} from './charts.js';
+import {find, sleep} from './dom.js';
+import {PoolPanel} from './pool.js';
+import {Sky} from './sky.js';
+import {showOffline, showSummary} from './summary.js';
+
+const STATUS_REST_MS = 700, REST_MS_PER_SERVER = 2;  // A large pool's status is large.
+const RETRY_MS = 300;
+const HISTORY_REST_MS = 2500, HISTORY_POINTS = 240;
+const OFFLINE_AFTER_FAILURES = 5;
+
+const api = new Api(), sky = new Sky(api), pool = new PoolPanel();
+let status = null;
+
+function askForToken(complaint) {
+  const door = find('#door');
+  find('#door-error').textContent = complaint;
+  door.showModal();
+  return new Promise((resolve) => door.addEventListener('close', resolve, {once: true}));
+}
+
+function show(news) {
+  api.learn(news.servers.map((server) => server.url));
+  // A server that is cut off goes on answering, from the past. Another may know better.
+  const isBehind = news.run && news.run.id === status?.run?.id && news.step < status.step;
+  if (isBehind || news.waiting) api.moveOn();
+  if (isBehind && !news.waiting) return;
+  status = isBehind ? {...news, step: status.step} : news;
+  showSummary(status);
+  showPhases(status);
+  pool.update(status);
+  sky.update(status);
+}
+
+async function followStatus() {
+  for (let failures = 0; ;) {
+    try {
+      show(await api.json('status'));
+      failures = 0;
+    } catch (error) {
+      if (!(error instanceof ApiError)) reportError(error);
+      else if (error.status === 401) await askForToken(api.token ? 'That token is wrong, or has been revoked.' : '');
+      else if (++failures >= OFFLINE_AFTER_FAILURES) showOffline(error);
+    }
+    const isRetry = failures > 0 && failures < OFFLINE_AFTER_FAILURES;
+    await sleep(isRetry ? RETRY_MS : STATUS_REST_MS + REST_MS_PER_SERVER * (status?.servers.length ?? 0));
+  }
+}
+
+async function followHistory() {
+  let commits = [], plotted = '';
+  new ResizeObserver(() => showHistory(commits)).observe(find('.pair'));
+  for (;;) {
+    const wanted = status?.run ? `${status.run.id} ${status.step}` : plotted;
+    if (wanted === plotted || document.hidden) {
+      await sleep(RETRY_MS);
+      continue;
+    }
+    try {
+      ({commits} = await api.json('history', {from: 1, points: HISTORY_POINTS}));
+      showHistory(commits);
+      plotted = wanted;
+    } catch (error) {
+      if (!(error instanceof ApiError)) reportError(error);
+    }
+    await sleep(HISTORY_REST_MS);
+  }
+}
+
+find('#door form').addEventListener('submit', () => (api.token = find('#door input').value));
+addEventListener('hashchange', () => {
+  api.takeTokenFromLink();
+  find('#door').close();
+});
+api.takeTokenFromLink();
+followStatus();
+followHistory();

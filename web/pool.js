@@ -1,0 +1,119 @@
+// The servers by lab: a row for each in a small pool, and a tile for each in a large one.
+
+import {element, find} from './dom.js';
+import {counted, duration, inWords, listed, percent} from './format.js';
+
+const MOST_ROWS = 24;
+const MOST_NAMED = 4;
+const MOST_IN_A_LINE = 28, FEWEST_IN_A_LINE = 12, PIXELS_BETWEEN = 6;  // Of tiles.
+const byName = new Intl.Collator('en', {numeric: true}).compare;
+
+export const isUp = (server) => ['working', 'idle', 'draining'].includes(server.state);
+const isWell = (server) => ['working', 'idle'].includes(server.look);
+const inPlainWords = (look) => (look === 'awaited' ? 'waited for' : look.replace('_', ' '));
+const cssPercent = (share) => `${100 * share}%`;
+
+function groupBy(items, keyOf) {
+  const groups = new Map();
+  for (const item of items) groups.set(keyOf(item), [...(groups.get(keyOf(item)) ?? []), item]);
+  return [...groups];
+}
+
+// Adds each server's `look`, its `load` as the share of a step in which it computes, and its `duties`.
+function annotate({servers, leader, waiting_for: awaited, costs}) {
+  const stepSeconds = Object.values(costs?.seconds ?? {}).reduce((total, seconds) => total + seconds, 0);
+  return servers.map((server) => ({
+    ...server,
+    look: awaited.includes(server.name) ? 'awaited' : server.state,
+    load: server.state === 'working' && stepSeconds > 0 ? Math.min(server.busy_s / stepSeconds, 1) : 0,
+    duties: [server.name === leader && 'leader', server.voter && 'voter', server.relay && 'relay'].filter(Boolean),
+  })).sort((a, b) => byName(a.lab, b.lab) || byName(a.name, b.name));
+}
+
+function mark(server, tag, style, ...children) {
+  const made = element(tag, {className: server.look, style}, ...children);
+  made.dataset.server = server.name;
+  return made;
+}
+
+const track = (className, marks) => element('div', {className: `track ${className}`}, ...marks);
+const cell = (...children) => element('span', {}, ...children);
+const heading = (...titles) => element('div', {className: 'row heading'}, ...titles.map((title) => cell(title)));
+const reason = (server) => inPlainWords(server.look) + (server.why ? `: ${server.why}` : '');
+
+function curveOf(servers) {
+  return track('curve', servers.flatMap((server) => server.ranges.map(([from, to]) =>
+    mark(server, 'i', {left: cssPercent(from), width: cssPercent(to - from)}))));
+}
+
+function serverRow(server, isFirst) {
+  const work = server.look === 'working' ?
+    [track('load', [mark(server, 'i', {width: cssPercent(server.load)})]), curveOf([server])] :
+    [element('span', {className: 'trouble'}, reason(server))];
+  const name = cell(server.name, element('small', {}, server.duties[0] ?? ''));
+  const row = mark(server, 'div', {}, cell(isFirst ? server.lab : ''), name, ...work);
+  row.className += isFirst ? ' row first' : ' row';
+  return row;
+}
+
+function labRow(lab, servers) {
+  const tiles = servers.map((server) => mark(server, 'i', {'--fill': cssPercent(server.look === 'working' ? server.load : 1)}));
+  return element('div', {className: 'row'}, cell(lab), element('div', {className: 'tiles'}, ...tiles), curveOf(servers));
+}
+
+// A lab takes one line if its tiles can still be told apart, and the lines share the height of two columns.
+function sizeTiles(pool, labs) {
+  const inLine = Math.min(Math.max(FEWEST_IN_A_LINE, ...labs.map(([, servers]) => servers.length)), MOST_IN_A_LINE);
+  const lines = labs.reduce((total, [, servers]) => total + Math.ceil(servers.length / inLine), 0);
+  pool.style.setProperty('--tile-width', `calc(99.9% / ${inLine} - 1px)`);
+  pool.style.setProperty('--tile-height', `clamp(0.4rem, ${pool.clientHeight / (lines / 2 + 2) - PIXELS_BETWEEN}px, 1.6rem)`);
+}
+
+function describe(server) {
+  const work = server.state !== 'working' ? [] : [
+    `${inWords(server.particles)} particles in ${counted(server.owned, 'slice')}`,
+    `busy ${duration(server.busy_s)} a step (${percent(server.load)})`,
+    `curve ${listed(server.ranges.map((range) => range.map((end) => (100 * end).toFixed(1)).join('–') + '%'), 2)}`,
+  ];
+  return [`${server.name} in ${server.lab}`, reason(server), ...server.duties, ...work].join(' · ');
+}
+
+function listTroubles(servers) {
+  return groupBy(servers.filter((server) => !isWell(server)), (server) => server.look).map(([look, some]) =>
+    element('span', {className: `trouble ${look}`},
+            `${some.length} ${inPlainWords(look)}: ${listed(some.map((server) => server.name), MOST_NAMED)}. `));
+}
+
+export class PoolPanel {
+  #pool = find('#pool');
+  #servers = [];
+  #chosen = null;  // The name of the server under the pointer.
+
+  constructor() {
+    this.#pool.addEventListener('pointermove', ({target}) => this.#choose(target.closest('[data-server]')?.dataset.server));
+    this.#pool.addEventListener('pointerleave', () => this.#choose(null));
+  }
+
+  update(status) {
+    this.#servers = annotate(status);
+    const labs = groupBy(this.#servers, (server) => server.lab);
+    if (this.#pool.classList.toggle('large', this.#servers.length > MOST_ROWS)) {
+      sizeTiles(this.#pool, labs);
+      this.#pool.replaceChildren(heading('A tile is a server, filled by its load. The line below marks the lab’s part of the Hilbert curve.'),
+                                 ...labs.map(([lab, servers]) => labRow(lab, servers)));
+    } else {
+      this.#pool.replaceChildren(heading('lab', 'server', 'load', 'part of the Hilbert curve'),
+                                 ...labs.flatMap(([, servers]) => servers.map((server, i) => serverRow(server, i === 0))));
+    }
+    find('#pool-summary').textContent = `${counted(this.#servers.length, 'server')} in ${counted(labs.length, 'lab')}`;
+    this.#choose(this.#chosen);
+  }
+
+  #choose(name) {
+    this.#chosen = name;
+    for (const part of this.#pool.querySelectorAll('i')) part.classList.toggle('chosen', part.dataset.server === name);
+    const chosen = this.#servers.find((server) => server.name === name), troubles = listTroubles(this.#servers);
+    const otherwise = troubles.length ? troubles : ['Every server is well. Point at one for its details.'];
+    find('#pool-detail').replaceChildren(...(chosen ? [describe(chosen)] : otherwise));
+  }
+}

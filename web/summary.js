@@ -1,0 +1,49 @@
+// The run in a few words and figures, and what is wrong if anything is.
+
+import {element, find} from './dom.js';
+import {inWords, listed, whole} from './format.js';
+import {isUp} from './pool.js';
+
+const MOST_AWAITED_NAMES = 8;
+
+function stateOf({run, step, waiting}) {
+  if (run?.state === 'failed') return 'failed';
+  if (waiting) return 'waiting';
+  if (!run) return 'idle';
+  if (run.last_step !== null && step !== null && step >= run.last_step) return 'finished';
+  return run.state;
+}
+
+function showState(state, headline = '', ...lines) {
+  Object.assign(find('#state'), {textContent: state, className: `pill ${state}`});
+  find('#notice').hidden = !headline;
+  find('#notice strong').textContent = headline;
+  find('#notice p').textContent = lines.filter(Boolean).join('\n');
+}
+
+function noticeFor(state, {run, waiting, waiting_for: awaited}) {
+  if (state === 'failed') return ['The run has failed', run.failure];
+  if (state === 'idle') return ['The pool has no run yet', 'An operator can start one with “driftwell submit”.'];
+  if (state !== 'waiting') return [];
+  return ['The run is waiting', waiting, awaited.length && `It waits for ${listed(awaited, MOST_AWAITED_NAMES)}.`];
+}
+
+export function showSummary(status) {
+  const {run, step, n, steps_per_hour: pace, servers, alerts} = status, state = stateOf(status);
+  showState(state, ...noticeFor(state, status));
+  find('#title').textContent = [run?.name, run?.model].filter(Boolean).join(' · ');
+  find('#step').textContent = step === null ? '–' : whole(step);
+  find('#step-of').textContent = run?.last_step ? `of ${whole(run.last_step)} steps` : 'committed step';
+  find('#pace').textContent = pace && ['running', 'finished'].includes(state) ? whole(pace) : '–';
+  find('#particles').textContent = n === null ? '–' : inWords(n);
+  const isKnown = servers.some((server) => server.state !== 'unknown');  // Only a leader knows.
+  find('#servers').textContent = `${isKnown ? whole(servers.filter(isUp).length) : '?'} / ${whole(servers.length)}`;
+  find('#alerts').hidden = alerts.length === 0;
+  find('#alerts ul').replaceChildren(...[...alerts].reverse().map((alert) => element('li', {}, alert)));
+}
+
+// `error` is the last ApiError.
+export function showOffline(error) {
+  showState('offline', error.status ? 'The pool cannot answer yet' : 'No server answers',
+            error.status ? error.message : 'The run may have ended. This is the last that was seen, and the page keeps trying.');
+}
