@@ -5,7 +5,7 @@ import {HAZE, LIGHT, colourIn, decode, smooth} from './paint.js';
 const HALO = 1;
 const MOST_PIXELS = 1400;  // Along a side. Every pixel costs the pool something.
 const HAZE_PIXEL = 4;      // In pixels of the light.
-const MARGIN = 1.15;       // Around the API's own framing, as room for tidal tails.
+const MARGIN = 1.3;        // Around the API's own framing, as room for tidal tails.
 const WHITE_SHARE = 0.6;   // Of the peak density.
 const WHITE_EASING = 0.35; // How far the exposure follows the peak from one picture to the next.
 export const PICTURE_PATIENCE_MS = 15000;

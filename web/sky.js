@@ -54,7 +54,10 @@ export class Sky {
     onClick('#zoom-out', () => this.#camera.zoom(1 / ZOOM_STEP));
     onClick('#fit', () => (this.#camera.centre = null));
     onClick('#expand', (button) => setPressed(button, document.body.classList.toggle('wide')));
-    onClick('#types', (button) => setPressed(button, !isPressed(button) || this.#types().length === 1));
+    onClick('#types', (button) => {
+      setPressed(button, !isPressed(button) || this.#types().length === 1);
+      this.#camera.isSteered = true;  // Types are compared in one frame.
+    });
     onClick('#axes', (chosen) => {
       this.#camera.axis = chosen.value;
       for (const button of find('#axes').children) setPressed(button, button === chosen);

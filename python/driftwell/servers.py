@@ -57,7 +57,7 @@ class Servers:
 
     def __init__(self, urls, token, ca, patience_s, progress):
         self._urls = list(urls)  # The first is the one to ask.
-        self._headers = {"Authorization": f"Bearer {token}"}
+        self._token = token
         self._verify = str(ca) if ca else True
         self._patience_s = patience_s
         self._progress = progress
@@ -89,9 +89,11 @@ class Servers:
                 return self._attempt(file, method, url + path, query, body, silence_s)
             except _TryAgain as refusal:
                 why, asked_pause_s = str(refusal), refusal.retry_after_s
+            except requests.ReadTimeout:
+                why = f"it was silent for {silence_s} s"
+                silence_s *= 2
             except requests.RequestException as error:
                 why = self._explain(error, url, failures)
-                silence_s *= 2 if isinstance(error, requests.ReadTimeout) else 1
             failures += 1
             if time.monotonic() >= deadline:
                 raise Unavailable(f"no answer in {self._patience_s} s and {failures} attempts; lastly, from {url}: {why}")
@@ -128,7 +130,7 @@ class Servers:
     def _attempt(self, file, method, url, query, body, silence_s):
         # As `auth`, and not as a header, which an entry in ~/.netrc would replace.
         def authorise(request):
-            request.headers.update(self._headers)
+            request.headers["Authorization"] = f"Bearer {self._token}"
             return request
 
         with self._session().request(method, url, params=query, data=body, auth=authorise, verify=self._verify,

@@ -32,6 +32,7 @@ struct Options {
   std::optional<size_t> threads;
   std::optional<std::string> listen;
   bool stay = false;
+  uint32_t linger_s = 0;
   bool json = false;
   bool no_tls = false;
   bool print_link = false;
@@ -134,7 +135,11 @@ void announce(const RunFolder& folder, const LocalPool& pool, const PoolShape& s
 void watch_to_the_end(RunWatch& watch, const Options& options) {
   while (!interrupted && !watch.finished()) watch.poll();
   if (options.stay && !interrupted) spdlog::info("the run has ended, and the pool goes on answering until Ctrl-C");
-  while (options.stay && !interrupted) watch.poll();
+  if (options.linger_s > 0 && !interrupted) {
+    spdlog::info("the run has ended, and the pool goes on answering for {} s", options.linger_s);
+  }
+  const auto end = StepPrinter::Clock::now() + std::chrono::seconds(options.linger_s);
+  while (!interrupted && (options.stay || StepPrinter::Clock::now() < end)) watch.poll();
   if (!watch.finished()) spdlog::info("stopping: `driftwell run --dir {}` resumes", options.dir);
 }
 
@@ -205,6 +210,8 @@ void add_run_command(CLI::App& app) {
       ->check(whole_number(1, kMostThreads));
   command.add_option("--listen", options->listen, "HOST:PORT at which the pool answers, whichever servers are up");
   command.add_flag("--stay", options->stay, "Go on answering after the last step, until SIGINT or SIGTERM");
+  command.add_option("--linger", options->linger_s, "Go on answering for this many seconds after the last step")
+      ->excludes("--stay");
   command.add_flag("--json", options->json, "Print a line of JSON for each step as it commits");
   command.add_flag("--print-link", options->print_link, "Print a link to the page, with the secret token in it");
   command.add_flag("--no-tls", options->no_tls, "Leave the links between the servers unencrypted");

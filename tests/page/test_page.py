@@ -51,8 +51,7 @@ def test_the_printed_link_shows_a_merger_that_can_be_explored(start_pool, page):
     assert 0.001 < (page.brightness("#sky")[200:-200] > 160).mean() < 0.2
     page.wait_for("#state", "finished")
     page.wait_for("#phase-key", "forces")
-    wait_until(lambda: len(page.each(".chart .bold", "e.points.length")) == 2, "the charts")
-    assert page.each("#energy-chart .bold", "e.points.length") == [30]
+    wait_until(lambda: page.each(".chart .bold", "e.points.length") == [30, 30], "the charts")
 
     first = wait_for_projection(page, "the first view", lambda view: True)
     page.find("#zoom-in").click()
