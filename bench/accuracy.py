@@ -6,7 +6,6 @@
 """
 
 import argparse
-import resource
 import sys
 import tempfile
 from pathlib import Path
@@ -18,28 +17,22 @@ import numpy as np
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from support import direct, workloads
-from support.program import driftwell
+from support.program import driftwell, json_lines
 from support.snapshots import read_hdf5, write_hdf5
 
 CATALOGUE = workloads.ORDINARY | workloads.AWKWARD
 SETTINGS = 1e-2, 3e-3, 1e-3, 3e-4, 1e-4, 3e-5, 1e-5
-TIMED_STEPS = 8
-
-
-def processor_seconds(state, steps):
-    before = resource.getrusage(resource.RUSAGE_CHILDREN)
-    driftwell("evolve", "--ic", state, "--steps", steps, "--threads", 1, "--out", "/dev/null")
-    after = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
+TIMED_STEPS = 5
 
 
 def measure(workload, arguments, *flags):
-    """The report of direct.py at step `arguments.step`, and the processor time of each of the next steps."""
+    """The report of direct.py at step `arguments.step`, and the fastest of the next steps on one thread, in seconds."""
     with tempfile.TemporaryDirectory() as folder:
         start, state = write_hdf5(Path(folder) / "start.hdf5", workload.snapshot), Path(folder) / "state.hdf5"
         driftwell("evolve", "--ic", start, *workload.flags(), *flags, "--steps", arguments.step, "--forces",
                   "--threads", direct.THREADS, "--out", state)
-        seconds = (processor_seconds(state, 1 + TIMED_STEPS) - processor_seconds(state, 1)) / TIMED_STEPS
+        timed = driftwell("evolve", "--ic", state, "--steps", TIMED_STEPS, "--threads", 1, "--json", "--out", start)
+        seconds = min(line["interval_s"] for line in json_lines(timed.stdout)[1:])
         return direct.report(read_hdf5(state), workload, arguments.samples), seconds
 
 
@@ -89,7 +82,7 @@ def plot_of_settings(arguments):
                       fontsize=8)
     ticks = matplotlib.ticker.LogLocator(subs=(1, 2, 5))
     axes.xaxis.set(major_formatter="{x:g}", minor_formatter="", major_locator=ticks)
-    axes.set(xlabel="Processor seconds a step", ylabel="Relative force error",
+    axes.set(xlabel="Seconds a step, on one thread", ylabel="Relative force error",
              title=f"--accuracy on a merger of {arguments.n:,} particles")
     axes.legend(title="Dotted: the reference")
     figure.savefig(arguments.plot, dpi=120)
