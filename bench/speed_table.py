@@ -6,7 +6,7 @@
     speed_table.py --rows pool threads --cores 8-24
 
 Measurements run side by side, each on cores of its own; 21 cores let them all run at once. Those of the same input
-must give the same digests, and a pool's must be those of its own build's `evolve`.
+must give the same digests. The pool's rows come from main_job.py, which checks its digests and its forces.
 """
 
 import argparse
@@ -21,7 +21,7 @@ from pathlib import Path
 
 import numpy as np
 
-from follow import summarise
+from main_job import main_job
 from timed import REFERENCE_COUNT, Build, add_common_options, digests, median_step_s, whole  # Puts tests/ on the path.
 
 from support import workloads
@@ -63,14 +63,11 @@ class Round:
     def model(self, name, count):
         return f"{name}:n={count},seed={self.seed}"
 
-    def agree(self, ic, lines):
-        if self.digests.setdefault(ic, digests(lines)) != digests(lines):
-            sys.exit(f"The digests of {ic} differ between two ways of computing it")
-        return lines
-
-    def merger_s(self, cores, servers=1, env=None):
-        ic = self.model("merger", servers * self.options.particles)
-        return median_step_s(self.agree(ic, self.build.evolve(cores, ic, self.options.steps, env=env)))
+    def merger_s(self, cores, env=None):
+        lines = self.build.evolve(cores, self.model("merger", self.options.particles), self.options.steps, env=env)
+        if self.digests.setdefault("merger", digests(lines)) != digests(lines):
+            sys.exit("The digests differ between threads or instruction sets")
+        return median_step_s(lines)
 
     def prototype(self, cores, name, *flags):
         if not self.options.prototype:
@@ -105,12 +102,9 @@ class Round:
         return {"threads": self.merger_s(cores) * THREADS}
 
     def pool(self, cores):
-        ic = self.model("merger", SERVERS * self.options.particles)
-        run = self.build.run(cores, SERVERS, ic, self.options.steps)
-        summary = summarise(self.agree(ic, run.lines))
-        self.merger_s(cores, SERVERS)
-        return summary["bytes_a_particle_step"] | {"pool": summary["median_s"], "memory": run.peak_bytes_a_particle,
-                                                   "start": run.lines[0]["wall_s"]}
+        job = main_job(self.build, cores, SERVERS, 1, SERVERS * self.options.particles, self.options.steps, self.seed)
+        return job["bytes_a_particle_step"] | {"pool": job["median_s"], "memory": job["peak_bytes_a_particle"],
+                                               "start": job["start_s"], "hourly": job["steps_per_hour"]}
 
     def measure(self, rows, cores):
         lend = Cores(cores).lend
@@ -137,7 +131,12 @@ TABLE = (
     ("Bytes written a particle-step", "written", None, 28, 16),
     ("Peak bytes of memory a particle", "memory", None, 300, 150),
     ("Start to step 0, in steps", "start", "pool", 20, 8),
+    ("The main job: committed steps an hour", "hourly", None, "", ""),
 )
+
+
+def figure(value):
+    return f"{value:.3g}" if value < 100 else f"{value:.0f}"
 
 
 def print_table(binaries, results):
@@ -145,7 +144,7 @@ def print_table(binaries, results):
     print("|---" * (3 + len(binaries)) + "|")
     for title, name, over, most, aim in TABLE:
         if {name, over or name} <= results[0][0].keys():
-            cells = (", ".join(f"{found[name] / found.get(over, 1):.3g}" for found in runs) for runs in results)
+            cells = (", ".join(figure(found[name] / found.get(over, 1)) for found in runs) for runs in results)
             print(f"| {title} | {most} | {aim} |", " | ".join(cells), "|")
 
 
@@ -166,7 +165,7 @@ def main():
             with tempfile.TemporaryDirectory(dir=options.scratch) as folder:
                 build = Build(binary.resolve(), options.scratch)
                 runs.append(Round(build, options, seed, folder).measure(rows, options.cores))
-            print(binary, f"seed={seed}", *(f"{name}={value:.3g}" for name, value in runs[-1].items()), flush=True)
+            print(binary, f"seed={seed}", *(f"{name}={figure(value)}" for name, value in runs[-1].items()), flush=True)
     print_table(options.binaries, results)
 
 

@@ -2,10 +2,13 @@
 
 #include <malloc.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
+#include <memory>
 
 #include "platform/address.h"
 #include "platform/certificates.h"
@@ -17,6 +20,17 @@ std::string first_line(const char* path) {
   std::string line;
   std::getline(std::ifstream(path), line);
   return line;
+}
+
+// Grows the heap ahead of its use, which costs no memory, and asks for huge pages there. Most kernels give them only to
+// those who ask, and malloc asks only if told to before the program starts.
+void put_heap_on_huge_pages(size_t bytes) {
+  void* const block = std::malloc(bytes);
+  if (block == nullptr) return;
+  const size_t page = ::getpagesize();
+  void* first_page = block;
+  if (std::align(page, page, first_page, bytes) != nullptr) ::madvise(first_page, bytes / page * page, MADV_HUGEPAGE);
+  std::free(block);
 }
 
 }  // namespace
@@ -45,6 +59,7 @@ void tune_process(unsigned threads) {
   ::mallopt(M_MMAP_MAX, 0);
   ::mallopt(M_TRIM_THRESHOLD, kKeepFreeBytes);
   ::mallopt(M_ARENA_MAX, static_cast<int>(threads));
+  put_heap_on_huge_pages(kKeepFreeBytes - kKeepFreeBytes / 16);
 }
 
 }  // namespace driftwell
