@@ -245,9 +245,10 @@ def main():
         options.urls = [server["url"] for server in client.json("status")["servers"]]
     _, quiet = timed_steps(client, lambda: time.sleep(options.quiet))
     workload = Workload(client, options.seed)
-    before = query_cpu(options)
+    start, before = time.monotonic(), query_cpu(options)
     queries, loaded = timed_steps(client, lambda: run_load(options, workload))
-    shares = sorted(100 * (spent - before[name]) / options.seconds for name, spent in query_cpu(options).items() if name in before)
+    after, elapsed = query_cpu(options), time.monotonic() - start
+    shares = sorted(100 * (after[name] - before[name]) / elapsed for name in after.keys() & before.keys())
     quiet += timed_steps(client, lambda: time.sleep(options.quiet))[1]
 
     report = dict(seed=options.seed, rate=options.rate, seconds=options.seconds)

@@ -24,7 +24,8 @@ constexpr uint64_t kPacketNs = 200'000, kByteNs = 7;
 // When the bucket is low. A longer queue would only add to the wait, and to the probes of those who wait.
 constexpr size_t kMostWaitingPerUser = 3;
 constexpr size_t kMostWaiting = 16;
-constexpr auto kSmallAfter = 2s;  // A large query that has waited this long goes with the small ones.
+constexpr auto kSmallAfter = 1s;             // A large query that has waited this long goes with the small ones.
+constexpr auto kLongestWaitInDebt = 1700ms;  // Long enough to pay off the deepest debt, unless others add to it.
 constexpr auto kRecheckEvery = 20ms;
 
 double cpu_seconds_since_last_call() {
@@ -77,6 +78,7 @@ void Budget::begin_turn(const Waiter& waiter, Instant deadline) {
   while (!(started = may_start(*place)) && watch_.now() < deadline && !watch_.stopped()) {
     changed_.wait_for(lock, kRecheckEvery);
     refill();
+    if (refusable && balance_ <= 0 && watch_.now() > waiter.since + kLongestWaitInDebt) break;
   }
   waiters_.erase(place);
   changed_.notify_all();
