@@ -45,7 +45,7 @@ export class Camera {
   // How far right of the middle of the screen a point is, and how far below, in pixels.
   offsetOf(point) {
     const [right, up] = SCREEN_AXES[this.axis];
-    return [(point[right] - this.centre[right]) / this.lengthPerPixel, (this.centre[up] - point[up]) / this.lengthPerPixel];
+    return [point[right] - this.centre[right], this.centre[up] - point[up]].map((way) => way / this.lengthPerPixel);
   }
 
   pan(rightPixels, downPixels) {
@@ -72,7 +72,7 @@ export class Camera {
     this.#pointers.set(event.pointerId, event);
     const otherFinger = [...this.#pointers.values()].find((pointer) => pointer !== event);
     if (!otherFinger) return this.pan(event.clientX - before.clientX, event.clientY - before.clientY);
-    const spread = (finger) => 1 + Math.hypot(finger.clientX - otherFinger.clientX, finger.clientY - otherFinger.clientY);
+    const spread = ({clientX, clientY}) => 1 + Math.hypot(clientX - otherFinger.clientX, clientY - otherFinger.clientY);
     this.zoom(spread(event) / spread(before), otherFinger);
   }
 }

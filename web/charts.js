@@ -38,8 +38,8 @@ function plot(svg, steps, lines, label) {
         shape('line', {x1: left, x2: right, y1: y(tick), y2: y(tick)}),
         shape('text', {x: left - 0.5 * rem, y: y(tick) + 0.3 * rem, 'text-anchor': 'end'}, label(tick)),
       ]),
-      ...stepTicks.map((step) => shape('text', {x: x(step), y: bottom + 1.3 * rem, 'text-anchor': step ? 'middle' : 'start'},
-                                       step ? brief(step) : 'step 0')),
+      ...stepTicks.map((step) =>
+        shape('text', {x: x(step), y: bottom + 1.3 * rem, 'text-anchor': 'middle'}, step ? brief(step) : 'step 0')),
       ...Object.entries(lines).map(([name, values]) =>
         shape('polyline', {class: name, points: values.map((value, i) => [x(steps[i]), y(value)]).join(' ')})),
       shape('circle', {cx: right, cy: y(main.at(-1)), r: 0.22 * rem}));

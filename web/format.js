@@ -2,8 +2,12 @@
 
 const YEAR_S = 3.15576e7, PARSEC_CM = 3.085678e18, SUN_G = 1.989e33;
 // Rising.
-const TIMES = [['s', 1], ['days', 86400], ['yr', YEAR_S], ['kyr', 1e3 * YEAR_S], ['Myr', 1e6 * YEAR_S], ['Gyr', 1e9 * YEAR_S]];
-const LENGTHS = [['cm', 1], ['km', 1e5], ['AU', 1.495979e13], ['pc', PARSEC_CM], ['kpc', 1e3 * PARSEC_CM], ['Mpc', 1e6 * PARSEC_CM]];
+const TIMES = [
+  ['s', 1], ['days', 86400], ['yr', YEAR_S], ['kyr', 1e3 * YEAR_S], ['Myr', 1e6 * YEAR_S], ['Gyr', 1e9 * YEAR_S],
+];
+const LENGTHS = [
+  ['cm', 1], ['km', 1e5], ['AU', 1.495979e13], ['pc', PARSEC_CM], ['kpc', 1e3 * PARSEC_CM], ['Mpc', 1e6 * PARSEC_CM],
+];
 
 const inEnglish = (options) => new Intl.NumberFormat('en', options).format;
 const withMinus = (text) => text.replace('-', '−');

@@ -3,7 +3,8 @@
 // `colours` run evenly over `decades` of density. Detail is kept where a cell holds more than `grain` particles.
 export const LIGHT = {
   decades: 4, grain: 2.5,
-  colours: [[0, 0, 0], [10, 13, 36], [32, 42, 104], [92, 80, 160], [196, 112, 132], [250, 172, 104], [255, 228, 170], [255, 255, 255]],
+  colours: [[0, 0, 0], [10, 13, 36], [32, 42, 104], [92, 80, 160],
+            [196, 112, 132], [250, 172, 104], [255, 228, 170], [255, 255, 255]],
 };
 export const HAZE = {decades: 2.6, grain: 60, colours: [[0, 0, 0], [2, 8, 20], [6, 20, 42], [12, 36, 64]]};
 
@@ -79,7 +80,8 @@ export function colourIn({columns, rows, values, unit}, look, white) {
   const image = new ImageData(columns, rows), shades = shadesOf(look.colours), pixels = image.data;
   const scale = unit / white, shadesPerLog = SHADES / (look.decades * Math.LN10);
   for (let i = 0; i < values.length; ++i) {
-    const shade = 3 * Math.floor(Math.min(Math.max(SHADES + Math.log(values[i] * scale) * shadesPerLog, 0), SHADES - 1));
+    const place = SHADES + Math.log(values[i] * scale) * shadesPerLog;
+    const shade = 3 * Math.floor(Math.min(Math.max(place, 0), SHADES - 1));
     for (let channel = 0; channel < 3; ++channel) pixels[4 * i + channel] = shades[shade + channel];
     pixels[4 * i + 3] = 255;
   }

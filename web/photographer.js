@@ -30,7 +30,8 @@ export class Photographer {
   // The {centre, width} that hold most of the light in the first of `steps`, made wide enough for the others too.
   async aim(steps, {axis, types, size}) {
     const pixels = size.map((side) => Math.ceil(64 * side / Math.max(...size)));
-    const answers = await Promise.all(steps.map((step) => this.#project(step, {axis, pixels, types: layersOf(types)[0].types})));
+    const [light] = layersOf(types);
+    const answers = await Promise.all(steps.map((step) => this.#project(step, {axis, pixels, types: light.types})));
     return {
       centre: answers[0].headers.get('Driftwell-Centre').split(',').map(Number),
       width: MARGIN * Math.max(...answers.map(({headers}) => headers.get('Driftwell-Width'))),

@@ -6,6 +6,7 @@ import {counted, duration, inWords, listed, percent} from './format.js';
 const MOST_ROWS = 24;
 const MOST_NAMED = 4;
 const MOST_IN_A_LINE = 28, FEWEST_IN_A_LINE = 12, PIXELS_BETWEEN = 6;  // Of tiles.
+const TILE_KEY = 'A tile is a server, filled by its load. The line below marks the lab’s part of the Hilbert curve.';
 const byName = new Intl.Collator('en', {numeric: true}).compare;
 
 export const isUp = (server) => ['working', 'idle', 'draining'].includes(server.state);
@@ -57,8 +58,9 @@ function serverRow(server, isFirst) {
 }
 
 function labRow(lab, servers) {
-  const tiles = servers.map((server) => mark(server, 'i', {'--fill': cssPercent(server.look === 'working' ? server.load : 1)}));
-  return element('div', {className: 'row'}, cell(lab), element('div', {className: 'tiles'}, ...tiles), curveOf(servers));
+  const tile = (server) => mark(server, 'i', {'--fill': cssPercent(server.look === 'working' ? server.load : 1)});
+  const tiles = element('div', {className: 'tiles'}, ...servers.map(tile));
+  return element('div', {className: 'row'}, cell(lab), tiles, curveOf(servers));
 }
 
 // A lab takes one line if its tiles can still be told apart, and the lines share the height of two columns.
@@ -66,7 +68,8 @@ function sizeTiles(pool, labs) {
   const inLine = Math.min(Math.max(FEWEST_IN_A_LINE, ...labs.map(([, servers]) => servers.length)), MOST_IN_A_LINE);
   const lines = labs.reduce((total, [, servers]) => total + Math.ceil(servers.length / inLine), 0);
   pool.style.setProperty('--tile-width', `calc(99.9% / ${inLine} - 1px)`);
-  pool.style.setProperty('--tile-height', `clamp(0.4rem, ${pool.clientHeight / (lines / 2 + 2) - PIXELS_BETWEEN}px, 1.6rem)`);
+  const height = pool.clientHeight / (lines / 2 + 2) - PIXELS_BETWEEN;
+  pool.style.setProperty('--tile-height', `clamp(0.4rem, ${height}px, 1.6rem)`);
 }
 
 function describe(server) {
@@ -90,7 +93,9 @@ export class PoolPanel {
   #chosen = null;  // The name of the server under the pointer.
 
   constructor() {
-    this.#pool.addEventListener('pointermove', ({target}) => this.#choose(target.closest('[data-server]')?.dataset.server));
+    this.#pool.addEventListener('pointermove', ({target}) => {
+      this.#choose(target.closest('[data-server]')?.dataset.server);
+    });
     this.#pool.addEventListener('pointerleave', () => this.#choose(null));
   }
 
@@ -99,11 +104,10 @@ export class PoolPanel {
     const labs = groupBy(this.#servers, (server) => server.lab);
     if (this.#pool.classList.toggle('large', this.#servers.length > MOST_ROWS)) {
       sizeTiles(this.#pool, labs);
-      this.#pool.replaceChildren(heading('A tile is a server, filled by its load. The line below marks the lab’s part of the Hilbert curve.'),
-                                 ...labs.map(([lab, servers]) => labRow(lab, servers)));
+      this.#pool.replaceChildren(heading(TILE_KEY), ...labs.map(([lab, servers]) => labRow(lab, servers)));
     } else {
-      this.#pool.replaceChildren(heading('lab', 'server', 'load', 'part of the Hilbert curve'),
-                                 ...labs.flatMap(([, servers]) => servers.map((server, i) => serverRow(server, i === 0))));
+      const rows = labs.flatMap(([, servers]) => servers.map((server, i) => serverRow(server, i === 0)));
+      this.#pool.replaceChildren(heading('lab', 'server', 'load', 'part of the Hilbert curve'), ...rows);
     }
     find('#pool-summary').textContent = `${counted(this.#servers.length, 'server')} in ${counted(labs.length, 'lab')}`;
     this.#choose(this.#chosen);

@@ -90,7 +90,8 @@ export class Sky {
         restMs = this.#timeline.playing ? PLAY_REST_MS : Math.max(LIVE_REST_MS, performance.now() - started);
       } catch (error) {
         if (!(error instanceof ApiError)) reportError(error);
-        find('#moment span').textContent = `${this.#shown ? `step ${whole(this.#shown.step)} · ` : ''}no new picture: ${error.message}`;
+        const shown = this.#shown ? `step ${whole(this.#shown.step)} · ` : '';
+        find('#moment span').textContent = `${shown}no new picture: ${error.message}`;
         await sleep(FAILURE_REST_MS);
       }
       if (!this.#dirty) await Promise.race([sleep(restMs), new Promise((resolve) => (this.#wake = resolve))]);

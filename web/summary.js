@@ -44,6 +44,6 @@ export function showSummary(status) {
 
 // `error` is the last ApiError.
 export function showOffline(error) {
-  showState('offline', error.status ? 'The pool cannot answer yet' : 'No server answers',
-            error.status ? error.message : 'The run may have ended. This is the last that was seen, and the page keeps trying.');
+  if (error.status) showState('offline', 'The pool cannot answer yet', error.message);
+  else showState('offline', 'No server answers', 'The run may have ended. The page keeps trying.');
 }

@@ -16,7 +16,9 @@ export class Timeline {
     };
     this.#slider.addEventListener('input', () => choose(this.kept[this.#slider.valueAsNumber] ?? 'latest', false));
     find('#live').addEventListener('click', () => choose('latest', false));
-    find('#play').addEventListener('click', () => choose(this.step === 'latest' ? this.kept[0] : this.step, !this.playing));
+    find('#play').addEventListener('click', () => {
+      choose(this.step === 'latest' ? this.kept[0] : this.step, !this.playing);
+    });
   }
 
   setKept(kept) {

@@ -96,7 +96,7 @@ class Servers:
                 why = self._explain(error, url, failures)
             failures += 1
             if time.monotonic() >= deadline:
-                raise Unavailable(f"no answer in {self._patience_s} s and {failures} attempts; lastly, from {url}: {why}")
+                raise Unavailable(f"no answer in {self._patience_s} s and {failures} attempts; at {url}: {why}")
             self._move_on(url)
             if asked_pause_s or failures % min(SERVERS_BEFORE_A_PAUSE, len(self._urls)) == 0:
                 time.sleep(max(asked_pause_s, pause_s) * random.uniform(1, 1.5))

@@ -25,8 +25,10 @@ def id_list(ids):
     """The body that selects these IDs, or None to select by no IDs."""
     if ids is None:
         return None
-    # Through Python's integers: NumPy would round a list that mixes IDs above and below 2**63.
-    return " ".join(map(str, ids.ravel().tolist() if isinstance(ids, np.ndarray) else ids if np.iterable(ids) else [ids]))
+    # A list never goes through NumPy, which would round one that mixes IDs above and below 2**63.
+    if isinstance(ids, np.ndarray):
+        ids = ids.ravel().tolist()
+    return " ".join(map(str, ids if np.iterable(ids) else [ids]))
 
 
 @contextlib.contextmanager

@@ -15,9 +15,11 @@ TIME, DENSITY, ENERGY, ACCELERATION = (1, 0, -1), (-3, 1, 0), (0, 1, 2), (-1, 0,
 
 # By the name of an array. Those whose unit depends on the query are named where it is asked.
 DIMENSIONS = {
-    **dict.fromkeys(["coordinates", "centre", "centres", "centre_of_mass", "edges", "radii", "width", "height"], LENGTH),
+    **dict.fromkeys(["coordinates", "centre", "centres", "centre_of_mass", "edges", "radii"], LENGTH),
+    **dict.fromkeys(["width", "height"], LENGTH),
     **dict.fromkeys(["mass", "masses", "type_masses"], MASS),
-    **dict.fromkeys(["velocities", "mean_velocity", "radial_velocity", "radial_dispersion", "tangential_speed"], VELOCITY),
+    **dict.fromkeys(["velocities", "mean_velocity"], VELOCITY),
+    **dict.fromkeys(["radial_velocity", "radial_dispersion", "tangential_speed"], VELOCITY),
     **dict.fromkeys(["time", "times"], TIME),
     **dict.fromkeys(["density", "densities"], DENSITY),
     **dict.fromkeys(["kinetic_energy", "potential_energy", "energy"], ENERGY),

@@ -104,7 +104,8 @@ def test_errors_say_what_to_change(run, pool):
 
 def test_the_movie(run, pool, tmp_path):
     command = [sys.executable, ROOT / "python/examples/movie.py", pool.servers[0].url, tmp_path / "merger.gif"]
-    subprocess.run(command, check=True, env={**os.environ, "DRIFTWELL_TOKEN": pool.token, "PYTHONPATH": ROOT / "python"})
+    environment = {**os.environ, "DRIFTWELL_TOKEN": pool.token, "PYTHONPATH": ROOT / "python"}
+    subprocess.run(command, check=True, env=environment)
     assert Image.open(tmp_path / "merger.gif").n_frames == len(run.kept_steps())
 
 

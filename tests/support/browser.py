@@ -34,8 +34,8 @@ class Page:
 
     def each(self, selector, expression="e.innerText"):
         """The expression for every visible match, in one call, as the page replaces its elements all the time."""
-        script = f"return [...document.querySelectorAll(arguments[0])].filter(e => e.checkVisibility()).map(e => {expression})"
-        return self.driver.execute_script(script, selector)
+        matches = "[...document.querySelectorAll(arguments[0])].filter(e => e.checkVisibility())"
+        return self.driver.execute_script(f"return {matches}.map(e => {expression})", selector)
 
     def text(self, selector):
         return "\n".join(self.each(selector))
