@@ -7,6 +7,8 @@ import numpy as np
 
 from .units import DIMENSIONS, NUMBER, Units
 
+MOST_PRINTED = 6  # A larger array is printed as its type and shape.
+
 
 class Answer(dict):
     """NumPy arrays and numbers by name, as `answer["mass"]` or `answer.mass`. `answer.units["mass"]` names the unit,
@@ -40,9 +42,11 @@ class Answer(dict):
 
     def __repr__(self):
         def describe(name, value):
-            small = np.size(value) <= 6
-            text = np.array2string(np.ravel(value) if np.ndim(value) else np.array(value), precision=5)
-            return f"  {name}: {text if small else f'{value.dtype}{list(value.shape)}'} {self.units[name]}".rstrip()
+            if np.size(value) <= MOST_PRINTED:
+                text = np.array2string(np.asarray(value), precision=5).replace("\n", "")
+            else:
+                text = f"{value.dtype}{list(value.shape)}"
+            return f"  {name}: {text} {self.units[name]}".rstrip()
 
         return "\n".join(["Answer(", *(describe(name, value) for name, value in self.items()), ")"])
 
