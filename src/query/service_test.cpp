@@ -80,5 +80,23 @@ TEST(QueryService, LatestDoesNotGoBackOnAServerThatLags) {
   EXPECT_EQ(pool.get(0, kSums).status, 503);
 }
 
+TEST(QueryService, ALargeRunsLatestMovesOnToSlicesRolledForwardAhead) {
+  TestPool pool(2, 1, 1'800'000);
+  const StringMap region{{"sphere", "-13,-3,0,5"}};
+  get_patiently(pool, 1, kSums, region);
+  pool.step();
+  HttpResponse response;
+  do {
+    pool.show(0, 2);
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    response = get_patiently(pool, 1, kSums, region);
+  } while (response.headers["Driftwell-Step"] == "0");
+
+  TestPool untouched(2, 1, 1'800'000);
+  untouched.step();
+  untouched.show(0, 2);
+  EXPECT_EQ(response.body, get_patiently(untouched, 0, "/v1/steps/1/sums", region).body);
+}
+
 }  // namespace
 }  // namespace driftwell

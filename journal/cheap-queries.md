@@ -1,0 +1,67 @@
+# Keeping queries cheap
+
+Queries scan small sketches instead of building trees, and a bucket of CPU seconds, packets included, bounds their share.
+
+Figures marked *local* are from a shared 32-core AMD EPYC virtual machine with up to four times as many runnable threads
+as cores. The same benchmark varied up to eightfold there within half an hour, so they show only large differences.
+`bench/query_bench.cpp` times the kernels, and `bench/query_load.py` the whole.
+
+## The share
+
+Threads of low priority starve on a one-core machine that always computes. So queries run at ordinary priority, a slice at
+a time, and pay into a bucket that refills at a tenth of the server's threads. Small ones go first, then the user who has
+used least.
+
+The first version charged thread time and 3.5 ns a byte, and let each holder queue or refuse by itself. On 64 one-core
+machines with 2M particles each and a step of 1.11 s:
+
+| Load | Small queries, median and 99th percentile | Projections, 99th | Refused | Steps lost |
+|---|---|---|---|---|
+| 20 a second | 43 ms, 451 ms | 721 ms | | 9.0% |
+| 200 a second | 99th: 1.4 s | | 38% | 37% |
+
+A tenth of each server should never have cost 37%. A packet there takes about 0.3 ms and a megabyte 10 ms, on threads that
+were not metered; relays forwarded without asking the bucket; and a wide query refused by one hot server had already been
+done by all the rest. Since commit 243d023 every packet is charged, and a wide query climbs to the top of the tree, which
+admits it for all or refuses it before any work is done. `docs/performance.md` has the current figures.
+
+## Finding particles by place
+
+A slice is in its stored order, not a spatial one, and is replaced every few seconds, so an index has to pay for itself
+within a few dozen queries. A tree or a sort by cell was not built: a scan of a slice is already under a millisecond.
+
+| Local, 16 servers of 2M at rest, 20 queries a second | The scan's share of all CPU |
+|---|---|
+| 64-bit positions, a loop that the compiler did not vectorise | 33% |
+| The same, vectorised (commit 0171e1b) | 17% |
+| 16-bit sketches, with an exact test on the edges only (kept) | 3% |
+
+Part of that gain is not real: reductions must read the full positions anyway, and now pay for the cache misses that the scan
+used to take. For a cutout it is: a scan of 2M particles took 5.9 ms without sketches and 2.2 ms with them, back to back.
+Making them costs 3 to 11 ms a step.
+
+## Finding particles by ID
+
+IDs are scattered over all slices, so each list reaches every server, in one message each. A slice gets an open-addressing
+table when it is first searched, with spare hash bits in each slot, so an absent ID costs one cache miss. Locally, 1,000 IDs
+in 2M particles take under 0.1 ms, and the tables 8 to 17 ms a step. With a full 64-bit mixer as the hash they took 23 to
+31 ms; one multiplication is cheaper, and runs of IDs then collide less.
+
+## Reductions
+
+Sums, profiles, histograms, projections and the shrinking spheres that find centres are all one kernel. Masses are summed
+in fixed point and moments in [reproducible sums](reproducible-sums.md), so the split cannot show.
+
+Vectorising everything, with the CPU's gathers and a table for logarithmic bins, was a wrong guess: a profile of 2M
+particles went from 21 ms to 33 ms. Plain loops for the gathers, a vectorised logarithm, and one branch-free pass for the
+sums gave 13 ms (all local).
+
+A picture is sent as its pixels that are not zero. Most hold a few particles of one mass, so they are sent as multiples of
+a unit that the encoder finds as it goes: one byte for such a pixel, where the plain mass took six.
+
+## Potentials
+
+Storing them with kept steps would need a further force pass in the protocol and a new kind of record. Instead each holder
+runs the ordinary solver on each slice, with the targets as massless tracers, and the parts are added. That works for any
+stored step and costs nothing until someone asks. But it costs every server a force pass for each query, and the last digits
+depend on the split.
