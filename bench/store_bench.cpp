@@ -89,9 +89,10 @@ void compare(const std::filesystem::path& folder, size_t particles, size_t steps
   changes.store.write(run.bases());
   const uint64_t first_bytes = changes.disk.bytes_written();
   for (size_t step = 0; step < steps; ++step) {
-    changes.take(run, run.step());
+    const std::vector<SliceRecord> changed = run.step();
     std::vector<SliceRecord> bases;
     whole.encode.add([&] { bases = run.bases(); });
+    changes.take(run, run.version().step.value % changes.store.options().fold_steps == 0 ? bases : changed);
     whole.take(run, bases);
   }
   changes.print("base and log", static_cast<double>(particles * steps), first_bytes);

@@ -32,6 +32,8 @@ each settled step earns one credit for each slice held, a fold costs 48, and the
 an even round by itself, whatever slices come and go. A kept step is folded only once the floor has passed it, because
 most pins have ended by then.
 
+The credits are gone now: owners send new bases instead ([the cost of a committed step](cost-of-a-step.md)).
+
 ## What was wrong at first
 
 - The first version went on appending to a log that someone had deleted. Every write and sync succeeded, and all of it

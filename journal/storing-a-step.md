@@ -1,13 +1,27 @@
-# A base and a log of changes, against whole slices: one holder's costs
+# A base and a log of changes, against whole slices
 
-A log of changes takes a quarter of the bytes and under half the CPU of whole slices, and pays with slower loads.
+A log of changes takes a third of the bytes of whole slices and doubles the steps an hour, and pays with slower loads.
 
 ## The problem
 
 Every step must be on two machines. The design study measured that copying the state costs a test node more than
 computing it: 0.45 s of its one core to send and receive 64 MB.
 
-## Measured
+## On real machines
+
+Both ways were built into the servers, and run on 64 one-core virtual machines with 2M particles each of `merger`.
+
+| | Base and log | Whole slices |
+|---|---|---|
+| Committed step | 1.05 to 1.12 s | 2.20 s (7 steps) |
+| Bytes sent a particle-step | 10.0 | 26.2 |
+| Bytes written a particle-step, both copies | 14.3 | 43.6 |
+
+Whole slices are `--whole-slices` in commit `ec2faf4`, and
+were removed in `ea3c0bf`. A third way, in which the follower computes the step too, was not built: it would halve the
+steps an hour to save 6 bytes a particle.
+
+## One holder's costs
 
 `store_bench` (`ninja -C build store_bench`) gives the same 144 steps to two stores on a real disk, one as changes and
 one as packed slices. It is a merger of 2M particles in 8 slices, with real drifts and migration and made-up forces, 45
@@ -35,7 +49,7 @@ The network is not in this table, and carries four times as much for whole slice
 
 A takeover loads a slice eight times more slowly, because it replays 24 changes on average. Folding more often would
 shorten that and write more bytes. It would hardly change the CPU time, which was not obvious beforehand: every change is
-replayed exactly once whatever the interval. An owner could skip its half of that by packing the slice that it has in
-memory, for about 2% of a one-second step. That is not built, and would give up the check that the log really rebuilds.
+replayed exactly once whatever the interval. Since these measurements the owner packs the new base from memory and nobody
+replays: see [the cost of a committed step](cost-of-a-step.md).
 
 The design study guessed 32 to 60 bytes for a whole particle. Packing gets 24.6, so the gap is smaller than was thought.
