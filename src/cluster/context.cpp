@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace driftwell {
+namespace {
+
+// Among 64 virtual machines one fell silent for over a second about twice a minute. Each such hiccup costs a new epoch
+// unless it is waited out, and they come more often the more servers there are.
+constexpr int64_t kServersPerUnitOfPatience = 300;
+
+}  // namespace
 
 Context::Context(Environment environment, NodeConfig node_config)
     : Environment(environment),
@@ -62,6 +69,11 @@ void Context::attempt(Queue queue, Task job, std::function<void(const std::excep
         }
       },
       [failure, done = std::move(done)] { done(*failure); });
+}
+
+Duration Context::least_patience(size_t pool_size) const {
+  const Duration unit = config.timing.suspicion;
+  return unit + unit * static_cast<int64_t>(pool_size) / kServersPerUnitOfPatience;
 }
 
 void Context::set_patience_ms(uint32_t milliseconds) {

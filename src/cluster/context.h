@@ -61,6 +61,7 @@ struct Context : Environment {
   // Runs `job` on a queue, then `done` on the loop with the Error that it threw, or with null.
   void attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done);
 
+  Duration least_patience(size_t pool_size) const;
   // Adopts the patience that a leader asks for.
   void set_patience_ms(uint32_t milliseconds);
   uint32_t patience_ms() const;

@@ -35,6 +35,7 @@ Member::Member(Environment environment, NodeConfig config)
   context_.network.on_hangup([this](ServerId peer) {
     if (session_) session_->hangup(peer);
   });
+  context_.patience = context_.least_patience(witness_.charter()->members().size());
   draft_view_.self = context_.self;
   draft_view_.charter = witness_.charter();
   draft_view_.plan = std::make_shared<const Plan>();

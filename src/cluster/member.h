@@ -41,7 +41,10 @@ class Member {
   void take(ServerId from, const pb::Redirect& redirect);
   void seek_leader();
   void say_hello();
+  int64_t place_in_line() const;
+  bool far_back() const;
   Duration turn_to_stand() const;
+  Duration turn_to_greet() const;
   void stand();
   void lost(Campaign::Outcome outcome);
   void step_down();
@@ -74,6 +77,7 @@ class Member {
   Instant next_campaign_{};
   Instant latest_campaign_{};
   ServerId leader_hint_ = 0;
+  Instant next_enquiry_{};
   size_t hellos_ = context_.random() % 4096;
   Obstacle obstacle_;
 

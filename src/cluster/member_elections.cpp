@@ -13,6 +13,9 @@ namespace {
 constexpr int kOpeningTime = 3;
 // A candidate that keeps failing may be the only one who cannot win, so others defer to it this many turns at most.
 constexpr int kMostDeferrals = 8;
+// This many stand in quick succession, and the rest a whole patience apart. A candidate without a majority calls every
+// server: when 300 started one by one, 97 stood, and their handshakes kept the others from starting.
+constexpr int64_t kQuickCandidates = 10;
 
 }  // namespace
 
@@ -47,7 +50,10 @@ bool Member::consents(const pb::Poll::Question& question, bool vouched) {
 
   if (question.kind() == pb::Poll::SOUNDING) {
     if (leader() != 0 && leader() != origin) return false;
-    if (vouched && origin != context_.self) {  // The candidate hears this server, so it is as good as any.
+    // A candidate that hears this server is as good as any. Those far back in the line defer to every candidate.
+    if (origin != context_.self && (vouched || far_back())) {
+      context_.set_patience_ms(std::max(context_.patience_ms(), question.patience_ms()));
+      if (far_back()) next_enquiry_ = context_.now() + 2 * context_.patience;
       next_campaign_ = std::min(context_.now() + context_.patience + turn_to_stand(), latest_campaign_);
       if (!question.waiting().empty()) {
         obstacle_ = {question.waiting(), {question.waiting_for().begin(), question.waiting_for().end()}};
@@ -141,15 +147,25 @@ void Member::take(ServerId from, const pb::Redirect& redirect) {
 }
 
 // Voters stand first, as they can commit at once. The others follow in an order that scatters the labs.
-Duration Member::turn_to_stand() const {
+int64_t Member::place_in_line() const {
   const pb::Charter& charter = *witness_.charter();
   const auto priority = [&](ServerId id) {
     return std::tuple(!is_voter(charter.council(), id), id == leader_hint_, id);
   };
   const auto mine = priority(context_.self);
   const auto is_ahead = [&](const pb::Enrolment& member) { return priority(id_of(member.server())) < mine; };
-  return std::count_if(charter.members().begin(), charter.members().end(), is_ahead) * context_.patience / 6;
+  return std::count_if(charter.members().begin(), charter.members().end(), is_ahead);
 }
+
+bool Member::far_back() const { return place_in_line() > kQuickCandidates; }
+
+Duration Member::turn_to_stand() const {
+  const int64_t place = place_in_line();
+  const int64_t quick = std::min(place, kQuickCandidates);
+  return quick * context_.patience / 6 + (place - quick) * context_.patience;
+}
+
+Duration Member::turn_to_greet() const { return place_in_line() * context_.patience / 96; }
 
 void Member::seek_leader() {
   const Instant now = context_.now();
@@ -157,7 +173,7 @@ void Member::seek_leader() {
   if (leader() != 0) {
     // It has answered a roll call. If no plan follows, it was left out, and asks to be taken in.
     leaderless_since_.reset();
-    if (now >= next_hello_ && now - polled_ > context_.patience + turn_to_stand() / 16) say_hello();
+    if (now >= next_hello_ && now - polled_ > context_.patience + turn_to_greet()) say_hello();
     return;
   }
   if (!leaderless_since_) {
@@ -166,7 +182,7 @@ void Member::seek_leader() {
     next_campaign_ = std::max(next_campaign_, now + turn);
     latest_campaign_ = now + kMostDeferrals * (context_.patience + turn);
     // After a relay's death a roll call is on its way, and a crowd of hellos would only hold it up.
-    if (session_) next_hello_ = std::max(next_hello_, now + turn / 16);
+    if (session_) next_hello_ = std::max(next_hello_, now + turn_to_greet());
     if (obstacle_.why.empty()) obstacle_.why = "this server has lost the leader";
   }
   if (now >= next_hello_) say_hello();
@@ -181,7 +197,8 @@ void Member::say_hello() {
   *notice.mutable_hello()->mutable_standing() = standing();
   notice.mutable_hello()->set_orphaned(!session_ || session_->closed());
   if (leader_hint_ != 0 && leader_hint_ != context_.self) context_.notify(leader_hint_, notice);
-  if (leader() != 0) return;
+  if (leader() != 0 || context_.now() < next_enquiry_) return;
+  if (far_back()) next_enquiry_ = context_.now() + 2 * context_.patience;  // Each may cost two handshakes.
 
   const auto& seeds = context_.config.seeds;
   const auto& members = witness_.charter()->members();

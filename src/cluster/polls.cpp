@@ -154,6 +154,7 @@ void Polls::receive(ServerId from, const pb::Poll& poll) {
 
 void Polls::receive(ServerId from, pb::Answers answers) {
   const uint64_t id = answers.id();
+  note_late_answer(from, id);
   const auto asking = askings_.find(id);
   if (asking == askings_.end()) return;
   const auto branch = asking->second.branches.find(from);
@@ -168,6 +169,18 @@ void Polls::receive(ServerId from, pb::Answers answers) {
     branch->second.has_question = answers.state() == pb::Answers::WORKING;
     branch->second.heard = context_.now();
   }
+}
+
+// Going around a relay that is only slow means calling all of its branches, which makes everyone slower still. Only
+// more patience ends that circle.
+void Polls::note_late_answer(ServerId from, uint64_t id) {
+  const auto found = given_up_.find(from);
+  if (found == given_up_.end() || found->second != id) return;
+  given_up_.erase(found);
+  if (++late_answers_ < kFanOut) return;
+  context_.patience = std::min(2 * context_.patience, kMostPatience * context_.config.timing.suspicion);
+  late_answers_ = 0;
+  given_up_.clear();
 }
 
 void Polls::conclude(uint64_t id) {
@@ -205,6 +218,7 @@ bool Polls::chase(uint64_t id, Asking& asking) {
   std::erase_if(asking.branches, [&](const auto& entry) {
     if (now - entry.second.heard <= patience(asking) * 2 / 3) return false;
     silent.push_back(entry.second);
+    if (asking.asker == 0 && asking.question.kind() == pb::Poll::SOUNDING) given_up_[entry.first] = id;
     return true;
   });
   for (auto& entry : asking.branches) {

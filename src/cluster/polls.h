@@ -60,6 +60,7 @@ class Polls {
   // Repeats the question where due, and routes around the silent. Returns whether any branch was given up.
   bool chase(uint64_t id, Asking& asking);
   Duration patience(const Asking& asking) const;
+  void note_late_answer(ServerId from, uint64_t id);
   void conclude(uint64_t id);
   void answer(ServerId to, uint64_t id, pb::Answers::State state, const pb::Answers& answers = {});
 
@@ -67,6 +68,9 @@ class Polls {
   Responder responder_;
   // Finished ones stay a while, in case the answer is lost.
   std::map<uint64_t, Asking> askings_;
+  // Whom this server's own soundings have given up on, and in which poll. Some turn out to be only late.
+  std::map<ServerId, uint64_t> given_up_;
+  size_t late_answers_ = 0;
 };
 
 }  // namespace driftwell

@@ -11,10 +11,6 @@ constexpr int kStrikesLast = 128;
 constexpr int kPatienceHalfLife = 16;
 constexpr int kGrowthRest = 8;
 
-// Among 64 virtual machines one fell silent for over a second about twice a minute. Each such hiccup costs a new epoch
-// unless it is waited out, and they come more often the more servers there are.
-constexpr int64_t kServersPerUnitOfPatience = 300;
-
 }  // namespace
 
 void Suspicions::suspect(ServerId server, uint64_t incarnation, bool long_silence) {
@@ -56,7 +52,7 @@ void Suspicions::tick(size_t pool_size) {
   const Instant now = context_.now();
   if (now - decayed_ < unit) return;
   decayed_ = now;
-  const Duration least = unit + unit * static_cast<int64_t>(pool_size) / kServersPerUnitOfPatience;
+  const Duration least = context_.least_patience(pool_size);
   context_.patience = std::max(least, context_.patience - (context_.patience - least) * 2 / (3 * kPatienceHalfLife));
   std::erase_if(records_, [&](const auto& entry) { return now - entry.second.suspected > kStrikesLast * unit; });
 }
