@@ -145,7 +145,7 @@ void Switchboard::tend(Peer& peer) {
 
   if (!peer.patient.channel) peer.dialling_since = now;
   dial(peer, peer.patient, kPatientConnect);
-  if (peer.was_reached && !peer.gone && now - peer.dialling_since > kHastyConnect) {
+  if (peer.was_reached && !peer.gone && !peer.slow && now - peer.dialling_since > kHastyConnect) {
     dial(peer, peer.hasty, kHastyConnect);
   }
 }

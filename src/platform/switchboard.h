@@ -61,6 +61,7 @@ class Switchboard final : Link::Owner {
     Instant next_hangup{};
     Instant next_dial{};
     bool was_reached = false;
+    bool slow = false;    // It takes calls but is late with its handshakes, so more of them would only burden it.
     bool gone = false;    // Its port is closed, or who answers there will not do.
     std::string trouble;  // As last logged.
   };

@@ -31,6 +31,7 @@ void Switchboard::stop_dialling(Peer& peer) {
     if (dialler->attempt && dialler->channel->GetState(false) != GRPC_CHANNEL_READY) retire(*dialler->attempt);
     *dialler = {};
   }
+  peer.slow = false;
 }
 
 void Switchboard::accept_next() {
@@ -118,6 +119,8 @@ void Switchboard::dial_failed(Peer& peer, const std::string& why) {
   } else if (mentions(why, "Ssl handshake failed")) {
     rebuff(peer, "it belongs to another pool, its certificate has expired, or it does not use TLS");
   } else {
+    peer.slow = mentions(why, "Handshake read failed") || mentions(why, "before receiving SETTINGS");
+    if (peer.slow && !peer.hasty.attempt) peer.hasty = {};
     report(peer, mentions(why, "failed to connect") ? "no answer" : why);
   }
 }
