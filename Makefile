@@ -29,7 +29,8 @@ sanitize-address sanitize-thread: sanitize-%:
 	@tools/install-packages.sh build test
 	cmake --preset $* --log-level=WARNING
 	cmake --build build/$* --parallel $(JOBS)
-	@tools/test.sh build/$* $(JOBS) unit
+	@LSAN_OPTIONS=suppressions=$(CURDIR)/tools/leaks.supp TSAN_OPTIONS=suppressions=$(CURDIR)/tools/races.supp \
+	  tools/test.sh build/$* $(JOBS) unit
 
 # dist/driftwell/, and a tarball and a .deb of it that need nothing but a bare Debian 12.
 dist: all

@@ -75,6 +75,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--particles", type=int, default=20000)
     parser.add_argument("--servers", type=int, default=7, help="some faults need at least 7")
+    parser.add_argument("--copies", type=int, default=2)
     parser.add_argument("--from-file", action="store_true", help="so that step 0 cannot be made again from the model")
     parser.add_argument("--rounds", type=int, default=1, help="how often to go through the faults, in random order")
     options = parser.parse_args()
@@ -86,7 +87,8 @@ def main():
 
     sets = {"all": list(FAULTS.values()), **GROUPS}
     faults = [fault for name in options.faults for fault in sets.get(name) or [FAULTS[name]]]
-    with staged_run(out, ic, options.seed, "--balance", "scrambled", servers=options.servers) as stage:
+    flags = ["--balance", "scrambled", "--copies", options.copies]
+    with staged_run(out, ic, options.seed, *flags, servers=options.servers) as stage:
         if options.from_file:
             stage.expect(lambda: json.loads(stage.pool.request("/v1/steps").body)["kept"], "the first anchor")
         for _ in range(options.rounds):

@@ -311,6 +311,18 @@ def black_out_during_recovery(stage):
     black_out(stage)
 
 
+def black_out_while_copies_lag(stage):
+    """Only the links to the leader are left. If that comes late in a step, all of it can end but the copying."""
+    for _ in range(8):
+        stage.expect_progress()
+        stage.linger(0, 0.2)
+        stage.links.block(itertools.permutations(stage.others([stage.leader()]), 2))
+        stage.linger(0.4, 0.6)
+        stage.black_out()
+        stage.links.heal()
+        stage.start(stage.machines)
+
+
 def black_out_with_old_lab(stage):
     """The largest lab returns on old disks, with one server that missed the newest commits. They are a majority that
     has never heard of those commits, and must not go on until the others are back."""
@@ -364,5 +376,6 @@ GROUPS = {
     "disks": [return_on_old_disk, return_on_empty_disk, return_on_damaged_disk, damage_live_disk, fill_disk,
               break_disk],
     "outages": [black_out, black_out_during_recovery, black_out_with_old_lab],
+    "copies": [black_out_while_copies_lag],
     "losses": [lose_both_holders_for_a_while, destroy_both_holders],
 }

@@ -13,7 +13,9 @@ from faults.catalogue import GROUPS
 HERE = Path(__file__).parent
 CAMPAIGNS = {
     **{group: [group] for group in GROUPS},
+    "copies": ["copies", "--servers=3"],  # With more, the cut links would be part of the relay tree.
     "losses_with_only_an_anchor": ["losses", "--from-file"],
+    "a_minority_with_every_slice": ["--copies=5", "cut_off_etcd", "split_by_lab", "kill_majority"],
     "three_servers": ["--servers=3", "kill_leader", "pause_worker", "cut_off_leader", "terminate", "kill_one_etcd",
                       "return_on_old_disk", "return_on_empty_disk", "return_on_damaged_disk", "black_out"],
 }
