@@ -3,6 +3,8 @@
 //   ninja -C build force_bench && build/bin/force_bench --ic merger:n=16e6 --servers 8 --round-trip-ms 40
 #include <tbb/global_control.h>
 
+#include <numeric>
+
 #include "cli/physics_options.h"
 #include "gravity/direct.h"
 #include "gravity/rehearsal.h"
@@ -29,12 +31,14 @@ Territory equal_shares(const Particles& particles, size_t servers) {
 
 template <class Figure>
 void print_figure(const char* name, const Rehearsal& rehearsal, const Figure& figure) {
-  double sum = 0, most = 0;
-  for (const Rehearsal::Server& server : rehearsal.servers()) {
-    sum += figure(server);
-    most = std::max<double>(most, figure(server));
-  }
-  fmt::print("{} {:.4g}/{:.4g}  ", name, sum / static_cast<double>(rehearsal.servers().size()), most);
+  std::vector<double> values;
+  for (const Rehearsal::Server& server : rehearsal.servers()) values.push_back(figure(server));
+  std::sort(values.begin(), values.end());
+  const double mean = std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
+  fmt::print("{} {:.4g}", name, mean);
+  if (values.size() >= 100) fmt::print("/{:.4g}", values[values.size() * 99 / 100]);
+  if (values.size() > 1) fmt::print("/{:.4g}", values.back());
+  fmt::print("  ");
 }
 
 void print_pass(const Rehearsal& rehearsal) {
@@ -74,12 +78,13 @@ void print_errors(const Physics& physics, const Particles& particles, const std:
 }  // namespace
 
 int main(int argc, char** argv) {
-  CLI::App app("Times one force pass. Figures are the mean and the most over the servers.");
+  CLI::App app("Times one force pass. Figures are the mean, 99th percentile and most over the servers.");
   PhysicsOptions input;
   input.add_to(app)->required();
-  size_t servers = 1, threads = 1, repeats = 3, samples = 0;
+  size_t servers = 1, threads = 1, repeats = 3, samples = 0, fan_out = 32;
   double round_trip_ms = 0, ms_a_megabyte = 0;
   app.add_option("--servers", servers);
+  app.add_option("--fan-out", fan_out, "Servers under each relay");
   app.add_option("--threads", threads);
   app.add_option("--repeats", repeats);
   app.add_option("--samples", samples, "Compare this many forces with direct summation");
@@ -93,7 +98,7 @@ int main(int argc, char** argv) {
   Rehearsal rehearsal(initial.physics, particles, equal_shares(particles, servers));
   for (size_t i = 0; i < repeats; ++i) {
     const tbb::global_control limit(tbb::global_control::max_allowed_parallelism, threads);
-    rehearsal.run({.delay_s = round_trip_ms / 2e3, .seconds_a_byte = ms_a_megabyte * 1e-9});
+    rehearsal.run({.fan_out = fan_out, .delay_s = round_trip_ms / 2e3, .seconds_a_byte = ms_a_megabyte * 1e-9});
     print_pass(rehearsal);
   }
   const std::vector<Force> forces = rehearsal.forces();

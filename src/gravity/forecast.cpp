@@ -2,7 +2,7 @@
 
 #include <tbb/parallel_for.h>
 
-#include <numeric>
+#include "world/vectorized.h"
 
 namespace driftwell::fmm {
 namespace {
@@ -13,6 +13,14 @@ constexpr float kLaneInset = 0.5F;          // A lane's centre is at least this 
 constexpr float kLaneShareOfBucket = 0.6F;  // The radius of a bucket's largest lanes, over its own.
 
 constexpr int kKindBits = 2;
+
+constexpr auto kLaneBits = [] {
+  Lanes<uint32_t> bits{};
+  for (int i = 0; i < kLanes; ++i) bits[i] = 1U << i;
+  return bits;
+}();
+
+inline float greater(float a, float b) { return a > b ? a : b; }
 
 // The tolerance that the walk will find, from a very rough tree sum.
 class ToleranceGuess {
@@ -37,7 +45,7 @@ class ToleranceGuess {
     const Float3 d = separation(target_.centre, cell.centre);
     const float square = d[0] * d[0] + d[1] * d[1] + d[2] * d[2];
     const uint32_t children = tree_.node(index).children;
-    if (children != 0 && cell.radius > target_.radius && square < 2 * cell.radius * cell.radius) {
+    if (children != 0 && cell.radius > 2 * target_.radius && square < 2 * cell.radius * cell.radius) {
       add(children);
       add(children + 1);
       return;
@@ -56,14 +64,6 @@ class ToleranceGuess {
   double pulls_ = 0;
   float softening_;
 };
-
-// The walk's test, in a range where nothing overflows.
-bool refuses(const Cell& cell, double radius, double distance2, double angle, float tolerance) {
-  const double radii = radius + cell.radius, extent2 = (radius + cell.spread) * (radius + cell.spread);
-  return (radii * radii >= angle * angle * distance2) |
-         (cell.mass * extent2 * extent2 > tolerance * distance2 * distance2 * distance2) |
-         (cell.error_size > rough_two_fifths_power(kOctupoleShare * tolerance) * distance2);
-}
 
 }  // namespace
 
@@ -112,45 +112,96 @@ std::vector<Target> describe_targets(const Rules& rules, const TopTree& tree, st
 }
 
 Forecast::Forecast(const Rules& rules, std::span<const Target> targets)
-    : rules_(rules), targets_(targets), stack_(targets.size()) {
-  std::iota(stack_.begin(), stack_.end(), 0);
+    : rules_(rules), blocks_((targets.size() + kLanes - 1) / kLanes), stack_(blocks_.size()) {
+  if (!targets.empty()) origin_ = targets[targets.size() / 2].centre;
+  for (size_t i = 0; i < targets.size(); ++i) {
+    const Target& target = targets[i];
+    Block& block = blocks_[i / kLanes];
+    const size_t lane = i % kLanes;
+    stack_[i / kLanes] = {static_cast<uint32_t>(i / kLanes), (2U << lane) - 1};
+    for (int axis = 0; axis < 3; ++axis) {
+      block.centre[axis][lane] = from_origin(target.centre)[axis];
+      block.low[axis][lane] = Outline::unit(target.radius) * target.outline.low[axis];
+      block.high[axis][lane] = Outline::unit(target.radius) * target.outline.high[axis];
+    }
+    const bool is_bucket = target.kind == Target::Kind::bucket;
+    block.radius[lane] = target.radius;
+    block.tolerance[lane] = target.tolerance;
+    block.error_factor[lane] = rough_two_fifths_power(kOctupoleShare * target.tolerance);
+    block.largest_lane[lane] =
+        target.kind == Target::Kind::lane ? -1 : (is_bucket ? kLaneShareOfBucket : 1) * target.radius;
+    block.opening_ratio[lane] = is_bucket ? kOpeningRatioForLeaves : kOpeningRatio;
+    block.angle[lane] = is_bucket ? rules.angle : rules.upper_angle;
+  }
+}
+
+std::array<double, 3> Forecast::from_origin(const GridVector& position) const {
+  std::array<double, 3> offset;
+  for (int axis = 0; axis < 3; ++axis) {
+    offset[axis] = static_cast<double>(position[axis] / 2 - origin_[axis] / 2) * (2.0 * kGridStep);
+  }
+  return offset;
+}
+
+// The walk's own test, in units of the cell's size so that nothing that matters overflows. It has no branches, and so
+// the compiler can vectorise it.
+inline uint32_t Forecast::lanes_that_open(const Block& block, const Cell& cell,
+                                          const std::array<double, 3>& centre) const {
+  const float size = std::max(cell.radius, rules_.core * rules_.kernel_size[cell.finest]), unit = 1 / size;
+  const float core = rules_.core * rules_.kernel_size[cell.finest] * unit;
+  const float radius = cell.radius * unit, spread = cell.spread * unit, weight = cell.mass * unit * unit;
+  const float error_size = cell.error_size * unit * unit, upper_angle = rules_.upper_angle;
+  const float unmixed_from =
+      cell.finest == cell.widest ? -INFINITY : rules_.clearance * rules_.kernel_size[cell.widest] * unit + radius;
+  const float inner_radius = cell.is_leaf ? 0 : radius;  // Only particles open a leaf.
+
+  uint32_t lanes = 0;
+  for (int i = 0; i < kLanes; ++i) {
+    const auto refuses = [&](float lane, float distance2, float angle) {
+      const float radii = lane + radius, extent2 = (lane + spread) * (lane + spread);
+      return (radii * radii >= angle * angle * distance2) | (error_size > block.error_factor[i] * distance2) |
+             (weight * extent2 * extent2 > block.tolerance[i] * distance2 * distance2 * distance2);
+    };
+    float to_centre2 = 0, to_box2 = 0;
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+      const auto d = static_cast<float>(centre[axis] - block.centre[axis][i]);
+      const float outside = greater(greater(block.low[axis][i] - d, d - block.high[axis][i]), 0) * unit;
+      to_centre2 += d * unit * d * unit;
+      to_box2 += outside * outside;
+    }
+    const float own = block.radius[i] * unit;
+    const bool as_lane =
+        (own < kOpeningRatio * inner_radius) & refuses(own, greater(to_centre2, core * core), upper_angle);
+    // The largest lane inside the target that would rather open this cell than be opened.
+    const float lane = -greater(-block.opening_ratio[i] * inner_radius, -block.largest_lane[i] * unit);
+    const float distance = greater(std::sqrt(to_box2) + kLaneInset * lane, core);
+    const bool within =
+        (lane >= 0) & ((distance < unmixed_from + lane) | refuses(lane, distance * distance, block.angle[i]));
+    lanes |= (as_lane | within) ? kLaneBits[i] : 0;
+  }
+  return lanes;
 }
 
 Forecast::Openers Forecast::openers(const Cell& cell, Openers parents) {
   Openers result{parents.end, parents.end};
-  if (!(cell.mass > 0)) return result;
+  if (parents.empty() || !(cell.mass > 0)) return result;
   if (stack_.size() < 2 * parents.end) stack_.resize(2 * parents.end);
-  for (size_t i = parents.begin; i < parents.end; ++i) {
-    stack_[result.end] = stack_[i];
-    result.end += opens(targets_[stack_[i]], cell);
-  }
+  vectorized([&] {
+    const std::array<double, 3> centre = from_origin(cell.centre);
+    for (size_t i = parents.begin; i < parents.end; ++i) {
+      const Live live{stack_[i].block, stack_[i].lanes & lanes_that_open(blocks_[stack_[i].block], cell, centre)};
+      stack_[result.end] = live;
+      result.end += live.lanes != 0;
+    }
+  });
   return result;
 }
 
-inline bool Forecast::opens(const Target& target, const Cell& cell) const {
-  const Float3 d = separation(target.centre, cell.centre);
-  const float core = rules_.core * rules_.kernel_size[cell.finest];
-  if (!cell.is_leaf && target.radius < kOpeningRatio * cell.radius) {
-    const float distance2 = std::max(d[0] * d[0] + d[1] * d[1] + d[2] * d[2], core * core);
-    if (refuses(cell, target.radius, distance2, rules_.upper_angle, target.tolerance)) return true;
+void Forecast::mark(Openers openers, std::vector<bool>& flags) const {
+  for (size_t i = openers.begin; i < openers.end; ++i) {
+    for (uint32_t lanes = stack_[i].lanes; lanes != 0; lanes &= lanes - 1)
+      flags[stack_[i].block * kLanes + std::countr_zero(lanes)] = true;
   }
-  if (target.kind == Target::Kind::lane) return false;
-
-  Float3 outside;
-  const float unit = Outline::unit(target.radius);
-  for (int axis = 0; axis < 3; ++axis) {
-    outside[axis] =
-        std::max({unit * target.outline.low[axis] - d[axis], d[axis] - unit * target.outline.high[axis], 0.0F});
-  }
-  // The largest lane inside the target that would rather open this cell than be opened. Only particles open a leaf.
-  const bool is_bucket = target.kind == Target::Kind::bucket || !cell.is_upper;
-  const float lane = cell.is_leaf ? 0
-                     : is_bucket  ? std::min(kOpeningRatioForLeaves * cell.radius, kLaneShareOfBucket * target.radius)
-                                  : std::min(kOpeningRatio * cell.radius, target.radius);
-  const float distance = std::max(norm(outside) + kLaneInset * lane, core);
-  if (cell.finest != cell.widest && distance < rules_.clearance * rules_.kernel_size[cell.widest] + cell.radius + lane)
-    return true;
-  return refuses(cell, lane, distance * distance, is_bucket ? rules_.angle : rules_.upper_angle, target.tolerance);
 }
 
 }  // namespace driftwell::fmm

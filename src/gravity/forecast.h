@@ -36,6 +36,7 @@ std::vector<Target> describe_targets(const Rules& rules, const TopTree& tree, st
 size_t tips_within(const TopTree::Node& node, std::span<const uint32_t> tips);
 
 // Follows a descent of the tree of sources, depth first, and keeps the targets that would open each cell on the way.
+// Targets are tested in blocks of neighbours, one to a SIMD lane.
 class Forecast {
  public:
   struct Openers {
@@ -47,19 +48,32 @@ class Forecast {
 
   Forecast(const Rules& rules, std::span<const Target> targets);
 
-  Openers everyone() const { return {0, targets_.size()}; }
+  Openers everyone() const { return {0, blocks_.size()}; }
   // Those of `parents` that open this cell. Ends the life of all Openers that came after `parents`.
   Openers openers(const Cell& cell, Openers parents);
-  std::span<const uint32_t> indices(Openers openers) const {
-    return {stack_.data() + openers.begin, openers.end - openers.begin};
-  }
+  // Sets the flags of these targets.
+  void mark(Openers openers, std::vector<bool>& flags) const;
 
  private:
-  bool opens(const Target& target, const Cell& cell) const;
+  struct Block {
+    std::array<Lanes<double>, 3> centre;  // From `origin_`.
+    std::array<Lanes<float>, 3> low, high;
+    Lanes<float> radius, tolerance, error_factor;
+    Lanes<float> largest_lane;  // Inside it. Negative if only the target itself counts.
+    Lanes<float> opening_ratio, angle;
+  };
+  struct Live {
+    uint32_t block;
+    uint32_t lanes;
+  };
+
+  std::array<double, 3> from_origin(const GridVector& position) const;
+  uint32_t lanes_that_open(const Block& block, const Cell& cell, const std::array<double, 3>& centre) const;
 
   const Rules& rules_;
-  std::span<const Target> targets_;
-  std::vector<uint32_t> stack_;
+  GridVector origin_{};
+  std::vector<Block> blocks_;
+  std::vector<Live> stack_;
 };
 
 }  // namespace driftwell::fmm

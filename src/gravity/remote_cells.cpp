@@ -88,8 +88,7 @@ void RemoteCells::foresee(std::span<const uint32_t> own_tips) {
                   [&](const Cell& cell, Forecast::Openers openers) {
                     if (cell.keeper == 0) return;
                     want(cell, 1);
-                    std::vector<bool>& near = is_near.try_emplace(cell.keeper, targets.size()).first->second;
-                    for (const uint32_t target : forecast.indices(openers)) near[target] = true;
+                    forecast.mark(openers, is_near.try_emplace(cell.keeper, targets.size()).first->second);
                   });
   for (const auto& [keeper, near] : is_near) {
     for (size_t i = 0; i < targets.size(); ++i) {
@@ -105,7 +104,10 @@ void RemoteCells::push(std::span<const Summary> published, std::vector<Letter>& 
     if (keeper != 0) tips[keeper].push_back(tip);
   }
   for (const auto& [server, theirs] : tips) {
-    const std::vector<Target> targets = describe_targets(rules_, top_, theirs, 0);
+    std::vector<Target> targets = describe_targets(rules_, top_, theirs, 0);
+    for (Target& target : targets) {
+      if (target.kind == Target::Kind::region) target.kind = Target::Kind::bucket;
+    }
     Answer answer(*this, peers_[server], targets, Message::push);
     bool any = false;
     for (const Summary& summary : published) any |= answer.offer(summary.name);
