@@ -9,8 +9,11 @@ namespace {
 
 // Fitted to trade bytes against follow-up requests: see journal/remote-cells.md.
 constexpr float kToleranceMargin = 0.6F;
+constexpr float kLaneMargin = 0.3F;
 constexpr float kLaneInset = 0.5F;          // A lane's centre is at least this many of its radii inside its bucket.
 constexpr float kLaneShareOfBucket = 0.6F;  // The radius of a bucket's largest lanes, over its own.
+
+constexpr float kShareWorthOpening = 0.5F;  // Of the pull of the whole world.
 
 constexpr int kKindBits = 2;
 
@@ -25,18 +28,20 @@ inline float greater(float a, float b) { return a > b ? a : b; }
 // The tolerance that the walk will find, from a very rough tree sum.
 class ToleranceGuess {
  public:
-  ToleranceGuess(const Rules& rules, const TopTree& tree, const Cell& target)
+  ToleranceGuess(const Rules& rules, const TopTree& tree, const Cell& target, bool roughly)
       : rules_(rules), tree_(tree), target_(target) {
     const float size = rules.kernel_size[target.widest];
     softening_ = size * size * (rules.plummer ? 1 : kSplineAsPlummer);
+    const Cell& root = tree.cell(TopTree::kRoot);
+    const float distance = norm(separation(target.centre, root.centre));
+    worth_opening_ = roughly ? kShareWorthOpening * root.mass / (distance * distance + root.variance + softening_) : 0;
     add(TopTree::kRoot);
   }
 
   float value() const {
-    const double pull = std::sqrt(sum_[0] * sum_[0] + sum_[1] * sum_[1] + sum_[2] * sum_[2]) + kShareOfPulls * pulls_;
+    const double field = std::sqrt(sum_[0] * sum_[0] + sum_[1] * sum_[1] + sum_[2] * sum_[2]) + kShareOfPulls * pulls_;
     const double own = target_.mass / (target_.radius * target_.radius + softening_);
-    return pull > 0 ? kToleranceMargin * rules_.tolerance * static_cast<float>(pull * pull / (pull + kGraininess * own))
-                    : 0;
+    return field > 0 ? rules_.tolerance * static_cast<float>(field * field / (field + kGraininess * own)) : 0;
   }
 
  private:
@@ -44,25 +49,26 @@ class ToleranceGuess {
     const Cell& cell = tree_.cell(index);
     const Float3 d = separation(target_.centre, cell.centre);
     const float square = d[0] * d[0] + d[1] * d[1] + d[2] * d[2];
-    const uint32_t children = tree_.node(index).children;
-    if (children != 0 && cell.radius > 2 * target_.radius && square < 2 * cell.radius * cell.radius) {
-      add(children);
-      add(children + 1);
+    const float blurred = square + kLaneBlur * target_.radius * target_.radius + 0.5F * cell.variance + softening_;
+    const float pull = cell.mass / blurred;
+    if (cell.is_upper && pull > worth_opening_ && cell.radius > 2 * target_.radius &&
+        square < cell.radius * cell.radius) {
+      add(tree_.node(index).children);
+      add(tree_.node(index).children + 1);
       return;
     }
-
-    const double blurred = square + kLaneBlur * target_.radius * target_.radius + 0.5F * cell.variance + softening_;
-    const double pull = cell.mass / blurred, strength = pull / std::sqrt(blurred);
+    const float inverse_distance = 1 / std::sqrt(blurred);
     pulls_ += pull;
-    for (int axis = 0; axis < 3; ++axis) sum_[axis] += strength * d[axis];
+    for (int axis = 0; axis < 3; ++axis) sum_[axis] += pull * (d[axis] * inverse_distance);
   }
 
   const Rules& rules_;
   const TopTree& tree_;
   const Cell& target_;
+  float softening_;
+  float worth_opening_;
   std::array<double, 3> sum_{};
   double pulls_ = 0;
-  float softening_;
 };
 
 }  // namespace
@@ -105,8 +111,12 @@ std::vector<Target> describe_targets(const Rules& rules, const TopTree& tree, st
   }
   const Rules walk_rules = rules.for_tree(tree.cell(TopTree::kRoot), tree.count());
   tbb::parallel_for(tbb::blocked_range<size_t>(0, targets.size(), 64), [&](const auto& run) {
-    for (size_t i = run.begin(); i < run.end(); ++i)
-      targets[i].tolerance = ToleranceGuess(walk_rules, tree, *cells[i]).value();
+    for (size_t i = run.begin(); i < run.end(); ++i) {
+      // A lane may stand for many servers, which would all send the same request if it were misjudged.
+      const bool is_lane = targets[i].kind == Target::Kind::lane;
+      targets[i].tolerance =
+          ToleranceGuess(walk_rules, tree, *cells[i], !is_lane).value() * (is_lane ? kLaneMargin : kToleranceMargin);
+    }
   });
   return targets;
 }
