@@ -9,7 +9,7 @@ namespace {
 
 // Fitted to trade bytes against follow-up requests: see journal/remote-cells.md.
 constexpr float kToleranceMargin = 0.6F;
-constexpr float kLaneMargin = 0.3F;
+
 constexpr float kLaneInset = 0.5F;          // A lane's centre is at least this many of its radii inside its bucket.
 constexpr float kLaneShareOfBucket = 0.6F;  // The radius of a bucket's largest lanes, over its own.
 
@@ -113,9 +113,8 @@ std::vector<Target> describe_targets(const Rules& rules, const TopTree& tree, st
   tbb::parallel_for(tbb::blocked_range<size_t>(0, targets.size(), 64), [&](const auto& run) {
     for (size_t i = run.begin(); i < run.end(); ++i) {
       // A lane may stand for many servers, which would all send the same request if it were misjudged.
-      const bool is_lane = targets[i].kind == Target::Kind::lane;
-      targets[i].tolerance =
-          ToleranceGuess(walk_rules, tree, *cells[i], !is_lane).value() * (is_lane ? kLaneMargin : kToleranceMargin);
+      const bool roughly = targets[i].kind != Target::Kind::lane;
+      targets[i].tolerance = kToleranceMargin * ToleranceGuess(walk_rules, tree, *cells[i], roughly).value();
     }
   });
   return targets;
