@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 #include <netinet/in.h>
+#include <pthread.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -50,6 +51,7 @@ struct HttpServer::Impl {
   };
 
   void accept_all() {
+    pthread_setname_np(pthread_self(), "http");  // The connections' threads inherit it.
     while (true) {
       const int descriptor = accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (descriptor >= 0) admit(descriptor);

@@ -9,10 +9,10 @@ namespace {
 constexpr size_t kParticles = 20000;
 const std::string kSums = "/v1/steps/latest/sums";
 
-// A busy machine may make servers seem silent. That costs a 503, which a client answers by trying again.
+// A busy machine may make servers seem silent or busy, which a client answers by trying again.
 HttpResponse get_patiently(TestPool& pool, size_t server, const std::string& path, const StringMap& parameters = {}) {
   HttpResponse response = pool.get(server, path, parameters);
-  for (int attempt = 0; attempt < 20 && response.status == 503; ++attempt)
+  for (int attempt = 0; attempt < 20 && response.headers.contains("Retry-After"); ++attempt)
     response = pool.get(server, path, parameters);
   EXPECT_EQ(response.status, 200) << response.body;
   return response;

@@ -78,6 +78,10 @@ bool ViewWatch::stopped() const {
   return stopped_;
 }
 
+bool has_shown(const PoolView& view, Step step) {
+  return !view.history.empty() && view.history.newest().step() >= step.value;
+}
+
 bool is_stored(const PoolView& view, Step step) {
   return step >= view.floor || kept_steps(*view.charter).contains(step);
 }

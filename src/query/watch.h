@@ -49,6 +49,7 @@ class ViewWatch {
   bool stopped_ = false;
 };
 
+bool has_shown(const PoolView& view, Step step);
 bool is_stored(const PoolView& view, Step step);
 
 double particles_per_server(const PoolView& view);

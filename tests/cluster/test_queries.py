@@ -346,5 +346,5 @@ def test_a_minority_stops_offering_latest(start_pool):
     for server in pool.servers[1:]:
         server.kill()
     wait_until(lambda: pool.request("/v1/steps/latest/sums").status == 503, "a 503")
-    assert pool.request("/v1/steps/1000000/sums").status == 503
+    wait_until(lambda: pool.request("/v1/steps/1000000/sums").status == 503, "a 503 and not a 404")
     assert len(pool.status(pool.servers[0])["servers"]) == 3

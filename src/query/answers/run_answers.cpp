@@ -185,7 +185,7 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request) 
   const ViewPtr before = pool.watch.trusted_view();
   const std::chrono::duration<double> longest(wait.empty() ? 0 : std::clamp(wait[0], 0.0, kLongestWaitSeconds));
   const ViewPtr view = pool.watch.wait(std::chrono::duration_cast<Duration>(longest), [&](const PoolView& now) {
-    return (!now.history.empty() && now.history.newest().step() >= from) || is_at_rest(now) != is_at_rest(*before) ||
+    return has_shown(now, Step{from}) || is_at_rest(now) != is_at_rest(*before) ||
            snapshots_pending(now) != snapshots_pending(*before) || now.charter->run().state() == pb::Run::FAILED;
   });
   std::vector<const pb::Commit*> commits = view->history.since(Step{from});

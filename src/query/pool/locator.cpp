@@ -211,11 +211,9 @@ bool Locator::sweep() {
 }
 
 ViewPtr view_with(const ViewWatch& watch, Step step) {
-  const auto has_it = [&](const PoolView& view) {
-    return !view.history.empty() && view.history.newest().step() >= step.value;
-  };
-  ViewPtr view = watch.wait(kTimeToBeShown, has_it);
-  if (!has_it(*view)) throw HttpError(503, "step {} has not reached this server yet", step.value);
+  ViewPtr view =
+      watch.wait(kTimeToBeShown, [&](const PoolView& now) { return has_shown(now, step) || now.leader == 0; });
+  if (!has_shown(*view, step)) throw HttpError(503, "step {} has not reached this server yet", step.value);
   return view;
 }
 

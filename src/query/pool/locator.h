@@ -73,7 +73,8 @@ class Locator {
   std::string failure_;
 };
 
-// Waits briefly for a step that another server has shown to reach this one. Throws a 503 if it does not.
+// Waits briefly for a step that another server has shown to reach this one. Throws a 503 if it does not,
+// and at once if there is no leader to bring it.
 ViewPtr view_with(const ViewWatch& watch, Step step);
 
 }  // namespace driftwell

@@ -1,5 +1,6 @@
 #include "query/pool/peers.h"
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
@@ -81,6 +82,7 @@ void Peers::serve(ServerId from, uint64_t id, SharedBytes request) {
   if (serving_.contains({from, id})) return;
   if (draining_ || serving_.size() >= kMostServed) return send(from, Kind::refusal, id);
   const auto work = [this, from, id, request = std::move(request)] {
+    pthread_setname_np(pthread_self(), "query");
     try {
       send(from, Kind::reply, id, share(handler_(*request)));
     } catch (const std::exception& error) {

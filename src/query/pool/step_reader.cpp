@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 using Failure = pb::Findings::Failure;
 
 constexpr int kRounds = 3;  // One holder, the other, and then whoever a new census finds.
-constexpr Duration kTimeToHearOfStep = 2500ms;
+constexpr int kAttemptsAtLeader = 3;
 constexpr Duration kShowingTakes = 300ms;         // Far longer than a commit takes to come down the relay tree.
 constexpr uint64_t kParticlesAtOnce = 1'000'000;  // About 30 MB, packed.
 constexpr uint64_t kFewestPerSlice = 200;
@@ -34,26 +34,26 @@ Step parse_step(const std::string& name) {
   return step;
 }
 
-// Another server may have shown the step a moment ago, so only fresh word from the leader justifies a 404.
-ViewPtr await_step(const ViewWatch& watch, Step step) {
-  const Instant enough = watch.now() + kShowingTakes;
-  const auto has_it = [&](const PoolView& view) {
-    return !view.history.empty() && view.history.newest().step() >= step.value;
-  };
-  ViewPtr view =
-      watch.wait(kTimeToHearOfStep, [&](const PoolView& now) { return has_it(now) || now.last_heard >= enough; });
-  if (has_it(*view)) return view;
-  if (view->last_heard >= enough) throw HttpError(404, "step {} has not been committed yet", step.value);
+// Another server may have shown the step a moment ago, so only the leader's own word justifies a 404.
+ViewPtr await_step(const PoolAccess& pool, Step step) {
+  for (int attempt = 0; attempt < kAttemptsAtLeader; ++attempt) {
+    ViewPtr view = pool.watch.wait(kShowingTakes, [&](const PoolView& now) { return has_shown(now, step); });
+    if (has_shown(*view, step)) return view;
+    const auto status = pool.commands.status(Duration(0));
+    if (status->outcome() != pb::Reply::DONE) continue;
+    if (status->has_step() && status->step() >= step.value) return view_with(pool.watch, step);
+    throw HttpError(404, "step {} has not been committed yet", step.value);
+  }
   throw HttpError(503, "this server is out of touch with the pool, and knows of no step {}", step.value);
 }
 
 Step newest_step(const PoolAccess& pool) {
-  const ViewPtr view = await_step(pool.watch, Step{0});
+  const ViewPtr view = await_step(pool, Step{0});
   return Step{std::max(view->history.newest().step(), pool.commands.status(Duration(0))->step())};
 }
 
 Step latest_step(const PoolAccess& pool) {
-  const ViewPtr view = await_step(pool.watch, Step{0});
+  const ViewPtr view = await_step(pool, Step{0});
   const Locator::Latest latest = pool.locator.latest();
   const Step step{latest.map->version().step()};
   if (!is_at_rest(*view) || step.value >= view->history.newest().step()) return step;
@@ -68,7 +68,7 @@ StepReader::StepReader(const PoolAccess& pool, const std::string& name, std::str
     : pool_(pool), user_(std::move(user)), by_number_(name != "latest") {
   if (pool_.watch.trusted_view()->charter->run().id() == 0) throw HttpError(404, "the pool has no run yet");
   const Step step = name == "latest" ? latest_step(pool_) : name == "newest" ? newest_step(pool_) : parse_step(name);
-  view_ = await_step(pool_.watch, step);
+  view_ = by_number_ ? await_step(pool_, step) : view_with(pool_.watch, step);
   const pb::Commit* commit = view_->history.find(step);
   if (commit == nullptr || !is_stored(*view_, step)) {
     throw HttpError(410, "step {} is no longer kept; /v1/steps lists those that are", step.value);
