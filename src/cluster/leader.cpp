@@ -130,6 +130,12 @@ void Leader::reopen(const std::string& why, ServerId doubtful) {
   if (std::exchange(ending_, true)) return;
   spdlog::info("Epoch {:x} ends: {}", epoch_.value, why);
   context_.event("epoch reopened");
+  for (const auto& [culprit, links] : office_->broken_links.culprits(context_.self)) {
+    if (!participant(culprit)) continue;
+    spdlog::warn("{} is out of touch with {} of its peers", participant(culprit)->server().name(), links);
+    suspicions_.suspect(culprit, participant(culprit)->incarnation(), links);
+    doubtful_.insert(culprit);
+  }
   // Parts of the office may be further up the stack.
   context_.clock.after({}, lifetime_.guard([this] {
     if (!office_) return;
@@ -166,15 +172,10 @@ void Leader::take(ServerId from, const pb::Complaint& complaint) {
   } else if (complaint.has_stuck()) {
     reopen(fmt::format("{} says that {}", name(from), complaint.stuck()));
   } else if (participant(complaint.silent())) {
+    if (complaint.long_silence()) return office_->broken_links.add(from, complaint.silent(), context_.now());
     // One of the two must go if the link between them stays broken, and it cannot be the leader.
     const ServerId suspect = complaint.silent() == context_.self ? from : complaint.silent();
-    const auto is_under = [&](ServerId child, ServerId parent) {
-      const auto& parents = parts_.session->plan()->parents;
-      return parents.contains(child) && parents.at(child) == parent;
-    };
-    const bool distant =
-        parts_.session->plan() && !is_under(from, complaint.silent()) && !is_under(complaint.silent(), from);
-    suspicions_.suspect(suspect, participant(suspect)->incarnation(), distant);
+    suspicions_.suspect(suspect, participant(suspect)->incarnation(), 0);
     reopen(fmt::format("{} hears nothing from {}", name(from), name(complaint.silent())), suspect);
   }
 }
@@ -243,6 +244,9 @@ void Leader::review_stragglers() {
 void Leader::tick(bool was_paused) {
   suspicions_.tick(charter().members().size());
   if (ending_ || !office_->clerk) return;
+  if (const auto& since = office_->broken_links.since(); since && context_.now() - *since > context_.patience / 2) {
+    return reopen("some links are broken");
+  }
   office_->registrar->tick();
   archivist_.tick();
   welcome();

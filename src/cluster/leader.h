@@ -47,6 +47,7 @@ class Leader {
     std::unique_ptr<Registrar> registrar;
     std::unique_ptr<Conductor> conductor;
     Stragglers stragglers;
+    BrokenLinks broken_links;
     Instant opened{};
     bool winding_down = false;  // A new epoch follows once the steps under way are settled.
     bool welcoming = false;

@@ -112,7 +112,7 @@ void Leader::take(ServerId from, const pb::Hello& hello) {
   if (!ending_ && participant(from)) {
     const bool restarted = participant(from)->incarnation() != standing.incarnation();
     const Epoch promised{standing.promised()};
-    if (restarted || promised > epoch_ || (promised == epoch_ && hello.orphaned())) {
+    if (restarted || promised > epoch_ || (promised == epoch_ && hello.orphaned() && !office_->broken_links.since())) {
       reopen(fmt::format("{} has dropped out", standing.server().name()));
     }
   } else if (standing.unfit().empty() && !suspicions_.benched(from) && !departing_.contains(from)) {

@@ -145,11 +145,11 @@ void Links::ping(ServerId server, Peer& peer) {
 
 void Links::tick() {
   const Instant now = context_.now();
-  std::vector<ServerId> silent;
+  std::vector<std::pair<ServerId, bool>> silent;
   for (auto& [server, peer] : peers_) {
     if (!peer.awaited()) continue;
     const int patience = peer.incarnation == 0 ? kStrangerPatience : peer.watched ? 1 : kDistantPatience;
-    if (now - peer.silent_since > context_.patience * patience) silent.push_back(server);
+    if (now - peer.silent_since > context_.patience * patience) silent.emplace_back(server, patience > 1);
     if (now - peer.pinged < context_.repeat_every()) continue;
     // Once pinged, a peer is pinged until it owes nothing from before, so that a loss is soon repaired.
     const auto is_behind = [](const Stream& stream) { return stream.acknowledged < stream.sent_at_ping; };
@@ -158,12 +158,12 @@ void Links::tick() {
       ping(server, peer);
     }
   }
-  for (const ServerId server : silent) handlers_.silent(server);
+  for (const auto& [server, for_long] : silent) handlers_.silent(server, for_long);
 }
 
 void Links::hangup(ServerId server) {
   const auto peer = peers_.find(server);
-  if (peer != peers_.end() && peer->second.watched && peer->second.incarnation != 0) handlers_.silent(server);
+  if (peer != peers_.end() && peer->second.watched && peer->second.incarnation != 0) handlers_.silent(server, false);
 }
 
 void Links::forgive() {

@@ -16,7 +16,7 @@ class Links {
  public:
   struct Handlers {
     std::function<void(ServerId from, pb::Message)> message;
-    std::function<void(ServerId peer)> silent;
+    std::function<void(ServerId peer, bool for_long)> silent;
   };
   Links(Context& context, Epoch epoch, Handlers handlers);
 

@@ -27,7 +27,7 @@ Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
       team_{parts.context, epoch,
             Links(parts.context, epoch,
                   {[this](ServerId from, pb::Message message) { dispatch(from, std::move(message)); },
-                   [this](ServerId server) { suspect(server); }}),
+                   [this](ServerId server, bool for_long) { suspect(server, for_long); }}),
             [this](const std::exception_ptr& failure) { fail(failure); }},
       relay_(team_, {[this](pb::Down down) {
                        if (pipeline_) pipeline_->receive(std::move(down));
@@ -263,9 +263,10 @@ void Session::fail(const std::exception_ptr& failure) {
   complain(std::move(complaint));
 }
 
-void Session::suspect(ServerId server) {
+void Session::suspect(ServerId server, bool long_silence) {
   pb::Complaint complaint;
   complaint.set_silent(server);
+  complaint.set_long_silence(long_silence);
   complain(std::move(complaint));
   close_if_parent(server);
 }

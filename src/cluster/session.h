@@ -63,7 +63,7 @@ class Session {
   void settle(uint64_t number, bool pass_on);
   void watch_neighbours();
   bool has_left(ServerId server) const;
-  void suspect(ServerId server);
+  void suspect(ServerId server, bool long_silence);
   void report(pb::Up up);
 
   Parts parts_;

@@ -7,17 +7,47 @@ namespace {
 
 // All in units of Timing::suspicion.
 constexpr int kLongestBench = 32;
-constexpr int kStrikesLast = 128;
+constexpr int kStrikesLast = 128;  // After the bench.
 constexpr int kPatienceHalfLife = 16;
 constexpr int kGrowthRest = 8;
 
+constexpr size_t kManyLinks = 4;
+constexpr int kMostLinks = 32;
+
 }  // namespace
 
-void Suspicions::suspect(ServerId server, uint64_t incarnation, bool long_silence) {
+void BrokenLinks::add(ServerId accuser, ServerId accused, Instant now) {
+  accusations_.emplace(accuser, accused);
+  since_ = since_.value_or(now);
+}
+
+// The greedy cover: the server with the most broken links first, and of two such the one that is more often accused.
+std::map<ServerId, size_t> BrokenLinks::culprits(ServerId leader) const {
+  std::map<ServerId, size_t> culprits;
+  for (auto left = accusations_; !left.empty();) {
+    std::map<ServerId, std::set<ServerId>> partners;
+    std::map<ServerId, size_t> accusers;
+    for (const auto& [accuser, accused] : left) {
+      partners[accuser].insert(accused);
+      partners[accused].insert(accuser);
+      ++accusers[accused];
+    }
+    partners.erase(leader);
+    if (partners.empty()) break;
+    const auto guilt = [&](const auto& entry) { return std::pair(entry.second.size(), accusers[entry.first]); };
+    const auto worst =
+        std::max_element(partners.begin(), partners.end(), [&](auto& a, auto& b) { return guilt(a) < guilt(b); });
+    culprits[worst->first] = worst->second.size();
+    std::erase_if(left, [&](const auto& link) { return link.first == worst->first || link.second == worst->first; });
+  }
+  return culprits;
+}
+
+void Suspicions::suspect(ServerId server, uint64_t incarnation, size_t broken_links) {
   Record& record = records_[server];
   if (record.incarnation != incarnation) record = {incarnation};
   record.open = true;
-  record.long_silence = long_silence;
+  record.broken_links = broken_links;
   record.suspected = context_.now();
 }
 
@@ -29,17 +59,23 @@ void Suspicions::sighted(ServerId server, uint64_t incarnation) {
   if (!std::exchange(record.open, false)) return;
 
   const Duration unit = context_.config.timing.suspicion;
-  if (context_.now() - record.suspected > 2 * context_.patience) return;  // It really was away.
-  context_.event("suspicion proved wrong");
-  // Many servers that seem silent mean overload, which patience cures. The same one again means a bad link.
-  if (record.strikes == 0 || context_.now() >= next_growth_) {
-    context_.patience = std::min(context_.patience * 4 / 3, kMostPatience * unit);
-    next_growth_ = context_.now() + kGrowthRest * unit;
+  const bool many_links = record.broken_links >= kManyLinks;
+  if (!many_links) {
+    if (context_.now() - record.suspected > 2 * context_.patience) return;  // It really was away.
+    context_.event("suspicion proved wrong");
+    // Many servers that seem silent mean overload, which patience cures. The same one again means a bad link.
+    if (record.strikes == 0 || context_.now() >= next_growth_) {
+      context_.patience = std::min(context_.patience * 4 / 3, kMostPatience * unit);
+      next_growth_ = context_.now() + kGrowthRest * unit;
+    }
   }
-  record.strikes += record.long_silence ? 2 : 1;
+  record.strikes += record.broken_links > 0 ? 2 : 1;
   if (record.strikes < 2) return;
   context_.event("server benched");
-  record.benched_until = context_.now() + std::min(1 << std::min(record.strikes, 8), kLongestBench) * unit;
+  // Each new try may cost the whole pool another long silence, and a pool with many links can best spare a server.
+  const int links = static_cast<int>(std::clamp<size_t>(record.broken_links, 1, kMostLinks));
+  const int length = std::min(1 << std::min(record.strikes, 8), kLongestBench) * (many_links ? links * links : 1);
+  record.benched_until = context_.now() + std::min(length, kLongestBench * kMostLinks) * unit;
 }
 
 bool Suspicions::benched(ServerId server) const {
@@ -54,7 +90,9 @@ void Suspicions::tick(size_t pool_size) {
   decayed_ = now;
   const Duration least = context_.least_patience(pool_size);
   context_.patience = std::max(least, context_.patience - (context_.patience - least) * 2 / (3 * kPatienceHalfLife));
-  std::erase_if(records_, [&](const auto& entry) { return now - entry.second.suspected > kStrikesLast * unit; });
+  std::erase_if(records_, [&](const auto& entry) {
+    return now - std::max(entry.second.suspected, entry.second.benched_until) > kStrikesLast * unit;
+  });
 }
 
 }  // namespace driftwell

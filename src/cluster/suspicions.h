@@ -3,17 +3,33 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 
 #include "cluster/context.h"
 
 namespace driftwell {
 
+// Links that stayed silent for long. Both ends of each complain, so the complaints are gathered before anyone is
+// blamed.
+class BrokenLinks {
+ public:
+  void add(ServerId accuser, ServerId accused, Instant now);
+  const std::optional<Instant>& since() const { return since_; }
+  // A few servers without which no broken link is left, and how many each had. Never the leader.
+  std::map<ServerId, size_t> culprits(ServerId leader) const;
+
+ private:
+  std::set<std::pair<ServerId, ServerId>> accusations_;
+  std::optional<Instant> since_;
+};
+
 class Suspicions {
  public:
   explicit Suspicions(Context& context) : context_(context), decayed_(context.now()) {}
 
-  // `long_silence`: so long that if the server turns out to be alive, a link must be broken.
-  void suspect(ServerId server, uint64_t incarnation, bool long_silence);
+  // `broken_links`: how many of its links stayed silent for long, if any.
+  void suspect(ServerId server, uint64_t incarnation, size_t broken_links);
   // The server has been heard from.
   void sighted(ServerId server, uint64_t incarnation);
   bool benched(ServerId server) const;
@@ -23,7 +39,7 @@ class Suspicions {
   struct Record {
     uint64_t incarnation = 0;
     bool open = false;
-    bool long_silence = false;
+    size_t broken_links = 0;
     int strikes = 0;
     Instant suspected{};
     Instant benched_until{};
