@@ -25,8 +25,9 @@ Bytes sums_on_two_servers() {
 
 TEST(QueryService, AWideQueryGoesThroughTheTreeAndGivesTheSameBits) {
   TestPool pool(300, 20, kParticles);
+  pool.freeze();
   EXPECT_EQ(get_patiently(pool, 299, kSums).body, sums_on_two_servers());
-  EXPECT_LT(pool.most_peers(), 150U);
+  EXPECT_LT(pool.most_peers(), 100U);
 }
 
 TEST(QueryService, RoutesAroundASilentRootAndRelays) {

@@ -2,6 +2,7 @@
 // itself writes the slices and hands out the views.
 #pragma once
 
+#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -41,6 +42,7 @@ class TestPool final : public Clock {
   }
 
   Instant now() const override {
+    if (const Instant frozen = frozen_at_; frozen != Instant()) return frozen;
     return std::chrono::duration_cast<Instant>(std::chrono::steady_clock::now().time_since_epoch());
   }
   void after(Duration delay, Task task) override {
@@ -62,6 +64,14 @@ class TestPool final : public Clock {
                                                                    .last_heard = now(),
                                                                    .plan = plan_}));
     }
+  }
+
+  // Stops the clock and the run, so that no server seems silent or busy however slow the machine is.
+  void freeze() {
+    frozen_at_ = now();
+    charter_ = std::make_shared<pb::Charter>(*charter_);
+    charter_->mutable_run()->set_state(pb::Run::PAUSED);
+    show(0, hosts_.size());
   }
 
   // These servers can reach only each other.
@@ -134,6 +144,7 @@ class TestPool final : public Clock {
 
   boost::asio::io_context loop_;
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> busy_{loop_.get_executor()};
+  std::atomic<Instant> frozen_at_{};
   SampleRun run_;
   std::shared_ptr<pb::Charter> charter_ = std::make_shared<pb::Charter>();
   std::shared_ptr<Plan> plan_ = std::make_shared<Plan>();

@@ -170,7 +170,10 @@ HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
                {"alerts", charter.alerts()},
                {"servers", describe_servers(*view, *reply)}});
   HttpResponse response = json_response(json);
-  if (!view->history.empty()) response.headers[kStepHeader] = std::to_string(view->history.newest().step());
+  // The header promises that the step will last, which a server that has long been cut off cannot know.
+  if (!view->history.empty() && pool.commands.is_young(Step{view->history.newest().step()})) {
+    response.headers[kStepHeader] = std::to_string(view->history.newest().step());
+  }
   return response;
 }
 

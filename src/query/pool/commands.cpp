@@ -65,8 +65,10 @@ void Commands::pin(Step step, std::chrono::seconds duration) {
   until = std::max<Instant>(until, asked + duration);
 }
 
+bool Commands::is_young(Step step) const { return watch_.was_current(step, kSafeAge); }
+
 void Commands::keep_askable(Step step) {
-  if (watch_.was_current(step, kSafeAge)) return;
+  if (is_young(step)) return;
   {
     const std::lock_guard lock(mutex_);
     const auto pinned = pinned_until_.find({watch_.view()->charter->run().id(), step});
