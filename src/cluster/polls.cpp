@@ -120,6 +120,7 @@ void Polls::repeat(uint64_t id, const Asking& asking, Branch& branch) {
   poll.set_id(id);
   if (!branch.has_question) {
     *poll.mutable_question() = asking.question;
+    *poll.mutable_asker() = context_.contact();
     poll.mutable_targets()->Add(branch.targets.begin(), branch.targets.end());
   }
   branch.asked = context_.now();
@@ -127,6 +128,7 @@ void Polls::repeat(uint64_t id, const Asking& asking, Branch& branch) {
 }
 
 void Polls::receive(ServerId from, const pb::Poll& poll) {
+  if (poll.asker().server() == from) context_.meet(poll.asker());
   const uint64_t id = poll.id();
   if (const auto known = askings_.find(id); known != askings_.end()) {
     Asking& asking = known->second;
