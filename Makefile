@@ -22,15 +22,14 @@ test:
 	cmake --build build --parallel $(JOBS)
 	@tools/test.sh build $(JOBS) format names tidy unit system
 
-# The unit tests and the simulator, under the address and the thread sanitizer.
+# The unit tests under the address and the thread sanitizer, and the simulator under the first.
 sanitize: sanitize-address sanitize-thread
 
 sanitize-address sanitize-thread: sanitize-%:
 	@tools/install-packages.sh build test
 	cmake --preset $* --log-level=WARNING
 	cmake --build build/$* --parallel $(JOBS)
-	@LSAN_OPTIONS=suppressions=$(CURDIR)/tools/leaks.supp TSAN_OPTIONS=suppressions=$(CURDIR)/tools/races.supp \
-	  tools/test.sh build/$* $(JOBS) unit
+	@tools/test.sh build/$* $(JOBS) $(if $(filter thread,$*),races,unit)
 
 # dist/driftwell/, and a tarball and a .deb of it that need nothing but a bare Debian 12.
 dist: all

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Usage: test.sh BUILD_FOLDER JOBS STAGE...
-# Runs those stages (format, names, tidy, unit, system), all of them even if one fails, and ends with a summary.
+# Runs those stages (format, names, tidy, unit, system, races), all of them even if one fails, and ends with a summary.
 # shellcheck disable=SC2317 # The stages are called by name.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
@@ -34,7 +34,16 @@ stage_tidy() {
 }
 
 stage_unit() {
-  ctest --test-dir "$build" --parallel "$jobs" --output-on-failure --no-tests=error
+  LSAN_OPTIONS=suppressions=$PWD/tools/leaks.supp \
+    ctest --test-dir "$build" --parallel "$jobs" --output-on-failure --no-tests=error
+}
+
+# The unit tests, for the thread sanitizer. It cannot see how oneTBB hands work over, so each test gets one core, on
+# which oneTBB starts no threads. Our own still run.
+stage_races() {
+  # shellcheck disable=SC2016 # The inner shell expands these.
+  find "$build/bin" -name '*_test' | TSAN_OPTIONS=suppressions=$PWD/tools/races.supp \
+    xargs -P "$jobs" -n 1 --process-slot-var CORE sh -c 'taskset -c "$CORE" "$0" --gtest_brief=1'
 }
 
 stage_system() {
