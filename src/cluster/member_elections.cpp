@@ -13,6 +13,7 @@ namespace {
 constexpr int kOpeningTime = 3;
 // A candidate that keeps failing may be the only one who cannot win, so others defer to it this many turns at most.
 constexpr int kMostDeferrals = 8;
+constexpr size_t kMostEnquired = 32;
 // This many stand in quick succession, and the rest a whole patience apart. A candidate without a majority calls every
 // server: when 300 started one by one, 97 stood, and their handshakes kept the others from starting.
 constexpr int64_t kQuickCandidates = 10;
@@ -139,6 +140,7 @@ void Member::take(ServerId from, const pb::Redirect& redirect) {
   }
   leader_hint_ = named;
   next_campaign_ = latest_campaign_ = context_.now() + 2 * context_.patience + turn_to_stand();
+  next_enquiry_ = context_.now() + context_.patience;  // The leader answers, so nobody else need be asked.
   if (leader() == 0) obstacle_ = {"this server waits to be taken in by the leader"};
   const pb::Run& run = witness_.charter()->run();
   if (!unfit_.empty() && redirect.has_retention() && redirect.retention().settled().run() == run.id()) {
@@ -204,7 +206,10 @@ void Member::say_hello() {
   const auto& members = witness_.charter()->members();
   const size_t known = seeds.size() + members.size();
   for (size_t tries = 0; tries < std::min<size_t>(known, 2); ++tries) {
-    const size_t pick = hellos_++ % known;
+    // The same few again and again, or a server that stays cut off would dial the whole pool. They are spread over
+    // the membership, so that no lab holds them all.
+    const size_t few = std::min(known, kMostEnquired);
+    const size_t pick = hellos_++ % few * known / few;
     const pb::Server& server =
         pick < seeds.size() ? seeds[pick] : members[static_cast<int>(pick - seeds.size())].server();
     if (id_of(server) == context_.self || id_of(server) == leader_hint_) continue;

@@ -11,8 +11,7 @@ constexpr int kStrikesLast = 128;  // After the bench.
 constexpr int kPatienceHalfLife = 16;
 constexpr int kGrowthRest = 8;
 
-constexpr size_t kManyLinks = 4;
-constexpr int kMostLinks = 32;
+constexpr size_t kServersPerBench = 12;
 
 }  // namespace
 
@@ -59,9 +58,7 @@ void Suspicions::sighted(ServerId server, uint64_t incarnation) {
   if (!std::exchange(record.open, false)) return;
 
   const Duration unit = context_.config.timing.suspicion;
-  const bool many_links = record.broken_links >= kManyLinks;
-  if (!many_links) {
-    if (context_.now() - record.suspected > 2 * context_.patience) return;  // It really was away.
+  if (record.broken_links == 0 && context_.now() - record.suspected <= 2 * context_.patience) {
     context_.event("suspicion proved wrong");
     // Many servers that seem silent mean overload, which patience cures. The same one again means a bad link.
     if (record.strikes == 0 || context_.now() >= next_growth_) {
@@ -72,10 +69,9 @@ void Suspicions::sighted(ServerId server, uint64_t incarnation) {
   record.strikes += record.broken_links > 0 ? 2 : 1;
   if (record.strikes < 2) return;
   context_.event("server benched");
-  // Each new try may cost the whole pool another long silence, and a pool with many links can best spare a server.
-  const int links = static_cast<int>(std::clamp<size_t>(record.broken_links, 1, kMostLinks));
-  const int length = std::min(1 << std::min(record.strikes, 8), kLongestBench) * (many_links ? links * links : 1);
-  record.benched_until = context_.now() + std::min(length, kLongestBench * kMostLinks) * unit;
+  // Each new try may hold up the whole pool again, and the larger that is, the less it misses one server.
+  const int weight = 1 + static_cast<int>(pool_size_ / kServersPerBench);
+  record.benched_until = context_.now() + std::min(1 << std::min(record.strikes, 8), kLongestBench) * weight * unit;
 }
 
 bool Suspicions::benched(ServerId server) const {
@@ -84,6 +80,7 @@ bool Suspicions::benched(ServerId server) const {
 }
 
 void Suspicions::tick(size_t pool_size) {
+  pool_size_ = pool_size;
   const Duration unit = context_.config.timing.suspicion;
   const Instant now = context_.now();
   if (now - decayed_ < unit) return;

@@ -46,6 +46,7 @@ class Suspicions {
   };
   Context& context_;
   std::map<ServerId, Record> records_;
+  size_t pool_size_ = 0;
   Instant decayed_;
   Instant next_growth_{};
 };
