@@ -1,7 +1,7 @@
 # A simulator for the protocol
 
-The product's own cluster code runs in virtual time from a seed, at under 0.1 s of one core a seed. It found the bugs
-below within an hour of the protocol's first line running.
+The product's own cluster code runs in virtual time from a seed, at under 0.1 s of one core a seed. It found the fifteen
+bugs below.
 
 ## The problem
 
@@ -25,7 +25,7 @@ processes give a few faults a minute, and a failure that cannot be repeated.
 ## What it found
 
 None of these showed a wrong digest. The first 3,000 seeds gave 11 failures, from the first four rows. The rarest
-of the others came once in 27,000 seeds.
+of the others came twice in 100,000 seeds.
 
 | Bug | Effect |
 |---|---|
@@ -42,6 +42,7 @@ of the others came once in 27,000 seeds.
 | Audit samples of a replaced run were checked with the new run's physics | Honest servers barred |
 | So were slices that were still being copied | False report of damage |
 | Two leaders that had handed over, and then stayed, both refused to stand | Hang |
+| A restarted server did not know where to answer a relayed roll call | Endless new epochs |
 | Garbled decrees, commits and roll-call answers | Crash or endless loop |
 
 ## What we got wrong
@@ -50,7 +51,7 @@ of the others came once in 27,000 seeds.
   missing epoch fence would only cost time. The referee now forbids such errors unless a disk was damaged.
 - **Random faults seldom make the worst case for old disks.** With the catch-up rule removed, one seed in 2,000 failed.
   So we added a fault that stages it: some servers miss steps, and return first along with a lab that has forgotten
-  them.
+  them. Now one seed in 55 fails.
 - **The simulated operator broke the rules twice.** It switched off a server that was drained but not yet removed, and it
   restarted one after the storm had ended. Both times the pool was right to wait. The operator was mended, and the checks
   were left as they were.
