@@ -88,9 +88,9 @@ class Auditor {
  public:
   explicit Auditor(ByteView sample) : reader_(open_message(sample, Message::audit)), count_(reader_.get_number()) {
     TreeMemory memory(arena_);
-    uint32_t handles = 0;
+
     tbb::concurrent_vector<Prefix> names;
-    SubtreeReader{reader_, memory, 0, handles, names}.get(&root_);
+    SubtreeReader{reader_, memory, 0, 0, names}.get(&root_);
     get_targets(root_);
   }
 

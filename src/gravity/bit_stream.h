@@ -138,7 +138,7 @@ class BitReader {
 };
 
 // Every message starts with what it is.
-enum class Message : uint8_t { claims, shared_buckets, summaries, bucket_part, request, reply, push, audit };
+enum class Message : uint8_t { claims, shared_buckets, summaries, bucket_part, request, reply, audit };
 
 inline BitWriter start_message(Message kind) {
   BitWriter writer;

@@ -23,7 +23,7 @@ struct SubtreeReader {
   BitReader& reader;
   TreeMemory& memory;
   ServerId writer;
-  uint32_t& next_handle;
+  uint32_t next_handle;
   tbb::concurrent_vector<Prefix>& names;  // The handles of foreign cells point here.
 
   void get(Cell* place, int depth = 0);

@@ -61,8 +61,6 @@ struct Gravity::Memory {
 
 Gravity::Gravity(const Physics& physics) : memory_(new Memory{fmm::Rules(physics)}) {
   limit_simd_from_environment();
-  const char* remote = std::getenv("DRIFTWELL_REMOTE_CELLS");
-  memory_->aids.push = remote != nullptr && std::string_view(remote) == "push";
   const char* flip = std::getenv("DRIFTWELL_FLIP_FORCE_BITS");
   memory_->aids.flip_bits = flip != nullptr && std::string_view(flip) == "1";
 }

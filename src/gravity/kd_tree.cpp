@@ -9,7 +9,7 @@
 #define HWY_TARGET_INCLUDE "gravity/kd_tree.cpp"
 #include <hwy/foreach_target.h>
 
-#include "gravity/lanes-inl.h"
+#include "gravity/kd_part-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {
@@ -23,28 +23,6 @@ constexpr int32_t kLeastResolution = 1 << 20;
 // sharing a leaf, and with it a tolerance and a float frame, with particles that have near neighbours.
 constexpr float kWidthForGaps = 0x1p10F;
 
-// The particles of one cell. Each column has room for a vector more.
-struct Part {
-  std::array<int32_t*, 4> columns;  // x, y, z and the index in the bucket.
-  int count;
-  int shift;    // The low bits that the coordinates have lost.
-  float width;  // No less than the real one.
-  int level;    // The first of KdMemory::levels that is free.
-
-  const int32_t* index() const { return columns[3]; }
-};
-
-struct Interval {
-  int32_t low;
-  int32_t high;
-};
-
-// Keys below the pivot go left.
-struct Split {
-  const int32_t* keys;
-  int32_t pivot;
-};
-
 class Builder {
  public:
   Builder(const Rules& rules, const BucketParticles& particles, KdMemory& memory, TreeMemory& tree)
@@ -56,7 +34,7 @@ class Builder {
     unsigned classes = 0;
     for (const uint8_t softening : particles_.softening) classes |= 1U << softening;
     KdTree result;
-    build_classes(result.root, classes);
+    plan_classes(result.root, classes);
     make_leaves();
     make_parents();
     result.box = box_;
@@ -64,13 +42,13 @@ class Builder {
   }
 
  private:
-  void build_classes(Cell& cell, unsigned classes) {
+  void plan_classes(Cell& cell, unsigned classes) {
     const size_t first_leaf = memory_.leaves.size();
     if (!std::has_single_bit(classes)) {
       Cell* children = tree_.cells.take<Cell>(2);
-      build_classes(children[0], classes & -classes);
-      build_classes(children[1], classes & (classes - 1));
-      return join(cell, children, first_leaf);
+      plan_classes(children[0], classes & -classes);
+      plan_classes(children[1], classes & (classes - 1));
+      return plan_parent(cell, children, first_leaf);
     }
     softening_ = std::countr_zero(classes);
     const auto total = static_cast<int>(particles_.mass.size());
@@ -85,7 +63,7 @@ class Builder {
       std::iota(part.columns[3], part.columns[3] + total, 0);
     }
     part.count == total ? frame(part, [](int i) { return i; }) : frame(part, [&](int i) { return part.index()[i]; });
-    build_cell(cell, part);
+    plan_cell(cell, part);
   }
 
   Part make_part(int level, int count) {
@@ -125,9 +103,9 @@ class Builder {
     }
   }
 
-  void build_cell(Cell& cell, Part part) {
+  void plan_cell(Cell& cell, Part part) {
     const float width_for_gaps = kWidthForGaps * rules_.kernel_size[softening_];
-    if (part.count <= kLanes && part.width <= width_for_gaps) return build_leaf(cell, part);
+    if (part.count <= kLanes && part.width <= width_for_gaps) return plan_leaf(cell, part);
     Interval range;
     int axis = longest_axis(part, range);
     if (part.shift > 0 && range.high - range.low < kLeastResolution) {
@@ -138,49 +116,15 @@ class Builder {
     int32_t* keys = part.columns[axis];
     store(all_ints(INT32_MAX), keys + part.count);  // So that the padding never goes left.
     std::optional<Split> split = part.width > width_for_gaps ? split_at_gap(keys, part.count, range) : std::nullopt;
-    if (!split && part.count <= kLanes) return build_leaf(cell, part);
+    if (!split && part.count <= kLanes) return plan_leaf(cell, part);
 
-    const Part right = partition(part, split ? *split : split_evenly(part, keys, range));
+    const Part right =
+        partition(part, split ? *split : split_evenly(part, keys, range), make_part(part.level, part.count));
     const size_t first_leaf = memory_.leaves.size();
     Cell* children = tree_.cells.take<Cell>(2);
-    build_cell(children[0], part);
-    build_cell(children[1], right);
-    join(cell, children, first_leaf);
-  }
-
-  static HWY_INLINE int longest_axis(const Part& part, Interval& range) {
-    const int last = (part.count - 1) / kWidth * kWidth;
-    const auto in_last = hn::FirstN(kInts, part.count - last);
-    Interval ranges[3];
-    DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
-      const int32_t* column = part.columns[axis];
-      Ints low = hn::IfThenElse(in_last, load(column + last), all_ints(column[0])), high = low;
-      for (int i = 0; i < last; i += kWidth) {
-        low = hn::Min(low, load(column + i));
-        high = hn::Max(high, load(column + i));
-      }
-      ranges[axis] = {hn::GetLane(hn::MinOfLanes(kInts, low)), hn::GetLane(hn::MaxOfLanes(kInts, high))};
-    }
-    const int32_t x = ranges[0].high - ranges[0].low, y = ranges[1].high - ranges[1].low;
-    const int longest = ranges[2].high - ranges[2].low > std::max(x, y) ? 2 : y > x;
-    range = ranges[longest];
-    return longest;
-  }
-
-  static HWY_INLINE int count_below(const int32_t* keys, int count, int32_t pivot) {
-    size_t below = 0;
-    for (int i = 0; i < count; i += kWidth) below += hn::CountTrue(kInts, load(keys + i) < all_ints(pivot));
-    return static_cast<int>(below);
-  }
-
-  static std::optional<Split> split_at_gap(const int32_t* keys, int count, Interval range) {
-    const int32_t half = (range.high - range.low) / 2, middle = range.low + half;
-    int32_t below = range.low, above = range.high;
-    for (int i = 0; i < count; ++i) {
-      below = std::max(below, keys[i] <= middle ? keys[i] : range.low);
-      above = std::min(above, keys[i] > middle ? keys[i] : range.high);
-    }
-    return above - below > half ? std::optional(Split{keys, above}) : std::nullopt;
+    plan_cell(children[0], part);
+    plan_cell(children[1], right);
+    plan_parent(cell, children, first_leaf);
   }
 
   HWY_INLINE Split split_evenly(const Part& part, const int32_t* keys, Interval range) {
@@ -219,42 +163,9 @@ class Builder {
     return particles_.id(a) < particles_.id(b);
   }
 
-  // Leaves the left side in `part`.
-  HWY_INLINE Part partition(Part& part, const Split split) {
-    Part right = make_part(part.level, part.count);
-    const std::array<int32_t*, 4> from = part.columns, to = right.columns;
-    int left_count = 0;
-    for (int i = 0, count = part.count; i < count; i += kWidth) {
-      const auto goes_left = load(split.keys + i) < all_ints(split.pivot);
-      DW_UNROLL for (int column = 0; column < 4; ++column) {
-        const Ints values = load(from[column] + i);
-        append(values, goes_left, from[column] + left_count);
-        append(values, hn::Not(goes_left), to[column] + (i - left_count));
-      }
-      left_count += static_cast<int>(hn::CountTrue(kInts, goes_left));
-    }
-    right.count = part.count - left_count;
-    right.shift = part.shift;
-    right.width = part.width;
-    part.count = left_count;
-    part.level = right.level;
-    return right;
-  }
-
   // Any order will do that depends on the particles alone. That of a hash of the coordinates takes no branches.
   HWY_INLINE void order_leaf(const Part& part, Lanes<int32_t>& order) const {
-    Lanes<int32_t> hash, rank;
-    for (int i = 0; i < kLanes; i += kWidth) {
-      const Ints sum = load(part.columns[0] + i) ^ hn::BitCast(kInts, scramble(part.columns[1] + i, 0x2545f491)) ^
-                       hn::BitCast(kInts, scramble(part.columns[2] + i, 0x9e3779b1));
-      store(hn::IfThenElse(counting_from(i) < all_ints(part.count), sum, all_ints(INT32_MAX)), &hash[i]);
-    }
-    for (int i = 0; i < kLanes; i += kWidth) {
-      Ints below = all_ints(0);
-      DW_UNROLL for (const int32_t other : hash) below =
-          hn::IfThenElse(all_ints(other) < load(&hash[i]), below + all_ints(1), below);
-      store(below, &rank[i]);
-    }
+    const Lanes<int32_t> rank = ranks_by_hash(part);
     int sum_of_ranks = 0;
     for (int i = 0; i < part.count; ++i) {
       order[rank[i]] = part.index()[i];
@@ -267,13 +178,7 @@ class Builder {
     if (part.count < kLanes) std::fill(order.begin() + part.count, order.end(), order[0]);
   }
 
-  static HWY_INLINE auto scramble(const int32_t* values, uint32_t odd_factor)
-      -> hn::Vec<hn::RebindToUnsigned<decltype(kInts)>> {
-    const hn::RebindToUnsigned<decltype(kInts)> unsigned_lanes;
-    return hn::BitCast(unsigned_lanes, load(values)) * hn::Set(unsigned_lanes, odd_factor);
-  }
-
-  HWY_NOINLINE void build_leaf(Cell& cell, const Part& part) {
+  HWY_NOINLINE void plan_leaf(Cell& cell, const Part& part) {
     KdMemory::PlannedLeaf& leaf = memory_.leaves.emplace_back();
     order_leaf(part, leaf.order);
     leaf.cell = &cell;
@@ -281,7 +186,7 @@ class Builder {
     leaf.softening = softening_;
   }
 
-  void join(Cell& cell, const Cell* children, size_t first_leaf) {
+  void plan_parent(Cell& cell, const Cell* children, size_t first_leaf) {
     memory_.parents.push_back({&cell, children, first_leaf, memory_.leaves.size()});
   }
 

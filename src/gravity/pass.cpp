@@ -4,7 +4,6 @@
 
 #include "gravity/audit.h"
 #include "gravity/profile.h"
-
 #include "gravity/threads.h"
 
 namespace driftwell::fmm {
@@ -65,8 +64,8 @@ ForcePass::Output Pass::take_turn() {
     build(output);
   } else if (stage_ == Stage::awaiting_top && down_) {
     plant_top_tree(*std::exchange(down_, {}));
-    if (remote_ && aids_.push) remote_->push(published_, output.letters);
-    if (remote_) remote_->send_requests(output.letters, false);
+
+    if (remote_) remote_->send_requests(output.letters);
     output.more = !finished();
   } else if (remote_) {
     walk(output);
@@ -84,8 +83,9 @@ void Pass::build(Output& output) {
   }
   output.more = buckets_->build(turn(kParticlesBuiltInTurn));
   if (!buckets_->complete()) return;
-  if (domain_.size() > 0) add_summaries(domain_, TopTree(own_summaries()), TopTree::kRoot, published_);
-  output.up = encode_summaries(published_, domain_.self());
+  std::vector<Summary> summaries;
+  if (domain_.size() > 0) add_summaries(domain_, TopTree(own_summaries()), TopTree::kRoot, summaries);
+  output.up = encode_summaries(summaries, domain_.self());
   stage_ = Stage::awaiting_top;
 }
 
@@ -106,8 +106,7 @@ void Pass::plant_top_tree(ByteView summaries) {
     if (tips[tip].cell.keeper == 0) own_tips.push_back(tip);
   }
   top_.emplace(tips);
-  remote_.emplace(rules_, *top_, workspace_);
-  if (!aids_.push) remote_->foresee(own_tips);
+  remote_.emplace(rules_, *top_, workspace_).foresee(own_tips);
   // The staged particles are all in leaves by now.
   static_assert(sizeof(Force) == sizeof(Staged));
   forces_ = workspace_.sort.staged.hold<Force>(domain_.size());
@@ -121,7 +120,7 @@ void Pass::walk(Output& output) {
     agenda_->wake();
   }
   if (output.letters.empty()) agenda_->work(turn(kParticlesWalkedInTurn), *remote_);  // Else a peer is waiting.
-  remote_->send_requests(output.letters, aids_.push && agenda_->has_work());
+  remote_->send_requests(output.letters);
   output.more = agenda_->has_work();
   if (stage_ == Stage::walking && agenda_->finished()) finish();
 }

@@ -14,7 +14,7 @@ namespace driftwell::fmm {
 
 struct TestAids {
   DearRegion dear_region;
-  bool push = false;       // Send supersets unasked.
+
   bool flip_bits = false;  // Act like broken hardware.
 };
 
@@ -54,7 +54,7 @@ class Pass : public ForcePass {
   std::vector<RemoteCells::Received> letters_;
 
   std::optional<Buckets> buckets_;
-  std::vector<Summary> published_;
+
   std::span<Force> forces_;
   // A server with no particles has none of these.
   std::optional<TopTree> top_;

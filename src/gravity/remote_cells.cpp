@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kLevelBits = 4;
 constexpr int kMostLevels = (1 << kLevelBits) - 1;
+constexpr size_t kMostParts = 32;
 
 // Calls `visit(cell, openers)` for each tip of the tree that another server keeps, and that someone would open.
 template <class Visit>
@@ -28,53 +29,51 @@ void attach(const Cell& hollow, const Cell& whole) {
       whole.radius != hollow.radius) {
     throw DataError("a reply does not hold the cell that was asked for");
   }
-  if (!hollow.is_hollow()) return;
+
   Cell& cell = const_cast<Cell&>(hollow);  // No walk runs meanwhile.
   cell.count = whole.count;
   whole.is_leaf ? void(cell.leaf = whole.leaf) : void(cell.children = whole.children);
 }
 
-}  // namespace
-
-// Writes subtrees, as deep as they are asked for or forecast.
-class RemoteCells::Answer {
+// One part of a reply: subtrees, as deep as they are asked for or forecast.
+class PartWriter {
  public:
-  Answer(const RemoteCells& remote, Peer& peer, std::span<const Target> targets, Message kind = Message::reply)
-      : top_(remote.top_), peer_(peer), forecast_(remote.rules_, targets), writer_(start_message(kind)) {}
-
-  bool offer(const Prefix& name) {
-    const Cell& cell = *top_.find(name);
-    if (forecast_.openers(cell, forecast_.everyone()).empty()) return false;
-    writer_.put_flag(true);
-    writer_.put_name(name);
-    add(cell, 1);
-    return true;
-  }
-  void end_offers() { writer_.put_flag(false); }
+  PartWriter(const Rules& rules, const TopTree& top, std::span<const Target> targets)
+      : top_(top), forecast_(rules, targets) {}
 
   void add(const Cell& cell, int levels) { add(cell, levels, forecast_.everyone()); }
-  Bytes take() { return writer_.take(); }
+
+  BitWriter writer;
+  std::vector<const Cell*> lent;
 
  private:
   void add(const Cell& cell, int levels, Forecast::Openers parents) {
-    if (cell.keeper != 0) return put_foreign(writer_, cell, top_.node_of(cell)->name);
+    if (cell.keeper != 0) return put_foreign(writer, cell, top_.node_of(cell)->name);
     __builtin_prefetch(cell.children);
     const Forecast::Openers openers = forecast_.openers(cell, parents);
     if (levels <= 0 && openers.empty()) {
-      peer_.lent.push_back(&cell);
-      return put_hollow(writer_, cell);
+      lent.push_back(&cell);
+      return put_hollow(writer, cell);
     }
-    put_opened(writer_, cell);
+    put_opened(writer, cell);
     if (cell.is_leaf) return;
     add(cell.children[0], levels - 1, openers);
     add(cell.children[1], levels - 1, openers);
   }
 
   const TopTree& top_;
-  Peer& peer_;
   Forecast forecast_;
-  BitWriter writer_;
 };
+
+// A reply comes in parts, so that several threads can write it and read it.
+size_t part_count(size_t cells) { return std::min(cells, kMostParts); }
+
+std::span<const Cell* const> cells_of_part(std::span<const Cell* const> cells, size_t part) {
+  const size_t parts = part_count(cells.size()), begin = part * cells.size() / parts;
+  return cells.subspan(begin, (part + 1) * cells.size() / parts - begin);
+}
+
+}  // namespace
 
 RemoteCells::RemoteCells(const Rules& rules, const TopTree& top, Workspace& workspace)
     : rules_(rules), top_(top), workspace_(workspace) {}
@@ -97,38 +96,6 @@ void RemoteCells::foresee(std::span<const uint32_t> own_tips) {
   }
 }
 
-void RemoteCells::push(std::span<const Summary> published, std::vector<Letter>& out) {
-  std::map<ServerId, std::vector<uint32_t>> tips;
-  for (uint32_t tip = 0; tip < top_.node(TopTree::kRoot).end_tip; ++tip) {
-    const ServerId keeper = top_.find(top_.tip(tip).name)->keeper;
-    if (keeper != 0) tips[keeper].push_back(tip);
-  }
-  for (const auto& [server, theirs] : tips) {
-    std::vector<Target> targets = describe_targets(rules_, top_, theirs, 0);
-    for (Target& target : targets) {
-      if (target.kind == Target::Kind::region) target.kind = Target::Kind::bucket;
-    }
-    Answer answer(*this, peers_[server], targets, Message::push);
-    bool any = false;
-    for (const Summary& summary : published) any |= answer.offer(summary.name);
-    answer.end_offers();
-    if (any) out.push_back({server, answer.take()});
-  }
-}
-
-void RemoteCells::take_push(ServerId from, Peer& peer, ByteView bytes) {
-  BitReader reader = open_message(bytes, Message::push);
-  SubtreeReader subtrees{reader, workspace_.threads.local().tree, from, peer.next_handle, names_};
-  peer.has_pushed = true;
-  while (reader.get_flag()) {
-    const Cell* hollow = top_.find(reader.get_name());
-    Cell whole;
-    subtrees.get(&whole);
-    if (hollow != nullptr && hollow->keeper == from && hollow->is_hollow()) attach(*hollow, whole);
-  }
-  std::erase_if(peer.next.cells, [](const Cell* cell) { return !cell->is_hollow(); });
-}
-
 void RemoteCells::want(const Cell& cell, int levels) {
   if (!asked_.insert(&cell).second) return;
   Request& request = peers_[cell.keeper].next;
@@ -136,9 +103,9 @@ void RemoteCells::want(const Cell& cell, int levels) {
   request.levels = std::clamp(levels, request.levels, kMostLevels);
 }
 
-void RemoteCells::send_requests(std::vector<Letter>& out, bool patient) {
+void RemoteCells::send_requests(std::vector<Letter>& out) {
   for (auto& [server, peer] : peers_) {
-    if (peer.next.cells.empty() || !peer.awaited.empty() || (patient && !peer.has_pushed)) continue;
+    if (peer.next.cells.empty() || !peer.awaited.empty()) continue;
     out.push_back({server, encode(peer.next)});
     peer.awaited = std::exchange(peer.next, {}).cells;
   }
@@ -162,41 +129,72 @@ Bytes RemoteCells::encode(const Request& request) const {
   return writer.take();
 }
 
+const Cell& RemoteCells::read_kept_cell(const Peer& peer, BitReader& reader) const {
+  const Cell* cell = nullptr;
+  if (reader.get_flag()) {
+    cell = top_.find(reader.get_name());
+  } else if (const uint64_t handle = reader.get_number(); handle < peer.lent.size()) {
+    cell = peer.lent[handle];
+  }
+  if (cell == nullptr || cell->keeper != 0) throw DataError("a cell was asked for that is not kept here");
+  return *cell;
+}
+
 Bytes RemoteCells::answer(Peer& peer, ByteView request) const {
   BitReader reader = open_message(request, Message::request);
   const auto levels = static_cast<int>(reader.get(kLevelBits));
   std::vector<Target> targets(reader.get_count());
   for (Target& target : targets) target = Target::get(reader);
-  Answer answer(*this, peer, targets);
-  for (size_t count = reader.get_count(); count > 0; --count) {
-    const Cell* cell = nullptr;
-    if (reader.get_flag()) {
-      cell = top_.find(reader.get_name());
-    } else if (const uint64_t handle = reader.get_number(); handle < peer.lent.size()) {
-      cell = peer.lent[handle];
-    }
-    if (cell == nullptr || cell->keeper != 0) throw DataError("a cell was asked for that is not kept here");
-    answer.add(*cell, levels);
+  std::vector<const Cell*> cells(reader.get_count());
+  for (const Cell*& cell : cells) cell = &read_kept_cell(peer, reader);
+
+  std::vector<Bytes> parts(part_count(cells.size()));
+  std::vector<std::vector<const Cell*>> lent(parts.size());
+  deal(parts.size(), [&](size_t i) {
+    PartWriter part(rules_, top_, targets);
+    for (const Cell* cell : cells_of_part(cells, i)) part.add(*cell, levels);
+    parts[i] = part.writer.take();
+    lent[i] = std::move(part.lent);
+  });
+  BitWriter heading = start_message(Message::reply);
+  size_t size = 0;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    heading.put_number(peer.lent.size());
+    heading.put_number(parts[i].size());
+    peer.lent.insert(peer.lent.end(), lent[i].begin(), lent[i].end());
+    size += parts[i].size();
   }
-  return answer.take();
+  Bytes reply = heading.take();
+  reply.reserve(reply.size() + size);
+  for (const Bytes& part : parts) reply += part;
+  return reply;
 }
 
 void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
-  BitReader reader = open_message(reply, Message::reply);
-  SubtreeReader subtrees{reader, workspace_.threads.local().tree, from, peer.next_handle, names_};
-  for (const Cell* hollow : std::exchange(peer.awaited, {})) {
-    Cell whole;
-    subtrees.get(&whole);
-    attach(*hollow, whole);
+  BitReader heading = open_message(reply, Message::reply);
+  const std::vector<const Cell*> cells = std::exchange(peer.awaited, {});
+  std::vector<uint32_t> first_handles;
+  std::vector<size_t> sizes;
+  for (size_t i = 0; i < part_count(cells.size()); ++i) {
+    first_handles.push_back(heading.get_number());
+    sizes.push_back(heading.get_number());
   }
+  ByteReader body(heading.rest());
+  std::vector<ByteView> parts;
+  for (const size_t size : sizes) parts.push_back(body.take(size));
+
+  deal(parts.size(), [&](size_t i) {
+    BitReader reader(parts[i]);
+    SubtreeReader subtrees{reader, workspace_.threads.local().tree, from, first_handles[i], names_};
+    for (const Cell* hollow : cells_of_part(cells, i)) {
+      Cell whole;
+      subtrees.get(&whole);
+      attach(*hollow, whole);
+    }
+  });
 }
 
 void RemoteCells::receive(std::span<const Received> letters, std::vector<Letter>& out) {
-  // A push comes before any reply, and must be read first.
-  const auto is_push = [](const Received& letter) { return kind_of(letter.bytes) == Message::push; };
-  for (const Received& letter : letters) {
-    if (is_push(letter)) take_push(letter.from, peers_[letter.from], letter.bytes);
-  }
   // A peer has at most one request and one reply under way, and the two touch different things.
   std::set<std::pair<ServerId, Message>> seen;
   for (const Received& letter : letters) {
@@ -209,7 +207,7 @@ void RemoteCells::receive(std::span<const Received> letters, std::vector<Letter>
     Peer& peer = peers_.at(letter.from);
     if (kind_of(letter.bytes) == Message::request) {
       answers[i] = answer(peer, letter.bytes);
-    } else if (!is_push(letter)) {
+    } else {
       fill_in(letter.from, peer, letter.bytes);
     }
   });

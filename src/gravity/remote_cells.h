@@ -28,15 +28,12 @@ class RemoteCells {
 
   // Asks for what the walk for these tips of the top tree is likely to need.
   void foresee(std::span<const uint32_t> own_tips);
-  // The other way: sends each peer, unasked, what its summaries suggest that it will need of these.
-  void push(std::span<const Summary> published, std::vector<Letter>& out);
   // Asks for a hollow cell, and this many levels below it.
   void want(const Cell& cell, int levels);
 
   // Answers requests, and fills in the cells that replies bring.
   void receive(std::span<const Received> letters, std::vector<Letter>& out);
-  // While `patient`, nothing is asked of a peer that has not pushed yet.
-  void send_requests(std::vector<Letter>& out, bool patient);
+  void send_requests(std::vector<Letter>& out);
 
  private:
   struct Request {
@@ -47,15 +44,14 @@ class RemoteCells {
   struct Peer {
     Request next;
     std::vector<const Cell*> awaited;
-    uint32_t next_handle = 0;
-    bool has_pushed = false;
+
     std::vector<const Cell*> lent;  // The hollow cells sent to it, by handle.
   };
-  class Answer;
 
   Bytes encode(const Request& request) const;
+  const Cell& read_kept_cell(const Peer& peer, BitReader& reader) const;
   Bytes answer(Peer& peer, ByteView request) const;
-  void take_push(ServerId from, Peer& peer, ByteView bytes);
+
   void fill_in(ServerId from, Peer& peer, ByteView reply);
 
   const Rules& rules_;
