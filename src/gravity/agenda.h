@@ -5,7 +5,7 @@
 #include <numeric>
 #include <vector>
 
-#include "gravity/remote_cells.h"
+#include "gravity/exchange/remote_cells.h"
 
 namespace driftwell::fmm {
 

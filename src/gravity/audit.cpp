@@ -2,8 +2,8 @@
 
 #include <unordered_set>
 
-#include "gravity/cell_codec.h"
-#include "gravity/forecast.h"
+#include "gravity/exchange/cell_codec.h"
+#include "gravity/exchange/forecast.h"
 #include "gravity/simd.h"
 
 namespace driftwell::fmm {

@@ -4,8 +4,8 @@
 
 #include <span>
 
-#include "gravity/top_tree.h"
-#include "gravity/walk.h"
+#include "gravity/exchange/top_tree.h"
+#include "gravity/walk/walk.h"
 
 namespace driftwell::fmm {
 

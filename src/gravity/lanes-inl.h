@@ -13,7 +13,7 @@
 
 #include <cmath>
 
-#include "gravity/cell.h"
+#include "gravity/tree/cell.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {

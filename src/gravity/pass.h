@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "gravity/agenda.h"
-#include "gravity/buckets.h"
+#include "gravity/exchange/buckets.h"
 
 namespace driftwell::fmm {
 

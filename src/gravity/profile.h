@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "gravity/buckets.h"
+#include "gravity/exchange/buckets.h"
 
 namespace driftwell::fmm {
 

@@ -4,7 +4,7 @@
 #include <array>
 #include <cstdint>
 
-#include "gravity/cell.h"
+#include "gravity/tree/cell.h"
 #include "world/physics.h"
 
 namespace driftwell::fmm {

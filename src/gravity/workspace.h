@@ -3,9 +3,9 @@
 
 #include <tbb/enumerable_thread_specific.h>
 
-#include "gravity/kd_tree.h"
-#include "gravity/parcels.h"
-#include "gravity/walk.h"
+#include "gravity/tree/kd_tree.h"
+#include "gravity/tree/parcels.h"
+#include "gravity/walk/walk.h"
 
 namespace driftwell::fmm {
 

@@ -8,7 +8,7 @@ add_test(NAME mutation COMMAND mutation_test)
 
 if(CMAKE_CXX_FLAGS_RELEASE MATCHES fuzzer-no-link)
   # Clang 14 does not finish optimising these unrolled kernels in ten minutes once they are full of checks.
-  set_property(SOURCE ${PROJECT_SOURCE_DIR}/src/gravity/walk.cpp DIRECTORY ${PROJECT_SOURCE_DIR} APPEND
+  set_property(SOURCE ${PROJECT_SOURCE_DIR}/src/gravity/walk/walk.cpp DIRECTORY ${PROJECT_SOURCE_DIR} APPEND
                PROPERTY COMPILE_OPTIONS -fno-sanitize=all)
   add_executable(driftwell_fuzz libfuzzer.cpp)
   target_link_libraries(driftwell_fuzz PRIVATE driftwell_fuzz_targets -fsanitize=fuzzer)

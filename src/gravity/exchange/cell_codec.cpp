@@ -1,0 +1,141 @@
+#include "gravity/exchange/cell_codec.h"
+
+#include "gravity/tree/leaf.h"
+#include "world/vectorized.h"
+
+namespace driftwell::fmm {
+namespace {
+
+enum class Form : uint8_t { inner, leaf, hollow, foreign };
+constexpr int kFormBits = 2;
+constexpr int kClassBits = 3;
+constexpr int kLaneBits = 4;
+constexpr int kWidthBits = 7;
+constexpr int kDeepestTree = 1024;  // More than the bits of a key, and a split for each bit of a position.
+
+void put_form(BitWriter& writer, Form form) { writer.put(static_cast<uint8_t>(form), kFormBits); }
+
+// Masses come from a palette, since a leaf seldom has more than two or three.
+void put_masses(BitWriter& writer, const Cell& cell) {
+  const auto masses = std::bit_cast<Lanes<uint32_t>>(cell.leaf->mass);
+  Lanes<uint32_t> palette, choice;
+  uint32_t size = 0;
+  for (int i = 0; i < cell.count; ++i) {
+    palette[size] = masses[i];
+    choice[i] = std::find(palette.begin(), palette.end(), masses[i]) - palette.begin();
+    size += choice[i] == size;
+  }
+  writer.put(size - 1, kLaneBits);
+  for (uint32_t i = 0; i < size; ++i) writer.put(palette[i], 32);
+  for (int i = 0; size > 1 && i < cell.count; ++i) writer.put(choice[i], std::bit_width(size - 1));
+}
+
+void get_masses(BitReader& reader, LeafParticles& leaf) {
+  Lanes<float> palette{};
+  const uint64_t last = reader.get(kLaneBits);
+  for (uint64_t i = 0; i <= last; ++i) palette[i] = reader.get_float();
+  leaf.mass.fill(0);
+  for (int i = 0; i < leaf.count; ++i) leaf.mass[i] = palette[last == 0 ? 0 : reader.get(std::bit_width(last))];
+}
+
+void put_particles(BitWriter& writer, const Cell& cell) {
+  writer.put(cell.count - 1, kLaneBits);
+  writer.put(cell.widest, kClassBits);
+  std::array<Lanes<int64_t>, 3> position;
+  GridVector corner;
+  for (int axis = 0; axis < 3; ++axis) {
+    position[axis] = exact_positions(cell, axis);
+    corner[axis] = INT64_MAX;
+    for (const int64_t coordinate : position[axis]) corner[axis] = std::min(corner[axis], coordinate);
+  }
+  writer.put_position(corner);
+  for (int axis = 0; axis < 3; ++axis) {
+    const uint64_t low = corner[axis];
+    uint64_t used = 0;
+    for (const int64_t coordinate : position[axis]) used |= coordinate - low;
+    const int width = std::bit_width(used);
+    writer.put(width, kWidthBits);
+    for (int i = 0; i < cell.count; ++i) writer.put(position[axis][i] - low, width);
+  }
+  put_masses(writer, cell);
+}
+
+void get_particles(BitReader& reader, TreeMemory& memory, Cell* place) {
+  LeafParticles leaf;
+  leaf.count = static_cast<int>(reader.get(kLaneBits)) + 1;
+  leaf.softening = reader.get(kClassBits);
+  leaf.slot.fill(kNoSlot);
+  const GridVector corner = reader.get_position();
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto width = static_cast<int>(reader.get(kWidthBits));
+    if (width > 64) throw DataError("a leaf is {} bits wide", width);
+    Lanes<int64_t>& position = leaf.position[axis];
+    for (int i = 0; i < leaf.count; ++i) position[i] = static_cast<int64_t>(corner[axis] + reader.get(width));
+    std::fill(position.begin() + leaf.count, position.end(), position[0]);
+  }
+  get_masses(reader, leaf);
+  vectorized([&] { make_leaf(leaf, memory, place); });
+}
+
+}  // namespace
+
+void put_moments(BitWriter& writer, const Cell& cell) {
+  writer.put_flag(cell.is_leaf);
+  writer.put(cell.finest, kClassBits);
+  writer.put(cell.widest, kClassBits);
+  writer.put_position(cell.centre);
+  writer.put_float(cell.mass);
+  writer.put_float(cell.variance, kSizeBits);
+  writer.put_float(cell.radius, kSizeBits);
+  for (int i = 0; i < 5; ++i) writer.put_float(cell.quadrupole[i], kQuadrupoleBits);
+}
+
+Cell get_moments(BitReader& reader) {
+  Cell cell;
+  cell.is_leaf = reader.get_flag();
+  cell.finest = reader.get(kClassBits);
+  cell.widest = reader.get(kClassBits);
+  cell.centre = reader.get_position();
+  cell.mass = reader.get_float();
+  cell.variance = reader.get_float(kSizeBits);
+  set_radius(cell, reader.get_float(kSizeBits));
+  for (int i = 0; i < 5; ++i) cell.quadrupole[i] = reader.get_float(kQuadrupoleBits);
+  cell.quadrupole[5] = -(cell.quadrupole[0] + cell.quadrupole[3]);
+  return cell;
+}
+
+void put_opened(BitWriter& writer, const Cell& cell) {
+  put_form(writer, cell.is_leaf ? Form::leaf : Form::inner);
+  cell.is_leaf ? put_particles(writer, cell) : writer.put_float(cell.radius, kSizeBits);
+}
+
+void put_hollow(BitWriter& writer, const Cell& cell) {
+  put_form(writer, Form::hollow);
+  put_moments(writer, cell);
+}
+
+void put_foreign(BitWriter& writer, const Cell& cell, const Prefix& name) {
+  put_form(writer, Form::foreign);
+  put_moments(writer, cell);
+  writer.put_server(cell.keeper);
+  writer.put_name(name);
+}
+
+void SubtreeReader::get(Cell* place, int depth) {
+  if (depth > kDeepestTree) throw DataError("a tree is too deep");
+  const auto form = static_cast<Form>(reader.get(kFormBits));
+  if (form == Form::leaf) return get_particles(reader, memory, place);
+  if (form == Form::inner) {
+    const float radius = reader.get_float(kSizeBits);
+    Cell* children = memory.cells.take<Cell>(2);
+    get(children, depth + 1);
+    get(children + 1, depth + 1);
+    return set_radius(make_parent(children, place), radius);
+  }
+  Cell& cell = *new (place) Cell(get_moments(reader));
+  cell.by_name = form == Form::foreign;
+  cell.keeper = cell.by_name ? reader.get_server() : writer;
+  cell.handle = cell.by_name ? names.push_back(reader.get_name()) - names.begin() : next_handle++;
+}
+
+}  // namespace driftwell::fmm

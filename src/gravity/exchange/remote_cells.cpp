@@ -1,0 +1,219 @@
+#include "gravity/exchange/remote_cells.h"
+
+#include <set>
+
+#include "gravity/exchange/cell_codec.h"
+#include "gravity/threads.h"
+
+namespace driftwell::fmm {
+namespace {
+
+constexpr int kLevelBits = 4;
+constexpr int kMostLevels = (1 << kLevelBits) - 1;
+constexpr size_t kMostParts = 32;
+
+// Calls `visit(cell, openers)` for each tip of the tree that another server keeps, and that someone would open.
+template <class Visit>
+void for_opened_tips(const TopTree& top, uint32_t index, Forecast& forecast, Forecast::Openers parents,
+                     const Visit& visit) {
+  const Forecast::Openers openers = forecast.openers(top.cell(index), parents);
+  if (openers.empty()) return;
+  const uint32_t children = top.node(index).children;
+  if (children == 0) return visit(top.cell(index), openers);
+  for_opened_tips(top, children, forecast, openers, visit);
+  for_opened_tips(top, children + 1, forecast, openers, visit);
+}
+
+void attach(const Cell& hollow, const Cell& whole) {
+  if (whole.is_hollow() || whole.is_leaf != hollow.is_leaf || whole.centre != hollow.centre ||
+      whole.radius != hollow.radius) {
+    throw DataError("a reply does not hold the cell that was asked for");
+  }
+
+  Cell& cell = const_cast<Cell&>(hollow);  // No walk runs meanwhile.
+  cell.count = whole.count;
+  whole.is_leaf ? void(cell.leaf = whole.leaf) : void(cell.children = whole.children);
+}
+
+// One part of a reply: subtrees, as deep as they are asked for or forecast.
+class PartWriter {
+ public:
+  PartWriter(const Rules& rules, const TopTree& top, std::span<const Target> targets)
+      : top_(top), forecast_(rules, targets) {}
+
+  void add(const Cell& cell, int levels) { add(cell, levels, forecast_.everyone()); }
+
+  BitWriter writer;
+  std::vector<const Cell*> lent;
+
+ private:
+  void add(const Cell& cell, int levels, Forecast::Openers parents) {
+    if (cell.keeper != 0) return put_foreign(writer, cell, top_.node_of(cell)->name);
+    __builtin_prefetch(cell.children);
+    const Forecast::Openers openers = forecast_.openers(cell, parents);
+    if (levels <= 0 && openers.empty()) {
+      lent.push_back(&cell);
+      return put_hollow(writer, cell);
+    }
+    put_opened(writer, cell);
+    if (cell.is_leaf) return;
+    add(cell.children[0], levels - 1, openers);
+    add(cell.children[1], levels - 1, openers);
+  }
+
+  const TopTree& top_;
+  Forecast forecast_;
+};
+
+// A reply comes in parts, so that several threads can write it and read it.
+size_t part_count(size_t cells) { return std::min(cells, kMostParts); }
+
+std::span<const Cell* const> cells_of_part(std::span<const Cell* const> cells, size_t part) {
+  const size_t parts = part_count(cells.size()), begin = part * cells.size() / parts;
+  return cells.subspan(begin, (part + 1) * cells.size() / parts - begin);
+}
+
+}  // namespace
+
+RemoteCells::RemoteCells(const Rules& rules, const TopTree& top, Workspace& workspace)
+    : rules_(rules), top_(top), workspace_(workspace) {}
+
+void RemoteCells::foresee(std::span<const uint32_t> own_tips) {
+  if (own_tips.size() == top_.node(TopTree::kRoot).end_tip) return;
+  const std::vector<Target> targets = describe_targets(rules_, top_, own_tips, 0);
+  Forecast forecast(rules_, targets);
+  std::map<ServerId, std::vector<bool>> is_near;
+  for_opened_tips(top_, TopTree::kRoot, forecast, forecast.everyone(),
+                  [&](const Cell& cell, Forecast::Openers openers) {
+                    if (cell.keeper == 0) return;
+                    want(cell, 1);
+                    forecast.mark(openers, is_near.try_emplace(cell.keeper, targets.size()).first->second);
+                  });
+  for (const auto& [keeper, near] : is_near) {
+    for (size_t i = 0; i < targets.size(); ++i) {
+      if (near[i]) peers_[keeper].next.targets.push_back(targets[i]);
+    }
+  }
+}
+
+void RemoteCells::want(const Cell& cell, int levels) {
+  if (!asked_.insert(&cell).second) return;
+  Request& request = peers_[cell.keeper].next;
+  request.cells.push_back(&cell);
+  request.levels = std::clamp(levels, request.levels, kMostLevels);
+}
+
+void RemoteCells::send_requests(std::vector<Letter>& out) {
+  for (auto& [server, peer] : peers_) {
+    if (peer.next.cells.empty() || !peer.awaited.empty()) continue;
+    out.push_back({server, encode(peer.next)});
+    peer.awaited = std::exchange(peer.next, {}).cells;
+  }
+}
+
+Bytes RemoteCells::encode(const Request& request) const {
+  BitWriter writer = start_message(Message::request);
+  writer.put(request.levels, kLevelBits);
+  writer.put_number(request.targets.size());
+  for (const Target& target : request.targets) target.put(writer);
+  writer.put_number(request.cells.size());
+  for (const Cell* cell : request.cells) {
+    const TopTree::Node* node = top_.node_of(*cell);
+    writer.put_flag(node != nullptr || cell->by_name);
+    if (node != nullptr || cell->by_name) {
+      writer.put_name(node != nullptr ? node->name : names_[cell->handle]);
+    } else {
+      writer.put_number(cell->handle);
+    }
+  }
+  return writer.take();
+}
+
+const Cell& RemoteCells::read_kept_cell(const Peer& peer, BitReader& reader) const {
+  const Cell* cell = nullptr;
+  if (reader.get_flag()) {
+    cell = top_.find(reader.get_name());
+  } else if (const uint64_t handle = reader.get_number(); handle < peer.lent.size()) {
+    cell = peer.lent[handle];
+  }
+  if (cell == nullptr || cell->keeper != 0) throw DataError("a cell was asked for that is not kept here");
+  return *cell;
+}
+
+Bytes RemoteCells::answer(Peer& peer, ByteView request) const {
+  BitReader reader = open_message(request, Message::request);
+  const auto levels = static_cast<int>(reader.get(kLevelBits));
+  std::vector<Target> targets(reader.get_count());
+  for (Target& target : targets) target = Target::get(reader);
+  std::vector<const Cell*> cells(reader.get_count());
+  for (const Cell*& cell : cells) cell = &read_kept_cell(peer, reader);
+
+  std::vector<Bytes> parts(part_count(cells.size()));
+  std::vector<std::vector<const Cell*>> lent(parts.size());
+  deal(parts.size(), [&](size_t i) {
+    PartWriter part(rules_, top_, targets);
+    for (const Cell* cell : cells_of_part(cells, i)) part.add(*cell, levels);
+    parts[i] = part.writer.take();
+    lent[i] = std::move(part.lent);
+  });
+  BitWriter heading = start_message(Message::reply);
+  size_t size = 0;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    heading.put_number(peer.lent.size());
+    heading.put_number(parts[i].size());
+    peer.lent.insert(peer.lent.end(), lent[i].begin(), lent[i].end());
+    size += parts[i].size();
+  }
+  Bytes reply = heading.take();
+  reply.reserve(reply.size() + size);
+  for (const Bytes& part : parts) reply += part;
+  return reply;
+}
+
+void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
+  BitReader heading = open_message(reply, Message::reply);
+  const std::vector<const Cell*> cells = std::exchange(peer.awaited, {});
+  std::vector<uint32_t> first_handles;
+  std::vector<size_t> sizes;
+  for (size_t i = 0; i < part_count(cells.size()); ++i) {
+    first_handles.push_back(heading.get_number());
+    sizes.push_back(heading.get_number());
+  }
+  ByteReader body(heading.rest());
+  std::vector<ByteView> parts;
+  for (const size_t size : sizes) parts.push_back(body.take(size));
+
+  deal(parts.size(), [&](size_t i) {
+    BitReader reader(parts[i]);
+    SubtreeReader subtrees{reader, workspace_.threads.local().tree, from, first_handles[i], names_};
+    for (const Cell* hollow : cells_of_part(cells, i)) {
+      Cell whole;
+      subtrees.get(&whole);
+      attach(*hollow, whole);
+    }
+  });
+}
+
+void RemoteCells::receive(std::span<const Received> letters, std::vector<Letter>& out) {
+  // A peer has at most one request and one reply under way, and the two touch different things.
+  std::set<std::pair<ServerId, Message>> seen;
+  for (const Received& letter : letters) {
+    if (!seen.emplace(letter.from, kind_of(letter.bytes)).second) throw DataError("a peer wrote out of turn");
+    peers_[letter.from];
+  }
+  std::vector<Bytes> answers(letters.size());
+  deal(letters.size(), [&](size_t i) {
+    const Received& letter = letters[i];
+    Peer& peer = peers_.at(letter.from);
+    if (kind_of(letter.bytes) == Message::request) {
+      answers[i] = answer(peer, letter.bytes);
+    } else {
+      fill_in(letter.from, peer, letter.bytes);
+    }
+  });
+  for (size_t i = 0; i < letters.size(); ++i) {
+    if (!answers[i].empty()) out.push_back({letters[i].from, std::move(answers[i])});
+  }
+}
+
+}  // namespace driftwell::fmm

@@ -1,0 +1,65 @@
+// Fetches the cells that a server's walk needs from the servers that keep them, and serves its own to others.
+//
+// The first request to each peer describes the targets near it, and the peer sends all that it forecasts they will
+// open. What the walk still finds hollow is asked for in small follow-ups. One request to a peer is open at a time.
+// A node of the top tree is asked for by its name, and a lower cell by the handle under which its keeper sent it.
+#pragma once
+
+#include <tbb/concurrent_vector.h>
+
+#include <map>
+#include <unordered_set>
+#include <vector>
+
+#include "gravity/exchange/forecast.h"
+#include "gravity/workspace.h"
+
+namespace driftwell::fmm {
+
+class RemoteCells {
+ public:
+  using Letter = ForcePass::Letter;
+  struct Received {
+    ServerId from;
+    Bytes bytes;
+  };
+
+  RemoteCells(const Rules& rules, const TopTree& top, Workspace& workspace);
+
+  // Asks for what the walk for these tips of the top tree is likely to need.
+  void foresee(std::span<const uint32_t> own_tips);
+  // Asks for a hollow cell, and this many levels below it.
+  void want(const Cell& cell, int levels);
+
+  // Answers requests, and fills in the cells that replies bring.
+  void receive(std::span<const Received> letters, std::vector<Letter>& out);
+  void send_requests(std::vector<Letter>& out);
+
+ private:
+  struct Request {
+    std::vector<const Cell*> cells;
+    std::vector<Target> targets;
+    int levels = 1;
+  };
+  struct Peer {
+    Request next;
+    std::vector<const Cell*> awaited;
+
+    std::vector<const Cell*> lent;  // The hollow cells sent to it, by handle.
+  };
+
+  Bytes encode(const Request& request) const;
+  const Cell& read_kept_cell(const Peer& peer, BitReader& reader) const;
+  Bytes answer(Peer& peer, ByteView request) const;
+
+  void fill_in(ServerId from, Peer& peer, ByteView reply);
+
+  const Rules& rules_;
+  const TopTree& top_;
+  Workspace& workspace_;
+  std::map<ServerId, Peer> peers_;
+  std::unordered_set<const Cell*> asked_;
+  tbb::concurrent_vector<Prefix> names_;
+};
+
+}  // namespace driftwell::fmm

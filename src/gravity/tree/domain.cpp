@@ -1,0 +1,28 @@
+#include "gravity/tree/domain.h"
+
+#include <algorithm>
+
+namespace driftwell::fmm {
+
+Domain::Domain(ServerId self, std::shared_ptr<const Territory> territory, std::vector<OwnedRange> owned)
+    : self_(self), territory_(std::move(territory)), owned_(std::move(owned)), first_slots_{0} {
+  for (const OwnedRange& range : owned_) {
+    DW_CHECK(range.particles->size() < UINT32_MAX - size());
+    first_slots_.push_back(size() + range.particles->size());
+  }
+}
+
+bool Domain::is_owner(ServerId server) const {
+  return std::find(territory_->owners.begin(), territory_->owners.end(), server) != territory_->owners.end();
+}
+
+bool Domain::contains(const Prefix& node) const {
+  const std::vector<Key>& starts = cuts().starts();
+  const Key last = node.last();
+  for (size_t range = cuts().range_of(node.first); range < starts.size() && starts[range] <= last; ++range) {
+    if (territory_->owners[range] != self_) return false;
+  }
+  return true;
+}
+
+}  // namespace driftwell::fmm

@@ -1,0 +1,119 @@
+// Makes a leaf and its cell from particles (P2M), and gives their exact positions back.
+#pragma once
+
+#include "gravity/tree/cell.h"
+
+namespace driftwell::fmm {
+
+// Unused lanes repeat the first position, with no mass and no slot.
+struct alignas(64) LeafParticles {
+  std::array<Lanes<int64_t>, 3> position;
+  Lanes<float> mass;
+  Lanes<uint32_t> slot;
+  int count;
+  uint8_t softening;
+};
+
+// Below this radius, a float holds every offset exactly.
+constexpr float kWideRadius = 0x1p24F * kGridStep;
+
+namespace detail {
+
+using Quad = float __attribute__((vector_size(16)));
+
+// The mean of a * b, given a times the weights. The order is fixed, so the width of a vector cannot change a bit.
+inline float weighted_sum(const Lanes<float>& a, const Lanes<float>& b) {
+  const auto x = std::bit_cast<std::array<Quad, 4>>(a), y = std::bit_cast<std::array<Quad, 4>>(b);
+  const Quad sum = (x[0] * y[0] + x[2] * y[2]) + (x[1] * y[1] + x[3] * y[3]);
+  return (sum[0] + sum[2]) + (sum[1] + sum[3]);
+}
+
+// Whether differences of these positions fit in 32 bits.
+inline bool is_narrow(const std::array<Lanes<int64_t>, 3>& position) {
+  uint64_t spans = 0;
+  for (int i = 0; i < kLanes; ++i) {
+    // Halved, the differences cannot overflow.
+    const auto span = [&](int axis) {
+      return static_cast<uint64_t>((position[axis][i] >> 1) - (position[axis][0] >> 1)) + (1 << 27);
+    };
+    spans |= span(0) | span(1) | span(2);
+  }
+  return spans < 1 << 28;
+}
+
+template <bool kNarrow>
+Lanes<float> offsets_from(int64_t origin, const Lanes<int64_t>& position) {
+  Lanes<float> offset;
+  for (int i = 0; i < kLanes; ++i) {
+    const auto low_bits = static_cast<int32_t>(static_cast<uint32_t>(position[i]) - static_cast<uint32_t>(origin));
+    offset[i] = (kNarrow ? static_cast<float>(low_bits) : steps_between(origin, position[i])) * kGridStep;
+  }
+  return offset;
+}
+
+// Floats that are not negative have the order of their bits, and integers may be compared in any order.
+inline float largest(const Lanes<float>& values) {
+  int32_t bits = 0;
+  for (float value : values) bits = std::max(bits, std::bit_cast<int32_t>(value));
+  return std::bit_cast<float>(bits);
+}
+
+inline Lanes<float> product(const Lanes<float>& a, const Lanes<float>& b) {
+  Lanes<float> result;
+  for (int i = 0; i < kLanes; ++i) result[i] = a[i] * b[i];
+  return result;
+}
+
+template <bool kNarrow>
+void fill_leaf(const LeafParticles& particles, const Lanes<float>& weight, Leaf& leaf, Cell& cell) {
+  DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+    const Lanes<int64_t>& position = particles.position[axis];
+    cell.centre[axis] = displaced(position[0], weighted_sum(weight, offsets_from<kNarrow>(position[0], position)));
+    leaf.offset[axis] = offsets_from<kNarrow>(cell.centre[axis], position);
+  }
+  leaf.mass = particles.mass;
+  leaf.slot = particles.slot;
+}
+
+}  // namespace detail
+
+inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* place) {
+  using namespace detail;
+  Cell& cell = *new (place) Cell;
+  cell.is_leaf = true;
+  cell.count = particles.count;
+  cell.finest = cell.widest = particles.softening;
+  cell.heaviest = largest(particles.mass);
+
+  static constexpr Lanes<float> kOnes{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1};
+  cell.mass = weighted_sum(kOnes, particles.mass);
+  // Tracers get a centre too. Unused lanes count towards it, which does no harm.
+  const Lanes<float>& shares = cell.mass > 0 ? particles.mass : kOnes;
+  const float total = cell.mass > 0 ? cell.mass : kLanes;
+  Lanes<float> weight;
+  for (int i = 0; i < kLanes; ++i) weight[i] = shares[i] / total;
+
+  Leaf& leaf = *new (memory.leaves.take<Leaf>()) Leaf;
+  is_narrow(particles.position) ? fill_leaf<true>(particles, weight, leaf, cell)
+                                : fill_leaf<false>(particles, weight, leaf, cell);
+  const Lanes<float>&x = leaf.offset[0], &y = leaf.offset[1], &z = leaf.offset[2];
+  const Lanes<float> wx = product(weight, x), wy = product(weight, y), wz = product(weight, z);
+  add_second_moments(cell, {weighted_sum(wx, x), weighted_sum(wx, y), weighted_sum(wx, z), weighted_sum(wy, y),
+                            weighted_sum(wy, z), weighted_sum(wz, z)});
+  Lanes<float> square;
+  for (int i = 0; i < kLanes; ++i) square[i] = x[i] * x[i] + y[i] * y[i] + z[i] * z[i];
+  set_radius(cell, std::sqrt(largest(square)));
+  cell.leaf = &leaf;
+  if (cell.radius >= kWideRadius) cell.leaf = new (memory.leaves.take<WideLeaf>()) WideLeaf{leaf, particles.position};
+}
+
+inline Lanes<int64_t> exact_positions(const Cell& cell, int axis) {
+  if (cell.radius >= kWideRadius) return static_cast<const WideLeaf*>(cell.leaf)->position[axis];
+  Lanes<int64_t> position;
+  for (int i = 0; i < kLanes; ++i) {
+    position[i] = cell.centre[axis] + static_cast<int32_t>(cell.leaf->offset[axis][i] / kGridStep);
+  }
+  return position;
+}
+
+}  // namespace driftwell::fmm

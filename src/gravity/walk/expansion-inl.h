@@ -1,0 +1,261 @@
+// The operators on local expansions: moving one (L2L and L2P), and adding the field of cells to one (M2L).
+#if defined(DRIFTWELL_GRAVITY_EXPANSION_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef DRIFTWELL_GRAVITY_EXPANSION_INL_H
+#undef DRIFTWELL_GRAVITY_EXPANSION_INL_H
+#else
+#define DRIFTWELL_GRAVITY_EXPANSION_INL_H
+#endif
+
+#include <span>
+
+#include "gravity/walk/expansion.h"
+#include "gravity/walk/softening-inl.h"
+#include "gravity/walk/sources-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace driftwell::fmm::HWY_NAMESPACE {
+
+using Terms = std::array<Floats, kTerms>;
+
+// The same series about other points, one axis at a time by Horner's rule. Terms that go unused cost nothing.
+HWY_INLINE Terms shifted(const Expansion& expansion, const Floats3& offset) {
+  Terms terms;
+  DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = all(expansion.terms[k]);
+  DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+    const Floats step = offset[axis] * all(1 / expansion.scale);
+    const Floats steps[] = {step, step * all(1.F / 2), step * all(1.F / 3), step * all(1.F / 4)};
+    DW_UNROLL for (int k = 0; k < first_term(kOrder); ++k) {
+      const int above = kOrder - degree(kPowers[k]);
+      Floats sum = terms[term_of(raised(kPowers[k], axis, above))];
+      DW_UNROLL for (int j = kOrder - 1; j >= 0; --j) {
+        if (j < above) sum = fma(sum, steps[j], terms[term_of(raised(kPowers[k], axis, j))]);
+      }
+      terms[k] = sum;
+    }
+  }
+  return terms;
+}
+
+// Changes the scale that the terms are stored with, by this ratio.
+HWY_INLINE void rescale(Terms& terms, float ratio) {
+  const float factors[] = {1 / ratio, 1, ratio, ratio * ratio, ratio * ratio * ratio};
+  DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] *= all(factors[degree(kPowers[k])]);
+}
+
+// Sums over sources of a weight times each product of kDegree components of the direction.
+template <int kDegree>
+struct Products {
+  static constexpr int kCount = first_term(kDegree + 1) - first_term(kDegree);
+  std::array<Floats, kCount> sums;
+
+  HWY_INLINE Products() { sums.fill(all(0)); }
+  HWY_INLINE Floats operator[](const Powers& powers) const { return sums[term_of(powers) - first_term(kDegree)]; }
+
+  HWY_INLINE void add(Floats weight, const Floats3& u) {
+    DW_UNROLL for (int i = 0; i < kCount; ++i) {
+      // Two halves, which the compiler shares between the sums.
+      const Powers& powers = kPowers[first_term(kDegree) + i];
+      Floats factors[kDegree];
+      DW_UNROLL for (int j = 0; j < kDegree; ++j) factors[j] = u[(j >= powers[0]) + (j >= powers[0] + powers[1])];
+      if constexpr (kDegree == 1) sums[i] = fma(weight, factors[0], sums[i]);
+      if constexpr (kDegree == 2) sums[i] = fma(weight, factors[0] * factors[1], sums[i]);
+      if constexpr (kDegree == 3) sums[i] = fma(weight * factors[0], factors[1] * factors[2], sums[i]);
+      if constexpr (kDegree == 4) sums[i] = fma(weight * (factors[0] * factors[1]), factors[2] * factors[3], sums[i]);
+    }
+  }
+
+  // The sums of two degrees less, times a factor, given that directions have unit length.
+  HWY_INLINE Products<kDegree - 2> trace(float factor) const {
+    Products<kDegree - 2> lower;
+    DW_UNROLL for (int i = 0; i < Products<kDegree - 2>::kCount; ++i) {
+      const Powers& powers = kPowers[first_term(kDegree - 2) + i];
+      lower.sums[i] =
+          ((*this)[raised(powers, 0, 2)] + (*this)[raised(powers, 1, 2)] + (*this)[raised(powers, 2, 2)]) * all(factor);
+    }
+    return lower;
+  }
+
+  // A derivative of g is a sum over the ways to pair some of its indices into Kronecker deltas. This adds the part
+  // with kPairs of them, for which the weights must have been G_n, with n = kDegree + kPairs.
+  template <int kPairs>
+  HWY_INLINE void add_to(Terms& terms, float factor = 1) const {
+    constexpr int kWays[5][3] = {{1, 0, 0}, {1, 0, 0}, {1, 1, 0}, {1, 3, 0}, {1, 6, 3}};  // [indices][pairs]
+    constexpr int kBegin = first_term(kPairs), kEnd = first_term(kPairs + 1);
+    DW_UNROLL for (int i = 0; i < kCount; ++i) {
+      DW_UNROLL for (int j = kBegin; j < kEnd; ++j) {
+        const Powers &single = kPowers[first_term(kDegree) + i], &pairs = kPowers[j];
+        const Powers whole{single[0] + 2 * pairs[0], single[1] + 2 * pairs[1], single[2] + 2 * pairs[2]};
+        const int ways = kWays[whole[0]][pairs[0]] * kWays[whole[1]][pairs[1]] * kWays[whole[2]][pairs[2]];
+        terms[term_of(whole)] = fma(sums[i], factor * static_cast<float>(ways), terms[term_of(whole)]);
+      }
+    }
+  }
+};
+
+// One vector of a packet's lanes, as M2L sees it.
+struct Receivers {
+  int first_lane;
+  Floats3 offset;
+  Floats kernel_size;
+  float scale;
+};
+
+// M2L outside the softening. Monopoles reach all terms, and quadrupoles those up to the second degree. Sources come in
+// batches, each passed over a few times, since the sums do not all fit in registers at once.
+class NewtonianM2L {
+ public:
+  HWY_INLINE NewtonianM2L(const Rules& rules, const Receivers& receivers, const Sources& sources)
+      : rules_(rules), receivers_(receivers), sources_(sources) {
+    DW_UNROLL for (Floats& sum : low_) sum = all(0);
+  }
+
+  HWY_INLINE void add(std::span<const int32_t> list, Terms& terms) {
+    for (size_t first = 0; first < list.size(); first += kBatch) {
+      const auto batch = list.subspan(first, std::min(kBatch, list.size() - first));
+      aim(batch);
+      add_low_degrees(batch);
+      add_high_degree(batch.size(), third_);
+      add_high_degree(batch.size(), fourth_);
+    }
+    const Floats mean_diagonal = (low_[4] + low_[7] + low_[9]) * all(1.F / 3);
+    terms[0] = fma(low_[0], 1 / receivers_.scale, terms[0]);
+    DW_UNROLL for (int k = 1; k < first_term(3); ++k) {
+      const bool diagonal = k == 4 || k == 7 || k == 9;
+      terms[k] += diagonal ? (low_[k] - mean_diagonal) * all(2) : low_[k];
+    }
+    third_.add_to<0>(terms, kNewton[3]);
+    third_.trace(kNewton[2]).add_to<1>(terms);
+    fourth_.add_to<0>(terms, kNewton[4]);
+    fourth_.trace(kNewton[3]).add_to<1>(terms);
+    fourth_.trace(1).trace(kNewton[2]).add_to<2>(terms);
+  }
+
+ private:
+  static constexpr size_t kBatch = 32;
+
+  struct Ray {
+    Floats3 direction;
+    Floats inverse_distance;  // 0 in lanes that do not take this source.
+    Floats weights[2];        // For the third and fourth degrees.
+  };
+
+  HWY_NOINLINE void aim(std::span<const int32_t> batch) {
+    const Floats3 offset = receivers_.offset;
+    const int first_lane = receivers_.first_lane;
+    const bool precise = rules_.precise;
+    Ray* ray = rays_.data();
+    for (const int32_t i : batch) {
+      const Floats3 d = sources_.separation(i, offset, kGridStep);
+      const Floats w = hn::IfThenElseZero(mask_of(sources_.far[i] >> first_lane), inverse_root(dot(d, d), precise));
+      ray->direction = scaled(d, w);
+      ray++->inverse_distance = w;
+    }
+  }
+
+  // With v = Q u / d^2 and s = u.v, in units of m / d^(n + 1):
+  //   1 + s;   2 v_i - (1 + 5 s) u_i;   (3 + 35 s) u_i u_j - 20 u_(i v_j) + 2 Q_ij / d^2, less its trace.
+  // The diagonal of the last is summed at half its value.
+  HWY_NOINLINE void add_low_degrees(std::span<const int32_t> batch) {
+    auto sums = low_;
+    const Floats scale = all(receivers_.scale);
+    Ray* ray = rays_.data();
+    for (const int32_t i : batch) {
+      const Cell& cell = *sources_.cell[i];
+      const Floats3 u = ray->direction;
+      const Floats w = ray->inverse_distance, w2 = w * w, ratio = w * scale;
+      const Floats3 v = quadrupole_times(cell, scaled(u, w2));
+      const Floats s = dot(u, v), m0 = w * all(cell.mass), m1 = m0 * w, m2 = m1 * ratio, m3 = m2 * ratio;
+      ray->weights[0] = m3;
+      ray++->weights[1] = m3 * ratio;
+
+      sums[0] += fma(m0, s, m0);
+      const Floats along = fma(s, -5.F, -1.F) * m1, across = m1 + m1;
+      DW_UNROLL for (int a = 0; a < 3; ++a) sums[1 + a] = fma(along, u[a], fma(across, v[a], sums[1 + a]));
+
+      const Floats bend = fma(s, 17.5F, 1.5F) * m2, twist = m2 * all(-10);
+      Floats3 t;
+      DW_UNROLL for (int a = 0; a < 3; ++a) t[a] = fma(bend, u[a], twist * v[a]);
+      // Not m2 * w2 first: that can overflow.
+      DW_UNROLL for (int a = 0; a < 3; ++a) {
+        DW_UNROLL for (int b = a; b < 3; ++b) {
+          const int k = term_of(raised(raised({}, a, 1), b, 1));
+          const Floats q = w2 * all(cell.quadrupole[k - first_term(2)]);
+          sums[k] = a == b ? fma(t[a], u[a], fma(m2, q, sums[k]))
+                           : fma(t[a], u[b], fma(t[b], u[a], fma(m2 + m2, q, sums[k])));
+        }
+      }
+    }
+    low_ = sums;
+  }
+
+  template <int kDegree>
+  HWY_NOINLINE void add_high_degree(size_t count, Products<kDegree>& total) {
+    Products<kDegree> sums = total;
+    for (size_t i = 0; i < count; ++i) sums.add(rays_[i].weights[kDegree - 3], rays_[i].direction);
+    total = sums;
+  }
+
+  const Rules& rules_;
+  const Receivers& receivers_;
+  const Sources& sources_;
+  std::array<Ray, kBatch> rays_;
+  std::array<Floats, first_term(3)> low_;
+  Products<3> third_;
+  Products<4> fourth_;
+};
+
+// M2L of the softened kernel itself, so that a dense core costs no more than a thin halo.
+HWY_NOINLINE inline void add_softened_m2l(const Rules& rules, const Receivers& receivers, const Sources& sources,
+                                          std::span<const int32_t> list, Terms& terms) {
+  Products<0> second_pairs, fourth_pairs;
+  Products<1> third_pair;
+  Products<2> fourth_pair;
+  Products<3> third;
+  Products<4> fourth;
+  Terms sums;
+  DW_UNROLL for (Floats& sum : sums) sum = all(0);
+  for (const int32_t i : list) {
+    const Cell& cell = *sources.cell[i];
+    const Floats size = hn::Max(receivers.kernel_size, all(rules.kernel_size[cell.widest]));
+    Radial radial = soften(rules, sources.separation(i, receivers.offset, kGridStep), size);
+    radial.inverse_length = hn::IfThenElseZero(mask_of(sources.near[i] >> receivers.first_lane), radial.inverse_length);
+    const Extended extended = extend(cell, radial);
+    const Floats3 &u = radial.direction, &su = extended.second_times_direction;
+    const Floats w = radial.inverse_length, ratio = w * all(receivers.scale);
+    const Floats m0 = w * all(cell.mass), m1 = m0 * w, m2 = m1 * ratio, m3 = m2 * ratio, m4 = m3 * ratio;
+
+    sums[0] = fma(m0, extended.f[0], sums[0]);
+    Floats3 t;
+    DW_UNROLL for (int a = 0; a < 3; ++a) {
+      sums[1 + a] = fma(m1 * extended.f[1], u[a], fma(m1 * radial.g[2], su[a], sums[1 + a]));
+      t[a] = fma(m2 * extended.f[2] * all(0.5F), u[a], m2 * radial.g[3] * su[a]);
+    }
+    DW_UNROLL for (int a = 0; a < 3; ++a) {
+      DW_UNROLL for (int b = a; b < 3; ++b) {
+        const int k = term_of(raised(raised({}, a, 1), b, 1));
+        const Floats q = w * w * all(cell.quadrupole[k - first_term(2)]);
+        sums[k] = fma(t[a], u[b], fma(t[b], u[a], fma(m2 * radial.g[2] * all(2.F / 3), q, sums[k])));
+      }
+    }
+    second_pairs.sums[0] =
+        fma(m2, fma(radial.g[2], w * w * all(cell.variance / 3), extended.f[1]), second_pairs.sums[0]);
+    third.add(m3 * radial.g[3], u);
+    third_pair.add(m3 * radial.g[2], u);
+    fourth.add(m4 * radial.g[4], u);
+    fourth_pair.add(m4 * radial.g[3], u);
+    fourth_pairs.sums[0] = fma(m4, radial.g[2], fourth_pairs.sums[0]);
+  }
+  sums[0] *= all(1 / receivers.scale);
+  second_pairs.add_to<1>(sums);
+  third.add_to<0>(sums);
+  third_pair.add_to<1>(sums);
+  fourth.add_to<0>(sums);
+  fourth_pair.add_to<1>(sums);
+  fourth_pairs.add_to<2>(sums);
+  DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] += sums[k];
+}
+
+}  // namespace driftwell::fmm::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

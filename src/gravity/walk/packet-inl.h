@@ -1,0 +1,214 @@
+// One packet: its lanes, what each does with each source, and their local expansions.
+#if defined(DRIFTWELL_GRAVITY_PACKET_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef DRIFTWELL_GRAVITY_PACKET_INL_H
+#undef DRIFTWELL_GRAVITY_PACKET_INL_H
+#else
+#define DRIFTWELL_GRAVITY_PACKET_INL_H
+#endif
+
+#include "gravity/walk/expansion-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace driftwell::fmm::HWY_NAMESPACE {
+
+class Packet {
+ public:
+  Packet(const Walk& walk, const Cell& target)
+      : rules_(walk.rules),
+        target_(target),
+        scale_(std::max(target.radius, kLeastScale)),
+        lane_limit_(target.count > kLanes * kLanes ? kLanes * kLanes : kLanes) {
+    gather(walk, target, 0);
+    for (int lane = 0; lane < kLanes; ++lane) {
+      const Cell& cell = *cell_[lane < count_ ? lane : 0];
+      const Float3 offset = separation(target.centre, cell.centre);
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) offset_[axis][lane] = offset[axis];
+      radius_[lane] = cell.radius;
+      mass_[lane] = cell.mass;
+      heaviest_[lane] = cell.heaviest;
+      finest_[lane] = rules_.kernel_size[cell.finest];
+      widest_[lane] = rules_.kernel_size[cell.widest];
+    }
+  }
+
+  int count() const { return count_; }
+  const Cell& cell(int lane) const { return *cell_[lane]; }
+  float tolerance(int lane) const { return tolerance_[lane]; }
+  float scale() const { return scale_; }
+
+  // Moves the inherited expansion to each lane, and sets its tolerance.
+  HWY_NOINLINE void inherit(const Expansion& expansion, const Sources& sources, int count, Bequest& bequest) {
+    for (int lane = 0; lane < count_; lane += kWidth) {
+      const Floats3 offset = load(offset_, lane);
+      Terms terms = shifted(expansion, offset);
+      rescale(terms, scale_ / expansion.scale);
+      DW_UNROLL for (int k = 0; k < kTerms; ++k) store(terms[k], &bequest.terms[k][lane]);
+
+      store(tolerance_for(lane, {terms[1], terms[2], terms[3]}, sources, count), &tolerance_[lane]);
+    }
+    for (int lane = 0; lane < kLanes; ++lane)
+      error_factor_[lane] = 1 / rough_two_fifths_power(kOctupoleShare * tolerance_[lane]);
+  }
+
+  // Fills in the masks of these sources. With D the distance, or the core's size if that is more, a lane accepts if
+  //   r_t + r_s < angle D   and   m (r_t + spread_s)^4 <= tolerance D^6.
+  template <bool kMixed>
+  HWY_NOINLINE void judge(const Sources sources, int begin, int end) const {
+    const float inverse_scale = 1 / scale_, angle = target_.is_upper ? rules_.upper_angle : rules_.angle;
+    const float ratio = target_.is_upper || lane_limit_ > kLanes ? kOpeningRatio : kOpeningRatioForLeaves;
+    const Floats unit = all(inverse_scale), core = all(rules_.core * rules_.core), angle_squared = all(angle * angle);
+    const Floats newtonian = all(rules_.plummer ? INFINITY : 1);
+    for (int lane = 0; lane < count_; lane += kWidth) {
+      const Floats3 offset = scaled(load(offset_, lane), unit);
+      const Floats radius = load(&radius_[lane]) * unit, blurred = radius + all(kBlur * target_.radius) * unit;
+      const Floats opens_above = load(&radius_[lane]) * all(1 / ratio);
+      const Floats small_below = load(&radius_[lane]) * all(kSmallSource);
+      const Floats tolerance = load(&tolerance_[lane]) * all(scale_) * all(scale_);
+      const Floats octupole = load(&error_factor_[lane]) * unit * unit;
+      const Floats least_mass = load(&heaviest_[lane]) * all(kLeastMassForCore);
+      const Floats finest = load(&finest_[lane]), widest = load(&widest_[lane]);
+      for (int i = begin; i < end; ++i) {
+        const Cell& cell = *sources.cell[i];
+        const Floats3 d = sources.separation(i, offset, kGridStep * inverse_scale);
+        const Floats pair_size = kMixed ? hn::Max(widest, all(rules_.kernel_size[cell.widest])) : widest;
+        const Floats size = pair_size * unit, square = dot(d, d), mass = all(cell.mass);
+        const Floats distance2 = hn::IfThenElse(mass > least_mass, hn::Max(square, size * size * core), square);
+        const Floats radii = fma(unit, cell.radius, blurred), extent = fma(unit, cell.spread, radius);
+        const Floats extent2 = extent * extent;
+        const Floats weight = hn::IfThenElse(all(cell.radius) < small_below, mass * all(kSmallSourceWeight), mass);
+        Mask accepts = hn::And(radii * radii < distance2 * angle_squared,
+                               extent2 * weight * extent2 <= distance2 * tolerance * distance2 * distance2);
+        accepts = hn::And(accepts, all(cell.error_size) * octupole <= distance2);
+        Mask opens = opens_above < all(cell.radius);
+        if constexpr (kMixed) {
+          const Floats clear = fma(size, rules_.clearance, radii);
+          const Mask torn =
+              hn::And(hn::Max(finest, all(rules_.kernel_size[cell.finest])) < pair_size, square < clear * clear);
+          accepts = hn::AndNot(torn, accepts);
+          const Mask unmixes = hn::And(finest == widest, radius * radius < square * all(kAngleToUnmix * kAngleToUnmix));
+          opens = hn::Or(opens, hn::And(torn, unmixes));
+        }
+        note(sources.far[i], lane, accepts);
+        note(sources.near[i], lane, square < size * size * newtonian);
+        note(sources.small[i], lane, opens);
+      }
+    }
+  }
+
+  // Puts judged sources on the lists, and leaves in each mask the lanes that it stands for. `small` gets those that
+  // pass.
+  HWY_NOINLINE void sort(Sources& queue, int begin, int end) const {
+    Sources sources = queue;
+    for (int i = begin; i < end; ++i) {
+      sources.lanes[i] &= -static_cast<int32_t>(sources.cell[i]->mass > 0);
+      sources.small[i] &= static_cast<int32_t>(sources.cell[i]->is_leaf) - 1;
+    }
+    store(all_ints(0), sources.lanes + end);
+    // Lanes follow each other into an opened source, which fills the vectors. Not so above the buckets: there a server
+    // walks only its own lanes, so they must not depend on the others.
+    const Ints follow = all_ints(target_.is_upper ? 0 : -1);
+    for (int i = begin; i < end; i += kWidth) {
+      const Ints places = counting_from(i), lanes = load(sources.lanes + i), inside = load(sources.near + i);
+      const Ints refused = hn::AndNot(load(sources.far + i), lanes), opening = refused & load(sources.small + i);
+      const Ints following = hn::IfThenElseZero(opening > all_ints(0), (lanes ^ refused) & follow);
+      const Ints accepted = lanes ^ refused ^ following;
+      const Ints far = hn::AndNot(inside, accepted), near = accepted & inside, passed = refused ^ opening;
+      store(far, sources.far + i);
+      store(near, sources.near + i);
+      store(passed, sources.small + i);
+      store(opening | following, sources.lanes + i);
+      append_nonzero(sources.far_list, places, far);
+      append_nonzero(sources.near_list, places, near);
+      append_nonzero(sources.passed_list, places, passed);
+      append_nonzero(sources.open_list, places, opening);
+    }
+    queue.far_list = sources.far_list;
+    queue.near_list = sources.near_list;
+    queue.passed_list = sources.passed_list;
+    queue.open_list = sources.open_list;
+  }
+
+  // Adds the accepted sources to the lanes' expansions.
+  HWY_NOINLINE void expand(const Sources& sources, Bequest& bequest) const {
+    for (int lane = 0; lane < count_; lane += kWidth) {
+      const Receivers receivers{lane, load(offset_, lane), load(&widest_[lane]), scale_};
+      Terms terms;
+      DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = load(&bequest.terms[k][lane]);
+      if (sources.far_list.size > 0) NewtonianM2L(rules_, receivers, sources).add(sources.far_list, terms);
+      if (sources.near_list.size > 0) add_softened_m2l(rules_, receivers, sources, sources.near_list, terms);
+      // A zero's sign would tell whether other lanes had sources.
+      DW_UNROLL for (int k = 0; k < kTerms; ++k) store(terms[k] + all(0), &bequest.terms[k][lane]);
+    }
+  }
+
+ private:
+  static constexpr float kLeastScale = 0x1p8F * kGridStep;
+  // Many small sources on one side of a lane err the same way, so each counts as heavier than it is.
+  static constexpr float kSmallSource = 0.5F, kSmallSourceWeight = 8;
+  // A lane of one softening class opens a source of several, whatever their sizes, once it is this small for the
+  // distance.
+  static constexpr float kAngleToUnmix = 0.25F;
+
+  // From the acceleration at each lane: the inherited part, and a rough sum over the inherited sources.
+  HWY_INLINE Floats tolerance_for(int lane, Floats3 acceleration, const Sources& sources, int count) const {
+    const Floats3 offset = load(offset_, lane);
+    const Floats radius = load(&radius_[lane]), size = load(&widest_[lane]), heaviest = load(&heaviest_[lane]);
+    const Floats softening = size * size * all(rules_.plummer ? 1 : kSplineAsPlummer);
+    const Floats radius2 = radius * radius, own_blur = radius2 * all(kLaneBlur);
+    const Mask may_be_heap = radius < size;
+    Floats pulls = all(0);
+    for (int i = 0; i < count; ++i) {
+      const Cell& cell = *sources.cell[i];
+      const Floats3 d = sources.separation(i, offset, kGridStep);
+      const Floats distance2 = dot(d, d), square = distance2 + fma(all(cell.variance), 0.5F, own_blur);
+      // No particle feels itself, however heavy, nor a heap that it is part of.
+      const Floats minus_mass =
+          hn::IfThenElseZero(distance2 >= hn::IfThenElseZero(may_be_heap, radius2 + all(cell.variance)),
+                             hn::Min(heaviest - all(cell.mass), all(0)));
+      const Floats inward = times_inverse_root_cubed(minus_mass * all(kInverseRootCubedUnit), square + softening);
+      pulls = fma(inward, square * guess_inverse_root(square), pulls);
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) acceleration[axis] = fma(inward, d[axis], acceleration[axis]);
+    }
+    const Floats field = fma(pulls, -kShareOfPulls, length_of(acceleration)) + all(0x1p-126F);
+    const Floats own_field = (load(&mass_[lane]) - heaviest) / fma(radius, radius, softening);
+    return field * (field / fma(own_field, kGraininess, field)) * all(rules_.tolerance);
+  }
+
+  // Lanes stop at the next tier: buckets, then cells of 16 leaves, then leaves.
+  void gather(const Walk& walk, const Cell& cell, int level) {
+    if (target_.is_upper && !walk.is_wanted(cell)) return;
+    if (level == kPacketLevels || cell.is_leaf ||
+        (target_.is_upper ? !cell.is_upper : level > 0 && cell.count <= lane_limit_ && lane_limit_ > kLanes)) {
+      cell_[count_++] = &cell;
+    } else {
+      gather(walk, cell.children[0], level + 1);
+      gather(walk, cell.children[1], level + 1);
+    }
+  }
+
+  static HWY_INLINE void note(int32_t& mask, int lane, Mask chosen) {
+    const auto bits = static_cast<int32_t>(bits_of(chosen));
+    mask = kWidth == kLanes || lane == 0 ? bits : mask | bits << lane;
+  }
+
+  // Without squaring anything that might overflow.
+  static HWY_INLINE Floats length_of(const Floats3& v) {
+    const Floats sum = hn::Abs(v[0]) + hn::Abs(v[1]) + hn::Abs(v[2]) + all(0x1p-126F);
+    const Floats3 unit = scaled(v, all(1) / sum);
+    return sum * hn::Sqrt(dot(unit, unit));
+  }
+
+  const Rules& rules_;
+  const Cell& target_;
+  float scale_;
+  int lane_limit_;
+  int count_ = 0;
+  Lanes<const Cell*> cell_;
+  alignas(64) std::array<Lanes<float>, 3> offset_;
+  Lanes<float> radius_, mass_, heaviest_, finest_, widest_, tolerance_{}, error_factor_;
+};
+
+}  // namespace driftwell::fmm::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,133 @@
+// The forces of one leaf's particles on another's (P2P).
+#if defined(DRIFTWELL_GRAVITY_PAIRS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef DRIFTWELL_GRAVITY_PAIRS_INL_H
+#undef DRIFTWELL_GRAVITY_PAIRS_INL_H
+#else
+#define DRIFTWELL_GRAVITY_PAIRS_INL_H
+#endif
+
+#include "gravity/tree/leaf.h"
+#include "gravity/walk/softening-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace driftwell::fmm::HWY_NAMESPACE {
+
+// Sums for one vector of particles.
+struct Pull {
+  Floats psi;
+  Floats3 outward;  // Minus the acceleration.
+};
+
+// The fast kernel gives a pair the Newtonian force of a larger squared distance, r^2 + c. For Plummer's kernel c is the
+// square of its length. For the spline, with s = max(0, 1 - r^2 / h^2), c = h^2 s^4 P(s): a minimax fit, good to 5e-4.
+// Outside the spline c is exactly 0, so skipping it where no lane needs it changes no bit.
+class FastKernel {
+ public:
+  HWY_INLINE FastKernel(const Rules& rules, float size)
+      : plummer_square_(rules.plummer ? size * size : 0),
+        spline_square_(rules.plummer ? 0 : size * size * 1.001F),  // With room for the rounding of s.
+        slope_(-1 / (size * size)) {
+    constexpr std::array<float, 5> kFit{0.46684995F, 0.75201285F, -3.1597538F, 3.302342F, -1.1550126F};
+    DW_UNROLL for (int i = 0; i < 5; ++i) fit_[i] = kFit[i] * size * size;
+  }
+
+  // Adds to `pull` in units of kInverseRootCubedUnit. `offset` is from the centre of the source. A leaf that acts on
+  // itself gives the first of its lanes in `own_lane`.
+  template <bool kSelf>
+  HWY_INLINE void add(const Cell& source, const Floats3& offset, int own_lane, Pull& pull) const {
+    const Leaf& leaf = *source.leaf;
+    for (int first = 0, count = source.count; first < count; first += kTogether) {
+      Floats3 d[kTogether];
+      Floats square[kTogether];
+      DW_UNROLL for (int j = 0; j < kTogether; ++j) {
+        DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[j][axis] = offset[axis] - all(leaf.offset[axis][first + j]);
+        square[j] = fma(d[j][0], d[j][0], fma(d[j][1], d[j][1], fma(d[j][2], d[j][2], plummer_square_)));
+      }
+      Floats least = square[0];
+      DW_UNROLL for (int j = 1; j < kTogether; ++j) least = hn::Min(least, square[j]);
+      if (hn::AllFalse(kFloats, least < all(spline_square_))) {
+        DW_UNROLL for (int j = 0; j < kTogether; ++j) {
+          add_pair(mass_of<kSelf>(leaf, first + j, own_lane), d[j], square[j], square[j], pull);
+        }
+      } else {
+        DW_UNROLL for (int j = 0; j < kTogether; ++j) {
+          add_softened_pair(mass_of<kSelf>(leaf, first + j, own_lane), d[j], square[j], pull);
+        }
+      }
+    }
+  }
+
+ private:
+  static constexpr int kTogether = kWidth == kLanes ? 4 : 2;  // Sources in flight, as many as the registers hold.
+
+  template <bool kSelf>
+  static HWY_INLINE Floats mass_of(const Leaf& leaf, int j, int own_lane) {
+    return kSelf ? hn::IfThenZeroElse(mask_of(1U << j >> own_lane), all(leaf.mass[j])) : all(leaf.mass[j]);
+  }
+
+  static HWY_INLINE void add_pair(Floats mass, const Floats3& d, Floats for_force, Floats for_potential, Pull& pull) {
+    const Floats strength = times_inverse_root_cubed(mass, for_force);
+    pull.psi = fma(strength, for_potential, pull.psi);
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) pull.outward[axis] = fma(strength, d[axis], pull.outward[axis]);
+  }
+
+  // The potential is the force's factor times r^2 + c (a + b s), which is a fit to 5e-4 as well.
+  HWY_INLINE void add_softened_pair(Floats mass, const Floats3& d, Floats square, Pull& pull) const {
+    const Floats s = hn::Max(fma(square, slope_, 1.F), all(0)), s2 = s * s;
+    const Floats c = s2 * s2 * fma(fma(fma(fma(s, fit_[4], fit_[3]), s, fit_[2]), s, fit_[1]), s, fit_[0]);
+    add_pair(mass, d, square + c, fma(c, fma(s, -0.23555776F, 1.50822995F), square), pull);
+  }
+
+  float plummer_square_;
+  float spline_square_;
+  float slope_;
+  std::array<float, 5> fit_;
+};
+
+// Whether some pair is too close for float offsets of this size. `offset` is from the centre of the source.
+HWY_NOINLINE inline bool has_blurred_pair(const Cell& target, const Cell& source, const Float3& offset) {
+  const float blur = kBlur * (target.radius + source.radius);
+  Floats least = all(INFINITY);
+  for (int lane = 0; lane < kLanes; lane += kWidth) {
+    const Floats3 position = load(target.leaf->offset, lane);
+    for (int j = 0; j < source.count; ++j) {
+      Floats3 d;
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] =
+          position[axis] + all(offset[axis] - source.leaf->offset[axis][j]);
+      least = hn::Min(least, dot(d, d));
+    }
+  }
+  return !hn::AllFalse(kFloats, least < all(blur * blur));
+}
+
+// The slow way: the kernel itself, and each separation from the integers if the leaves' offsets are too coarse.
+HWY_NOINLINE inline void add_exact_pairs(const Rules& rules, const Cell& target, const Cell& source, int lane,
+                                         Pull& pull) {
+  const float size = rules.kernel_size[std::max(target.widest, source.widest)];
+  const Float3 offset = separation(source.centre, target.centre);
+  const bool coarse = target.radius + source.radius >= kWideRadius;
+  std::array<Lanes<int64_t>, 3> to, from;
+  for (int axis = 0; coarse && axis < 3; ++axis) {
+    to[axis] = exact_positions(target, axis);
+    from[axis] = exact_positions(source, axis);
+  }
+  for (int j = 0; j < source.count; ++j) {
+    Floats3 d;
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+      d[axis] = coarse ? load(&detail::offsets_from<false>(from[axis][j], to[axis])[lane])
+                       : load(&target.leaf->offset[axis][lane]) + all(offset[axis] - source.leaf->offset[axis][j]);
+    }
+    const Radial radial = soften(rules, d, all(size));
+    const Mask itself = mask_of(source.leaf == target.leaf ? 1U << j >> lane : 0);
+    const Floats weight = hn::IfThenZeroElse(itself, radial.inverse_length * all(source.leaf->mass[j]));
+    const Floats strength = hn::Neg(weight * radial.inverse_length * radial.g[1]);
+    pull.psi = fma(weight, radial.g[0], pull.psi);
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) pull.outward[axis] =
+        fma(strength, radial.direction[axis], pull.outward[axis]);
+  }
+}
+
+}  // namespace driftwell::fmm::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,208 @@
+// The last stage of the walk, with a leaf's particles in the lanes. A source acts on them as a multipole (M2P) if all
+// accept it, and else is opened, down to its particles (P2P). The leaf's local expansion gives the rest (L2P).
+#if defined(DRIFTWELL_GRAVITY_PARTICLES_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef DRIFTWELL_GRAVITY_PARTICLES_INL_H
+#undef DRIFTWELL_GRAVITY_PARTICLES_INL_H
+#else
+#define DRIFTWELL_GRAVITY_PARTICLES_INL_H
+#endif
+
+#include "gravity/walk/expansion-inl.h"
+#include "gravity/walk/pairs-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace driftwell::fmm::HWY_NAMESPACE {
+
+class LeafTarget {
+ public:
+  LeafTarget(const Rules& rules, const Cell& target, float tolerance)
+      : rules_(rules),
+        target_(target),
+        leaf_(*target.leaf),
+        error_factor_(1 / rough_two_fifths_power(kOctupoleShare * tolerance)) {}
+
+  // Puts these sources on the lists. With D the least distance to a particle, or the core's size if that is more, a
+  // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
+  template <bool kMixed>
+  HWY_NOINLINE void judge(Sources& queue, int begin, int end) const {
+    const Sources sources = queue;
+    const float inverse_angle = 1 / rules_.angle, blur = kBlur * target_.radius * inverse_angle;
+    const float least_mass = kLeastMassForCore * target_.heaviest, error_factor = error_factor_;
+    const float own_size = rules_.kernel_size[target_.widest], core = rules_.core * rules_.core;
+    const float newtonian = rules_.plummer ? INFINITY : 1;
+    Floats3 offset[kLanes / kWidth];
+    DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) offset[part] = load(leaf_.offset, part * kWidth);
+
+    for (int i = begin; i < end; ++i) {
+      const Cell& cell = *sources.cell[i];
+      Floats nearest = all(0);
+      DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
+        const Floats3 d = sources.separation(i, offset[part], kGridStep);
+        nearest = part == 0 ? dot(d, d) : hn::Min(nearest, dot(d, d));
+      }
+      const float size = kMixed ? std::max(own_size, rules_.kernel_size[cell.widest]) : own_size;
+      const Floats by_angle = fma(all(cell.radius), inverse_angle, blur);
+      const Floats needed = hn::Max(by_angle * by_angle, all(cell.error_size) * all(error_factor));
+      const Floats distance2 =
+          hn::IfThenElse(all(cell.mass) > all(least_mass), hn::Max(nearest, all(size * size * core)), nearest);
+      Mask refuses = distance2 <= needed;
+      if (kMixed && std::max(target_.widest, cell.finest) < cell.widest) {
+        const float clear = size * rules_.clearance + cell.radius;
+        refuses = hn::Or(refuses, nearest < all(clear * clear));
+      }
+      sources.far[i] = static_cast<int32_t>(bits_of(refuses));
+      sources.near[i] = static_cast<int32_t>(bits_of(nearest < all(size * size * newtonian)));
+      sources.small[i] = cell.is_leaf;
+      sources.lanes[i] = std::bit_cast<int32_t>(cell.mass);
+    }
+    sort(queue, begin, end);
+  }
+
+  // Sets aside the leaves that need the slow kernel, and the leaf itself. Returns false if some leaf is hollow.
+  HWY_INLINE void pick_pairs(Sources& sources, std::vector<const Cell*>& missing) {
+    int kept = 0;
+    for (const int32_t i : std::span<const int32_t>(sources.passed_list)) {
+      const Cell& cell = *sources.cell[i];
+      if (cell.leaf == nullptr) [[unlikely]] {
+        missing.push_back(&cell);
+        continue;
+      }
+      DW_UNROLL for (int line = 0; line < 4; ++line)
+          __builtin_prefetch(reinterpret_cast<const char*>(cell.leaf) + 64 * line);
+      const bool itself = cell.leaf == &leaf_;
+      met_itself_ |= itself;
+      if (rules_.precise || is_blurred(cell)) [[unlikely]] {
+        sources.open_list.items[sources.open_list.size++] = i;
+      } else {
+        fast_self_ |= itself;
+        sources.passed_list.items[kept] = i;
+        kept += !itself;
+      }
+    }
+    sources.passed_list.size = kept;
+  }
+
+  HWY_NOINLINE void finish(const Sources& sources, const Expansion& expansion, std::span<Force> forces) const {
+    alignas(64) std::array<Lanes<float>, 4> result;
+    // A leaf that never met itself as particles has itself in a multipole, where each particle adds to its own
+    // potential.
+    const float own_depth = met_itself_ ? 0 : (rules_.plummer ? 1 : kSplineDepth) / rules_.kernel_size[target_.widest];
+    for (int lane = 0; lane < target_.count; lane += kWidth) {
+      const Floats3 offset = load(leaf_.offset, lane);
+      Pull pull{load(&leaf_.mass[lane]) * all(-own_depth), {all(0), all(0), all(0)}};
+      add_far_cells(sources, offset, pull);
+      if (sources.near_list.size > 0) add_near_cells(sources, offset, pull);
+      rules_.mixed ? add_pairs<true>(sources, offset, lane, pull) : add_pairs<false>(sources, offset, lane, pull);
+      for (const int32_t i : std::span<const int32_t>(sources.open_list))
+        add_exact_pairs(rules_, target_, *sources.cell[i], lane, pull);
+
+      const Terms terms = shifted(expansion, offset);
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) store(terms[1 + axis] - pull.outward[axis], &result[axis][lane]);
+      store(all(0) - fma(terms[0], expansion.scale, pull.psi), &result[3][lane]);
+    }
+    for (int i = 0; i < target_.count; ++i) {
+      if (leaf_.slot[i] < forces.size())
+        forces[leaf_.slot[i]] = {{result[0][i], result[1][i], result[2][i]}, result[3][i]};
+    }
+  }
+
+ private:
+  static HWY_INLINE void sort(Sources& queue, int begin, int end) {
+    Sources sources = queue;
+    const Ints zero = all_ints(0);
+    store(zero, sources.lanes + end);
+    for (int i = begin; i < end; i += kWidth) {
+      const Ints places = counting_from(i);
+      const auto massive = load(sources.lanes + i) > zero, is_leaf = load(sources.small + i) > zero;
+      const auto refused = hn::And(massive, load(sources.far + i) > zero), accepted = hn::AndNot(refused, massive);
+      const auto inside = load(sources.near + i) > zero;
+      append_to(sources.far_list, places, hn::AndNot(inside, accepted));
+      append_to(sources.near_list, places, hn::And(inside, accepted));
+      append_to(sources.passed_list, places, hn::And(is_leaf, refused));
+      append_to(sources.open_list, places, hn::AndNot(is_leaf, refused));
+    }
+    queue.far_list = sources.far_list;
+    queue.near_list = sources.near_list;
+    queue.passed_list = sources.passed_list;
+    queue.open_list = sources.open_list;
+  }
+
+  static HWY_INLINE void append_to(List& list, Ints places, hn::Mask<decltype(kInts)> chosen) {
+    list.size += append(places, chosen, list.items + list.size);
+  }
+
+  HWY_INLINE bool is_blurred(const Cell& source) const {
+    return kBlur * (target_.radius + source.radius) > rules_.kernel_size[std::max(target_.widest, source.widest)] &&
+           has_blurred_pair(target_, source, separation(source.centre, target_.centre));
+  }
+
+  // With e = d / |d|^2, v = Q e and s = e.v:   psi = m (1 + s) / |d|,   a = m (2 v - (1 + 5 s) d) / |d|^3.
+  HWY_NOINLINE void add_far_cells(const Sources& sources, const Floats3 offset, Pull& total) const {
+    Pull pull = total;
+    Floats3 across{all(0), all(0), all(0)};
+    const bool precise = rules_.precise;
+    for (const int32_t i : std::span<const int32_t>(sources.far_list)) {
+      const Cell& cell = *sources.cell[i];
+      const Floats3 d = sources.separation(i, offset, kGridStep);
+      const Floats w = inverse_root(dot(d, d), precise), w2 = w * w, m1 = w * all(cell.mass), m3 = m1 * w2;
+      const Floats3 e = scaled(d, w2), v = quadrupole_times(cell, e);
+      const Floats s = dot(e, v), along = fma(s, 5.F, 1.F) * m3;
+      pull.psi += fma(m1, s, m1);
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+        pull.outward[axis] = fma(along, d[axis], pull.outward[axis]);
+        across[axis] = fma(m3, v[axis], across[axis]);
+      }
+    }
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) pull.outward[axis] = fma(across[axis], -2.F, pull.outward[axis]);
+    total = pull;
+  }
+
+  HWY_NOINLINE void add_near_cells(const Sources& sources, const Floats3 offset, Pull& total) const {
+    Pull pull = total;
+    for (const int32_t i : std::span<const int32_t>(sources.near_list)) {
+      const Cell& cell = *sources.cell[i];
+      const Floats size = all(rules_.kernel_size[std::max(target_.widest, cell.widest)]);
+      const Radial radial = soften(rules_, sources.separation(i, offset, kGridStep), size);
+      const Extended extended = extend(cell, radial);
+      const Floats m1 = radial.inverse_length * all(cell.mass), m2 = hn::Neg(m1 * radial.inverse_length);
+      pull.psi = fma(m1, extended.f[0], pull.psi);
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+        pull.outward[axis] = fma(m2 * extended.f[1], radial.direction[axis],
+                                 fma(m2 * radial.g[2], extended.second_times_direction[axis], pull.outward[axis]));
+      }
+    }
+    total = pull;
+  }
+
+  template <bool kMixed>
+  HWY_NOINLINE void add_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
+    Pull pull{all(0), {all(0), all(0), all(0)}};
+    const FastKernel own(rules_, rules_.kernel_size[target_.widest]);
+    for (const int32_t i : std::span<const int32_t>(sources.passed_list)) {
+      const Cell& cell = *sources.cell[i];
+      const Floats3 from_source = sources.separation(i, offset, kGridStep);
+      if (kMixed && cell.widest > target_.widest) {
+        FastKernel(rules_, rules_.kernel_size[cell.widest]).add<false>(cell, from_source, 0, pull);
+      } else {
+        own.add<false>(cell, from_source, 0, pull);
+      }
+    }
+    if (fast_self_) own.add<true>(target_, offset, lane, pull);
+    total.psi = fma(pull.psi, kInverseRootCubedUnit, total.psi);
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+      total.outward[axis] = fma(pull.outward[axis], kInverseRootCubedUnit, total.outward[axis]);
+    }
+  }
+
+  const Rules& rules_;
+  const Cell& target_;
+  const Leaf& leaf_;
+  float error_factor_;
+  bool met_itself_ = false;
+  bool fast_self_ = false;
+};
+
+}  // namespace driftwell::fmm::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,142 @@
+// The queue of source cells that a packet or a leaf works through, breadth first.
+#if defined(DRIFTWELL_GRAVITY_SOURCES_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef DRIFTWELL_GRAVITY_SOURCES_INL_H
+#undef DRIFTWELL_GRAVITY_SOURCES_INL_H
+#else
+#define DRIFTWELL_GRAVITY_SOURCES_INL_H
+#endif
+
+#include <span>
+
+#include "gravity/lanes-inl.h"
+#include "gravity/walk/walk.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace driftwell::fmm::HWY_NAMESPACE {
+
+struct List {
+  int32_t* items;
+  int size;
+
+  operator std::span<const int32_t>() const { return {items, static_cast<size_t>(size)}; }
+};
+
+// Plain pointers into a SourceColumns, which the compiler can keep in registers.
+class Sources {
+ public:
+  const Cell** cell;
+  std::array<float, 4>* steps;
+  int32_t *lanes, *far, *near, *small;
+
+  List far_list{};     // Accepted outside the softening.
+  List near_list{};    // Accepted inside it.
+  List passed_list{};  // Left to the next stage: a packet's lanes, or a leaf's particles.
+  List open_list{};    // To be replaced by their children.
+
+  Sources(const Rules& rules, SourceColumns& columns) : columns_(columns), compact_(rules.compact) {
+    point_at_columns();
+  }
+
+  void clear_lists() { far_list.size = near_list.size = passed_list.size = 0; }
+
+  // Makes room for this many sources, and a vector more.
+  HWY_INLINE void reserve(size_t count) {
+    if (count + kLanes > columns_.cell.size()) [[unlikely]]
+      grow(2 * count + kLanes);
+  }
+
+  HWY_INLINE void locate(int begin, int end, const GridVector origin) const {
+    const Cell* const* cells = cell;
+    std::array<float, 4>* out = steps;
+    if (!compact_) [[unlikely]] {
+      for (int i = begin; i < end; ++i) {
+        for (int axis = 0; axis < 3; ++axis) out[i][axis] = steps_between(origin[axis], cells[i]->centre[axis]);
+      }
+      return;
+    }
+    // The same floats, three at once: an integer below 2^51, added to the bits of this double, adds to its value.
+    using Words = uint64_t __attribute__((vector_size(32)));
+    using Doubles = double __attribute__((vector_size(32)));
+    using Quad = float __attribute__((vector_size(16)));
+    constexpr double kCarrier = 0x1.8p52;
+    constexpr auto kBits = std::bit_cast<uint64_t>(kCarrier);
+    const Words shift{kBits - origin[0], kBits - origin[1], kBits - origin[2], kBits}, three{~0UL, ~0UL, ~0UL, 0};
+    for (int i = begin; i < end; ++i) {
+      Words centre;
+      std::memcpy(&centre, cells[i], sizeof centre);
+      const Quad rounded =
+          __builtin_convertvector(reinterpret_cast<Doubles>((centre & three) + shift) - kCarrier, Quad);
+      std::memcpy(&out[i], &rounded, sizeof rounded);
+    }
+  }
+
+  // From source i to targets at these offsets, in units in which a grid step has this length.
+  HWY_INLINE Floats3 separation(int i, const Floats3& offset, float step) const {
+    const std::array<float, 4>& source = steps[i];
+    return {fma(all(source[0]), -step, offset[0]), fma(all(source[1]), -step, offset[1]),
+            fma(all(source[2]), -step, offset[2])};
+  }
+
+  // Appends the children of the open list, for the lanes in `lanes`, and returns the new end.
+  HWY_INLINE int open(int end, std::vector<const Cell*>& missing, WalkObserver* observer) {
+    reserve(end + 2 * open_list.size);
+    const Cell** cells = cell;
+    int32_t* masks = lanes;
+    for (const int32_t i : std::span<const int32_t>(open_list)) {
+      const Cell* children = cells[i]->children;
+      if (observer != nullptr) [[unlikely]]
+        observer->opened(*cells[i]);
+      if (children == nullptr) [[unlikely]] {
+        missing.push_back(cells[i]);
+        continue;
+      }
+      DW_UNROLL for (int line = 0; line < 3; ++line)
+          __builtin_prefetch(reinterpret_cast<const char*>(children) + 64 * line);
+      cells[end] = children;
+      cells[end + 1] = children + 1;
+      masks[end] = masks[end + 1] = masks[i];
+      end += 2;
+    }
+    open_list.size = 0;
+    return end;
+  }
+
+ private:
+  HWY_NOINLINE void grow(size_t size) {
+    columns_.cell.resize(size);
+    columns_.steps.resize(size);
+    for (auto* column : {&columns_.lanes, &columns_.far, &columns_.near, &columns_.small}) column->resize(size);
+    for (auto& list : columns_.lists) list.resize(size);
+    point_at_columns();
+  }
+
+  void point_at_columns() {
+    cell = columns_.cell.data();
+    steps = columns_.steps.data();
+    lanes = columns_.lanes.data();
+    far = columns_.far.data();
+    near = columns_.near.data();
+    small = columns_.small.data();
+    far_list.items = columns_.lists[0].data();
+    near_list.items = columns_.lists[1].data();
+    passed_list.items = columns_.lists[2].data();
+    open_list.items = columns_.lists[3].data();
+  }
+
+  SourceColumns& columns_;
+  bool compact_;
+};
+
+// Appends the places at which a mask has any bit.
+HWY_INLINE void append_nonzero(List& list, Ints places, Ints masks) {
+  list.size += append(places, masks > all_ints(0), list.items + list.size);
+}
+
+// The softened core of a source counts only if it outweighs the target's heaviest particle this many times. Otherwise
+// it might be mostly that particle, whose potential would then drown in its own.
+constexpr float kLeastMassForCore = 4;
+
+}  // namespace driftwell::fmm::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

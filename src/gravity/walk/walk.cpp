@@ -1,0 +1,186 @@
+#include "gravity/walk/walk.h"
+
+#include "gravity/simd.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "gravity/walk/walk.cpp"
+#include <hwy/foreach_target.h>
+
+#include "gravity/walk/packet-inl.h"
+#include "gravity/walk/particles-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace driftwell::fmm::HWY_NAMESPACE {
+namespace {
+
+// Nanoseconds, from a profile with AVX-512. The price of a leaf includes building its share of the tree.
+constexpr double kLeafCost = 600, kTestCost = 4, kFarM2LCost = 20, kNearM2LCost = 40, kFarM2PCost = 7,
+                 kNearM2PCost = 15;
+constexpr double kFastPairsCost = 45, kExactPairsCost = 200;
+
+class Walker {
+ public:
+  Walker(const Walk& walk, WalkMemory& memory) : walk_(walk), memory_(memory), sources_(walk.rules, memory.sources) {}
+
+  JobResult run(const Job& job) {
+    sources_.reserve(job.sources.size());
+    std::copy(job.sources.begin(), job.sources.end(), sources_.cell);
+    visit(*job.target, {job.expansion, job.tolerance, static_cast<int>(job.sources.size())}, 0);
+    return std::move(result_);
+  }
+
+ private:
+  struct Inheritance {
+    const Expansion& expansion;
+    float tolerance;
+    int sources;  // They are at the start of the queue.
+  };
+
+  void visit(const Cell& target, const Inheritance& inheritance, size_t depth) {
+    sources_.clear_lists();
+    sources_.locate(0, inheritance.sources, target.centre);
+    target.is_leaf ? visit_leaf(target, inheritance) : visit_packet(target, inheritance, depth);
+  }
+
+  void visit_packet(const Cell& target, const Inheritance& inheritance, size_t depth) {
+    if (depth == memory_.bequests.size()) memory_.bequests.emplace_back();
+    Bequest& bequest = memory_.bequests[depth];
+    Packet packet(walk_, target);
+    packet.inherit(inheritance.expansion, sources_, inheritance.sources, bequest);
+    std::fill_n(sources_.lanes, inheritance.sources, (1 << packet.count()) - 1);
+    int end = inheritance.sources;
+    for (int begin = 0; begin < end;) {
+      walk_.rules.mixed ? packet.judge<true>(sources_, begin, end) : packet.judge<false>(sources_, begin, end);
+      packet.sort(sources_, begin, end);
+      begin = end;
+      end = open(target, end);
+    }
+    if (!missing_.empty()) return stall(target, inheritance);
+
+    if (walk_.observer != nullptr) report(packet);
+    result_.cost += kTestCost * end + kFarM2LCost * sources_.far_list.size + kNearM2LCost * sources_.near_list.size;
+    packet.expand(sources_, bequest);
+    const int passed = bequeath(bequest);
+    for (int lane = 0; lane < packet.count(); ++lane) {
+      Expansion expansion;
+      expansion.scale = packet.scale();
+      DW_UNROLL for (int k = 0; k < kTerms; ++k) expansion.terms[k] = bequest.terms[k][lane];
+      const Inheritance share{expansion, packet.tolerance(lane), claim(bequest, passed, lane)};
+      if (target.is_upper) {
+        result_.spawned.push_back(job_for(packet.cell(lane), share));
+      } else {
+        visit(packet.cell(lane), share, depth + 1);
+      }
+    }
+  }
+
+  void visit_leaf(const Cell& target, const Inheritance& inheritance) {
+    for (const uint32_t slot : target.leaf->slot)
+      __builtin_prefetch(walk_.forces.data() + (slot < walk_.forces.size() ? slot : 0), 1);
+    LeafTarget leaf(walk_.rules, target, inheritance.tolerance);
+    int end = inheritance.sources;
+    for (int begin = 0; begin < end;) {
+      walk_.rules.mixed ? leaf.judge<true>(sources_, begin, end) : leaf.judge<false>(sources_, begin, end);
+      begin = end;
+      end = open(target, end);
+    }
+    if (walk_.observer != nullptr) report(target);
+    leaf.pick_pairs(sources_, missing_);
+    if (missing_.empty()) {
+      leaf.finish(sources_, inheritance.expansion, walk_.forces);
+      result_.cost += kLeafCost + kTestCost * end + kFarM2PCost * sources_.far_list.size +
+                      kNearM2PCost * sources_.near_list.size + kFastPairsCost * sources_.passed_list.size +
+                      kExactPairsCost * sources_.open_list.size;
+    } else {
+      stall(target, inheritance);
+    }
+    sources_.open_list.size = 0;
+  }
+
+  HWY_INLINE int open(const Cell& target, int end) {
+    const int new_end = sources_.open(end, missing_, walk_.observer);
+    sources_.locate(end, new_end, target.centre);
+    return new_end;
+  }
+
+  // Moves the passed sources out of the queue, which the lanes are about to use. Returns their number.
+  int bequeath(Bequest& bequest) const {
+    const int count = sources_.passed_list.size;
+    if (bequest.cell.size() < static_cast<size_t>(count + kLanes)) {
+      bequest.cell.resize(2 * count + kLanes);
+      bequest.lanes.resize(2 * count + kLanes);
+    }
+    for (int i = 0; i < count; ++i) {
+      bequest.cell[i] = sources_.cell[sources_.passed_list.items[i]];
+      bequest.lanes[i] = sources_.small[sources_.passed_list.items[i]];
+    }
+    store(all_ints(0), &bequest.lanes[count]);
+    return count;
+  }
+
+  // Puts one lane's part of a bequest at the start of the queue. Returns its size.
+  HWY_INLINE int claim(const Bequest& bequest, int count, int lane) const {
+    List places{sources_.far_list.items, 0};
+    const int32_t* lanes = bequest.lanes.data();
+    for (int i = 0; i < count; i += kWidth)
+      append_nonzero(places, counting_from(i), load(lanes + i) & all_ints(1 << lane));
+    const Cell* const* from = bequest.cell.data();
+    const Cell** to = sources_.cell;
+    for (int i = 0; i < places.size; ++i) to[i] = from[places.items[i]];
+    return places.size;
+  }
+
+  Job job_for(const Cell& target, const Inheritance& inheritance) const {
+    return {
+        &target, {sources_.cell, sources_.cell + inheritance.sources}, inheritance.expansion, inheritance.tolerance};
+  }
+
+  void stall(const Cell& target, const Inheritance& inheritance) {
+    result_.stalled.push_back({job_for(target, inheritance), std::exchange(missing_, {})});
+  }
+
+  void report(const Packet& packet) const {
+    for (int lane = 0; lane < packet.count(); ++lane) {
+      for (const int32_t i : std::span<const int32_t>(sources_.far_list)) {
+        if (sources_.far[i] >> lane & 1) walk_.observer->met(packet.cell(lane), *sources_.cell[i]);
+      }
+      for (const int32_t i : std::span<const int32_t>(sources_.near_list)) {
+        if (sources_.near[i] >> lane & 1) walk_.observer->met(packet.cell(lane), *sources_.cell[i]);
+      }
+    }
+  }
+
+  void report(const Cell& leaf) const {
+    for (const std::span<const int32_t> list : {sources_.far_list, sources_.near_list, sources_.passed_list}) {
+      for (const int32_t i : list) walk_.observer->met(leaf, *sources_.cell[i]);
+    }
+    for (const int32_t i : std::span<const int32_t>(sources_.passed_list)) walk_.observer->opened(*sources_.cell[i]);
+  }
+
+  const Walk& walk_;
+  WalkMemory& memory_;
+  Sources sources_;
+  std::vector<const Cell*> missing_;
+  JobResult result_;
+};
+
+}  // namespace
+
+JobResult run_job_here(const Walk& walk, const Job& job, WalkMemory& memory) { return Walker(walk, memory).run(job); }
+
+}  // namespace driftwell::fmm::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace driftwell::fmm {
+
+HWY_EXPORT(run_job_here);
+
+Job root_job(const Cell& root) { return {&root, {&root}}; }
+
+JobResult run_job(const Walk& walk, const Job& job, WalkMemory& memory) {
+  return HWY_DYNAMIC_DISPATCH(run_job_here)(walk, job, memory);
+}
+
+}  // namespace driftwell::fmm
+#endif

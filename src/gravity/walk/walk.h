@@ -1,0 +1,80 @@
+// The walk of the tree, which turns it into forces. Up to 16 descendants of a target cell form a packet, one to a SIMD
+// lane, and go through the target's list of source cells together. Each lane accepts a source into its local expansion,
+// opens it, or hands it down to its own packet. What reaches a leaf acts on its particles.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "gravity/force_pass.h"
+#include "gravity/rules.h"
+#include "gravity/tree/cell.h"
+#include "gravity/walk/expansion.h"
+
+namespace driftwell::fmm {
+
+// All that is needed to finish the forces within one cell. Jobs may run in any order, on any thread, more than once.
+struct Job {
+  const Cell* target = nullptr;
+  std::vector<const Cell*> sources;  // The mass that is not yet in the expansion.
+  Expansion expansion;
+  float tolerance = 0;  // If the target is a leaf: the error in acceleration allowed to one interaction.
+};
+
+// A job that could not start, because these cells have to be opened and are hollow.
+struct StalledJob {
+  Job job;
+  std::vector<const Cell*> missing;
+};
+
+struct JobResult {
+  std::vector<Job> spawned;  // A job above the buckets does one packet, and leaves a job for each lane.
+  std::vector<StalledJob> stalled;
+  double cost = 0;  // In about nanoseconds of one fast core, from counts.
+};
+
+// Sees the decisions of a walk, for audits and proofs.
+class WalkObserver {
+ public:
+  virtual ~WalkObserver() = default;
+  virtual void opened(const Cell& source) = 0;  // Its children or its particles were read.
+  virtual void met(const Cell& target, const Cell& source) = 0;
+};
+
+struct Walk {
+  Rules rules;
+  std::span<Force> forces;                     // By slot. Those that do not fit are dropped.
+  std::function<bool(const Cell&)> is_wanted;  // Asked of buckets and the cells above them.
+  WalkObserver* observer = nullptr;
+};
+
+// The sources of one packet or leaf, in the order in which they come up. Masks have a bit for each lane.
+struct SourceColumns {
+  std::vector<const Cell*> cell;
+  std::vector<std::array<float, 4>> steps;    // From the centre of the target, in grid steps.
+  std::vector<int32_t> lanes;                 // Which lanes have this source.
+  std::vector<int32_t> far;                   // Which accept it, outside the softening,
+  std::vector<int32_t> near;                  // or inside.
+  std::vector<int32_t> small;                 // Which would rather open it than be opened.
+  std::array<std::vector<int32_t>, 4> lists;  // Of places in these columns.
+};
+
+// What a packet leaves for its lanes.
+struct Bequest {
+  alignas(64) std::array<Lanes<float>, kTerms> terms;
+  std::vector<const Cell*> cell;
+  std::vector<int32_t> lanes;
+};
+
+// One thread's working memory.
+struct WalkMemory {
+  SourceColumns sources;
+  std::deque<Bequest> bequests;  // By depth.
+};
+
+Job root_job(const Cell& root);
+JobResult run_job(const Walk& walk, const Job& job, WalkMemory& memory);
+
+}  // namespace driftwell::fmm
