@@ -1,0 +1,47 @@
+# When to accept a cell
+
+The prototype's criterion held only for large, cuspy systems; five changes make it hold for all the inputs we could think of.
+
+The prototype accepted when m (r_t + ρ)⁴ / D⁶ < 6.2e-4 (|a| + 0.1 Σ m/d²). We began with that and 5e-4, and compared with
+direct summation on about 55 inputs of 1e3 to 2e6 particles. Figures are the worst error over its limit, so 1 is the edge.
+Cost is from interaction counts.
+
+| Input | At first | At the end |
+|---|---|---|
+| Merger, 2e6 | 0.75 | 0.66 |
+| Merger, 1e5 | 1.2 | 0.7 |
+| Cold sphere, 2e6, innermost 1% | 1.65 | 0.63 |
+| The same at step 60, median | not measured | 0.89 |
+| The GADGET-2 galaxies | 1.3 | 0.5 |
+| Half of the particles in one point | 2.4 | 0.3 |
+| Five softenings over eight decades | 2.6 | 0.8 |
+
+The cost on the large merger rose from 129 to 137 a particle.
+
+## What worked
+
+1. **Less credit for cancelling pulls,** 0.022 instead of 0.1. That term was why the centre of a cored system failed.
+2. **Graininess.** In a small system every interaction sits at the tolerance, while in a large one the near cells are
+   limited by the angle and err much less. The lane's own field over the whole field measures this locally, so it also
+   tightens thin discs and the top of the tree, where accuracy is cheap.
+3. **A lane's tolerance is for its outskirts.** Distances in the estimate are blurred by 3 r², where the prototype had r²/4.
+4. **Small sources count eight times.** Many small cells on one side of a large lane all err in the same direction. This
+   took the merger of 1e4 from 0.75 to 0.52, for under 2% on the large one.
+5. **An octupole test,** m ρ³ / D⁵. It changes nothing in large systems, but mends skewed cells in small and softened ones.
+
+A heap of coincident particles needs more: it shares one error, which may be the median, and its own pull, really zero,
+inflated the estimate. Lanes smaller than the softening leave out the sources that they lie inside.
+
+## What did not
+
+- We guessed that the octupole was the main error, and that weighting it would buy speed. At equal error the cost was the
+  same (0.77 at 129, against 0.75 at 129). Most knobs move along one flat line: 1.5 times less error for about 13% more.
+- Using D² − c r_t² for the nearest particle cut the tails, but cost 7% where item 4 cost 2%.
+- Leaving out the surrounding sources for *all* lanes mended the heaps too. But it gave lanes near the root a tolerance of
+  almost nothing, and at 256 servers the mean number of peers was 140 to 160.
+
+Runs under 200,000 particles get up to 3.3 times less tolerance on top. Time hardly matters there, and a percentile of a
+small part is a handful of particles.
+
+The tolerance goes as accuracy^(13/8), because a finer one makes more interactions, whose errors add. With the power 3/2
+the cold sphere missed 1e-5 by a fifth.
