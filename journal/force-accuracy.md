@@ -9,12 +9,12 @@ Cost is from interaction counts.
 | Input | At first | At the end |
 |---|---|---|
 | Merger, 2e6 | 0.75 | 0.66 |
-| Merger, 1e5 | 1.2 | 0.7 |
+| Merger, 1e5 | 1.2 | 0.55 |
 | Cold sphere, 2e6, innermost 1% | 1.65 | 0.63 |
 | The same at step 60, median | not measured | 0.89 |
-| The GADGET-2 galaxies | 1.3 | 0.5 |
-| Half of the particles in one point | 2.4 | 0.3 |
-| Five softenings over eight decades | 2.6 | 0.8 |
+| The GADGET-2 galaxies | 1.3 | 0.42 |
+| Half of the particles in one point | 2.4 | 0.32 |
+| Five softenings over eight decades | 2.6 | 0.62 |
 
 The cost on the large merger rose from 129 to 137 a particle.
 

@@ -47,7 +47,8 @@ prototype at once on one core, and compared the CPU time that `perf` gave to the
 | First | 1.27 | 1.83 |
 | Own table for compressing lanes; leaves made in batches; fewer spills in P2P | 1.23 | 1.15 |
 | The same with Clang 14 | 1.20 | 1.16 |
-| Leaves made in place | 1.14 to 1.19 | not measured |
+| Leaves made in place (three runs) | 1.13 to 1.18 | 1.11 to 1.16 |
+| Children prefetched, four pairs in flight (three runs) | 1.10 to 1.16 | 1.06 to 1.14 |
 
 The large AVX2 loss was GCC 12 copying a table of Highway's to the stack on every call. Clang gained nothing worth a second
 compiler, and neither did `-mtune` or pressure-aware scheduling. Part of what remains buys margin: the prototype's median

@@ -69,6 +69,7 @@ class Packet {
       const Floats finest = load(&finest_[lane]), widest = load(&widest_[lane]);
       for (int i = begin; i < end; ++i) {
         const Cell& cell = *sources.cell[i];
+        __builtin_prefetch(cell.children);  // In case it is opened.
         const Floats3 d = sources.separation(i, offset, kGridStep * inverse_scale);
         const Floats pair_size = kMixed ? hn::Max(widest, all(rules_.kernel_size[cell.widest])) : widest;
         const Floats size = pair_size * unit, square = dot(d, d), mass = all(cell.mass);

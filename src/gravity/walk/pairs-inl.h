@@ -58,7 +58,7 @@ class FastKernel {
   }
 
  private:
-  static constexpr int kTogether = kWidth == kLanes ? 4 : 2;  // Sources in flight, as many as the registers hold.
+  static constexpr int kTogether = 4;  // Sources in flight, to hide the latency of each.
 
   template <bool kSelf>
   static HWY_INLINE Floats mass_of(const Leaf& leaf, int j, int own_lane) {
