@@ -147,7 +147,7 @@ Forecast::Forecast(const Rules& rules, std::span<const Target> targets)
 std::array<double, 3> Forecast::from_origin(const GridVector& position) const {
   std::array<double, 3> offset;
   for (int axis = 0; axis < 3; ++axis) {
-    offset[axis] = static_cast<double>(position[axis] / 2 - origin_[axis] / 2) * (2.0 * kGridStep);
+    offset[axis] = static_cast<double>((position[axis] >> 1) - (origin_[axis] >> 1)) * (2.0 * kGridStep);
   }
   return offset;
 }

@@ -13,10 +13,17 @@ HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {
 namespace {
 
-// Nanoseconds, from a profile with AVX-512. The price of a leaf includes building its share of the tree.
-constexpr double kLeafCost = 600, kTestCost = 4, kFarM2LCost = 20, kNearM2LCost = 40, kFarM2PCost = 7,
-                 kNearM2PCost = 15;
-constexpr double kFastPairsCost = 45, kExactPairsCost = 200;
+// Nanoseconds, from a profile with AVX-512.
+constexpr double kLeafCost = 800;  // With building its share of the tree.
+constexpr double kTestCost = 5;
+constexpr double kFarM2LCost = 20, kNearM2LCost = 40;
+constexpr double kFarM2PCost = 6, kNearM2PCost = 15;
+constexpr double kFarPairsCost = 60, kNearPairsCost = 85, kExactPairsCost = 200;
+
+double cost_of_pairs(const Rules& rules, const Cell& leaf) {
+  // A leaf no larger than the spline has most of its neighbours inside it.
+  return !rules.plummer && leaf.radius < rules.kernel_size[leaf.widest] ? kNearPairsCost : kFarPairsCost;
+}
 
 class Walker {
  public:
@@ -88,9 +95,9 @@ class Walker {
     leaf.pick_pairs(sources_, missing_);
     if (missing_.empty()) {
       leaf.finish(sources_, inheritance.expansion, walk_.forces);
-      result_.cost += kLeafCost + kTestCost * end + kFarM2PCost * sources_.far_list.size +
-                      kNearM2PCost * sources_.near_list.size + kFastPairsCost * sources_.passed_list.size +
-                      kExactPairsCost * sources_.open_list.size;
+      result_.cost +=
+          kLeafCost + kTestCost * end + kFarM2PCost * sources_.far_list.size + kNearM2PCost * sources_.near_list.size +
+          cost_of_pairs(walk_.rules, target) * sources_.passed_list.size + kExactPairsCost * sources_.open_list.size;
     } else {
       stall(target, inheritance);
     }
