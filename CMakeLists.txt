@@ -38,7 +38,9 @@ set_source_files_properties(
   src/query/holder/binner.cpp src/query/holder/cached_slice.cpp src/query/holder/sums.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
 
-target_compile_options(driftwell_gravity PRIVATE -O3 -fno-trapping-math)
+if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES sanitize)
+  target_compile_options(driftwell_gravity PRIVATE -O3 -fno-trapping-math)
+endif()
 
 add_executable(driftwell src/cli/main.cpp)
 target_compile_definitions(driftwell_cli PUBLIC DRIFTWELL_VERSION="${PROJECT_VERSION}")

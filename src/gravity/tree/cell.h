@@ -15,8 +15,13 @@
 #include "gravity/tree/arena.h"
 #include "world/particles.h"
 
-// Loops over terms and axes must vanish, so that their arrays can live in registers.
+// Loops over terms and axes must vanish, so that their arrays can live in registers. With a sanitizer's checks in
+// every copy, that would take the compiler many minutes.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#define DW_UNROLL
+#else
 #define DW_UNROLL _Pragma("GCC unroll 35")
+#endif
 
 namespace driftwell::fmm {
 
