@@ -201,6 +201,11 @@ bool Operator::satisfied() {
   if (replacing_ && &referee_.job() == &world_.scenario.job) return false;
   if (paused) set_state(pb::Run::RUNNING);
   retire_removed();
+  if (removed_ && !removed_->wanted && referee_.is_member(*removed_)) {
+    // It was enrolled again just as it was switched off, so the pool may rightly wait for it.
+    removed_->wanted = true;
+    removed_->start();
+  }
   const bool lingers = removed_ && removed_->wanted;
   if (lingers) ask_removal(*removed_);
   return !paused && !lingers;
