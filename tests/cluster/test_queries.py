@@ -186,7 +186,7 @@ def test_the_densest_centres_are_the_two_galaxies(pool, world, core):
 def test_the_force_check(pool):
     check = arrays(pool, "force-check", 2, count=300)
     assert 200 < len(check["ids"]) < 400
-    assert 0 < check["median_error"] < 1e-2
+    assert 0 < check["median_error"] < 1e-3
     assert (check["potential"] < 0).all()
 
 
