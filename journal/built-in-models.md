@@ -42,6 +42,9 @@ Speeds are Gaussian, from the Jeans equations, with the disc's mass taken as sph
 that of the bulge by +8%, after a swing to +17%. With a tenth of the particles the bulge ends at +19%. We blamed the
 disc's hot centre and capped its radial dispersion; that changed those figures by under 1%, so it is gone again.
 
+Nor is the softening to blame: with 30,000 particles in the two galaxies the bulge swells by 20% at a softening of 0.1 and
+of 0.05 alike, and with 100,000 by 12%. That points to heating by the heavy halo particles.
+
 ## Defaults
 
 Softening and step both scale with the spacing of the particles. A step that suits the accelerations grows only as the

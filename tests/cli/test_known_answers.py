@@ -54,10 +54,12 @@ def test_a_cold_sphere_collapses_in_its_free_fall_time(evolve):
     assert np.median(radii(halfway)) == pytest.approx(20 * np.cbrt(0.5) / 2, rel=0.02)
 
 
-def test_a_built_in_galaxy_is_near_equilibrium(evolve):
-    model, flags = "merger:n=30000,separation=2000,speed=0", ("--softening", 0.1, "--dt", 0.0005)
+@pytest.mark.parametrize("n, bulge_tolerance", [(30_000, 0.25), (200_000, 0.12)])
+def test_a_built_in_galaxy_is_near_equilibrium(n, bulge_tolerance, evolve):
+    """With few particles the bulge swells by a fifth (journal/built-in-models.md)."""
+    model, flags = f"merger:n={n},separation=2000,speed=0", ("--softening", 0.1, "--dt", 0.0005)
     start, end = evolve(model, 0, *flags).snapshot(), evolve(model, 200, *flags).snapshot()
-    for type, tolerance in (1, 0.03), (2, 0.1), (3, 0.25):  # Softening and heavy halo particles swell the bulge.
+    for type, tolerance in (1, 0.03), (2, 0.1), (3, bulge_tolerance):
         rows = (start.type == type) & (start.position[:, 0] < 0)
         assert np.median(radii(end[rows])) == pytest.approx(np.median(radii(start[rows])), rel=tolerance)
 

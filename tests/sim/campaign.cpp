@@ -16,9 +16,9 @@ constexpr uint64_t kSeedsBetweenReports = 5000;
 
 Bytes encode(const Outcome& outcome) {
   ByteWriter out;
-  out.put_array(outcome.violation);
+  out.put_bytes(outcome.violation);
   for (const auto& [event, count] : outcome.counts) {
-    out.put_array(event);
+    out.put_bytes(event);
     out.put(count);
   }
   return out.take();
