@@ -9,6 +9,9 @@
 
 namespace driftwell {
 
+// What the balancer aims for. When a server fails, each of its followers then gains an eighth.
+constexpr size_t kSlicesPerServer = 8;
+
 struct SlicePlan {
   SliceId id = 0;
   Key from;  // The slice runs to the next one's `from`.

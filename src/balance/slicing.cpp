@@ -6,8 +6,6 @@
 namespace driftwell::balance {
 namespace {
 
-// When a server fails, each of its followers then gains an eighth.
-constexpr double kSlicesEach = 8;
 // Each slice costs a record on two disks in every step, which is not worth it for fewer than a few buckets.
 constexpr double kLeastCount = 16384;
 
@@ -36,7 +34,7 @@ class Slicer {
  private:
   double usual_count(WorkerIndex owner) const {
     const double owned = std::max(draft_.workers[owner].owned, draft_.mean_owned / 2);
-    return std::max(owned / kSlicesEach, kLeastCount);
+    return std::max(owned / kSlicesPerServer, kLeastCount);
   }
 
   bool may_tidy(WorkerIndex owner) const { return tidied_[owner] < kTidiedSize * usual_count(owner); }
@@ -138,7 +136,9 @@ class Slicer {
 
 }  // namespace
 
-size_t slices_for(double count) { return static_cast<size_t>(std::clamp(count / kLeastCount, 1.0, kSlicesEach)); }
+size_t slices_for(double count) {
+  return static_cast<size_t>(std::clamp<double>(count / kLeastCount, 1, kSlicesPerServer));
+}
 
 void reslice(Draft& draft, SliceIds& ids) { Slicer(draft, ids).run(); }
 

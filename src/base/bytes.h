@@ -1,4 +1,4 @@
-// Byte strings, and a bounds-checked way to pack plain values and arrays into them (little-endian).
+// Byte strings, and a bounds-checked way to pack plain values and other strings into them (little-endian).
 #pragma once
 
 #include <cstdint>
@@ -32,11 +32,10 @@ class ByteWriter {
   void put(const T& value) {
     bytes_.append(reinterpret_cast<const char*>(&value), sizeof value);
   }
-  // The length, then the elements of any contiguous container.
-  template <class Array>
-  void put_array(const Array& values) {
-    put<uint64_t>(values.size());
-    if (!values.empty()) bytes_.append(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(values[0]));
+  // The length, then the bytes.
+  void put_bytes(ByteView bytes) {
+    put<uint64_t>(bytes.size());
+    bytes_.append(bytes);
   }
   void reserve(size_t size) { bytes_.reserve(size); }
   size_t size() const { return bytes_.size(); }
@@ -62,14 +61,6 @@ class ByteReader {
     T value;
     std::memcpy(&value, take(sizeof value).data(), sizeof value);
     return value;
-  }
-  template <Plain T>
-  std::vector<T> get_array() {
-    const auto count = get<uint64_t>();
-    if (count > rest_.size() / sizeof(T)) throw DataError("an array of {} elements is cut short", count);
-    std::vector<T> values(count);
-    if (count > 0) std::memcpy(values.data(), take(count * sizeof(T)).data(), count * sizeof(T));
-    return values;
   }
   ByteView get_bytes() { return take(get<uint64_t>()); }
   bool done() const { return rest_.empty(); }

@@ -13,6 +13,7 @@
 #include "cli/local/run_watch.h"
 #include "cli/physics_options.h"
 #include "cli/run_options.h"
+#include "cli/server_options.h"
 #include "platform/authority.h"
 
 namespace driftwell {
@@ -21,7 +22,6 @@ namespace {
 constexpr size_t kDefaultServers = 3;
 constexpr size_t kDefaultLabs = 3;
 constexpr size_t kMostServers = 4000;  // As many as there are ports for.
-constexpr size_t kMostThreads = 4096;
 
 struct Options {
   PhysicsOptions physics;
@@ -207,7 +207,7 @@ void add_run_command(CLI::App& app) {
   command.add_option("--labs", options->labs, "Labs to deal them into (default 3)")
       ->check(whole_number(1, kMostServers));
   command.add_option("--threads", options->threads, "Compute threads for each server (default: a share of the cores)")
-      ->check(whole_number(1, kMostThreads));
+      ->check(whole_number(1, kMostServerThreads));
   command.add_option("--listen", options->listen, "HOST:PORT at which the pool answers, whichever servers are up");
   command.add_flag("--stay", options->stay, "Go on answering after the last step, until SIGINT or SIGTERM");
   command.add_option("--linger", options->linger_s, "Go on answering for this many seconds after the last step")

@@ -6,8 +6,6 @@
 namespace driftwell {
 namespace {
 
-constexpr uint64_t kMostThreads = 4096;
-
 void check_ports(const Address& address) {
   if (address.port == 0 || address.port > UINT16_MAX - kHttpPortOffset) {
     throw InputError("a server needs {} ports in a row, which {} does not leave", kPortsPerServer, address.text());
@@ -47,7 +45,7 @@ void ServerOptions::add_addresses(CLI::App& command) {
 void ServerOptions::add_limits(CLI::App& command) {
   const CLI::AsSizeValue size(/*kb_is_1000=*/true);
   command.add_option("--threads", given_.threads, "Compute threads (default: all cores)")
-      ->check(whole_number(1, kMostThreads));
+      ->check(whole_number(1, kMostServerThreads));
   command.add_option("--memory", given_.memory_bytes, "Take no more work than fits in this, such as 16GiB")
       ->transform(size.description(""))
       ->type_name("SIZE");

@@ -12,7 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kAnchorCopies = 3;
 // Queries pin each ageing step that they answer about, and a small run has many steps but needs little disk for them.
 constexpr uint64_t kMostPins = 64, kMostSmallPins = 2048, kMostPinnedParticles = 100'000'000;
 constexpr int kMostKept = 1000;
@@ -23,8 +22,6 @@ constexpr uint64_t kBytesPerCopy = 35;
 constexpr uint64_t kDefaultKeepBytesPerServer = uint64_t{1} << 30;
 // A census sends the leader some kilobytes for each server.
 constexpr Duration kCensusRestPerServer = 20ms;
-
-size_t copies_of(const pb::Run& run) { return std::max(run.copies(), 2U); }
 
 }  // namespace
 

@@ -13,10 +13,8 @@ constexpr int kMostPolls = 8;
 // An address that a server gave this recently outranks the one in the charter.
 constexpr Duration kFreshSighting = std::chrono::seconds(10);
 
-// An epoch is a count and random bits, so that candidates who cannot hear each other still choose different ones.
 Epoch epoch_after(Epoch epoch, uint64_t random) {
-  constexpr int kRandomBits = 24;
-  return {((epoch.value >> kRandomBits) + 1) << kRandomBits | random >> (64 - kRandomBits)};
+  return {((epoch.value >> kEpochRandomBits) + 1) << kEpochRandomBits | random >> (64 - kEpochRandomBits)};
 }
 
 }  // namespace

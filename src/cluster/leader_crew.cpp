@@ -28,7 +28,7 @@ const pb::Standing* Leader::participant(ServerId server) const {
 }
 
 Crew Leader::crew() const {
-  Crew crew{.leader = context_.self, .copies = std::max(charter().run().copies(), 2U)};
+  Crew crew{.leader = context_.self, .copies = copies_of(charter().run())};
   std::set<std::string> machines;
   std::set<ServerId> barred;
   for (const pb::Enrolment& member : charter().members()) {

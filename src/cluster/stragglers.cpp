@@ -25,18 +25,18 @@ void Pacer::begin_epoch(RunId run) {
 
 void Pacer::end_step(Instant now, double cost) {
   const Instant began = std::exchange(ended_, now);
-  settled_ = false;
+  judged_ = false;
   if (std::exchange(opening_, false)) return;
   step_s_[steps_++ % step_s_.size()] = seconds(now - began);
   cost_ = cost;
 }
 
 bool Pacer::overdue(double busy_s, double cost_so_far) {
-  if (settled_ || opening_ || steps_ < step_s_.size() || cost_ <= 0) return false;
+  if (judged_ || opening_ || steps_ < step_s_.size() || cost_ <= 0) return false;
   const double due_s = *std::max_element(step_s_.begin(), step_s_.end()) * std::max(1.0, cost_so_far / cost_);
-  settled_ = busy_s > std::max(kOverdueSteps * due_s, due_s + kLeastDelayS);
-  if (settled_) steps_ = 0;  // It speaks again only after more steps, so the run advances whatever happens.
-  return settled_;
+  judged_ = busy_s > std::max(kOverdueSteps * due_s, due_s + kLeastDelayS);
+  if (judged_) steps_ = 0;  // It speaks again only after more steps, so the run advances whatever happens.
+  return judged_;
 }
 
 void Stragglers::add(ServerId server, Step step, Instant now) {

@@ -19,7 +19,7 @@ class Pacer {
   // A step has ended, whose forces cost this server `cost`.
   void end_step(Instant now, double cost);
   // The process stood still for a while, which says nothing about its speed from now on.
-  void forgive() { settled_ = true; }
+  void forgive() { judged_ = true; }
   // Whether the step has kept this server busy for far too long. True at most once a step.
   bool overdue(double busy_s, double cost_so_far);
 
@@ -30,7 +30,7 @@ class Pacer {
   bool opening_ = true;
   Instant ended_{};
   double cost_ = 0;
-  bool settled_ = false;  // Nothing more is to be said about this step.
+  bool judged_ = false;  // Nothing more is to be said about this step.
 };
 
 // The leader's list of those who say that they are overdue.

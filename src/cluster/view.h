@@ -2,6 +2,7 @@
 // through it cannot see any other.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -15,9 +16,16 @@
 
 namespace driftwell {
 
+// An epoch is a count above random bits, so that candidates who cannot hear each other still choose different ones.
+constexpr int kEpochRandomBits = 24;
+
 // Of two charters, the one with the later edition wins.
 using Edition = std::pair<uint64_t, uint64_t>;
 inline Edition edition(const pb::Charter& charter) { return {charter.epoch(), charter.revision()}; }
+
+// How many machines must hold each slice of a step, and the least for an anchor, which must outlast two of them.
+inline uint32_t copies_of(const pb::Run& run) { return std::max(run.copies(), 2U); }
+constexpr uint32_t kAnchorCopies = 3;
 
 // The steps that must stay stored, however old.
 std::set<Step> kept_steps(const pb::Charter& charter);

@@ -41,8 +41,8 @@ struct Summary {
 Bytes encode_migration(const Indices& holes, size_t stayed, const Particles& slice) {
   ByteWriter out;
   out.put<uint64_t>(stayed + holes.size());
-  out.put_array(encode_holes(holes));
-  out.put_array(pack(slice, stayed, slice.size()));
+  out.put_bytes(encode_holes(holes));
+  out.put_bytes(pack(slice, stayed, slice.size()));
   return out.take();
 }
 

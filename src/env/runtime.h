@@ -1,4 +1,4 @@
-// Time, chance and background work. A server's state machines all run on one thread, the loop, and never block it.
+// Time and background work. A server's state machines all run on one thread, the loop, and never block it.
 #pragma once
 
 #include <chrono>

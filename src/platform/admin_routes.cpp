@@ -66,8 +66,8 @@ HttpResponse take_slice(const Node& node, Store& store, const HttpRequest& reque
 
 Bytes encode_upload(const SliceRecord& base) {
   ByteWriter writer;
-  writer.put_array(to_wire(base.info).SerializeAsString());
-  writer.put_array(*base.payload);
+  writer.put_bytes(to_wire(base.info).SerializeAsString());
+  writer.put_bytes(*base.payload);
   return writer.take();
 }
 

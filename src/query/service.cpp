@@ -30,11 +30,11 @@ std::string key_of(const StepReader& reader, const HttpRequest& request) {
   ByteWriter key;
   key.put(reader.run().id());
   key.put(reader.step());
-  key.put_array(request.path.substr(request.path.rfind('/')));
-  key.put_array(request.body);
+  key.put_bytes(request.path.substr(request.path.rfind('/')));
+  key.put_bytes(request.body);
   for (const auto& [name, value] : request.parameters) {
-    key.put_array(name);
-    key.put_array(value);
+    key.put_bytes(name);
+    key.put_bytes(value);
   }
   return key.take();
 }

@@ -204,7 +204,7 @@ Bytes pack(const Particles& particles, size_t begin, size_t end) {
   ByteWriter out;
   out.reserve(size);
   out.put<uint64_t>(end - begin);
-  for (const Bytes& chunk : chunks) out.put_array(chunk);
+  for (const Bytes& chunk : chunks) out.put_bytes(chunk);
   return out.take();
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "balance/plan.h"
 #include "cli/new_run.h"
 #include "platform/admin_routes.h"
 #include "platform/http_pool.h"
@@ -13,7 +14,6 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kSlicesPerServer = 8;        // What the balancer aims for.
 constexpr uint64_t kMostInSlice = 2'000'000;  // At most 130 MB, well within what a server accepts.
 
 class Uploader {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cli/local/seats.h"
+#include "cli/local/recipients.h"
 #include "cli/new_run.h"
 #include "platform/authority.h"
 #include "platform/tokens.h"
@@ -13,23 +13,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// An epoch is a counter above this many random bits.
-constexpr uint64_t kNextEpoch = uint64_t{1} << 24;
-constexpr size_t kAnchorCopies = 3;
+constexpr uint64_t kNextEpoch = uint64_t{1} << kEpochRandomBits;
 // A run's invitations never leave its folder, and a server's `command` must work for as long as the run does.
 constexpr auto kInvitationLifetime = std::chrono::hours(24 * 3650);
 
-size_t copies_of(const pb::Run& run) { return std::max<size_t>(run.copies(), 2); }
-
-std::vector<Seat> take_seats(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Server>& members) {
-  std::vector<Seat> seats;
+std::vector<Recipient> open_recipients(StoppedPool& pool, const RunFolder& folder,
+                                       const std::vector<pb::Server>& members) {
+  std::vector<Recipient> recipients;
   for (const pb::Server& member : members) {
     const fs::path dir = folder.server_dir(member.name());
-    seats.push_back({member.lab(), &pool.open(dir).store});
+    recipients.push_back({member.lab(), &pool.open(dir).store});
     sync_folder(dir);
   }
   sync_folder(folder.server_dir(""));
-  return seats;
+  return recipients;
 }
 
 // Labs may have changed, so every server gets new credentials.
@@ -83,14 +80,14 @@ void check_resumable(const StoppedPool& pool, const Testimony& testimony) {
                   pool.describe_loss(charter, Step{newest.step()}, newest.tally().count()));
 }
 
-void gather_needed_steps(const StoppedPool& pool, const Testimony& testimony, std::vector<Seat>& seats) {
+void gather_needed_steps(const StoppedPool& pool, const Testimony& testimony, std::vector<Recipient>& recipients) {
   const pb::Charter& charter = testimony.charter;
-  const size_t copies = copies_of(charter.run());
+  const uint32_t copies = copies_of(charter.run());
   const Step newest{testimony.history.empty() ? 0 : testimony.history.newest().step()};
-  gather_step(pool, charter.run(), newest, copies, seats);
-  gather_step(pool, charter.run(), Step{charter.anchor()}, std::max(copies, kAnchorCopies), seats);
-  if (charter.has_next_anchor()) gather_step(pool, charter.run(), Step{charter.next_anchor()}, copies, seats);
-  for (const uint64_t step : charter.kept()) gather_step(pool, charter.run(), Step{step}, copies, seats);
+  gather_step(pool, charter.run(), newest, copies, recipients);
+  gather_step(pool, charter.run(), Step{charter.anchor()}, std::max(copies, kAnchorCopies), recipients);
+  if (charter.has_next_anchor()) gather_step(pool, charter.run(), Step{charter.next_anchor()}, copies, recipients);
+  for (const uint64_t step : charter.kept()) gather_step(pool, charter.run(), Step{step}, copies, recipients);
 }
 
 }  // namespace
@@ -101,10 +98,10 @@ Testimony found_pool(const RunFolder& folder, const std::vector<pb::Server>& mem
   pb::Run& run = *testimony.charter.mutable_run() = describe_run(ic, settings);
 
   StoppedPool pool(folder, {});
-  std::vector<Seat> seats = take_seats(pool, folder, members);
+  std::vector<Recipient> recipients = open_recipients(pool, folder, members);
   if (!ic.model) {
     PosixDisk scratch(folder.founding());
-    *run.mutable_initial() = to_wire(store_initial_conditions(ic, run.id(), copies_of(run), scratch, seats, poll));
+    *run.mutable_initial() = to_wire(store_initial_conditions(ic, run.id(), copies_of(run), scratch, recipients, poll));
   }
   enrol(pool, folder, members, testimony);
   return testimony;
@@ -125,8 +122,8 @@ Testimony enrol_again(const RunFolder& folder, const std::vector<pb::Server>& me
   check_resumable(pool, testimony);
   revise(*testimony.charter.mutable_run(), testimony.history);
 
-  std::vector<Seat> seats = take_seats(pool, folder, members);
-  gather_needed_steps(pool, testimony, seats);
+  std::vector<Recipient> recipients = open_recipients(pool, folder, members);
+  gather_needed_steps(pool, testimony, recipients);
   enrol(pool, folder, members, testimony);
   for (const fs::path& dir : surplus) {
     std::error_code still_mounted;

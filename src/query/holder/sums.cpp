@@ -114,7 +114,7 @@ Bytes Sums::encode() const {
   out.put<uint64_t>(words.size());
   out.put<uint64_t>(moments.size());
   for (const ReproducibleSum& moment : moments) moment.encode(out);
-  out.put_array(encode_words(words));
+  out.put_bytes(encode_words(words));
   return out.take();
 }
 

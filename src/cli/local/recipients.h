@@ -12,7 +12,7 @@
 namespace driftwell {
 
 // A member of the pool that is about to start.
-struct Seat {
+struct Recipient {
   std::string lab;
   Store* store = nullptr;
   uint64_t given = 0;  // Particles put there so far as further copies.
@@ -20,9 +20,10 @@ struct Seat {
 
 // Stores the particles as step 0 of the run, and returns their tally. See slice_initial_conditions.
 Tally store_initial_conditions(const InitialConditions& ic, RunId run, size_t copies, Disk& scratch,
-                               std::vector<Seat>& seats, const std::function<void()>& poll);
+                               std::vector<Recipient>& recipients, const std::function<void()>& poll);
 
-// Sees to it that the seats alone hold that many copies of all that is left of the step.
-void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, size_t copies, std::vector<Seat>& seats);
+// Sees to it that the recipients alone hold that many copies of all that is left of the step.
+void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, size_t copies,
+                 std::vector<Recipient>& recipients);
 
 }  // namespace driftwell

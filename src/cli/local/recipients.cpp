@@ -1,0 +1,73 @@
+#include "cli/local/recipients.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "balance/plan.h"
+#include "cli/new_run.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+size_t holders_of(const SliceInfo& info, const std::vector<Recipient>& recipients) {
+  return std::count_if(recipients.begin(), recipients.end(),
+                       [&](const Recipient& recipient) { return recipient.store->holds(info.slice, info.version); });
+}
+
+// Each new copy goes to a lab that has none if it can, and there to the recipient that has been given least.
+void fill_copies(const SliceRecord& base, size_t copies, std::vector<Recipient>& recipients) {
+  const auto holds = [&](const Recipient& recipient) {
+    return recipient.store->holds(base.info.slice, base.info.version);
+  };
+  while (holders_of(base.info, recipients) < std::min(copies, recipients.size())) {
+    std::set<std::string> labs;
+    for (const Recipient& recipient : recipients) {
+      if (holds(recipient)) labs.insert(recipient.lab);
+    }
+    const auto rank = [&](const Recipient& recipient) {
+      return std::tuple(holds(recipient), labs.contains(recipient.lab), recipient.given);
+    };
+    Recipient& recipient = *std::min_element(recipients.begin(), recipients.end(),
+                                             [&](const Recipient& a, const Recipient& b) { return rank(a) < rank(b); });
+    recipient.store->write({base});
+    recipient.given += base.info.tally.count + 1;
+  }
+}
+
+}  // namespace
+
+Tally store_initial_conditions(const InitialConditions& ic, RunId run, size_t copies, Disk& scratch,
+                               std::vector<Recipient>& recipients, const std::function<void()>& poll) {
+  // The first copies lie along the curve, lab by lab, so that each server can start with a domain in one piece.
+  std::stable_sort(recipients.begin(), recipients.end(),
+                   [](const Recipient& a, const Recipient& b) { return a.lab < b.lab; });
+  return slice_initial_conditions(ic, run, kSlicesPerServer * recipients.size(), scratch, poll,
+                                  [&](const SliceRecord& base) {
+                                    recipients[(base.info.slice - 1) / kSlicesPerServer].store->write({base});
+                                    fill_copies(base, copies, recipients);
+                                  });
+}
+
+void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, size_t copies,
+                 std::vector<Recipient>& recipients) {
+  const Physics physics = from_wire(run.physics());
+  // One whole version is enough. The next is tried only if a slice of this one has no sound copy.
+  for (const HeldVersion& held : pool.versions(run.id(), step)) {
+    bool whole = true;
+    for (const SliceInfo& info : held.slices) {
+      if (holders_of(info, recipients) >= std::min(copies, recipients.size())) continue;
+      try {
+        fill_copies({info, std::nullopt, share(pack(pool.load(physics, info).particles))}, copies, recipients);
+      } catch (const DataError& error) {
+        spdlog::warn("{}", error.what());
+        whole = false;
+      }
+    }
+    if (whole) return;
+  }
+}
+
+}  // namespace driftwell
