@@ -1,6 +1,6 @@
 # What TLS and the recomputation cost
 
-Together they take about 6% more CPU a step, against a budget of 7% of the steps an hour.
+Together they take about 6% more CPU a step, but on one-core machines they cost 9% of the steps an hour: the budget was 7%.
 
 ## How it was measured
 
@@ -21,6 +21,12 @@ That is 5.4% more. Drawing the sample adds about 0.3% on the compute thread itse
 never idle would lose as much of its steps an hour; this is not a direct measurement of them.
 
 Most of it is TLS: the network's thread takes 0.041 to 0.053 s a step with it, and 0.026 to 0.031 s without.
+
+## On real machines
+
+That estimate was too low. On eight virtual machines, three alternating pairs of runs lost 8.9%, 8.6% and 9.6% of their
+steps an hour. Records are encrypted just when the one core is needed for the next drift.
+[performance.md](../docs/performance.md) has the current figures.
 
 ## What we left alone
 

@@ -27,8 +27,8 @@ heads alone and took 11 ms (`store_bench`, on a shared 32-core AMD EPYC virtual 
 ## Pacing the folds
 
 Folding a slice of 250,000 particles takes about 100 ms of CPU. Folding at a fixed chain length would put all 16 in the
-same step, as they all start together; a phase from a hash of the slice's ID spreads them, but with collisions. Instead
-each settled step earns one credit for each slice held, a fold costs 48, and the longest chain goes first. That becomes
+same step, as they all start together; a phase from a hash of the slice's ID spreads them, but with collisions. So at first
+each settled step earned one credit for each slice held, a fold cost 48, and the longest chain went first. That became
 an even round by itself, whatever slices come and go. A kept step is folded only once the floor has passed it, because
 most pins have ended by then.
 

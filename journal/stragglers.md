@@ -28,7 +28,8 @@ been sharing its core's resources before. For the first option the second was sw
 | 3 | Give up | 0.62 | 3.39, 1.12, 0.04, 0.45 | 5.4 |
 
 Giving up wins, and its cost does not grow with the slowness. Swaps stay as well: they cost nothing, and they handle
-milder drops, short steps and the first three steps of an epoch, which are never given up so that the run must advance.
+milder drops, short steps and a server's first three steps of a run or after an alarm, which are never given up so that
+the run must advance.
 
 ## Not built
 

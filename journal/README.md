@@ -1,0 +1,59 @@
+# The journal
+
+One entry for each design decision: the problem, the options with their figures, the choice, and the wrong guesses. An
+entry's figures are those of its day. [The documents](../docs/architecture.md) describe the system as it is now, and
+[performance.md](../docs/performance.md) has its current figures.
+
+Some entries cite *the design study* or *the prototype*. These are measurements and a throwaway program that were made
+before this code was written, and are not in the repository.
+
+## Gravity
+
+## Particles and steps
+
+- [Choosing the grid](choosing-the-grid.md): the integer grids come from the input, and are no finer than is useful.
+- [Kicks and changes](kicks-and-changes.md): a follower repeats a step from six bytes a particle.
+- [Finding strays](finding-strays.md): a small table finds the migrants, with no key for each particle.
+- [Reproducible sums](reproducible-sums.md): energies have the same bits however the particles are split.
+- [Built-in models](built-in-models.md): each server generates only the particles near its own slices.
+- [Sorting the input of `evolve`](evolve.md): it pays only once the particles outgrow the caches.
+
+## Balancing
+
+- [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
+- [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.
+- [Stragglers](stragglers.md): a step that one server holds up is given up, and its followers compute it.
+- [Followers and relays](followers-and-relays.md): each server's peers stay few as the pool grows.
+
+## Storage and files
+
+- [Storing a step](storing-a-step.md): a base and a log of changes, against whole slices.
+- [The log's layout](log-layout.md): one sync a step, and old steps go by deleting whole files.
+- [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
+- [Reading and exporting](reading-and-exporting.md): input is read twice, and an export proves that it is unedited.
+
+## The protocol
+
+- [One recovery path](commit-protocol.md): every failure is met by a roll call, and the plan is never stored.
+- [Disposable etcd](disposable-etcd.md): councils are thrown away, never repaired.
+- [Starting etcd](starting-etcd.md): one voter's head start saves seconds.
+
+## Queries and clients
+
+- [What `latest` means](what-latest-means.md): one step stays the latest for a few seconds, by a majority's lease.
+- [Finding and asking holders](finding-and-asking-holders.md): a census maps a step, and probes tell silent from slow.
+- [Cheap queries](cheap-queries.md): sketches in place of trees, and a bucket of CPU seconds.
+- [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
+- [The Python package](python-package.md): a thin client, with its care spent on failures.
+
+## Servers and security
+
+- [Links between servers](links-between-servers.md): one gRPC stream for each pair, with our own lanes and beats.
+- [Invitations](invitations.md): each is a lab's own certificate authority.
+- [The cost of TLS and audits](cost-of-tls-and-audits.md): what encryption and recomputed samples take of a step.
+- [Memory and priorities](memory-and-priorities.md): a server keeps its memory, and computes at a low priority.
+- [Local runs](local-runs.md): `run` founds and resumes its pool on the disks, before any server starts.
+
+## Testing
+
+- [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
