@@ -33,16 +33,20 @@ Moments are rounded as part of the physics, quadrupoles to 16 bits and sizes to 
 
 ## At full size
 
-Two billion particles do not fit in one machine. To keep the real number of buckets in a domain, we built with buckets of
-256 and shrank the domains to match:
+Two billion particles do not fit in one machine. To keep about the real number of buckets in a domain, we built with buckets
+of 256 and shrank the domains to match.
 
-| Servers | Particles each | Peers: mean, 99th percentile, most | Down to a server | In and out of the root |
-|---|---|---|---|---|
-| 600 | 20,000 | 32, 89, 101 | 100 kB | 9.0 MB, with 38 branches |
-| 1,000 | 40,000 | 30, 84, 112 | 104 kB | 10.9 MB, with 32 branches |
+Wide, thin cells in the outskirts draw crowds: every server of the dense cores opens them. So a server sends finer nodes
+where many others are near, which it can tell from the cuts. The first try (commit 62c31e8) looked 2.7 radii around a node,
+from the opening angle. At 1,000 servers it took the most peers from 112 to 110, and we removed it. Then one of 260 real
+machines had 247 peers. The idea had been right and the distance too short, since the tolerance opens cells from farther
+than the angle does. It now looks 4 radii around, and splits a node with more than 16 servers there.
 
-That misses our aim of a few MB at the root; a real root has 16 branches. With the real bucket size and only 80,000
-particles a server, the mean at 1,000 servers was 54 but the most was 686.
+| Servers | Particles each | Peers without it: mean, 99th percentile, most | With it | Down to a server | In and out of the root |
+|---|---|---|---|---|---|
+| 260 | 100,000 | 50, 169, 182 | 29, 63, 68 | 105 kB | 2.9 MB, with 9 branches |
+| 600 | 40,000 | 32, 88, 94 | 26, 55, 83 | 105 kB | 7.0 MB, with 19 |
+| 1,000 | 40,000 without, 30,000 with | 30, 84, 112 | 27, 63, 76 | 106 kB | 11.6 MB, with 32 |
 
-We guessed that wide, thin cells in the outskirts drew the crowds, and sent finer nodes where many servers were near
-(commit 62c31e8). The most peers went from 112 to 110, so we removed it.
+That misses our aim of a few MB at the root. Nodes are never finer than buckets, so small shares remain bad: with the real
+bucket size and 80,000 particles a server, the mean at 1,000 servers was 54 peers, but the most was 686.

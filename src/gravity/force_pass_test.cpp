@@ -28,7 +28,7 @@ TEST(ForcePass, GivesTheSameBitsForAnyCuts) {
                                                {5000, 7, 7},
                                                {9000, 200, 9},
                                                {60'000, 3, 2},
-                                               {60'000, 64, 64},
+                                               {60'000, 80, 80},
                                                {300'000, 24, 12}}) {
     for (const Kernel kernel : {Kernel::spline, Kernel::plummer}) {
       SCOPED_TRACE(++seed);

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "gravity/audit.h"
+#include "gravity/exchange/publish.h"
 #include "gravity/profile.h"
 #include "gravity/threads.h"
 
@@ -13,19 +14,6 @@ namespace {
 constexpr size_t kParticlesBuiltInTurn = 200'000;
 constexpr size_t kParticlesWalkedInTurn = 45'000;
 constexpr size_t kLongerTurnsAlone = 32;  // With no letters to answer.
-
-// A server sends up nodes of at most this share of its particles. Whoever has to open one must ask the server itself,
-// so finer ones mean fewer peers for everyone, and more bytes through the root: see journal/top-of-the-tree.md.
-constexpr uint64_t kSummariesPerServer = 32;
-
-void add_summaries(const Domain& domain, const TopTree& tree, uint32_t index, std::vector<Summary>& summaries) {
-  const TopTree::Node& node = tree.node(index);
-  if (node.children == 0 || (node.count <= domain.size() / kSummariesPerServer && domain.contains(node.name))) {
-    return summaries.push_back(tree.summary(index));
-  }
-  add_summaries(domain, tree, node.children, summaries);
-  add_summaries(domain, tree, node.children + 1, summaries);
-}
 
 }  // namespace
 
@@ -84,7 +72,7 @@ void Pass::build(Output& output) {
   output.more = buckets_->build(turn(kParticlesBuiltInTurn));
   if (!buckets_->complete()) return;
   std::vector<Summary> summaries;
-  if (domain_.size() > 0) add_summaries(domain_, TopTree(own_summaries()), TopTree::kRoot, summaries);
+  if (domain_.size() > 0) summaries = choose_summaries(domain_, TopTree(own_summaries()));
   output.up = encode_summaries(summaries, domain_.self());
   stage_ = Stage::awaiting_top;
 }

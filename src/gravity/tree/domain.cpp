@@ -16,6 +16,14 @@ bool Domain::is_owner(ServerId server) const {
   return std::find(territory_->owners.begin(), territory_->owners.end(), server) != territory_->owners.end();
 }
 
+std::vector<Key> Domain::borders() const {
+  std::vector<Key> borders;
+  for (size_t range = 1; range < territory_->owners.size(); ++range) {
+    if (territory_->owners[range] != territory_->owners[range - 1]) borders.push_back(cuts().starts()[range]);
+  }
+  return borders;
+}
+
 bool Domain::contains(const Prefix& node) const {
   const std::vector<Key>& starts = cuts().starts();
   const Key last = node.last();

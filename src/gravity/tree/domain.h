@@ -21,6 +21,9 @@ class Domain {
   // No other server can have a particle in this node.
   bool contains(const Prefix& node) const;
 
+  // The cuts that have different owners on their two sides.
+  std::vector<Key> borders() const;
+
   uint32_t size() const { return first_slots_.back(); }
   uint32_t first_slot(size_t range) const { return first_slots_[range]; }
 
