@@ -19,7 +19,7 @@ before this code was written, and are not in the repository.
 - [Choosing the grid](choosing-the-grid.md): the integer grids come from the input, and are no finer than is useful.
 - [Kicks and changes](kicks-and-changes.md): a follower repeats a step from six bytes a particle.
 - [Finding strays](finding-strays.md): a small table finds the migrants, with no key for each particle.
-- [Packing and loops](packing-and-loops.md): tuning the work around gravity.
+- [Packing and loops](packing-and-loops.md): plain vectorised loops nearly halve the work around gravity.
 - [Reproducible sums](reproducible-sums.md): energies have the same bits however the particles are split.
 - [Built-in models](built-in-models.md): each server generates only the particles near its own slices.
 - [Sorting the input of `evolve`](evolve.md): it pays only once the particles outgrow the caches.
