@@ -74,6 +74,7 @@ struct Context : Environment {
   const uint64_t incarnation;
   Duration patience;  // How long a silent server is waited for.
   Pacer pacer;
+  std::map<ServerId, ServerId> detours;  // Peers that cannot be reached directly, and through whom they can.
   std::map<ServerId, Sighting> sightings;
   std::function<void(ServerId, Lane, Packet)> deliver;
 };

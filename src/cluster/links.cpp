@@ -51,13 +51,30 @@ Links::Peer& Links::await(ServerId server) {
   return peer;
 }
 
+void Links::transmit(ServerId to, Lane lane, pb::Frame frame, SharedBytes body) {
+  if (const auto detour = context_.detours.find(to); detour != context_.detours.end()) {
+    frame.set_destination(std::exchange(to, detour->second));
+  }
+  context_.send(to, lane, std::move(frame), std::move(body));
+}
+
+void Links::try_another_route(ServerId server) {
+  std::vector<ServerId> go_betweens;
+  for (const auto& [id, peer] : peers_) {
+    if (id != server && peer.incarnation != 0 && !context_.detours.contains(id)) go_betweens.push_back(id);
+  }
+  if (go_betweens.empty()) return void(context_.detours.erase(server));
+  context_.event("detour tried");
+  context_.detours[server] = go_betweens[context_.random() % go_betweens.size()];
+}
+
 void Links::send(std::span<const ServerId> to, Lane lane, const pb::Message& message) {
   if (to.empty()) return;
   const SharedBytes body = share(message.SerializeAsString());
   for (const ServerId server : to) {
     Peer& peer = await(server);
     Stream& stream = peer.streams[static_cast<size_t>(lane)];
-    context_.send(server, lane, with_counts(frame(pb::Frame::MESSAGE, stream.sent()), peer), body);
+    transmit(server, lane, with_counts(frame(pb::Frame::MESSAGE, stream.sent()), peer), body);
     stream.unacknowledged.push_back(body);
     traffic_.peers.insert(server);
     traffic_.bytes[message.kind_case()] += body->size();
@@ -70,13 +87,18 @@ void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const Share
   if (peer.incarnation == 0) peer.incarnation = head.incarnation();
   if (peer.incarnation != head.incarnation()) return;  // It restarted, and has no part in this epoch.
   Stream& stream = peer.streams[static_cast<size_t>(lane)];
+  // An answer goes the way that its question came, and so proves that route in both directions.
+  const auto answer = [&](pb::Frame reply) {
+    head.origin() == 0 ? context_.send(from, Lane::control, reply) : transmit(from, Lane::control, reply);
+  };
 
   if (head.kind() == pb::Frame::MESSAGE && body) {
     take_counts(peer, head);
     take_message(from, stream, head.number(), body);
   } else if (head.kind() == pb::Frame::PING) {
-    context_.send(from, Lane::control, with_counts(frame(pb::Frame::ACK), peer));
+    answer(with_counts(frame(pb::Frame::ACK), peer));
   } else if (head.kind() == pb::Frame::ACK) {
+    if (head.origin() == 0) context_.detours.erase(from);
     take_counts(peer, head);
     peer.silent_since = peer.heard = context_.now();
   } else if (head.kind() == pb::Frame::PROBE && stream.received < head.number()) {
@@ -84,7 +106,7 @@ void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const Share
     request.set_lane(static_cast<uint32_t>(lane));
     request.set_missing(stream.received);
     request.set_probe(head.probe());
-    context_.send(from, Lane::control, std::move(request));
+    answer(std::move(request));
   } else if (head.kind() == pb::Frame::RESEND) {
     resend(from, peer, head);
   }
@@ -119,8 +141,8 @@ void Links::resend(ServerId to, Peer& peer, const pb::Frame& request) {
   context_.event("messages resent");
   const uint64_t end = std::min(request.number(), stream.sent());
   for (uint64_t number = std::max(request.missing(), stream.acknowledged); number < end; ++number) {
-    context_.send(to, static_cast<Lane>(request.lane()), frame(pb::Frame::MESSAGE, number),
-                  stream.unacknowledged[number - stream.acknowledged]);
+    transmit(to, static_cast<Lane>(request.lane()), frame(pb::Frame::MESSAGE, number),
+             stream.unacknowledged[number - stream.acknowledged]);
   }
 }
 
@@ -130,14 +152,21 @@ void Links::watch(const std::set<ServerId>& servers) {
 }
 
 void Links::ping(ServerId server, Peer& peer) {
-  peer.pinged = context_.now();
+  const Instant now = peer.pinged = context_.now();
+  if (peer.route_tried <= peer.silent_since) {
+    peer.route_tried = now;
+  } else if (now - peer.route_tried > context_.patience / 3) {
+    peer.route_tried = now;
+    try_another_route(server);
+  }
   context_.send(server, Lane::control, frame(pb::Frame::PING));
+  if (context_.detours.contains(server)) transmit(server, Lane::control, frame(pb::Frame::PING));
   for (size_t lane = 0; lane < kLanes; ++lane) {
     Stream& stream = peer.streams[lane];
     if (stream.acknowledged < stream.sent_at_ping) {
       pb::Frame probe = frame(pb::Frame::PROBE, stream.sent());
       probe.set_probe(++stream.probes);
-      context_.send(server, static_cast<Lane>(lane), std::move(probe));
+      transmit(server, static_cast<Lane>(lane), std::move(probe));
     }
     stream.sent_at_ping = stream.sent();
   }
@@ -153,7 +182,8 @@ void Links::tick() {
     if (now - peer.pinged < context_.repeat_every()) continue;
     // Once pinged, a peer is pinged until it owes nothing from before, so that a loss is soon repaired.
     const auto is_behind = [](const Stream& stream) { return stream.acknowledged < stream.sent_at_ping; };
-    if (peer.watched || now - peer.silent_since > context_.patience * 3 / 2 ||
+    const bool untried = peer.incarnation == 0 || context_.detours.contains(server);
+    if (peer.watched || now - peer.silent_since > context_.patience * (untried ? 1 : 6) / 4 ||
         std::any_of(peer.streams.begin(), peer.streams.end(), is_behind) || peer.unacknowledged_bytes() > kBulkyBytes) {
       ping(server, peer);
     }

@@ -1,5 +1,6 @@
 // One epoch's messages between servers: each is delivered exactly once and in order on its lane, or else the peer is
-// reported silent.
+// reported silent. Among thousands of links a few are always broken, so a peer that does not answer is first tried
+// through a third server.
 #pragma once
 
 #include <array>
@@ -61,6 +62,7 @@ class Links {
     Instant silent_since{};
     Instant pinged{};
     Instant heard{};
+    Instant route_tried{};  // When the first ping went on the present route, if after `silent_since`.
 
     bool awaited() const;
     size_t unacknowledged_bytes() const;
@@ -69,6 +71,8 @@ class Links {
   Peer& await(ServerId server);
   pb::Frame frame(pb::Frame::Kind kind, uint64_t number = 0) const;
   pb::Frame with_counts(pb::Frame frame, const Peer& peer) const;
+  void transmit(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
+  void try_another_route(ServerId server);
   void ping(ServerId server, Peer& peer);
   void take_message(ServerId from, Stream& stream, uint64_t number, const SharedBytes& body);
   void take_counts(Peer& peer, const pb::Frame& head);

@@ -69,15 +69,29 @@ void Member::receive(ServerId from, Lane lane, const Packet& packet) {
     if (frame.pool() != context_.config.pool) throw DataError("it belongs to another pool");
     if (frame.kind() == pb::Frame::NOTICE) {
       if (packet.body) receive(from, parse<pb::Notice>(*packet.body));
+    } else if (frame.destination() != 0) {
+      pass_on(from, lane, frame, packet.body);
     } else if (session_ && Epoch{frame.epoch()} == session_->epoch()) {
-      session_->receive(from, lane, frame, packet.body);
-    } else if (session_ && Epoch{frame.epoch()} < session_->epoch() && frame.kind() == pb::Frame::PING) {
+      if (frame.origin() != 0) context_.detours[frame.origin()] = from;
+      session_->receive(frame.origin() != 0 ? frame.origin() : from, lane, frame, packet.body);
+    } else if (session_ && Epoch{frame.epoch()} < session_->epoch() && frame.kind() == pb::Frame::PING &&
+               frame.origin() == 0) {
       redirect(from);
     }
   } catch (const DataError& error) {
     context_.event("bad packet");
     spdlog::debug("Ignored a packet from server {:x}: {}", from, error.what());
   }
+}
+
+// As the go-between of two servers that cannot reach each other.
+void Member::pass_on(ServerId from, Lane lane, pb::Frame frame, SharedBytes body) {
+  const ServerId to = frame.destination();
+  const std::shared_ptr<const Plan> plan = session_ && session_->open() ? session_->plan() : nullptr;
+  if (!plan || Epoch{frame.epoch()} != session_->epoch() || to == context_.self || !plan->parents.contains(to)) return;
+  frame.clear_destination();
+  frame.set_origin(from);
+  context_.network.send(to, lane, {frame.SerializeAsString(), std::move(body)});
 }
 
 void Member::receive(ServerId from, pb::Notice notice) {

@@ -21,6 +21,7 @@ class Member {
  private:
   // member.cpp: packets, the session, the view.
   void receive(ServerId from, Lane lane, const Packet& packet);
+  void pass_on(ServerId from, Lane lane, pb::Frame frame, SharedBytes body);
   void receive(ServerId from, pb::Notice notice);
   void tick();
   void start_session(Epoch epoch, ServerId leader);
