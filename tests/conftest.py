@@ -2,11 +2,21 @@
 
 import contextlib
 import functools
+import shutil
 
 import pytest
 
 from support import program
 from support.pool import Pool
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Each pool's etcd takes hundreds of megabytes, so a test's folder is kept only if the test fails."""
+    report = (yield).get_result()
+    item.has_failed = getattr(item, "has_failed", False) or report.failed
+    if call.when == "teardown" and not item.has_failed and "tmp_path" in (item.funcargs or {}):
+        shutil.rmtree(item.funcargs["tmp_path"], ignore_errors=True)
 
 
 @pytest.fixture(scope="session")

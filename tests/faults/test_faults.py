@@ -1,6 +1,5 @@
 """Each group of faults, on a pool of real processes under query load, and then the checker on its record."""
 
-import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -34,4 +33,3 @@ def test_promises_hold(name, tmp_path):
     campaign = subprocess.run([sys.executable, HERE / "campaign.py", *CAMPAIGNS[name], "--out", record])
     check = subprocess.run([sys.executable, HERE / "check.py", record])
     assert (campaign.returncode, check.returncode) == (0, 0), f"the record and the logs are in {record}"
-    shutil.rmtree(record)
