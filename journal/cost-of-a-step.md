@@ -30,6 +30,13 @@ theirs in the same eight steps of the 48, one slice each, and the other forty wa
 What is given up is a routine proof that each log rebuilds its slice. Checksums and the scrub still cover the bytes, and
 every takeover, query and kept step checks the digest. Holders still fold a log that missed its turn.
 
+## Holding records back
+
+Sending and writing a step's records takes the core just when the next step's drift wants it, while that step's round trips
+leave it idle. Commit 1bf07c7 could hold the records back for those waits. On eight virtual machines with 2M particles
+each, timed alternately, the median step was 0.680 and 0.641 s without, and 0.630 and 0.652 s with. That is within the
+noise, and holding records delays commits, so it was removed.
+
 ## Huge pages for the heap
 
 Where the kernel gives huge pages only on request, a server took 78,000 to 96,000 page faults in its first 63 steps, and

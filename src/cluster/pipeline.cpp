@@ -8,14 +8,8 @@
 namespace driftwell {
 namespace {
 
-// A pass has built its tree when it has sent up its counts and then its cells.
+// A pass has built its tree when it has sent up its counts and then its cells. This only names the phases of a step.
 constexpr size_t kRoundsOfTheTree = 2;
-
-// Over how many of the next step's waits a step's records are spread: 0 to 3.
-const size_t kWaitsForRecords = [] {
-  const char* const text = std::getenv("DRIFTWELL_RECORD_WAITS");
-  return text ? std::min<size_t>(std::strtoul(text, nullptr, 10), 1 + kRoundsOfTheTree) : 0;
-}();
 
 }  // namespace
 
@@ -151,10 +145,7 @@ void Pipeline::compute(const char* phase, Task job, Task done) {
   };
   team_.context.attempt(Queue::compute, guarded,
                         lifetime_.guard([this, phase, done = std::move(done)](const std::exception_ptr& failure) {
-                          if (failure) {
-                            deliver_share(1);
-                            return team_.fail(failure);  // And computes no more.
-                          }
+                          if (failure) return team_.fail(failure);  // And computes no more.
                           meter_.charge_work(phase);
                           done();
                           computing_ = false;
@@ -201,7 +192,6 @@ void Pipeline::depart() {
           *message.mutable_migrants() = std::move(batch.second);
           team_.links.send(batch.first, Lane::step, message);
         }
-        deliver_share(kWaitsForRecords);
       });
 }
 
@@ -253,7 +243,6 @@ void Pipeline::advance_pass() {
           up.set_round(++pass_->rounds);
           up.set_force(std::move(*turn->output.up));
           handlers_.up(std::move(up));
-          deliver_share(kWaitsForRecords - std::min<size_t>(kWaitsForRecords, pass_->rounds));
         }
         for (ForcePass::Letter& letter : turn->output.letters) {
           pb::Message message;
@@ -286,42 +275,16 @@ void Pipeline::finish() {
       });
 }
 
-void Pipeline::deliver(Delivery delivery) {
-  if (std::erase(delivery.holders, team_.context.self) > 0) keeper_.store(delivery.record);
-  if (delivery.holders.empty()) return;
-  if (delivery.fills) team_.context.event("follower filled");
-  pb::Message message;
-  *message.mutable_record() = to_wire(delivery.record);
-  team_.links.send(delivery.holders, Lane::store, message);
-}
-
-void Pipeline::deliver_share(size_t waits_left) {
-  const size_t left = undelivered_.size() - undelivered_.size() / std::max<size_t>(waits_left, 1);
-  for (; undelivered_.size() > left; undelivered_.pop_back()) deliver(std::move(undelivered_.back()));
-}
-
-// Sending and writing records takes a core for a while, and the next step's round trips leave one idle. So the records
-// wait for those, but never for longer than they took to compute, and not if a takeover or a recovery needs them.
-void Pipeline::dispatch(std::vector<Delivery> deliveries) {
-  deliver_share(1);
-  const SharedLayout next = kWaitsForRecords > 0 && step_ > team_.start.step + 1 ? team_.layout(step_ + 1) : nullptr;
-  for (Delivery& delivery : deliveries) {
-    const SlicePlan* plan = next ? next->find(delivery.record.info.slice) : nullptr;
-    if (plan && plan->owner == team_.context.self) {
-      undelivered_.push_back(std::move(delivery));
-    } else {
-      deliver(std::move(delivery));
-    }
-  }
-  if (undelivered_.empty()) return;
-  const auto longest = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(meter_.busy_s()));
-  team_.context.clock.after(longest, lifetime_.guard([this, next_step = step_ + 1] {
-    if (step_ == next_step) deliver_share(1);
-  }));
-}
-
 void Pipeline::end_step(Produce produce) {
-  dispatch(std::move(produce.deliveries));
+  for (Delivery& delivery : produce.deliveries) {
+    if (std::erase(delivery.holders, team_.context.self) > 0) keeper_.store(delivery.record);
+    if (delivery.holders.empty()) continue;
+    if (delivery.fills) team_.context.event("follower filled");
+    pb::Message message;
+    *message.mutable_record() = to_wire(delivery.record);
+    team_.links.send(delivery.holders, Lane::store, message);
+  }
+
   previous_layout_ = team_.layout(step_);
   pb::Up& up = unstored_[step_] = report(pb::Up::STORED, step_);
   *up.mutable_tally() = to_wire(produce.tally);

@@ -60,9 +60,6 @@ class Pipeline {
   void advance_pass();
   void finish();
   void end_step(Produce produce);
-  void dispatch(std::vector<Delivery> deliveries);
-  void deliver(Delivery delivery);
-  void deliver_share(size_t waits_left);
   pb::Up report(pb::Up::Phase phase, Step step) const;
   const char* awaited() const;
 
@@ -88,8 +85,7 @@ class Pipeline {
     bool finished = false;
   };
   std::optional<Pass> pass_;
-  std::vector<Delivery> undelivered_;  // Of the step before `step_`.
-  std::map<Step, pb::Up> unstored_;    // The STORED reports that wait for this server's disk.
+  std::map<Step, pb::Up> unstored_;  // The STORED reports that wait for this server's disk.
   Lifetime lifetime_;
 };
 
