@@ -10,9 +10,9 @@ using namespace std::chrono_literals;
 constexpr Duration kBeat = 1s;
 // A link with no packets for this long beats only this often: after a roll call the leader has one to every server.
 constexpr Duration kQuiet = 10s;
-constexpr Duration kStale = 2s;   // Of silence when beats are due, before another link is dialled,
-constexpr Duration kDead = 20s;   // and of any silence, before this one is closed.
-constexpr Duration kIdle = 5min;  // With nothing but beats.
+constexpr Duration kStale = 2s;  // Of silence when beats are due, before another link is dialled,
+constexpr Duration kDead = 20s;  // and of any silence, before this one is closed.
+constexpr Duration kIdle = 40s;  // With nothing but beats. Peers change with the plan, and hosts limit connections.
 constexpr Duration kRecent = 1min;
 constexpr Duration kWantedFor = 2s;  // After a packet or a broken link, a peer is dialled for this long.
 
