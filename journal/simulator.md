@@ -52,6 +52,6 @@ of the others came twice in 100,000 seeds.
 - **Random faults seldom make the worst case for old disks.** With the catch-up rule removed, one seed in 2,000 failed.
   So we added a fault that stages it: some servers miss steps, and return first along with a lab that has forgotten
   them. Now one seed in 55 fails.
-- **The simulated operator broke the rules twice.** It switched off a server that was drained but not yet removed, and it
-  restarted one after the storm had ended. Both times the pool was right to wait. The operator was mended, and the checks
-  were left as they were.
+- **The simulated operator broke the rules three times.** It switched off a server that was drained but not yet removed,
+  and one that had just been enrolled again, and it restarted one after the storm had ended. Each time the pool was right
+  to wait. The operator was mended, and the checks were left as they were.
