@@ -24,7 +24,7 @@ The second reader has a price. The packed format changed within minutes of its w
 
 No broken promise. Eight seconds of flapping links had raised the leader's patience so far that the next two faults cost
 7 and 9 s, and one dead link between two workers took three suspicions and 10 s, as each end blamed the other in turn.
-Both were mended in 4276cfe. A folder named `etcd` beside the program was taken for etcd, and the pool then waited in
+The first was mended in 4276cfe, and the second for good by the detours of eda0b6e. A folder named `etcd` beside the program was taken for etcd, and the pool then waited in
 silence. Reading the code found more than running it: a log that was deleted while open still counted as durable, an old
 disk could bring back an old membership, and a hung disk could stop the pool for five minutes.
 

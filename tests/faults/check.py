@@ -84,7 +84,7 @@ def print_gaps(history):
         return
     lengths = sorted(length for _, length in gaps)
     print(f"\nSteps {history.shown.steps[0]} to {history.last_step}. Gaps between new steps: median",
-          f"{statistics.median(lengths):.2f} s, 99th percentile {lengths[len(lengths) * 99 // 100]:.2f} s; the longest:")
+          f"{statistics.median(lengths):.2f} s, 99th percentile {lengths[len(lengths) * 99 // 100]:.2f} s. Longest:")
     for start, length in sorted(gaps, key=lambda gap: -gap[1])[:10]:
         print(f"{length:8.2f} s from {start:.2f}, after step {history.shown.newest_at(start)}")
 

@@ -87,7 +87,8 @@ def in_user_units(particles, physics):
     converted = np.zeros(len(particles), PARTICLE)
     converted["id"], converted["type"] = particles["id"], particles["type"]
     converted["mass"] = particles["mass"].view(np.float64)
-    converted["position"] = (particles["position"] - POSITION_CENTRE) * physics["PositionUnit"] + physics["PositionOrigin"]
+    offsets = particles["position"] - POSITION_CENTRE
+    converted["position"] = offsets * physics["PositionUnit"] + physics["PositionOrigin"]
     converted["velocity"] = particles["velocity"] * physics["VelocityUnit"]
     return converted
 

@@ -139,7 +139,8 @@ class Links:
         for sender, receiver in pairs:
             a, b = self._code(sender), self._code(receiver)
             rules += [f"ct mark {a | b << 8} ct direction original", f"ct mark {b | a << 8} ct direction reply"]
-        self._nft("flush chain inet faults cuts", *(f"add rule inet faults cuts {rule} {chance} drop" for rule in rules))
+        self._nft("flush chain inet faults cuts",
+                  *(f"add rule inet faults cuts {rule} {chance} drop" for rule in rules))
 
     def partition(self, *sides):
         self.block([(a, b) for one in sides for other in sides if one is not other for a in one for b in other])

@@ -46,7 +46,8 @@ class Stage:
     def clients(self, *flags):
         command = [sys.executable, Path(__file__).with_name("record.py"), "--out", self.out / "clients.jsonl", *flags,
                    "--seed", self.random.randrange(1 << 30), *(machine.url for machine in self.machines)]
-        with subprocess.Popen(list(map(str, command)), env={**os.environ, "DRIFTWELL_TOKEN": self.pool.token}) as clients:
+        environment = {**os.environ, "DRIFTWELL_TOKEN": self.pool.token}
+        with subprocess.Popen(list(map(str, command)), env=environment) as clients:
             try:
                 yield
             finally:

@@ -163,7 +163,8 @@ class Pool:
         """`kill -9` of the run and of all its servers."""
         groups = [self.process.pid] if self.process.poll() is None else []
         with contextlib.suppress(OSError, ValueError):
-            groups += [entry["pid"] for entry in json.loads((self.dir / "servers.json").read_text()) if self._owns(entry)]
+            entries = json.loads((self.dir / "servers.json").read_text())
+            groups += [entry["pid"] for entry in entries if self._owns(entry)]
         groups += [server.pid for server in self._servers or [] if server.alive()]
         for group in groups:
             with contextlib.suppress(ProcessLookupError):
