@@ -11,6 +11,7 @@ namespace driftwell {
 namespace {
 
 constexpr size_t kMostEarlyPlans = 64;
+constexpr int kUnheardComplaint = 3;  // In units of the patience.
 
 // A newcomer that relays hands its whole plan on, so `start` alone does not show that none came before.
 bool is_first_plan(const pb::Go& go, ServerId server) {
@@ -281,6 +282,7 @@ void Session::complain(pb::Complaint complaint) {
   pb::Notice notice;
   *notice.mutable_complaint() = complaint;
   parts_.context.notify(leader_, notice);
+  if (complaint.has_stuck()) stuck_since_ = parts_.context.now();
   complaints_.push_back(std::move(complaint));
   complained_ = parts_.context.now();
 }
@@ -319,6 +321,8 @@ void Session::tick(bool was_paused) {
     notice.mutable_complaint()->set_overdue(true);
     context.notify(leader_, notice);
   }
+  // Complaints take no detour. If the leader cannot hear this one, it will hear of this server's silence.
+  if (stuck_since_ && context.now() - *stuck_since_ > kUnheardComplaint * context.patience) return close();
   if (context.now() - complained_ < context.repeat_every()) return;
   complained_ = context.now();
   std::erase_if(complaints_, [&](const pb::Complaint& complaint) {
