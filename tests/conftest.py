@@ -17,6 +17,7 @@ def pytest_runtest_makereport(item, call):
     item.has_failed = getattr(item, "has_failed", False) or report.failed
     if call.when == "teardown" and not item.has_failed and "tmp_path" in (item.funcargs or {}):
         shutil.rmtree(item.funcargs["tmp_path"], ignore_errors=True)
+        item.funcargs["tmp_path"].mkdir(exist_ok=True)  # Or pytest would use its name again, and `reference` is cached.
 
 
 @pytest.fixture(scope="session")
