@@ -41,6 +41,7 @@ before this code was written, and are not in the repository.
 ## The protocol
 
 - [One recovery path](commit-protocol.md): every failure is met by a roll call, and the plan is never stored.
+- [Starting a large pool](starting-a-large-pool.md): few servers stand at once, and late answers make them patient.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Disposable etcd](disposable-etcd.md): councils are thrown away, never repaired.
 - [Starting etcd](starting-etcd.md): one voter's head start saves seconds.
