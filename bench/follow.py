@@ -8,6 +8,7 @@ Give a few URLs in different labs, so that the record goes on when one fails. It
 """
 
 import argparse
+import gzip
 import http.client
 import json
 import os
@@ -96,13 +97,14 @@ def main():
     recording.add_argument("--seconds", type=float, default=3600)
     recording.add_argument("urls", nargs="+")
     reporting = verbs.add_parser("report")
-    reporting.add_argument("file", type=argparse.FileType())
+    reporting.add_argument("file", help="may be gzipped")
     reporting.add_argument("--steps", nargs="+", default=["1:"], help="FIRST:LAST, either of which may be left out")
     args = parser.parse_args()
 
     if args.verb == "record":
         return record(args.urls, args.file, args.until, args.seconds)
-    commits = [json.loads(line) for line in args.file]
+    with (gzip.open if args.file.endswith(".gz") else open)(args.file, "rt") as lines:
+        commits = [json.loads(line) for line in lines]
     for stretch in args.steps:
         first, last = stretch.split(":")
         chosen = [c for c in commits if int(first or 1) - 1 <= c["step"] <= int(last or commits[-1]["step"])]

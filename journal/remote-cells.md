@@ -49,3 +49,16 @@ with pushes. Pulls sent 2.1 bytes a particle, and pushes 3.0.
 
 An opened cell travels as its radius alone, and a leaf as its particles, since the receiver can compute their moments to
 the bit. That takes far less CPU than the bytes would.
+
+## On real machines
+
+Eight one-core virtual machines with 2M particles each, the two ways in turn, twice. Median step in seconds.
+
+| Round trip | Pull | Push |
+|---|---|---|
+| About 1 ms | 0.680, 0.641 | 0.659, 0.668 |
+| 40 ms on every link | 0.789, 0.768 | 0.772, 0.838 |
+| Bytes a particle-step | 2.1 | 3.0 |
+
+Push waits 25 ms less for remote mass at 40 ms, and spends as much more on working out what to send. So the times are
+level, and pull stays for its fewer bytes.
