@@ -44,6 +44,7 @@ before this code was written, and are not in the repository.
 - [Starting a large pool](starting-a-large-pool.md): few servers stand at once, and late answers make them patient.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Disposable etcd](disposable-etcd.md): councils are thrown away, never repaired.
+- [What broke beyond 256 machines](broken-links.md): broken links, detours, and servers with too many peers.
 - [Starting etcd](starting-etcd.md): one voter's head start saves seconds.
 
 ## Queries and clients

@@ -36,8 +36,6 @@ of CPU a MB. The machine was busy, so compare bytes and waiting, which is the me
 Both fetch what they miss in follow-ups. Our push holds those back until a peer's push has come or the work has run out,
 which is where it loses at 40 ms. Asking sooner would send many cells twice.
 
-On eight real machines of 2M particles, timed alternately, a step took 0.680 and 0.641 s with pulls, and 0.659 and 0.668 s
-with pushes. Pulls sent 2.1 bytes a particle, and pushes 3.0.
 
 ## What went wrong
 
