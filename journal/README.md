@@ -65,4 +65,5 @@ before this code was written, and are not in the repository.
 
 ## Testing
 
+- [The baseline](baseline.md): the commit that later work is timed against, and its figures.
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.

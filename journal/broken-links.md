@@ -24,7 +24,7 @@ used it for its requests to resend. Now an answer goes back the way that its que
 ## What is left
 
 In one process, with shrunken buckets, the busiest of 600 servers had 83 peers. On real machines it had 139 in the first
-steps and up to 282 later, so the emulation missed something: probably the balancer, whose takeovers and moves give a
+steps and up to 310 later, so the emulation missed something: probably the balancer, whose takeovers and moves give a
 server scattered pieces, and migration, which it leaves out. The same few servers are affected each time. The next
 thing to try is to make peers a cost in the balancer, so that a wide, sparse region is split among more servers, or to
 send the small requests of far peers through the relay tree.
