@@ -11,6 +11,7 @@ import struct
 import subprocess
 
 from support.pool import group_members
+from support.program import wait_until
 
 DISK_BYTES = 1 << 30
 FIRST_GROUP_ID = 5001
@@ -77,7 +78,8 @@ class Machine:
         self.pause()
         self.break_disk()
         self.kill()
-        shell("umount", self.dir)
+        # The kernel may close a dead process's files a moment after it is gone.
+        wait_until(lambda: subprocess.run(["umount", self.dir]).returncode == 0, f"{self.name}'s disk to be free", 30)
         self._mount()
 
     def erase(self):
