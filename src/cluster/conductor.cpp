@@ -79,7 +79,7 @@ void Conductor::announce(Planned planned) {
   for (const auto& entry : planned.plan->parents) {
     if (latest_.plan->parents.contains(entry.first)) continue;
     go.add_newcomers(entry.first);
-    *go.add_contacts() = contact_of(parts_.roster.at(entry.first).server());
+    *go.add_contacts() = contact_of(parts_.roster.at(entry.first));
   }
   parts_.session.announce(std::move(message));
 

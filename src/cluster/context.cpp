@@ -30,6 +30,12 @@ pb::Contact contact_of(const pb::Server& server) {
   return contact;
 }
 
+pb::Contact contact_of(const pb::Standing& standing) {
+  pb::Contact contact = contact_of(standing.server());
+  contact.set_incarnation(standing.incarnation());
+  return contact;
+}
+
 pb::Contact Context::contact() const { return contact_of(config.self); }
 
 void Context::meet(const pb::Contact& contact) {

@@ -91,5 +91,6 @@ constexpr int kMostPatience = 16;
 
 inline ServerId id_of(const pb::Server& server) { return server_id(server.name()); }
 pb::Contact contact_of(const pb::Server& server);
+pb::Contact contact_of(const pb::Standing& standing);
 
 }  // namespace driftwell

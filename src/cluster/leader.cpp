@@ -98,7 +98,7 @@ void Leader::announce(Planned planned) {
   pb::Go& go = *message.mutable_go() = std::move(planned.go);
   go.set_step(start.step.value);
   go.set_patience_ms(context_.patience_ms());
-  for (const auto& entry : office.roster) *go.add_contacts() = contact_of(entry.second.server());
+  for (const auto& entry : office.roster) *go.add_contacts() = contact_of(entry.second);
   pb::Go::Start& wire = *go.mutable_start();
   if (outset.steps) *wire.mutable_run() = charter().run();
   *wire.mutable_version() = to_wire(start);

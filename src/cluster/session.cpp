@@ -19,6 +19,15 @@ bool is_first_plan(const pb::Go& go, ServerId server) {
   return go.has_start() && (joins || go.step() == go.start().version().step());
 }
 
+// A server that restarts without its disk forgets its promise, and may answer the same roll call again. The plan then
+// counts on slices and a history that it no longer has.
+bool is_for_earlier_incarnation(const pb::Go& go, const Context& context) {
+  return std::any_of(go.contacts().begin(), go.contacts().end(), [&](const pb::Contact& contact) {
+    return contact.server() == context.self && contact.incarnation() != 0 &&
+           contact.incarnation() != context.incarnation;
+  });
+}
+
 }  // namespace
 
 Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
@@ -107,6 +116,10 @@ void Session::take_plans() {
     if (team_.layouts.empty() ? !is_first_plan(go, parts_.context.self)
                               : Step{go.step()} != team_.layouts.rbegin()->first + 1)
       return;
+    if (team_.layouts.empty() && is_for_earlier_incarnation(go, parts_.context)) {
+      parts_.context.event("plan was for an earlier incarnation");
+      return close();
+    }
     take_plan(early_plans_.extract(early_plans_.begin()).mapped());
   }
 }
