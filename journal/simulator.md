@@ -1,6 +1,6 @@
 # A simulator for the protocol
 
-The product's own cluster code runs in virtual time from a seed, at under 0.1 s of one core a seed. It found the fifteen
+The product's own cluster code runs in virtual time from a seed, at under 0.1 s of one core a seed. It found the sixteen
 bugs below.
 
 ## The problem
@@ -43,12 +43,16 @@ of the others came twice in 100,000 seeds.
 | So were slices that were still being copied | False report of damage |
 | Two leaders that had handed over, and then stayed, both refused to stand | Hang |
 | A restarted server did not know where to answer a relayed roll call | Endless new epochs |
+| A server that lost its disk during a roll call answered it again, and took the plan made for its earlier self | Hang |
 | Garbled decrees, commits and roll-call answers | Crash or endless loop |
 
 ## What we got wrong
 
 - **Recovery hides bugs.** Any internal error opens a new epoch, which mends it, so a repeated batch of migrants or a
   missing epoch fence would only cost time. The referee now forbids such errors unless a disk was damaged.
+- **Ten thousand seeds are too few after a change.** The last hang in the table came twice in 100,000. We had thought that
+  a promise on disk kept a restarted server out of its old epoch, but a lost disk takes the promise with it. Now a plan
+  names the incarnation that answered, and any other refuses it.
 - **Random faults seldom make the worst case for old disks.** With the catch-up rule removed, one seed in 2,000 failed.
   So we added a fault that stages it: some servers miss steps, and return first along with a lab that has forgotten
   them. Now one seed in 55 fails.
