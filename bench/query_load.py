@@ -34,6 +34,7 @@ SMALL_CUTOUT = 100_000
 SORTED_ANSWER = 200_000  # A larger one comes in the order of the slices, so its hash cannot be checked.
 TIMEOUT_S = 15
 ATTEMPTS = 4
+MOST_SERVERS = 32  # A first contact can take seconds on a large network, which would count as the pool's latency.
 
 
 class Client:
@@ -222,7 +223,8 @@ def summarise(queries):
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("urls", nargs="+", metavar="URL")
-    parser.add_argument("--discover", action="store_true", help="use every server that the first one's status lists")
+    parser.add_argument("--discover", action="store_true", help="use the servers that the first one's status lists")
+    parser.add_argument("--servers", type=int, default=MOST_SERVERS, help="the most to ask, chosen at random")
     parser.add_argument("--rate", type=float, default=20, help="queries a second, in all")
     parser.add_argument("--clients", type=int, default=200)
     parser.add_argument("--seconds", type=float, default=60)
@@ -243,6 +245,8 @@ def main():
     client = Client(options, 0)
     if options.discover:
         options.urls = [server["url"] for server in client.json("status")["servers"]]
+    if len(options.urls) > options.servers:
+        options.urls = random.Random(options.seed).sample(options.urls, options.servers)
     _, quiet = timed_steps(client, lambda: time.sleep(options.quiet))
     workload = Workload(client, options.seed)
     start, before = time.monotonic(), query_cpu(options)
@@ -259,6 +263,7 @@ def main():
         report[f"{name}_steps_per_hour"] = round(3600 * len(intervals) / sum(intervals)) if intervals else None
     if quiet and loaded:
         report["steps_lost_percent"] = round(100 - 100 * report["loaded_steps_per_hour"] / report["quiet_steps_per_hour"], 1)
+    report["servers_asked"] = len(options.urls)
     report["metered_cpu_percent"] = dict(median=round(shares[len(shares) // 2], 1), most=[round(x, 1) for x in shares[-5:]])
     if options.log:
         with open(options.log, "w") as log:

@@ -31,11 +31,32 @@ At first probes went every 80 ms for as long as a call lasted. That was a wrong 
 costs about 0.3 ms, so under overload the waiting was itself a load. Now the first goes after 150 ms, and an answered one
 buys 400 ms.
 
-## Wide tasks
+## Whom a server talks to
 
-Up to 32 servers are asked directly. More are reached through the relay tree, with sums merged on the way back, and a
-silent relay's servers are reached past it. `src/query/service_test.cpp` runs 300 services in one process, and smaller
-pools with lost and repeated packets and with the root and relays cut off, and compares the bits with two servers'.
+In a pool of up to 65 servers, a task for up to 32 of them goes to each directly. A wider one goes through the relay tree,
+with sums merged on the way back, and a silent relay's servers are reached past it.
+
+At first that rule held in a pool of any size, which was a mistake that reading found. Each cutout asks few servers, but
+the next asks others. So a server that took many requests came to know the whole pool, as did the holder of a hot place,
+and the leader, whom every server asked for the status. On 600 real machines a first contact can take seconds, and
+connections fail beyond about 260 peers. The options were weighed by counting, and only the last was built:
+
+| Way | Peers of a server, of 600 | Against it |
+|---|---|---|
+| Direct | Up to 599 | Most queries wait for a first contact |
+| A grid of rows and columns, in two hops | 48 | 14,000 more links, which must be kept warm with no queries to do it |
+| The relay tree alone | None beyond the step's | The leader would carry nearly every answer, about 9 MB/s at 20 queries a second |
+| The tree, and links between the root's children (kept) | 15 more, for 16 servers | Up to five hops |
+
+A link between two of the root's children is used only once it has carried a packet lately. Until then the request goes
+through the root, and a greeting goes across, so no query waits for a first contact. Status and pins climb the tree too.
+
+Two things may leave the tree. A bulk transfer goes straight to its holders, since it can wait and is dear to relay. And a
+detour goes around a silent relay. Both stop at a limit on the peers of the last 40 s, 56 and 80, because a server that is
+merely late with its own packets takes everyone for silent.
+
+`src/query/service_test.cpp` runs 300 services in one process and counts their peers. It also runs smaller pools with lost
+and repeated packets and with the root and relays cut off, and compares the bits with two servers'.
 
 ## Whole answers
 

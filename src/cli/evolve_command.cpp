@@ -15,8 +15,6 @@ namespace {
 
 using Clock = StepPrinter::Clock;
 
-constexpr uint64_t kMostThreads = 1024;
-
 struct EvolveOptions {
   PhysicsOptions physics;
   uint64_t steps = 0;

@@ -8,6 +8,8 @@
 
 namespace driftwell {
 
+constexpr uint64_t kMostThreads = 4096;  // For --threads.
+
 struct PhysicsOptions {
   std::string ic;  // Empty if --ic was not given.
   PhysicsChoices choices;

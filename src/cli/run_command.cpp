@@ -13,7 +13,6 @@
 #include "cli/local/run_watch.h"
 #include "cli/physics_options.h"
 #include "cli/run_options.h"
-#include "cli/server_options.h"
 #include "platform/authority.h"
 
 namespace driftwell {
@@ -207,7 +206,7 @@ void add_run_command(CLI::App& app) {
   command.add_option("--labs", options->labs, "Labs to deal them into (default 3)")
       ->check(whole_number(1, kMostServers));
   command.add_option("--threads", options->threads, "Compute threads for each server (default: a share of the cores)")
-      ->check(whole_number(1, kMostServerThreads));
+      ->check(whole_number(1, kMostThreads));
   command.add_option("--listen", options->listen, "HOST:PORT at which the pool answers, whichever servers are up");
   command.add_flag("--stay", options->stay, "Go on answering after the last step, until SIGINT or SIGTERM");
   command.add_option("--linger", options->linger_s, "Go on answering for this many seconds after the last step")

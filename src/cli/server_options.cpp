@@ -6,6 +6,8 @@
 namespace driftwell {
 namespace {
 
+constexpr double kLeastQueryShare = 0.01;  // Its slices must stay within reach of queries.
+
 void check_ports(const Address& address) {
   if (address.port == 0 || address.port > UINT16_MAX - kHttpPortOffset) {
     throw InputError("a server needs {} ports in a row, which {} does not leave", kPortsPerServer, address.text());
@@ -45,7 +47,7 @@ void ServerOptions::add_addresses(CLI::App& command) {
 void ServerOptions::add_limits(CLI::App& command) {
   const CLI::AsSizeValue size(/*kb_is_1000=*/true);
   command.add_option("--threads", given_.threads, "Compute threads (default: all cores)")
-      ->check(whole_number(1, kMostServerThreads));
+      ->check(whole_number(1, kMostThreads));
   command.add_option("--memory", given_.memory_bytes, "Take no more work than fits in this, such as 16GiB")
       ->transform(size.description(""))
       ->type_name("SIZE");
@@ -55,6 +57,8 @@ void ServerOptions::add_limits(CLI::App& command) {
   command.add_option("--bandwidth", given_.bytes_per_second, "Send other servers no more a second, such as 50MB")
       ->transform(size.description(""))
       ->type_name("SIZE");
+  command.add_option("--query-share", given_.query_share,
+                     "The share of its threads that queries may take (default 0.1)");
 }
 
 void ServerOptions::resolve_addresses(ServerConfig& config) const {
@@ -91,6 +95,9 @@ ServerConfig ServerOptions::resolve() const {
   resolve_addresses(config);
   if (config.name.empty()) config.name = config.address.host;
   check_name(config.name);
+  if (config.query_share && !(*config.query_share >= kLeastQueryShare && *config.query_share <= 1)) {
+    throw InputError("--query-share must be from {} to 1, not {}", kLeastQueryShare, *config.query_share);
+  }
   return config;
 }
 

@@ -9,8 +9,6 @@
 
 namespace driftwell {
 
-constexpr uint64_t kMostServerThreads = 4096;
-
 class ServerOptions {
  public:
   // This object must stay where it is until the command line has been parsed.

@@ -122,6 +122,7 @@ class Server {
     QueryConfig query{
         .threads = config_.threads, .scratch_folder = config_.dir / "scratch", .snapshot_folder = config_.snapshot_dir};
     if (config_.memory_bytes > 0) query.memory_bytes = config_.memory_bytes / kQueryShareOfMemory;
+    if (config_.query_share) query.cpu_share = *config_.query_share;
     return query;
   }
 

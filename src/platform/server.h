@@ -32,6 +32,7 @@ struct ServerConfig {
   uint64_t memory_bytes = 0;  // The owner's limits; 0 for none.
   uint64_t disk_bytes = 0;
   uint64_t bytes_per_second = 0;
+  std::optional<double> query_share;  // Of the threads.
 
   bool https(const Address& listener) const { return tls && !listener.loopback(); }
 };

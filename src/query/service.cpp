@@ -60,7 +60,7 @@ struct QueryService::Parts {
         gatherer(watch, peers, budget, [this](const auto&... arguments) { return work(arguments...); }),
         locator(watch, peers, gatherer, [this](Instant until) { lookahead.notice(until); }),
         lookahead(watch, locator, gatherer),
-        commands(clock, watch, std::move(send_command)),
+        commands(clock, watch, peers, std::move(send_command)),
         snapshots(pool, config.snapshot_folder),
         room{config.scratch_folder},
         answers(watch, config.memory_bytes / kAnswersShare, kept_bytes) {}
@@ -75,6 +75,7 @@ struct QueryService::Parts {
     sweep_later();
     const auto request = parse<pb::PeerRequest>(bytes);
     if (request.has_locate()) return locator.answer(request.locate()).SerializeAsString();
+    if (request.has_command()) return commands.send(request.command()).SerializeAsString();
     Bytes reply;
     run_serially([&] { reply = gatherer.gather(request.errand()).SerializeAsString(); });
     return reply;

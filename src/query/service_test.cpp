@@ -30,6 +30,28 @@ TEST(QueryService, AWideQueryGoesThroughTheTreeAndGivesTheSameBits) {
   EXPECT_LT(pool.most_peers(), 100U);
 }
 
+TEST(QueryService, NarrowQueriesAllOverALargePoolKeepToTheTree) {
+  constexpr size_t kServers = 300, kFanOut = 16;
+  TestPool pool(kServers, kFanOut, kParticles);
+  pool.freeze();
+  const Json all = Json::parse(get_patiently(pool, 299, "/v1/steps/0/particles", {{"format", "json"}}).body);
+  for (size_t i = 0; i < 2 * kServers; ++i) {
+    const auto place = all["coordinates"][i % 2 == 0 ? i * (kParticles / kServers / 2) : 0].get<std::vector<double>>();
+    const size_t asked = i % 2 == 0 ? 299 : i / 2;  // One server about everywhere, and all servers about one place.
+    const StringMap sphere{{"sphere", fmt::format("{},{},{},1e-6", place[0], place[1], place[2])}};
+    EXPECT_EQ(get_patiently(pool, asked, "/v1/steps/0/particles", sphere).headers["Driftwell-Count"], "1");
+  }
+  EXPECT_LE(pool.most_peers(), 2 * kFanOut);
+}
+
+TEST(QueryService, AServerThatHearsNobodyDoesNotCallEverybody) {
+  TestPool pool(200, 14, kParticles);
+  get_patiently(pool, 199, "/v1/steps/0");
+  pool.cut_off({199});
+  EXPECT_EQ(pool.get(199, "/v1/steps/0/sums").status, 503);
+  EXPECT_LE(pool.most_peers(), 80U);
+}
+
 TEST(QueryService, RoutesAroundASilentRootAndRelays) {
   TestPool pool(100, 4, kParticles);
   get_patiently(pool, 99, "/v1/steps/0");

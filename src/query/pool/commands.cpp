@@ -1,5 +1,8 @@
 #include "query/pool/commands.h"
 
+#include "query/pool/routes.h"
+#include "store/wire.h"
+
 namespace driftwell {
 namespace {
 
@@ -28,19 +31,33 @@ pb::Reply await_reply(Clock& clock, const CommandSender& sender, pb::Command com
 
 }  // namespace
 
-Commands::Commands(Clock& clock, const ViewWatch& watch, CommandSender sender)
+Commands::Commands(Clock& clock, const ViewWatch& watch, Peers& peers, CommandSender sender)
     : clock_(clock),
       watch_(watch),
+      peers_(peers),
       sender_(std::move(sender)),
       replies_(watch, kReplyBytes, [](const pb::Reply& reply) { return reply.SpaceUsedLong(); }) {}
 
-pb::Reply Commands::send(pb::Command command) { return await_reply(clock_, sender_, std::move(command), kReplyTime); }
+// In a large pool it goes up the tree, or the leader would have every server for a peer.
+pb::Reply Commands::send(const pb::Command& command) {
+  if (!command.has_status() && !command.has_pin()) throw DataError("queries have no use for that command");
+  const ViewPtr view = watch_.view();
+  if (command.has_status() && view->leader == 0) return unavailable();
+  if (!is_close_knit(*view)) {
+    pb::PeerRequest request;
+    *request.mutable_command() = command;
+    if (const SharedBytes reply = ask_ancestors(peers_, *view, request, watch_.now() + kReplyTime)) {
+      return parse<pb::Reply>(*reply);
+    }
+  }
+  return await_reply(clock_, sender_, command, command.has_status() ? kStatusTime : kReplyTime);
+}
 
 std::shared_ptr<const pb::Reply> Commands::status(Duration max_age) {
   return replies_.get("status", max_age, [&] {
     pb::Command command;
     command.set_status(true);
-    return watch_.view()->leader == 0 ? unavailable() : await_reply(clock_, sender_, command, kStatusTime);
+    return send(command);
   });
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "query/memo.h"
+#include "query/pool/peers.h"
 #include "query/service.h"
 
 namespace driftwell {
@@ -12,10 +13,10 @@ namespace driftwell {
 // Any thread but the loop. Methods block.
 class Commands {
  public:
-  Commands(Clock& clock, const ViewWatch& watch, CommandSender sender);
+  Commands(Clock& clock, const ViewWatch& watch, Peers& peers, CommandSender sender);
 
   // UNAVAILABLE if there is no reply in good time.
-  pb::Reply send(pb::Command command);
+  pb::Reply send(const pb::Command& command);
   // At most `max_age` old.
   std::shared_ptr<const pb::Reply> status(Duration max_age);
 
@@ -29,6 +30,7 @@ class Commands {
  private:
   Clock& clock_;
   const ViewWatch& watch_;
+  Peers& peers_;
   const CommandSender sender_;
   Memo<pb::Reply> replies_;
   std::mutex mutex_;

@@ -6,6 +6,7 @@
 
 #include "query/holder/sums.h"
 #include "query/http.h"
+#include "query/pool/routes.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -16,21 +17,9 @@ using Shares = std::vector<pb::Share>;
 
 constexpr size_t kMostAskedDirectly = 32;  // The relay tree's own fan-out.
 constexpr Duration kLongestErrand = std::chrono::hours(1);
-constexpr size_t kDeepestTree = 16;
-constexpr uint32_t kMostHops = 8;  // Servers may go by different plans for a moment, and so pass an errand in a circle.
+constexpr uint32_t kMostHops =
+    16;  // Servers may go by different plans for a moment, and so pass an errand in a circle.
 constexpr std::chrono::milliseconds kTimeToReturn(150);  // Each hop's deadline comes this much before its caller's.
-
-// From `from` to `to` along the tree, without `from`.
-std::vector<ServerId> path_between(const Plan& plan, ServerId from, ServerId to) {
-  std::vector<ServerId> up = ancestors(plan, from), down = ancestors(plan, to);
-  up.insert(up.begin(), from);
-  down.insert(down.begin(), to);
-  const auto meeting = std::find_first_of(up.begin(), up.end(), down.begin(), down.end());
-  if (meeting == up.end()) return {to};
-  std::vector<ServerId> path(up.begin() + 1, meeting + 1);
-  path.insert(path.end(), std::find(down.rbegin(), down.rend(), *meeting) + 1, down.rend());
-  return path;
-}
 
 // Appends without copying the large parts.
 void absorb(pb::Findings& all, pb::Findings part) {
@@ -61,7 +50,8 @@ class Gatherer::Round {
         task_(errand.task()),
         view_(owner.watch_.view()),
         deadline_(owner.watch_.now() + Duration(std::min<uint64_t>(errand.timeout_us(), kLongestErrand.count()))),
-        calls_(owner.peers_, errand.patience(), deadline_) {}
+        calls_(owner.peers_, errand.patience(), deadline_),
+        routes_(owner.peers_, view_) {}
 
   pb::Findings run() {
     dispatch({errand_.shares().begin(), errand_.shares().end()});
@@ -78,31 +68,27 @@ class Gatherer::Round {
     Shares shares;
   };
 
-  // The first of `path` that is not known to be silent, or else `otherwise`.
-  ServerId first_alive(const std::vector<ServerId>& path, ServerId otherwise) const {
-    const auto alive = [&](ServerId hop) { return !avoided_.contains(hop) && !owner_.peers_.is_suspect(hop); };
-    const auto found = std::find_if(path.begin(), path.end(), alive);
-    return found == path.end() ? otherwise : *found;
-  }
-
   // A wide query costs every server, so it first climbs to the top of the tree, which lets it in or refuses it for all.
   void dispatch(Shares shares) {
+    if (errand_.hops() > kMostHops) return fail(shares, Failure::UNABLE);
     const bool refusable = task_.urgency() == pb::QueryTask::SMALL || task_.urgency() == pb::QueryTask::LARGE;
-    const bool direct = shares.size() <= kMostAskedDirectly || errand_.hops() >= kMostHops;
-    if (!direct && refusable && (task_.has_pick() || task_.has_binning())) {
-      if (const ServerId above = first_alive(ancestors(*view_->plan, view_->self), 0); above != 0) {
-        return send({{above, std::move(shares)}});
-      }
+    const bool wide = shares.size() > kMostAskedDirectly;
+    if (wide && refusable && (task_.has_pick() || task_.has_binning())) {
+      if (const ServerId above = routes_.upward(); above != 0) return send({{above, std::move(shares)}});
       if (!admit(shares)) return;
     }
     std::map<ServerId, Shares> legs;
-    for (pb::Share& share : shares) {
-      const ServerId to = share.server();
-      legs[direct ? to : first_alive(path_between(*view_->plan, view_->self, to), to)].push_back(std::move(share));
-    }
+    for (pb::Share& share : shares) legs[next_hop(share.server(), wide)].push_back(std::move(share));
+    if (const auto lost = legs.extract(0)) fail(lost.mapped(), Failure::UNABLE);
     const auto own = legs.extract(view_->self);
     send(std::move(legs));
     if (own) std::for_each(own.mapped().begin(), own.mapped().end(), [&](const pb::Share& share) { work_on(share); });
+  }
+
+  ServerId next_hop(ServerId to, bool wide) {
+    if (wide) return routes_.toward(to);
+    if (is_close_knit(*view_)) return to;
+    return task_.urgency() == pb::QueryTask::BULK && errand_.hops() == 0 ? routes_.for_bulk(to) : routes_.toward(to);
   }
 
   bool admit(const Shares& shares) {
@@ -111,7 +97,7 @@ class Gatherer::Round {
       task_.set_urgency(pb::QueryTask::ADMITTED);
       return true;
     } catch (const HttpError&) {
-      for (const pb::Share& share : shares) fail(share, Failure::BUSY);
+      fail(shares, Failure::BUSY);
       return false;
     }
   }
@@ -142,10 +128,8 @@ class Gatherer::Round {
 
   void settle(const Peers::Calls::Outcome& outcome) {
     Leg leg = std::move(legs_.extract(outcome.id).mapped());
-    if (outcome.reply) {
-      return absorb(findings_, parse<pb::Findings>(*outcome.reply));
-    }
-    avoided_.insert(leg.via);
+    if (outcome.reply) return absorb(findings_, parse<pb::Findings>(*outcome.reply));
+    routes_.avoid(leg.via);
     Shares stranded;
     for (pb::Share& share : leg.shares) {
       if (outcome.silent && share.server() != leg.via) {
@@ -163,6 +147,10 @@ class Gatherer::Round {
     failure.set_cause(cause);
   }
 
+  void fail(const Shares& shares, Failure::Cause cause) {
+    for (const pb::Share& share : shares) fail(share, cause);
+  }
+
   Gatherer& owner_;
   const pb::Errand& errand_;
   pb::QueryTask task_;
@@ -170,7 +158,7 @@ class Gatherer::Round {
   const Instant deadline_;
   Peers::Calls calls_;
   std::map<uint64_t, Leg> legs_;
-  std::set<ServerId> avoided_;
+  Routes routes_;
   pb::Findings findings_;
 };
 
@@ -183,16 +171,6 @@ pb::Findings Gatherer::gather(const pb::Errand& errand) {
     if (failure.cause() == Failure::SILENT) peers_.suspect(failure.share().server());
   }
   return findings;
-}
-
-std::vector<ServerId> ancestors(const Plan& plan, ServerId server) {
-  std::vector<ServerId> line;
-  for (auto link = plan.parents.find(server);
-       link != plan.parents.end() && link->second != 0 && line.size() < kDeepestTree;
-       link = plan.parents.find(link->second)) {
-    line.push_back(link->second);
-  }
-  return line;
 }
 
 }  // namespace driftwell

@@ -1,9 +1,7 @@
-// Spreads a task over servers and merges what they find. A few servers are asked directly, and many through the relay
-// tree, so that no server talks to all the others. Silent relays are routed around.
+// Spreads a task over servers and merges what they find. It goes by the ways of routes.h, and around silent relays.
 #pragma once
 
 #include <functional>
-#include <vector>
 
 #include "proto/query_tasks.pb.h"
 #include "query/budget.h"
@@ -30,8 +28,5 @@ class Gatherer {
   Budget& budget_;
   const Worker worker_;
 };
-
-// The server's parent in the relay tree, then that one's, and so on to the root.
-std::vector<ServerId> ancestors(const Plan& plan, ServerId server);
 
 }  // namespace driftwell

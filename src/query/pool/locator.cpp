@@ -4,6 +4,7 @@
 
 #include "query/http.h"
 #include "query/latest.h"
+#include "query/pool/routes.h"
 #include "query/pool/step_map.h"
 #include "store/wire.h"
 
@@ -43,7 +44,7 @@ StepMapPtr Locator::locate(Step step, bool fresh) {
   request.set_step(step.value);
   request.set_fresh(fresh);
   return maps_.get(key_of(request.run(), step), fresh ? kMapIsFresh : kMapLasts, [&] {
-    if (auto located = ask_ancestors(request)) return std::move(*located->mutable_map());
+    if (auto located = ask_above(request)) return std::move(*located->mutable_map());
     Census census = take_census({.step = step, .holdings = true});
     if (!census.map) throw incomplete(step);
     return std::move(*census.map);
@@ -100,7 +101,7 @@ Locator::Latest Locator::renew() {
   pb::Locate request;
   request.set_run(watch_.trusted_view()->charter->run().id());
   const Instant asked = watch_.now();
-  auto located = ask_ancestors(request);
+  auto located = ask_above(request);
   if (!located) return choose_latest();
   return {remember(std::move(*located->mutable_map())), asked + hold_from_wire(located->hold_us())};
 }
@@ -131,21 +132,14 @@ StepMapPtr Locator::remember(pb::StepMap map) {
   return maps_.get(key_of(map.version().run(), Step{map.version().step()}), kMapLasts, [&] { return std::move(map); });
 }
 
-std::optional<pb::Located> Locator::ask_ancestors(const pb::Locate& locate) {
-  const ViewPtr view = watch_.view();
+std::optional<pb::Located> Locator::ask_above(const pb::Locate& locate) {
   pb::PeerRequest request;
   *request.mutable_locate() = locate;
-  Peers::Calls calls(peers_, Peers::Calls::kUsualPatience, watch_.now() + kAskingTime);
-  for (const ServerId ancestor : ancestors(*view->plan, view->self)) {
-    if (peers_.is_suspect(ancestor)) continue;
-    calls.start(ancestor, request.SerializeAsString());
-    const SharedBytes reply = calls.next()->reply;
-    if (!reply) continue;
-    auto located = parse<pb::Located>(*reply);
-    if (!located.has_map()) throw HttpError(503, "{}", located.failure());
-    return located;
-  }
-  return std::nullopt;
+  const SharedBytes reply = ask_ancestors(peers_, *watch_.view(), request, watch_.now() + kAskingTime);
+  if (!reply) return std::nullopt;
+  auto located = parse<pb::Located>(*reply);
+  if (!located.has_map()) throw HttpError(503, "{}", located.failure());
+  return located;
 }
 
 pb::Findings Locator::ask_members(const PoolView& view, const Question& question, bool everyone) {

@@ -51,7 +51,7 @@ class Locator {
   Latest renew();
   Latest choose_latest();
   Step step_to_propose(const PoolView& view);
-  std::optional<pb::Located> ask_ancestors(const pb::Locate& request);
+  std::optional<pb::Located> ask_above(const pb::Locate& request);
   Census take_census(const Question& question);
   pb::Findings ask_members(const PoolView& view, const Question& question, bool everyone);
   StepMapPtr remember(pb::StepMap map);

@@ -13,7 +13,14 @@ constexpr size_t kMostServed = 256;
 constexpr std::chrono::seconds kSuspicionLasts(10);
 // Probes are dear, so most calls should be over before the first, and a server that has answered one is left in peace.
 constexpr std::chrono::milliseconds kFirstProbe(150), kProbeAgain(100), kProbeAfterAnswer(400);
+// Links close after 40 s without a packet, and a network may forget a pair of hosts after 30 s.
+constexpr std::chrono::seconds kRecentFor(40), kWarmFor(20), kGreetAgain(2);
 constexpr size_t kHeadBytes = 1 + sizeof(uint64_t);
+
+bool is_since(const std::map<ServerId, Instant>& times, ServerId server, Instant since) {
+  const auto found = times.find(server);
+  return found != times.end() && found->second > since;
+}
 
 }  // namespace
 
@@ -28,13 +35,27 @@ Peers::Peers(Network& network, const ViewWatch& watch, Budget& budget, Handler h
 
 bool Peers::is_suspect(ServerId server) const {
   const std::lock_guard lock(mutex_);
-  const auto found = suspected_at_.find(server);
-  return found != suspected_at_.end() && watch_.now() < found->second + kSuspicionLasts;
+  return is_since(suspected_at_, server, watch_.now() - kSuspicionLasts);
 }
 
 void Peers::suspect(ServerId server) {
   const std::lock_guard lock(mutex_);
   suspected_at_[server] = watch_.now();
+}
+
+bool Peers::warm_up(ServerId server) {
+  const std::lock_guard lock(mutex_);
+  if (is_since(heard_at_, server, watch_.now() - kWarmFor)) return true;
+  if (!is_since(sent_at_, server, watch_.now() - kGreetAgain)) send(server, Kind::probe, 0);
+  return false;
+}
+
+bool Peers::make_room_for(ServerId server, size_t most) {
+  const std::lock_guard lock(mutex_);
+  const Instant now = watch_.now();
+  std::erase_if(sent_at_, [&](const auto& sent) { return sent.second + kRecentFor < now; });
+  if (sent_at_.size() < most) sent_at_.try_emplace(server, now);
+  return sent_at_.contains(server);
 }
 
 void Peers::drain() {
@@ -48,6 +69,7 @@ void Peers::send(ServerId to, Kind kind, uint64_t id, SharedBytes body) {
   head.put(kind);
   head.put(id);
   budget_.charge_packet(body ? body->size() : 0);
+  sent_at_[to] = watch_.now();
   network_.send(to, Lane::query, {head.take(), std::move(body)});
 }
 
@@ -60,6 +82,7 @@ void Peers::receive(ServerId from, const Packet& packet) {
   budget_.charge_packet(body->size());
 
   const std::lock_guard lock(mutex_);
+  heard_at_[from] = watch_.now();
   if (kind == Kind::request) return serve(from, id, body);
   if (kind == Kind::probe) return send(from, serving_.contains({from, id}) ? Kind::working : Kind::unknown, id);
 
@@ -83,13 +106,14 @@ void Peers::serve(ServerId from, uint64_t id, SharedBytes request) {
   if (draining_ || serving_.size() >= kMostServed) return send(from, Kind::refusal, id);
   const auto work = [this, from, id, request = std::move(request)] {
     pthread_setname_np(pthread_self(), "query");
+    SharedBytes reply;
     try {
-      send(from, Kind::reply, id, share(handler_(*request)));
+      reply = share(handler_(*request));
     } catch (const std::exception& error) {
       spdlog::debug("refused a peer's query: {}", error.what());
-      send(from, Kind::refusal, id);
     }
     const std::lock_guard lock(mutex_);
+    send(from, reply ? Kind::reply : Kind::refusal, id, reply);
     serving_.erase({from, id});
     served_.notify_all();
   };

@@ -27,6 +27,11 @@ class Peers {
   bool is_suspect(ServerId server) const;
   void suspect(ServerId server);
 
+  // Whether packets have lately gone both ways. If not, it greets the server, so that they soon may have.
+  bool warm_up(ServerId server);
+  // Whether the server is among those that this one has lately sent to, which it joins if they are fewer than `most`.
+  bool make_room_for(ServerId server, size_t most);
+
   // Refuses further requests, and waits for the handlers that are running.
   void drain();
 
@@ -43,6 +48,7 @@ class Peers {
     SharedBytes reply;
   };
 
+  // With the lock held.
   void send(ServerId to, Kind kind, uint64_t id, SharedBytes body = nullptr);
   void receive(ServerId from, const Packet& packet);
   void serve(ServerId from, uint64_t id, SharedBytes request);
@@ -58,6 +64,8 @@ class Peers {
   std::set<std::pair<ServerId, uint64_t>> serving_;
   std::condition_variable served_;
   std::map<ServerId, Instant> suspected_at_;
+  std::map<ServerId, Instant> sent_at_;
+  std::map<ServerId, Instant> heard_at_;
   bool draining_ = false;
 };
 
