@@ -17,7 +17,9 @@ Context::Context(Environment environment, NodeConfig node_config)
       self(id_of(config.self)),
       random(config.seed),
       incarnation(random() | 1),
-      patience(config.timing.suspicion) {}
+      patience(config.timing.suspicion),
+      routes(self, config.direct_up_to, clock,
+             [this](ServerId to, pb::Frame frame) { send(to, Lane::control, std::move(frame)); }) {}
 
 void Context::event(const char* name) const {
   if (config.on_event) config.on_event(name);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "cluster/node.h"
+#include "cluster/routes.h"
 #include "cluster/stragglers.h"
 #include "proto/cluster.pb.h"
 
@@ -74,7 +75,8 @@ struct Context : Environment {
   const uint64_t incarnation;
   Duration patience;  // How long a silent server is waited for.
   Pacer pacer;
-  std::map<ServerId, ServerId> detours;  // Peers that cannot be reached directly, and through whom they can.
+  Routes routes;
+  std::map<ServerId, ServerId> detours;  // Peers whose usual route has failed, and through whom they can be reached.
   std::map<ServerId, Sighting> sightings;
   std::function<void(ServerId, Lane, Packet)> deliver;
 };

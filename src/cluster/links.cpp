@@ -51,17 +51,20 @@ Links::Peer& Links::await(ServerId server) {
   return peer;
 }
 
-void Links::transmit(ServerId to, Lane lane, pb::Frame frame, SharedBytes body) {
-  if (const auto detour = context_.detours.find(to); detour != context_.detours.end()) {
-    frame.set_destination(std::exchange(to, detour->second));
-  }
-  context_.send(to, lane, std::move(frame), std::move(body));
+ServerId Links::transmit(ServerId to, Lane lane, pb::Frame frame, SharedBytes body) {
+  const auto detour = context_.detours.find(to);
+  frame.set_detour(detour != context_.detours.end());
+  const ServerId hop = frame.detour() ? detour->second : context_.routes.next_hop(to);
+  if (hop != to) frame.set_destination(to);
+  context_.send(hop, lane, std::move(frame), std::move(body));
+  return hop;
 }
 
 void Links::try_another_route(ServerId server) {
   std::vector<ServerId> go_betweens;
   for (const auto& [id, peer] : peers_) {
-    if (id != server && peer.incarnation != 0 && !context_.detours.contains(id)) go_betweens.push_back(id);
+    const bool is_direct = !context_.detours.contains(id) && context_.routes.next_hop(id) == id;
+    if (id != server && peer.incarnation != 0 && is_direct) go_betweens.push_back(id);
   }
   if (go_betweens.empty()) return void(context_.detours.erase(server));
   context_.event("detour tried");
@@ -74,12 +77,18 @@ void Links::send(std::span<const ServerId> to, Lane lane, const pb::Message& mes
   for (const ServerId server : to) {
     Peer& peer = await(server);
     Stream& stream = peer.streams[static_cast<size_t>(lane)];
-    transmit(server, lane, with_counts(frame(pb::Frame::MESSAGE, stream.sent()), peer), body);
+    traffic_.peers.insert(transmit(server, lane, with_counts(frame(pb::Frame::MESSAGE, stream.sent()), peer), body));
     stream.unacknowledged.push_back(body);
-    traffic_.peers.insert(server);
+    context_.routes.note(server, body->size());
     traffic_.bytes[message.kind_case()] += body->size();
     ++traffic_.messages;
   }
+}
+
+void Links::count_forwarded(ServerId to, size_t bytes) {
+  traffic_.peers.insert(to);
+  traffic_.forwarded_bytes += bytes;
+  traffic_.messages += 2;
 }
 
 void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const SharedBytes& body) {
@@ -89,7 +98,7 @@ void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const Share
   Stream& stream = peer.streams[static_cast<size_t>(lane)];
   // An answer goes the way that its question came, and so proves that route in both directions.
   const auto answer = [&](pb::Frame reply) {
-    head.origin() == 0 ? context_.send(from, Lane::control, reply) : transmit(from, Lane::control, reply);
+    head.origin() == 0 ? context_.send(from, Lane::control, reply) : void(transmit(from, Lane::control, reply));
   };
 
   if (head.kind() == pb::Frame::MESSAGE && body) {
@@ -98,7 +107,10 @@ void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const Share
   } else if (head.kind() == pb::Frame::PING) {
     answer(with_counts(frame(pb::Frame::ACK), peer));
   } else if (head.kind() == pb::Frame::ACK) {
-    if (head.origin() == 0) context_.detours.erase(from);
+    if (head.origin() == 0) {
+      context_.detours.erase(from);
+      context_.routes.confirm(from);
+    }
     take_counts(peer, head);
     peer.silent_since = peer.heard = context_.now();
   } else if (head.kind() == pb::Frame::PROBE && stream.received < head.number()) {
@@ -159,8 +171,11 @@ void Links::ping(ServerId server, Peer& peer) {
     peer.route_tried = now;
     try_another_route(server);
   }
-  context_.send(server, Lane::control, frame(pb::Frame::PING));
-  if (context_.detours.contains(server)) transmit(server, Lane::control, frame(pb::Frame::PING));
+  // A peer is never blamed for its go-between: one that is watched, or in doubt, is also pinged directly.
+  const bool indirect = transmit(server, Lane::control, frame(pb::Frame::PING)) != server;
+  if (indirect && (peer.watched || context_.detours.contains(server))) {
+    context_.send(server, Lane::control, frame(pb::Frame::PING));
+  }
   for (size_t lane = 0; lane < kLanes; ++lane) {
     Stream& stream = peer.streams[lane];
     if (stream.acknowledged < stream.sent_at_ping) {

@@ -37,10 +37,12 @@ class Links {
 
   // What was sent since the last call.
   struct Traffic {
-    std::set<ServerId> peers;
+    std::set<ServerId> peers;  // Direct ones.
     std::map<pb::Message::KindCase, uint64_t> bytes;
+    uint64_t forwarded_bytes = 0;
     uint32_t messages = 0;  // Received ones too.
   };
+  void count_forwarded(ServerId to, size_t bytes);
   Traffic take_traffic() { return std::exchange(traffic_, {}); }
 
  private:
@@ -71,7 +73,8 @@ class Links {
   Peer& await(ServerId server);
   pb::Frame frame(pb::Frame::Kind kind, uint64_t number = 0) const;
   pb::Frame with_counts(pb::Frame frame, const Peer& peer) const;
-  void transmit(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
+  // Returns whom it went to first.
+  ServerId transmit(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
   void try_another_route(ServerId server);
   void ping(ServerId server, Peer& peer);
   void take_message(ServerId from, Stream& stream, uint64_t number, const SharedBytes& body);

@@ -71,8 +71,10 @@ void Member::receive(ServerId from, Lane lane, const Packet& packet) {
       if (packet.body) receive(from, parse<pb::Notice>(*packet.body));
     } else if (frame.destination() != 0) {
       pass_on(from, lane, frame, packet.body);
+    } else if (Routes::takes(frame)) {
+      context_.routes.receive(from, frame);
     } else if (session_ && Epoch{frame.epoch()} == session_->epoch()) {
-      if (frame.origin() != 0) context_.detours[frame.origin()] = from;
+      if (frame.detour() && frame.origin() != 0) context_.detours[frame.origin()] = from;
       session_->receive(frame.origin() != 0 ? frame.origin() : from, lane, frame, packet.body);
     } else if (session_ && Epoch{frame.epoch()} < session_->epoch() && frame.kind() == pb::Frame::PING &&
                frame.origin() == 0) {
@@ -84,14 +86,17 @@ void Member::receive(ServerId from, Lane lane, const Packet& packet) {
   }
 }
 
-// As the go-between of two servers that cannot reach each other.
+// As a go-between, of which a packet has at most two. It may be for an epoch whose plan has yet to come here.
 void Member::pass_on(ServerId from, Lane lane, pb::Frame frame, SharedBytes body) {
   const ServerId to = frame.destination();
-  const std::shared_ptr<const Plan> plan = session_ && session_->open() ? session_->plan() : nullptr;
-  if (!plan || Epoch{frame.epoch()} != session_->epoch() || to == context_.self || !plan->parents.contains(to)) return;
-  frame.clear_destination();
-  frame.set_origin(from);
-  context_.network.send(to, lane, {frame.SerializeAsString(), std::move(body)});
+  if (to == context_.self) return;
+  const bool is_first = frame.origin() == 0;
+  const ServerId hop = is_first && !frame.detour() ? context_.routes.next_hop(to, true) : to;
+  if (is_first) frame.set_origin(from);
+  if (hop == to) frame.clear_destination();
+  if (!is_first) context_.event("packet passed on twice");
+  if (session_ && body) session_->count_forwarded(hop, body->size());
+  context_.network.send(hop, lane, {frame.SerializeAsString(), std::move(body)});
 }
 
 void Member::receive(ServerId from, pb::Notice notice) {
@@ -149,6 +154,7 @@ void Member::tick() {
 
   petitioner_.tick(dismissed_ ? 0 : leader());
   if (!dismissed_) {
+    context_.routes.tick();
     polls_.tick();
     witness_.tick(was_paused);
     keeper_.tick(was_paused);

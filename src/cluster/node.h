@@ -42,6 +42,7 @@ struct NodeConfig {
   // membership with it, perhaps so small that the server would be a majority by itself.
   Edition seen_charter;
   Timing timing;
+  size_t direct_up_to = 64;  // In a pool with more members, some packets go through others (routes.h).
   // Run by the leader on a server that wants to take part: why it is refused, or nothing. May be unset.
   std::function<std::string(const pb::Server&, const pb::Charter&)> admit;
 

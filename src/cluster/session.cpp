@@ -140,6 +140,8 @@ void Session::take_plan(const pb::Go& go) {
   const SharedLayout layout = same ? before : std::make_shared<const Layout>(plan, parts_.context.self, givers);
   team_.layouts[step] = layout;
   if (!before) start_ = go.start();
+  if (!before || before->plan->parents != plan->parents)
+    parts_.context.routes.arrange(*parts_.witness.charter(), *plan);
   pass_on(go, *layout, before.get());
   if (!same) watch_neighbours();
 
@@ -222,7 +224,8 @@ void Session::take_decree(pb::Decree decree) {
   watch_neighbours();
 
   pb::Testimony news;
-  if (decree.has_charter()) {
+  const bool amends = decree.has_charter();
+  if (amends) {
     parts_.keeper.hold();  // The charter may name steps that the last retention would let go.
     news.mutable_charter()->Swap(decree.mutable_charter());
   }
@@ -230,6 +233,7 @@ void Session::take_decree(pb::Decree decree) {
   news.set_floor(decree.floor());
   parts_.witness.learn(std::move(news));
   parts_.witness.mark_complete();
+  if (amends) parts_.context.routes.arrange(*parts_.witness.charter(), *plan());
 
   pb::Up up;
   up.set_phase(pb::Up::WITNESSED);

@@ -51,6 +51,7 @@ class Session {
   void close();
   void close_if_parent(ServerId server);
   void hangup(ServerId server);
+  void count_forwarded(ServerId to, size_t bytes) { team_.links.count_forwarded(to, bytes); }
   void tick(bool was_paused);
 
  private:

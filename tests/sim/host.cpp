@@ -33,6 +33,7 @@ NodeConfig Host::config() {
     if (view->caught_up) note_membership(*view->charter);
     world_.on_view(*this, *view);
   };
+  if (world_.scenario.routed) config.direct_up_to = 0;
   config.seen_charter = seen_charter_;
   config.on_event = [this, &timeline](const char* event) {
     timeline.count(name(), event);

@@ -74,6 +74,7 @@ void Scenario::choose_hardships(Chance& chance) {
   founding = chance.among({Founding::with_run, Founding::with_run, Founding::then_submit, Founding::one_by_one});
   // As `driftwell run` does it. A sequel is uploaded to a live pool instead.
   if (job.uploaded()) founding = Founding::with_run;
+  routed = job.run.id() % 3 == 0;
   if (chance.happens(0.3)) sequel = choose_job(chance, {});
 
   timing.retention = chance.among<Duration>({1s, 3s, 45s});

@@ -45,6 +45,7 @@ struct Scenario {
   std::optional<Job> sequel;  // It may be submitted in place of the first.
 
   Timing timing;
+  bool routed = false;  // However few they are, the servers stand in rows and pass packets on.
   Store::Options store;
   Duration job_time = 40ms;
   Duration between_labs = 1ms;
