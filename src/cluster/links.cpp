@@ -81,6 +81,7 @@ void Links::send(std::span<const ServerId> to, Lane lane, const pb::Message& mes
     stream.unacknowledged.push_back(body);
     context_.routes.note(server, body->size());
     traffic_.bytes[message.kind_case()] += body->size();
+    if (!context_.routes.shares_lab(server)) traffic_.bytes_to_other_labs += body->size();
     ++traffic_.messages;
   }
 }

@@ -39,6 +39,7 @@ class Links {
   struct Traffic {
     std::set<ServerId> peers;  // Direct ones.
     std::map<pb::Message::KindCase, uint64_t> bytes;
+    uint64_t bytes_to_other_labs = 0;
     uint64_t forwarded_bytes = 0;
     uint32_t messages = 0;  // Received ones too.
   };

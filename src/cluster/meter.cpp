@@ -30,6 +30,7 @@ pb::Costs Meter::take(bool is_leader) {
   bytes["migrants"] = traffic.bytes[pb::Message::kMigrants];
   bytes["remote_mass"] = traffic.bytes[pb::Message::kLetter];
   bytes["relayed"] = traffic.bytes[pb::Message::kUp] + traffic.bytes[pb::Message::kDown];
+  bytes["between_labs"] = traffic.bytes_to_other_labs;
   bytes["forwarded"] = traffic.forwarded_bytes;
   bytes["records"] = traffic.bytes[pb::Message::kRecord];
   costs.set_busiest_bytes(bytes["sent"]);

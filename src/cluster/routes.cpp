@@ -59,8 +59,14 @@ Routes::Routes(ServerId self, size_t direct_up_to, const Clock& clock, Send send
 
 void Routes::arrange(const pb::Charter& charter, const Plan& plan) {
   const auto is_self = [&](const pb::Enrolment& member) { return server_id(member.server().name()) == self_; };
-  const bool routed = charter.members().size() > static_cast<int>(direct_up_to_) &&
-                      std::any_of(charter.members().begin(), charter.members().end(), is_self);
+  const auto own = std::find_if(charter.members().begin(), charter.members().end(), is_self);
+  lab_mates_.clear();
+  for (const pb::Enrolment& member : charter.members()) {
+    if (own != charter.members().end() && member.server().lab() == own->server().lab()) {
+      lab_mates_.insert(server_id(member.server().name()));
+    }
+  }
+  const bool routed = charter.members().size() > static_cast<int>(direct_up_to_) && own != charter.members().end();
   if (std::vector<Row> rows = routed ? rows_of(charter) : std::vector<Row>(); rows != rows_) {
     rows_ = std::move(rows);
     rows_changed_ = clock_.now();

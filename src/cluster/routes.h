@@ -29,6 +29,7 @@ class Routes {
 
   // `to` itself, or a go-between. A packet that has come through one already does not go on along this row.
   ServerId next_hop(ServerId to, bool forwarded = false) const;
+  bool shares_lab(ServerId server) const { return lab_mates_.contains(server); }
   // Counts toward a link of that peer's own.
   void note(ServerId to, size_t bytes);
 
@@ -67,6 +68,7 @@ class Routes {
   size_t place_ = 0;  // Of this server in its row.
   Instant rows_changed_{};
   std::unordered_set<ServerId> present_;
+  std::unordered_set<ServerId> lab_mates_;
 
   std::vector<ServerId> tree_neighbours_;
   std::vector<ServerId> mates_and_doors_;
