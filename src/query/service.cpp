@@ -75,7 +75,7 @@ struct QueryService::Parts {
     sweep_later();
     const auto request = parse<pb::PeerRequest>(bytes);
     if (request.has_locate()) return locator.answer(request.locate()).SerializeAsString();
-    if (request.has_command()) return commands.send(request.command()).SerializeAsString();
+    if (request.has_command()) return commands.pass_on(request.command()).SerializeAsString();
     Bytes reply;
     run_serially([&] { reply = gatherer.gather(request.errand()).SerializeAsString(); });
     return reply;

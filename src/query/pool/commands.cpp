@@ -40,7 +40,6 @@ Commands::Commands(Clock& clock, const ViewWatch& watch, Peers& peers, CommandSe
 
 // In a large pool it goes up the tree, or the leader would have every server for a peer.
 pb::Reply Commands::send(const pb::Command& command) {
-  if (!command.has_status() && !command.has_pin()) throw DataError("queries have no use for that command");
   const ViewPtr view = watch_.view();
   if (command.has_status() && view->leader == 0) return unavailable();
   if (!is_close_knit(*view)) {
@@ -51,6 +50,11 @@ pb::Reply Commands::send(const pb::Command& command) {
     }
   }
   return await_reply(clock_, sender_, command, command.has_status() ? kStatusTime : kReplyTime);
+}
+
+pb::Reply Commands::pass_on(const pb::Command& command) {
+  if (!command.has_status() && !command.has_pin()) throw DataError("a query has no use for that command");
+  return send(command);
 }
 
 std::shared_ptr<const pb::Reply> Commands::status(Duration max_age) {

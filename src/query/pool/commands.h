@@ -1,4 +1,4 @@
-// The two things that queries ask of the leader: the state of the servers, and that a step be kept.
+// What queries ask of the leader: chiefly the state of the servers, and that a step be kept.
 #pragma once
 
 #include <map>
@@ -17,6 +17,8 @@ class Commands {
 
   // UNAVAILABLE if there is no reply in good time.
   pb::Reply send(const pb::Command& command);
+  // The same for one that another server has sent up the tree.
+  pb::Reply pass_on(const pb::Command& command);
   // At most `max_age` old.
   std::shared_ptr<const pb::Reply> status(Duration max_age);
 
