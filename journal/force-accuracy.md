@@ -45,3 +45,16 @@ small part is a handful of particles.
 
 The tolerance goes as accuracy^(13/8), because a finer one makes more interactions, whose errors add. With the power 3/2
 the cold sphere missed 1e-5 by a fifth.
+
+## The edge of a very wide spline
+
+With five softenings over eight decades, the outermost 1% of a merger of 190,000 had a 99th percentile of 0.72e-2 to
+1.04e-2 on six seeds (all 1,900 particles), against a limit of 1e-2. We had blamed the decades. But every bad particle
+had the widest softening, 100 kpc, and lay near 280 kpc from a galaxy, where its spline ends. There the force leaves
+Newton's as 16 (1 − r/h)⁴, a fourth-order term that the error estimate does not know, and it comes from the one source
+that makes nearly all the field. Two softenings show it as well (1.1e-2). One alone stays just inside (at worst 0.86e-2, of
+lengths from 30 to 125 kpc), because its lanes are narrower: classes divide the particles among them.
+
+So with several softenings, a lane whose kernel holds much of all the mass gets 0.4 of the tolerance. The two cases fell to
+0.64e-2 and 0.75e-2 at worst, on two seeds. The test is local, since an escaper would spoil any measure of the system's
+size. It is not applied to runs with one softening, which meet the limit and keep their bits. This is physics version 3.

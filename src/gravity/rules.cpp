@@ -60,6 +60,7 @@ Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
   rules.tolerance *= static_cast<float>(std::clamp(smallness, kLeastShareForSmallRuns, 1.0));
   rules.compact = root.radius < 0x1p49F * kGridStep;
+  if (mixed && !plummer) rules.wide_kernel_mass = kShareInWideKernel * root.mass;
   return rules;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 
 #include "gravity/tree/cell.h"
@@ -26,6 +27,11 @@ constexpr float kShareOfPulls = 0.022F;   // Where pulls cancel, this share of t
 // Where a lane's own field rivals the whole, its many neighbours all err by the full tolerance, which must shrink.
 constexpr float kGraininess = 10;
 
+// The spline bends more sharply at its edge than Newton's law does anywhere. That tells where one kernel holds much of
+// all the mass, and where other classes make a lane wide for its particles: its tolerance then shrinks.
+constexpr float kShareInWideKernel = 0.2F;
+constexpr float kToleranceInWideKernel = 0.4F;
+
 // The first term that a source's moments leave out is the octupole. It gets this share of the tolerance.
 constexpr float kOctupoleShare = 0.62F;
 
@@ -39,7 +45,8 @@ struct Rules {
   bool precise;  // The fast approximations of 1/sqrt and of the spline are not good enough.
   bool mixed;    // There is more than one softening length.
 
-  bool compact = false;  // No two particles are 2^51 grid steps apart, which allows a shortcut.
+  bool compact = false;               // No two particles are 2^51 grid steps apart, which allows a shortcut.
+  float wide_kernel_mass = INFINITY;  // A kernel is wide where the field times its size squared is more than this.
 
   // Types with equal softening form a class, and classes are numbered from the finest.
   std::array<uint8_t, kTypes> class_of_type{};

@@ -40,6 +40,16 @@ def test_awkward_input(name, rng, evolve):
     assert evolve(there.path, 3, "--dt", -workload.dt).digests == there.digests[::-1]
 
 
+def test_a_spline_that_ends_in_the_outskirts(rng, evolve):
+    # A smaller run would get a finer tolerance, which hides the error.
+    workload = workloads.softenings_over_decades(rng, 200_000)
+    snapshot = evolve(workload, 0, "--forces").snapshot()
+    widest = np.flatnonzero(snapshot.type == 5)
+    outermost = widest[np.argsort(np.linalg.norm(snapshot.position[widest], axis=1))[-len(widest) // 100:]]
+    errors = direct.errors(snapshot, workload, outermost)[0]
+    assert np.all(np.percentile(errors, direct.PERCENTILES) <= direct.REFERENCE_FOR_A_PART)
+
+
 def test_a_system_far_smaller_than_its_softening_keeps_its_shape(rng, evolve):
     workload = workloads.far_smaller_than_its_softening(rng, 100)
     assert np.abs(evolve(workload, 0).snapshot().position - workload.snapshot.position).max() < 1e-13

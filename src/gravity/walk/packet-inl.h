@@ -172,7 +172,9 @@ class Packet {
     }
     const Floats field = fma(pulls, -kShareOfPulls, length_of(acceleration)) + all(0x1p-126F);
     const Floats own_field = (load(&mass_[lane]) - heaviest) / fma(radius, radius, softening);
-    return field * (field / fma(own_field, kGraininess, field)) * all(rules_.tolerance);
+    const Floats tolerance = field * (field / fma(own_field, kGraininess, field)) * all(rules_.tolerance);
+    const Mask kernel_is_wide = field * size * size > all(rules_.wide_kernel_mass);
+    return hn::IfThenElse(kernel_is_wide, tolerance * all(kToleranceInWideKernel), tolerance);
   }
 
   // Lanes stop at the next tier: buckets, then cells of 16 leaves, then leaves.
