@@ -1,6 +1,6 @@
 #include "query/pool/commands.h"
 
-#include "query/pool/routes.h"
+#include "query/pool/paths.h"
 #include "store/wire.h"
 
 namespace driftwell {

@@ -6,7 +6,7 @@
 
 #include "query/holder/sums.h"
 #include "query/http.h"
-#include "query/pool/routes.h"
+#include "query/pool/paths.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -51,7 +51,7 @@ class Gatherer::Round {
         view_(owner.watch_.view()),
         deadline_(owner.watch_.now() + Duration(std::min<uint64_t>(errand.timeout_us(), kLongestErrand.count()))),
         calls_(owner.peers_, errand.patience(), deadline_),
-        routes_(owner.peers_, view_) {}
+        paths_(owner.peers_, view_) {}
 
   pb::Findings run() {
     dispatch({errand_.shares().begin(), errand_.shares().end()});
@@ -74,7 +74,7 @@ class Gatherer::Round {
     const bool refusable = task_.urgency() == pb::QueryTask::SMALL || task_.urgency() == pb::QueryTask::LARGE;
     const bool wide = shares.size() > kMostAskedDirectly;
     if (wide && refusable && (task_.has_pick() || task_.has_binning())) {
-      if (const ServerId above = routes_.upward(); above != 0) return send({{above, std::move(shares)}});
+      if (const ServerId above = paths_.upward(); above != 0) return send({{above, std::move(shares)}});
       if (!admit(shares)) return;
     }
     std::map<ServerId, Shares> legs;
@@ -86,9 +86,9 @@ class Gatherer::Round {
   }
 
   ServerId next_hop(ServerId to, bool wide) {
-    if (wide) return routes_.toward(to);
+    if (wide) return paths_.toward(to);
     if (is_close_knit(*view_)) return to;
-    return task_.urgency() == pb::QueryTask::BULK && errand_.hops() == 0 ? routes_.for_bulk(to) : routes_.toward(to);
+    return task_.urgency() == pb::QueryTask::BULK && errand_.hops() == 0 ? paths_.for_bulk(to) : paths_.toward(to);
   }
 
   bool admit(const Shares& shares) {
@@ -129,7 +129,7 @@ class Gatherer::Round {
   void settle(const Peers::Calls::Outcome& outcome) {
     Leg leg = std::move(legs_.extract(outcome.id).mapped());
     if (outcome.reply) return absorb(findings_, parse<pb::Findings>(*outcome.reply));
-    routes_.avoid(leg.via);
+    paths_.avoid(leg.via);
     Shares stranded;
     for (pb::Share& share : leg.shares) {
       if (outcome.silent && share.server() != leg.via) {
@@ -158,7 +158,7 @@ class Gatherer::Round {
   const Instant deadline_;
   Peers::Calls calls_;
   std::map<uint64_t, Leg> legs_;
-  Routes routes_;
+  Paths paths_;
   pb::Findings findings_;
 };
 

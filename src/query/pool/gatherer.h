@@ -1,4 +1,4 @@
-// Spreads a task over servers and merges what they find. It goes by the ways of routes.h, and around silent relays.
+// Spreads a task over servers and merges what they find. It goes by the ways of paths.h, and around silent relays.
 #pragma once
 
 #include <functional>

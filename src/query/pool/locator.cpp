@@ -4,7 +4,7 @@
 
 #include "query/http.h"
 #include "query/latest.h"
-#include "query/pool/routes.h"
+#include "query/pool/paths.h"
 #include "query/pool/step_map.h"
 #include "store/wire.h"
 

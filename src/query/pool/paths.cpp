@@ -1,4 +1,4 @@
-#include "query/pool/routes.h"
+#include "query/pool/paths.h"
 
 #include <algorithm>
 
@@ -48,13 +48,13 @@ SharedBytes ask_ancestors(Peers& peers, const PoolView& view, const pb::PeerRequ
   return nullptr;
 }
 
-ServerId Routes::upward() const {
+ServerId Paths::upward() const {
   const std::vector<ServerId> line = ancestors(*view_->plan, view_->self);
   const auto found = std::find_if(line.begin(), line.end(), [&](ServerId hop) { return is_usable(hop); });
   return found == line.end() ? 0 : *found;
 }
 
-ServerId Routes::toward(ServerId to) {
+ServerId Paths::toward(ServerId to) {
   if (to == view_->self) return to;
   const Plan& plan = *view_->plan;
   const std::vector<ServerId> path = path_between(plan, view_->self, to);
@@ -66,13 +66,13 @@ ServerId Routes::toward(ServerId to) {
   return is_neighbour(hop) || peers_.make_room_for(hop, kMostPeersForDetours) ? hop : 0;
 }
 
-ServerId Routes::for_bulk(ServerId to) {
+ServerId Paths::for_bulk(ServerId to) {
   return to == view_->self || peers_.make_room_for(to, kMostPeersForBulk) ? to : toward(to);
 }
 
-bool Routes::is_usable(ServerId hop) const { return !avoided_.contains(hop) && !peers_.is_suspect(hop); }
+bool Paths::is_usable(ServerId hop) const { return !avoided_.contains(hop) && !peers_.is_suspect(hop); }
 
-bool Routes::is_neighbour(ServerId server) const {
+bool Paths::is_neighbour(ServerId server) const {
   return parent_of(*view_->plan, server) == view_->self || parent_of(*view_->plan, view_->self) == server;
 }
 

@@ -20,9 +20,9 @@ std::vector<ServerId> ancestors(const Plan& plan, ServerId server);
 SharedBytes ask_ancestors(Peers& peers, const PoolView& view, const pb::PeerRequest& request, Instant deadline);
 
 // The ways out of this server for one errand. One thread.
-class Routes {
+class Paths {
  public:
-  Routes(Peers& peers, ViewPtr view) : peers_(peers), view_(std::move(view)) {}
+  Paths(Peers& peers, ViewPtr view) : peers_(peers), view_(std::move(view)) {}
 
   // The server has failed this errand, so the ways go around it.
   void avoid(ServerId server) { avoided_.insert(server); }
