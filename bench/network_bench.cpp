@@ -1,15 +1,15 @@
 // Usage: network_bench SERVERS MEGABYTES tls|plain
 // Starts that many processes on loopback. In each round every one sends that much, split among all the others, and
 // waits for theirs. Prints what this costs the first of them.
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <fstream>
 
 #include "platform/event_loop.h"
-#include "platform/grpc_network.h"
-#include "platform/grpc_setup.h"
 #include "platform/machine.h"
+#include "platform/tcp_network.h"
 
 namespace driftwell {
 namespace {
@@ -63,7 +63,7 @@ class Exchanger {
   size_t self_;
   size_t servers_;
   EventLoop loop_;
-  GrpcNetwork network_;
+  TcpNetwork network_;
   size_t received_ = 0;
   size_t expected_ = 0;
 };
@@ -71,7 +71,7 @@ class Exchanger {
 [[noreturn]] void run_server(const std::filesystem::path& folder, size_t self, size_t servers, double megabytes,
                              bool tls) {
   tune_process(1);
-  prepare_grpc();
+  spdlog::set_level(spdlog::level::warn);
   const Credentials credentials(folder / name_of(self), read_invitation(folder / "invitation"), name_of(self), {});
   Exchanger exchanger(credentials, self, servers, tls);
   ::sleep(2);  // Until all listen.

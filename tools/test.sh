@@ -39,12 +39,11 @@ stage_unit() {
 }
 
 # The unit tests, for the thread sanitizer. It cannot see how oneTBB hands work over, so each test gets one core, on
-# which oneTBB starts no threads. Our own still run. Sifting the false reports from a 10 MB packet takes so long that
-# the link gives it up, so that test is left out.
+# which oneTBB starts no threads. Our own still run.
 stage_races() {
   # shellcheck disable=SC2016 # The inner shell expands these.
   find "$build/bin" -name '*_test' |
-    TSAN_OPTIONS=suppressions=$PWD/tools/races.supp GTEST_FILTER='-*AnUrgentPacketOvertakesALargeOne*' \
+    TSAN_OPTIONS=suppressions=$PWD/tools/races.supp \
     xargs -P "$jobs" -n 1 --process-slot-var CORE sh -c 'taskset -c "$CORE" "$0" --gtest_brief=1'
 }
 

@@ -214,7 +214,6 @@ uint64_t pool_id(const std::string& pool_certificate) {
 }
 
 Identity verify_chain(const std::string& pool_certificate, const std::string& chain) {
-  constexpr int kDepth = 3;  // Server, lab, pool.
   const Stream stream = reader(chain);
   const Certificate server = read_certificate(stream.get());
   const Owned<STACK_OF(X509), free_stack> others(sk_X509_new_null());
@@ -228,9 +227,13 @@ Identity verify_chain(const std::string& pool_certificate, const std::string& ch
     throw DataError("the certificate is not valid in this pool: {}",
                     X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
   }
-  STACK_OF(X509)* const verified = X509_STORE_CTX_get0_chain(check.get());
+  return identify_server(X509_STORE_CTX_get0_chain(check.get()));
+}
+
+Identity identify_server(const STACK_OF(X509) * verified) {
+  constexpr int kDepth = 3;  // Server, lab, pool.
   if (sk_X509_num(verified) != kDepth) throw DataError("the certificate is not a server's");
-  return identify(server.get(), sk_X509_value(verified, 1));
+  return identify(sk_X509_value(verified, 0), sk_X509_value(verified, 1));
 }
 
 }  // namespace driftwell

@@ -2,6 +2,8 @@
 // Keys and certificates are PEM text. Anything unreadable throws DataError.
 #pragma once
 
+#include <openssl/x509.h>
+
 #include <chrono>
 #include <string>
 #include <vector>
@@ -49,5 +51,7 @@ struct Identity {
 };
 // `chain` starts with the server's certificate. Throws DataError unless it leads, through a lab's, to the pool's.
 Identity verify_chain(const std::string& pool_certificate, const std::string& chain);
+// The same for a chain that OpenSSL has verified, which ends with the pool's certificate.
+Identity identify_server(const STACK_OF(X509) * verified);
 
 }  // namespace driftwell

@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include "platform/files.h"
+#include "platform/tls_session.h"
 
 namespace driftwell {
 namespace {
@@ -34,20 +35,20 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
   if (!std::filesystem::exists(key_file())) write_secret(key_file(), make_key());
   key_ = read_file(key_file());
   try {
-    renew();
-    identity_ = verify_chain(invitation_.pool_certificate(), chain_);
+    identity_ = verify_chain(invitation_.pool_certificate(), make_chain());
     pool_ = pool_id(invitation_.pool_certificate());
   } catch (const DataError& error) {
     throw InputError("the invitation cannot be used: {}", error.what());
   }
   write_secret(pool_file(), invitation_.pool_certificate());
+  renew();
   if (!std::filesystem::exists(revocations_file())) write_revocations({}, {});
   write_invitation(invitation_file(folder_), invitation_);
 }
 
-std::string Credentials::chain() const {
+std::shared_ptr<SSL_CTX> Credentials::link_context() const {
   const std::lock_guard lock(mutex_);
-  return chain_;
+  return link_;
 }
 
 std::shared_ptr<SSL_CTX> Credentials::https_context() const {
@@ -62,12 +63,16 @@ std::shared_ptr<SSL_CTX> Credentials::https_context() const {
   return https_ = context;
 }
 
+std::string Credentials::make_chain() const {
+  return make_server_chain({invitation_.lab_certificate(), invitation_.lab_key()}, key_, name_, hosts_,
+                           std::chrono::system_clock::now() + kLifetime);
+}
+
 void Credentials::renew() {
-  std::string chain = make_server_chain({invitation_.lab_certificate(), invitation_.lab_key()}, key_, name_, hosts_,
-                                        std::chrono::system_clock::now() + kLifetime);
-  write_secret(chain_file(), chain);
+  write_secret(chain_file(), make_chain());
+  std::shared_ptr<SSL_CTX> link = make_link_context(chain_file(), key_file(), pool_file());
   const std::lock_guard lock(mutex_);
-  chain_ = std::move(chain);
+  link_ = std::move(link);
   https_ = nullptr;
 }
 

@@ -32,15 +32,15 @@ class Credentials {
   const Identity& identity() const { return identity_; }
   uint64_t pool() const { return pool_; }
 
-  // gRPC and etcd read these again from time to time.
+  // etcd reads these again from time to time.
   std::filesystem::path key_file() const { return folder_ / "server.key"; }
   std::filesystem::path chain_file() const { return folder_ / "server.pem"; }
   std::filesystem::path edition_file() const { return folder_ / "charter-edition"; }
   std::filesystem::path pool_file() const { return folder_ / "pool.pem"; }
   std::filesystem::path revocations_file() const { return folder_ / "revoked.pem"; }
 
-  const std::string& key() const { return key_; }
-  std::string chain() const;
+  // These have the newest certificate.
+  std::shared_ptr<SSL_CTX> link_context() const;
   std::shared_ptr<SSL_CTX> https_context() const;
 
   // These block, and throw DiskError.
@@ -50,6 +50,8 @@ class Credentials {
   void remember_seeds(const std::vector<Seed>& seeds) const;
 
  private:
+  std::string make_chain() const;
+
   std::filesystem::path folder_;
   pb::Invitation invitation_;
   std::string name_;
@@ -59,7 +61,7 @@ class Credentials {
   uint64_t pool_ = 0;
 
   mutable std::mutex mutex_;
-  std::string chain_;
+  std::shared_ptr<SSL_CTX> link_;
   mutable std::shared_ptr<SSL_CTX> https_;  // Made when first needed.
 };
 

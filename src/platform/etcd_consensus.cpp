@@ -65,9 +65,7 @@ bool fenced(const etcd::TransactionAnswer& answer, const std::string& epoch) {
 class EtcdConsensus::Seat {
  public:
   Seat(const EtcdConfig& config, const Council& council)
-      : process_(config, council),
-        channel_(make_channel(process_.client_target(), nullptr, kConnectTimeout)),
-        thread_([this] {
+      : process_(config, council), channel_(make_channel(process_.client_target(), kConnectTimeout)), thread_([this] {
           void* tag = nullptr;
           bool ok = false;
           while (queue_.Next(&tag, &ok)) (*std::unique_ptr<Task>(static_cast<Task*>(tag)))();

@@ -48,14 +48,20 @@ class FrameBuilder {
   size_t size_ = 0;
 };
 
-// Moves bytes from the front of `from` until `to` has `full` of them.
-void fill(Bytes& to, size_t full, ByteView& from) {
-  const size_t size = std::min(full - to.size(), from.size());
-  to.append(from.substr(0, size));
-  from.remove_prefix(size);
+}  // namespace
+
+Frame beat_frame() {
+  FrameBuilder frame;
+  frame.add({.beat = 1});
+  return frame.finish();
 }
 
-}  // namespace
+bool fill(Bytes& to, size_t full, ByteView& from) {
+  const ByteView taken = from.substr(0, full - std::min(full, to.size()));
+  to.append(taken);
+  from.remove_prefix(taken.size());
+  return to.size() >= full;
+}
 
 void Outbox::Line::pop() {
   bytes -= packets.front().size();
@@ -116,6 +122,8 @@ size_t Outbox::drop_older_than(Instant time) {
 
 void Inbox::begin_piece() {
   piece_ = ByteReader(header_).get<PieceHeader>();
+  if (piece_.beat) return header_.clear();
+  if (piece_.bytes > kFrameBytes) throw DataError("a piece of {} bytes is too large", piece_.bytes);
   if (piece_.lane >= kLanes) throw DataError("there is no lane {}", piece_.lane);
   Partial& partial = lanes_[piece_.lane];
   if (piece_.first) {
@@ -135,9 +143,9 @@ void Inbox::begin_piece() {
 void Inbox::feed(ByteView bytes, const Deliver& deliver) {
   while (!bytes.empty()) {
     if (header_.size() < sizeof(PieceHeader)) {
-      fill(header_, sizeof(PieceHeader), bytes);
-      if (header_.size() < sizeof(PieceHeader)) return;
+      if (!fill(header_, sizeof(PieceHeader), bytes)) return;
       begin_piece();
+      if (piece_.beat) continue;
     }
     Partial& partial = lanes_[piece_.lane];
     ByteView arrived = bytes.substr(0, piece_.bytes);

@@ -20,7 +20,7 @@ struct PieceHeader {
   uint8_t lane = 0;
   uint8_t first = 0;  // Starts a packet, and abandons any that was unfinished on this lane.
   uint8_t has_body = 0;
-  uint8_t unused = 0;
+  uint8_t beat = 0;  // Has no bytes, and only shows that the sender is alive.
   uint32_t bytes = 0;
   uint32_t head_bytes = 0;  // Of the whole packet.
   uint32_t body_bytes = 0;
@@ -32,6 +32,11 @@ struct FramePart {
   SharedBytes owner;
 };
 using Frame = std::vector<FramePart>;
+
+Frame beat_frame();
+
+// Moves bytes from the front of `from` until `to` has `full` of them, and returns whether it has.
+bool fill(Bytes& to, size_t full, ByteView& from);
 
 // What waits to be sent to one peer.
 class Outbox {

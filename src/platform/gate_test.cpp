@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "platform/files.h"
 #include "platform/test_bed.h"
 #include "platform/tokens.h"
 
@@ -76,18 +77,19 @@ TEST_F(GateTest, OnlyAFreshChainThroughALabOfThisPoolProvesAnything) {
   EXPECT_EQ(verify_chain(pool, make_server_chain(lab, key, "a", {}, later)).lab, "north");
   EXPECT_THROW(verify_chain(pool, make_server_chain(lab, key, "a", {}, now - std::chrono::hours(1))), DataError);
   EXPECT_THROW(verify_chain(pool, lab.certificate), DataError);
-  EXPECT_THROW(verify_chain(pool, TestBed().enrol("a")->chain()), DataError);
+  EXPECT_THROW(verify_chain(pool, read_file(TestBed().enrol("a")->chain_file())), DataError);
   const Signer forged{make_lab_certificate(lab, key, "south", later), key};
   EXPECT_THROW(verify_chain(pool, make_server_chain(forged, key, "a", {}, later) + lab.certificate), DataError);
 }
 
 TEST_F(GateTest, RenewalKeepsTheKey) {
   const auto credentials = pool_.enrol("a");
-  const std::string before = credentials->chain();
+  const std::string before = read_file(credentials->chain_file());
   credentials->renew();
-  EXPECT_NE(credentials->chain(), before);
-  EXPECT_EQ(verify_chain(credentials->invitation().pool_certificate(), credentials->chain()).fingerprint,
-            credentials->identity().fingerprint);
+  EXPECT_NE(read_file(credentials->chain_file()), before);
+  EXPECT_EQ(
+      verify_chain(credentials->invitation().pool_certificate(), read_file(credentials->chain_file())).fingerprint,
+      credentials->identity().fingerprint);
 }
 
 TEST_F(GateTest, ATokenIsValidOnlyWhileItsNoteStands) {

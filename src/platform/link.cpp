@@ -1,133 +1,165 @@
 #include "platform/link.h"
 
-#include <grpc/grpc_security_constants.h>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/write.hpp>
 
 namespace driftwell {
+namespace asio = boost::asio;
+using boost::system::error_code;
 namespace {
 
-constexpr const char* kMethod = "/driftwell.Peer/Link";
+constexpr size_t kMaxGreetingBytes = 4096;
 
-// HTTP/2 and gRPC put 14 bytes before a message. TLS adds 22 to each record of up to 16 KiB.
-size_t framed(size_t bytes) { return 14 + bytes + 22 * (bytes / (16 << 10) + 1); }
+// An urgent packet cannot pass what the kernel holds already, which would otherwise grow to 4 MiB.
+constexpr int kMostUnsentBytes = 4 * kFrameBytes;
 
-grpc::Slice borrow(const FramePart& part) {
-  return {const_cast<char*>(part.bytes.data()), part.bytes.size(),
-          [](void* owner) { delete static_cast<SharedBytes*>(owner); }, new SharedBytes(part.owner)};
+FramePart part_of(Bytes bytes) {
+  const SharedBytes owner = share(std::move(bytes));
+  return {*owner, owner};
 }
 
-ByteView view(const grpc::Slice& slice) { return {reinterpret_cast<const char*>(slice.begin()), slice.size()}; }
-
-std::string first_value(const grpc::AuthContext& context, const char* property) {
-  const auto values = context.FindPropertyValues(property);
-  return values.empty() ? "" : std::string(values[0].data(), values[0].size());
+size_t size_of(const Frame& frame) {
+  size_t bytes = 0;
+  for (const FramePart& part : frame) bytes += part.bytes.size();
+  return bytes;
 }
+
+// Asio would hand the kernel 64 KiB at a time.
+size_t all_at_once(const error_code& error, size_t) { return error ? 0 : kMostUnsentBytes; }
 
 }  // namespace
 
-Link::Link(Owner& owner, const Clock& clock)
-    : owner_(owner), clock_(clock), last_read_(clock.now()), last_write_(last_read_) {}
+Link::Link(Owner& owner, const Clock& clock, Socket socket, std::shared_ptr<SSL_CTX> tls)
+    : owner_(owner),
+      clock_(clock),
+      socket_(std::move(socket)),
+      tls_(std::move(tls)),
+      last_read_(clock.now()),
+      last_write_(last_read_) {}
 
-void* Link::tag(Completion completion) {
-  return new Completion([self = shared_from_this(), completion = std::move(completion)](bool ok) {
-    if (!self->closed_) completion(ok);
+void Link::dial(const Endpoints& endpoints, const pb::Greeting& greeting) {
+  dialled_ = true;
+  opening_ = greeting;
+  asio::async_connect(socket_, endpoints, [self = shared_from_this()](const error_code& error, const auto&) {
+    if (self->closed_) return;
+    if (!error) return self->begin(TlsSession::Side::caller);
+    self->fail(error == asio::error::connection_refused ? Fault::nobody_listens : Fault::unreachable, error.message());
   });
 }
 
-void Link::dial(std::shared_ptr<grpc::Channel> channel, grpc::CompletionQueue& queue, const pb::Greeting& greeting) {
-  caller_ = std::make_unique<Caller>();
-  caller_->channel = std::move(channel);
-  caller_->stream = grpc::GenericStub(caller_->channel).PrepareCall(&caller_->context, kMethod, &queue);
-  caller_->stream->StartCall(tag([this, greeting](bool ok) {
-    if (!ok) return ended();
-    greet(greeting);
-    read();
-  }));
+void Link::answer() { begin(TlsSession::Side::callee); }
+
+void Link::begin(TlsSession::Side side) {
+  connected_ = true;
+  const int on = 1;
+  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentBytes, sizeof kMostUnsentBytes);
+  if (tls_) session_.emplace(*tls_, side);
+  shake_hands();
+  await_bytes();
 }
 
-void Link::accept(grpc::AsyncGenericService& service, grpc::ServerCompletionQueue& queue, Task on_call) {
-  callee_ = std::make_unique<Callee>();
-  void* const called = tag([this, on_call = std::move(on_call)](bool ok) {
-    if (!ok) return;  // The server is shutting down.
-    last_read_ = clock_.now();
-    on_call();
-    read();
-  });
-  service.RequestCall(&callee_->context, &callee_->stream, &queue, &queue, called);
-}
-
-std::string Link::peer_chain() const {
-  const auto context = caller_ ? caller_->context.auth_context() : callee_->context.auth_context();
-  if (!context) return "";
-  return first_value(*context, GRPC_X509_PEM_CERT_PROPERTY_NAME) +
-         first_value(*context, GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME);
+// Sends what the handshake has to say, and a caller's greeting as soon as it is over.
+void Link::shake_hands() {
+  if (opening_ && (!session_ || session_->established())) return greet(*std::exchange(opening_, std::nullopt));
+  if (session_) send({});
 }
 
 void Link::greet(const pb::Greeting& greeting) {
-  const SharedBytes bytes = share(greeting.SerializeAsString());
-  write({{*bytes, bytes}});
+  ByteWriter length;
+  length.put<uint32_t>(greeting.ByteSizeLong());
+  greeting_sent_ = true;
+  write({part_of(length.take() + greeting.SerializeAsString())});
 }
 
-size_t Link::write(const Frame& frame) {
-  DW_CHECK(writable());
-  std::vector<grpc::Slice> slices;
-  slices.reserve(frame.size());
-  for (const FramePart& part : frame) slices.push_back(borrow(part));
-  const grpc::ByteBuffer message(slices.data(), slices.size());
-
-  writing_ = true;
+size_t Link::write(Frame frame) {
   last_write_ = clock_.now();
-  void* const written = tag([this](bool ok) {
-    if (!ok) return;  // The read fails too, and reports it.
-    writing_ = false;
-    owner_.on_writable(*this);
+  return send(std::move(frame));
+}
+
+size_t Link::send(Frame frame) {
+  if (session_) {
+    if (!frame.empty()) session_->expect(size_of(frame));
+    for (const FramePart& part : frame) {
+      if (!session_->encrypt(part.bytes)) ::shutdown(socket_.native_handle(), SHUT_RDWR);  // The read reports it.
+    }
+    Bytes records = session_->take_output();
+    if (records.empty()) return 0;
+    frame = {part_of(std::move(records))};
+  }
+  unsent_.insert(unsent_.end(), frame.begin(), frame.end());
+  if (!writing_) flush();
+  return size_of(frame);
+}
+
+void Link::flush() {
+  std::vector<asio::const_buffer> buffers;
+  buffers.reserve(unsent_.size());
+  for (const FramePart& part : unsent_) buffers.emplace_back(part.bytes.data(), part.bytes.size());
+  writing_ = true;
+  asio::async_write(
+      socket_, buffers, all_at_once,
+      [self = shared_from_this(), kept = std::exchange(unsent_, {})](const error_code& error, size_t) mutable {
+        kept.clear();                        // The next frame can have its memory, which is in the cache.
+        if (error || self->closed_) return;  // The read fails too, and reports it.
+        self->writing_ = false;
+        self->unsent_.empty() ? self->owner_.on_writable(*self) : self->flush();
+      });
+}
+
+// Waiting needs no buffer, so all of a thread's links read into one.
+void Link::await_bytes() {
+  socket_.async_wait(Socket::wait_read, [self = shared_from_this()](const error_code&) {
+    if (!self->closed_) self->read();
+    if (!self->closed_) self->await_bytes();
   });
-  caller_ ? caller_->stream->Write(message, written) : callee_->stream.Write(message, written);
-  return framed(message.Length());
 }
 
 void Link::read() {
-  void* const arrived = tag([this](bool ok) {
-    if (!ok) return ended();
-    last_read_ = clock_.now();
-    try {
-      digest();
-    } catch (const DataError& error) {
-      fail(error.what());
-    }
-    if (!closed_) read();
-  });
-  caller_ ? caller_->stream->Read(&arrived_, arrived) : callee_->stream.Read(&arrived_, arrived);
-}
-
-void Link::digest() {
-  std::vector<grpc::Slice> slices;
-  if (!arrived_.Dump(&slices).ok()) throw DataError("a frame is unreadable");
-  arrived_.Clear();
-  if (!std::exchange(greeted_, true)) {
-    Bytes bytes;
-    for (const grpc::Slice& slice : slices) bytes += view(slice);
-    pb::Greeting greeting;
-    if (!greeting.ParseFromString(bytes)) throw DataError("the greeting is unreadable");
-    return owner_.on_greeting(*this, greeting);
+  thread_local Bytes buffer(kFrameBytes, 0);
+  const ssize_t size = ::recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (size <= 0) return fail(Fault::hung_up, size == 0 ? "it closed the connection" : std::strerror(errno));
+  try {
+    const ByteView arrived(buffer.data(), size);
+    session_ ? session_->decrypt(arrived, std::bind_front(&Link::digest, this)) : digest(arrived);
+  } catch (const DataError& error) {
+    if (closed_) return;
+    if (session_) send({});  // The alert that tells why.
+    return fail(Fault::nonsense, error.what());
   }
+  if (identity) last_read_ = clock_.now();
+  if (!closed_) shake_hands();
+}
+
+void Link::digest(ByteView bytes) {
+  if (!greeted_) take_greeting(bytes);
+  if (closed_ || bytes.empty()) return;
   if (!identity) throw DataError("it is not welcome");
-  const Inbox::Deliver deliver = [this](Lane lane, Packet packet) { owner_.on_packet(*this, lane, std::move(packet)); };
-  for (const grpc::Slice& slice : slices) inbox_.feed(view(slice), deliver);
+  inbox_.feed(bytes, [this](Lane lane, Packet packet) { owner_.on_packet(*this, lane, std::move(packet)); });
 }
 
-void Link::ended() {
-  if (!caller_) return fail("it closed the connection");
-  caller_->stream->Finish(&caller_->status, tag([this](bool) { fail(caller_->status.error_message()); }));
+void Link::take_greeting(ByteView& bytes) {
+  constexpr size_t kLengthBytes = sizeof(uint32_t);
+  if (!fill(their_greeting_, kLengthBytes, bytes)) return;
+  const size_t length = ByteReader(their_greeting_).get<uint32_t>();
+  if (length > kMaxGreetingBytes) throw DataError("it is no server of a pool, or only one of the two uses TLS");
+  if (!fill(their_greeting_, kLengthBytes + length, bytes)) return;
+  pb::Greeting greeting;
+  if (!greeting.ParseFromString(their_greeting_.substr(kLengthBytes))) throw DataError("its greeting is unreadable");
+  greeted_ = true;
+  owner_.on_greeting(*this, greeting);
 }
 
-void Link::fail(const std::string& why) {
+void Link::fail(Fault fault, const std::string& why) {
   close();
-  owner_.on_broken(*this, why);
+  owner_.on_broken(*this, fault, why);
 }
 
 void Link::close() {
-  if (std::exchange(closed_, true)) return;
-  caller_ ? caller_->context.TryCancel() : callee_->context.TryCancel();
+  closed_ = true;
+  error_code ignored;
+  socket_.close(ignored);
 }
 
 }  // namespace driftwell

@@ -1,54 +1,61 @@
-// One long-lived gRPC stream between two servers, whichever of them dialled. Each side first sends a pb::Greeting, and
-// frames (frames.h) after that. A link is used only on the thread that drains its completion queue.
+// One long-lived TCP connection between two servers, whichever of them dialled. After the TLS handshake the caller
+// sends a pb::Greeting, with its length before it in four bytes, and the callee answers with its own. Frames (frames.h)
+// follow. A link is used only on the thread that runs its socket's context.
 #pragma once
 
-#include <grpcpp/channel.h>
-#include <grpcpp/generic/async_generic_service.h>
-#include <grpcpp/generic/generic_stub.h>
-
-#include <functional>
+#include <boost/asio/ip/tcp.hpp>
 #include <memory>
 #include <optional>
 
-#include "platform/certificates.h"
 #include "platform/frames.h"
+#include "platform/resolver.h"
+#include "platform/tls_session.h"
 #include "proto/trust.pb.h"
 
 namespace driftwell {
 
-// Every tag on the queue is one of these, made with `new`, and deleted once it has run.
-using Completion = std::function<void(bool ok)>;
-
 class Link : public std::enable_shared_from_this<Link> {
  public:
+  using Socket = boost::asio::ip::tcp::socket;
+
+  enum class Fault {
+    nobody_listens,
+    nonsense,  // The other side failed the handshake, or sent what no server would.
+    hung_up,
+    unreachable,
+  };
+
   class Owner {
    public:
     virtual ~Owner() = default;
-    // May throw DataError, which closes the link.
     virtual void on_greeting(Link& link, const pb::Greeting& greeting) = 0;
     virtual void on_packet(Link& link, Lane lane, Packet packet) = 0;
     virtual void on_writable(Link& link) = 0;
     // Not called after `close`.
-    virtual void on_broken(Link& link, const std::string& why) = 0;
+    virtual void on_broken(Link& link, Fault fault, const std::string& why) = 0;
   };
 
-  Link(Owner& owner, const Clock& clock);
+  // Without `tls`, the bytes travel as they are.
+  Link(Owner& owner, const Clock& clock, Socket socket, std::shared_ptr<SSL_CTX> tls);
 
-  // One of these two starts the link. `on_call` runs when someone has called.
-  void dial(std::shared_ptr<grpc::Channel> channel, grpc::CompletionQueue& queue, const pb::Greeting& greeting);
-  void accept(grpc::AsyncGenericService& service, grpc::ServerCompletionQueue& queue, Task on_call);
+  // One of these two starts the link. `answer` is for a socket that was accepted.
+  void dial(const Endpoints& endpoints, const pb::Greeting& greeting);
+  void answer();
 
-  bool dialled() const { return caller_ != nullptr; }
-  // What the other side showed in the TLS handshake.
-  std::string peer_chain() const;
+  bool dialled() const { return dialled_; }
+  bool connected() const { return connected_; }
+  bool greeting_sent() const { return greeting_sent_; }
+  // What the other side proved in the TLS handshake. Throws DataError.
+  Identity certified() const { return session_->peer(); }
 
   bool writable() const { return !writing_ && !closed_; }
   void greet(const pb::Greeting& greeting);
-  // An empty frame only shows that this side is alive. Returns the bytes sent, framing included.
-  size_t write(const Frame& frame);
+  // Needs a writable link. Returns the bytes sent, TLS's own included.
+  size_t write(Frame frame);
   void close();
 
-  Instant last_read() const { return last_read_; }  // Or when the link was started.
+  // Only what a welcome peer sends counts. Until then this is when the link was started.
+  Instant last_read() const { return last_read_; }
   Instant last_write() const { return last_write_; }
 
   // For the owner's use.
@@ -58,30 +65,28 @@ class Link : public std::enable_shared_from_this<Link> {
   Instant roused{};  // When a packet was last sent after a long quiet.
 
  private:
-  struct Caller {
-    std::shared_ptr<grpc::Channel> channel;
-    grpc::ClientContext context;
-    std::unique_ptr<grpc::GenericClientAsyncReaderWriter> stream;
-    grpc::Status status;
-  };
-  struct Callee {
-    grpc::GenericServerContext context;
-    grpc::GenericServerAsyncReaderWriter stream{&context};
-  };
-
-  // Keeps this object alive until the operation has ended.
-  void* tag(Completion completion);
+  void begin(TlsSession::Side side);
+  void shake_hands();
+  void await_bytes();
   void read();
-  void digest();
-  void ended();
-  void fail(const std::string& why);
+  void digest(ByteView bytes);
+  void take_greeting(ByteView& bytes);
+  size_t send(Frame frame);
+  void flush();
+  void fail(Fault fault, const std::string& why);
 
   Owner& owner_;
   const Clock& clock_;
-  std::unique_ptr<Caller> caller_;
-  std::unique_ptr<Callee> callee_;
-  grpc::ByteBuffer arrived_;
+  Socket socket_;
+  std::shared_ptr<SSL_CTX> tls_;
+  std::optional<TlsSession> session_;
+  std::optional<pb::Greeting> opening_;  // A caller's, until the handshake lets it be sent.
+  Bytes their_greeting_;                 // As far as it has come.
   Inbox inbox_;
+  Frame unsent_;  // Waits behind the write that is under way.
+  bool dialled_ = false;
+  bool connected_ = false;
+  bool greeting_sent_ = false;
   bool greeted_ = false;
   bool writing_ = false;
   bool closed_ = false;

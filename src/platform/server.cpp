@@ -12,12 +12,12 @@
 #include "platform/etcd_consensus.h"
 #include "platform/event_loop.h"
 #include "platform/gate.h"
-#include "platform/grpc_network.h"
 #include "platform/grpc_setup.h"
 #include "platform/http_server.h"
 #include "platform/machine.h"
 #include "platform/metrics.h"
 #include "platform/posix_disk.h"
+#include "platform/tcp_network.h"
 #include "platform/tokens.h"
 #include "query/service.h"
 
@@ -229,7 +229,7 @@ class Server {
   Store store_;
   ThreadWorkers workers_;
   EtcdConsensus consensus_;
-  GrpcNetwork network_;
+  TcpNetwork network_;
   QueryService queries_;
   std::optional<Node> node_;
   std::vector<std::unique_ptr<HttpServer>> http_;

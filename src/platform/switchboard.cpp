@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "platform/wire_version.h"
+
 namespace driftwell {
 namespace {
 
@@ -16,29 +18,27 @@ constexpr Duration kIdle = 40s;  // With nothing but beats. Peers change with th
 constexpr Duration kRecent = 1min;
 constexpr Duration kWantedFor = 2s;  // After a packet or a broken link, a peer is dialled for this long.
 
-constexpr auto kPatientConnect = 10s;
-constexpr auto kHastyConnect = 600ms;       // The handshakes take three round trips.
-constexpr Duration kNewChannelEvery = 20s;  // gRPC backs off for minutes when a name does not resolve.
-
 constexpr Duration kKeepForUnreachable = 10s;
 constexpr Duration kKeepForGone = 500ms;  // A refusal may be older than the peer's restart.
 
 }  // namespace
 
 Switchboard::Switchboard(const Clock& clock, const Credentials& credentials, const NetworkConfig& config,
-                         Listener& listener, Events events, Counters& counters)
+                         const std::shared_ptr<boost::asio::io_context>& context, Events events, Counters& counters)
     : clock_(clock),
       credentials_(credentials),
       config_(config),
-      listener_(listener),
       events_(std::move(events)),
       counters_(counters),
+      resolver_(clock, context),
+      acceptor_(*context),
       last_tick_(clock.now()) {
   greeting_.set_name(credentials.identity().name);
   greeting_.set_lab(credentials.identity().lab);
   greeting_.set_address(config.advertised);
   greeting_.set_pool(credentials.pool());
-  accept_next();
+  greeting_.set_wire_version(kWireVersion);
+  listen();
 }
 
 Switchboard::~Switchboard() {
@@ -59,7 +59,7 @@ void Switchboard::enqueue(ServerId to, Lane lane, Packet packet) {
 void Switchboard::flush() {
   for (const ServerId id : std::exchange(unflushed_, {})) {
     Peer& peer = peer_of(id);
-    if (!peer.link && !peer.patient.channel) tend(peer);
+    if (!peer.link && !peer.patient) tend(peer);
     pump(peer);
   }
 }
@@ -90,6 +90,7 @@ void Switchboard::tick() {
     pump(entry->second);
   }
   counters_.open_links = links_.size();
+  if (!accepting_) accept_next();
 }
 
 Switchboard::Peer& Switchboard::peer_of(ServerId id) {
@@ -109,11 +110,11 @@ bool Switchboard::fresh(const Link* link) const {
 void Switchboard::pump(Peer& peer) {
   if (!fresh(peer.link) || !peer.link->writable()) return;
   const bool held_back = config_.bytes_per_second > 0 && allowance_bytes_ <= 0;
-  const Frame frame = peer.outbox.next_frame(held_back ? Lane::control : Lane::chores);
+  Frame frame = peer.outbox.next_frame(held_back ? Lane::control : Lane::chores);
   if (frame.empty()) return;
   if (quiet(*peer.link)) peer.link->roused = clock_.now();
   peer.link->last_packet = clock_.now();
-  const size_t bytes = peer.link->write(frame);
+  const size_t bytes = peer.link->write(std::move(frame));
   counters_.bytes_sent += bytes;
   if (config_.bytes_per_second > 0) allowance_bytes_ -= static_cast<double>(bytes);
 }
@@ -124,7 +125,7 @@ void Switchboard::tend(Link& link) {
   if (!link.identity) return;
   if (now - link.last_packet > kIdle) return retire(link);
   const bool due = now - link.last_write() >= (quiet(link) ? kQuiet : kBeat);
-  if (due && link.writable()) counters_.bytes_sent += link.write({});
+  if (due && link.writable()) counters_.bytes_sent += link.write(beat_frame());
 }
 
 void Switchboard::review(Link& link) {
@@ -140,14 +141,8 @@ void Switchboard::tend(Peer& peer) {
   if (fresh(peer.link)) return stop_dialling(peer);
   counters_.packets_dropped += peer.outbox.drop_older_than(now - (peer.gone ? kKeepForGone : kKeepForUnreachable));
   const bool wanted = now < peer.wanted_until || !peer.outbox.empty();
-  if (!wanted || now - peer.dialling_since > kNewChannelEvery) stop_dialling(peer);
-  if (!wanted || now < peer.next_dial || !addresses_.contains(peer.id)) return;
-
-  if (!peer.patient.channel) peer.dialling_since = now;
-  dial(peer, peer.patient, kPatientConnect);
-  if (peer.was_reached && !peer.gone && !peer.slow && now - peer.dialling_since > kHastyConnect) {
-    dial(peer, peer.hasty, kHastyConnect);
-  }
+  if (!wanted) return stop_dialling(peer);
+  if (now >= peer.next_dial && addresses_.contains(peer.id)) keep_dialling(peer);
 }
 
 void Switchboard::on_packet(Link& link, Lane lane, Packet packet) {
@@ -159,14 +154,15 @@ void Switchboard::on_writable(Link& link) {
   if (link.identity) pump(peer_of(link.peer));
 }
 
-void Switchboard::on_broken(Link& link, const std::string& why) {
+void Switchboard::on_broken(Link& link, Link::Fault fault, const std::string& why) {
   const ServerId id = link.peer;
   const bool was_open = link.identity.has_value();
+  if (was_open && fault == Link::Fault::nonsense) spdlog::warn("cut off {}: {}", link.identity->name, why);
   const bool was_used = clock_.now() - link.last_packet < kRecent;
   retire(link);
   if (id == 0) return;
   Peer& peer = peer_of(id);
-  if (!was_open) return dial_failed(peer, why);
+  if (!was_open) return dial_failed(peer, fault, why);
   spdlog::debug("the link to {:08x} broke: {}", id, why);
   // Dialling at once tells whether its process is gone, or only the connection.
   if (was_used) peer.wanted_until = clock_.now() + kWantedFor;
@@ -178,9 +174,7 @@ void Switchboard::retire(Link& link) {
   const auto keep_alive = links_.extract(&link);
   if (link.peer == 0) return;
   Peer& peer = peer_of(link.peer);
-  for (Dialler* dialler : {&peer.patient, &peer.hasty}) {
-    if (dialler->attempt == &link) dialler->attempt = nullptr;
-  }
+  peer.forget_attempt(link);
   if (peer.link != &link) return;
   peer.link = nullptr;
   peer.outbox.rewind();

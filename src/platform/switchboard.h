@@ -11,9 +11,8 @@
 #include <set>
 #include <unordered_map>
 
-#include "platform/grpc_network.h"
-#include "platform/grpc_setup.h"
 #include "platform/link.h"
+#include "platform/tcp_network.h"
 
 namespace driftwell {
 
@@ -33,9 +32,12 @@ class Switchboard final : Link::Owner {
     std::atomic<size_t> open_links = 0;
   };
 
-  Switchboard(const Clock& clock, const Credentials& credentials, const NetworkConfig& config, Listener& listener,
-              Events events, Counters& counters);
+  // Listens at once, or throws Error.
+  Switchboard(const Clock& clock, const Credentials& credentials, const NetworkConfig& config,
+              const std::shared_ptr<boost::asio::io_context>& context, Events events, Counters& counters);
   ~Switchboard() override;
+
+  uint16_t port() const { return port_; }
 
   void set_address(ServerId server, const std::string& address);
   void enqueue(ServerId to, Lane lane, Packet packet);
@@ -44,34 +46,35 @@ class Switchboard final : Link::Owner {
   void tick();
 
  private:
-  // A channel goes on trying to connect by itself, and a call on it succeeds once it has.
-  struct Dialler {
-    std::shared_ptr<grpc::Channel> channel;
-    Link* attempt = nullptr;
-  };
   struct Peer {
     ServerId id = 0;
     Outbox outbox;
     Link* link = nullptr;  // The one that is sent on.
     // The patient one allows for a slow first contact. The hasty one is for the moment when a partition heals.
-    Dialler patient;
-    Dialler hasty;
-    Instant dialling_since{};
+    Link* patient = nullptr;
+    Link* hasty = nullptr;
     Instant wanted_until{};
     Instant next_hangup{};
     Instant next_dial{};
     bool was_reached = false;
-    bool slow = false;    // It takes calls but is late with its handshakes, so more of them would only burden it.
-    bool gone = false;    // Its port is closed, or who answers there will not do.
-    std::string trouble;  // As last logged.
+    bool hung_up = false;  // On the last call, before it had greeted.
+    bool gone = false;     // Its port is closed, or who answers there will not do.
+    std::string trouble;   // As last logged.
+
+    void forget_attempt(const Link& attempt) {
+      if (patient == &attempt) patient = nullptr;
+      if (hasty == &attempt) hasty = nullptr;
+    }
   };
 
   void on_greeting(Link& link, const pb::Greeting& greeting) override;
   void on_packet(Link& link, Lane lane, Packet packet) override;
   void on_writable(Link& link) override;
-  void on_broken(Link& link, const std::string& why) override;
+  void on_broken(Link& link, Link::Fault fault, const std::string& why) override;
 
+  void listen();
   void accept_next();
+  Link& add_link(Link::Socket socket);
   Identity identify(const Link& link, const pb::Greeting& greeting) const;
   void turn_away(Link& link, const std::string& name, const std::string& why);
   void adopt(Peer& peer, Link& link);
@@ -84,19 +87,23 @@ class Switchboard final : Link::Owner {
   void tend(Link& link);
   void review(Link& link);
   void tend(Peer& peer);
-  void dial(Peer& peer, Dialler& dialler, std::chrono::milliseconds timeout);
+  void keep_dialling(Peer& peer);
+  Link* dial(Peer& peer);
   void stop_dialling(Peer& peer);
-  void dial_failed(Peer& peer, const std::string& why);
+  void dial_failed(Peer& peer, Link::Fault fault, const std::string& why);
   void rebuff(Peer& peer, const std::string& why);
   void report(Peer& peer, const std::string& trouble);
 
   const Clock& clock_;
   const Credentials& credentials_;
   const NetworkConfig& config_;
-  Listener& listener_;
   Events events_;
   Counters& counters_;
   pb::Greeting greeting_;
+  Resolver resolver_;
+  boost::asio::ip::tcp::acceptor acceptor_;
+  uint16_t port_ = 0;
+  bool accepting_ = false;
 
   std::unordered_map<ServerId, std::string> addresses_;
   std::map<ServerId, Peer> peers_;  // Those that are talked to.

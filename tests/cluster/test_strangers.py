@@ -5,6 +5,7 @@ import contextlib
 import datetime
 import json
 import random
+import re
 import socket
 import ssl
 import struct
@@ -16,11 +17,10 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
 from support.consortium import ETCD_PORTS, HTTP_PORT, PEER_PORT, Consortium
-from support.program import PATIENCE_S, wait_until
+from support.program import PATIENCE_S, ROOT, wait_until
 
 IC = "merger:n=3000,seed=9"
-HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
-DATA, HEADERS, RESET, SETTINGS, GOAWAY = 0, 1, 3, 4, 7
+WIRE_VERSION = int(re.search(r"kWireVersion = (\d+)", (ROOT / "src/platform/wire_version.h").read_text())[1])
 
 
 @pytest.fixture
@@ -37,8 +37,20 @@ def labs(tmp_path, reference):
         consortium.assert_digests(lambda steps: reference(IC, steps))
 
 
-def frame(kind, payload=b"", flags=0, stream=0):
-    return len(payload).to_bytes(3, "big") + struct.pack(">BBI", kind, flags, stream) + payload
+def with_length(payload):
+    return struct.pack("<I", len(payload)) + payload
+
+
+def greeting(labs, name, wire_version):
+    """What that server would open a link with: a Greeting of proto/trust.proto, packed by hand."""
+    pool = int(json.loads(labs.request("a", "/v1/admin/charter").body)["pool"])
+    return with_length(struct.pack("<BB", 1 << 3 | 2, len(name)) + name.encode()
+                       + struct.pack("<BQBB", 4 << 3 | 1, pool, 6 << 3, wire_version))
+
+
+def read_greeting(connection):
+    with connection.makefile("rb", buffering=0) as answers:
+        return answers.read(struct.unpack("<I", answers.read(4))[0])
 
 
 def listening(host, port):
@@ -60,14 +72,13 @@ def connect(address, identity=None):
     """`identity` is the files of a chain and its key."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.set_alpn_protocols(["h2"] if address[1] == PEER_PORT else ["http/1.1"])
     if identity:
         context.load_cert_chain(*identity)
     return context.wrap_socket(socket.create_connection(address, PATIENCE_S))
 
 
 def is_answered(address, identity):
-    question = HTTP2_PREFACE + frame(SETTINGS) if address[1] == PEER_PORT else b"GET /version HTTP/1.0\r\n\r\n"
+    question = with_length(b"") if address[1] == PEER_PORT else b"GET /version HTTP/1.0\r\n\r\n"
     with contextlib.suppress(ssl.SSLError, ConnectionError), connect(address, identity) as connection:
         connection.sendall(question)
         return connection.recv(1) != b""
@@ -206,18 +217,28 @@ def test_random_oversized_and_endless_requests(labs):
 
 
 @pytest.mark.parametrize("size", [100, 300_000])
-def test_a_member_that_sends_a_senseless_or_oversized_message_is_cut_off(labs, size):
-    fields = {":method": "POST", ":scheme": "https", ":path": "/driftwell.Peer/Link", ":authority": "a",
-              "content-type": "application/grpc", "te": "trailers"}
-    block = b"".join(bytes([0, len(key)]) + key.encode() + bytes([len(value)]) + value.encode()
-                     for key, value in fields.items())
-    message = struct.pack(">BI", 0, size) + b"\xff" * size
+def test_a_member_that_sends_a_senseless_or_oversized_greeting_is_cut_off(labs, size):
     with connect((labs.host("a"), PEER_PORT), identity_of(labs, "c")) as connection:
-        connection.sendall(HTTP2_PREFACE + frame(SETTINGS) + frame(HEADERS, block, flags=4, stream=1))
         with contextlib.suppress(ConnectionError, ssl.SSLError):
-            for start in range(0, len(message), 16384):
-                connection.sendall(frame(DATA, message[start:start + 16384], stream=1))
-            answers = connection.makefile("rb")
-            while (header := answers.read(9)) and header[3] not in (RESET, GOAWAY):
-                assert header[3] != DATA
-                answers.read(int.from_bytes(header[:3], "big"))
+            connection.sendall(with_length(b"\xff" * size))
+            assert connection.recv(1) == b""
+
+
+@pytest.mark.parametrize("lane, piece_bytes, body_bytes", [(9, 1, 1), (0, 300_000, 300_000), (0, 1, 2**32 - 1)],
+                         ids=["no such lane", "oversized piece", "oversized packet"])
+def test_a_member_that_sends_a_senseless_or_oversized_frame_is_cut_off(labs, lane, piece_bytes, body_bytes):
+    with connect((labs.host("a"), PEER_PORT), identity_of(labs, "c")) as connection:
+        connection.sendall(greeting(labs, "c", WIRE_VERSION))
+        read_greeting(connection)
+        connection.sendall(struct.pack("<4B3I", lane, 1, 1, 0, piece_bytes, 0, body_bytes))
+        wait_for_hangup(connection)
+    wait_until(lambda: "cut off c: " in labs.log("a").read_text(), "the reason to be logged")
+
+
+def test_a_member_with_another_wire_version_is_told_why_it_is_refused(labs):
+    reason = f"c speaks version {WIRE_VERSION + 1} of the servers' protocol and a version {WIRE_VERSION}"
+    with connect((labs.host("a"), PEER_PORT), identity_of(labs, "c")) as connection:
+        connection.sendall(greeting(labs, "c", WIRE_VERSION + 1))
+        assert reason.encode() in read_greeting(connection)
+        wait_for_hangup(connection, bytes(16))
+    assert reason in labs.log("a").read_text()

@@ -7,7 +7,8 @@ import tempfile
 import time
 from pathlib import Path
 
-BINARY = Path(os.environ.get("DRIFTWELL") or Path(__file__).resolve().parents[2] / "build/bin/driftwell").resolve()
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("DRIFTWELL") or ROOT / "build/bin/driftwell").resolve()
 
 # Long enough for a busy two-core machine. It only ends a test that hangs.
 PATIENCE_S = 240

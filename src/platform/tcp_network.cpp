@@ -1,7 +1,7 @@
-#include "platform/grpc_network.h"
+#include "platform/tcp_network.h"
 
-#include <grpcpp/alarm.h>
-
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <mutex>
 #include <thread>
 
@@ -14,30 +14,23 @@ namespace {
 constexpr int64_t kMaxUnhandledBytes = int64_t{1} << 30;
 constexpr int64_t kBookkeepingBytes = 256;  // So that empty packets count too.
 
-gpr_timespec from_now(Duration delay) {
-  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_micros(delay.count(), GPR_TIMESPAN));
-}
-
 }  // namespace
 
-struct GrpcNetwork::Impl {
+struct TcpNetwork::Impl {
   using Errand = std::function<void(Switchboard&)>;
 
   Impl(Clock& clock, const Credentials& credentials, NetworkConfig settings)
-      : clock(clock),
-        self(server_id(credentials.identity().name)),
-        config(std::move(settings)),
-        listener(config.listen, config.tls ? &credentials : nullptr) {
+      : clock(clock), self(server_id(credentials.identity().name)), config(std::move(settings)) {
     Switchboard::Events events{
         .packet = [this](ServerId from, Lane lane, Packet packet) { deliver(from, lane, std::move(packet)); },
         .hangup = [this](ServerId peer) { notify(hangup_handler, peer); },
         .refused = [this](const std::string& why) { notify(config.on_refused, why); }};
-    switchboard.emplace(clock, credentials, config, listener, std::move(events), counters);
+    switchboard.emplace(clock, credentials, config, context, std::move(events), counters);
     thread = std::thread([this] { run(); });
   }
 
   ~Impl() {
-    post([this](Switchboard&) { stopping = true; });
+    context->stop();
     thread.join();
   }
 
@@ -47,9 +40,7 @@ struct GrpcNetwork::Impl {
       errands.push_back(std::move(errand));
       if (errands.size() > 1) return;  // The thread has been woken already.
     }
-    const auto alarm = std::make_shared<grpc::Alarm>();
-    alarm->Set(listener.queue.get(), gpr_inf_past(GPR_CLOCK_MONOTONIC),
-               new Completion([this, alarm](bool) { run_errands(); }));
+    boost::asio::post(*context, [this] { run_errands(); });
   }
 
   void run_errands() {
@@ -64,25 +55,16 @@ struct GrpcNetwork::Impl {
 
   void run() {
     ::pthread_setname_np(::pthread_self(), "network");
-    void* tag = nullptr;
-    bool ok = false;
-    for (Instant next_tick = clock.now(); !stopping;) {
-      if (listener.queue->AsyncNext(&tag, &ok, from_now(next_tick - clock.now())) == grpc::CompletionQueue::GOT_EVENT) {
-        (*std::unique_ptr<Completion>(static_cast<Completion*>(tag)))(ok);
-      }
-      if (clock.now() < next_tick) continue;
-      switchboard->tick();
-      next_tick = clock.now() + Switchboard::kTick;
-    }
+    schedule_tick();
+    context->run();
+  }
 
-    switchboard.reset();
-    // The server waits for its calls, which end only as their completions are dropped.
-    std::thread closer([this] {
-      listener.server->Shutdown(from_now(Duration::zero()));
-      listener.queue->Shutdown();
+  void schedule_tick() {
+    ticker.expires_after(Switchboard::kTick);
+    ticker.async_wait([this](const boost::system::error_code&) {
+      switchboard->tick();
+      schedule_tick();
     });
-    while (listener.queue->Next(&tag, &ok)) delete static_cast<Completion*>(tag);
-    closer.join();
   }
 
   // Calls a handler on the loop, if it is set by then.
@@ -115,7 +97,7 @@ struct GrpcNetwork::Impl {
   Clock& clock;
   const ServerId self;
   const NetworkConfig config;
-  Listener listener;
+  const std::shared_ptr<boost::asio::io_context> context = std::make_shared<boost::asio::io_context>(1);
   Switchboard::Counters counters;
   std::atomic<int64_t> unhandled_bytes = 0;
 
@@ -128,39 +110,39 @@ struct GrpcNetwork::Impl {
 
   // These belong to the network's thread.
   std::optional<Switchboard> switchboard;
-  bool stopping = false;
+  boost::asio::steady_timer ticker{*context};
   std::thread thread;
 };
 
-GrpcNetwork::GrpcNetwork(Clock& clock, const Credentials& credentials, NetworkConfig config)
+TcpNetwork::TcpNetwork(Clock& clock, const Credentials& credentials, NetworkConfig config)
     : impl_(std::make_unique<Impl>(clock, credentials, std::move(config))) {}
 
-GrpcNetwork::~GrpcNetwork() = default;
+TcpNetwork::~TcpNetwork() = default;
 
-void GrpcNetwork::set_address(ServerId server, const std::string& address) {
+void TcpNetwork::set_address(ServerId server, const std::string& address) {
   impl_->post([server, address](Switchboard& switchboard) { switchboard.set_address(server, address); });
 }
 
-void GrpcNetwork::send(ServerId to, Lane lane, Packet packet) {
+void TcpNetwork::send(ServerId to, Lane lane, Packet packet) {
   if (to == impl_->self) return impl_->deliver(to, lane, std::move(packet));
   impl_->post([to, lane, packet = std::move(packet)](Switchboard& switchboard) mutable {
     switchboard.enqueue(to, lane, std::move(packet));
   });
 }
 
-void GrpcNetwork::on_packet(Lane lane, std::function<void(ServerId from, Packet)> handler) {
+void TcpNetwork::on_packet(Lane lane, std::function<void(ServerId from, Packet)> handler) {
   const std::lock_guard lock(impl_->handlers_mutex);
   impl_->packet_handlers[static_cast<size_t>(lane)] = std::move(handler);
 }
 
-void GrpcNetwork::on_hangup(std::function<void(ServerId peer)> handler) {
+void TcpNetwork::on_hangup(std::function<void(ServerId peer)> handler) {
   const std::lock_guard lock(impl_->handlers_mutex);
   impl_->hangup_handler = std::move(handler);
 }
 
-uint64_t GrpcNetwork::bytes_sent() const { return impl_->counters.bytes_sent; }
-uint16_t GrpcNetwork::port() const { return static_cast<uint16_t>(impl_->listener.port); }
-size_t GrpcNetwork::open_links() const { return impl_->counters.open_links; }
-uint64_t GrpcNetwork::packets_dropped() const { return impl_->counters.packets_dropped; }
+uint64_t TcpNetwork::bytes_sent() const { return impl_->counters.bytes_sent; }
+uint16_t TcpNetwork::port() const { return impl_->switchboard->port(); }
+size_t TcpNetwork::open_links() const { return impl_->counters.open_links; }
+uint64_t TcpNetwork::packets_dropped() const { return impl_->counters.packets_dropped; }
 
 }  // namespace driftwell

@@ -1,4 +1,4 @@
-#include "platform/grpc_network.h"
+#include "platform/tcp_network.h"
 
 #include <gmock/gmock.h>
 
@@ -35,7 +35,7 @@ struct Station {
 
   std::unique_ptr<Credentials> credentials;
   ServerId id;
-  std::optional<GrpcNetwork> network;
+  std::optional<TcpNetwork> network;
   std::string address;
   std::vector<Received> received;
   ServerId hung_up = 0;
@@ -65,6 +65,34 @@ TEST_P(NetworkTest, AnswersACallerWhoseAddressWasNeverSet) {
   b.network->send(a.id, Lane::control, {"answer"});
   ASSERT_TRUE(run_until(loop_, [&] { return !a.received.empty(); }));
   EXPECT_EQ(a.received[0].from, b.id);
+}
+
+TEST_P(NetworkTest, ReachesAPeerByNameThoughAnotherNameDoesNotResolve) {
+  Station a = start("a");
+  Station b = start("b");
+  a.network->set_address(server_id("c"), "no..such..host:7400");
+  a.network->send(server_id("c"), Lane::control, {"lost"});
+  b.address = fmt::format("localhost:{}", b.network->port());
+  a.call(b, Lane::control, {"found"});
+  EXPECT_TRUE(run_until(loop_, [&] { return !b.received.empty(); }));
+}
+
+TEST_P(NetworkTest, CarriesMoreThanTheSocketsHoldBothWaysAtOnce) {
+  Station a = start("a");
+  Station b = start("b");
+  const SharedBytes large = share(random_bytes(30 << 20));
+  a.call(b, Lane::store, {"", large});
+  b.call(a, Lane::store, {"", large});
+  ASSERT_TRUE(run_until(loop_, [&] { return !a.received.empty() && !b.received.empty(); }));
+  EXPECT_TRUE(*a.received[0].packet.body == *large && *b.received[0].packet.body == *large);
+}
+
+TEST_P(NetworkTest, DeliversNothingFromAPeerThatDisagreesAboutTls) {
+  Station a(loop_, pool_.enrol("a"), {.tls = !GetParam()});
+  Station b = start("b");
+  a.call(b, Lane::control, {"hello"});
+  ASSERT_TRUE(run_until(loop_, [&] { return a.network->packets_dropped() > 0; }));
+  EXPECT_TRUE(b.received.empty());
 }
 
 TEST_P(NetworkTest, AnUrgentPacketOvertakesALargeOne) {

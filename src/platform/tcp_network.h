@@ -1,4 +1,4 @@
-// The real network: one gRPC stream for each pair of servers that talk, opened on demand and kept warm. One thread
+// The real network: one TCP connection for each pair of servers that talk, opened on demand and kept warm. One thread
 // does all of its work, encryption included, so `send` only queues.
 #pragma once
 
@@ -23,11 +23,11 @@ struct NetworkConfig {
   std::function<void(const std::string& why)> on_refused;
 };
 
-class GrpcNetwork final : public Network {
+class TcpNetwork final : public Network {
  public:
   // Listens at once, or throws Error. Destroy it only once the loop has stopped.
-  GrpcNetwork(Clock& clock, const Credentials& credentials, NetworkConfig config);
-  ~GrpcNetwork() override;
+  TcpNetwork(Clock& clock, const Credentials& credentials, NetworkConfig config);
+  ~TcpNetwork() override;
 
   void set_address(ServerId server, const std::string& address) override;
   void send(ServerId to, Lane lane, Packet packet) override;
