@@ -1,7 +1,9 @@
-// Runs the balancer against the paper pool of balance/pool_model.h, with an equal split beside it, and prints a table.
+// Runs the balancer against the paper pool of balance/pool_model.h, and prints a table.
 // These are figures from a model. They show what the plans are worth, and nothing about real machines.
 //
-//   balance_model [SERVERS [SEED]]
+//   balance_model [SERVERS [SEED [CASE]]]
+//
+// With the name of a case, it runs only that one, and prints every step.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -15,120 +17,145 @@
 namespace driftwell::balance {
 namespace {
 
-constexpr int kSettlingSteps = 60;
-constexpr int kMeasuredSteps = 200;
+constexpr int kSettlingSteps = 40;
+constexpr int kMeasuredSteps = 100;
 
 using Steps = std::vector<ModelStep>;
 
-Steps run(PoolModel& pool, int count) {
-  Steps steps;
-  for (int i = 0; i < count; ++i) steps.push_back(pool.step());
-  return steps;
-}
-
-double sum(const Steps& steps, double ModelStep::*field) {
+double mean(const Steps& steps, double ModelStep::*field) {
   double total = 0;
   for (const ModelStep& step : steps) total += step.*field;
-  return total;
+  return total / static_cast<double>(steps.size());
 }
 
-double mean(const Steps& steps, double ModelStep::*field) {
-  return sum(steps, field) / static_cast<double>(steps.size());
+double most(const Steps& steps, double ModelStep::*field) {
+  double largest = 0;
+  for (const ModelStep& step : steps) largest = std::max(largest, step.*field);
+  return largest;
 }
 
-// Runs on, and says how it went. Even a perfect plan waits for the unluckiest server, so times are over those of an
-// even pool with the same noise.
-std::string settled(PoolModel& pool, double even) {
-  run(pool, kSettlingSteps);
-  const Steps steps = run(pool, kMeasuredSteps);
-  return fmt::format("{:.3f} of ideal; {:.3f}% moved, {:.3f}% copied; {:.2f} runs, {:.1f} slices each",
-                     sum(steps, &ModelStep::time_s) / sum(steps, &ModelStep::ideal_s) / even,
-                     100 * mean(steps, &ModelStep::moved), 100 * mean(steps, &ModelStep::copied), pool.runs_each(),
-                     static_cast<double>(pool.plan().slices.size()) / static_cast<double>(pool.servers().size()));
+std::string first_times(const Steps& steps) {
+  std::string text;
+  for (size_t i = 0; i < 10; ++i) text += fmt::format("{:.2f} ", steps[i].time_s);
+  return text;
 }
 
-std::string steady(ModelSettings settings, double even) {
-  settings.speed_spread = 1.6;
-  PoolModel pool(settings);
-  return settled(pool, even);
+std::string summary(const Steps& steps) {
+  return fmt::format(
+      "{:.3f} of ideal, at worst {:.2f}; {:.2f}% moved, {:.2f}% copied; {:.2f} stretches, at most {}; "
+      "{:.1f} new pairs",
+      mean(steps, &ModelStep::time_s), most(steps, &ModelStep::time_s), 100 * mean(steps, &ModelStep::moved),
+      100 * mean(steps, &ModelStep::copied), mean(steps, &ModelStep::stretches),
+      most(steps, &ModelStep::most_stretches), mean(steps, &ModelStep::new_pairs));
 }
 
-std::string shared(ModelSettings settings, double even) {
-  settings.wander = 0.2;
-  return steady(settings, even);
-}
-
-std::string throttled(ModelSettings settings, double even) {
-  PoolModel pool(settings);
-  for (size_t i = 0; i < settings.servers; ++i) {
-    const size_t lot = (i * 7 + settings.seed) % 20;
-    pool.servers()[i].speed = lot < 5 ? 0.5 : lot == 5 && i > 0 ? 0.1 : 1;
+// A pool whose steps are given over the ideal. Even a perfect plan waits for the unluckiest server, so the ideal is the
+// step of equal servers with the same noise and an equal split of equal work.
+class Trial : public PoolModel {
+ public:
+  Trial(const ModelSettings& settings, bool traced) : PoolModel(settings), traced_(traced) {
+    ModelSettings even = settings;
+    even.speed_spread = even.hot_factor = 1;
+    even.mode = BalanceMode::fixed;
+    even.landscape = Landscape::flat;
+    PoolModel pool(even);
+    for (int i = 0; i < kSettlingSteps; ++i) {
+      const ModelStep step = pool.step();
+      even_ += step.time_s / step.ideal_s / kSettlingSteps;
+    }
   }
-  return settled(pool, even);
+
+  Steps run(int count) {
+    Steps steps;
+    for (int i = 0; i < count; ++i) {
+      ModelStep& step = steps.emplace_back(PoolModel::step());
+      step.time_s /= step.ideal_s * even_;
+      if (!traced_) continue;
+      fmt::print(
+          "{:4} {:5.2f} of ideal; slowest {:.2f} of the mean; {:5.2f}% moved, {:5.2f}% copied; {:.2f} stretches, "
+          "at most {:2}; {:4} new pairs; {:.0f} ms\n",
+          ++number_, step.time_s, step.slowest, 100 * step.moved, 100 * step.copied, step.stretches,
+          step.most_stretches, step.new_pairs, 1e3 * step.revise_s);
+    }
+    return steps;
+  }
+
+  // How the next steps go, and how it goes on.
+  std::string transient() {
+    const Steps first = run(kSettlingSteps);
+    return fmt::format("{}\n    first {}: {}\n    then:     {}", first_times(first), kSettlingSteps, summary(first),
+                       summary(run(kMeasuredSteps)));
+  }
+
+ private:
+  bool traced_;
+  double even_ = 0;
+  int number_ = 0;
+};
+
+std::string start(Trial& pool) { return pool.transient(); }
+
+std::string throttle(Trial& pool) {
+  pool.run(kSettlingSteps);
+  std::mt19937_64 random(pool.servers().size());
+  std::vector<ModelServer*> servers;
+  for (ModelServer& server : pool.servers()) servers.push_back(&server);
+  std::shuffle(servers.begin() + 1, servers.end(), random);
+  for (size_t i = 0; i < servers.size() * 3 / 10; ++i) servers[i + 1]->speed *= i < servers.size() / 4 ? 0.5 : 0.1;
+  return pool.transient();
 }
 
-std::string hot_region(ModelSettings settings, double even) {
-  settings.hot_factor = 30;
-  PoolModel pool(settings);
-  return settled(pool, even);
+std::string drop(Trial& pool) {
+  pool.run(kSettlingSteps);
+  pool.servers()[pool.servers().size() / 2].speed *= 0.1;
+  return pool.transient();
 }
 
 // The middle fifth of the curve grows three times dearer over 40 steps, and cheap again.
-std::string collapse(ModelSettings settings, double /*even*/) {
-  PoolModel pool(settings);
-  run(pool, kSettlingSteps);
-  std::vector<double> times;
-  for (int i = 0; i < 120; ++i) {
-    if (i >= 20 && i < 100) pool.scale_cost(0.4, 0.6, std::pow(3, (i < 60 ? 1 : -1) / 40.0));
-    times.push_back(pool.step().time_s);
-  }
-  std::sort(times.begin(), times.end());
-  return fmt::format("slowest step {:.2f} of the median", times.back() / times[times.size() / 2]);
-}
-
-std::string sudden_drop(ModelSettings settings, double even) {
-  PoolModel pool(settings);
-  run(pool, kSettlingSteps);
-  pool.servers()[settings.servers / 2].speed = 0.1;
-  std::string text = "steps over ideal:";
-  for (const ModelStep& step : run(pool, 10)) text += fmt::format(" {:.2f}", step.time_s / step.ideal_s / even);
-  return text;
-}
-
-// A server is away for 15 steps in every 60. The time that it takes to notice is not the balancer's, and is left out.
-std::string outages(ModelSettings settings, double even) {
-  PoolModel pool(settings);
-  run(pool, kSettlingSteps);
-  const double ideal_s = pool.step().ideal_s;
+std::string collapse(Trial& pool) {
+  pool.run(kSettlingSteps);
   Steps steps;
-  for (size_t outage = 0; outage < 8; ++outage) {
-    ModelServer& server = pool.servers()[1 + (outage * 37 + settings.seed) % (settings.servers - 1)];
-    server.present = false;
-    pool.recover();
-    for (int i = 0; i < 60; ++i) {
-      server.present = i >= 15;
-      steps.push_back(pool.step());
-    }
+  for (int i = 0; i < 100; ++i) {
+    if (i < 80) pool.scale_cost(0.4, 0.6, std::pow(3, (i < 40 ? 1 : -1) / 40.0));
+    steps.push_back(pool.run(1).front());
   }
-  return fmt::format("{:.1f}% of steps lost; {:.3f}% moved, {:.3f}% copied; {:.2f} runs each",
-                     100 * (1 - ideal_s * even / mean(steps, &ModelStep::time_s)), 100 * mean(steps, &ModelStep::moved),
-                     100 * mean(steps, &ModelStep::copied), pool.runs_each());
+  return summary(steps);
 }
 
-std::string growth(ModelSettings settings, double even) {
-  const size_t servers = settings.servers;
-  settings.particles_each *= static_cast<double>(servers) / 2;
-  settings.servers = 2;
-  PoolModel pool(settings);
-  while (pool.servers().size() < servers) pool.add_server(pool.servers().size() % settings.labs);
-  std::string text = "steps over ideal:";
-  for (const ModelStep& step : run(pool, 10)) text += fmt::format(" {:.2f}", step.time_s / step.ideal_s / even);
-  return text;
+// Some servers are away for 15 steps in every 60. The time that it takes to notice is not the balancer's, and is left
+// out.
+std::string outages(Trial& pool, bool whole_lab) {
+  pool.run(kSettlingSteps);
+  Steps steps;
+  for (size_t outage = 0; outage < 4; ++outage) {
+    const ServerTraits chosen = pool.servers()[1 + outage * 37 % (pool.servers().size() - 1)].traits;
+    for (ModelServer& server : pool.servers()) {
+      server.present = whole_lab ? server.traits.lab != chosen.lab : server.traits.id != chosen.id;
+    }
+    pool.recover();
+    for (const ModelStep& step : pool.run(15)) steps.push_back(step);
+    for (ModelServer& server : pool.servers()) server.present = true;
+    for (const ModelStep& step : pool.run(45)) steps.push_back(step);
+  }
+  return summary(steps);
 }
 
-std::string fan_out(ModelSettings settings, double /*even*/) {
-  PoolModel pool(settings);
-  const Steps steps = run(pool, kSettlingSteps);
+std::string loss(Trial& pool) {
+  pool.run(kSettlingSteps);
+  const std::string lab = pool.servers()[1].traits.lab;
+  for (ModelServer& server : pool.servers()) server.present = server.traits.lab != lab;
+  pool.recover();
+  return pool.transient();
+}
+
+std::string growth(Trial& pool) {
+  pool.run(kSettlingSteps);
+  for (size_t i = pool.servers().size() / 8 + 1; i > 0; --i) pool.add_server(i % 3);
+  return pool.transient();
+}
+
+std::string fan_out(Trial& pool) {
+  const Steps steps = pool.run(kSettlingSteps);
   std::map<ServerId, std::set<ServerId>> partners;
   for (const SlicePlan& slice : pool.plan().slices) {
     for (const ServerId follower : slice.followers) {
@@ -146,11 +173,37 @@ std::string fan_out(ModelSettings settings, double /*even*/) {
                      1e3 * mean(steps, &ModelStep::revise_s));
 }
 
-double even_pool(const ModelSettings& settings) {
-  PoolModel pool(settings);
-  run(pool, kSettlingSteps);
-  const Steps steps = run(pool, kMeasuredSteps);
-  return sum(steps, &ModelStep::time_s) / sum(steps, &ModelStep::ideal_s);
+struct Case {
+  std::string name;
+  ModelSettings settings;
+  std::function<std::string(Trial&)> measure;
+};
+
+// Most start from a pool like the real ones: machines 1.8 times apart, steps that jitter by a tenth, and two galaxies.
+std::vector<Case> cases(const ModelSettings& quiet) {
+  ModelSettings real = quiet;
+  real.speed_spread = 1.8;
+  real.jitter = 0.08;
+  real.wander = 0.05;
+  real.landscape = Landscape::galaxies;
+  ModelSettings unequal = quiet;
+  unequal.speed_spread = 1.6;
+  ModelSettings shared = unequal;
+  shared.wander = 0.2;
+  ModelSettings hot = real;
+  hot.hot_factor = 30;
+  return {{"start", real, start},
+          {"quiet", unequal, start},
+          {"shared", shared, start},
+          {"throttle", real, throttle},
+          {"drop", real, drop},
+          {"hot", hot, start},
+          {"collapse", real, collapse},
+          {"outages", real, [](Trial& pool) { return outages(pool, false); }},
+          {"lab-outages", real, [](Trial& pool) { return outages(pool, true); }},
+          {"lab-lost", real, loss},
+          {"growth", real, growth},
+          {"fan-out", real, fan_out}};
 }
 
 }  // namespace
@@ -163,24 +216,10 @@ int main(int argc, char** argv) {
   if (argc > 1) settings.servers = std::max<size_t>(std::stoul(argv[1]), 2);
   if (argc > 2) settings.seed = std::stoul(argv[2]);
   settings.labs = std::clamp<size_t>(settings.servers / 8, 3, 40);
-  const double even = even_pool(settings);
-  fmt::print("{} servers in {} labs. An even pool takes {:.3f} of a step without noise, which is the ideal below.\n",
-             settings.servers, settings.labs, even);
-
-  const std::pair<const char*, std::function<std::string(ModelSettings, double)>> cases[] = {
-      {"Speeds spread over 1.6", steady},
-      {"The same, wandering by 20%", shared},
-      {"1/4 at half, 1/20 at a tenth", throttled},
-      {"Moving region at 30x", hot_region},
-      {"Collapse", collapse},
-      {"One drops to a tenth", sudden_drop},
-      {"One away in every 60 steps", outages},
-      {"From 2 servers to all", growth},
-      {"Fan-out", fan_out}};
-  for (const auto& [name, measure] : cases) {
-    settings.mode = BalanceMode::adaptive;
-    fmt::print("{:<29} adaptive  {}\n", name, measure(settings, even));
-    settings.mode = BalanceMode::fixed;
-    fmt::print("{:<29} fixed     {}\n", "", measure(settings, even));
+  const bool traced = argc > 3;
+  for (const Case& each : cases(settings)) {
+    if (traced && each.name != argv[3]) continue;
+    Trial pool(each.settings, traced);
+    fmt::print("{:<13} {}\n", each.name, each.measure(pool));
   }
 }

@@ -3,29 +3,33 @@
 #include <algorithm>
 #include <chrono>
 #include <cmath>
-#include <set>
-#include <utility>
+#include <numbers>
 
 namespace driftwell::balance {
 namespace {
 
 // Nanoseconds of a fast core. On purpose, these are not the figures that the balancer assumes.
-constexpr double kGravityNs = 200;
 constexpr double kOwnerNs = 80;
-constexpr double kEarlyNs = 60;  // The part of those two that drifts the particles and builds the tree.
+constexpr double kEarlyNs = 60;  // The part of that and of gravity that drifts the particles and builds the tree.
 constexpr double kFollowerNs = 30;
 constexpr double kMigrantNs = 220;
 constexpr double kCopyNs = 100;
 constexpr double kStepNs = 10;    // For each particle of an even share: the top of the tree, and answering peers.
 constexpr double kChildNs = 0.5;  // The same, for each child of a relay.
-constexpr double kChurn = 0.04;   // Arrivals and departures a particle-step.
+// Each stretch that a server owns has a surface, across which cells are fetched and served. This is for one of an even
+// share, and for each of its particles. On real machines, shattered domains made the forces a third dearer.
+constexpr double kSurfaceNs = 25;
+constexpr double kStretchNs = 2;  // And it has peers of its own, however short it is.
 
 constexpr double kLingering = 0.5;
-constexpr double kBucketCount = 2800;
-constexpr double kStepsPerWidth = 20;
 
-double uniform(std::mt19937_64& random, double low, double high) {
-  return low + (high - low) * std::ldexp(static_cast<double>(random()), -64);
+double normal(std::mt19937_64& random) {
+  const double radius = std::sqrt(-2 * std::log(uniform(random, 1e-12, 1)));
+  return radius * std::cos(uniform(random, 0, 2 * std::numbers::pi));
+}
+
+double seconds_since(std::chrono::steady_clock::time_point start) {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
 }
 
 }  // namespace
@@ -35,40 +39,19 @@ PoolModel::PoolModel(const ModelSettings& settings)
   for (size_t i = 0; i < settings.servers; ++i) {
     add_server(i % settings.labs).speed = std::pow(settings.speed_spread, uniform(random_, -1, 0));
   }
-  make_buckets();
-  std::vector<Key> sample;
-  for (const Bucket& bucket : buckets_) {
-    for (uint64_t i = 0; i <= bucket.count / 1000; ++i) sample.push_back({{bucket.from.words[0], 0, 0, i}});
-  }
-  coming_.push_back(balancer_->first_plan(crew(), sample, static_cast<uint64_t>(count_)));
+  const double count = settings.particles_each * static_cast<double>(settings.servers);
+  curve_ = ModelCurve({count, settings.particles_each, settings.landscape, settings.hot_factor}, random_);
+  coming_.push_back(balancer_->first_plan(crew(), curve_.sample(), static_cast<uint64_t>(curve_.count())));
   check(coming_.back());
   plan_ = coming_.back();
-  migrate();
+  curve_.migrate(plan_);
+  meet_followers();
   plan_two();
-}
-
-// Cost a particle wanders over a factor of two, on the scales of a slice and of several servers.
-void PoolModel::make_buckets() {
-  const double total = settings_.particles_each * static_cast<double>(settings_.servers);
-  const double phase = uniform(random_, 0, 6);
-  hot_start_ = uniform(random_, 0, total);
-  for (uint64_t key = 0; count_ < total; key += (1 + random_() % 4) << 32) {
-    const double shares = count_ / settings_.particles_each;
-    const double density = std::exp(0.25 * std::sin(phase + shares / 1.7) + 0.1 * std::sin(shares * 19));
-    const double count = std::ceil(std::min(total - count_, kBucketCount * uniform(random_, 0.5, 1.45)));
-    buckets_.push_back({{Key{{key}}, static_cast<uint64_t>(count), count * kGravityNs * density}, count_});
-    count_ += count;
-  }
 }
 
 ModelServer& PoolModel::add_server(size_t lab) {
   const std::string name = fmt::format("server{}", servers_.size());
   return servers_.emplace_back(ModelServer{{server_id(name), fmt::format("lab{:02}", lab), name}});
-}
-
-void PoolModel::scale_cost(double from, double to, double factor) {
-  const auto size = static_cast<double>(buckets_.size());
-  for (auto b = static_cast<size_t>(from * size); b < static_cast<size_t>(to * size); ++b) buckets_[b].cost *= factor;
 }
 
 Crew PoolModel::crew() const {
@@ -99,7 +82,10 @@ void PoolModel::check(const Plan& plan) const {
 }
 
 void PoolModel::plan_next() {
-  coming_.push_back(balancer_->revise(crew(), coming_.back()));
+  const Crew present = crew();
+  const auto start = std::chrono::steady_clock::now();
+  coming_.push_back(balancer_->revise(present, coming_.back()));
+  last_.revise_s += seconds_since(start);
   validate_transition(coming_[coming_.size() - 2], coming_.back());
   check(coming_.back());
 }
@@ -117,7 +103,7 @@ void PoolModel::recover(bool new_leader) {
   std::vector<FoundSlice> found;
   for (size_t i = 0; i < plan_.slices.size(); ++i) {
     const SlicePlan& slice = plan_.slices[i];
-    found.push_back({slice.id, slice.from, count_of(i), slice.followers});
+    found.push_back({slice.id, slice.from, curve_.count_of(plan_, i), slice.followers});
     found.back().holders.push_back(slice.owner);
     std::erase_if(found.back().holders, [&](ServerId holder) { return !present.contains(holder); });
   }
@@ -131,54 +117,37 @@ void PoolModel::recover(bool new_leader) {
   plan_two();
 }
 
-std::pair<size_t, size_t> PoolModel::buckets_of(size_t slice) const {
-  const auto first_of = [&](size_t i) -> size_t {
-    if (i == plan_.slices.size()) return buckets_.size();
-    const auto before = [&](const Bucket& bucket) { return bucket.from < plan_.slices[i].from; };
-    return std::partition_point(buckets_.begin(), buckets_.end(), before) - buckets_.begin();
-  };
-  return {first_of(slice), first_of(slice + 1)};
-}
-
-uint64_t PoolModel::count_of(size_t slice) const {
-  uint64_t count = 0;
-  for (auto [b, end] = buckets_of(slice); b < end; ++b) count += buckets_[b].count;
-  return count;
-}
-
-double PoolModel::cost_now(const Bucket& bucket) const {
-  const double into = bucket.place - hot_start_;
-  const bool hot = (into < 0 ? into + count_ : into) < settings_.particles_each;
-  return bucket.cost * (hot ? settings_.hot_factor : 1);
-}
-
-SliceLoad PoolModel::profile(size_t slice) const {
-  const auto [begin, end] = buckets_of(slice);
-  double total = 0;
-  for (size_t b = begin; b < end; ++b) total += cost_now(buckets_[b]);
-  const double piece_cost = total / static_cast<double>(profile_pieces(plan_));
-  SliceLoad load{plan_.slices[slice].id, {{plan_.slices[slice].from}}};
-  double cost = 0;
-  for (size_t b = begin; b < end; ++b) {
-    if (cost >= piece_cost * static_cast<double>(load.profile.size())) load.profile.push_back({buckets_[b].from});
-    load.profile.back().count += buckets_[b].count;
-    load.profile.back().cost += cost_now(buckets_[b]);
-    cost += cost_now(buckets_[b]);
+void PoolModel::charge_stretches(std::map<ServerId, Work>& work) {
+  std::map<ServerId, double> stretches;
+  for (size_t i = 0; i < plan_.slices.size();) {
+    const ServerId owner = plan_.slices[i].owner;
+    double count = 0;
+    for (; i < plan_.slices.size() && plan_.slices[i].owner == owner; ++i) count += count_of(i);
+    work[owner].late += even_share() * (kStretchNs + kSurfaceNs * std::pow(count / even_share(), 2.0 / 3));
+    last_.most_stretches = std::max(last_.most_stretches, ++stretches[owner]);
+    ++last_.stretches;
   }
-  return load;
+  last_.stretches /= static_cast<double>(stretches.size());
 }
 
-std::map<SliceId, double> PoolModel::migrate() {
-  std::map<SliceId, double> migrants;
-  for (size_t i = 0; i < plan_.slices.size(); ++i) {
-    for (auto [b, end] = buckets_of(i); b < end; ++b) {
-      const SliceId old = std::exchange(buckets_[b].slice, plan_.slices[i].id);
-      if (old == buckets_[b].slice) continue;
-      migrants[old] += static_cast<double>(buckets_[b].count);
-      migrants[buckets_[b].slice] += static_cast<double>(buckets_[b].count);
+void PoolModel::meet_followers() {
+  for (const SlicePlan& slice : plan_.slices) {
+    for (const ServerId follower : slice.followers) {
+      last_.new_pairs += pairs_.insert(std::minmax(slice.owner, follower)).second ? 1 : 0;
     }
   }
-  return migrants;
+}
+
+// Seconds for a nanosecond's work, in this step.
+double PoolModel::draw_slowness(size_t index) {
+  ModelServer& server = servers_[index];
+  const double noise = settings_.noise * (index % 12 == 11 ? 4 : 1) * uniform(random_, -1, 1);
+  if (settings_.wander > 0) {
+    const double reach = settings_.wander * std::sqrt(3 * (1 - kLingering * kLingering));
+    server.hindrance = kLingering * server.hindrance + uniform(random_, -reach, reach);
+  }
+  const double jitter = settings_.jitter > 0 ? settings_.jitter * normal(random_) : 0;
+  return (1 + noise) * std::exp(server.hindrance + jitter) / server.speed / 1e9;
 }
 
 ModelStep PoolModel::step() {
@@ -186,45 +155,47 @@ ModelStep PoolModel::step() {
   for (SlicePlan& slice : plan_.slices) before[slice.id] = std::move(slice);
   plan_ = std::move(coming_.front());
   coming_.pop_front();
-  hot_start_ = std::fmod(hot_start_ + settings_.particles_each / kStepsPerWidth, count_);
+  curve_.move_hot_region();
 
-  ModelStep result;
+  last_ = {};
   std::map<ServerId, Work> work;
-  std::map<SliceId, double> migrants = migrate();
-  for (const auto& [id, count] : migrants) result.moved += count / 2 / count_;
+  std::map<SliceId, double> migrants = curve_.migrate(plan_);
+  for (const auto& [id, count] : migrants) last_.moved += count / 2 / curve_.count();
   double total_work = 0;
   loads_.clear();
   for (size_t i = 0; i < plan_.slices.size(); ++i) {
     const SlicePlan& slice = plan_.slices[i];
-    SliceLoad load = profile(i);
+    SliceLoad load = curve_.load_of(plan_, i);
     double count = 0;
     double own_work = 0;
     for (const Piece& piece : load.profile) {
       count += static_cast<double>(piece.count);
       own_work += piece.cost;
     }
-    own_work += count * (kOwnerNs + kChurn * kMigrantNs);
+    own_work += count * kOwnerNs + static_cast<double>(load.migrants) * kMigrantNs;
     total_work += own_work + count * kFollowerNs * (settings_.copies - 1);
     work[slice.owner].early += count * kEarlyNs + migrants[slice.id] * kMigrantNs;
     work[slice.owner].late += own_work - count * kEarlyNs;
-    load.migrants = static_cast<uint64_t>(migrants[slice.id] + count * kChurn);
+    load.migrants += static_cast<uint64_t>(migrants[slice.id]);
     const auto old = before.extract(slice.id);
     for (const ServerId follower : slice.followers) {
       const double copied = old && !holds(old.mapped(), follower) ? count : 0;
       work[follower].late += count * kFollowerNs + copied * kCopyNs;
       work[slice.owner].late += copied * kCopyNs;
-      result.copied += copied / count_;
+      last_.copied += copied / curve_.count();
     }
     loads_[slice.owner].slices.push_back(std::move(load));
   }
   for (const auto& [id, dropped] : before) work[dropped.owner].early += migrants[id] * kMigrantNs;
   for (const auto& [server, parent] : plan_.parents) work[parent].late += kChildNs * even_share();
-  finish(work, total_work, result);
-  return result;
+  charge_stretches(work);
+  meet_followers();
+  finish(work, total_work);
+  return last_;
 }
 
 // Turns work into times, and lets the balancer see them and plan the step after the next.
-void PoolModel::finish(const std::map<ServerId, Work>& work, double total_work, ModelStep& result) {
+void PoolModel::finish(const std::map<ServerId, Work>& work, double total_work) {
   std::vector<ServerLoad> loads;
   double total_speed = 0;
   double longest_early_s = 0;
@@ -236,33 +207,31 @@ void PoolModel::finish(const std::map<ServerId, Work>& work, double total_work, 
     const auto load = loads_.find(server.traits.id);
     const double step_work = kStepNs * even_share();
     total_speed += server.speed;
-    total_work += step_work * server.speed;
+    total_work += (step_work + (kSurfaceNs + kStretchNs) * even_share()) * server.speed;
     if (own_work == work.end()) continue;
-    const double noise = settings_.noise * (i % 12 == 11 ? 4 : 1) * uniform(random_, -1, 1);
-    if (settings_.wander > 0) {
-      const double reach = settings_.wander * std::sqrt(3 * (1 - kLingering * kLingering));
-      server.hindrance = kLingering * server.hindrance + uniform(random_, -reach, reach);
-    }
-    const double slowness = (1 + noise) * std::exp(server.hindrance) / server.speed / 1e9;
+    const double slowness = draw_slowness(i);
     const double early_s = own_work->second.early * slowness;
     const double late_s = (own_work->second.late + (load == loads_.end() ? 0 : step_work)) * slowness;
     longest_early_s = std::max(longest_early_s, early_s);
     longest_late_s = std::max(longest_late_s, late_s);
     if (load != loads_.end()) loads.push_back({server.traits.id, early_s + late_s, std::move(load->second.slices)});
   }
-  result.time_s = longest_early_s + longest_late_s;
-  result.ideal_s = total_work / total_speed / 1e9;
+  last_.time_s = longest_early_s + longest_late_s;
+  last_.ideal_s = total_work / total_speed / 1e9;
+  double busy_s = 0;
+  for (const ServerLoad& load : loads) busy_s += load.busy_s / static_cast<double>(loads.size());
+  for (const ServerLoad& load : loads) last_.slowest = std::max(last_.slowest, load.busy_s / busy_s);
 
   const auto start = std::chrono::steady_clock::now();
   balancer_->observe(plan_, loads);
+  last_.revise_s = seconds_since(start);
   plan_next();
-  result.revise_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
 }
 
 double PoolModel::owned(ServerId server) const {
   double count = 0;
   for (size_t i = 0; i < plan_.slices.size(); ++i) {
-    if (plan_.slices[i].owner == server) count += static_cast<double>(count_of(i));
+    if (plan_.slices[i].owner == server) count += count_of(i);
   }
   return count;
 }
@@ -270,19 +239,9 @@ double PoolModel::owned(ServerId server) const {
 double PoolModel::held(ServerId server) const {
   double count = 0;
   for (size_t i = 0; i < plan_.slices.size(); ++i) {
-    if (holds(plan_.slices[i], server)) count += static_cast<double>(count_of(i));
+    if (holds(plan_.slices[i], server)) count += count_of(i);
   }
   return count;
-}
-
-double PoolModel::runs_each() const {
-  std::set<ServerId> owners;
-  double runs = 0;
-  for (size_t i = 0; i < plan_.slices.size(); ++i) {
-    owners.insert(plan_.slices[i].owner);
-    if (i == 0 || plan_.slices[i].owner != plan_.slices[i - 1].owner) ++runs;
-  }
-  return runs / static_cast<double>(owners.size());
 }
 
 }  // namespace driftwell::balance

@@ -4,9 +4,9 @@
 
 #include <deque>
 #include <map>
-#include <random>
+#include <set>
 
-#include "balance/balancer.h"
+#include "balance/model_curve.h"
 
 namespace driftwell::balance {
 
@@ -17,7 +17,9 @@ struct ModelSettings {
   double speed_spread = 1;  // The fastest server over the slowest.
   double noise = 0.03;      // Every step's time is off by up to this much; on one server in twelve, by four times it.
   double wander = 0;        // Other users' load: the spread of the logarithm of speed, which lingers for a few steps.
-  double hot_factor = 1;    // For one server's share of the particles, which moves by its own width in 20 steps.
+  double jitter = 0;        // The same, but normally distributed and new in every step.
+  Landscape landscape = Landscape::rolling;
+  double hot_factor = 1;  // See CurveSettings.
   uint32_t copies = 2;
   BalanceMode mode = BalanceMode::adaptive;
   uint64_t seed = 1;
@@ -32,10 +34,14 @@ struct ModelServer {
 
 struct ModelStep {
   double time_s = 0;
-  double ideal_s = 0;   // With no noise and no moves, and all work shared by speed.
-  double moved = 0;     // Shares of all particles: those that changed slice because of the plan,
-  double copied = 0;    // and those sent to new followers.
-  double revise_s = 0;  // Real time taken to observe the step, and to make and check a plan.
+  double ideal_s = 0;         // With no noise and no moves, and all work shared by speed.
+  double moved = 0;           // Shares of all particles: those that changed slice because of the plan,
+  double copied = 0;          // and those sent to new followers.
+  double revise_s = 0;        // Real time taken to observe the step, and to make a plan.
+  double slowest = 0;         // The longest that a server was busy, over the mean.
+  double stretches = 0;       // Unbroken stretches of the curve that an owner has: the mean,
+  double most_stretches = 0;  // and the most.
+  double new_pairs = 0;       // Owners and followers that have never been paired before, either way round.
 };
 
 class PoolModel {
@@ -47,8 +53,7 @@ class PoolModel {
   // Opens an epoch from what the present servers hold. Call it after making any absent.
   void recover(bool new_leader = false);
   ModelServer& add_server(size_t lab);
-  // Multiplies the cost of the buckets in this part of the curve, given as shares of the buckets.
-  void scale_cost(double from, double to, double factor);
+  void scale_cost(double from, double to, double factor) { curve_.scale_cost(from, to, factor); }
 
   std::deque<ModelServer>& servers() { return servers_; }
   Balancer& balancer() { return *balancer_; }
@@ -56,45 +61,36 @@ class PoolModel {
   const Plan& plan() const { return plan_; }
   double owned(ServerId server) const;
   double held(ServerId server) const;
-  // Unbroken runs of the curve, over the servers that own any.
-  double runs_each() const;
+  double runs_each() const { return last_.stretches; }
 
  private:
-  struct Bucket : Piece {
-    double place = 0;  // The particles before it.
-    SliceId slice = 0;
-  };
-
   // Nanoseconds of a fast core. Everyone must finish the early part before anyone can go on.
   struct Work {
     double early = 0;
     double late = 0;
   };
 
-  void make_buckets();
-  double even_share() const { return count_ / static_cast<double>(servers_.size()); }
+  double even_share() const { return curve_.count() / static_cast<double>(servers_.size()); }
   Crew crew() const;
   void check(const Plan& plan) const;
   void plan_next();
   void plan_two();
-  std::pair<size_t, size_t> buckets_of(size_t slice) const;
-  uint64_t count_of(size_t slice) const;
-  double cost_now(const Bucket& bucket) const;
-  SliceLoad profile(size_t slice) const;
-  // Moves the buckets to their slices in `plan_`. Returns the arrivals and departures of each slice.
-  std::map<SliceId, double> migrate();
-  void finish(const std::map<ServerId, Work>& work, double total_work, ModelStep& result);
+  double count_of(size_t slice) const { return static_cast<double>(curve_.count_of(plan_, slice)); }
+  void charge_stretches(std::map<ServerId, Work>& work);
+  void meet_followers();
+  double draw_slowness(size_t index);
+  void finish(const std::map<ServerId, Work>& work, double total_work);
 
   ModelSettings settings_;
   std::mt19937_64 random_;
   std::deque<ModelServer> servers_;
-  std::vector<Bucket> buckets_;
-  double count_ = 0;
+  ModelCurve curve_;
   std::unique_ptr<Balancer> balancer_;
   Plan plan_;
   std::deque<Plan> coming_;
   std::map<ServerId, ServerLoad> loads_;
-  double hot_start_ = 0;
+  std::set<std::pair<ServerId, ServerId>> pairs_;
+  ModelStep last_;
 };
 
 }  // namespace driftwell::balance
