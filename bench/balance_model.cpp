@@ -43,10 +43,11 @@ std::string first_times(const Steps& steps) {
 std::string summary(const Steps& steps) {
   return fmt::format(
       "{:.3f} of ideal, at worst {:.2f}; {:.2f}% moved, {:.2f}% copied; {:.2f} stretches, at most {}; "
-      "{:.1f} new pairs",
+      "{:.1f} new pairs, {:.2f} new parents",
       mean(steps, &ModelStep::time_s), most(steps, &ModelStep::time_s), 100 * mean(steps, &ModelStep::moved),
       100 * mean(steps, &ModelStep::copied), mean(steps, &ModelStep::stretches),
-      most(steps, &ModelStep::most_stretches), mean(steps, &ModelStep::new_pairs));
+      most(steps, &ModelStep::most_stretches), mean(steps, &ModelStep::new_pairs),
+      mean(steps, &ModelStep::new_parents));
 }
 
 // A pool whose steps are given over the ideal. Even a perfect plan waits for the unluckiest server, so the ideal is the

@@ -88,6 +88,7 @@ struct Balancer::State {
     evacuate(draft);
     if (mode == BalanceMode::adaptive) {
       hot_spots.predict(draft, steps_ahead + 1);
+      seats.mark_homes(draft);
       relieve(draft);
     }
     complete_followers(draft, random);
@@ -97,12 +98,15 @@ struct Balancer::State {
   // Free moves come first, then those in the background, and last those that the step has to wait for.
   void rebalance(Draft& draft) {
     hot_spots.predict(draft, steps_ahead);
+    seats.mark_homes(draft);
     if (mode == BalanceMode::adaptive) relieve(draft);
-    split_due = seats.update_members(draft) || split_due;
-    if (mode == BalanceMode::adaptive || split_due) split_due = !seats.resize(draft);
+    const bool unsettled = seats.update_members(draft);
     seats.mark_homes(draft);
     return_home(draft);
     name_heirs(draft);
+    if (unsettled || (mode == BalanceMode::adaptive ? speeds.acquainted() : split_due)) {
+      split_due = seats.resize(draft) || unsettled;
+    }
     shift_home(draft);
     deal_hot_cells(draft);
     reslice(draft, ids);
@@ -127,9 +131,11 @@ Plan Balancer::recover(const Crew& crew, const std::vector<FoundSlice>& found, c
 
 void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
   state_->steps_ahead = std::max(state_->steps_ahead - 1, 0);
+  // A run's first step is cold, and mostly spent on moving particles to their slices.
+  const bool warm = state_->terrain.measured();
   const std::vector<Account> accounts = state_->terrain.observe(plan, loads);
   if (accounts.empty()) return;
-  state_->speeds.observe(accounts);
+  if (warm) state_->speeds.observe(accounts);
   if (state_->mode == BalanceMode::adaptive) state_->hot_spots.observe(state_->terrain.cells(), plan.parents.size());
 }
 
@@ -143,6 +149,7 @@ Plan Balancer::revise(const Crew& crew, const Plan& current) {
 
   for (const SlicePlan& slice : current.slices) state.ids.note(slice.id);
   if (state.terrain.cells().empty()) state.terrain = Terrain(current, std::vector<double>(current.slices.size()));
+  if (state.mode == BalanceMode::adaptive) spare_relays(draft, current.parents);
   draft.load(current, state.cells_for(current));
   evacuate(draft);
   if (state.mode == BalanceMode::scrambled) {

@@ -68,7 +68,9 @@ void Draft::load(const Plan& plan, const std::vector<Cell>& terrain) {
     slice.end = cells.size();
     for (const ServerId id : plan.slices[i].followers) {
       const WorkerIndex follower = find(id);
-      if (follower != kNobody && !shares_machine(slice, follower)) slice.followers.push_back(follower);
+      if (follower == kNobody || shares_machine(slice, follower)) continue;
+      slice.followers.push_back(follower);
+      introduce(slice.owner, follower);
     }
     slices.push_back(std::move(slice));
   }
@@ -133,6 +135,7 @@ void Draft::swap_owner(DraftSlice& slice, WorkerIndex follower) {
 
 void Draft::add_follower(DraftSlice& slice, WorkerIndex follower) {
   slice.followers.push_back(follower);
+  introduce(slice.owner, follower);
   workers[follower].followed += slice.count;
   if (slice.fresh) return;
   workers[follower].copied += slice.count;
@@ -150,6 +153,16 @@ void Draft::move_cell(DraftCell& cell, WorkerIndex to) {
   cell.owner = to;
   workers[to].work += cell.work;
   workers[to].owned += cell.count;
+}
+
+bool Draft::are_partners(WorkerIndex a, WorkerIndex b) const {
+  return std::find(workers[a].partners.begin(), workers[a].partners.end(), b) != workers[a].partners.end();
+}
+
+void Draft::introduce(WorkerIndex a, WorkerIndex b) {
+  if (are_partners(a, b)) return;
+  workers[a].partners.push_back(b);
+  workers[b].partners.push_back(a);
 }
 
 bool Draft::shares_machine(const DraftSlice& slice, WorkerIndex worker, WorkerIndex except) const {

@@ -21,13 +21,16 @@ struct Worker : Rating {
   uint32_t machine = 0;
   bool voter = false;
   bool draining = false;
-  double most_owned = 0;  // Particles.
+  bool stands_in = false;  // It owns cells of a seat whose server cannot.
+  double most_owned = 0;   // Particles.
   double most_held = 0;
 
   double work = 0;  // Of the cells that it owns.
   double owned = 0;
   double followed = 0;
   double copied = 0;  // Sent and received for new followers, in this step.
+
+  std::vector<WorkerIndex> partners;  // Those that it followed, or that followed it, in the plan loaded or since.
 
   bool may_own() const { return !draining && !benched; }
   bool faltering() const { return speed_now < speed; }
@@ -41,6 +44,7 @@ struct DraftCell : Cell {
   WorkerIndex owner = kNobody;  // If not its slice's owner, the cell is to move: see `reslice`.
   WorkerIndex home = kNobody;   // Whose seat it lies in. Nobody's, if it is to stay where it is.
   bool hot = false;
+  bool rescued = false;  // Just taken from a slow server. Moving it now would leave the packing to that one.
 };
 
 struct DraftSlice {
@@ -82,6 +86,7 @@ struct Draft {
   void drop_follower(DraftSlice& slice, WorkerIndex follower);
   void move_cell(DraftCell& cell, WorkerIndex to);
 
+  bool are_partners(WorkerIndex a, WorkerIndex b) const;
   // Whether a holder of the slice, other than `except`, is on the worker's machine.
   bool shares_machine(const DraftSlice& slice, WorkerIndex worker, WorkerIndex except = kNobody) const;
   // Whether the owner can send, and `to` receive, a copy of the slice in this step without delaying its commit much.
@@ -100,6 +105,7 @@ struct Draft {
   double mean_owned = 0;  // Particles for each server that may own some.
 
  private:
+  void introduce(WorkerIndex a, WorkerIndex b);
   void loosen_limits(double count);
 
   std::unordered_map<ServerId, WorkerIndex> indices_;

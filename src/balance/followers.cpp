@@ -11,8 +11,8 @@ constexpr double kLeavingPenalty = 1e6;
 constexpr double kFullPenalty = 1e5;
 constexpr double kSameLabPenalty = 1e4;
 constexpr double kBenchedPenalty = 1e3;
-constexpr double kRepeatPenalty = 0.7;    // For each other slice of the same owner that it follows.
-constexpr double kStrangerPenalty = 0.2;  // If the owner follows none of its slices: one more peer for both.
+constexpr double kRepeatPenalty = 0.9;    // For each other slice of the same owner that it follows.
+constexpr double kStrangerPenalty = 0.6;  // If it is no partner of the owner yet: one more peer for both.
 constexpr double kWorthACopy = 0.35;
 
 constexpr double kLeastFairCount = 1e4;  // Sharing out fewer particles more fairly is not worth any change.
@@ -23,8 +23,7 @@ constexpr size_t kIdleCandidates = 8;
 
 class Matcher {
  public:
-  Matcher(Draft& draft, std::mt19937_64& random)
-      : draft_(draft), random_(random), followers_of_(draft.workers.size()), owners_of_(draft.workers.size()) {
+  Matcher(Draft& draft, std::mt19937_64& random) : draft_(draft), random_(random), followers_of_(draft.workers.size()) {
     double speed = 0;
     double count = 0;
     for (const Worker& worker : draft.workers) {
@@ -35,7 +34,7 @@ class Matcher {
     fair_count_per_speed_ =
         std::max(count, kLeastFairCount * static_cast<double>(draft.workers.size())) * (draft.copies - 1) / speed;
     for (const DraftSlice& slice : draft.slices) {
-      for (const WorkerIndex follower : slice.followers) link(slice.owner, follower);
+      for (const WorkerIndex follower : slice.followers) followers_of_[slice.owner].push_back(follower);
     }
   }
 
@@ -95,10 +94,9 @@ class Matcher {
       return other != leaving && draft_.workers[other].lab == worker.lab;
     };
     const std::vector<WorkerIndex>& followers = followers_of_[slice.owner];
-    const std::vector<WorkerIndex>& owners = owners_of_[slice.owner];
     const auto repeats = std::count(followers.begin(), followers.end(), candidate) - (follows ? 1 : 0);
     double sum = load(candidate, more) + kRepeatPenalty * static_cast<double>(repeats);
-    if (std::find(owners.begin(), owners.end(), candidate) == owners.end()) sum += kStrangerPenalty;
+    if (!draft_.are_partners(slice.owner, candidate)) sum += kStrangerPenalty;
     if (worker.benched || (worker.faltering() && !follows)) sum += kBenchedPenalty;
     if (same_lab(slice.owner) || std::any_of(slice.followers.begin(), slice.followers.end(), same_lab)) {
       sum += kSameLabPenalty;
@@ -134,7 +132,7 @@ class Matcher {
 
   std::vector<WorkerIndex> likely_candidates(const DraftSlice& slice) {
     if (draft_.workers.size() <= 2 * kRandomCandidates) return everyone();
-    std::vector<WorkerIndex> candidates = owners_of_[slice.owner];
+    std::vector<WorkerIndex> candidates = draft_.workers[slice.owner].partners;
     candidates.insert(candidates.end(), idle_.begin(), idle_.end());
     for (size_t i = 0; i < kRandomCandidates; ++i) candidates.push_back(random_() % draft_.workers.size());
     return candidates;
@@ -147,29 +145,20 @@ class Matcher {
     idle_.resize(std::min(idle_.size(), kIdleCandidates));
   }
 
-  void link(WorkerIndex owner, WorkerIndex follower) {
-    followers_of_[owner].push_back(follower);
-    owners_of_[follower].push_back(owner);
-  }
-
   void add(DraftSlice& slice, WorkerIndex follower) {
     draft_.add_follower(slice, follower);
-    link(slice.owner, follower);
+    followers_of_[slice.owner].push_back(follower);
   }
 
   void drop(DraftSlice& slice, WorkerIndex follower) {
     draft_.drop_follower(slice, follower);
-    const auto erase_one = [](auto& list, WorkerIndex worker) {
-      list.erase(std::find(list.begin(), list.end(), worker));
-    };
-    erase_one(followers_of_[slice.owner], follower);
-    erase_one(owners_of_[follower], slice.owner);
+    std::vector<WorkerIndex>& followers = followers_of_[slice.owner];
+    followers.erase(std::find(followers.begin(), followers.end(), follower));
   }
 
   Draft& draft_;
   std::mt19937_64& random_;
   std::vector<std::vector<WorkerIndex>> followers_of_;  // For each worker, with one entry a slice.
-  std::vector<std::vector<WorkerIndex>> owners_of_;     // The same links, seen from the other end.
   std::vector<WorkerIndex> idle_;                       // Those that follow least, for their speed.
   double fair_count_per_speed_ = 0;
 };

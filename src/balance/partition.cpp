@@ -2,112 +2,233 @@
 
 #include <cmath>
 
+#include "balance/cuts.h"
 #include "balance/work.h"
 
 namespace driftwell::balance {
 namespace {
 
-// A server may be this late, on top of the doubt about its speed. It may be twice as early, which holds nobody up.
-constexpr double kTolerance = 0.025;
+using Bounds = std::vector<size_t>;
+
+// How late a server may be left, over the time at which all could finish. Each is tried. A small tolerance moves cuts
+// far, since every server between a late one and an early one has to pass the difference on.
+constexpr double kTolerances[] = {0, 0.01, 0.02, 0.04, 0.07, 0.12, 0.2};
+constexpr double kNoTolerance = 1e6;
+
+constexpr double kHorizonSteps = 50;  // A move must be repaid in this time.
+constexpr double kTrafficPrice = 2;   // Of the mean server's time spent moving, beside the wait for the longest.
+constexpr double kLeastGain = 0.003;  // Of a step.
+constexpr double kDoubtWeight = 0.15;
+constexpr double kLeastNoise = 0.02;
+
+// A step may be lengthened by this much of itself, or by so many steps' gain. A dearer move is made in parts.
+constexpr double kGentleMove = 0.08;
+constexpr double kGainsAdvanced = 3;
+// But if parts would cost so many times the whole, because particles would pass from hand to hand, it is made at once.
+constexpr double kLeapSaving = 2.5;
+constexpr double kMostSent = 16e6;  // Particles, which keeps a message to half a gigabyte.
+
+// Shares of the work that a server could do. One that is idle grows by so much a step, at the cost of those with more.
+constexpr double kIdleShare = 0.7;
+constexpr double kSatedShare = 0.85;
+constexpr double kGrowth = 0.2;
+
 constexpr double kFullness = 0.95;  // How close to its limit a server is filled, so that migration cannot overfill it.
 
-// Running sums over the cells that are not hot, starting with 0.
-struct Sums {
-  explicit Sums(const std::vector<DraftCell>& cells) : work{0}, count{0} {
-    for (const DraftCell& cell : cells) {
-      work.push_back(work.back() + (cell.hot ? 0 : cell.work));
-      count.push_back(count.back() + (cell.hot ? 0 : cell.count));
+std::vector<double> places_of(const std::vector<double>& sums, const Bounds& bounds) {
+  std::vector<double> places;
+  for (const size_t bound : bounds) places.push_back(sums[bound]);
+  return places;
+}
+
+// The bounds nearest to `places`. One that is as near as any stays where it was.
+Bounds bounds_at(const std::vector<double>& sums, const std::vector<double>& places, Bounds bounds) {
+  const double* first = &sums[bounds.front()];
+  const double* last = &sums[bounds.back()];
+  for (size_t i = 1; i + 1 < bounds.size(); ++i) {
+    const double* near = std::lower_bound(first, last, places[i]);
+    if (near > first && places[i] - near[-1] < *near - places[i]) --near;
+    if (*near != sums[bounds[i]]) bounds[i] = static_cast<size_t>(near - sums.data());
+    bounds[i] = std::max(bounds[i], bounds[i - 1]);
+  }
+  return bounds;
+}
+
+// What it takes to go from the present bounds to others.
+struct Move {
+  double longest_s = 0;  // That any server spends sending and receiving.
+  double mean_s = 0;
+  double relayed_s = 0;  // The longest, if the cuts crept there and so every particle were handed on by each in turn.
+  double most_sent = 0;
+  double most_crossing = 0;  // The particles that any one cut passes over.
+};
+
+class Partitioner {
+ public:
+  Partitioner(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds)
+      : sums_(sums), claimants_(claimants), present_(bounds) {
+    const double usual_density = between(sums.work, bounds.front(), bounds.back()) /
+                                 std::max(between(sums.count, bounds.front(), bounds.back()), 1.0);
+    for (size_t i = 0; i < claimants.size(); ++i) {
+      const Worker* worker = claimants[i].worker;
+      const double count = between(sums.count, bounds[i], bounds[i + 1]);
+      const double density = count >= 1 ? between(sums.work, bounds[i], bounds[i + 1]) / count : usual_density;
+      most_work_.push_back(worker ? kFullness * worker->most_owned * std::max(density, kOwnerWork) : 0);
+      if (!worker) continue;
+      ++servers_;
+      noise_ += (worker->noise - noise_) / servers_;
+      doubt_ += (worker->doubt * worker->doubt - doubt_) / servers_;
+      overfull_ = overfull_ || count > worker->most_owned;
     }
+    even_s_ = level_s(between(sums.work, bounds.front(), bounds.back()), [&](double time_s) {
+      double done = 0;
+      for (size_t i = 0; i < claimants.size(); ++i) done += done_by(i, time_s);
+      return done;
+    });
+    sharpness_ = std::sqrt(2 * std::log(servers_ + 1)) / std::max(noise_, kLeastNoise);
   }
-  std::vector<double> work;
-  std::vector<double> count;
+
+  Bounds next() const {
+    // An error in the speeds looks like an imbalance, and mending that gains nothing.
+    const double least_gain_s = (kLeastGain + kDoubtWeight * sharpness_ * doubt_ / 2) * even_s_ + kNegligibleS;
+    Bounds best = within(kNoTolerance);
+    double best_s = price_s(best) - kHorizonSteps * least_gain_s;
+    for (const double tolerance : kTolerances) {
+      Bounds bounds = within(tolerance);
+      const double total_s = price_s(bounds);
+      if (total_s >= best_s) continue;
+      best_s = total_s;
+      best = std::move(bounds);
+    }
+    return one_cell_each(paced(best, step_s(present_) - step_s(best)));
+  }
+
+ private:
+  static double between(const std::vector<double>& sums, size_t begin, size_t end) { return sums[end] - sums[begin]; }
+
+  double done_by(size_t i, double time_s) const {
+    const Claimant& claimant = claimants_[i];
+    return claimant.worker ? std::clamp(time_s * claimant.worker->speed - claimant.duties, 0.0, most_work_[i]) : 0;
+  }
+
+  // The least move after which nobody is later than the tolerance allows, and the idle have more to do.
+  Bounds within(double tolerance) const {
+    std::vector<double> places = places_of(sums_.work, present_);
+    std::vector<double> least;
+    std::vector<double> most;
+    for (size_t i = 0; i < claimants_.size(); ++i) {
+      const double work = places[i + 1] - places[i];
+      const double share = done_by(i, even_s_);
+      least.push_back(std::min(kSatedShare * share, work + (work < kIdleShare * share ? kGrowth * share : 0)));
+      most.push_back(done_by(i, (1 + tolerance) * even_s_));
+      // One that is nearly full is left alone until it is over its limit.
+      if (!overfull_ && most.back() == most_work_[i] && claimants_[i].worker) most.back() = std::max(most.back(), work);
+      most.back() = std::min(most.back(), places.back() - places.front());
+    }
+    places = with_gaps_at_most(with_gaps_at_least(places, least), most);
+    return fitting(bounds_at(sums_.work, places, present_));
+  }
+
+  // Limits are on particles, and a seat that has moved may hold more of them for the same work.
+  Bounds fitting(const Bounds& bounds) const {
+    const std::vector<double> places = places_of(sums_.count, bounds);
+    std::vector<double> most;
+    bool fits = true;
+    double room = 0;
+    for (size_t i = 0; i < claimants_.size(); ++i) {
+      const double limit = claimants_[i].worker ? claimants_[i].worker->most_owned : 0;
+      fits = fits && places[i + 1] - places[i] <= limit;
+      room += most.emplace_back(std::min(kFullness * limit, places.back() - places.front()));
+    }
+    if (fits || room < places.back() - places.front()) return bounds;
+    return bounds_at(sums_.count, with_gaps_at_most(places, most), bounds);
+  }
+
+  // A step waits for the unluckiest, so every server that is nearly the latest counts. This smooth maximum is the
+  // usual estimate of the largest of many normal variables with different means.
+  double step_s(const Bounds& bounds) const {
+    std::vector<double> times;
+    for (size_t i = 0; i < claimants_.size(); ++i) {
+      const Claimant& claimant = claimants_[i];
+      const double work = between(sums_.work, bounds[i], bounds[i + 1]);
+      if (claimant.worker && work > 0) times.push_back((work + claimant.duties) / claimant.worker->speed);
+    }
+    if (times.empty()) return 0;
+    const double latest_s = *std::max_element(times.begin(), times.end());
+    double sum = 0;
+    for (const double time_s : times) sum += std::pow(time_s / latest_s, sharpness_);
+    return latest_s * std::pow(sum / servers_, 1 / sharpness_);
+  }
+
+  Move move_to(const Bounds& bounds) const {
+    const std::vector<double> from = places_of(sums_.count, present_);
+    const std::vector<double> to = places_of(sums_.count, bounds);
+    Move move;
+    for (size_t i = 0; i < claimants_.size(); ++i) {
+      if (!claimants_[i].worker) continue;
+      const double each_s = kMigrantWork / claimants_[i].worker->speed;
+      const double kept = std::max(0.0, std::min(from[i + 1], to[i + 1]) - std::max(from[i], to[i]));
+      const double sent = from[i + 1] - from[i] - kept;
+      const double time_s = (sent + to[i + 1] - to[i] - kept) * each_s;
+      const double left = std::abs(to[i] - from[i]);
+      const double right = std::abs(to[i + 1] - from[i + 1]);
+      move.longest_s = std::max(move.longest_s, time_s);
+      move.mean_s += time_s / servers_;
+      move.relayed_s = std::max(move.relayed_s, (left + right) * each_s);
+      move.most_sent = std::max(move.most_sent, sent);
+      move.most_crossing = std::max({move.most_crossing, left, right});
+    }
+    return move;
+  }
+
+  double price_s(const Bounds& bounds) const {
+    const Move move = move_to(bounds);
+    return kHorizonSteps * step_s(bounds) + move.longest_s + kTrafficPrice * move.mean_s;
+  }
+
+  // All cuts go the same share of their way. Seats then stay whole, and each is a blend of what it was and will be.
+  Bounds paced(const Bounds& goal, double gain_s) const {
+    const Move move = move_to(goal);
+    const double allowed_s = std::max(kGentleMove * even_s_, kGainsAdvanced * gain_s) + kNegligibleS;
+    const bool at_once = overfull_ || move.longest_s <= allowed_s || move.relayed_s > kLeapSaving * move.longest_s;
+    double share = at_once ? 1 : allowed_s / move.relayed_s;
+    if (move.most_sent > kMostSent) share = std::min(share, kMostSent / move.most_crossing);
+    if (share == 1) return goal;
+    std::vector<double> places = places_of(sums_.work, present_);
+    for (size_t i = 0; i < places.size(); ++i) places[i] += share * (sums_.work[goal[i]] - places[i]);
+    const Bounds bounds = bounds_at(sums_.work, places, present_);
+    return bounds == present_ ? goal : bounds;  // The cells may be too coarse for a part of the way.
+  }
+
+  // Leaves no server without a cell if there are enough to go round.
+  Bounds one_cell_each(Bounds bounds) const {
+    if (static_cast<double>(bounds.back() - bounds.front()) < servers_) return bounds;
+    const auto gap = [&](size_t i) -> size_t { return claimants_[i].worker ? 1 : 0; };
+    for (size_t i = 1; i + 1 < bounds.size(); ++i) bounds[i] = std::max(bounds[i], bounds[i - 1] + gap(i - 1));
+    for (size_t i = bounds.size() - 2; i > 0; --i) bounds[i] = std::min(bounds[i], bounds[i + 1] - gap(i));
+    return bounds;
+  }
+
+  const Sums& sums_;
+  const std::vector<Claimant>& claimants_;
+  const Bounds& present_;
+  std::vector<double> most_work_;  // For each claimant, what its memory and disk allow.
+  double servers_ = 0;
+  double noise_ = 0;  // Means over the servers.
+  double doubt_ = 0;  // Squared.
+  double sharpness_ = 0;
+  double even_s_ = 0;  // When all would finish, if the work were perfectly shared.
+  bool overfull_ = false;
 };
-
-// The work that one server has, and should have.
-struct Share : Claimant {
-  double work = 0;
-  double grain = 0;  // The cells at its ends, which cannot be divided.
-  double most = 0;   // What its memory and disk allow.
-  bool wrong = false;
-  double low = 0;
-  double high = 0;
-
-  double done_by(double time_s) const { return std::clamp(time_s * worker->speed - duties, 0.0, most); }
-};
-
-std::vector<Share> measure_shares(const Draft& draft, const std::vector<Claimant>& claimants,
-                                  const std::vector<size_t>& bounds, const Sums& sums) {
-  const auto cell_work = [&](size_t c) { return c < draft.cells.size() ? sums.work[c + 1] - sums.work[c] : 0; };
-  const bool enough_cells = draft.cells.size() >= claimants.size();
-  std::vector<Share> shares;
-  for (size_t i = 0; i < claimants.size(); ++i) {
-    const Worker& worker = *claimants[i].worker;
-    const size_t begin = bounds[i];
-    const size_t end = bounds[i + 1];
-    const double work = sums.work[end] - sums.work[begin];
-    const double count = sums.count[end] - sums.count[begin];
-    const double density = count >= 1 ? work / count : sums.work.back() / std::max(sums.count.back(), 1.0);
-    Share share{claimants[i], work};
-    share.grain = (cell_work(begin) + cell_work(end - 1)) / 2;
-    share.most = kFullness * worker.most_owned * std::max(density, kOwnerWork);
-    share.wrong = count > worker.most_owned || (begin == end && enough_cells);
-    shares.push_back(share);
-  }
-  return shares;
-}
-
-// A server that is out of tolerance is set right. The others may take up the difference, but only half of what would
-// put them out, or the next bit of noise would move everything again.
-void set_ranges(std::vector<Share>& shares, double time_s) {
-  for (Share& share : shares) {
-    const double slack_s = (kTolerance + share.worker->doubt) * time_s + kNegligibleS;
-    const double late = share.work - share.grain - (time_s + slack_s) * share.worker->speed + share.duties;
-    if (late > 0 && share.work > share.grain) share.wrong = true;
-    if (share.work + share.grain < share.done_by(time_s - 2 * slack_s) * kFullness) share.wrong = true;
-    share.low = share.high = share.done_by(time_s);
-    if (share.wrong) continue;
-    share.low = std::min(share.work, share.done_by(time_s - slack_s));
-    share.high = std::max(share.work, share.done_by(time_s + slack_s / 2));
-  }
-}
-
-// Goes along the curve and leaves each boundary where it is if it can. Returns each share's work.
-template <class Iterator>
-std::vector<double> sweep(Iterator begin, Iterator end, double total) {
-  double low_ahead = 0;
-  double high_ahead = 0;
-  for (Iterator share = begin; share != end; ++share) {
-    low_ahead += share->low;
-    high_ahead += share->high;
-  }
-  std::vector<double> works;
-  double old_boundary = 0;
-  double boundary = 0;
-  for (Iterator share = begin; share != end; ++share) {
-    old_boundary += share->work;
-    low_ahead -= share->low;
-    high_ahead -= share->high;
-    const double possible = std::min(std::max(old_boundary, total - high_ahead), total - low_ahead);
-    works.push_back(std::clamp(possible - boundary, share->low, share->high));
-    boundary += works.back();
-  }
-  return works;
-}
-
-size_t nearest_bound(const std::vector<double>& sums, double work) {
-  const auto above = std::lower_bound(sums.begin() + 1, sums.end() - 1, work);
-  return (above - sums.begin()) - (work - *(above - 1) < *above - work ? 1 : 0);
-}
-
-// Leaves no server without a cell if there are enough to go round, and no start beyond the last cell.
-void spread_out(std::vector<size_t>& bounds) {
-  const size_t servers = bounds.size() - 1;
-  const size_t gap = bounds.back() >= servers ? 1 : 0;
-  for (size_t i = 1; i < servers; ++i) bounds[i] = std::max(bounds[i], bounds[i - 1] + gap);
-  for (size_t i = 1; i < servers; ++i) bounds[i] = std::min(bounds[i], bounds.back() - 1 - gap * (servers - 1 - i));
-}
 
 }  // namespace
+
+Sums::Sums(const std::vector<DraftCell>& cells) : work(cells.size() + 1), count(cells.size() + 1) {
+  for (size_t c = 0; c < cells.size(); ++c) {
+    work[c + 1] = work[c] + (cells[c].hot ? 0 : cells[c].work);
+    count[c + 1] = count[c] + (cells[c].hot ? 0 : cells[c].count);
+  }
+}
 
 double level_s(double work, const std::function<double(double)>& work_done_by) {
   double low = 1e-9;
@@ -119,29 +240,8 @@ double level_s(double work, const std::function<double(double)>& work_done_by) {
   return high;
 }
 
-std::vector<size_t> repartition(const Draft& draft, const std::vector<Claimant>& claimants,
-                                std::vector<size_t> bounds) {
-  const Sums sums(draft.cells);
-  const double total = sums.work.back();
-  std::vector<Share> shares = measure_shares(draft, claimants, bounds, sums);
-  set_ranges(shares, level_s(total, [&](double time_s) {
-               double done = 0;
-               for (const Share& share : shares) done += share.done_by(time_s);
-               return done;
-             }));
-  if (std::none_of(shares.begin(), shares.end(), [](const Share& share) { return share.wrong; })) return bounds;
-
-  // One sweep pushes every difference to one side. The mean of both spreads it evenly, and is as legal as either.
-  const std::vector<double> forward = sweep(shares.begin(), shares.end(), total);
-  const std::vector<double> backward = sweep(shares.rbegin(), shares.rend(), total);
-  double boundary = 0;
-  for (size_t i = 1; i < shares.size(); ++i) {
-    boundary += (forward[i - 1] + backward[shares.size() - i]) / 2;
-    const size_t bound = nearest_bound(sums.work, boundary);
-    if (sums.work[bound] != sums.work[bounds[i]]) bounds[i] = bound;
-  }
-  spread_out(bounds);
-  return bounds;
+Bounds repartition(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds) {
+  return Partitioner(sums, claimants, bounds).next();
 }
 
 }  // namespace driftwell::balance

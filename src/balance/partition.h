@@ -1,4 +1,4 @@
-// Where to cut the curve so that servers, taken in a given order, finish together.
+// Where to cut the curve so that servers, taken in a given order, finish together, and whether that is worth the move.
 #pragma once
 
 #include <functional>
@@ -8,14 +8,23 @@
 
 namespace driftwell::balance {
 
-struct Claimant {
-  const Worker* worker = nullptr;
-  double duties = 0;  // Its work apart from its cells.
+// Running sums over the cells that are not hot, starting with 0.
+struct Sums {
+  explicit Sums(const std::vector<DraftCell>& cells);
+  std::vector<double> work;
+  std::vector<double> count;
 };
 
-// `bounds` holds the first cell of each claimant, and then the number of cells. Returns them unchanged if every
-// server is within its tolerance, and otherwise moves them no further than is needed. Hot cells count as empty.
-std::vector<size_t> repartition(const Draft& draft, const std::vector<Claimant>& claimants, std::vector<size_t> bounds);
+struct Claimant {
+  const Worker* worker = nullptr;  // None for a seat that is to be emptied.
+  double duties = 0;               // Its work apart from its cells.
+};
+
+// `bounds` holds the first cell of each claimant, and then the end of the last. Returns those for the next step, with
+// the same two ends. They move only if the steps to come will repay it, or if they must: to empty a seat, to keep
+// within a server's limits, or to give an idle one work. Some claimant has a worker.
+std::vector<size_t> repartition(const Sums& sums, const std::vector<Claimant>& claimants,
+                                const std::vector<size_t>& bounds);
 
 // The least time, in seconds, at which `work_done_by` reaches `work`. The function must not fall.
 double level_s(double work, const std::function<double(double)>& work_done_by);

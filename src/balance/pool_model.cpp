@@ -153,11 +153,14 @@ double PoolModel::draw_slowness(size_t index) {
 ModelStep PoolModel::step() {
   std::map<SliceId, SlicePlan> before;
   for (SlicePlan& slice : plan_.slices) before[slice.id] = std::move(slice);
+  last_ = {};
+  for (const auto& [server, parent] : coming_.front().parents) {
+    last_.new_parents += plan_.parents.contains(server) && plan_.parents.at(server) != parent ? 1 : 0;
+  }
   plan_ = std::move(coming_.front());
   coming_.pop_front();
   curve_.move_hot_region();
 
-  last_ = {};
   std::map<ServerId, Work> work;
   std::map<SliceId, double> migrants = curve_.migrate(plan_);
   for (const auto& [id, count] : migrants) last_.moved += count / 2 / curve_.count();

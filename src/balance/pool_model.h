@@ -42,6 +42,7 @@ struct ModelStep {
   double stretches = 0;       // Unbroken stretches of the curve that an owner has: the mean,
   double most_stretches = 0;  // and the most.
   double new_pairs = 0;       // Owners and followers that have never been paired before, either way round.
+  double new_parents = 0;     // Servers whose relay has changed.
 };
 
 class PoolModel {

@@ -10,9 +10,22 @@ namespace {
 constexpr size_t kFanOut = 16;
 constexpr size_t kFlatFanOut = 24;  // So many are still not worth another level.
 constexpr size_t kMostFanOut = 32;
-constexpr double kRelaySpeed = 0.7;  // The least, over that of the fastest in its subtree.
+// The least, over that of the fastest in its subtree. A new relay means new links, so like machines all pass.
+constexpr double kRelaySpeed = 0.4;
+
+// A relay keeps this share of its time free for each server beneath it. That is a millisecond of a usual step, in which
+// it merges and forwards their reports, and the leader plans, while everyone waits.
+constexpr double kSpareShare = 1.0 / 800;
+constexpr double kMostSpare = 0.75;
 
 using Members = std::span<const WorkerIndex>;
+
+// From the server to the root. Empty if it is not in the tree.
+std::vector<ServerId> path_up(const Parents& tree, ServerId server) {
+  std::vector<ServerId> path;
+  for (auto link = tree.find(server); link != tree.end(); link = tree.find(link->second)) path.push_back(link->first);
+  return path;
+}
 
 class TreeBuilder {
  public:
@@ -22,6 +35,10 @@ class TreeBuilder {
     for (const auto& [server, parent] : current) {
       if (const WorkerIndex relay = draft.find(parent); relay != kNobody) was_relay_[relay] = true;
       if (const WorkerIndex child = draft.find(server); child != kNobody) old_parents_[child] = parent;
+    }
+    for (const Worker& worker : draft.workers) {
+      const std::vector<ServerId> path = path_up(current, worker.id);
+      old_branches_.push_back(path.size() < 2 ? 0 : path[path.size() - 2]);
     }
   }
 
@@ -68,7 +85,13 @@ class TreeBuilder {
     while (labs.size() > kFanOut) {
       size_t best = 0;
       const auto pair_size = [&](size_t i) { return labs[i].size() + labs[i + 1].size(); };
-      for (size_t i = 1; i + 1 < labs.size(); ++i) best = pair_size(i) < pair_size(best) ? i : best;
+      // Labs that were together stay so, or the loss of one server could regroup them all.
+      const auto drawback = [&](size_t i) {
+        const ServerId branch = old_branches_[labs[i].back()];
+        const bool stays = branch != 0 && branch == old_branches_[labs[i + 1].front()];
+        return std::pair(!stays || pair_size(i) * kFanOut > 2 * members.size(), pair_size(i));
+      };
+      for (size_t i = 1; i + 1 < labs.size(); ++i) best = drawback(i) < drawback(best) ? i : best;
       labs[best] = Members(labs[best].data(), pair_size(best));
       labs.erase(labs.begin() + static_cast<ptrdiff_t>(best) + 1);
     }
@@ -109,8 +132,9 @@ class TreeBuilder {
   }
 
   const Draft& draft_;
-  std::vector<ServerId> parents_;  // These three are for each worker.
+  std::vector<ServerId> parents_;  // These are for each worker.
   std::vector<ServerId> old_parents_;
+  std::vector<ServerId> old_branches_;  // The child of the leader that it was under, or 0.
   std::vector<bool> was_relay_;
 };
 
@@ -130,6 +154,18 @@ std::vector<WorkerIndex> complete_order(const Draft& draft, std::vector<WorkerIn
 }
 
 }  // namespace
+
+void spare_relays(Draft& draft, const Parents& tree) {
+  std::unordered_map<ServerId, double> beneath;
+  for (const auto& link : tree) {
+    for (const ServerId relay : path_up(tree, link.second)) ++beneath[relay];
+  }
+  for (Worker& worker : draft.workers) {
+    const double usable = 1 - std::min(kSpareShare * beneath[worker.id], kMostSpare);
+    worker.speed *= usable;
+    worker.speed_now *= usable;
+  }
+}
 
 Parents relay_tree(const Draft& draft, const std::vector<WorkerIndex>& order, const Parents& current) {
   return TreeBuilder(draft, current).build(complete_order(draft, order));

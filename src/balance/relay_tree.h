@@ -14,4 +14,7 @@ using Parents = std::map<ServerId, ServerId>;
 // and end where labs do. Slow and leaving servers are leaves, and those that relay in `current` go on relaying.
 Parents relay_tree(const Draft& draft, const std::vector<WorkerIndex>& order, const Parents& current);
 
+// Lowers the speeds of the relays in `tree`, so that they are given less other work.
+void spare_relays(Draft& draft, const Parents& tree);
+
 }  // namespace driftwell::balance

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "balance/partition.h"
+#include "balance/keys.h"
 
 namespace driftwell::balance {
 namespace {
@@ -88,28 +88,46 @@ std::vector<size_t> Seats::bounds(const Draft& draft) const {
   return result;
 }
 
+WorkerIndex Seats::occupant(const Seat& seat, const Draft& draft) {
+  const WorkerIndex worker = draft.find(seat.server);
+  return worker != kNobody && draft.workers[worker].may_own() ? worker : kNobody;
+}
+
+// One slow step may be a false alarm, so a server that falters is waited for too.
+bool Seats::is_kept(const Seat& seat, const Draft& draft) {
+  if (seat.steps_absent > 0) return seat.steps_absent <= kPatienceSteps;
+  const WorkerIndex worker = occupant(seat, draft);
+  return worker != kNobody && draft.workers[worker].faltering();
+}
+
 bool Seats::update_members(const Draft& draft) {
+  const int impatience = is_bearable(draft) ? 0 : kPatienceSteps;
+  const std::vector<size_t> first_cells = bounds(draft);
   std::vector<bool> seated(draft.workers.size());
-  const std::vector<WorkerIndex> present = order(draft);
-  for (const WorkerIndex worker : present) seated[worker] = true;
+  std::vector<Seat> remaining;
+  bool vacancies = false;
+  for (size_t i = 0; i < seats_.size(); ++i) {
+    Seat& seat = seats_[i];
+    const bool absent = draft.find(seat.server) == kNobody;
+    seat.steps_absent = absent ? std::clamp(seat.steps_absent, impatience, kPatienceSteps) + 1 : 0;
+    const WorkerIndex worker = occupant(seat, draft);
+    const auto is_occupied = [](const DraftCell& cell) { return !cell.hot && cell.count > 0; };
+    const DraftCell* cells = draft.cells.data();
+    if (worker != kNobody) seated[worker] = true;
+    if (worker != kNobody || std::any_of(cells + first_cells[i], cells + first_cells[i + 1], is_occupied)) {
+      remaining.push_back(seat);
+    }
+    vacancies = vacancies || worker == kNobody;
+  }
+  seats_ = std::move(remaining);
+  if (!seats_.empty()) seats_.front().from = Key{};
+
   std::vector<WorkerIndex> newcomers;
   for (WorkerIndex worker = 0; worker < draft.workers.size(); ++worker) {
     if (!seated[worker] && draft.workers[worker].may_own()) newcomers.push_back(worker);
   }
-
-  const bool vacancies = present.size() < seats_.size();
-  if (vacancies && steps_waited_ < kPatienceSteps && is_bearable(draft)) {
-    ++steps_waited_;
-    return false;
-  }
-  steps_waited_ = 0;
-  const size_t unseated = std::erase_if(seats_, [&](const Seat& seat) {
-    const WorkerIndex worker = draft.find(seat.server);
-    return worker == kNobody || !draft.workers[worker].may_own();
-  });
-  if (!seats_.empty()) seats_.front().from = Key{};
   seat_newcomers(draft, newcomers);
-  return unseated > 0 || !newcomers.empty();
+  return vacancies || !newcomers.empty();
 }
 
 // Each gets an empty seat just before the most loaded one of its lab, or else at the start of the curve.
@@ -122,10 +140,12 @@ void Seats::seat_newcomers(const Draft& draft, const std::vector<WorkerIndex>& n
   std::vector<Place> places;
   const std::vector<size_t> first_cells = bounds(draft);
   for (size_t i = 0; i < seats_.size(); ++i) {
-    const Worker& worker = draft.workers[draft.find(seats_[i].server)];
+    const WorkerIndex worker = occupant(seats_[i], draft);
     double work = 0;
     for (size_t c = first_cells[i]; c < first_cells[i + 1]; ++c) work += draft.cells[c].work;
-    places.push_back({worker.lab, work / worker.speed});
+    // A vacant seat is of no lab.
+    places.push_back(worker == kNobody ? Place{draft.labs, 0}
+                                       : Place{draft.workers[worker].lab, work / draft.workers[worker].speed});
   }
   for (const WorkerIndex newcomer : newcomers) {
     const Worker& worker = draft.workers[newcomer];
@@ -140,29 +160,61 @@ void Seats::seat_newcomers(const Draft& draft, const std::vector<WorkerIndex>& n
   }
 }
 
-bool Seats::resize(const Draft& draft) {
-  if (steps_waited_ > 0) return false;
+std::vector<Claimant> Seats::claimants(const Draft& draft) {
   const double duties_per_speed = typical_duties_per_speed(draft);
-  std::vector<Claimant> claimants;
-  for (Seat& seat : seats_) {
+  std::vector<Claimant> result(seats_.size());
+  for (size_t i = 0; i < seats_.size(); ++i) {
+    Seat& seat = seats_[i];
+    if (occupant(seat, draft) == kNobody) continue;
     const Worker& worker = draft.workers[draft.find(seat.server)];
     const double typical = duties_per_speed * worker.speed;
     seat.duties += kDutiesGain * std::min(worker.duties() / typical - seat.duties, seat.duties);
-    claimants.push_back({&worker, seat.duties * typical});
+    result[i] = {&worker, seat.duties * typical};
   }
-  const std::vector<size_t> first_cells = repartition(draft, claimants, bounds(draft));
-  for (size_t i = 0; i < seats_.size(); ++i) seats_[i].from = draft.cells[first_cells[i]].from;
+  return result;
+}
+
+bool Seats::resize(Draft& draft) {
+  const Sums sums(draft.cells);
+  const std::vector<Claimant> all = claimants(draft);
+  const std::vector<size_t> before = bounds(draft);
+  std::vector<size_t> after = before;
+  // The seats between two that are kept settle it among themselves.
+  for (size_t begin = 0, end = 0; begin < seats_.size(); begin = ++end) {
+    while (end < seats_.size() && !is_kept(seats_[end], draft)) ++end;
+    const std::vector<Claimant> row(all.data() + begin, all.data() + end);
+    if (std::none_of(row.begin(), row.end(), [](const Claimant& claimant) { return claimant.worker; })) continue;
+    const std::vector<size_t> moved = repartition(sums, row, {&before[begin], &before[end] + 1});
+    std::copy(moved.begin(), moved.end(), &after[begin]);
+  }
+  if (after == before) return false;
+
+  for (size_t i = 0; i < seats_.size(); ++i) {
+    seats_[i].from = after[i] < draft.cells.size() ? draft.cells[after[i]].from : kLastKey;
+    const WorkerIndex worker = occupant(seats_[i], draft);
+    for (size_t c = after[i]; c < after[i + 1] && worker != kNobody; ++c) {
+      DraftCell& cell = draft.cells[c];
+      if (c >= before[i] && c < before[i + 1]) continue;
+      if (!cell.hot && !cell.rescued) draft.move_cell(cell, worker);
+      cell.home = kNobody;
+    }
+  }
   return true;
 }
 
 void Seats::mark_homes(Draft& draft) const {
   const std::vector<size_t> first_cells = bounds(draft);
   for (size_t i = 0; i < seats_.size(); ++i) {
-    WorkerIndex home = draft.find(seats_[i].server);
-    if (home != kNobody && (!draft.workers[home].may_own() || draft.workers[home].faltering())) home = kNobody;
+    const WorkerIndex home = is_kept(seats_[i], draft) ? kNobody : occupant(seats_[i], draft);
     for (size_t c = first_cells[i]; c < first_cells[i + 1]; ++c) {
-      draft.cells[c].home = draft.cells[c].hot ? kNobody : home;
+      DraftCell& cell = draft.cells[c];
+      cell.home = cell.hot || cell.rescued ? kNobody : home;
+      if (!cell.hot && cell.home == kNobody) draft.workers[cell.owner].stands_in = true;
     }
+  }
+  // One that stands in for another may have passed on slices of its own to make room.
+  for (DraftCell& cell : draft.cells) {
+    if (cell.home != kNobody && cell.home != cell.owner && draft.workers[cell.home].stands_in) cell.home = kNobody;
   }
 }
 

@@ -1,10 +1,10 @@
 // The layout that the balancer steers toward: one unbroken stretch of the curve, a seat, for each server, lab by lab,
-// and sized so that all finish together. Plans may stray from it, since the free and urgent moves ignore it.
+// and sized so that all finish together. Plans keep to it, apart from hot cells and the free moves of an emergency.
 #pragma once
 
 #include <vector>
 
-#include "balance/draft.h"
+#include "balance/partition.h"
 
 namespace driftwell::balance {
 
@@ -20,12 +20,12 @@ class Seats {
   // Those of the draft's workers that have a seat, along the curve.
   std::vector<WorkerIndex> order(const Draft& draft) const;
 
-  // Seats newcomers and unseats those who cannot work. A server that has gone keeps its seat for some steps, and
-  // meanwhile all seats stand still, since it may well be back. Returns whether anybody came or went.
+  // Seats newcomers, and removes the seats that have been emptied. A server that has gone keeps its seat for some
+  // steps, since it may well be back. Returns whether any server lacks a seat or any seat a server, or did until now.
   bool update_members(const Draft& draft);
-  // If any server is too far from finishing with the others, moves the fewest starts that set it right. Hot cells do
-  // not count. Returns false, and does nothing, while an absent server is waited for.
-  bool resize(const Draft& draft);
+  // Moves the starts where that pays, and with them the cells that change seat. Hot cells do not count. The seats that
+  // are being kept stand still. Returns whether any moved.
+  bool resize(Draft& draft);
   // Sets each cell's `home`.
   void mark_homes(Draft& draft) const;
 
@@ -34,15 +34,20 @@ class Seats {
     ServerId server = 0;
     Key from;
     double duties = 1;  // Over those typical for its speed. Smoothed, since followers soon undo most of what swaps do.
+    int steps_absent = 0;
   };
+
+  // Its server, unless that has gone or may own nothing.
+  static WorkerIndex occupant(const Seat& seat, const Draft& draft);
+  static bool is_kept(const Seat& seat, const Draft& draft);
 
   void group_by_lab(const Draft& draft);
   void seat_newcomers(const Draft& draft, const std::vector<WorkerIndex>& newcomers);
+  std::vector<Claimant> claimants(const Draft& draft);
   // The first cell of each seat, and then the number of cells.
   std::vector<size_t> bounds(const Draft& draft) const;
 
   std::vector<Seat> seats_;
-  int steps_waited_ = 0;  // For absent servers; 0 if there are none.
 };
 
 }  // namespace driftwell::balance

@@ -1,13 +1,11 @@
-// Moves of cells to the servers in whose seats they lie, by way of the cuts.
+// Mends domains: sends cells that lie in one server's seat, but that another owns, back by way of the cuts.
 #pragma once
 
 #include "balance/draft.h"
 
 namespace driftwell::balance {
 
-// Sends home the same fraction of every run of cells that is away. Each load is then a blend of the present one and
-// the seat's, so no server is later on the way than it was at the start. The fraction is large if the pool is badly
-// balanced, and small if it is only untidy.
+// Runs of cells go whole or not at all, so that this never makes more stretches. A server takes a few in a step.
 void shift_home(Draft& draft);
 
 }  // namespace driftwell::balance

@@ -10,6 +10,7 @@ namespace driftwell::balance {
 namespace {
 
 constexpr int kSmoothedSteps = 16;  // Noise of 12% either way leaves an error of about 1.3%.
+constexpr uint64_t kStepsToAcquaint = 2;
 // The weight of the newest step in other running means: of what many servers show at once, and of what one does.
 constexpr double kPoolGain = 0.25;
 constexpr double kNoiseGain = 0.05;
@@ -121,6 +122,8 @@ void Speeds::slowed(ServerId server, double factor) {
   entry->second.last_seen = step_;
 }
 
+bool Speeds::acquainted() const { return step_ >= kStepsToAcquaint; }
+
 double Speeds::speed(ServerId server) const {
   const auto entry = records_.find(server);
   return entry == records_.end() ? 0 : entry->second.speed;
@@ -167,6 +170,7 @@ std::vector<Rating> Speeds::rate(const Crew& crew) {
 
     ratings.push_back({.speed = caution * record.speed,
                        .speed_now = caution * (is_alarming(record) ? *record.outlier : record.speed),
+                       .noise = noise,
                        .doubt = 2 * noise / std::sqrt(record.steps),
                        .benched = step_ < record.benched_until});
   }

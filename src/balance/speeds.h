@@ -13,6 +13,7 @@ namespace driftwell::balance {
 struct Rating {
   double speed = 0;      // What the server has shown over several steps. Cuts follow this.
   double speed_now = 0;  // Lower, if its last step was far slower. Only moves that cost nothing follow this.
+  double noise = 0;      // The spread of one step's speed, relative to it.
   double doubt = 0;      // The relative error that `speed` may well have.
   bool benched = false;  // Too slow to help.
 };
@@ -27,6 +28,8 @@ class Speeds {
 
   // One for each of the crew. A server that has not been measured is taken to have typical threads.
   std::vector<Rating> rate(const Crew& crew);
+  // Whether enough steps have been seen to tell speeds from noise.
+  bool acquainted() const;
   // 0 if not known.
   double speed(ServerId server) const;
 

@@ -42,6 +42,14 @@ WorkerIndex rightful_owner(const Draft& draft, const DraftSlice& slice) {
   return count >= kMostlyHome * slice.count ? home : kNobody;
 }
 
+void rescue(Draft& draft, DraftSlice& slice, WorkerIndex successor) {
+  const bool slow = draft.workers[slice.owner].faltering() || draft.workers[slice.owner].benched;
+  draft.swap_owner(slice, successor);
+  for (size_t c = slice.begin; c < slice.end; ++c) {
+    draft.cells[c].rescued = slow;
+  }
+}
+
 // Swaps the one of `owned` that most shortens the later of the two finishing times. Returns whether there was one.
 bool shed_one(Draft& draft, WorkerIndex owner, const std::vector<DraftSlice*>& owned, double least_gain_s) {
   const Worker& late = draft.workers[owner];
@@ -56,7 +64,7 @@ bool shed_one(Draft& draft, WorkerIndex owner, const std::vector<DraftSlice*>& o
     best_s = finish_s;
     best = slice;
   }
-  if (best) draft.swap_owner(*best, best_successor(draft, *best));
+  if (best) rescue(draft, *best, best_successor(draft, *best));
   return best != nullptr;
 }
 
@@ -66,7 +74,7 @@ void evacuate(Draft& draft) {
   for (DraftSlice& slice : draft.slices) {
     if (draft.workers[slice.owner].may_own()) continue;
     if (const WorkerIndex successor = best_successor(draft, slice); successor != kNobody) {
-      draft.swap_owner(slice, successor);
+      rescue(draft, slice, successor);
     }
   }
 }
@@ -82,7 +90,10 @@ void relieve(Draft& draft) {
     const Worker& worker = draft.workers[i];
     return worker.faltering() ? worker.finish_s() : worker.finish_s(-hot[i]) / (1 + worker.doubt);
   };
-  for (WorkerIndex i = 0; i < draft.workers.size(); ++i) latest.emplace(finish_s(i), i);
+  for (WorkerIndex i = 0; i < draft.workers.size(); ++i) {
+    const Worker& worker = draft.workers[i];
+    if (worker.faltering() || worker.stands_in) latest.emplace(finish_s(i), i);
+  }
   while (!latest.empty() && latest.top().first > kNeedsRelief * ideal_s) {
     const WorkerIndex late = latest.top().second;
     latest.pop();

@@ -8,7 +8,8 @@ namespace driftwell::balance {
 // Hands to their followers the slices of servers that may not own any.
 void evacuate(Draft& draft);
 
-// Hands slices of servers that would hold up the step to followers that would finish sooner.
+// Hands slices to followers that would finish sooner, but only in an emergency: from servers that have just turned
+// slow, or that stand in for others. Every such slice is one more stretch, with peers of its own.
 void relieve(Draft& draft);
 
 // Hands slices to the followers in whose seats they lie, where those have time for them.
