@@ -34,6 +34,13 @@ Debian's serial HDF5 is thread-safe, with one lock for the whole process; the bu
 happens outside the lock. Groups of up to 65,536 particles are stored plainly and larger ones in chunks, so that a small
 cutout is not padded to a chunk's size.
 
+## Corrupt input
+
+HDF5 1.10 trusts what it reads: one changed byte among a file's attributes crashed it in 6 of 1,500 trials. A signal
+handler could have turned the crash into a message, but not a spoilt heap or an endless loop. A trial reading in a child
+would have cost a third pass, and proved nothing about the next. So the library now reads only in a child process, which
+passes the batches back through a socket and has 20 s of CPU for each.
+
 ## A full disk
 
 The first writer reported a full disk properly and then crashed at exit: HDF5 1.10 keeps the identifier of a file that

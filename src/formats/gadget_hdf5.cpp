@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "formats/snapshot_file.h"
+#include "formats/isolated_file.h"
 
 namespace driftwell {
 namespace {
@@ -135,7 +135,7 @@ class GadgetHdf5 : public SnapshotFile {
 }  // namespace
 
 std::unique_ptr<SnapshotFile> open_gadget_hdf5(const std::filesystem::path& path) {
-  return hdf5::is_file(path) ? std::make_unique<GadgetHdf5>(path) : nullptr;
+  return hdf5::is_file(path) ? open_isolated([&] { return std::make_unique<GadgetHdf5>(path); }) : nullptr;
 }
 
 }  // namespace driftwell

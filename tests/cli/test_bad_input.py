@@ -162,6 +162,17 @@ def test_a_damaged_header_never_crashes(write, options, snapshot, attempt, rng, 
         assert done.returncode in (0, 2), f"byte {offset}: {done.stderr}"
 
 
+def test_damaged_attributes_never_crash(snapshot, attempt, tmp_path):
+    """One of these bytes makes HDF5 1.10 abort."""
+    path = write_hdf5(tmp_path / "in.hdf5", snapshot)
+    sound = path.read_bytes()
+    first = sound.index(b"NumPart_ThisFile")
+    for offset in range(first + 100, first + 200):
+        path.write_bytes(sound[:offset] + b"\x80" + sound[offset + 1:])
+        done = attempt(path)
+        assert done.returncode == 0 or (done.returncode, done.stderr.count("\n")) == (2, 1), f"{offset}: {done.stderr}"
+
+
 def test_a_particle_that_would_leave_the_grid_stops_the_run(snapshot, attempt, tmp_path):
     snapshot.velocity[41, 0] = 1e12 / 5e-4
     done = attempt(write_hdf5(tmp_path / "in", snapshot), {"--steps": 1000})
