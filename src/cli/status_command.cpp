@@ -1,18 +1,13 @@
 // `driftwell status`: how far a run has come, and what each server is doing.
 #include <fmt/ranges.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cli/commands.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
-#include "query/pool/step_reader.h"
-#include "store/wire.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
-
-using Json = nlohmann::ordered_json;
 
 struct Options {
   std::string from;
@@ -28,13 +23,7 @@ Json status_of_folders(const RunFolder& folder) {
   const pb::Run& run = charter.run();
 
   Json status{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}, {"leader", nullptr}};
-  if (!testimony.history.empty()) {
-    const pb::Commit& commit = testimony.history.newest();
-    status["step"] = commit.step();
-    status["time"] = StepReader::time_of(run, Step{commit.step()});
-    status["n"] = commit.tally().count();
-    status["digest"] = from_wire(commit.tally()).state.hex();
-  }
+  if (!testimony.history.empty()) status.update(commit_json(run, testimony.history.newest()));
   status["run"] = {{"name", run.name()},
                    {"state", run.state() == pb::Run::FAILED ? "failed" : "stopped"},
                    {"failure", run.failure()},
@@ -77,7 +66,10 @@ std::string breakdown(const Json& parts, double scale, const char* unit) {
 void print_run(const Json& status) {
   const Json run = field<Json>(status, "run");
   const std::string name = text(run, "name");
-  print_line("run", name.empty() ? text(run, "state") : fmt::format("{}, {}", name, text(run, "state")));
+  std::string state = text(run, "state");
+  const Json last_step = field<Json>(run, "last_step");
+  if (state == "running" && !last_step.is_null() && status["step"] >= last_step) state = "at its last step";
+  print_line("run", name.empty() ? state : fmt::format("{}, {}", name, state));
   print_line("failure", text(run, "failure"));
   if (text(status, "digest").empty()) {
     print_line("step", "none is committed yet");
@@ -89,7 +81,7 @@ void print_run(const Json& status) {
   const auto pace = field<double>(status, "steps_per_hour");
   if (pace > 0) print_line("pace", fmt::format("{:.0f} steps an hour", pace));
   const Json costs = field<Json>(status, "costs");
-  print_line("time", breakdown(field<Json>(costs, "seconds"), 1e3, "ms"));
+  print_line("phases", breakdown(field<Json>(costs, "seconds"), 1e3, "ms"));
   print_line("bytes", breakdown(field<Json>(costs, "bytes"), 1e-6, "MB"));
   print_line("leader", text(status, "leader"));
   print_line("waiting", text(status, "waiting"));

@@ -1,34 +1,17 @@
 #include "cli/step_export.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include "cli/local/stopped_pool.h"
+#include "cli/scratch_folder.h"
 #include "formats/snapshot_writer.h"
 #include "platform/http_pool.h"
-#include "query/pool/step_reader.h"
+#include "query/records.h"
 #include "store/spilled_forces.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
-
-// A folder beside the output, where there is room for a snapshot.
-class ScratchDisk {
- public:
-  explicit ScratchDisk(const std::string& beside)
-      : folder_(fmt::format("{}.scratch-{}", beside, ::getpid())), disk_(folder_) {}
-  ~ScratchDisk() {
-    std::error_code ignored;
-    std::filesystem::remove_all(folder_, ignored);
-  }
-
-  Disk& disk() { return disk_; }
-
- private:
-  std::filesystem::path folder_;
-  PosixDisk disk_;
-};
 
 // One attempt to write a step. Nothing is left behind unless it is finished.
 class Export {
@@ -39,8 +22,8 @@ class Export {
         snapshot_(describe(options, run, Step{commit.step()})),
         writer_(options.out, snapshot_) {
     if (!options.forces) return;
-    scratch_.emplace(options.out);
-    forces_.emplace(snapshot_.physics, scratch_->disk(), count_, options.force_batch);
+    scratch_.emplace(std::filesystem::absolute(options.out).parent_path());  // Where there is room for a snapshot.
+    forces_.emplace(snapshot_.physics, scratch_disk_.emplace(scratch_->path()), count_, options.force_batch);
   }
 
   void add(const Particles& slice) { forces_ ? forces_->add(slice) : writer_.append(slice); }
@@ -57,9 +40,9 @@ class Export {
  private:
   static SnapshotOptions describe(const ExportOptions& options, const pb::Run& run, Step step) {
     return {.physics = from_wire(run.physics()),
-            .units = StepReader::units_of(run),
+            .units = units_of(run),
             .step = step,
-            .time = StepReader::time_of(run, step),
+            .time = time_of(run, step),
             .fields = {.acceleration = options.forces, .potential = options.forces},
             .particles_per_file = options.particles_per_file};
   }
@@ -68,7 +51,8 @@ class Export {
   uint64_t count_;
   SnapshotOptions snapshot_;
   SnapshotWriter writer_;
-  std::optional<ScratchDisk> scratch_;
+  std::optional<ScratchFolder> scratch_;
+  std::optional<PosixDisk> scratch_disk_;
   std::optional<SpilledForces> forces_;
 };
 

@@ -4,9 +4,8 @@
 #include <unistd.h>
 
 #include <cmath>
-#include <nlohmann/json.hpp>
 
-#include "store/wire.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -16,44 +15,15 @@ constexpr size_t kStepsInRate = 20;
 constexpr double kCoarseOverAdvised = 4;
 constexpr const char* kEraseLine = "\r\033[K";
 
-bool has_diagnostics(const pb::Commit& commit) { return commit.step() > 0 && commit.momentum_size() == 3; }
-
 template <class Values>
 double length(const Values& vector) {
   return vector.size() == 3 ? std::hypot(vector[0], vector[1], vector[2]) : 0;
 }
 
-template <class Value>
-nlohmann::ordered_json sorted(const google::protobuf::Map<std::string, Value>& values) {
-  std::map<std::string, Value> by_name;
-  for (const auto& entry : values) by_name[entry.first] = entry.second;
-  return by_name;
-}
-
 std::string json_line(const pb::Commit& commit, double time, double wall_s) {
-  nlohmann::ordered_json line{{"step", commit.step()},
-                              {"time", time},
-                              {"n", commit.tally().count()},
-                              {"digest", from_wire(commit.tally()).state.hex()},
-                              {"wall_s", std::round(wall_s * 1e6) / 1e6}};
-  if (has_diagnostics(commit)) {
-    line["energy"] = commit.kinetic() + commit.potential();
-    line["kinetic"] = commit.kinetic();
-    line["potential"] = commit.potential();
-    line["momentum"] = std::vector(commit.momentum().begin(), commit.momentum().end());
-    line["angular_momentum"] = std::vector(commit.angular_momentum().begin(), commit.angular_momentum().end());
-    line["advised_dt"] = commit.advised_dt();
-    line["interval_s"] = commit.interval_s();
-  }
-  if (commit.epoch() > 0) line["epoch"] = commit.epoch();
-  if (commit.has_costs()) {
-    const pb::Costs& costs = commit.costs();
-    line["costs"] = {{"seconds", sorted(costs.seconds())},        {"bytes", sorted(costs.bytes())},
-                     {"slowest_busy_s", costs.slowest_busy_s()},  {"busiest_bytes", costs.busiest_bytes()},
-                     {"most_peers", costs.most_peers()},          {"migrants", costs.migrants()},
-                     {"leader_messages", costs.leader_messages()}};
-  }
-  return line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  Json line = commit_json(commit, time);
+  line["wall_s"] = std::round(wall_s * 1e6) / 1e6;
+  return line.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 std::string clock_time(double seconds) {

@@ -8,6 +8,7 @@
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
 #include "cli/run_options.h"
+#include "cli/scratch_folder.h"
 #include "cli/step_export.h"
 #include "store/wire.h"
 
@@ -56,21 +57,6 @@ void apply_settings(const std::string& file, CLI::App& command) try {
   throw InputError("{}: {}", file, error.what());
 }
 
-class ScratchFolder {
- public:
-  explicit ScratchFolder(const fs::path& parent) {
-    std::string pattern = parent / "driftwell-submit-XXXXXX";
-    if (!::mkdtemp(pattern.data())) throw InputError("cannot write in {}: see --scratch", parent.string());
-    path = pattern;
-  }
-  ~ScratchFolder() {
-    std::error_code ignored;
-    fs::remove_all(path, ignored);
-  }
-
-  fs::path path;
-};
-
 // The leader checks this too, but only after what may be a long upload.
 void check_room(const pb::Charter& charter, bool replace) {
   if (!charter.has_run()) return;
@@ -89,7 +75,7 @@ void submit(Options options) {
   std::optional<ScratchFolder> scratch;
   if (!is_model(options.physics.ic)) scratch.emplace(options.scratch);
   if (options.branch) {
-    options.physics.ic = scratch->path / "branch.hdf5";
+    options.physics.ic = scratch->path() / "branch.hdf5";
     export_live({.out = options.physics.ic, .step = options.branch}, pool.client());
   }
   const InitialConditions ic = options.physics.resolve();
@@ -97,7 +83,7 @@ void submit(Options options) {
   pb::Command command;
   command.mutable_submit()->set_replace(options.replace);
   pb::Run& run = *command.mutable_submit()->mutable_run() = describe_run(ic, options.run.new_run());
-  if (!ic.model) *run.mutable_initial() = to_wire(upload(pool, ic, run, scratch->path / "slices"));
+  if (!ic.model) *run.mutable_initial() = to_wire(upload(pool, ic, run, scratch->path() / "slices"));
   pool.command(command);
   spdlog::info("submitted {} particles to {} servers", ic.count, charter.members_size());
 }

@@ -2,10 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
-
-#include "query/pool/step_reader.h"
-#include "store/wire.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -24,7 +21,7 @@ LastLine find_last_line(const std::filesystem::path& file) {
   in.seekg(static_cast<std::streamoff>(last.end));
   for (std::string line; std::getline(in, line) && !in.eof();) {
     last.end += line.size() + 1;
-    const auto json = nlohmann::json::parse(line, nullptr, false);
+    const auto json = Json::parse(line, nullptr, false);
     if (json.contains("step") && json["step"].is_number_unsigned()) last.step = Step{json["step"].get<uint64_t>()};
   }
   return last;
@@ -46,17 +43,8 @@ void StepLog::append(const pb::Run& run, const pb::Commit& commit) {
   const Step step{commit.step()};
   if (!out_ || (last_ && step <= *last_)) return;
   last_ = step;
-  nlohmann::ordered_json line{{"step", commit.step()},
-                              {"time", StepReader::time_of(run, step)},
-                              {"n", commit.tally().count()},
-                              {"digest", from_wire(commit.tally()).state.hex()}};
-  if (commit.step() > 0) {
-    line["kinetic"] = commit.kinetic();
-    line["potential"] = commit.potential();
-    line["momentum"] = commit.momentum();
-    line["angular_momentum"] = commit.angular_momentum();
-    line["interval_s"] = commit.interval_s();
-  }
+  Json line = commit_json(run, commit);
+  line.erase("costs");  // They would be most of a file that grows for weeks.
   out_ << line.dump() << '\n' << std::flush;
   if (!out_) spdlog::warn("steps.jsonl cannot be written, and ends before step {}", commit.step());
 }

@@ -10,8 +10,6 @@
 namespace driftwell {
 namespace {
 
-auto age_of(const pb::Charter& charter) { return std::pair(charter.epoch(), charter.revision()); }
-
 std::optional<uint64_t> newest_step(const History& history) {
   return history.empty() ? std::nullopt : std::optional(history.newest().step());
 }
@@ -50,7 +48,7 @@ Testimony StoppedPool::testimony() const {
   Testimony best;
   for (const Testimony& one : all) {
     best.promised = std::max(best.promised, one.promised);
-    if (age_of(one.charter) > age_of(best.charter)) best.charter = one.charter;
+    if (edition(one.charter) > edition(best.charter)) best.charter = one.charter;
   }
   if (!best.charter.has_run()) throw DataError("no server's folder in {} knows of a run", run_.root().string());
   for (const Testimony& one : all) {

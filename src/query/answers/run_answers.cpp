@@ -7,8 +7,8 @@
 #include "proto/query.pb.h"
 #include "query/answers/parameters.h"
 #include "query/answers/snapshots.h"
-#include "query/json.h"
-#include "store/wire.h"
+#include "query/records.h"
+#include "world/physics.h"
 
 namespace driftwell {
 namespace {
@@ -24,40 +24,9 @@ constexpr int kMostPins = 32;  // Each may cost every server a copy of its slice
 
 std::string lower(const std::string& name) { return boost::algorithm::to_lower_copy(name); }
 
-template <class Map>
-Json sorted(const Map& map) {
-  return std::map(map.begin(), map.end());
-}
-
-Json describe(const pb::Costs& costs) {
-  return {{"seconds", sorted(costs.seconds())},        {"bytes", sorted(costs.bytes())},
-          {"slowest_busy_s", costs.slowest_busy_s()},  {"busiest_bytes", costs.busiest_bytes()},
-          {"most_peers", costs.most_peers()},          {"migrants", costs.migrants()},
-          {"leader_messages", costs.leader_messages()}};
-}
-
-Json describe(const pb::Run& run, const pb::Commit& commit) {
-  Json json{{"step", commit.step()},
-            {"time", StepReader::time_of(run, Step{commit.step()})},
-            {"n", commit.tally().count()},
-            {"digest", from_wire(commit.tally()).state.hex()},
-            {"identity", fmt::format("{:016x}", commit.tally().identity())}};
-  if (commit.step() == 0) return json;
-  json.update({{"kinetic", commit.kinetic()},
-               {"potential", commit.potential()},
-               {"energy", commit.kinetic() + commit.potential()},
-               {"momentum", commit.momentum()},
-               {"angular_momentum", commit.angular_momentum()},
-               {"advised_dt", commit.advised_dt()},
-               {"interval_s", commit.interval_s()},
-               {"epoch", commit.epoch()}});
-  if (commit.has_costs()) json["costs"] = describe(commit.costs());
-  return json;
-}
-
 Json describe(const pb::Run& run) {
   if (run.id() == 0) return nullptr;
-  const Units units = StepReader::units_of(run);
+  const Units units = units_of(run);
   return {
       {"id", fmt::format("{:016x}", run.id())},
       {"name", run.name()},
@@ -143,7 +112,7 @@ std::vector<const pb::Commit*> thin_out(const std::vector<const pb::Commit*>& co
 }
 
 HttpResponse about_step(Json json, const StepReader& reader) {
-  json.update(describe(reader.run(), reader.commit()));
+  json.update(commit_json(reader.run(), reader.commit()));
   HttpResponse response = json_response(json);
   response.headers[kStepHeader] = std::to_string(reader.step().value);
   return response;
@@ -157,7 +126,7 @@ HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
   const ViewPtr view = pool.watch.trusted_view();
   const pb::Charter& charter = *view->charter;
   Json json{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}};
-  if (!view->history.empty()) json.update(describe(charter.run(), view->history.newest()));
+  if (!view->history.empty()) json.update(commit_json(charter.run(), view->history.newest()));
   json.update({{"leader", name_of(*view, view->leader)},
                {"server", name_of(*view, view->self)},
                {"query_cpu_s", pool.budget.spent()},
@@ -198,7 +167,7 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request) 
   const pb::Run& run = view->charter->run();
   if (format == "json") {
     Json described = Json::array();
-    for (const pb::Commit* commit : commits) described.push_back(describe(run, *commit));
+    for (const pb::Commit* commit : commits) described.push_back(commit_json(run, *commit));
     return json_response({{"run", describe(run)}, {"waiting", view->waiting}, {"commits", std::move(described)}});
   }
   pb::HistoryPage page;
@@ -217,7 +186,7 @@ HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request
   for (const Step step : kept_steps(charter)) {
     if (view->history.find(step) == nullptr) continue;
     kept.push_back({{"step", step.value},
-                    {"time", StepReader::time_of(charter.run(), step)},
+                    {"time", time_of(charter.run(), step)},
                     {"scheduled", std::binary_search(charter.kept().begin(), charter.kept().end(), step.value)},
                     {"pinned", charter.pins().contains(step.value)}});
   }

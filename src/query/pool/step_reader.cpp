@@ -80,15 +80,6 @@ StepReader::StepReader(const PoolAccess& pool, const std::string& name, std::str
   if (map_->version().run() != run().id()) throw VersionChanged();
 }
 
-double StepReader::time_of(const pb::Run& run, Step step) {
-  return run.start_time() + static_cast<double>(step.value) * run.physics().dt();
-}
-
-Units StepReader::units_of(const pb::Run& run) {
-  const auto label = run.labels().find(Units::kLabel);
-  return Units::decode(label == run.labels().end() ? "" : label->second);
-}
-
 void StepReader::restrict_to(const pb::Version& version, std::vector<SliceId> slices) {
   if (from_wire(version) != from_wire(map_->version())) map_ = pool_.locator.locate(step(), true);
   if (from_wire(version) != from_wire(map_->version())) throw VersionChanged();

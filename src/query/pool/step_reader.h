@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "formats/units.h"
 #include "query/holder/sums.h"
 #include "query/pool/commands.h"
 #include "query/pool/locator.h"
+#include "query/records.h"
 #include "world/physics.h"
 
 namespace driftwell {
@@ -67,9 +67,6 @@ class StepReader {
             const std::function<void(const Bytes&)>& on_packed);
   // For a selection that is known to be small. Sorted by ID.
   Particles pick_all(const pb::Selection& selection);
-
-  static double time_of(const pb::Run& run, Step step);
-  static Units units_of(const pb::Run& run);
 
  private:
   using Slices = std::vector<SliceId>;  // Rising.
