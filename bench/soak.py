@@ -17,7 +17,8 @@ import matplotlib.figure
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from faults import campaign, catalogue
+from faults import campaign
+from faults.catalogue import crashes, etcd, network
 from faults.history import read_lines
 from faults.machines import Machine
 
@@ -31,11 +32,11 @@ PANELS = {"memory": "Server's memory (MB)", "files": "Open files and sockets", "
 
 
 def cut_mortals_power(stage):
-    catalogue.survive(stage, [stage.random.choice(stage.machines[-MORTALS:])], Machine.cut_power, Machine.start)
+    crashes.survive(stage, [stage.random.choice(stage.machines[-MORTALS:])], Machine.cut_power, Machine.start)
 
 
-FAULTS = [cut_mortals_power, catalogue.pause_worker, catalogue.pause_leader, catalogue.cut_off_lab,
-          catalogue.kill_one_etcd, catalogue.mute_anyone]
+FAULTS = [cut_mortals_power, crashes.pause_worker, crashes.pause_leader, network.cut_off_lab,
+          etcd.kill_one_etcd, network.mute_anyone]
 
 
 def resident_mb(pid):

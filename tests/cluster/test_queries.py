@@ -2,8 +2,6 @@
 
 import io
 import json
-import signal
-from urllib.parse import urlencode
 
 import h5py
 import numpy as np
@@ -12,49 +10,16 @@ from PIL import Image
 
 from support.pool import Pool
 from support.program import driftwell, wait_until
-from support.snapshots import Snapshot, read_hdf5, write_hdf5
+from support.queries import arrays, as_snapshot, assert_same, fetch, within
+from support.snapshots import read_hdf5
 
 IC = "merger:n=3e4,seed=11"
 STEPS = 4
 
 
-def target(path, **parameters):
-    text = {name: ",".join(map(str, np.ravel(value))) for name, value in parameters.items()}
-    return f"/v1/{path}?{urlencode(text)}"
-
-
-def fetch(pool, path, server=None, body=None, **parameters):
-    """Repeats a request for as long as it is refused for now, and returns the Answer."""
-
-    def attempt():
-        answer = pool.request(target(path, **parameters), server, "GET" if body is None else "POST", body)
-        return answer.status not in (429, 503) and answer
-
-    answer = wait_until(attempt, path)
-    assert answer.status == 200, answer.body
-    return answer
-
-
-def arrays(pool, kind, step="latest", **parameters):
-    return np.load(io.BytesIO(fetch(pool, f"steps/{step}/{kind}", format="npz", **parameters).body))
-
-
 def evolved(folder, steps, ic=IC):
     driftwell("evolve", "--ic", ic, "--steps", steps, "--threads", 2, "--out", folder / f"{steps}.hdf5")
     return read_hdf5(folder / f"{steps}.hdf5")
-
-
-def assert_same(found, expected):
-    for name in "id", "type", "mass", "position", "velocity":
-        np.testing.assert_array_equal(getattr(found, name), getattr(expected, name), name)
-
-
-def as_snapshot(columns):
-    return Snapshot(*(np.array(columns[name]) for name in ("types", "ids", "masses", "coordinates", "velocities")))
-
-
-def within(world, centre, radius):
-    return world[((world.position - centre) ** 2).sum(axis=1) <= radius**2]
 
 
 @pytest.fixture(scope="module")
@@ -278,73 +243,3 @@ def test_the_same_bytes_from_any_number_of_servers(pool, start_pool, core):
                                  profile=dict(centre=core, rmax=99, kinematics="true"),
                                  histogram=dict(x="speed", xrange=[0, 500])).items():
         assert len({fetch(each, f"steps/{STEPS}/{kind}", **parameters).body for each in (pool, other)}) == 1, kind
-
-
-def test_a_large_answer_goes_through_the_disk(start_pool, tmp_path):
-    position = np.random.default_rng(5).normal(size=(250_000, 3))
-    ic = write_hdf5(tmp_path / "ic.hdf5", Snapshot.of(position))
-    pool = start_pool("--ic", ic, "--softening", 0.01, "--dt", 1e-6, "--G", 1, "--steps", 0, "--stay", "--servers", 2)
-    driftwell("export", "--from", pool.servers[0].url, "--out", tmp_path / "all.hdf5", env={"DRIFTWELL_TOKEN": pool.token})
-    world = read_hdf5(tmp_path / "all.hdf5")
-    assert_same(read_hdf5(io.BytesIO(fetch(pool, "steps/0/particles").body)), world)
-    for format in "npz", "npy":
-        found = as_snapshot(np.load(io.BytesIO(fetch(pool, "steps/0/particles", format=format).body)))
-        assert_same(found[np.argsort(found.id)], world)
-    assert not list(pool.servers[0].dir.glob("scratch/*"))
-
-
-def awkward_worlds():
-    cloud = np.random.default_rng(8).normal(size=(3000, 3))
-    return {"one particle": Snapshot.of([[1, 2, 3]]),
-            "coincident": Snapshot.of(np.zeros((500, 3))),
-            "an escaper": Snapshot.of(np.vstack([cloud, [1e12, 0, 0]])),
-            "far and flat": Snapshot.of(cloud * [1, 1, 0] + 1e9),
-            "tracers and a giant": Snapshot.of(cloud, mass=np.r_[1e12, np.zeros(1000), np.ones(1999)])}
-
-
-@pytest.mark.parametrize("name", awkward_worlds())
-def test_an_awkward_world(start_pool, tmp_path, name):
-    ic = write_hdf5(tmp_path / "ic.hdf5", awkward_worlds()[name])
-    pool = start_pool("--ic", ic, "--softening", 0.01, "--dt", 1e-9, "--G", 1, "--steps", 0, "--stay")
-    pool.wait_for_step(0)
-    driftwell("export", "--from", pool.dir, "--forces", "--out", tmp_path / "all.hdf5")
-    world = read_hdf5(tmp_path / "all.hdf5")
-    centre = world.position[0]
-    for radius in 0, 1:
-        assert_same(as_snapshot(arrays(pool, "particles", sphere=[*centre, radius])), within(world, centre, radius))
-    np.testing.assert_allclose(arrays(pool, "particles", fields="potential")["potential"], world.potential, rtol=1e-2)
-    np.testing.assert_allclose(arrays(pool, "sums")["mass"], world.mass.sum(), rtol=1e-14)
-    assert np.linalg.norm(arrays(pool, "centres")["centres"][0] - centre) < 5
-    assert np.array(Image.open(io.BytesIO(fetch(pool, "steps/0/projection").body))).max() == 255
-
-
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-def test_latest_is_whole_and_never_goes_back_while_the_leader_fails(start_pool, fault):
-    pool = start_pool("--ic", "plummer:n=3000,seed=2", "--servers", 5)
-    pool.wait_for_step(3)
-    victim = pool.server(wait_until(lambda: (pool.status() or {}).get("leader"), "a leader"))
-    survivors = [server for server in pool.servers if server is not victim]
-    seen = []
-
-    def ask_each():
-        for server in survivors:
-            answer = fetch(pool, "steps/latest/particles", server, fields="ids", format="npy")
-            seen.append(int(answer.headers["Driftwell-Step"]))
-            assert len(np.unique(np.load(io.BytesIO(answer.body))["ids"])) == 3000
-        return seen[-1]
-
-    before = ask_each()
-    victim.signal(fault)
-    wait_until(lambda: ask_each() > before + 100 and pool.status(survivors[0])["leader"] != victim.name, "more steps")
-    assert seen == sorted(seen)
-
-
-def test_a_minority_stops_offering_latest(start_pool):
-    pool = start_pool("--ic", "plummer:n=3000,seed=2")
-    pool.wait_for_step(3)
-    fetch(pool, "steps/latest/sums")
-    for server in pool.servers[1:]:
-        server.kill()
-    wait_until(lambda: pool.request("/v1/steps/latest/sums").status == 503, "a 503")
-    wait_until(lambda: pool.request("/v1/steps/1000000/sums").status == 503, "a 503 and not a 404")
-    assert len(pool.status(pool.servers[0])["servers"]) == 3

@@ -70,7 +70,7 @@ def staged_run(out, ic, seed, *flags, servers=7, queries_per_s=20):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("faults", nargs="+", choices=["all", *GROUPS, *FAULTS], metavar="FAULT",
-                        help=f"a fault in catalogue.py, `all`, or a group: {', '.join(GROUPS)}")
+                        help=f"a fault in catalogue/, `all`, or a group: {', '.join(GROUPS)}")
     parser.add_argument("--out", type=Path, required=True, help="a new folder")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--particles", type=int, default=20000)

@@ -1,0 +1,22 @@
+"""The faults. Each starts from a healthy pool, does its harm, waits for what the documents promise, and repairs.
+
+With 7 servers in 3 labs, any one lab is a minority. The balancer is scrambled, so slices are always on the move.
+"""
+
+from faults.catalogue import crashes, disks, etcd, network, outages
+
+GROUPS = {
+    "crashes": [crashes.kill_worker, crashes.kill_leader, crashes.cut_voters_power, crashes.cut_leaders_power,
+                crashes.cut_labs_power, crashes.crash_during_recovery, crashes.terminate],
+    "pauses": [crashes.pause_worker, crashes.pause_leader, crashes.pause_leaders_lab, crashes.stutter],
+    "etcd": [etcd.kill_one_etcd, etcd.kill_every_etcd, etcd.pause_leaders_etcd, etcd.lose_voters_in_turn],
+    "partitions": [network.cut_off_leader, network.cut_off_lab, network.cut_off_etcd, network.split_by_lab,
+                   network.kill_majority],
+    "links": [network.deafen_leader, network.mute_anyone, network.cut_link_between_workers, network.cut_link_to_leader,
+              network.flap, network.lose_packets],
+    "disks": [disks.return_on_old_disk, disks.return_on_empty_disk, disks.return_on_damaged_disk,
+              disks.damage_live_disk, disks.fill_disk, disks.break_disk],
+    "outages": [outages.black_out, outages.black_out_during_recovery, outages.black_out_with_old_lab],
+    "copies": [outages.black_out_while_copies_lag],
+    "losses": [outages.lose_both_holders_for_a_while, outages.destroy_both_holders],
+}
