@@ -18,7 +18,7 @@ enable_testing()
 # Each folder may use only those listed before it.
 driftwell_module(base USES fmt::fmt spdlog::spdlog PkgConfig::xxhash TBB::tbb)
 driftwell_module(world USES base PkgConfig::hwy)
-driftwell_module(gravity USES world)
+driftwell_module(gravity USES world Boost::headers)
 driftwell_module(dynamics USES gravity)
 driftwell_module(balance USES world)
 # No input or output above this line.

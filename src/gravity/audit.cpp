@@ -1,6 +1,6 @@
 #include "gravity/audit.h"
 
-#include <unordered_set>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "gravity/exchange/cell_codec.h"
 #include "gravity/exchange/forecast.h"
@@ -9,8 +9,12 @@
 namespace driftwell::fmm {
 namespace {
 
-using CellSet = std::unordered_set<const Cell*>;
-using ForceBits = std::array<uint32_t, 4>;
+using CellSet = boost::unordered_flat_set<const Cell*>;
+
+uint64_t checksum_of(std::span<const Force> forces) {
+  static_assert(sizeof(Force) == 4 * sizeof(float));
+  return checksum({reinterpret_cast<const char*>(forces.data()), forces.size_bytes()});
+}
 
 // Returns false if the walk needs a cell that is hollow.
 bool walk_all(const Walk& walk, const Cell& root) {
@@ -31,12 +35,13 @@ class SampleWriter : public WalkObserver {
 
   Bytes write(const Rules& rules) {
     const Cell& root = top_.cell(TopTree::kRoot);
-    // If this fails, so will the audit.
+    // If this fails, so will the audit. With no room for forces, it only decides which cells to open.
     walk_all({rules.for_tree(root, top_.count()), {}, [this](const Cell& cell) { return is_target(cell); }, this},
              root);
     writer_.put_number(top_.count());
     put_sources(root, false);
     put_targets(root);
+    writer_.put(checksum_of(found_), 64);
     return writer_.take();
   }
 
@@ -59,7 +64,7 @@ class SampleWriter : public WalkObserver {
 
   void put_targets(const Cell& cell) {
     writer_.put_flag(cell.is_upper);
-    if (!cell.is_upper) return put_forces(cell);
+    if (!cell.is_upper) return put_owned(cell);
     writer_.put_float(cell.heaviest);
     for (int i = 0; i < 2; ++i) {
       writer_.put_flag(is_target(cell.children[i]));
@@ -67,13 +72,12 @@ class SampleWriter : public WalkObserver {
     }
   }
 
-  void put_forces(const Cell& cell) {
-    if (!cell.is_leaf) return put_forces(cell.children[0]), put_forces(cell.children[1]);
+  void put_owned(const Cell& cell) {
+    if (!cell.is_leaf) return put_owned(cell.children[0]), put_owned(cell.children[1]);
     for (int i = 0; i < cell.count; ++i) {
       const uint32_t slot = cell.leaf->slot[i];
       writer_.put_flag(slot != kNoSlot);
-      if (slot == kNoSlot) continue;
-      for (const uint32_t bits : std::bit_cast<ForceBits>(forces_[slot])) writer_.put(bits, 32);
+      if (slot != kNoSlot) found_.push_back(forces_[slot]);
     }
   }
 
@@ -81,6 +85,7 @@ class SampleWriter : public WalkObserver {
   std::span<const uint32_t> tips_;
   std::span<const Force> forces_;
   CellSet opened_;
+  std::vector<Force> found_;  // Of the targets, in the order of the tree.
   BitWriter writer_ = start_message(Message::audit);
 };
 
@@ -92,23 +97,22 @@ class Auditor {
     tbb::concurrent_vector<Prefix> names;
     SubtreeReader{reader_, memory, 0, 0, names}.get(&root_);
     get_targets(root_);
+    claimed_checksum_ = reader_.get(64);
   }
 
   bool agrees(const Rules& rules) const {
-    std::vector<Force> forces(claimed_.size());
+    std::vector<Force> forces(slots_);
     return walk_all(
                {rules.for_tree(root_, count_), forces, [this](const Cell& cell) { return targets_.contains(&cell); }},
                root_) &&
-           std::equal(forces.begin(), forces.end(), claimed_.begin(), [](const Force& force, const ForceBits& bits) {
-             return std::bit_cast<ForceBits>(force) == bits;
-           });
+           checksum_of(forces) == claimed_checksum_;
   }
 
  private:
   // These give the cells, which the auditor made itself, what only targets need.
   void get_targets(const Cell& cell) {
     targets_.insert(&cell);
-    if (!reader_.get_flag()) return get_forces(cell);
+    if (!reader_.get_flag()) return get_owned(cell);
     if (cell.is_leaf || cell.is_hollow()) throw DataError("a target of an audit has no children");
     const_cast<Cell&>(cell).is_upper = true;
     const_cast<Cell&>(cell).heaviest = reader_.get_float();
@@ -119,13 +123,11 @@ class Auditor {
     if (targets_.size() == before) throw DataError("a target of an audit holds no bucket");
   }
 
-  void get_forces(const Cell& cell) {
+  void get_owned(const Cell& cell) {
     if (cell.is_hollow()) throw DataError("a target of an audit is hollow");
-    if (!cell.is_leaf) return get_forces(cell.children[0]), get_forces(cell.children[1]);
+    if (!cell.is_leaf) return get_owned(cell.children[0]), get_owned(cell.children[1]);
     for (int i = 0; i < cell.count; ++i) {
-      if (!reader_.get_flag()) continue;
-      const_cast<Leaf*>(cell.leaf)->slot[i] = claimed_.size();
-      for (uint32_t& bits : claimed_.emplace_back()) bits = reader_.get(32);
+      if (reader_.get_flag()) const_cast<Leaf*>(cell.leaf)->slot[i] = slots_++;
     }
   }
 
@@ -134,7 +136,8 @@ class Auditor {
   Arena arena_;
   Cell root_;
   CellSet targets_;
-  std::vector<ForceBits> claimed_;
+  uint32_t slots_ = 0;
+  uint64_t claimed_checksum_ = 0;
 };
 
 }  // namespace

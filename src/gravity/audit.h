@@ -1,5 +1,5 @@
 // Samples of a server's force work that another server can repeat, to catch hardware that computes wrongly. A sample is
-// the tree as far as the walk for some buckets opens it, and the forces that were found in those buckets.
+// the tree as far as the walk for some buckets opens it, and a checksum of the forces that were found in them.
 #pragma once
 
 #include <span>

@@ -94,7 +94,7 @@ class Walker {
     if (walk_.observer != nullptr) report(target);
     leaf.pick_pairs(sources_, missing_);
     if (missing_.empty()) {
-      leaf.finish(sources_, inheritance.expansion, walk_.forces);
+      if (!walk_.forces.empty()) leaf.finish(sources_, inheritance.expansion, walk_.forces);
       result_.cost +=
           kLeafCost + kTestCost * end + kFarM2PCost * sources_.far_list.size + kNearM2PCost * sources_.near_list.size +
           cost_of_pairs(walk_.rules, target) * sources_.passed_list.size + kExactPairsCost * sources_.open_list.size;
