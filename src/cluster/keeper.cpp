@@ -17,18 +17,25 @@ constexpr size_t kDiskTestBytes = 1 << 20;
 
 }  // namespace
 
-pb::Record to_wire(const SliceRecord& record) {
+pb::Record describe(const SliceRecord& record) {
   pb::Record wire;
   *wire.mutable_info() = to_wire(record.info);
   if (record.parent) *wire.mutable_parent() = to_wire(*record.parent);
+  return wire;
+}
+
+pb::Record to_wire(const SliceRecord& record) {
+  pb::Record wire = describe(record);
   wire.set_payload(*record.payload);
   return wire;
 }
 
-SliceRecord from_wire(pb::Record record) {
+SliceRecord from_wire(const pb::Record& record, SharedBytes payload) {
   return {from_wire(record.info()), record.has_parent() ? std::optional(from_wire(record.parent())) : std::nullopt,
-          share(std::move(*record.mutable_payload()))};
+          std::move(payload)};
 }
+
+SliceRecord from_wire(pb::Record record) { return from_wire(record, share(std::move(*record.mutable_payload()))); }
 
 pb::Retention to_wire(const Retention& retention) {
   pb::Retention wire;

@@ -12,6 +12,9 @@ namespace driftwell {
 
 pb::Record to_wire(const SliceRecord& record);
 SliceRecord from_wire(pb::Record record);
+// These leave the payload to travel apart.
+pb::Record describe(const SliceRecord& record);
+SliceRecord from_wire(const pb::Record& record, SharedBytes payload);
 pb::Retention to_wire(const Retention& retention);
 Retention from_wire(const pb::Retention& retention);
 

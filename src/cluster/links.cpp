@@ -24,7 +24,7 @@ bool Links::Peer::awaited() const {
 size_t Links::Peer::unacknowledged_bytes() const {
   size_t bytes = 0;
   for (const Stream& stream : streams) {
-    for (const SharedBytes& body : stream.unacknowledged) bytes += body->size();
+    for (const Parcel& parcel : stream.unacknowledged) bytes += parcel.body->size();
   }
   return bytes;
 }
@@ -60,6 +60,11 @@ ServerId Links::transmit(ServerId to, Lane lane, pb::Frame frame, SharedBytes bo
   return hop;
 }
 
+ServerId Links::transmit(ServerId to, Lane lane, pb::Frame frame, const Parcel& parcel) {
+  frame.set_cover(parcel.cover);
+  return transmit(to, lane, std::move(frame), parcel.body);
+}
+
 void Links::try_another_route(ServerId server) {
   std::vector<ServerId> go_betweens;
   for (const auto& [id, peer] : peers_) {
@@ -71,17 +76,19 @@ void Links::try_another_route(ServerId server) {
   context_.detours[server] = go_betweens[context_.random() % go_betweens.size()];
 }
 
-void Links::send(std::span<const ServerId> to, Lane lane, const pb::Message& message) {
+void Links::send(std::span<const ServerId> to, Lane lane, const pb::Message& message, SharedBytes payload) {
   if (to.empty()) return;
-  const SharedBytes body = share(message.SerializeAsString());
+  const Parcel parcel = payload ? Parcel{message.SerializeAsString(), std::move(payload)}
+                                : Parcel{.body = share(message.SerializeAsString())};
+  const size_t bytes = parcel.cover.size() + parcel.body->size();
   for (const ServerId server : to) {
     Peer& peer = await(server);
     Stream& stream = peer.streams[static_cast<size_t>(lane)];
-    traffic_.peers.insert(transmit(server, lane, with_counts(frame(pb::Frame::MESSAGE, stream.sent()), peer), body));
-    stream.unacknowledged.push_back(body);
-    context_.routes.note(server, body->size());
-    traffic_.bytes[message.kind_case()] += body->size();
-    if (!context_.routes.shares_lab(server)) traffic_.bytes_to_other_labs += body->size();
+    traffic_.peers.insert(transmit(server, lane, with_counts(frame(pb::Frame::MESSAGE, stream.sent()), peer), parcel));
+    stream.unacknowledged.push_back(parcel);
+    context_.routes.note(server, bytes);
+    traffic_.bytes[message.kind_case()] += bytes;
+    if (!context_.routes.shares_lab(server)) traffic_.bytes_to_other_labs += bytes;
     ++traffic_.messages;
   }
 }
@@ -104,7 +111,7 @@ void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const Share
 
   if (head.kind() == pb::Frame::MESSAGE && body) {
     take_counts(peer, head);
-    take_message(from, stream, head.number(), body);
+    take_message(from, stream, head.number(), {head.cover(), body});
   } else if (head.kind() == pb::Frame::PING) {
     answer(with_counts(frame(pb::Frame::ACK), peer));
   } else if (head.kind() == pb::Frame::ACK) {
@@ -125,13 +132,14 @@ void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const Share
   }
 }
 
-void Links::take_message(ServerId from, Stream& stream, uint64_t number, const SharedBytes& body) {
+void Links::take_message(ServerId from, Stream& stream, uint64_t number, Parcel parcel) {
   if (number < stream.received || number - stream.received > kMostEarlyMessages) return;
-  stream.early.emplace(number, body);
+  stream.early.emplace(number, std::move(parcel));
   while (auto next = stream.early.extract(stream.received)) {
     ++stream.received;
     ++traffic_.messages;
-    handlers_.message(from, parse<pb::Message>(*next.mapped()));
+    const auto& [cover, body] = next.mapped();
+    handlers_.message(from, parse<pb::Message>(cover.empty() ? *body : cover), cover.empty() ? nullptr : body);
   }
 }
 

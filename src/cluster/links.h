@@ -16,12 +16,13 @@ namespace driftwell {
 class Links {
  public:
   struct Handlers {
-    std::function<void(ServerId from, pb::Message)> message;
+    std::function<void(ServerId from, pb::Message, SharedBytes payload)> message;
     std::function<void(ServerId peer, bool for_long)> silent;
   };
   Links(Context& context, Epoch epoch, Handlers handlers);
 
-  void send(std::span<const ServerId> to, Lane lane, const pb::Message& message);
+  // A `payload` travels beside the message, and is never copied.
+  void send(std::span<const ServerId> to, Lane lane, const pb::Message& message, SharedBytes payload = nullptr);
   void send(ServerId to, Lane lane, const pb::Message& message) { send({&to, 1}, lane, message); }
   // Throws DataError.
   void receive(ServerId from, Lane lane, const pb::Frame& frame, const SharedBytes& body);
@@ -47,14 +48,19 @@ class Links {
   Traffic take_traffic() { return std::exchange(traffic_, {}); }
 
  private:
+  // See pb::Frame.cover.
+  struct Parcel {
+    Bytes cover;
+    SharedBytes body;
+  };
   struct Stream {
     uint64_t acknowledged = 0;
-    std::deque<SharedBytes> unacknowledged;
+    std::deque<Parcel> unacknowledged;
     uint64_t sent_at_ping = 0;
     uint64_t probes = 0;
     uint64_t probes_at_resend = 0;
     uint64_t received = 0;
-    std::map<uint64_t, SharedBytes> early;
+    std::map<uint64_t, Parcel> early;
 
     uint64_t sent() const { return acknowledged + unacknowledged.size(); }
   };
@@ -76,9 +82,10 @@ class Links {
   pb::Frame with_counts(pb::Frame frame, const Peer& peer) const;
   // Returns whom it went to first.
   ServerId transmit(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
+  ServerId transmit(ServerId to, Lane lane, pb::Frame frame, const Parcel& parcel);
   void try_another_route(ServerId server);
   void ping(ServerId server, Peer& peer);
-  void take_message(ServerId from, Stream& stream, uint64_t number, const SharedBytes& body);
+  void take_message(ServerId from, Stream& stream, uint64_t number, Parcel parcel);
   void take_counts(Peer& peer, const pb::Frame& head);
   void resend(ServerId to, Peer& peer, const pb::Frame& request);
 

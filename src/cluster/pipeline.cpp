@@ -281,8 +281,8 @@ void Pipeline::end_step(Produce produce) {
     if (delivery.holders.empty()) continue;
     if (delivery.fills) team_.context.event("follower filled");
     pb::Message message;
-    *message.mutable_record() = to_wire(delivery.record);
-    team_.links.send(delivery.holders, Lane::store, message);
+    *message.mutable_record() = describe(delivery.record);
+    team_.links.send(delivery.holders, Lane::store, message, delivery.record.payload);
   }
 
   previous_layout_ = team_.layout(step_);

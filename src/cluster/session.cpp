@@ -36,7 +36,7 @@ Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
       handlers_(std::move(handlers)),
       team_{parts.context, epoch,
             Links(parts.context, epoch,
-                  {[this](ServerId from, pb::Message message) { dispatch(from, std::move(message)); },
+                  {std::bind_front(&Session::dispatch, this),
                    [this](ServerId server, bool for_long) { suspect(server, for_long); }}),
             [this](const std::exception_ptr& failure) { fail(failure); }},
       relay_(team_, {[this](pb::Down down) {
@@ -81,7 +81,7 @@ void Session::announce(pb::Message message) {
   }));
 }
 
-void Session::dispatch(ServerId from, pb::Message message) {
+void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) {
   if (closed_) return;
   switch (message.kind_case()) {
     case pb::Message::kGo:
@@ -97,7 +97,8 @@ void Session::dispatch(ServerId from, pb::Message message) {
     case pb::Message::kSettled:
       return settle(message.settled(), true);
     case pb::Message::kRecord:
-      return parts_.keeper.store(from_wire(std::move(*message.mutable_record())));
+      if (!payload) throw DataError("a record came without its payload");
+      return parts_.keeper.store(from_wire(message.record(), std::move(payload)));
     default:
       if (!pipeline_) {
         early_work_.emplace_back(from, std::move(message));

@@ -55,7 +55,7 @@ class Session {
   void tick(bool was_paused);
 
  private:
-  void dispatch(ServerId from, pb::Message message);
+  void dispatch(ServerId from, pb::Message message, SharedBytes payload = nullptr);
   void take_plans();
   void take_plan(const pb::Go& go);
   void begin(Step step);

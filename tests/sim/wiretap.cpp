@@ -13,23 +13,27 @@ using google::protobuf::Message;
 
 std::unique_ptr<Message> parse_body(const Packet& packet) {
   if (!packet.body) return nullptr;
-  if (parse<pb::Frame>(packet.head).kind() == pb::Frame::NOTICE)
-    return std::make_unique<pb::Notice>(parse<pb::Notice>(*packet.body));
-  return std::make_unique<pb::Message>(parse<pb::Message>(*packet.body));
+  const auto frame = parse<pb::Frame>(packet.head);
+  if (frame.kind() == pb::Frame::NOTICE) return std::make_unique<pb::Notice>(parse<pb::Notice>(*packet.body));
+  return std::make_unique<pb::Message>(parse<pb::Message>(frame.cover().empty() ? *packet.body : frame.cover()));
 }
 
 void garble(Packet& packet, Chance& chance) {
   const std::unique_ptr<Message> body = parse_body(packet);
+  auto frame = parse<pb::Frame>(packet.head);
   if (!body || chance.happens(0.1)) {
-    auto frame = parse<pb::Frame>(packet.head);
     garble_field(frame, chance);
-    packet.head = frame.SerializeAsString();
-    return;
+  } else if (!frame.cover().empty() && chance.happens(0.3)) {
+    Bytes payload = *packet.body;
+    garble_bytes(payload, chance);
+    packet.body = share(std::move(payload));
+  } else {
+    garble_field(*body, chance);
+    Bytes bytes = body->SerializeAsString();
+    if (chance.happens(0.1)) garble_bytes(bytes, chance);
+    frame.cover().empty() ? void(packet.body = share(std::move(bytes))) : frame.set_cover(std::move(bytes));
   }
-  garble_field(*body, chance);
-  Bytes bytes = body->SerializeAsString();
-  if (chance.happens(0.1)) garble_bytes(bytes, chance);
-  packet.body = share(std::move(bytes));
+  packet.head = frame.SerializeAsString();
 }
 
 }  // namespace
