@@ -1,9 +1,10 @@
 #include "balance/balancer.h"
 
 #include <algorithm>
+#include <bit>
+#include <deque>
 #include <iterator>
 #include <random>
-#include <unordered_map>
 
 #include "balance/followers.h"
 #include "balance/hot_spots.h"
@@ -27,15 +28,17 @@ constexpr size_t kLeastPieces = 4;
 constexpr size_t kMostPieces = 64;
 constexpr int kMostStepsAhead = 6;
 
-// Whether the found slices descend from that plan, rather than from another run's or from none.
-bool descends_from(const std::vector<FoundSlice>& found, const Plan& previous) {
-  std::unordered_map<SliceId, const SlicePlan*> known;
-  for (const SlicePlan& slice : previous.slices) known[slice.id] = &slice;
-  const auto matches = std::count_if(found.begin(), found.end(), [&](const FoundSlice& slice) {
-    const auto old = known.find(slice.id);
-    return old != known.end() && old->second->from == slice.from;
-  });
-  return 2 * static_cast<size_t>(matches) > found.size();
+// More than the plans that can be made beyond the last commit.
+constexpr size_t kPlansRemembered = 12;
+
+uint64_t fingerprint(const Plan& plan) {
+  constexpr uint64_t kPrime = 0x100000001b3;  // FNV's.
+  uint64_t hash = 0;
+  for (const SlicePlan& slice : plan.slices) {
+    hash = (hash ^ slice.id) * kPrime;
+    for (const uint64_t word : slice.from.words) hash = std::rotl(hash ^ word, 31) * kPrime;
+  }
+  return hash;
 }
 
 }  // namespace
@@ -47,6 +50,8 @@ struct Balancer::State {
   Terrain terrain;
   HotSpots hot_spots;
   Seats seats;
+  // Those of the last plans, newest first, with the fingerprints of their cuts. An epoch goes back to one of them.
+  std::deque<std::pair<uint64_t, Seats>> past_seats;
   SliceIds ids;
   int steps_ahead = 0;     // Of the newest plan made, beyond the newest step observed.
   bool split_due = false;  // In the fixed mode: the seats have not been sized for the present crew.
@@ -73,15 +78,21 @@ struct Balancer::State {
 
   Plan finish(const Draft& draft, const Plan& current) {
     if (mode == BalanceMode::scrambled) return {draft.slice_plans(), scrambled_tree(draft, current.parents, random)};
-    return {draft.slice_plans(), relay_tree(draft, seats.order(draft), current.parents)};
+    Plan plan{draft.slice_plans(), relay_tree(draft, seats.order(draft), current.parents)};
+    past_seats.emplace_front(fingerprint(plan), seats);
+    if (past_seats.size() > kPlansRemembered) past_seats.pop_back();
+    return plan;
   }
 
-  Plan open_epoch(Draft& draft, const Opening& opening, const Plan& previous, bool continues) {
+  Plan open_epoch(Draft& draft, const Opening& opening, const Plan& previous) {
+    const auto same_cuts = [cuts = fingerprint(opening.plan)](const auto& past) { return past.first == cuts; };
+    const auto past = std::find_if(past_seats.begin(), past_seats.end(), same_cuts);
+    const bool continues = past != past_seats.end();
     if (!continues || !terrain.measured()) {
       terrain = Terrain(opening.plan, opening.counts);
       hot_spots = {};
     }
-    if (!continues || seats.empty()) seats = Seats(continues ? previous : opening.plan, draft);
+    seats = continues ? past->second : Seats(opening.seating, draft);
     steps_ahead = 0;  // This plan is for a step that has been taken.
     split_due = true;
     draft.load(opening.plan, cells_for(opening.plan));
@@ -119,14 +130,14 @@ Balancer::~Balancer() = default;
 
 Plan Balancer::first_plan(const Crew& crew, const std::vector<Key>& sample, uint64_t count) {
   Draft draft = state_->new_draft(crew);
-  return state_->open_epoch(draft, divide_sample(draft, sample, count, state_->ids), {}, false);
+  return state_->open_epoch(draft, divide_sample(draft, sample, count, state_->ids), {});
 }
 
 Plan Balancer::recover(const Crew& crew, const std::vector<FoundSlice>& found, const Plan& previous) {
   for (const FoundSlice& slice : found) state_->ids.note(slice.id);
   for (const SlicePlan& slice : previous.slices) state_->ids.note(slice.id);
   Draft draft = state_->new_draft(crew);
-  return state_->open_epoch(draft, adopt_found(draft, found, previous), previous, descends_from(found, previous));
+  return state_->open_epoch(draft, adopt_found(draft, found, previous), previous);
 }
 
 void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {

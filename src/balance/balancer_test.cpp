@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "balance/pool_model.h"
@@ -9,7 +10,7 @@
 namespace driftwell::balance {
 namespace {
 
-// Means over the steps, with `time_s` over the ideal.
+// Means over the steps, with `time_s` over the ideal, and the most stretches in any.
 ModelStep run(PoolModel& pool, int steps) {
   ModelStep mean;
   for (int i = 0; i < steps; ++i) {
@@ -17,6 +18,8 @@ ModelStep run(PoolModel& pool, int steps) {
     mean.time_s += step.time_s / step.ideal_s / steps;
     mean.moved += step.moved / steps;
     mean.copied += step.copied / steps;
+    mean.new_pairs += step.new_pairs / steps;
+    mean.most_stretches = std::max(mean.most_stretches, step.most_stretches);
   }
   return mean;
 }
@@ -50,6 +53,53 @@ TEST(Balancer, UnequalServersFinishTogetherAndThenLittleMoves) {
   EXPECT_LT(steady.moved + steady.copied, 0.002);
   EXPECT_LT(pool.runs_each(), 1.1);
   EXPECT_EQ(lab_changes_along_curve(pool), 3U);
+}
+
+// Like the real machines of a large pool, but with fewer particles.
+ModelSettings large_pool() {
+  return {.servers = 200,
+          .labs = 20,
+          .particles_each = 4e5,
+          .speed_spread = 1.8,
+          .jitter = 0.1,
+          .landscape = Landscape::galaxies};
+}
+
+TEST(Balancer, ALargePoolSettlesInAFewStepsAndIsNeverFragmented) {
+  PoolModel pool(large_pool());
+  const ModelStep opening = run(pool, 4);
+  const ModelStep leap = run(pool, 1);
+  const ModelStep next = run(pool, 20);
+  const ModelStep steady = run(pool, 40);
+  EXPECT_LT(next.time_s, 0.8 * opening.time_s);
+  EXPECT_LT(next.time_s, 1.1 * steady.time_s);
+  EXPECT_LT(steady.moved + steady.copied, 0.002);
+  EXPECT_EQ(std::max({opening.most_stretches, leap.most_stretches, next.most_stretches, steady.most_stretches}), 1);
+  EXPECT_LT(leap.new_pairs, 200);  // Of 800, although most particles change owner.
+}
+
+// The last plan known is then not that of the last commit, or there is none.
+TEST(Balancer, ANewEpochAroundALargeMoveKeepsDomainsWhole) {
+  const std::function<void(PoolModel&)> epochs[] = {[](PoolModel& pool) { pool.recover(); },
+                                                    [](PoolModel& pool) { pool.recover(true); },
+                                                    [](PoolModel& pool) { pool.resume(); }};
+  for (const auto& open_epoch : epochs) {
+    for (const int steps : {3, 4, 5}) {
+      PoolModel pool(large_pool());
+      run(pool, steps);
+      pool.servers()[77].present = false;
+      open_epoch(pool);
+      for (int i = 0; i < 8; ++i) EXPECT_LT(pool.step().stretches, 1.15) << steps << " then " << i;
+    }
+  }
+}
+
+TEST(Balancer, TheLossOfAServerLeavesTheRelayTreeAlone) {
+  PoolModel pool({.servers = 600, .labs = 40, .particles_each = 2e4});
+  run(pool, 8);
+  pool.servers()[599].present = false;
+  pool.recover();
+  EXPECT_LE(pool.step().new_parents, 16);  // Its own children, at most.
 }
 
 TEST(Balancer, TellsDearRegionsFromSlowServers) {

@@ -42,6 +42,29 @@ std::optional<Key> cut_near(const std::vector<Key>& sample, double rank, double 
   return low < high ? std::optional(roundest_between(low, high)) : std::nullopt;
 }
 
+bool is_among(const std::vector<ServerId>& servers, ServerId server) {
+  return std::find(servers.begin(), servers.end(), server) != servers.end();
+}
+
+// For each found slice, or 0. An ID alone may be that of another run's slice.
+std::vector<ServerId> old_owners(const std::vector<FoundSlice>& found, const Plan& previous) {
+  std::unordered_map<SliceId, const SlicePlan*> known;
+  for (const SlicePlan& slice : previous.slices) known[slice.id] = &slice;
+  std::vector<ServerId> owners;
+  for (const FoundSlice& slice : found) {
+    const SlicePlan* old = known[slice.id];
+    owners.push_back(old && (old->from == slice.from || is_among(slice.holders, old->owner)) ? old->owner : 0);
+  }
+  return owners;
+}
+
+// How many of the slices near this one the server holds.
+ptrdiff_t held_nearby(const std::vector<FoundSlice>& found, size_t slice, ServerId server) {
+  const size_t reach = kSlicesPerServer / 2;
+  return std::count_if(&found[slice - std::min(slice, reach)], found.data() + std::min(slice + reach + 1, found.size()),
+                       [&](const FoundSlice& other) { return is_among(other.holders, server); });
+}
+
 }  // namespace
 
 Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64_t count, SliceIds& ids) {
@@ -67,12 +90,12 @@ Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64
       rank += width;
     }
   }
+  opening.seating = opening.plan;
   return opening;
 }
 
 Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, const Plan& previous) {
-  std::unordered_map<SliceId, ServerId> old_owners;
-  for (const SlicePlan& slice : previous.slices) old_owners[slice.id] = slice.owner;
+  const std::vector<ServerId> before = old_owners(found, previous);
   std::vector<Key> cuts;
   for (const FoundSlice& slice : found) cuts.push_back(slice.from);
   make_cuts(cuts);
@@ -80,7 +103,7 @@ Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, co
   Opening opening;
   std::unordered_map<ServerId, double> owned;
   for (size_t i = 0; i < found.size(); ++i) {
-    SlicePlan slice{found[i].id, cuts[i], old_owners[found[i].id], found[i].holders};
+    SlicePlan slice{found[i].id, cuts[i], before[i], found[i].holders};
     if (std::erase(slice.followers, slice.owner) == 0) slice.owner = 0;
     owned[slice.owner] += static_cast<double>(found[i].count);
     opening.plan.slices.push_back(std::move(slice));
@@ -94,7 +117,8 @@ Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, co
       const auto drawback = [&](ServerId holder) {
         const Worker& worker = draft.workers.at(draft.find(holder));
         const double count = owned[holder] + opening.counts[i];
-        return std::tuple(!worker.may_own(), count > worker.most_owned, count / worker.speed_now);
+        const ptrdiff_t nearby = before[i] == 0 ? held_nearby(found, i, holder) : 0;
+        return std::tuple(!worker.may_own(), count > worker.most_owned, -nearby, count / worker.speed_now);
       };
       DW_CHECK(!slice.followers.empty());
       slice.owner = *std::min_element(slice.followers.begin(), slice.followers.end(),
@@ -102,6 +126,10 @@ Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, co
       std::erase(slice.followers, slice.owner);
       owned[slice.owner] += opening.counts[i];
     }
+  }
+  opening.seating = opening.plan;
+  for (size_t i = 0; i < found.size(); ++i) {
+    if (before[i] != 0) opening.seating.slices[i].owner = before[i];
   }
   return opening;
 }

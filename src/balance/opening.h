@@ -10,13 +10,15 @@ namespace driftwell::balance {
 struct Opening {
   Plan plan;
   std::vector<double> counts;  // Of each slice.
+  Plan seating;                // The same slices, with the owners that they had, even those that have gone.
 };
 
 // Shares out `count` particles, of which `sample` is a sorted fair sample, in proportion to speed.
 Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64_t count, SliceIds& ids);
 
 // Keeps the found slices and their holders. Each stays with its owner in `previous` if it can, and otherwise goes to
-// the holder that would finish first.
+// the holder that would finish first. `previous` may be of a later step, or empty. A slice that it does not know goes
+// to the holder that also holds its neighbours, which was most likely its owner.
 Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, const Plan& previous);
 
 }  // namespace driftwell::balance

@@ -117,6 +117,11 @@ void PoolModel::recover(bool new_leader) {
   plan_two();
 }
 
+void PoolModel::resume() {
+  coming_ = {Plan{}};
+  recover(true);
+}
+
 void PoolModel::charge_stretches(std::map<ServerId, Work>& work) {
   std::map<ServerId, double> stretches;
   for (size_t i = 0; i < plan_.slices.size();) {

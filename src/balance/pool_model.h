@@ -53,6 +53,8 @@ class PoolModel {
   ModelStep step();
   // Opens an epoch from what the present servers hold. Call it after making any absent.
   void recover(bool new_leader = false);
+  // The same, after an outage of the whole pool, which leaves no plan.
+  void resume();
   ModelServer& add_server(size_t lab);
   void scale_cost(double from, double to, double factor) { curve_.scale_cost(from, to, factor); }
 

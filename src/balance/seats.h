@@ -14,7 +14,6 @@ class Seats {
   // Seats each owner in `plan` where its longest run of slices starts, even one that is no longer in the crew.
   Seats(const Plan& plan, const Draft& draft);
 
-  bool empty() const { return seats_.empty(); }
   // Where the seats start. They never fall, and a seat may be empty.
   std::vector<Key> starts() const;
   // Those of the draft's workers that have a seat, along the curve.
