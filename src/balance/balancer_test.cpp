@@ -122,7 +122,7 @@ TEST(Balancer, AServerThatDropsToATenthIsRelievedAtOnceAndLaterTakenBack) {
   EXPECT_LT(pool.owned(id_of(pool, 7)), 2e5);
   EXPECT_LT(run(pool, 4).time_s, 1.3);
   EXPECT_FALSE(has_duties(pool.plan(), id_of(pool, 7)));
-  EXPECT_LT(run(pool, 60).time_s, 1.2);
+  EXPECT_LT(run(pool, 60).time_s, 1.15);
 
   pool.servers()[7].speed = 1;
   run(pool, 120);
@@ -136,8 +136,8 @@ TEST(Balancer, AFalseAlarmMovesFewParticles) {
   pool.servers()[3].speed = 0.1;
   run(pool, 1);
   pool.servers()[3].speed = 1;
-  EXPECT_LT(run(pool, 6).moved, 0.004);  // Out and back by cuts would be 0.02.
-  EXPECT_NEAR(pool.owned(id_of(pool, 3)), owned, 0.1 * owned);
+  EXPECT_LT(run(pool, 6).moved, 0.0005);  // Out and back by cuts would be 0.02.
+  EXPECT_NEAR(pool.owned(id_of(pool, 3)), owned, 0.05 * owned);
 }
 
 TEST(Balancer, NewsOfASlowServerIsActedOnInTheNextPlan) {
@@ -169,7 +169,7 @@ TEST(Balancer, AServerBackFromAPauseGetsItsPlaceBackInTheBackground) {
   pool.servers()[9].present = true;
   const ModelStep back = run(pool, 12);
   EXPECT_LT(away.time_s, 1.25);
-  EXPECT_LT(away.moved + back.moved, 0.002);  // Out and back by cuts would be 0.005.
+  EXPECT_LT(away.moved + back.moved, 0.001);  // Out and back by cuts would be 0.005.
   EXPECT_NEAR(pool.owned(id_of(pool, 9)), owned, 0.05 * owned);
   EXPECT_EQ(pool.runs_each(), 1);
 }
@@ -189,7 +189,7 @@ TEST(Balancer, DomainsAreWholeAgainAfterATakeover) {
 }
 
 TEST(Balancer, SpreadsFromTwoServersToThirtyTwoInAFewSteps) {
-  PoolModel pool({.servers = 2, .labs = 2, .particles_each = 16e6, .noise = 0});
+  PoolModel pool({.servers = 2, .labs = 2, .particles_each = 16e6});
   for (size_t i = 2; i < 32; ++i) pool.add_server(i % 3);
   run(pool, 6);
   for (size_t i = 0; i < 32; ++i) EXPECT_GT(pool.owned(id_of(pool, i)), 2e5);
