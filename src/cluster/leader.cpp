@@ -75,6 +75,7 @@ void Leader::open(Campaign::Outcome won) {
   lacking_since_ = lacking ? std::optional(lacking_since_.value_or(context_.now())) : std::nullopt;
   spdlog::info("Epoch {:x} opens with {} of {} servers{}", epoch_.value, office_->roster.size(),
                charter().members_size(), outset.obstacle.why.empty() ? "" : ": " + outset.obstacle.why);
+  context_.event("epoch opened");
   if (!outset.obstacle.why.empty()) context_.event(outset.replays ? "replay begun" : "waited for a slice");
 
   const auto planned = std::make_shared<Planned>();

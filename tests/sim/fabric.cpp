@@ -26,7 +26,10 @@ void Fabric::Port::send(ServerId to, Lane lane, Packet packet) {
   bytes_sent_ += size;
   timeline.remember(size + to);
   if (!known_.contains(to)) return timeline.count("network", "(sim) packet for an unknown address");
-  if (!fabric_.passes(self_, to) || timeline.chance.happens(weather.lost)) return;
+  const bool passes = fabric_.passes(self_, to);
+  const bool arrives = passes && fabric_.sites_.at(to).port;
+  const Instant departure = fabric_.contacts ? fabric_.contacts->send(self_, to, arrives) : timeline.now();
+  if (!passes || timeline.chance.happens(weather.lost)) return;
 
   const auto deliver_after = [&](Duration delay) {
     timeline.after(delay,
@@ -35,7 +38,7 @@ void Fabric::Port::send(ServerId to, Lane lane, Packet packet) {
   if (timeline.chance.happens(weather.repeated)) deliver_after(timeline.chance.skewed(1ms, 5s));
   if (timeline.chance.happens(weather.late)) return deliver_after(timeline.chance.skewed(1ms, 3s));
   Instant& arrival = last_arrival_[{to, lane}];
-  arrival = std::max(arrival, timeline.now() + fabric_.latency(self_, to));
+  arrival = std::max(arrival, departure + fabric_.latency(self_, to));
   deliver_after(arrival - timeline.now());
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "env/network.h"
+#include "tests/sim/contacts.h"
 #include "tests/sim/runtime.h"
 
 namespace driftwell::sim {
@@ -62,8 +63,10 @@ class Fabric {
   void mend_all() { cuts_.clear(); }
   bool passes(ServerId from, ServerId to) const;
   Duration latency(ServerId from, ServerId to);
+  void arrive(ServerId from, ServerId to, Lane lane, Packet packet);
 
   Weather weather;
+  std::optional<Contacts> contacts;  // Without it, first contact is as quick as any.
   // Sees each packet as it arrives, and may change it. May be unset.
   std::function<void(ServerId from, ServerId to, Lane, Packet&)> tap;
 
@@ -75,7 +78,6 @@ class Fabric {
     bool refusing = false;
   };
 
-  void arrive(ServerId from, ServerId to, Lane lane, Packet packet);
   void hint_hangup(ServerId gone, ServerId to);
 
   Timeline& timeline_;

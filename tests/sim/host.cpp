@@ -3,10 +3,11 @@
 namespace driftwell::sim {
 
 World::World(uint64_t seed, const Options& options)
-    : timeline(seed, options.trace),
+    : timeline(seed, options.log),
       scenario(timeline.chance, options),
       fabric(timeline, scenario.between_labs),
       councils(timeline, fabric) {
+  if (scenario.slowest_first_contact) fabric.contacts.emplace(timeline, *scenario.slowest_first_contact);
   for (const pb::Server& server : scenario.servers) hosts.emplace_back(*this, server);
 }
 
@@ -49,6 +50,7 @@ NodeConfig Host::config() {
 }
 
 void Host::note_membership(const pb::Charter& charter) {
+  if (std::exchange(noted_charter_, edition(charter)) == edition(charter)) return;
   std::vector<std::string> members;
   for (const pb::Enrolment& member : charter.members()) members.push_back(member.server().name());
   if (std::exchange(seen_members_, members) != members) seen_charter_ = edition(charter);

@@ -88,6 +88,7 @@ class Host {
   // Kept with a server's credentials, apart from its disk: the last charter in which it saw the members change.
   Edition seen_charter_;
   std::vector<std::string> seen_members_;
+  Edition noted_charter_;
 };
 
 }  // namespace driftwell::sim

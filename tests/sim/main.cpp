@@ -11,6 +11,7 @@
 
 int main(int argc, char** argv) {
   using namespace driftwell::sim;
+  constexpr size_t kServersInADrill = 15;
   CLI::App app("Runs Driftwell's protocol and storage through simulated faults, and checks its promises.");
   Options options;
   Campaign campaign{.jobs = std::thread::hardware_concurrency()};
@@ -23,18 +24,24 @@ int main(int argc, char** argv) {
   app.add_option("--most-failures", campaign.most_failures, "Stop after so many");
   app.add_flag("--twice", campaign.twice, "Check that each seed repeats itself exactly");
   app.add_flag("--trace", options.trace, "Print all that happens");
+  app.add_flag("--log", options.log, "Print all that happens, but for the packets");
   app.add_option("--servers", options.servers, "The size of the pool")->check(CLI::Range(2, 10000));
   app.add_option("--particles", options.particles, "The size of the run")->check(CLI::PositiveNumber);
   app.add_flag("--calm", options.calm, "No faults: count peers and messages");
+  app.add_flag("--drill", options.drill, "One fault after another: time the recoveries, and count peers");
   app.add_flag("--garbled", options.garbled, "Alter packets, and check only that nothing crashes");
   CLI11_PARSE(app, argc, argv);
+  options.log |= options.trace;
+  options.calm |= options.drill;
+  options.report = seed.has_value();
+  if (options.drill) options.servers = options.servers.value_or(kServersInADrill);
 
   // A campaign forks, so it can have no threads. They change no result.
   const tbb::global_control threads(tbb::global_control::max_allowed_parallelism,
                                     seed && options.calm ? campaign.jobs : 1);
   const google::protobuf::LogSilencer no_complaints_of_bad_text;
   spdlog::set_pattern("           %v");
-  spdlog::set_level(options.trace ? spdlog::level::debug : spdlog::level::off);
+  spdlog::set_level(options.log ? spdlog::level::debug : spdlog::level::off);
 
   if (seed) {
     std::setvbuf(stdout, nullptr, _IOLBF, 0);

@@ -25,7 +25,7 @@ void Operator::found_pool() {
   for (size_t i = 0; i < scenario.members; ++i) {
     Host& host = world_.hosts[i];
     host.wanted = true;
-    world_.timeline.after(chance_.skewed(0ms, 500ms), [&host] { host.start(); });
+    world_.timeline.after(chance_.skewed(0ms, scenario.start_up), [&host] { host.start(); });
   }
   if (scenario.founding != Scenario::Founding::with_run) insist_on_run();
 }

@@ -46,13 +46,15 @@ Scenario::Scenario(Chance& chance, const Options& options) {
   choose_servers(chance, options);
   job = choose_job(chance, options);
   if (!options.calm) choose_hardships(chance);
+  if (options.drill) prepare_drill(chance);
 }
 
 void Scenario::choose_servers(Chance& chance, const Options& options) {
-  constexpr size_t kLabsOfALargePool = 40, kSpares = 2;
+  constexpr size_t kLabsOfALargePool = 40, kSpares = 2, kLabInADrill = 15, kLeastLabsInADrill = 5;
   members = options.servers.value_or(chance.among({2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 8, 9, 12}));
-  const size_t labs =
+  size_t labs =
       std::min(members, members > kLabsOfALargePool ? kLabsOfALargePool : chance.among<size_t>({1, 2, 3, 3, 3, 4, 5}));
+  if (options.drill) labs = std::clamp(members / kLabInADrill, kLeastLabsInADrill, kLabsOfALargePool);
   const bool uneven = !options.calm && chance.happens(0.3), sharing = !options.calm && chance.happens(0.25);
   for (size_t i = 0; i < members + (options.calm ? 0 : kSpares); ++i) {
     pb::Server server;
@@ -90,6 +92,15 @@ void Scenario::choose_hardships(Chance& chance) {
   storm = chance.between(4s, 20s);
   lull = chance.among<Duration>({1s, 3s, 6s});
   reckless = chance.happens(0.04);
+}
+
+// On virtual machines, first contact took up to seconds in a pool of more than 256, and was quick in a smaller one.
+void Scenario::prepare_drill(Chance& chance) {
+  founding = chance.among({Founding::with_run, Founding::one_by_one});
+  slowest_first_contact = members > 256 ? 2s : 200ms;
+  start_up = 30ms * static_cast<int64_t>(members);
+  job_time = members > 256 ? 100ms : 40ms;
+  between_labs = 10ms;
 }
 
 std::string Scenario::describe() const {

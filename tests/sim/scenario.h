@@ -13,8 +13,11 @@ struct Options {
   std::optional<size_t> servers;
   std::optional<size_t> particles;
   bool calm = false;     // No faults, and the product's own settings: for counting peers and messages.
+  bool drill = false;    // Also calm, but for one fault after another: for timing the recoveries.
   bool garbled = false;  // Packets are altered, so no promise holds but that no server crashes.
-  bool trace = false;
+  bool report = false;   // Print a drill's figures.
+  bool log = false;      // Print faults, events and the servers' logs,
+  bool trace = false;    // and the packets too.
 };
 
 // A run, and what it starts from.
@@ -50,6 +53,8 @@ struct Scenario {
   Duration job_time = 40ms;
   Duration between_labs = 1ms;
   Weather weather;
+  std::optional<Duration> slowest_first_contact;
+  Duration start_up = 500ms;  // The servers start within this time.
 
   Duration storm{};       // How long faults keep coming,
   Duration lull{};        // and the longest wait between two.
@@ -58,6 +63,7 @@ struct Scenario {
  private:
   void choose_servers(Chance& chance, const Options& options);
   void choose_hardships(Chance& chance);
+  void prepare_drill(Chance& chance);
 };
 
 }  // namespace driftwell::sim

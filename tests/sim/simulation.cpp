@@ -1,5 +1,6 @@
 #include "tests/sim/simulation.h"
 
+#include "tests/sim/drill.h"
 #include "tests/sim/faults.h"
 #include "tests/sim/operator.h"
 #include "tests/sim/wiretap.h"
@@ -25,7 +26,11 @@ class Simulation {
       timeline().trace("{}", world_.scenario.describe());
       if (options_.trace) trace_packets(world_);
       operator_.found_pool();
-      options_.calm ? count_traffic() : options_.garbled ? garble() : suffer_and_recover();
+      if (options_.drill) {
+        Drill(world_, referee_, options_.report).run();
+      } else {
+        options_.calm ? count_traffic() : options_.garbled ? garble() : suffer_and_recover();
+      }
     } catch (const Violation& violation) {
       outcome.violation = fmt::format("at {:.3f} s, {}", seconds(timeline().now()), violation.what);
     }

@@ -1,0 +1,240 @@
+#include "tests/sim/drill.h"
+
+#include <algorithm>
+
+#include "store/wire.h"
+
+namespace driftwell::sim {
+namespace {
+
+constexpr Duration kLongestDelay = 5s;  // Beyond two steps.
+constexpr size_t kMostPeers = 128;
+constexpr Duration kAbsence = 12s;
+constexpr Duration kTimeToRejoin = 25s;
+constexpr Duration kTimeToStart = 150s;
+
+uint64_t epochs_opened(const Timeline& timeline) {
+  const auto found = timeline.counts().find("epoch opened");
+  return found == timeline.counts().end() ? 0 : found->second;
+}
+
+bool relays(const Plan& plan, ServerId server) {
+  return std::any_of(plan.parents.begin(), plan.parents.end(), [&](auto& entry) { return entry.second == server; });
+}
+
+}  // namespace
+
+Drill::Drill(World& world, Referee& referee, bool report)
+    : world_(world), timeline_(world.timeline), referee_(referee), report_(report) {}
+
+void Drill::run() {
+  std::vector<Fault> faults{{"a worker hangs", &Drill::pause_worker},
+                            {"a worker crashes", &Drill::crash_worker},
+                            {"a relay loses power", &Drill::cut_relays_power},
+                            {"the leader loses power", &Drill::cut_leaders_power},
+                            {"the leader crashes", &Drill::crash_leader},
+                            {"a relay's lab is cut off", &Drill::cut_off_relays_lab},
+                            {"the leader's lab is cut off", &Drill::cut_off_leaders_lab},
+                            {"a hang as an epoch opens", &Drill::hang_as_epoch_opens},
+                            {"a disk lost in a roll call", &Drill::lose_disk_in_roll_call}};
+  sample_loads();
+  start_up();
+  for (; !faults.empty(); faults.pop_back()) {
+    std::swap(faults.back(), faults[timeline_.chance.below(faults.size())]);
+    suffer(faults.back());
+  }
+  require(misses_.empty(), "the drill missed its bounds:{}", misses_);
+}
+
+void Drill::start_up() {
+  constexpr uint64_t kTimedSteps = 6;
+  await("start", kTimeToStart, [&] { return all_at_work(); });
+  const Instant started = timeline_.now();
+  const auto await_steps = [&] {
+    const uint64_t goal = referee_.shown() + kTimedSteps;
+    require(timeline_.run(kTimeToStart, [&] { return referee_.shown() >= goal; }), "a calm pool is stuck");
+    return std::pair(timeline_.now(), referee_.shown());
+  };
+  const auto [begin, first] = await_steps();
+  const auto [end, last] = await_steps();
+  step_ = (end - begin) / (last - first);
+  conclude("start", fmt::format("all at work after {:.1f} s, and a step takes {:.2f} s", seconds(started), seconds(step_)));
+}
+
+void Drill::suffer(const Fault& fault) {
+  timeline_.run(timeline_.chance.between(0s, 3s));
+  timeline_.trace("drill: {}", fault.name);
+  const uint64_t before = referee_.shown();
+  (this->*fault.strike)();
+  timeline_.run(kAbsence);
+  const Instant healed = timeline_.now();
+  const uint64_t goal = referee_.shown() + 1;
+  await(fmt::format("recover when {}", fault.name), kTimeToRejoin,
+        [&] { return all_at_work() && referee_.shown() >= goal; });
+
+  const Duration delay = referee_.longest_gap(before) - 2 * step_;
+  if (delay > kLongestDelay) misses_ += fmt::format(" {}: two steps and {:.1f} s;", fault.name, seconds(delay));
+  const auto whole_s = std::max<int64_t>(std::chrono::ceil<std::chrono::seconds>(delay).count(), 0);
+  timeline_.count("drill", fmt::format("(gap) {}: two steps and up to {} s", fault.name, whole_s));
+  conclude(fault.name, fmt::format("gap {:.1f} s (two steps {:+.1f}), all back after {:.1f} s",
+                                   seconds(delay + 2 * step_), seconds(delay), seconds(timeline_.now() - healed)));
+}
+
+void Drill::conclude(const std::string& name, const std::string& figures) {
+  if (peers_.value > kMostPeers) misses_ += fmt::format(" {}: {} had {} peers;", name, peers_.server, peers_.value);
+  if (report_) {
+    fmt::print("{:28} {}; {} epochs; most peers {} ({}), the leader's {}; most packets a second {} ({})\n", name, figures,
+               epochs_opened(timeline_) - epochs_before_, peers_.value, peers_.server, leaders_peers_, packets_.value,
+               packets_.server);
+  }
+  peers_ = packets_ = {};
+  leaders_peers_ = 0;
+  epochs_before_ = epochs_opened(timeline_);
+}
+
+void Drill::await(const std::string& what, Duration limit, const std::function<bool()>& done) {
+  for (const Instant end = timeline_.now() + limit; !done(); timeline_.run(250ms)) {
+    require(timeline_.now() < end, "the pool does not {}", what);
+  }
+}
+
+void Drill::sample_loads() {
+  timeline_.after(1s, [this] { sample_loads(); });
+  const std::shared_ptr<const PoolView> view = leaders_view();
+  for (const auto& [server, load] : world_.fabric.contacts->take_loads()) {
+    if (load.peers > peers_.value) peers_ = {load.peers, host(server).name()};
+    if (load.packets > packets_.value) packets_ = {load.packets, host(server).name()};
+    if (view && view->leader == server) leaders_peers_ = std::max(leaders_peers_, load.peers);
+  }
+}
+
+Host& Drill::host(ServerId id) const {
+  return *std::find_if(world_.hosts.begin(), world_.hosts.end(), [&](const Host& each) { return each.id == id; });
+}
+
+std::shared_ptr<const PoolView> Drill::leaders_view() const {
+  std::shared_ptr<const PoolView> newest;
+  for (const Host& each : world_.hosts) {
+    const std::shared_ptr<const PoolView> view = each.view();
+    if (view && view->leader == each.id && (!newest || view->history.end() > newest->history.end())) newest = view;
+  }
+  return newest;
+}
+
+bool Drill::all_at_work() const {
+  const std::shared_ptr<const PoolView> led = leaders_view();
+  return led && led->plan->parents.size() == world_.hosts.size() &&
+         std::all_of(world_.hosts.begin(), world_.hosts.end(), [&](const Host& each) {
+           const std::shared_ptr<const PoolView> view = each.view();
+           return view && view->caught_up && view->leader == led->leader && !view->history.empty();
+         });
+}
+
+// Not the leader. One that has not been struck yet, and that suits, if there is one.
+Host& Drill::choose(const std::function<bool(const Plan&, ServerId)>& suits) {
+  const std::shared_ptr<const PoolView> view = leaders_view();
+  std::map<int, std::vector<ServerId>> by_merit;
+  for (const auto& [server, parent] : view->plan->parents) {
+    if (parent != 0) by_merit[2 * !struck_.contains(server) + suits(*view->plan, server)].push_back(server);
+  }
+  return host(*struck_.insert(timeline_.chance.among(by_merit.rbegin()->second)).first);
+}
+
+Host& Drill::worker() {
+  return choose([](const Plan& plan, ServerId server) {
+    return std::any_of(plan.slices.begin(), plan.slices.end(), [&](auto& slice) { return slice.owner == server; });
+  });
+}
+
+Host& Drill::relay() {
+  return choose([root = leader().id](const Plan& plan, ServerId server) {
+    return plan.parents.at(server) == root && relays(plan, server);
+  });
+}
+
+void Drill::pause(Host& victim) {
+  timeline_.trace("{}: is paused", victim.name());
+  victim.pause();
+  timeline_.after(kAbsence, [&victim] { victim.resume(); });
+}
+
+void Drill::restart_later(Host& victim) {
+  timeline_.after(kAbsence, [&victim] { victim.start(); });
+}
+
+void Drill::cut_off_lab(const std::string& lab) {
+  timeline_.trace("{} is cut off", lab);
+  Fabric::Cut cut;
+  for (const Host& each : world_.hosts) (each.server.lab() == lab ? cut.from : cut.to).insert(each.id);
+  struck_.insert(cut.from.begin(), cut.from.end());
+  for (const uint64_t handle : {world_.fabric.cut(cut), world_.fabric.cut({cut.to, cut.from})}) {
+    timeline_.after(kAbsence, [this, handle] { world_.fabric.mend(handle); });
+  }
+}
+
+void Drill::pause_worker() { pause(worker()); }
+
+void Drill::crash_worker() {
+  Host& victim = worker();
+  victim.crash();
+  restart_later(victim);
+}
+
+void Drill::cut_relays_power() {
+  Host& victim = relay();
+  victim.cut_power();
+  restart_later(victim);
+}
+
+void Drill::cut_leaders_power() {
+  Host& victim = leader();
+  victim.cut_power();
+  restart_later(victim);
+}
+
+void Drill::crash_leader() {
+  Host& victim = leader();
+  victim.crash();
+  restart_later(victim);
+}
+
+void Drill::cut_off_relays_lab() { cut_off_lab(relay().server.lab()); }
+
+void Drill::cut_off_leaders_lab() { cut_off_lab(leader().server.lab()); }
+
+void Drill::after_roll_call_of(Host& victim, std::function<void(ServerId, const Packet&)> task) {
+  world_.fabric.tap = [this, id = victim.id, task, before = world_.fabric.tap, asked = std::optional<Packet>()](
+                          ServerId from, ServerId to, Lane lane, Packet& packet) mutable {
+    if (before) before(from, to, lane, packet);
+    if (!task || (from != id && to != id) || parse<pb::Frame>(packet.head).kind() != pb::Frame::NOTICE) return;
+    const auto notice = parse<pb::Notice>(*packet.body);
+    if (to == id && notice.poll().question().kind() == pb::Poll::ROLL_CALL) asked = packet;
+    if (from != id || !asked || notice.answers().servers().empty()) return;
+    timeline_.after({}, [task = std::exchange(task, {}), to, poll = *asked] { task(to, poll); });
+  };
+}
+
+// The epoch opens because a server that holds nothing in common with the victim restarts.
+void Drill::hang_as_epoch_opens() {
+  Host& victim = worker();
+  after_roll_call_of(victim, [this, &victim](ServerId, const Packet&) { pause(victim); });
+  choose([&](const Plan& plan, ServerId server) {
+    const auto is_shared = [&](const SlicePlan& slice) { return holds(slice, server) && holds(slice, victim.id); };
+    return std::none_of(plan.slices.begin(), plan.slices.end(), is_shared);
+  }).restart();
+}
+
+// It forgets its promise and hears the same question again, so the plan that it gets was made for its earlier self.
+void Drill::lose_disk_in_roll_call() {
+  Host& victim = worker();
+  referee_.note_damage({victim.id}, false);
+  after_roll_call_of(victim, [this, &victim](ServerId asker, const Packet& poll) {
+    victim.cut_power();
+    victim.disk = MemoryDisk();
+    victim.start();
+    world_.fabric.arrive(asker, victim.id, Lane::control, poll);
+  });
+  choose([](const Plan& plan, ServerId server) { return !relays(plan, server); }).restart();
+}
+
+}  // namespace driftwell::sim

@@ -1,0 +1,72 @@
+// One fault after another, on the product's own settings. After each, the next commit must come within two steps and
+// 5 s, whoever was away must soon be back, and no server may have had more than 128 peers.
+#pragma once
+
+#include <set>
+
+#include "tests/sim/referee.h"
+
+namespace driftwell::sim {
+
+class Drill {
+ public:
+  // `report`: print a line for each fault.
+  Drill(World& world, Referee& referee, bool report);
+
+  // The pool must have been founded. Throws Violation.
+  void run();
+
+ private:
+  using Group = std::vector<Host*>;
+  struct Fault {
+    const char* name;
+    void (Drill::*strike)();
+  };
+  struct Peak {
+    size_t value = 0;
+    std::string server;
+  };
+
+  void pause_worker();
+  void crash_worker();
+  void cut_relays_power();
+  void cut_leaders_power();
+  void crash_leader();
+  void cut_off_relays_lab();
+  void cut_off_leaders_lab();
+  void hang_as_epoch_opens();
+  void lose_disk_in_roll_call();
+
+  void start_up();
+  void suffer(const Fault& fault);
+  void conclude(const std::string& name, const std::string& figures);
+  void await(const std::string& what, Duration limit, const std::function<bool()>& done);
+  void sample_loads();
+
+  Host& host(ServerId id) const;
+  std::shared_ptr<const PoolView> leaders_view() const;
+  bool all_at_work() const;
+  Host& choose(const std::function<bool(const Plan&, ServerId)>& suits);
+  Host& worker();
+  Host& relay();
+  Host& leader() const { return host(leaders_view()->leader); }
+  void cut_off_lab(const std::string& lab);
+  void pause(Host& victim);
+  void restart_later(Host& victim);
+  // Runs `task` once, when the victim's answer to a roll call arrives, with the poll that it answers.
+  void after_roll_call_of(Host& victim, std::function<void(ServerId asker, const Packet& poll)> task);
+
+  World& world_;
+  Timeline& timeline_;
+  Referee& referee_;
+  const bool report_;
+  Duration step_{};
+  std::set<ServerId> struck_;  // A server that fails twice is rightly left out for a while.
+  Peak peers_;
+  Peak packets_;
+  size_t leaders_peers_ = 0;
+  uint64_t epochs_before_ = 0;
+  std::string misses_;
+};
+
+}  // namespace driftwell::sim
