@@ -155,21 +155,21 @@ void Archivist::take_census() {
   for (const Step step : steps) question.add_steps(step.value);
   question.mutable_errands()->Add(errands_.begin(), errands_.end());
   const Plan& plan = *clerk_->settled_plan();
-  std::map<ServerId, PollTarget> targets;
+  PollTargets targets;
   for (const auto& entry : plan.parents) targets[entry.first].contact.set_server(entry.first);
-  polls_.ask(
-      question, targets, plan, [](const pb::Answers&) { return true; },
-      census_.emplace().guard([this, steps, size = targets.size()](const pb::Answers& answers) {
-        census_.reset();
-        // Orders ride with a census, which therefore cannot show their effect yet.
-        const bool conclusive = std::exchange(errands_, {}).empty() && std::cmp_equal(answers.servers_size(), size);
-        if (conclusive) review(steps, answers);
-        if (!errands_.empty() || (conclusive && clerk_->charter().has_next_anchor())) {
-          next_census_ = {};
-        } else if (!conclusive || unreviewed_ > 0) {
-          next_census_ = context_.now() + context_.config.timing.suspicion + kCensusRestPerServer * size;
-        }
-      }));
+  polls_.ask(question, targets, plan, nullptr,
+             census_.emplace().guard([this, steps, size = targets.size()](const pb::Answers& answers) {
+               census_.reset();
+               // Orders ride with a census, which therefore cannot show their effect yet.
+               const bool conclusive =
+                   std::exchange(errands_, {}).empty() && std::cmp_equal(answers.servers_size(), size);
+               if (conclusive) review(steps, answers);
+               if (!errands_.empty() || (conclusive && clerk_->charter().has_next_anchor())) {
+                 next_census_ = {};
+               } else if (!conclusive || unreviewed_ > 0) {
+                 next_census_ = context_.now() + context_.config.timing.suspicion + kCensusRestPerServer * size;
+               }
+             }));
 }
 
 void Archivist::review(const std::vector<Step>& steps, const pb::Answers& answers) {

@@ -75,8 +75,8 @@ void Campaign::read_register() {
   }));
 }
 
-std::map<ServerId, PollTarget> Campaign::targets() const {
-  std::map<ServerId, PollTarget> targets;
+PollTargets Campaign::targets() const {
+  PollTargets targets;
   for (const pb::Enrolment& member : witness_.charter()->members()) {
     targets[id_of(member.server())].contact = contact_of(member.server());
   }
@@ -86,6 +86,7 @@ std::map<ServerId, PollTarget> Campaign::targets() const {
     const auto sighting = context_.sightings.find(id);
     if (sighting == context_.sightings.end()) continue;
     target.incarnation = sighting->second.incarnation;
+    target.sponsor = sighting->second.sponsor;
     if (target.contact.server() == 0 || context_.now() - sighting->second.at < kFreshSighting) {
       target.contact = sighting->second.contact;
     }
@@ -110,13 +111,19 @@ void Campaign::ask(pb::Poll::Kind kind) {
     }
   }
 
+  const PollTargets targets = this->targets();
+  const bool along_rows = context_.is_large(targets.size());
+  question.set_hasty(along_rows && std::exchange(hasty_, true));
+  question.set_along_rows(along_rows);
+  const auto done = lifetime_.guard([this, question](pb::Answers answers) { weigh(question, std::move(answers)); });
+  if (along_rows) return polls_.ask_along_rows(question, targets, *witness_.charter(), done);
+
   const auto enough = [this, alive = lifetime_.token(), kind](const pb::Answers& answers) {
     if (alive.expired()) return true;
     const Roster present = willing_servers(context_, *witness_.charter(), answers);
     return has_quorum(present) && (kind == pb::Poll::SOUNDING || has_newest_step(present));
   };
-  polls_.ask(question, targets(), *brief_.relays, enough,
-             lifetime_.guard([this, question](pb::Answers answers) { weigh(question, std::move(answers)); }));
+  polls_.ask(question, targets, *brief_.relays, enough, done);
 }
 
 // Returns whether anything was news.
@@ -157,18 +164,32 @@ bool Campaign::has_newest_step(const Roster& present) const {
   return whole && whole->version.step + 1 >= history.end();
 }
 
+// Those beneath a silent relay were not asked, and are probably well unless most of the pool is silent too.
+void Campaign::note_doubts(const pb::Answers& answers, bool has_quorum) {
+  if (has_quorum && !answers.silent_relays().empty()) {
+    brief_.doubtful.insert(answers.silent_relays().begin(), answers.silent_relays().end());
+  } else {
+    brief_.doubtful.merge(ids_of(targets()));
+  }
+  for (const pb::Standing& standing : answers.servers()) brief_.doubtful.erase(id_of(standing.server()));
+}
+
+// Along rows, each server that has answered can ask others in the next poll.
+bool Campaign::worth_another_try(const pb::Poll::Question& question, const pb::Answers& answers) {
+  const auto follows_another = [](const pb::Standing& standing) { return standing.has_leader(); };
+  const bool grew = answers.servers_size() > most_answers_;
+  most_answers_ = std::max(most_answers_, answers.servers_size());
+  return question.along_rows() && (grew || question.hasty()) &&
+         std::none_of(answers.servers().begin(), answers.servers().end(), follows_another);
+}
+
 void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   const pb::Poll::Kind kind = question.kind();
   bool outbid = false;
-  std::set<ServerId> answered;
   for (const pb::Standing& standing : answers.servers()) {
     context_.sight(standing);
-    answered.insert(id_of(standing.server()));
     brief_.above = std::max(brief_.above, Epoch{standing.promised()});
     outbid |= Epoch{standing.promised()} > epoch_ && !standing.has_leader();
-  }
-  for (const auto& target : targets()) {
-    answered.contains(target.first) ? brief_.doubtful.erase(target.first) : brief_.doubtful.insert(target.first).second;
   }
 
   // The witness may have been told of another run since the question was asked.
@@ -177,11 +198,20 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   const bool learned = learn(answers) || asked_edition != edition(*witness_.charter());
   Roster present = willing_servers(context_, *witness_.charter(), answers);
 
+  const bool quorate = has_quorum(present);
+  note_doubts(answers, quorate);
   if (--polls_left_ == 0) return lose(answers, present);
-  if (!has_quorum(present))
-    return learned || (outbid && kind == pb::Poll::ROLL_CALL) ? ask(kind) : lose(answers, present);
-  if (kind == pb::Poll::SOUNDING || learned || outbid) return ask(pb::Poll::ROLL_CALL);
-  if (!has_newest_step(present) && !std::exchange(deep_, true)) return ask(kind);
+  if (!quorate) {
+    hasty_ = false;
+    const bool again = worth_another_try(question, answers) || learned || (outbid && kind == pb::Poll::ROLL_CALL);
+    return again ? ask(kind) : lose(answers, present);
+  }
+  const bool missed_some = !answers.silent_relays().empty() && polls_left_ > kMostPolls / 2;
+  if (kind == pb::Poll::SOUNDING || learned || outbid || missed_some) return ask(pb::Poll::ROLL_CALL);
+  if (!has_newest_step(present) && (!std::exchange(deep_, true) || question.hasty())) {
+    hasty_ = false;
+    return ask(kind);
+  }
   finish({.won = true, .epoch = epoch_, .present = std::move(present)});
 }
 

@@ -45,8 +45,10 @@ class Campaign {
  private:
   void read_register();
   void ask(pb::Poll::Kind kind);
-  std::map<ServerId, PollTarget> targets() const;
+  PollTargets targets() const;
   void weigh(const pb::Poll::Question& question, pb::Answers answers);
+  void note_doubts(const pb::Answers& answers, bool has_quorum);
+  bool worth_another_try(const pb::Poll::Question& question, const pb::Answers& answers);
   bool learn(pb::Answers& answers);
   bool has_quorum(const Roster& present) const;
   bool has_newest_step(const Roster& present) const;
@@ -60,6 +62,8 @@ class Campaign {
   std::function<void(Outcome)> done_;
   Epoch epoch_;
   bool deep_ = false;
+  bool hasty_ = true;
+  int most_answers_ = 0;
   int polls_left_;
   pb::Register register_;
   Lifetime lifetime_;

@@ -8,6 +8,10 @@ namespace {
 // Among 64 virtual machines one fell silent for over a second about twice a minute. Each such hiccup costs a new epoch
 // unless it is waited out, and they come more often the more servers there are.
 constexpr int64_t kServersPerUnitOfPatience = 300;
+// A recovery should take at most 5 s, and needs half of that once the failure is known.
+constexpr size_t kServersForFullPatience = 450;
+
+constexpr Duration kInTouchFor = std::chrono::seconds(10);  // Longer than from one hail to the next (routes.cpp).
 
 }  // namespace
 
@@ -47,7 +51,13 @@ void Context::meet(const pb::Contact& contact) {
 void Context::sight(const pb::Standing& standing) {
   const pb::Contact contact = contact_of(standing.server());
   meet(contact);
-  sightings[contact.server()] = {contact, standing.incarnation(), now()};
+  Sighting& sighting = sightings[contact.server()];
+  sighting = {contact, standing.incarnation(), now(), sighting.sponsor};
+}
+
+bool Context::in_touch(ServerId server) const {
+  const auto last = last_packets.find(server);
+  return last != last_packets.end() && now() - last->second < kInTouchFor;
 }
 
 void Context::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body) {
@@ -63,6 +73,13 @@ void Context::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body) {
 
 void Context::notify(ServerId to, const pb::Notice& notice, Lane lane) {
   send(to, lane, {}, share(notice.SerializeAsString()));
+}
+
+void Context::notify_by_route(ServerId to, const pb::Notice& notice) {
+  const ServerId hop = routes.next_hop(to);
+  pb::Frame frame;
+  if (hop != to) frame.set_destination(to);
+  send(hop, Lane::control, std::move(frame), share(notice.SerializeAsString()));
 }
 
 void Context::attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done) {
@@ -81,7 +98,7 @@ void Context::attempt(Queue queue, Task job, std::function<void(const std::excep
 
 Duration Context::least_patience(size_t pool_size) const {
   const Duration unit = config.timing.suspicion;
-  return unit + unit * static_cast<int64_t>(pool_size) / kServersPerUnitOfPatience;
+  return unit + unit * static_cast<int64_t>(std::min(pool_size, kServersForFullPatience)) / kServersPerUnitOfPatience;
 }
 
 void Context::set_patience_ms(uint32_t milliseconds) {

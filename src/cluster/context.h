@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <unordered_map>
 #include <utility>
 
 #include "cluster/node.h"
@@ -44,6 +45,7 @@ struct Sighting {
   pb::Contact contact;
   uint64_t incarnation = 0;
   Instant at{};
+  ServerId sponsor = 0;  // Whom it last greeted, in order to reach this server.
 };
 
 struct Context : Environment {
@@ -54,10 +56,15 @@ struct Context : Environment {
   pb::Contact contact() const;
   void meet(const pb::Contact& contact);
   void sight(const pb::Standing& standing);
+  // Whether a packet has lately come straight from that server, so that a call to it is no first contact.
+  bool in_touch(ServerId server) const;
+  bool is_large(size_t pool_size) const { return pool_size > config.direct_up_to; }
 
   // Sends a packet, with this pool and incarnation in its frame. One to this server itself arrives later, like any.
   void send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
   void notify(ServerId to, const pb::Notice& notice, Lane lane = Lane::control);
+  // The same, but through go-betweens where that saves a first contact.
+  void notify_by_route(ServerId to, const pb::Notice& notice);
 
   // Runs `job` on a queue, then `done` on the loop with the Error that it threw, or with null.
   void attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done);
@@ -78,6 +85,7 @@ struct Context : Environment {
   Routes routes;
   std::map<ServerId, ServerId> detours;  // Peers whose usual route has failed, and through whom they can be reached.
   std::map<ServerId, Sighting> sightings;
+  std::unordered_map<ServerId, Instant> last_packets;
   std::function<void(ServerId, Lane, Packet)> deliver;
 };
 

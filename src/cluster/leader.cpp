@@ -82,7 +82,7 @@ void Leader::open(Campaign::Outcome won) {
   context_.attempt(
       Queue::plan,
       [planned, planner = planner_, outset, run = charter().run(), crew = crew(), previous = last_plan_] {
-        *planned = outset.steps ? planner->open(run, crew, outset.found, *previous) : Planner::idle(crew);
+        *planned = outset.steps ? planner->open(run, crew, outset.found, *previous) : Planner::idle(crew, *previous);
       },
       office_->lifetime.guard([this, planned](const std::exception_ptr& failure) {
         if (!ending_) failure ? parts_.session->fail(failure) : announce(std::move(*planned));

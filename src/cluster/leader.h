@@ -77,6 +77,7 @@ class Leader {
   Crew next_crew(const Plan& current);
   bool can_spare(const Roster& roster, ServerId server) const;
   void welcome();
+  void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
   void dismiss_departed();
   void hand_over();
   void dismiss(ServerId server, const Departure& departure);

@@ -96,7 +96,7 @@ void Leader::take(ServerId from, const pb::Hello& hello) {
           to_wire(Retention{*version, parts_.witness.floor().value_or(Step{}), kept_steps(told), told.incoming_run()});
     }
   }
-  context_.notify(from, notice);
+  if (hello.sponsor() == 0 || notice.redirect().has_retention()) context_.notify(from, notice);
 
   if (standing.unfit().empty()) {
     unfit_.erase(from);
@@ -125,34 +125,47 @@ void Leader::welcome() {
   Office& office = *office_;
   std::erase_if(knocking_, [&](ServerId id) { return office.roster.contains(id); });
   if (office.welcoming || knocking_.empty() || !stepping()) return;
-  std::map<ServerId, PollTarget> targets;
-  for (const ServerId id : knocking_) {
-    office.winding_down |= office.seen.contains(id);  // Its links in this epoch are used up.
-    targets[id].contact = context_.sightings.at(id).contact;
-  }
+  for (const ServerId id : knocking_) office.winding_down |= office.seen.contains(id);  // Its links are used up.
   if (office.winding_down) return;
 
   office.welcoming = true;
-  pb::Poll::Question question = question_from(context_, parts_.witness, pb::Poll::ROLL_CALL, epoch_);
-  parts_.polls.ask(
-      question, targets, {}, [](const pb::Answers&) { return true; },
-      office.lifetime.guard([this, &office, asked = knocking_](const pb::Answers& answers) {
-        office.welcoming = false;
-        for (const ServerId id : asked) knocking_.erase(id);
-        for (const pb::Standing& standing : answers.servers()) {
-          // It has promised this epoch or a later one before, so only a new epoch can take it.
-          if (standing.willing() || Epoch{standing.promised()} < epoch_) continue;
-          highest_promise_ = std::max(highest_promise_, Epoch{standing.promised()});
-          knocking_.insert(id_of(standing.server()));
-          office.winding_down = true;
-        }
-        for (auto& [id, standing] : willing_servers(context_, charter(), answers)) {
-          if (!asked.contains(id) || !office.seen.insert(id).second) continue;
-          spdlog::info("{} joins the running epoch", standing.server().name());
-          context_.event("server joined without a pause");
-          office.roster[id] = std::move(standing);
-        }
-      }));
+  const pb::Poll::Question question = question_from(context_, parts_.witness, pb::Poll::ROLL_CALL, epoch_);
+  const auto done =
+      office.lifetime.guard([this, asked = knocking_](const pb::Answers& answers) { take_in(asked, answers); });
+  PollTargets targets;
+  for (const ServerId id : knocking_) {
+    const Sighting& sighting = context_.sightings.at(id);
+    targets[id] = {.contact = sighting.contact, .sponsor = sighting.sponsor};
+  }
+  if (!context_.is_large(charter().members().size() + knocking_.size())) {
+    return parts_.polls.ask(question, targets, {}, nullptr, done);
+  }
+  // These only pass the question on. They have answered it before.
+  std::vector<ServerId> helpers = row_with(rows_of(charter()), context_.self);
+  for (const auto& entry : targets) helpers.push_back(entry.second.sponsor);
+  for (const ServerId id : helpers) {
+    if (id != context_.self && office.roster.contains(id)) targets[id].contact = contact_of(office.roster.at(id));
+  }
+  parts_.polls.ask_along_rows(question, targets, charter(), done);
+}
+
+void Leader::take_in(const std::set<ServerId>& asked, const pb::Answers& answers) {
+  Office& office = *office_;
+  office.welcoming = false;
+  for (const ServerId id : asked) knocking_.erase(id);
+  for (const pb::Standing& standing : answers.servers()) {
+    // It has promised this epoch or a later one before, so only a new epoch can take it.
+    if (standing.willing() || Epoch{standing.promised()} < epoch_) continue;
+    highest_promise_ = std::max(highest_promise_, Epoch{standing.promised()});
+    knocking_.insert(id_of(standing.server()));
+    office.winding_down = true;
+  }
+  for (auto& [id, standing] : willing_servers(context_, charter(), answers)) {
+    if (!asked.contains(id) || !office.seen.insert(id).second) continue;
+    spdlog::info("{} joins the running epoch", standing.server().name());
+    context_.event("server joined without a pause");
+    office.roster[id] = std::move(standing);
+  }
 }
 
 void Leader::dismiss_departed() {

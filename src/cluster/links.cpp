@@ -47,7 +47,9 @@ pb::Frame Links::with_counts(pb::Frame frame, const Peer& peer) const {
 
 Links::Peer& Links::await(ServerId server) {
   Peer& peer = peers_[server];
-  if (!peer.awaited()) peer.silent_since = peer.pinged = context_.now();
+  if (peer.awaited()) return peer;
+  peer.silent_since = peer.pinged = context_.now();
+  peer.familiar = context_.in_touch(server);
   return peer;
 }
 
@@ -201,7 +203,8 @@ void Links::tick() {
   std::vector<std::pair<ServerId, bool>> silent;
   for (auto& [server, peer] : peers_) {
     if (!peer.awaited()) continue;
-    const int patience = peer.incarnation == 0 ? kStrangerPatience : peer.watched ? 1 : kDistantPatience;
+    const bool is_stranger = peer.incarnation == 0 && !peer.familiar;
+    const int patience = is_stranger ? kStrangerPatience : peer.watched ? 1 : kDistantPatience;
     if (now - peer.silent_since > context_.patience * patience) silent.emplace_back(server, patience > 1);
     if (now - peer.pinged < context_.repeat_every()) continue;
     // Once pinged, a peer is pinged until it owes nothing from before, so that a loss is soon repaired.

@@ -67,10 +67,11 @@ void Member::receive(ServerId from, Lane lane, const Packet& packet) {
   try {
     const auto frame = parse<pb::Frame>(packet.head);
     if (frame.pool() != context_.config.pool) throw DataError("it belongs to another pool");
-    if (frame.kind() == pb::Frame::NOTICE) {
-      if (packet.body) receive(from, parse<pb::Notice>(*packet.body));
-    } else if (frame.destination() != 0) {
+    context_.last_packets[from] = context_.now();
+    if (frame.destination() != 0) {
       pass_on(from, lane, frame, packet.body);
+    } else if (frame.kind() == pb::Frame::NOTICE) {
+      if (packet.body) receive(frame.origin() != 0 ? frame.origin() : from, parse<pb::Notice>(*packet.body));
     } else if (Routes::takes(frame)) {
       context_.routes.receive(from, frame);
     } else if (session_ && Epoch{frame.epoch()} == session_->epoch()) {
@@ -107,9 +108,7 @@ void Member::receive(ServerId from, pb::Notice notice) {
     case pb::Notice::kAnswers:
       return polls_.receive(from, std::move(*notice.mutable_answers()));
     case pb::Notice::kHello:
-      if (id_of(notice.hello().standing().server()) != from) throw DataError("a hello under another name");
-      context_.sight(notice.hello().standing());
-      return leading ? leading->take(from, notice.hello()) : redirect(from);
+      return take(from, std::move(*notice.mutable_hello()));
     case pb::Notice::kRedirect:
       return take(from, notice.redirect());
     case pb::Notice::kComplaint:

@@ -38,17 +38,22 @@ class Member {
   pb::Standing standing() const;
   void answer(const pb::Poll::Question& question, bool vouched, Polls::Reply reply);
   bool consents(const pb::Poll::Question& question, bool vouched);
-  void redirect(ServerId to);
-  void take(ServerId from, const pb::Redirect& redirect);
   void seek_leader();
-  void say_hello();
   int64_t place_in_line() const;
   bool far_back() const;
   Duration turn_to_stand() const;
-  Duration turn_to_greet() const;
   void stand();
   void lost(Campaign::Outcome outcome);
   void step_down();
+
+  // member_greetings.cpp.
+  void say_hello();
+  bool greets_leader() const;
+  std::vector<const pb::Server*> whom_to_ask();
+  Duration turn_to_greet() const;
+  void take(ServerId from, pb::Hello hello);
+  void redirect(ServerId to);
+  void take(ServerId from, const pb::Redirect& redirect);
 
   Context context_;
   Witness witness_;
@@ -78,6 +83,7 @@ class Member {
   Instant next_campaign_{};
   Instant latest_campaign_{};
   ServerId leader_hint_ = 0;
+  ServerId sponsor_ = 0;  // It passes this server's hellos on to the leader.
   Instant next_enquiry_{};
   size_t hellos_ = context_.random() % 4096;
   Obstacle obstacle_;

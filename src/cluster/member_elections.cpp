@@ -1,4 +1,4 @@
-// How a member finds a leader, answers candidates, and stands itself.
+// How a member answers candidates, and stands itself.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -13,7 +13,6 @@ namespace {
 constexpr int kOpeningTime = 3;
 // A candidate that keeps failing may be the only one who cannot win, so others defer to it this many turns at most.
 constexpr int kMostDeferrals = 8;
-constexpr size_t kMostEnquired = 32;
 // This many stand in quick succession, and the rest a whole patience apart. A candidate without a majority calls every
 // server: when 300 started one by one, 97 stood, and their handshakes kept the others from starting.
 constexpr int64_t kQuickCandidates = 10;
@@ -116,38 +115,6 @@ void Member::answer(const pb::Poll::Question& question, bool vouched, Polls::Rep
   witness_.save([reply = std::move(reply), answers = std::move(answers)] { reply(answers); });
 }
 
-void Member::redirect(ServerId to) {
-  if (!session_ || !session_->open()) return;
-  pb::Notice notice;
-  *notice.mutable_redirect()->mutable_leader() = leader_contact_;
-  notice.mutable_redirect()->set_epoch(session_->epoch().value);
-  context_.notify(to, notice);
-}
-
-void Member::take(ServerId from, const pb::Redirect& redirect) {
-  const ServerId named = redirect.leader().server();
-  if (named == context_.self) return;
-  if (session_ && session_->open()) {
-    if (Epoch{redirect.epoch()} <= session_->epoch()) return;
-    context_.event("woke in a later epoch");
-    step_down();
-    session_->close();
-  }
-  context_.meet(redirect.leader());
-  if (from != named) {
-    if (std::exchange(leader_hint_, named) != named || !leaderless_since_) say_hello();
-    return;
-  }
-  leader_hint_ = named;
-  next_campaign_ = latest_campaign_ = context_.now() + 2 * context_.patience + turn_to_stand();
-  next_enquiry_ = context_.now() + context_.patience;  // The leader answers, so nobody else need be asked.
-  if (leader() == 0) obstacle_ = {"this server waits to be taken in by the leader"};
-  const pb::Run& run = witness_.charter()->run();
-  if (!unfit_.empty() && redirect.has_retention() && redirect.retention().settled().run() == run.id()) {
-    keeper_.retain(from_wire(run.physics()), from_wire(redirect.retention()));
-  }
-}
-
 // Voters stand first, as they can commit at once. The others follow in an order that scatters the labs.
 int64_t Member::place_in_line() const {
   const pb::Charter& charter = *witness_.charter();
@@ -167,11 +134,12 @@ Duration Member::turn_to_stand() const {
   return quick * context_.patience / 6 + (place - quick) * context_.patience;
 }
 
-Duration Member::turn_to_greet() const { return place_in_line() * context_.patience / 96; }
-
 void Member::seek_leader() {
   const Instant now = context_.now();
-  if ((session_ && session_->open()) || leader_) return leaderless_since_.reset();
+  if ((session_ && session_->open()) || leader_) {
+    sponsor_ = 0;
+    return leaderless_since_.reset();
+  }
   if (leader() != 0) {
     // It has answered a roll call. If no plan follows, it was left out, and asks to be taken in.
     leaderless_since_.reset();
@@ -190,32 +158,6 @@ void Member::seek_leader() {
   if (now >= next_hello_) say_hello();
   const bool eligible = unfit_.empty() && now >= retired_until_ && find_member(*witness_.charter(), context_.self);
   if (eligible && !campaign_ && now >= next_campaign_) stand();
-}
-
-// To the leader that was last heard of, and to one other server in turn, who may know better.
-void Member::say_hello() {
-  next_hello_ = context_.now() + 2 * context_.repeat_every();
-  pb::Notice notice;
-  *notice.mutable_hello()->mutable_standing() = standing();
-  notice.mutable_hello()->set_orphaned(!session_ || session_->closed());
-  if (leader_hint_ != 0 && leader_hint_ != context_.self) context_.notify(leader_hint_, notice);
-  if (leader() != 0 || context_.now() < next_enquiry_) return;
-  if (far_back()) next_enquiry_ = context_.now() + 2 * context_.patience;  // Each may cost two handshakes.
-
-  const auto& seeds = context_.config.seeds;
-  const auto& members = witness_.charter()->members();
-  const size_t known = seeds.size() + members.size();
-  for (size_t tries = 0; tries < std::min<size_t>(known, 2); ++tries) {
-    // The same few again and again, or a server that stays cut off would dial the whole pool. They are spread over
-    // the membership, so that no lab holds them all.
-    const size_t few = std::min(known, kMostEnquired);
-    const size_t pick = hellos_++ % few * known / few;
-    const pb::Server& server =
-        pick < seeds.size() ? seeds[pick] : members[static_cast<int>(pick - seeds.size())].server();
-    if (id_of(server) == context_.self || id_of(server) == leader_hint_) continue;
-    if (!context_.sightings.contains(id_of(server))) context_.meet(contact_of(server));
-    context_.notify(id_of(server), notice);
-  }
 }
 
 void Member::stand() {

@@ -34,14 +34,28 @@ Planned whole_plan(Plan plan) {
 
 }  // namespace
 
-Planned Planner::idle(const Crew& crew) {
+Planned Planner::idle(const Crew& crew, const Plan& previous) {
+  std::map<ServerId, std::vector<ServerId>> children;
+  for (const ServerTraits& server : crew.servers) {
+    const auto old = previous.parents.find(server.id);
+    if (old != previous.parents.end() && server.id != crew.leader) children[old->second].push_back(server.id);
+  }
   std::vector<ServerId> order{crew.leader};
   Plan plan;
   plan.parents[crew.leader] = 0;
+  std::map<ServerId, size_t> fan_outs;
+  const auto hang = [&](ServerId server, ServerId parent) {
+    if (!plan.parents.emplace(server, parent).second) return;
+    order.push_back(server);
+    ++fan_outs[parent];
+  };
+  for (size_t i = 0; i < order.size(); ++i) {
+    for (const ServerId child : children[order[i]]) hang(child, order[i]);
+  }
+  size_t with_room = 0;
   for (const ServerTraits& server : crew.servers) {
-    if (server.id == crew.leader) continue;
-    plan.parents[server.id] = order[(order.size() - 1) / kIdleFanOut];
-    order.push_back(server.id);
+    while (fan_outs[order[with_room]] >= kIdleFanOut) ++with_room;
+    hang(server.id, order[with_room]);
   }
   return whole_plan(std::move(plan));
 }

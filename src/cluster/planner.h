@@ -37,8 +37,8 @@ class Planner {
  public:
   explicit Planner(uint64_t seed) : seed_(seed) {}
 
-  // A relay tree, and no slices.
-  static Planned idle(const Crew& crew);
+  // A relay tree with as much of the previous one as is left, and no slices.
+  static Planned idle(const Crew& crew, const Plan& previous);
   // Starts from `found`, or without it from the run's model.
   Planned open(const pb::Run& run, const Crew& crew, const std::optional<WholeVersion>& found, const Plan& previous);
   Planned next(const Crew& crew, std::shared_ptr<const Plan> current, const std::vector<Observation>& observations);

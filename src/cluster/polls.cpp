@@ -1,12 +1,13 @@
 #include "cluster/polls.h"
 
+#include <algorithm>
+
 #include "cluster/witness.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
-constexpr size_t kFanOut = 16;
 constexpr size_t kMostAskings = 256;
 constexpr int kAskingLife = 6;  // In units of the patience: the longest that a poll takes, even if a branch hangs.
 
@@ -18,6 +19,7 @@ void merge(pb::Answers& into, pb::Answers from) {
                                : std::pair(a.commits().rbegin()->step() + 1, a.commits().rbegin()->epoch());
   };
   if (end(from) > end(into)) into.mutable_commits()->Swap(from.mutable_commits());
+  into.mutable_silent_relays()->MergeFrom(from.silent_relays());
   if (from.has_floor()) into.set_floor(std::max(into.floor(), from.floor()));
 }
 
@@ -28,67 +30,42 @@ void check_slices(const pb::Answers& answers) {
   }
 }
 
-using Children = std::map<ServerId, std::vector<ServerId>>;
-
-// Hangs `servers` under the root, 0, at most kFanOut to a parent.
-void hang_evenly(const std::vector<ServerId>& servers, Children& children) {
-  for (size_t i = 0; i < servers.size(); ++i)
-    children[i < kFanOut ? 0 : servers[i / kFanOut - 1]].push_back(servers[i]);
-}
-
-void flatten(const Children& children, ServerId parent, const std::map<ServerId, PollTarget>& targets,
-             std::vector<pb::Poll::Target>& forest) {
-  const auto below = children.find(parent);
-  if (below == children.end()) return;
-  for (const ServerId child : below->second) {
-    const size_t at = forest.size();
-    forest.emplace_back();
-    *forest[at].mutable_contact() = targets.at(child).contact;
-    forest[at].set_incarnation(targets.at(child).incarnation);
-    flatten(children, child, targets, forest);
-    forest[at].set_descendants(static_cast<uint32_t>(forest.size() - at - 1));
-  }
-}
-
-// The doubtful targets, or the others, as a forest in depth-first order.
-std::vector<pb::Poll::Target> arrange(const std::map<ServerId, PollTarget>& targets, bool doubtful, const Plan& relays,
-                                      ServerId origin) {
-  const auto can_relay = [&](ServerId id) { return targets.contains(id) && !targets.at(id).doubtful; };
-  Children children;
-  std::vector<ServerId> strangers;
-  for (const auto& [id, target] : targets) {
-    if (target.doubtful != doubtful || id == origin) continue;
-    if (doubtful || !relays.parents.contains(id)) {
-      strangers.push_back(id);
-      continue;
-    }
-    ServerId parent = relays.parents.at(id);
-    while (parent != 0 && !can_relay(parent)) parent = relays.parents.at(parent);
-    children[parent == origin ? 0 : parent].push_back(id);
-  }
-  hang_evenly(strangers, children);
-  std::vector<pb::Poll::Target> forest;
-  flatten(children, 0, targets, forest);
-  return forest;
-}
-
 }  // namespace
 
 Polls::Polls(Context& context, Responder responder) : context_(context), responder_(std::move(responder)) {}
 
-void Polls::ask(const pb::Poll::Question& question, const std::map<ServerId, PollTarget>& targets, const Plan& relays,
+void Polls::ask(const pb::Poll::Question& question, const PollTargets& targets, const Plan& relays,
                 std::function<bool(const pb::Answers&)> enough, Reply done) {
+  const uint64_t id = begin(question, targets, std::move(done));
+  Asking& asking = askings_.at(id);
+  asking.enough = std::move(enough);
+  for (const bool doubtful : {false, true}) {
+    branch_out(id, asking, along_relays(targets, doubtful, relays, context_.self), doubtful);
+  }
+}
+
+void Polls::ask_along_rows(pb::Poll::Question question, const PollTargets& targets, const pb::Charter& charter,
+                           Reply done) {
+  question.set_along_rows(true);
+  const uint64_t id = begin(question, targets, std::move(done));
+  branch_out(id, askings_.at(id), along_rows(targets, rows_of(charter), context_.self), false);
+}
+
+uint64_t Polls::begin(const pb::Poll::Question& question, const PollTargets& targets, Reply done) {
   const uint64_t id = context_.random();
   Asking& asking = askings_[id];
   asking.question = question;
   asking.expires = context_.now() + kAskingLife * context_.patience;
-  asking.enough = std::move(enough);
   asking.done = std::move(done);
-  for (const bool doubtful : {false, true}) {
-    branch_out(id, asking, arrange(targets, doubtful, relays, context_.self), doubtful);
-  }
   asking.own_answer_due = targets.contains(context_.self);
   context_.clock.after({}, [this, id] { answer_for_self(id, true); });
+  return id;
+}
+
+bool Polls::Asking::complete() const {
+  const auto is_doubtful = [](const auto& entry) { return entry.second.doubtful; };
+  return !own_answer_due && std::all_of(branches.begin(), branches.end(), is_doubtful) &&
+         (branches.empty() || !enough || enough(answers));
 }
 
 void Polls::answer_for_self(uint64_t id, bool vouched) {
@@ -108,7 +85,9 @@ void Polls::branch_out(uint64_t id, Asking& asking, std::span<const pb::Poll::Ta
     const size_t size = std::min<size_t>(forest[0].descendants() + size_t{1}, forest.size());
     context_.meet(forest[0].contact());
     Branch& branch = asking.branches[forest[0].contact().server()];
-    branch = {.targets = {forest.begin(), forest.begin() + size}, .doubtful = doubtful, .heard = context_.now()};
+    branch = {.targets = {forest.begin(), forest.begin() + size},
+              .doubtful = doubtful || (asking.question.hasty() && forest[0].doubtful()),
+              .heard = context_.now()};
     repeat(id, asking, branch);
     forest = forest.subspan(size);
   }
@@ -134,8 +113,8 @@ void Polls::receive(ServerId from, const pb::Poll& poll) {
     Asking& asking = known->second;
     if (asking.asker == 0) return;
     asking.asker = from;  // The first asker may have died.
-    const bool complete = asking.branches.empty() && !asking.own_answer_due;
-    return complete ? answer(from, id, pb::Answers::COMPLETE, asking.answers) : answer(from, id, pb::Answers::WORKING);
+    return asking.complete() ? answer(from, id, pb::Answers::COMPLETE, asking.answers)
+                             : answer(from, id, pb::Answers::WORKING);
   }
   if (!poll.has_question()) return answer(from, id, pb::Answers::UNKNOWN);
   if (poll.targets().empty() || poll.targets(0).contact().server() != context_.self) {
@@ -150,7 +129,7 @@ void Polls::receive(ServerId from, const pb::Poll& poll) {
   asking.own_answer_due = true;
   asking.expires = context_.now() + kAskingLife * patience(asking);
   answer(from, id, pb::Answers::WORKING);
-  branch_out(id, asking, Targets(poll.targets().begin() + 1, poll.targets().end()), false);
+  branch_out(id, asking, Forest(poll.targets().begin() + 1, poll.targets().end()), false);
   answer_for_self(id, poll.targets(0).incarnation() == context_.incarnation);
 }
 
@@ -179,7 +158,7 @@ void Polls::note_late_answer(ServerId from, uint64_t id) {
   const auto found = given_up_.find(from);
   if (found == given_up_.end() || found->second != id) return;
   given_up_.erase(found);
-  if (++late_answers_ < kFanOut) return;
+  if (++late_answers_ < kPollFanOut) return;
   context_.patience = std::min(2 * context_.patience, kMostPatience * context_.config.timing.suspicion);
   late_answers_ = 0;
   given_up_.clear();
@@ -187,16 +166,9 @@ void Polls::note_late_answer(ServerId from, uint64_t id) {
 
 void Polls::conclude(uint64_t id) {
   const auto found = askings_.find(id);
-  if (found == askings_.end() || found->second.own_answer_due) return;
-  Asking& asking = found->second;
-  if (asking.asker != 0) {
-    if (asking.branches.empty()) answer(asking.asker, id, pb::Answers::COMPLETE, asking.answers);
-    return;
-  }
-  for (const auto& entry : asking.branches) {
-    if (!entry.second.doubtful) return;
-  }
-  if (!asking.branches.empty() && !asking.enough(asking.answers)) return;
+  if (found == askings_.end() || !found->second.complete()) return;
+  const Asking& asking = found->second;
+  if (asking.asker != 0) return answer(asking.asker, id, pb::Answers::COMPLETE, asking.answers);
   Asking finished = std::move(askings_.extract(found).mapped());
   finished.done(std::move(finished.answers));
 }
@@ -218,16 +190,23 @@ bool Polls::chase(uint64_t id, Asking& asking) {
   const Instant now = context_.now();
   std::vector<Branch> silent;
   std::erase_if(asking.branches, [&](const auto& entry) {
-    if (now - entry.second.heard <= patience(asking) * 2 / 3) return false;
+    const bool in_haste = asking.question.hasty() && context_.routes.is_warm(entry.first);
+    const Duration allowed = in_haste ? context_.config.timing.suspicion : patience(asking);
+    if (now - entry.second.heard <= allowed * 2 / 3) return false;
     silent.push_back(entry.second);
-    if (asking.asker == 0 && asking.question.kind() == pb::Poll::SOUNDING) given_up_[entry.first] = id;
+    if (asking.asker == 0 && !in_haste && asking.question.kind() == pb::Poll::SOUNDING) given_up_[entry.first] = id;
     return true;
   });
   for (auto& entry : asking.branches) {
     if (now - entry.second.asked >= context_.repeat_every() / 2) repeat(id, asking, entry.second);
   }
   for (const Branch& branch : silent) {
-    if (branch.targets.size() > 1) context_.event("poll routed around a silent relay");
+    if (branch.targets.size() == 1) continue;
+    context_.event("poll routed around a silent relay");
+    if (asking.question.along_rows()) {
+      asking.answers.add_silent_relays(branch.targets[0].contact().server());
+      continue;
+    }
     branch_out(id, asking, std::span(branch.targets).subspan(1), branch.doubtful);
   }
   return !silent.empty();

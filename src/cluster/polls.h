@@ -7,14 +7,9 @@
 #include <vector>
 
 #include "cluster/context.h"
+#include "cluster/poll_tree.h"
 
 namespace driftwell {
-
-struct PollTarget {
-  pb::Contact contact;
-  uint64_t incarnation = 0;
-  bool doubtful = false;  // Probably dead, so it passes the question to nobody.
-};
 
 class Polls {
  public:
@@ -26,8 +21,10 @@ class Polls {
 
   // The question follows the `relays` where it can, as those connections are warm. The doubtful are waited for only
   // while the other answers are not `enough`.
-  void ask(const pb::Poll::Question& question, const std::map<ServerId, PollTarget>& targets, const Plan& relays,
+  void ask(const pb::Poll::Question& question, const PollTargets& targets, const Plan& relays,
            std::function<bool(const pb::Answers&)> enough, Reply done);
+  // For a large pool, where going around silent relays could mean calling everyone. The answers name them instead.
+  void ask_along_rows(pb::Poll::Question question, const PollTargets& targets, const pb::Charter& charter, Reply done);
 
   // Both throw DataError.
   void receive(ServerId from, const pb::Poll& poll);
@@ -35,9 +32,8 @@ class Polls {
   void tick();
 
  private:
-  using Targets = std::vector<pb::Poll::Target>;
   struct Branch {
-    Targets targets;
+    Forest targets;
     bool doubtful = false;
     bool has_question = false;
     Instant heard{};
@@ -50,10 +46,13 @@ class Polls {
     bool own_answer_due = false;
     pb::Answers answers;
     Instant expires{};
-    std::function<bool(const pb::Answers&)> enough;
+    std::function<bool(const pb::Answers&)> enough;  // May be unset.
     Reply done;
+
+    bool complete() const;
   };
 
+  uint64_t begin(const pb::Poll::Question& question, const PollTargets& targets, Reply done);
   void branch_out(uint64_t id, Asking& asking, std::span<const pb::Poll::Target> forest, bool doubtful);
   void repeat(uint64_t id, const Asking& asking, Branch& branch);
   void answer_for_self(uint64_t id, bool vouched);

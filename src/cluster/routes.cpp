@@ -54,6 +54,13 @@ std::vector<std::vector<ServerId>> rows_of(const pb::Charter& charter) {
   return rows;
 }
 
+std::vector<ServerId> row_with(const std::vector<std::vector<ServerId>>& rows, ServerId server) {
+  for (const std::vector<ServerId>& row : rows) {
+    if (std::find(row.begin(), row.end(), server) != row.end()) return row;
+  }
+  return {};
+}
+
 Routes::Routes(ServerId self, size_t direct_up_to, const Clock& clock, Send send)
     : self_(self), direct_up_to_(direct_up_to), clock_(clock), send_(std::move(send)) {}
 

@@ -30,6 +30,7 @@ class Routes {
   // `to` itself, or a go-between. A packet that has come through one already does not go on along this row.
   ServerId next_hop(ServerId to, bool forwarded = false) const;
   bool shares_lab(ServerId server) const { return lab_mates_.contains(server); }
+  bool is_warm(ServerId server) const;
   // Counts toward a link of that peer's own.
   void note(ServerId to, size_t bytes);
 
@@ -49,7 +50,6 @@ class Routes {
   };
   using Row = std::vector<ServerId>;
 
-  bool is_warm(ServerId server) const;
   // The first server from this place in the row onward that passes the test, or 0.
   template <class Test>
   static ServerId first_in(const Row& row, size_t place, Test test);
@@ -81,5 +81,7 @@ class Routes {
 // Rows of between half and twice the square root of the pool's size, which divide as few labs as they can. Within a
 // lab the order is the charter's, so that a newcomer moves nobody.
 std::vector<std::vector<ServerId>> rows_of(const pb::Charter& charter);
+// Empty if the server stands in none.
+std::vector<ServerId> row_with(const std::vector<std::vector<ServerId>>& rows, ServerId server);
 
 }  // namespace driftwell

@@ -299,7 +299,8 @@ void Session::complain(pb::Complaint complaint) {
   if (closed_ || std::any_of(complaints_.begin(), complaints_.end(), same)) return;
   pb::Notice notice;
   *notice.mutable_complaint() = complaint;
-  parts_.context.notify(leader_, notice);
+  parts_.context.notify_by_route(leader_, notice);
+  if (complaints_.empty()) first_complained_ = parts_.context.now();
   if (complaint.has_stuck()) stuck_since_ = parts_.context.now();
   complaints_.push_back(std::move(complaint));
   complained_ = parts_.context.now();
@@ -337,7 +338,7 @@ void Session::tick(bool was_paused) {
     notice.mutable_complaint()->set_epoch(epoch().value);
     notice.mutable_complaint()->set_step(pipeline_->step().value);
     notice.mutable_complaint()->set_overdue(true);
-    context.notify(leader_, notice);
+    context.notify_by_route(leader_, notice);
   }
   // Complaints take no detour. If the leader cannot hear this one, it will hear of this server's silence.
   if (stuck_since_ && context.now() - *stuck_since_ > kUnheardComplaint * context.patience) return close();
@@ -351,7 +352,9 @@ void Session::tick(bool was_paused) {
   for (const pb::Complaint& complaint : complaints_) {
     pb::Notice notice;
     *notice.mutable_complaint() = complaint;
-    context.notify(leader_, notice);
+    // The go-between may be the very server that has failed. But long silences are met by many servers at once.
+    const bool directly = !complaint.long_silence() && context.now() - first_complained_ > context.patience / 4;
+    directly ? context.notify(leader_, notice) : context.notify_by_route(leader_, notice);
   }
 }
 

@@ -85,6 +85,7 @@ class Session {
   bool confirmed_ = false;
   bool closed_ = false;
   std::vector<pb::Complaint> complaints_;
+  Instant first_complained_{};
   Instant complained_{};
   std::optional<Instant> stuck_since_;
   Lifetime lifetime_;

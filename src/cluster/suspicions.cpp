@@ -58,7 +58,8 @@ void Suspicions::sighted(ServerId server, uint64_t incarnation) {
   if (!std::exchange(record.open, false)) return;
 
   const Duration unit = context_.config.timing.suspicion;
-  if (record.broken_links == 0 && context_.now() - record.suspected <= 2 * context_.patience) {
+  const Duration absence = context_.now() - record.suspected;
+  if (record.broken_links == 0 && absence <= 2 * context_.patience) {
     context_.event("suspicion proved wrong");
     // Many servers that seem silent mean overload, which patience cures. The same one again means a bad link.
     if (record.strikes == 0 || context_.now() >= next_growth_) {
@@ -66,7 +67,8 @@ void Suspicions::sighted(ServerId server, uint64_t incarnation) {
       next_growth_ = context_.now() + kGrowthRest * unit;
     }
   }
-  record.strikes += record.broken_links > 0 ? 2 : 1;
+  // One that stayed away was hung or cut off, and its links are not to blame.
+  record.strikes += record.broken_links > 0 && absence <= 3 * context_.patience ? 2 : 1;
   if (record.strikes < 2) return;
   context_.event("server benched");
   // Each new try may hold up the whole pool again, and the larger that is, the less it misses one server.

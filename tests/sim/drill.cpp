@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "proto/cluster.pb.h"
 #include "store/wire.h"
 
 namespace driftwell::sim {
@@ -58,7 +59,8 @@ void Drill::start_up() {
   const auto [begin, first] = await_steps();
   const auto [end, last] = await_steps();
   step_ = (end - begin) / (last - first);
-  conclude("start", fmt::format("all at work after {:.1f} s, and a step takes {:.2f} s", seconds(started), seconds(step_)));
+  conclude("start",
+           fmt::format("all at work after {:.1f} s, and a step takes {:.2f} s", seconds(started), seconds(step_)));
 }
 
 void Drill::suffer(const Fault& fault) {
@@ -83,9 +85,9 @@ void Drill::suffer(const Fault& fault) {
 void Drill::conclude(const std::string& name, const std::string& figures) {
   if (peers_.value > kMostPeers) misses_ += fmt::format(" {}: {} had {} peers;", name, peers_.server, peers_.value);
   if (report_) {
-    fmt::print("{:28} {}; {} epochs; most peers {} ({}), the leader's {}; most packets a second {} ({})\n", name, figures,
-               epochs_opened(timeline_) - epochs_before_, peers_.value, peers_.server, leaders_peers_, packets_.value,
-               packets_.server);
+    fmt::print("{:28} {}; {} epochs; most peers {} ({}), the leader's {}; most packets a second {} ({})\n", name,
+               figures, epochs_opened(timeline_) - epochs_before_, peers_.value, peers_.server, leaders_peers_,
+               packets_.value, packets_.server);
   }
   peers_ = packets_ = {};
   leaders_peers_ = 0;

@@ -27,6 +27,10 @@ NodeConfig Host::config() {
   constexpr size_t kMostSeeds = 16;
   Timeline& timeline = world_.timeline;
   NodeConfig config{.self = server, .pool = kPoolId, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
+  for (size_t i = 0; i < world_.scenario.pioneers; ++i) {
+    const pb::Server& pioneer = world_.scenario.servers[i];
+    if (pioneer.lab() == server.lab() && pioneer.name() != name()) config.seeds.push_back(pioneer);
+  }
   for (const pb::Server& other : world_.scenario.servers) {
     if (other.name() != name() && config.seeds.size() < kMostSeeds) config.seeds.push_back(other);
   }

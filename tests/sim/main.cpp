@@ -11,7 +11,7 @@
 
 int main(int argc, char** argv) {
   using namespace driftwell::sim;
-  constexpr size_t kServersInADrill = 15;
+  constexpr size_t kServersInADrill = 15, kParticlesInADrill = 600;
   CLI::App app("Runs Driftwell's protocol and storage through simulated faults, and checks its promises.");
   Options options;
   Campaign campaign{.jobs = std::thread::hardware_concurrency()};
@@ -34,7 +34,10 @@ int main(int argc, char** argv) {
   options.log |= options.trace;
   options.calm |= options.drill;
   options.report = seed.has_value();
-  if (options.drill) options.servers = options.servers.value_or(kServersInADrill);
+  if (options.drill) {
+    options.servers = options.servers.value_or(kServersInADrill);
+    options.particles = options.particles.value_or(kParticlesInADrill);
+  }
 
   // A campaign forks, so it can have no threads. They change no result.
   const tbb::global_control threads(tbb::global_control::max_allowed_parallelism,

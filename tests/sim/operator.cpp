@@ -10,6 +10,7 @@ Operator::Operator(World& world, Referee& referee) : world_(world), chance_(worl
 }
 
 void Operator::found_pool() {
+  constexpr Duration kPioneersLead = 10s;
   const Scenario& scenario = world_.scenario;
   const size_t founders = scenario.founding == Scenario::Founding::one_by_one ? 1 : scenario.members;
   Testimony testimony{.promised = Epoch{1}};
@@ -25,9 +26,13 @@ void Operator::found_pool() {
   for (size_t i = 0; i < scenario.members; ++i) {
     Host& host = world_.hosts[i];
     host.wanted = true;
-    world_.timeline.after(chance_.skewed(0ms, scenario.start_up), [&host] { host.start(); });
+    const Duration lead = scenario.pioneers > 0 ? kPioneersLead : 0s;
+    world_.timeline.after(i < scenario.pioneers ? 0s : lead + chance_.skewed(0ms, scenario.start_up),
+                          [&host] { host.start(); });
   }
-  if (scenario.founding != Scenario::Founding::with_run) insist_on_run();
+  if (scenario.founding != Scenario::Founding::with_run) {
+    world_.timeline.after(scenario.submit_after, [this] { insist_on_run(); });
+  }
 }
 
 // Each slice goes to one server only: the pool must make the second copy before it shows step 0.

@@ -99,6 +99,10 @@ void Scenario::prepare_drill(Chance& chance) {
   founding = chance.among({Founding::with_run, Founding::one_by_one});
   slowest_first_contact = members > 256 ? 2s : 200ms;
   start_up = 30ms * static_cast<int64_t>(members);
+  if (founding == Founding::one_by_one) {
+    while (pioneers < members && (pioneers == 0 || servers[pioneers].lab() != servers[0].lab())) ++pioneers;
+    submit_after = chance.among<Duration>({0s, start_up + 20s});
+  }
   job_time = members > 256 ? 100ms : 40ms;
   between_labs = 10ms;
 }

@@ -55,6 +55,9 @@ struct Scenario {
   Weather weather;
   std::optional<Duration> slowest_first_contact;
   Duration start_up = 500ms;  // The servers start within this time.
+  // The first so many start well before the rest, and each is the seed of its own lab.
+  size_t pioneers = 0;
+  Duration submit_after{};
 
   Duration storm{};       // How long faults keep coming,
   Duration lull{};        // and the longest wait between two.
