@@ -171,7 +171,10 @@ void Links::resend(ServerId to, Peer& peer, const pb::Frame& request) {
 
 void Links::watch(const std::set<ServerId>& servers) {
   for (auto& [server, peer] : peers_) peer.watched &= servers.contains(server);
-  for (const ServerId server : servers) await(server).watched = true;
+  for (const ServerId server : servers) {
+    Peer& peer = await(server);
+    if (!std::exchange(peer.watched, true)) peer.familiar = context_.in_touch(server);
+  }
 }
 
 void Links::ping(ServerId server, Peer& peer) {
@@ -204,7 +207,8 @@ void Links::tick() {
   for (auto& [server, peer] : peers_) {
     if (!peer.awaited()) continue;
     const bool is_stranger = peer.incarnation == 0 && !peer.familiar;
-    const int patience = is_stranger ? kStrangerPatience : peer.watched ? 1 : kDistantPatience;
+    const bool is_near = peer.watched && (peer.familiar || peer.heard != Instant{});
+    const int patience = is_stranger ? kStrangerPatience : is_near ? 1 : kDistantPatience;
     if (now - peer.silent_since > context_.patience * patience) silent.emplace_back(server, patience > 1);
     if (now - peer.pinged < context_.repeat_every()) continue;
     // Once pinged, a peer is pinged until it owes nothing from before, so that a loss is soon repaired.

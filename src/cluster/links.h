@@ -68,7 +68,7 @@ class Links {
     std::array<Stream, kLanes> streams;
     uint64_t incarnation = 0;
     bool watched = false;
-    bool familiar = false;  // It was in touch when the wait for it began.
+    bool familiar = false;  // It was in touch when the wait or the watch began.
     Instant silent_since{};
     Instant pinged{};
     Instant heard{};
