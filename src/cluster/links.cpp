@@ -173,7 +173,9 @@ void Links::watch(const std::set<ServerId>& servers) {
   for (auto& [server, peer] : peers_) peer.watched &= servers.contains(server);
   for (const ServerId server : servers) {
     Peer& peer = await(server);
-    if (!std::exchange(peer.watched, true)) peer.familiar = context_.in_touch(server);
+    if (std::exchange(peer.watched, true)) continue;
+    peer.familiar = context_.in_touch(server);
+    peer.silent_since = context_.now();  // It may owe an acknowledgement that nobody has asked for yet.
   }
 }
 

@@ -85,6 +85,7 @@ void Routes::arrange(const pb::Charter& charter, const Plan& plan) {
       }
     }
   }
+  rest_until_ = {};
   present_.clear();
   tree_neighbours_.clear();
   mates_and_doors_.clear();
@@ -196,6 +197,7 @@ void Routes::hail_if_due(ServerId server) {
 void Routes::tick() {
   if (rows_.empty()) return;
   const Instant now = clock_.now();
+  if (now < rest_until_) return;
   if (now - bulk_peers_chosen_ >= kChooseBulkPeersEvery) choose_bulk_peers();
   std::erase_if(links_, [&](const auto& entry) {
     return now > std::max(entry.second.warm_until, entry.second.hailed + kWarmFor);
@@ -210,6 +212,7 @@ void Routes::tick() {
   for (const ServerId server : mates_and_doors_) {
     if (links_.contains(server) || links_.size() < most_links) hail_if_due(server);
   }
+  if (links_.size() < most_links) rest_until_ = now + kHailAgainAfter / 2;
 }
 
 }  // namespace driftwell

@@ -75,6 +75,7 @@ class Routes {
   std::vector<ServerId> bulk_peers_;
   std::map<ServerId, double> recent_bytes_;
   Instant bulk_peers_chosen_{};
+  Instant rest_until_{};  // There is no first contact left to make.
   std::unordered_map<ServerId, Link> links_;
 };
 

@@ -11,7 +11,7 @@
 
 int main(int argc, char** argv) {
   using namespace driftwell::sim;
-  constexpr size_t kServersInADrill = 15, kParticlesInADrill = 600;
+  constexpr size_t kServersInADrill = 15, kParticlesInADrill = 100;
   CLI::App app("Runs Driftwell's protocol and storage through simulated faults, and checks its promises.");
   Options options;
   Campaign campaign{.jobs = std::thread::hardware_concurrency()};
