@@ -105,6 +105,7 @@ void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const Share
   Peer& peer = peers_[from];
   if (peer.incarnation == 0) peer.incarnation = head.incarnation();
   if (peer.incarnation != head.incarnation()) return;  // It restarted, and has no part in this epoch.
+  peer.familiar |= head.origin() == 0;
   Stream& stream = peer.streams[static_cast<size_t>(lane)];
   // An answer goes the way that its question came, and so proves that route in both directions.
   const auto answer = [&](pb::Frame reply) {
@@ -209,8 +210,7 @@ void Links::tick() {
   for (auto& [server, peer] : peers_) {
     if (!peer.awaited()) continue;
     const bool is_stranger = peer.incarnation == 0 && !peer.familiar;
-    const bool is_near = peer.watched && (peer.familiar || peer.heard != Instant{});
-    const int patience = is_stranger ? kStrangerPatience : is_near ? 1 : kDistantPatience;
+    const int patience = is_stranger ? kStrangerPatience : peer.watched && peer.familiar ? 1 : kDistantPatience;
     if (now - peer.silent_since > context_.patience * patience) silent.emplace_back(server, patience > 1);
     if (now - peer.pinged < context_.repeat_every()) continue;
     // Once pinged, a peer is pinged until it owes nothing from before, so that a loss is soon repaired.

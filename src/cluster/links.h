@@ -68,7 +68,7 @@ class Links {
     std::array<Stream, kLanes> streams;
     uint64_t incarnation = 0;
     bool watched = false;
-    bool familiar = false;  // It was in touch when the wait or the watch began.
+    bool familiar = false;  // Its direct link is past the first contact.
     Instant silent_since{};
     Instant pinged{};
     Instant heard{};

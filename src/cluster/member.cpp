@@ -79,11 +79,11 @@ void Member::receive(ServerId from, Lane lane, const Packet& packet) {
       session_->receive(frame.origin() != 0 ? frame.origin() : from, lane, frame, packet.body);
     } else if (session_ && Epoch{frame.epoch()} < session_->epoch() && frame.kind() == pb::Frame::PING &&
                frame.origin() == 0) {
-      redirect(from);
+      if (session_->open()) redirect(from);
     }
   } catch (const DataError& error) {
-    context_.event("bad packet");
     spdlog::debug("Ignored a packet from server {:x}: {}", from, error.what());
+    context_.event("bad packet");
   }
 }
 

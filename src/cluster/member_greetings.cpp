@@ -89,7 +89,7 @@ void Member::take(ServerId from, pb::Hello hello) {
   context_.sight(hello.standing());
   context_.sightings.at(greeter).sponsor = hello.sponsor() != 0 ? hello.sponsor() : context_.self;
   if (leader_ && !stepping_down_) return leader_->take(greeter, hello);
-  if (hello.sponsor() != 0 || !session_ || !session_->open()) return;
+  if (hello.sponsor() != 0 || leader() == 0) return;
 
   redirect(greeter);
   if (!hello.pass_on()) return;
@@ -101,7 +101,6 @@ void Member::take(ServerId from, pb::Hello hello) {
 }
 
 void Member::redirect(ServerId to) {
-  if (!session_ || !session_->open()) return;
   pb::Notice notice;
   *notice.mutable_redirect()->mutable_leader() = leader_contact_;
   notice.mutable_redirect()->set_epoch(session_->epoch().value);
@@ -123,7 +122,8 @@ void Member::take(ServerId from, const pb::Redirect& redirect) {
   sponsor_ = from;
   if (from != named && greets_leader()) return is_news ? say_hello() : void();
 
-  next_enquiry_ = context_.now() + context_.patience;  // The leader hears it, so nobody else need be asked.
+  // The leader hears it, so nobody else need be asked.
+  next_enquiry_ = context_.now() + context_.patience * (witness_.charter()->members().empty() ? kTimeForASeed : 1);
   // A sponsor in this server's own epoch may just not have noticed yet that the leader is dead.
   if (from != named && !is_later) return;
   next_campaign_ = latest_campaign_ = context_.now() + 2 * context_.patience + turn_to_stand();
