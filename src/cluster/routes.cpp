@@ -117,11 +117,14 @@ ServerId Routes::first_in(const Row& row, size_t place, Test test) {
   return 0;
 }
 
-// The server in the same place, so that two are each other's doors. Each row picks another stand-in for an absent one.
+// The server in the same place, so that two are each other's doors. Each row picks another stand-in for an absent one,
+// unless many are absent: the first server of a lab to return would be everyone's door. Then it is 0.
 ServerId Routes::door_into(size_t row) const {
   const ServerId opposite = rows_[row][place_ % rows_[row].size()];
   if (present_.contains(opposite)) return opposite;
-  return first_in(rows_[row], place_ + row_of_.at(self_), [&](ServerId server) { return present_.contains(server); });
+  const auto is_present = [&](ServerId server) { return present_.contains(server); };
+  const size_t present = std::count_if(rows_[row].begin(), rows_[row].end(), is_present);
+  return 4 * present >= 3 * rows_[row].size() ? first_in(rows_[row], place_ + row_of_.at(self_), is_present) : 0;
 }
 
 ServerId Routes::next_hop(ServerId to, bool forwarded) const {
@@ -134,7 +137,7 @@ ServerId Routes::next_hop(ServerId to, bool forwarded) const {
   if (is_warm(door)) return door;
   if (const ServerId other = first_in(rows_[row->second], to + place_, warm)) return other;
   if (const ServerId mate = forwarded ? 0 : first_in(rows_[own_row], to + place_, warm)) return mate;
-  return door;
+  return door != 0 ? door : to;
 }
 
 void Routes::note(ServerId to, size_t bytes) {
