@@ -92,7 +92,7 @@ void Member::take(ServerId from, pb::Hello hello) {
   if (hello.sponsor() != 0 || leader() == 0) return;
 
   redirect(greeter);
-  if (!hello.pass_on()) return;
+  if (!hello.pass_on() || draft_view_.plan->parents.empty()) return;  // Routes come with the first plan.
   pb::Notice notice;
   *notice.mutable_hello() = std::move(hello);
   notice.mutable_hello()->set_sponsor(context_.self);
