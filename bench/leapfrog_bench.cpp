@@ -9,6 +9,7 @@
 #include <random>
 
 #include "dynamics/leapfrog.h"
+#include "dynamics/replay.h"
 #include "world/random_particles.h"
 
 namespace driftwell {

@@ -54,30 +54,6 @@ std::array<double, 3> applied_acceleration(const Physics& physics, const Force& 
   return acceleration;
 }
 
-void apply_change(const Physics& physics, ByteView change, Particles& slice) {
-  const Motion motion(physics);
-  ByteReader in(change);
-  if (in.get<uint64_t>() != slice.size()) throw DataError("a change is for a slice of another size");
-  const Indices holes = decode_holes(in.get_bytes(), slice.size());
-  const Particles arrivals = unpack(in.get_bytes());
-  const size_t stayed = slice.size() - holes.size();
-  const ByteView kicks = in.take((stayed + arrivals.size()) * motion.kick_bytes());
-  if (!in.done()) throw DataError("a change has too many kicks");
-
-  remove_particles(slice, holes);
-  admit_particles(slice, arrivals);
-  for_chunks(slice.size(), [&](Chunk chunk) {
-    for_blocks(chunk, [&](size_t begin, size_t end) {
-      // The arrivals were recorded after their first drift.
-      if (motion.drift(slice, begin, std::clamp(stayed, begin, end), Direction::forward) ||
-          motion.kick(slice, begin, end, kicks, Direction::forward) ||
-          motion.drift(slice, begin, end, Direction::forward)) {
-        throw DataError("a change takes a particle off the grid");
-      }
-    });
-  });
-}
-
 SliceStepper::SliceStepper(const Physics& physics, Particles particles)
     : physics_(physics), particles_(std::move(particles)) {}
 

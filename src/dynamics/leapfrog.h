@@ -1,5 +1,6 @@
 // The drift-kick-drift leapfrog on the integer grid, one slice at a time. It is exactly reversible (Rein and Tamayo
-// 2018), and all of it but the kicks is cheap to repeat, so a step is stored and sent as a Change.
+// 2018), and all of it but the kicks is cheap to repeat, so a step is stored and sent as a change,
+// which replay.h applies.
 #pragma once
 
 #include <array>
@@ -22,10 +23,6 @@ struct OffGridError : Error {
 
 // The acceleration that a step applies for this force, in the user's units: rounded as a kick is.
 std::array<double, 3> applied_acceleration(const Physics& physics, const Force& force);
-
-// Turns a slice into the same slice one step later, from the bytes that SliceStepper::finish gave. Needs no forces.
-// Throws DataError on bad bytes, and may then have spoilt the slice.
-void apply_change(const Physics& physics, ByteView change, Particles& slice);
 
 // A slice in its owner's memory. A step is `depart`, `arrive`, `finish`, in that order.
 class SliceStepper {

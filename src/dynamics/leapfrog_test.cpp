@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "dynamics/replay.h"
 #include "world/random_particles.h"
 
 namespace driftwell {
@@ -38,6 +39,7 @@ struct SlicedWorld {
   Physics physics;
   std::vector<SliceStepper> owners;
   std::vector<Particles> followers;
+  std::map<size_t, std::vector<SharedBytes>> logs;
   Tally total;
   Diagnostics diagnostics;
 
@@ -65,6 +67,7 @@ struct SlicedWorld {
     for (size_t i = 0; i < owners.size(); ++i) {
       const auto finished = owners[i].finish(well(physics, owners[i].particles()));
       apply_change(physics, *finished.change, followers[i]);
+      logs[i].push_back(finished.change);
       ASSERT_EQ(followers[i], owners[i].particles());
       ASSERT_EQ(finished.box, bounds(followers[i]));
       ASSERT_EQ(finished.tally, tally(followers[i]));
@@ -99,6 +102,22 @@ TEST(Leapfrog, RunsBackwardToTheSameBits) {
   SlicedWorld backward(reversed, forward.followers[0], 3);
   for (int step = 0; step < 100; ++step) backward.step(step);
   EXPECT_EQ(backward.total, tally(start));
+}
+
+TEST(Leapfrog, ManyChangesAtOnceGiveWhatEachInTurnDoes) {
+  for (const uint64_t steps_per_cut : {1, 4, 100}) {
+    SlicedWorld world(unit_physics(), random_particles(40000, 4), 3);
+    world.step(1);
+    world.logs.clear();
+    std::vector<Particles> slices = world.followers;
+    for (uint64_t step = 0; step < 9; ++step) world.step(1 + step / steps_per_cut);
+    for (size_t i = 0; i < slices.size(); ++i) {
+      std::vector<ByteView> changes;
+      for (const SharedBytes& change : world.logs[i]) changes.emplace_back(*change);
+      apply_changes(world.physics, changes, slices[i]);
+      EXPECT_EQ(slices[i], world.owners[i].particles());
+    }
+  }
 }
 
 TEST(Leapfrog, RewindsToTheSameOrder) {

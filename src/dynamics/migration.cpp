@@ -40,8 +40,8 @@ void copy_particles(size_t count, const Particles& from, const Source& source, P
   });
 }
 
-auto through(const Indices& indices) {
-  return [data = indices.data()](size_t k) { return data[k]; };
+auto through(const Indices& indices, size_t first = 0) {
+  return [data = indices.data() + first](size_t k) { return data[k]; };
 }
 
 // A vector would double its memory. This leaves room for a slice's usual swell, and moves one column at a time.
@@ -67,10 +67,15 @@ Particles gather(const Particles& particles, const Indices& indices) {
   return gathered;
 }
 
-void remove_particles(Particles& slice, const Indices& holes) {
+void remove_particles(Particles& slice, const Indices& holes) { remove_particles_after(0, slice, holes); }
+
+Particles remove_particles_after(size_t body, Particles& slice, const Indices& holes) {
   const Indices from = fillers(slice.size(), holes);
-  copy_particles(from.size(), slice, through(from), slice, through(holes));
+  const auto in_body = std::lower_bound(holes.begin(), holes.end(), body) - holes.begin();
+  Particles for_body = gather(slice, {from.begin(), from.begin() + in_body});
+  copy_particles(from.size() - in_body, slice, through(from, in_body), slice, through(holes, in_body));
   slice.resize(slice.size() - holes.size());
+  return for_body;
 }
 
 void restore_particles(Particles& slice, const Indices& holes, const Particles& removed) {

@@ -15,7 +15,10 @@ Particles gather(const Particles& particles, const Indices& indices);
 
 // Removes the particles at `holes`, which rise, and fills the gaps from the end.
 void remove_particles(Particles& slice, const Indices& holes);
-// The inverse, given what was removed.
+// The same, but leaves the first `body` particles alone, and returns those that belong in the holes among them. No
+// more than stay may be in the body.
+Particles remove_particles_after(size_t body, Particles& slice, const Indices& holes);
+// The inverse of `remove_particles`, given what was removed.
 void restore_particles(Particles& slice, const Indices& holes, const Particles& removed);
 // Appends, and keeps the slice's spare memory small.
 void admit_particles(Particles& slice, const Particles& arrivals);

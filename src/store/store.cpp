@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
-#include "dynamics/leapfrog.h"
+#include "dynamics/replay.h"
 #include "store/catalog.h"
 #include "store/fold_schedule.h"
 #include "store/slice_file.h"
@@ -11,29 +11,43 @@
 namespace driftwell {
 namespace {
 
+constexpr size_t kChangesAtOnce = 8;  // Together about as large as the slice.
+
 using Batch = std::vector<const SliceRecord*>;
 
 std::string name_of(SliceId slice, const Version& version) {
   return fmt::format("slice {} of step {} (epoch {})", slice, version.step.value, version.epoch.value);
 }
 
-// Applies the records in turn. Returns the first that turned out bad, or null. The digest costs as much as a change,
-// so it is checked after each only when asked.
-const StoredRecord* replay(Disk& disk, const Physics& physics, const std::vector<StoredRecord>& recipe,
-                           Particles& particles, bool check_each) {
-  for (const StoredRecord& record : recipe) {
-    const std::optional<Bytes> payload = read_payload(disk, record.location);
-    if (!payload) return &record;
-    try {
-      if (record.parent) {
-        apply_change(physics, *payload, particles);
-      } else {
-        particles = unpack(*payload);
-      }
-    } catch (const DataError&) {
-      return &record;
+// A base, or consecutive changes. Returns whether they could be read and applied.
+bool apply_records(Disk& disk, const Physics& physics, std::span<const StoredRecord> records, Particles& particles) {
+  std::vector<Bytes> payloads;
+  for (const StoredRecord& record : records) {
+    std::optional<Bytes> payload = read_payload(disk, record.location);
+    if (!payload) return false;
+    payloads.push_back(std::move(*payload));
+  }
+  try {
+    if (records.front().parent) {
+      apply_changes(physics, std::vector<ByteView>(payloads.begin(), payloads.end()), particles);
+    } else {
+      particles = unpack(payloads.front());
     }
-    if ((check_each || &record == &recipe.back()) && tally(particles) != record.info.tally) return &record;
+  } catch (const DataError&) {
+    return false;
+  }
+  return true;
+}
+
+// Applies the records in turn, and returns null if all is well. Only a careful replay takes them one at a time, and
+// checks the digest after each, so only then is the record that it returns sure to be the bad one.
+const StoredRecord* replay(Disk& disk, const Physics& physics, std::span<const StoredRecord> recipe,
+                           Particles& particles, bool careful) {
+  while (!recipe.empty()) {
+    const auto batch = recipe.first(careful || !recipe.front().parent ? 1 : std::min(kChangesAtOnce, recipe.size()));
+    recipe = recipe.subspan(batch.size());
+    if (!apply_records(disk, physics, batch, particles)) return &batch.back();
+    if ((careful || recipe.empty()) && tally(particles) != batch.back().info.tally) return &batch.back();
   }
   return nullptr;
 }

@@ -38,7 +38,7 @@ struct SliceInfo {
 
 struct SliceRecord {
   SliceInfo info;
-  // With a parent, `payload` is a change (dynamics/leapfrog.h) to the same slice in that version. Without, it is the
+  // With a parent, `payload` is a change (dynamics/replay.h) to the same slice in that version. Without, it is the
   // packed particles.
   std::optional<Version> parent;
   SharedBytes payload;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "cluster/node.h"
+#include "dynamics/replay.h"
 #include "env/memory_disk.h"
 #include "store/frame.h"
 #include "store/sample_run.h"

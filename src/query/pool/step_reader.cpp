@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 using Failure = pb::Findings::Failure;
 
 constexpr int kRounds = 3;  // One holder, the other, and then whoever a new census finds.
+constexpr int kMostRelieved = 2, kServersPerRelieved = 8;
 constexpr int kAttemptsAtLeader = 3;
 constexpr Duration kShowingTakes = 300ms;         // Far longer than a commit takes to come down the relay tree.
 constexpr uint64_t kParticlesAtOnce = 1'000'000;  // About 30 MB, packed.
@@ -23,6 +24,12 @@ constexpr uint64_t kFewestPerSlice = 200;
 Duration time_allowed(pb::QueryTask::Urgency urgency) {
   if (urgency == pb::QueryTask::UNMETERED) return 30min;
   return urgency == pb::QueryTask::BULK ? 45s : 10s;
+}
+
+// The other holders can relieve a hot spot, but must first rebuild its slices. That pays only if the busy servers are
+// a small part of the pool, or the slices are small. Otherwise all would spend their shares on it, and answer nobody.
+int most_to_relieve(const PoolView& view) {
+  return is_small(view) ? kMostRelieved : std::min(kMostRelieved, view.charter->members_size() / kServersPerRelieved);
 }
 
 Step parse_step(const std::string& name) {
@@ -158,8 +165,7 @@ void StepReader::run_on(const pb::QueryTask& task, Slices slices, const std::fun
       busy += failure.cause() == Failure::BUSY ? 1 : 0;
       slices.insert(slices.end(), failure.share().slices().begin(), failure.share().slices().end());
     }
-    // The other holders can relieve a hot spot, but when many servers are busy they would only add to the load.
-    if (busy > (round == 0 ? 2 : 0))
+    if (busy > (round == 0 ? most_to_relieve(*view_) : 0))
       throw HttpError(429, "the servers that hold these particles are busy; try again shortly");
     unscanned -= std::accumulate(findings.scanned().begin(), findings.scanned().end(), uint64_t{0});
     take(findings);
