@@ -25,6 +25,25 @@ were not metered; relays forwarded without asking the bucket; and a wide query r
 done by all the rest. Since commit 243d023 every packet is charged, and a wide query climbs to the top of the tree, which
 admits it for all or refuses it before any work is done. `docs/performance.md` has the current figures.
 
+## Rebuilding slices
+
+We had blamed the hot places for what queries cost. A profile of three local servers of 2M particles, each held to one
+core, showed otherwise: about two thirds of the queries' CPU went to rebuilding slices, and at only 5 queries a second the
+pool could not recover. A busy owner's queries went to its followers, which rebuilt those slices from their bases, became
+busy in turn, and passed their own on. Two changes followed, and were measured together:
+
+- A busy holder is relieved only if the pool has eight servers for each busy one, or the slices are small.
+- Up to eight changes are replayed in one pass over a slice (`src/dynamics/replay.cpp`), since a pass is bound by memory.
+  In `store_bench`, loading a slice from its base went from 94 and 93 ms to 65 and 75 ms.
+
+| Local, 40 s at 5 queries a second | Small queries refused, of about 176 | 99th percentile |
+|---|---|---|
+| Before, three runs | 132, 118, 94 | 5.6, 6.1, 6.5 s |
+| After, two runs | 0, 0 | 0.44, 0.19 s |
+
+What is left is spread thinly, and the largest part is the copy that [looking ahead](what-latest-means.md) makes. An owner
+could hand its particles over at the commit and replay nothing. That was not tried, as it would tie queries to the pipeline.
+
 ## Finding particles by place
 
 A slice is in its stored order, not a spatial one, and is replaced every few seconds, so an index has to pay for itself

@@ -17,7 +17,8 @@ reach takes the census itself. Each share of a task comes back with the number o
 too.
 
 The owner is always asked first. Spreading queries over both holders would halve a hot spot, but every slice would then be
-rebuilt twice. The other holder is asked when the first is silent, unable or busy.
+rebuilt twice. The other holder is asked when the first is silent or unable, and
+[sometimes](cheap-queries.md#rebuilding-slices) when it is busy.
 
 ## Silent or slow
 
