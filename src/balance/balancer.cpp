@@ -7,7 +7,6 @@
 #include <random>
 
 #include "balance/followers.h"
-#include "balance/hand_offs.h"
 #include "balance/hot_spots.h"
 #include "balance/opening.h"
 #include "balance/relay_tree.h"
@@ -110,12 +109,8 @@ struct Balancer::State {
   // Free moves come first, then those in the background, and last those that the step has to wait for.
   void rebalance(Draft& draft) {
     hot_spots.predict(draft, steps_ahead);
-    if (mode == BalanceMode::adaptive) {
-      relieve(draft);
-      if (speeds.acquainted()) hand_off(draft);
-      deal_hot_cells(draft);
-      return reslice(draft, ids);
-    }
+    seats.mark_homes(draft);
+    if (mode == BalanceMode::adaptive) relieve(draft);
     const bool unsettled = seats.update_members(draft);
     seats.mark_homes(draft);
     return_home(draft);
