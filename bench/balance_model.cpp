@@ -191,11 +191,14 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   unequal.speed_spread = 1.6;
   ModelSettings shared = unequal;
   shared.wander = 0.2;
+  ModelSettings stalling = real;
+  stalling.stalls = 0.003;
   ModelSettings hot = real;
   hot.hot_factor = 30;
   return {{"start", real, start},
           {"quiet", unequal, start},
           {"shared", shared, start},
+          {"stalls", stalling, start},
           {"throttle", real, throttle},
           {"drop", real, drop},
           {"hot", hot, start},

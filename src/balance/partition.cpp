@@ -108,7 +108,7 @@ class Partitioner {
 
   double done_by(size_t i, double time_s) const {
     const Claimant& claimant = claimants_[i];
-    return claimant.worker ? std::clamp(time_s * claimant.worker->speed - claimant.duties, 0.0, most_work_[i]) : 0;
+    return claimant.worker ? std::clamp(time_s * claimant.worker->speed_now - claimant.duties, 0.0, most_work_[i]) : 0;
   }
 
   // The least move after which nobody is later than the tolerance allows, and the idle have more to do.
@@ -144,14 +144,19 @@ class Partitioner {
     return bounds_at(sums_.count, with_gaps_at_most(places, most), bounds);
   }
 
+  // Less half of each end cell. Those may be only rounding, and no large move should be made for the luck of it.
+  double divisible_work(size_t begin, size_t end) const {
+    return end - begin < 2 ? 0 : (between(sums_.work, begin, end) + between(sums_.work, begin + 1, end - 1)) / 2;
+  }
+
   // A step waits for the unluckiest, so every server that is nearly the latest counts. This smooth maximum is the
   // usual estimate of the largest of many normal variables with different means.
   double step_s(const Bounds& bounds) const {
     std::vector<double> times;
     for (size_t i = 0; i < claimants_.size(); ++i) {
       const Claimant& claimant = claimants_[i];
-      const double work = between(sums_.work, bounds[i], bounds[i + 1]);
-      if (claimant.worker && work > 0) times.push_back((work + claimant.duties) / claimant.worker->speed);
+      const double work = divisible_work(bounds[i], bounds[i + 1]);
+      if (claimant.worker && work > 0) times.push_back((work + claimant.duties) / claimant.worker->speed_now);
     }
     if (times.empty()) return 0;
     const double latest_s = *std::max_element(times.begin(), times.end());
@@ -166,7 +171,7 @@ class Partitioner {
     Move move;
     for (size_t i = 0; i < claimants_.size(); ++i) {
       if (!claimants_[i].worker) continue;
-      const double each_s = kMigrantWork / claimants_[i].worker->speed;
+      const double each_s = kMigrantWork / claimants_[i].worker->speed_now;
       const double kept = std::max(0.0, std::min(from[i + 1], to[i + 1]) - std::max(from[i], to[i]));
       const double sent = from[i + 1] - from[i] - kept;
       const double time_s = (sent + to[i + 1] - to[i] - kept) * each_s;
@@ -183,7 +188,9 @@ class Partitioner {
 
   double price_s(const Bounds& bounds) const {
     const Move move = move_to(bounds);
-    return kHorizonSteps * step_s(bounds) + move.longest_s + kTrafficPrice * move.mean_s;
+    // A long step is worse than its length says: it shows as a stall, and it strains the network.
+    const double wait_s = move.longest_s * (1 + move.longest_s / even_s_);
+    return kHorizonSteps * step_s(bounds) + wait_s + kTrafficPrice * move.mean_s;
   }
 
   // All cuts go the same share of their way. Seats then stay whole, and each is a blend of what it was and will be.

@@ -152,7 +152,9 @@ double PoolModel::draw_slowness(size_t index) {
     server.hindrance = kLingering * server.hindrance + uniform(random_, -reach, reach);
   }
   const double jitter = settings_.jitter > 0 ? settings_.jitter * normal(random_) : 0;
-  return (1 + noise) * std::exp(server.hindrance + jitter) / server.speed / 1e9;
+  const bool stalled = settings_.stalls > 0 && uniform(random_, 0, 1) < settings_.stalls;
+  return (stalled ? uniform(random_, 2, 3) : 1) * (1 + noise) * std::exp(server.hindrance + jitter) / server.speed /
+         1e9;
 }
 
 ModelStep PoolModel::step() {

@@ -18,6 +18,7 @@ struct ModelSettings {
   double noise = 0.03;      // Every step's time is off by up to this much; on one server in twelve, by four times it.
   double wander = 0;        // Other users' load: the spread of the logarithm of speed, which lingers for a few steps.
   double jitter = 0;        // The same, but normally distributed and new in every step.
+  double stalls = 0;        // The chance that a server's step takes two to three times as long as it should.
   Landscape landscape = Landscape::rolling;
   double hot_factor = 1;  // See CurveSettings.
   uint32_t copies = 2;

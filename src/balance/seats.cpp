@@ -93,15 +93,16 @@ WorkerIndex Seats::occupant(const Seat& seat, const Draft& draft) {
   return worker != kNobody && draft.workers[worker].may_own() ? worker : kNobody;
 }
 
-// One slow step may be a false alarm, so a server that falters is waited for too.
-bool Seats::is_kept(const Seat& seat, const Draft& draft) {
+// One slow step may be a false alarm, so a server that falters is waited for too, unless others cannot wait.
+bool Seats::is_kept(const Seat& seat, const Draft& draft) const {
   if (seat.steps_absent > 0) return seat.steps_absent <= kPatienceSteps;
   const WorkerIndex worker = occupant(seat, draft);
-  return worker != kNobody && draft.workers[worker].faltering();
+  return bearable_ && worker != kNobody && draft.workers[worker].faltering();
 }
 
 bool Seats::update_members(const Draft& draft) {
-  const int impatience = is_bearable(draft) ? 0 : kPatienceSteps;
+  bearable_ = is_bearable(draft);
+  const int impatience = bearable_ ? 0 : kPatienceSteps;
   const std::vector<size_t> first_cells = bounds(draft);
   std::vector<bool> seated(draft.workers.size());
   std::vector<Seat> remaining;
@@ -175,6 +176,11 @@ std::vector<Claimant> Seats::claimants(const Draft& draft) {
 }
 
 bool Seats::resize(Draft& draft) {
+  // A large move is dear, and the next step will show how slow they really are.
+  const auto falters = [](const Worker& worker) { return worker.faltering(); };
+  hesitated_ = !hesitated_ && !bearable_ && std::any_of(draft.workers.begin(), draft.workers.end(), falters);
+  if (hesitated_) return false;
+
   const Sums sums(draft.cells);
   const std::vector<Claimant> all = claimants(draft);
   const std::vector<size_t> before = bounds(draft);
@@ -205,7 +211,8 @@ bool Seats::resize(Draft& draft) {
 void Seats::mark_homes(Draft& draft) const {
   const std::vector<size_t> first_cells = bounds(draft);
   for (size_t i = 0; i < seats_.size(); ++i) {
-    const WorkerIndex home = is_kept(seats_[i], draft) ? kNobody : occupant(seats_[i], draft);
+    WorkerIndex home = occupant(seats_[i], draft);
+    if (home != kNobody && draft.workers[home].faltering()) home = kNobody;
     for (size_t c = first_cells[i]; c < first_cells[i + 1]; ++c) {
       DraftCell& cell = draft.cells[c];
       cell.home = cell.hot || cell.rescued ? kNobody : home;

@@ -38,7 +38,7 @@ class Seats {
 
   // Its server, unless that has gone or may own nothing.
   static WorkerIndex occupant(const Seat& seat, const Draft& draft);
-  static bool is_kept(const Seat& seat, const Draft& draft);
+  bool is_kept(const Seat& seat, const Draft& draft) const;
 
   void group_by_lab(const Draft& draft);
   void seat_newcomers(const Draft& draft, const std::vector<WorkerIndex>& newcomers);
@@ -47,6 +47,8 @@ class Seats {
   std::vector<size_t> bounds(const Draft& draft) const;
 
   std::vector<Seat> seats_;
+  bool bearable_ = true;  // Nobody is so late that waiting would cost more than moving twice.
+  bool hesitated_ = false;
 };
 
 }  // namespace driftwell::balance

@@ -20,10 +20,10 @@ constexpr double kTrendGain = 0.25;
 constexpr double kFirstNoise = 0.1;             // Assumed until the pool has shown its own.
 constexpr double kNoiseOverMedianError = 1.48;  // For a normal distribution.
 constexpr double kTrendOverNoise = 1.4;         // 3.7 standard deviations of the trend that noise alone makes.
-constexpr double kJumpOverNoise = 3;            // Two steps running that are this far out are a new speed,
+constexpr double kJumpOverNoise = 3;            // Two steps this far out on average are a new speed,
 constexpr double kLeastJump = 0.15;             // however steady the server has been.
 
-constexpr double kAlarmingSpeed = 0.45;  // One step at less than this share of the usual speed is acted on.
+constexpr double kAlarmingSpeed = 0.3;   // One step at less than this share of the usual speed is acted on.
 constexpr double kDisturbedShare = 0.2;  // Of a step's work spent on moves, whose cost is known only roughly.
 
 // Below this share of a typical thread's speed a server adds little, and every round has to wait for its answers.
@@ -57,7 +57,9 @@ void Speeds::update(Record& record, double speed, bool disturbed) const {
   const double error = std::log(speed / record.speed);
   const double jump = std::max(disturbed ? -std::log(kAlarmingSpeed) : kLeastJump, kJumpOverNoise * noise_of(record));
   const std::optional<double> outlier = std::exchange(record.outlier, std::nullopt);
-  if (std::abs(error) > jump && outlier && (*outlier < record.speed) == (error < 0)) {
+  const bool odd = std::abs(error) > jump / 2;
+  const double last_error = outlier ? std::log(*outlier / record.speed) : 0;
+  if (odd && error * last_error > 0 && std::abs(error + last_error) > 2 * jump) {
     // The first of the two may have begun at the old speed.
     const bool agree = std::abs(std::log(speed / *outlier)) < jump;
     record.speed = agree ? std::sqrt(speed * *outlier) : speed;
@@ -65,7 +67,9 @@ void Speeds::update(Record& record, double speed, bool disturbed) const {
     record.trend = 0;
     return;
   }
-  if (std::abs(error) > jump) record.outlier = speed;
+  if (odd) record.outlier = speed;
+  // A step of many moves can neither confirm nor deny a small change.
+  if (!odd && disturbed && outlier && *outlier >= kAlarmingSpeed * record.speed) record.outlier = outlier;
   if (disturbed || speed < kAlarmingSpeed * record.speed) return;
   const double tamed = std::clamp(error, -jump, jump);
   // Noise is what differs from the last few errors. What they have in common is a speed that is creeping away.

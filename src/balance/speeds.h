@@ -11,8 +11,8 @@ namespace driftwell::balance {
 
 // Speeds are work a second.
 struct Rating {
-  double speed = 0;      // What the server has shown over several steps. Cuts follow this.
-  double speed_now = 0;  // Lower, if its last step was far slower. Only moves that cost nothing follow this.
+  double speed = 0;      // What the server has shown over several steps.
+  double speed_now = 0;  // Lower, if its last step was far slower.
   double noise = 0;      // The spread of one step's speed, relative to it.
   double doubt = 0;      // The relative error that `speed` may well have.
   bool benched = false;  // Too slow to help.
