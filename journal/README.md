@@ -57,8 +57,9 @@ before this code was written, and are not in the repository.
 
 ## Servers and security
 
-- [Links between servers](links-between-servers.md): one gRPC stream for each pair, with our own lanes and beats.
+- [Links between servers](links-between-servers.md): one TLS connection for each pair, with our own lanes and beats.
 - [Invitations](invitations.md): each is a lab's own certificate authority.
+- [Founding a pool twice](founding-twice.md): asking the seeds first, and a number that keeps two foundings apart.
 - [The cost of TLS and audits](cost-of-tls-and-audits.md): what encryption and recomputed samples take of a step.
 - [Memory and priorities](memory-and-priorities.md): a server keeps its memory, and computes at a low priority.
 - [Local runs](local-runs.md): `run` founds and resumes its pool on the disks, before any server starts.

@@ -54,9 +54,9 @@ one buffer. 150 bytes a particle would need a narrower particle than our 65 byte
 
 | Idea | Why not |
 |---|---|
-| Hand a record to the network and the disk without Protocol Buffers' three copies | The loop spends 7 to 8 ms on copies, under 1% |
-| AES-128 in place of AES-256 | All encryption is 24 ms, and gRPC has no setting for the ciphers of TLS 1.3 |
+| Hand a record to the network and the disk without Protocol Buffers' three copies | The loop spends 7 to 8 ms on copies, under 1%. [Built later](cost-of-tls-and-audits.md) |
+| AES-128 in place of AES-256 | All encryption is 24 ms, and gRPC has no setting for the ciphers of TLS 1.3. [We left gRPC later](links-between-servers.md) |
 | Send each kick as its difference from the last, which we guess would halve the bytes | Followers would need the last change in memory. It is the next thing to try where the network is dear |
 
-One thread still does all of a server's encryption, at 2.6 ms a MB. That overlaps the next step, but on a server with
+One thread still does all of a server's encryption, at 2 ms a MB. That overlaps the next step, but on a server with
 dozens of cores it will take longer than the forces.

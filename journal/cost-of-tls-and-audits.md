@@ -1,6 +1,6 @@
 # What TLS and the recomputation cost
 
-Together they take about 6% more CPU a step, but on one-core machines they cost 9% of the steps an hour: the budget was 7%.
+They cost 9% of the steps an hour against a budget of 7%, until leaner links and samples halved the CPU that they take.
 
 ## How it was measured
 
@@ -26,10 +26,40 @@ Most of it is TLS: the network's thread takes 0.041 to 0.053 s a step with it, a
 
 That estimate was too low. On eight virtual machines, three alternating pairs of runs lost 8.9%, 8.6% and 9.6% of their
 steps an hour. Records are encrypted just when the one core is needed for the next drift.
-[performance.md](../docs/performance.md) has the current figures.
+
+## Halving it
+
+We had left the cipher alone as worth under 1%, and taken the audit for the 1% that it recomputes. Both were wrong.
+We measured again with eight servers of 2M particles, each held to a core.
+
+**The links** [left gRPC](links-between-servers.md) for a faster cipher and fewer copies.
+
+**The audit** took 2.4% of a server's CPU. To learn which cells a sample needs, the server walked its buckets again and
+summed all their forces, only to drop them. It now skips the sums, and sends a checksum in place of the forces.
+Milliseconds a step, as means of 200 samples; the second run's whole step was a fifth slower, from the machine's load:
+
+| | Walk | Pack | Unpack | Recompute | Share of the CPU | Sample |
+|---|---|---|---|---|---|---|
+| Before | 6.1 | 3.9 | 2.5 | 4.0 | 2.4% | 770 kB |
+| After | 4.2 | 3.4 | 2.5 | 4.6 | 1.8% | 455 kB |
+
+A sample goes to one of the server's own followers, so audits add no peers however large the pool.
+
+**With or without TLS,** a record now travels beside its message and not inside it, which saves three copies, and
+checksums use xxHash's widest vectors, which ran 4.4 times as fast.
+
+All of a server's CPU time over its compute thread's, for steps 13 to 36 of three seeds, taken in turn:
+
+| | TLS and 1% recomputed | Neither | Cost | With drawing the sample |
+|---|---|---|---|---|
+| Before | 1.215, 1.245, 1.194 | 1.105, 1.150, 1.143 | 7.5% | 9.0% |
+| After (`c336d79`) | 1.105, 1.155, 1.131 | 1.094, 1.099, 1.076 | 3.7% | 4.6% |
+
+This time the first row agrees with the real machines. It is still CPU time on a busy machine, not steps an hour:
+[performance.md](../docs/performance.md) has those.
 
 ## What we left alone
 
-Of the 1.5 ms a MB that TLS [adds](links-between-servers.md), the cipher is about 1 ms. On this CPU OpenSSL 3.0 runs
-AES-256-GCM at 2.1 GB/s and ChaCha20-Poly1305 at 3.4 GB/s, so changing would save under 1% of a step. gRPC has no setting
-for the ciphers of TLS 1.3, and which one wins depends on the CPU. Sending fewer bytes is the better remedy.
+- The cipher is now most of TLS's cost. Newer code for AES-GCM, with the vector instructions that this CPU has, should be
+  several times as fast. It will come with a newer OpenSSL, and the timing at start-up will then choose it.
+- Auditing 8% at every eighth step would send fewer surrounding cells for each bucket, but leave most steps unchecked.

@@ -118,7 +118,7 @@ std::string check_invitation(const ServerConfig& config) {
   const pb::Invitation invitation = invitation_of(config);
   const auto now = std::chrono::system_clock::now();
   const std::string trial = make_server_chain({invitation.lab_certificate(), invitation.lab_key()}, make_key(),
-                                              config.name, {}, now + Credentials::kLifetime);
+                                              config.name, {}, now + config.certificate_lifetime);
   const Identity identity = verify_chain(invitation.pool_certificate(), trial);
   if (now > identity.join_by && !Credentials::exist(config.credentials_dir)) throw Error("it has expired");
   return fmt::format("for {} of the lab {}", identity.name, identity.lab);

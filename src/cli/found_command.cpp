@@ -4,6 +4,7 @@
 #include "base/errors.h"
 #include "cli/admin/pool_folder.h"
 #include "cli/commands.h"
+#include "cli/physics_options.h"
 
 namespace driftwell {
 namespace {
@@ -56,14 +57,12 @@ void add_found_command(CLI::App& app) {
 
 void add_invite_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  const CLI::AsNumberWithUnit duration(std::map<std::string, uint32_t>{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}},
-                                       CLI::AsNumberWithUnit::UNIT_REQUIRED);
   CLI::App& command = *app.add_subcommand("invite", "Write an invitation with which a lab's servers can join");
   command.add_option("--pool", options->pool, "The operator's folder")->envname("DRIFTWELL_POOL")->required();
   command.add_option("--lab", options->lab, "The lab's name")->required();
   command.add_option("--out", options->out, "The file to write (default: LAB.invitation)");
   command.add_option("--expires", options->lifetime_s, "How long it can be used, such as 90m or 12h (default: 7d)")
-      ->transform(duration.description(""));
+      ->transform(duration_in_seconds());
   command.add_option("--seed", options->seeds, "[NAME=]HOST[:PORT] of a member to ask, besides the pool's seeds");
   command.callback([options] { invite(*options); });
 }

@@ -39,6 +39,11 @@ Kernel parse_kernel(const std::string& text) {
   return text == "spline" ? Kernel::spline : Kernel::plummer;
 }
 
+CLI::Validator duration_in_seconds() {
+  const std::map<std::string, uint32_t> units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
+  return CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description("");
+}
+
 CLI::Validator whole_number(uint64_t least, uint64_t most) {
   const auto check = [=](std::string& text) {
     uint64_t value = 0;

@@ -28,5 +28,7 @@ Kernel parse_kernel(const std::string& text);
 
 // For an option that takes a count: refuses signs, fractions and all else that is not a whole number within bounds.
 CLI::Validator whole_number(uint64_t least, uint64_t most);
+// Turns a duration such as 90m or 7d into seconds.
+CLI::Validator duration_in_seconds();
 
 }  // namespace driftwell

@@ -6,6 +6,8 @@
 namespace driftwell {
 namespace {
 
+constexpr uint32_t kShortestCertificateS = 10;
+constexpr uint32_t kLongestCertificateS = 366 * 24 * 3600;
 constexpr double kLeastQueryShare = 0.01;  // Its slices must stay within reach of queries.
 
 void check_ports(const Address& address) {
@@ -26,7 +28,15 @@ void ServerOptions::add_to(CLI::App& command) {
   command.add_option("--snapshot-dir", given_.snapshot_dir, "Where it writes snapshots (default: DIR/snapshots)");
   command.add_option("--name", given_.name, "Its name in the pool (default: the host in --address)");
   command.add_option("--machine", given_.machine, "Servers with the same value never count as two copies");
-  command.add_flag("--found", given_.found, "Become the first member of a new pool; for one server only, once");
+  command.add_flag("--found", given_.found, "Become the first member of a new pool; for one server only");
+  command
+      .add_option_function<uint32_t>(
+          "--certificate-lifetime",
+          [this](uint32_t seconds) { given_.certificate_lifetime = std::chrono::seconds(seconds); },
+          "How long each of its certificates is valid, such as 12h (default: 30d)")
+      ->transform(duration_in_seconds())
+      ->check(CLI::Range(kShortestCertificateS, kLongestCertificateS).description(""))
+      ->type_name("TIME");
   add_addresses(command);
   add_limits(command);
 }

@@ -9,6 +9,8 @@
 namespace driftwell {
 namespace {
 
+constexpr const char* kAskForWord = "vouch for the disks with `driftwell trust-disks`";
+
 constexpr int kMostPolls = 8;
 // An address that a server gave this recently outranks the one in the charter.
 constexpr Duration kFreshSighting = std::chrono::seconds(10);
@@ -52,6 +54,8 @@ Roster willing_servers(const Context& context, const pb::Charter& charter, const
   }
   return roster;
 }
+
+bool awaits_word(const Obstacle& obstacle) { return obstacle.why.ends_with(kAskForWord); }
 
 Campaign::Campaign(Context& context, Witness& witness, Polls& polls, Brief brief, std::function<void(Outcome)> done)
     : context_(context),
@@ -227,10 +231,9 @@ void Campaign::lose(const pb::Answers& answers, const Roster& present) {
   const size_t here = charter.members().size() - outcome.obstacle.servers.size();
   if (is_majority(charter, ids_of(present))) {
     context_.event("waited for servers after an outage");
-    outcome.obstacle.why = fmt::format(
-        "{} of {} servers are back, too few to rule out that old disks hide a commit; wait for more, or vouch for the "
-        "disks with `driftwell trust-disks`",
-        here, charter.members().size());
+    outcome.obstacle.why =
+        fmt::format("{} of {} servers are back, too few to rule out that old disks hide a commit; wait for more, or {}",
+                    here, charter.members().size(), kAskForWord);
   } else {
     context_.event("no majority");
     outcome.obstacle.why = fmt::format("no majority: {} of {} servers can take part", here, charter.members().size());

@@ -20,6 +20,9 @@ pb::Poll::Question question_from(const Context& context, const Witness& witness,
 // The answers of those who are willing and may take part.
 Roster willing_servers(const Context& context, const pb::Charter& charter, const pb::Answers& answers);
 
+// Whether a majority is here, and only the operator's word on its disks is lacking.
+bool awaits_word(const Obstacle& obstacle);
+
 class Campaign {
  public:
   struct Brief {

@@ -62,6 +62,7 @@ bool Context::in_touch(ServerId server) const {
 
 void Context::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body) {
   frame.set_pool(config.pool);
+  frame.set_founding(founding);
   frame.set_incarnation(incarnation);
   Packet packet{frame.SerializeAsString(), std::move(body)};
   if (to == self) {

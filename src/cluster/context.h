@@ -80,7 +80,8 @@ struct Context : Environment {
   const ServerId self;
   std::mt19937_64 random;
   const uint64_t incarnation;
-  Duration patience;  // How long a silent server is waited for.
+  uint64_t founding = 0;  // Of the charter; the witness keeps it.
+  Duration patience;      // How long a silent server is waited for.
   Pacer pacer;
   Routes routes;
   std::map<ServerId, ServerId> detours;  // Peers whose usual route has failed, and through whom they can be reached.

@@ -51,13 +51,15 @@ std::shared_ptr<const PoolView> Member::view() const {
 void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
   if (!command.has_trust_disks()) return petitioner_.submit(std::move(command), leader(), std::move(done));
   pb::Reply reply;
-  if (leader() == 0) {
+  if (leader() == 0 && awaits_word(obstacle_)) {
     spdlog::warn("The operator vouches for the disks of the servers that are here");
     trust_disks_ = true;
     next_campaign_ = latest_campaign_ = {};
   } else {
+    // Given early, the word would also cover servers that start later.
     reply.set_outcome(pb::Reply::REFUSED);
-    reply.set_message("the pool has a leader, and needs nobody's word");
+    reply.set_message(leader() != 0 ? "the pool has a leader, and needs nobody's word"
+                                    : "that is not what the run waits for: " + obstacle_.why);
   }
   context_.clock.after({}, [reply, done = std::move(done)] { done(reply); });
 }
@@ -67,6 +69,7 @@ void Member::receive(ServerId from, Lane lane, const Packet& packet) {
   try {
     const auto frame = parse<pb::Frame>(packet.head);
     if (frame.pool() != context_.config.pool) throw DataError("it belongs to another pool");
+    if (frame.founding() != 0 && context_.founding != 0 && frame.founding() != context_.founding) return shun_rival();
     context_.last_packets[from] = context_.now();
     if (frame.destination() != 0) {
       pass_on(from, lane, frame, packet.body);
@@ -85,6 +88,14 @@ void Member::receive(ServerId from, Lane lane, const Packet& packet) {
     spdlog::debug("Ignored a packet from server {:x}: {}", from, error.what());
     context_.event("bad packet");
   }
+}
+
+void Member::shun_rival() {
+  context_.event("packet from a second founding");
+  if (std::exchange(rival_reported_, true)) return;
+  spdlog::error(
+      "This pool was founded twice with the same keys, and the two ignore each other. Stop the servers of the one "
+      "that was founded by mistake, empty their --dir, and start them again");
 }
 
 // As a go-between, of which a packet has at most two. It may be for an epoch whose plan has yet to come here.

@@ -21,6 +21,7 @@ class Member {
  private:
   // member.cpp: packets, the session, the view.
   void receive(ServerId from, Lane lane, const Packet& packet);
+  void shun_rival();
   void pass_on(ServerId from, Lane lane, pb::Frame frame, SharedBytes body);
   void receive(ServerId from, pb::Notice notice);
   void tick();
@@ -73,6 +74,7 @@ class Member {
   bool vouched_ = false;  // The session's roll call began after this process did.
   bool trusted_ = false;  // Its journal has been brought up to date since it started.
   bool trust_disks_ = false;
+  bool rival_reported_ = false;
   Instant retired_until_{};  // It gave up the lead in order to depart, and lets others take it.
   bool dismissed_ = false;
   std::vector<Council> seats_;

@@ -192,6 +192,7 @@ void Member::lost(Campaign::Outcome outcome) {
   } else if (!outcome.obstacle.why.empty()) {
     if (outcome.obstacle.why != obstacle_.why) spdlog::warn("The run waits: {}", outcome.obstacle.why);
     obstacle_ = std::move(outcome.obstacle);
+    trust_disks_ &= awaits_word(obstacle_);  // Whoever makes up the majority again was not vouched for.
   }
 }
 

@@ -67,6 +67,7 @@ Witness::Witness(Context& context, std::function<void(const std::exception_ptr&)
     state_.incomplete = true;
   }
   if (state_.incomplete) context_.event("journal damaged");
+  context_.founding = state_.charter->founding();
 }
 
 void Witness::promise(Epoch epoch) {
@@ -82,6 +83,7 @@ void Witness::learn(pb::Testimony news) {
   news.set_promised(news.charter().epoch());
   news.set_incomplete(state_.incomplete);
   absorb(state_, news);
+  context_.founding = state_.charter->founding();
 
   if (news.has_charter()) unsaved_.clear_charter();
   unsaved_.MergeFrom(news);

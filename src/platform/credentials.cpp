@@ -25,11 +25,12 @@ pb::Invitation combine(const std::optional<pb::Invitation>& given, const std::fi
 }  // namespace
 
 Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::Invitation>& invitation,
-                         std::string name, std::vector<std::string> hosts)
+                         std::string name, std::vector<std::string> hosts, std::chrono::seconds lifetime)
     : folder_(std::filesystem::absolute(folder)),
       invitation_(combine(invitation, invitation_file(folder_))),
       name_(std::move(name)),
-      hosts_(std::move(hosts)) {
+      hosts_(std::move(hosts)),
+      lifetime_(lifetime) {
   check_name(name_);
   const Descriptor lock = lock_folder(folder_);
   if (!std::filesystem::exists(key_file())) write_secret(key_file(), make_key());
@@ -65,7 +66,7 @@ std::shared_ptr<SSL_CTX> Credentials::https_context() const {
 
 std::string Credentials::make_chain() const {
   return make_server_chain({invitation_.lab_certificate(), invitation_.lab_key()}, key_, name_, hosts_,
-                           std::chrono::system_clock::now() + kLifetime);
+                           std::chrono::system_clock::now() + lifetime_);
 }
 
 void Credentials::renew() {

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 // Far more often than needed, so that a few failures or a jump of the clock do no harm.
 constexpr Duration kRenewEvery = 6h;
+constexpr int kLeastRenewalsInALifetime = 4;
 constexpr Duration kSeedsEvery = 1min;
 constexpr size_t kSeeds = 8;
 
@@ -40,7 +41,7 @@ Custodian::Custodian(Clock& clock, Credentials& credentials)
 }
 
 void Custodian::schedule_renewal() {
-  clock_.after(kRenewEvery, [this] {
+  clock_.after(std::min(kRenewEvery, Duration(credentials_.lifetime()) / kLeastRenewalsInALifetime), [this] {
     in_background([this] { credentials_.renew(); });
     schedule_renewal();
   });

@@ -11,6 +11,7 @@
 #include "platform/custodian.h"
 #include "platform/etcd_consensus.h"
 #include "platform/event_loop.h"
+#include "platform/founding.h"
 #include "platform/gate.h"
 #include "platform/grpc_setup.h"
 #include "platform/http_server.h"
@@ -43,6 +44,10 @@ std::vector<std::string> certified_hosts(const ServerConfig& config) {
   return {hosts.begin(), hosts.end()};
 }
 
+Credentials open_credentials(const ServerConfig& config) {
+  return {config.credentials_dir, config.invitation, config.name, certified_hosts(config), config.certificate_lifetime};
+}
+
 pb::Server describe(const ServerConfig& config, const Identity& identity) {
   pb::Server self;
   self.set_name(identity.name);
@@ -58,20 +63,25 @@ pb::Server describe(const ServerConfig& config, const Identity& identity) {
   return self;
 }
 
-// The mark lies with the credentials, so that a first server that has lost its data does not found a second pool.
-void found_once(const ServerConfig& config, const Credentials& credentials, Disk& disk) {
-  const auto mark = config.credentials_dir / "founded";
-  if (std::filesystem::exists(mark)) return;
-  if (!read_testimony(disk)) {
-    Testimony first{.promised = Epoch{1}};
-    first.charter.set_pool(credentials.pool());
-    first.charter.set_epoch(first.promised.value);
-    *first.charter.add_members()->mutable_server() = describe(config, credentials.identity());
-    *first.charter.mutable_notes() = credentials.invitation().founding_notes();
-    write_testimony(disk, first);
-    spdlog::info("founded the pool");
+std::vector<pb::Server> other_seeds(const ServerConfig& config, const Credentials& credentials) {
+  std::vector<Seed> seeds = config.seeds;
+  seeds.insert(seeds.end(), credentials.invitation().seeds().begin(), credentials.invitation().seeds().end());
+  std::vector<pb::Server> others;
+  for (const Seed& seed : seeds) {
+    if (seed.name() == config.name) continue;
+    others.emplace_back().set_name(seed.name());
+    others.back().set_address(seed.address());
   }
-  write_secret(mark, "");
+  return others;
+}
+
+// Before the server itself listens, or a seed's answer might go to it.
+void found(const ServerConfig& config) {
+  const Descriptor lock = lock_folder(config.dir);
+  const Credentials credentials = open_credentials(config);
+  PosixDisk disk(store_folder(config.dir));
+  found_once(describe(config, credentials.identity()), other_seeds(config, credentials), credentials,
+             {.listen = config.bind, .advertised = config.address.text(), .tls = config.tls}, disk);
 }
 
 // Crash-only: it is never taken apart, since all that matters is on the disk at every moment.
@@ -80,7 +90,7 @@ class Server {
   explicit Server(const ServerConfig& config)
       : config_(config),
         lock_(lock_folder(config.dir)),
-        credentials_(config.credentials_dir, config.invitation, config.name, certified_hosts(config)),
+        credentials_(open_credentials(config)),
         custodian_(loop_, credentials_),
         disk_(store_folder(config.dir), config.disk_bytes),
         store_(disk_, {}),
@@ -94,7 +104,6 @@ class Server {
             query_config()) {}
 
   void run() {
-    if (config_.found) found_once(config_, credentials_, disk_);
     node_.emplace(Environment{loop_, workers_, network_, consensus_, disk_, store_}, node_config());
     observe(node_->view());
     for (const Address& address : config_.http) http_.push_back(listen(address));
@@ -130,13 +139,7 @@ class Server {
     NodeConfig node{.self = describe(config_, credentials_.identity()),
                     .pool = credentials_.pool(),
                     .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
-    std::vector<Seed> seeds = config_.seeds;
-    seeds.insert(seeds.end(), credentials_.invitation().seeds().begin(), credentials_.invitation().seeds().end());
-    for (const Seed& seed : seeds) {
-      if (seed.name() == config_.name) continue;
-      node.seeds.emplace_back().set_name(seed.name());
-      node.seeds.back().set_address(seed.address());
-    }
+    node.seeds = other_seeds(config_, credentials_);
     node.seen_charter = custodian_.seen_charter();
     node.admit = [this](const pb::Server& server, const pb::Charter& charter) { return gate_.admit(server, charter); };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
@@ -241,6 +244,7 @@ class Server {
 void serve(const ServerConfig& config) {
   tune_process(config.threads);
   prepare_grpc();
+  if (config.found) found(config);
   Server server(config);
   // From here on, unwinding would pull things from under the other threads.
   try {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "platform/address.h"
-#include "platform/authority.h"
+#include "platform/credentials.h"
 
 namespace driftwell {
 
@@ -17,7 +17,7 @@ struct ServerConfig {
   std::filesystem::path snapshot_dir;
   std::optional<pb::Invitation> invitation;
   std::vector<Seed> seeds;  // Besides the invitation's.
-  bool found = false;       // Become the pool's first member, unless this server has been one before.
+  bool found = false;       // Become the pool's first member, unless the pool exists.
 
   std::string name;
   std::string machine;
@@ -27,6 +27,7 @@ struct ServerConfig {
   std::vector<Address> http;
   std::string url;
   bool tls = true;
+  std::chrono::seconds certificate_lifetime = Credentials::kUsualLifetime;
 
   unsigned threads = 1;
   uint64_t memory_bytes = 0;  // The owner's limits; 0 for none.

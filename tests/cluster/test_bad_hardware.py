@@ -3,6 +3,7 @@
 import os
 import re
 
+from support.consortium import Consortium
 from support.program import evolve_digests, wait_until
 
 IC = "merger:n=20000,seed=11"
@@ -35,3 +36,36 @@ def test_a_server_that_flips_bits_is_caught_and_named(start_pool, driftwell, tmp
     assert pool.digests[last] != sound[last]
     driftwell("export", "--from", pool.dir, "--step", last, "--out", tmp_path / "last.hdf5")
     assert pool.digests[last:last + 21] == evolve_digests(tmp_path / "last.hdf5", 20)
+
+
+def test_a_barred_server_works_again_only_once_it_is_pardoned(tmp_path):
+    with Consortium(tmp_path, ["a", "b", "c"]) as labs:
+        for name in "abcd":
+            labs.start(name, labs.invite(name), *(["--found"] if name == "a" else []))
+        labs.wait_for_members(*"abcd")
+        labs.operate("submit", "--ic", IC)
+        labs.advance()
+
+        def restart_d(**environment):
+            labs.servers["d"].kill()
+            labs.servers["d"].start(env={**os.environ, **environment})
+
+        def alerts():
+            return [alert for alert in labs.status().get("alerts", []) if alert.startswith("d is put out of work")]
+
+        restart_d(DRIFTWELL_FLIP_FORCE_BITS="1")
+        wait_until(lambda: labs.states().get("d") == "barred", "it to be barred")
+        unknown = labs.operate("pardon", "nobody", check=False)
+        assert unknown.returncode == 2 and "no server is named nobody" in unknown.stderr
+
+        labs.operate("pardon", "d")
+        wait_until(lambda: len(alerts()) == 2, "it to be caught again, as it was not mended")
+
+        restart_d()
+        wait_until(lambda: labs.request_succeeds("d", "/v1/admin/charter"), "it to be taken in")
+        labs.advance(10)
+        assert wait_until(labs.states, "a status")["d"] == "barred"
+        labs.operate("pardon", "d")
+        wait_until(lambda: labs.states().get("d") == "working", "it to work again")
+        labs.advance(50)
+        assert len(wait_until(alerts, "the alerts")) == 2

@@ -1,5 +1,6 @@
 """Labs form a pool with the commands of docs/operating.md, and operate it while a run goes on."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -63,6 +64,76 @@ def test_the_first_server_does_not_found_again_after_losing_its_data(labs, refer
     wait_until(lambda: labs.states().get("a") == "working", "it to work again")
     labs.advance()
     assert labs.log("a").read_text().count("founded the pool") == 1
+    labs.assert_digests(lambda steps: reference(IC, steps))
+
+
+def lose_everything(server):
+    server.kill()
+    shutil.rmtree(server.dir)
+    shutil.rmtree(f"{server.dir}.credentials")
+
+
+def test_the_first_server_asks_the_seeds_after_losing_its_credentials_too(labs, reference):
+    labs.operate("submit", "--ic", IC)
+    labs.advance()
+    lose_everything(labs.servers["a"])
+    labs.servers["a"].start()
+    wait_until(lambda: "the pool exists already" in labs.log("a").read_text(), "it to find the pool")
+    wait_until(lambda: labs.request_succeeds("a", "/v1/admin/charter"), "it to be taken in")
+    wait_until(lambda: labs.states().get("a") == "working", "it to work again")
+    assert labs.log("a").read_text().count("founded the pool") == 1
+    labs.assert_digests(lambda steps: reference(IC, steps))
+
+
+def test_a_second_founding_while_the_seeds_are_down_leaves_the_run_unharmed(labs, reference):
+    labs.operate("submit", "--ic", IC)
+    labs.advance()
+    for server in labs.servers.values():
+        server.kill()
+    first = labs.servers["a"]
+    lose_everything(first)
+    first.start()
+    wait_until(lambda: labs.request_succeeds("a", "/v1/admin/charter"), "the second pool to have a leader")
+    for name in "bc":
+        labs.servers[name].start()
+    wait_until(lambda: "founded twice" in labs.log("a").read_text(), "it to tell of the mistake")
+
+    first.kill()
+    shutil.rmtree(first.dir)
+    first.start()
+    labs.wait_for_members(*"abc")
+    labs.advance()
+    labs.assert_digests(lambda steps: reference(IC, steps))
+
+
+def test_after_an_outage_a_bare_majority_goes_on_only_at_the_operators_word(labs, reference):
+    labs.operate("submit", "--ic", IC)
+    labs.advance()
+    assert "has a leader" in labs.operate("trust-disks", check=False).stderr
+    for server in labs.servers.values():
+        server.kill()
+
+    def why_no_status():
+        with contextlib.suppress(OSError):
+            answer = labs.request("a", "/v1/status")
+            assert answer.status == 503
+            return answer.body.decode()
+        return ""
+
+    def start_and_await(name, words):
+        labs.servers[name].start()
+        wait_until(lambda: words in why_no_status(), f"the status to say '{words}'")
+
+    start_and_await("a", "no majority")
+    early = labs.operate("trust-disks", check=False)
+    assert early.returncode == 2 and "no majority" in early.stderr
+
+    start_and_await("b", "trust-disks")
+    assert not labs.request_succeeds("a", "/v1/admin/charter")
+    labs.operate("trust-disks")
+    labs.advance()
+    labs.servers["c"].start()
+    labs.wait_for_members(*"abc")
     labs.assert_digests(lambda steps: reference(IC, steps))
 
 

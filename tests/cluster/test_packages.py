@@ -1,11 +1,21 @@
 """The tarball and the Debian package each hold all that a pool needs."""
 
+import configparser
+import os
+import shutil
+import signal
+import string
 import subprocess
+import tempfile
 from pathlib import Path
 
-from support.program import BINARY, json_lines
+import pytest
 
-TOOLS = Path(__file__).resolve().parents[2] / "tools"
+from support.consortium import PEER_PORT, Consortium
+from support.program import BINARY, ROOT, json_lines
+
+TOOLS = ROOT / "tools"
+NOBODY = 65534
 IC = "plummer:n=1000,seed=4"
 
 
@@ -13,12 +23,49 @@ def output_of(*command, **options):
     return subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE, text=True, **options).stdout
 
 
-def test_both_packages_run_a_pool_with_no_etcd_on_the_path(tmp_path, reference):
-    output_of("tar", "xf", output_of(TOOLS / "bundle.sh", BINARY, tmp_path / "dist").strip(), "-C", tmp_path)
-    output_of("dpkg-deb", "--extract", output_of(TOOLS / "deb.sh", tmp_path / "dist").strip(), tmp_path / "root")
-    assert (tmp_path / "root/lib/systemd/system/driftwell.service").exists()
+@pytest.fixture(scope="module")
+def unpacked():
+    """Both packages, where any user may read them."""
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        folder.chmod(0o755)
+        output_of("tar", "xf", output_of(TOOLS / "bundle.sh", BINARY, folder / "dist").strip(), "-C", folder)
+        output_of("dpkg-deb", "--extract", output_of(TOOLS / "deb.sh", folder / "dist").strip(), folder / "root")
+        yield folder
 
-    for number, program in enumerate([tmp_path / "driftwell/bin/driftwell", tmp_path / "root/usr/bin/driftwell"]):
+
+def test_both_packages_run_a_pool_with_no_etcd_on_the_path(unpacked, tmp_path, reference):
+    for number, program in enumerate([unpacked / "driftwell/bin/driftwell", unpacked / "root/usr/bin/driftwell"]):
         printed = output_of(program, "run", "--ic", IC, "--steps", 2, "--threads", 1, "--json",
                             "--dir", tmp_path / f"run{number}", env={"PATH": "/nowhere"})
         assert [line["digest"] for line in json_lines(printed)] == reference(IC, 2)
+
+
+def test_the_services_command_line_works_without_root(unpacked, tmp_path, reference):
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read_string((unpacked / "root/lib/systemd/system/driftwell.service").read_text().replace("\\\n", " "))
+    user = {"user": NOBODY, "group": NOBODY, "extra_groups": []} if os.geteuid() == 0 else {}
+
+    with Consortium(tmp_path, ["a"]) as labs:
+        # What systemd would prepare.
+        state, lent = unpacked / "state", unpacked / "lent"
+        for folder in state, lent:
+            folder.mkdir(0o700)
+        shutil.copy(labs.invite("north"), lent / "invitation")
+        for path in (state, lent, lent / "invitation") if user else ():
+            os.chown(path, NOBODY, NOBODY)
+        lent.chmod(0o500)
+        command = string.Template(unit["Service"]["ExecStart"]).substitute(
+            STATE_DIRECTORY=state, CREDENTIALS_DIRECTORY=lent,
+            DRIFTWELL_FLAGS=f"--name a --address {labs.host('a')}:{PEER_PORT} --threads 1 --found")
+
+        service = labs.launch("a", f"{unpacked}/root{command}".split(), cwd="/", env={"PATH": "/nowhere"}, **user)
+        labs.start("b", labs.invite("south"))
+        labs.start("c", labs.invite("east"))
+        labs.wait_for_members(*"abc")
+        labs.operate("submit", "--ic", IC)
+        labs.advance()
+        os.kill(service.pid, signal.SIGTERM)
+        assert service.wait() == 0
+        labs.advance()
+        labs.assert_digests(lambda steps: reference(IC, steps))

@@ -129,6 +129,34 @@ def test_missing_foreign_and_expired_certificates(labs, tmp_path):
             assert not is_answered(address, None)
 
 
+def test_certificates_renew_themselves_on_every_port(tmp_path, reference):
+    def expiry(address):
+        """Of the certificate that is shown there."""
+        with connect(address, identity_of(labs, "c")) as connection:
+            return x509.load_der_x509_certificate(connection.getpeercert(binary_form=True)).not_valid_after
+
+    with socket.create_server(("", 0)) as probe:
+        https_port = probe.getsockname()[1]
+    with Consortium(tmp_path, ["a", "b", "c"]) as labs:
+        flags = {"a": ["--found"], "b": [], "c": ["--listen", f"0.0.0.0:{https_port}"]}
+        for name in "abc":
+            labs.start(name, labs.invite(name), "--certificate-lifetime", "10s", *flags[name])
+        labs.wait_for_members(*"abc")
+        labs.operate("submit", "--ic", IC)
+        ports = [*member_ports(labs), (labs.host("c"), https_port)]
+        first_ones_expire = max(map(expiry, ports))
+        wait_until(lambda: datetime.datetime.utcnow() > first_ones_expire, "the first certificates to expire")
+        wait_until(lambda: min(map(expiry, ports)) > first_ones_expire, "new certificates")
+
+        # Open links outlast their certificates, but a server that restarts needs new ones, and a new council.
+        labs.servers["b"].kill()
+        labs.servers["b"].start()
+        wait_until(lambda: labs.request_succeeds("b", "/v1/admin/charter"), "it to be taken in")
+        labs.servers["c"].kill()
+        labs.advance(10)
+        labs.assert_digests(lambda steps: reference(IC, steps))
+
+
 def test_an_expired_invitation_and_a_stolen_name(labs):
     late = labs.start("late", labs.invite("west", "--expires", "0s"))
     thief = labs.start("thief", labs.invite("thieves"))

@@ -47,11 +47,14 @@ class Consortium:
                 "--address", f"{self.host(name)}:{PEER_PORT}", "--threads", 1]
 
     def start(self, name, invitation, *flags):
-        entry = {"name": name, "lab": invitation.stem, "pid": 0, "dir": self.folder / name,
-                 "url": f"http://{self.host(name)}:{HTTP_PORT}",
-                 "command": list(map(str, [BINARY, "server", *self.flags(name, invitation), *flags]))}
+        return self.launch(name, [BINARY, "server", *self.flags(name, invitation), *flags], invitation.stem)
+
+    def launch(self, name, command, lab=None, **options):
+        """`options` go to Popen."""
+        entry = {"name": name, "lab": lab, "pid": 0, "dir": self.folder / name,
+                 "url": f"http://{self.host(name)}:{HTTP_PORT}", "command": list(map(str, command))}
         server = self.servers[name] = Server(entry, self.log(name))
-        server.start()
+        server.start(**options)
         return server
 
     def log(self, name):
@@ -66,6 +69,11 @@ class Consortium:
             response = refusal
         with response:
             return Answer(response.status, response.headers, response.read())
+
+    def request_succeeds(self, name, path):
+        with contextlib.suppress(OSError):
+            return self.request(name, path).status == 200
+        return False
 
     def status(self):
         """From the first server that answers, or empty."""

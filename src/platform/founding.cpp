@@ -1,0 +1,72 @@
+#include "platform/founding.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "cluster/node.h"
+#include "platform/event_loop.h"
+#include "platform/files.h"
+#include "proto/cluster.pb.h"
+
+namespace driftwell {
+namespace {
+
+// Spent in full only if a seed's machine is silent. A seed that has not been started yet says so at once.
+constexpr Duration kSeedsPatience = std::chrono::seconds(5);
+
+bool pool_exists(const std::vector<pb::Server>& seeds, const Credentials& credentials, NetworkConfig config) {
+  EventLoop loop;
+  std::set<ServerId> awaited;
+  bool exists = false;
+  const auto hear = [&](ServerId from, bool is_member) {
+    awaited.erase(from);
+    exists |= is_member;
+    if (exists || awaited.empty()) loop.stop();
+  };
+  config.on_refused = [&](const std::string&) { hear(0, true); };  // It has a charter to judge by.
+  TcpNetwork network(loop, credentials, std::move(config));
+  network.on_hangup([&](ServerId seed) { hear(seed, false); });
+  network.on_packet(Lane::control, [&](ServerId from, const Packet& packet) {
+    pb::Frame frame;
+    if (frame.ParseFromString(packet.head)) hear(from, frame.founding() != 0);
+  });
+
+  pb::Frame hail;
+  hail.set_kind(pb::Frame::HAIL);
+  hail.set_pool(credentials.pool());
+  for (const pb::Server& seed : seeds) {
+    const ServerId id = *awaited.insert(server_id(seed.name())).first;
+    network.set_address(id, seed.address());
+    network.send(id, Lane::control, {hail.SerializeAsString()});
+  }
+  loop.after(kSeedsPatience, [&] { loop.stop(); });
+  if (!awaited.empty()) loop.run();
+  return exists;
+}
+
+Testimony first_testimony(const pb::Server& self, const Credentials& credentials) {
+  Testimony first{.promised = Epoch{1}};
+  first.charter.set_pool(credentials.pool());
+  first.charter.set_founding(ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>() | 1);
+  first.charter.set_epoch(first.promised.value);
+  *first.charter.add_members()->mutable_server() = self;
+  *first.charter.mutable_notes() = credentials.invitation().founding_notes();
+  return first;
+}
+
+}  // namespace
+
+void found_once(const pb::Server& self, const std::vector<pb::Server>& seeds, const Credentials& credentials,
+                NetworkConfig network, Disk& disk) {
+  if (std::filesystem::exists(credentials.founded_file())) return;
+  if (read_testimony(disk) || pool_exists(seeds, credentials, std::move(network))) {
+    spdlog::warn("the pool exists already, so this server joins it in spite of --found");
+  } else {
+    write_testimony(disk, first_testimony(self, credentials));
+    spdlog::info("founded the pool");
+  }
+  write_secret(credentials.founded_file(), "");
+}
+
+}  // namespace driftwell
