@@ -19,7 +19,7 @@ constexpr double kReserve = 0.2;       // The part of the bucket that only small
 constexpr double kDeepestDebt = 0.1;   // Of the bucket, so that one dear query does not shut everyone out for long.
 constexpr double kSmallRunFactor = 4;  // A small run leaves the CPU idle for much of each step.
 constexpr double kUsageFadesSeconds = 10;
-// For each end. The link, TLS and the kernel were seen to take about 0.3 ms a packet and 10 ms a MB on one-core machines.
+// For each end. TLS and the kernel were seen to take about 0.3 ms a packet and 10 ms a MB on one-core machines.
 constexpr uint64_t kPacketNs = 200'000, kByteNs = 7;
 // When the bucket is low. A longer queue would only add to the wait, and to the probes of those who wait.
 constexpr size_t kMostWaitingPerUser = 3;
