@@ -149,6 +149,14 @@ std::string loss(Trial& pool) {
   return pool.transient();
 }
 
+// Its successor knows nothing of speeds.
+std::string leader_lost(Trial& pool) {
+  pool.run(kSettlingSteps);
+  pool.servers().front().present = false;
+  pool.recover(true);
+  return pool.transient();
+}
+
 std::string growth(Trial& pool) {
   pool.run(kSettlingSteps);
   for (size_t i = pool.servers().size() / 8 + 1; i > 0; --i) pool.add_server(i % 3);
@@ -206,6 +214,7 @@ std::vector<Case> cases(const ModelSettings& quiet) {
           {"outages", real, [](Trial& pool) { return outages(pool, false); }},
           {"lab-outages", real, [](Trial& pool) { return outages(pool, true); }},
           {"lab-lost", real, loss},
+          {"leader-lost", real, leader_lost},
           {"growth", real, growth},
           {"fan-out", real, fan_out}};
 }

@@ -56,6 +56,8 @@ struct Balancer::State {
   int steps_ahead = 0;     // Of the newest plan made, beyond the newest step observed.
   bool split_due = false;  // In the fixed mode: the seats have not been sized for the present crew.
 
+  bool knows_speeds() const { return mode == BalanceMode::adaptive && speeds.acquainted(); }
+
   Draft new_draft(const Crew& crew) {
     if (mode == BalanceMode::adaptive) return {crew, speeds.rate(crew)};
     return {crew, std::vector<Rating>(crew.servers.size(), {kThreadSpeed, kThreadSpeed})};
@@ -100,7 +102,7 @@ struct Balancer::State {
     if (mode == BalanceMode::adaptive) {
       hot_spots.predict(draft, steps_ahead + 1);
       seats.mark_homes(draft);
-      relieve(draft);
+      if (knows_speeds()) relieve(draft);
     }
     complete_followers(draft, random);
     return finish(draft, previous);
@@ -110,14 +112,14 @@ struct Balancer::State {
   void rebalance(Draft& draft) {
     hot_spots.predict(draft, steps_ahead);
     seats.mark_homes(draft);
-    if (mode == BalanceMode::adaptive) relieve(draft);
-    const bool unsettled = seats.update_members(draft);
+    if (knows_speeds()) relieve(draft);
+    // A new leader would otherwise undo its predecessor's work, and do it again two steps later.
+    const bool may_resize = knows_speeds() || mode == BalanceMode::fixed;
+    if (may_resize) split_due = seats.update_members(draft) || split_due;
     seats.mark_homes(draft);
     return_home(draft);
     name_heirs(draft);
-    if (unsettled || (mode == BalanceMode::adaptive ? speeds.acquainted() : split_due)) {
-      split_due = seats.resize(draft) || unsettled;
-    }
+    if (may_resize && (knows_speeds() || split_due)) split_due = seats.resize(draft);
     shift_home(draft);
     deal_hot_cells(draft);
     reslice(draft, ids);
@@ -160,8 +162,8 @@ Plan Balancer::revise(const Crew& crew, const Plan& current) {
 
   for (const SlicePlan& slice : current.slices) state.ids.note(slice.id);
   if (state.terrain.cells().empty()) state.terrain = Terrain(current, std::vector<double>(current.slices.size()));
-  if (state.mode == BalanceMode::adaptive) spare_relays(draft, current.parents);
   draft.load(current, state.cells_for(current));
+  if (state.knows_speeds()) spare_relays(draft, current.parents);
   evacuate(draft);
   if (state.mode == BalanceMode::scrambled) {
     scramble(draft, state.ids, state.random);

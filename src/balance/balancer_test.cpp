@@ -94,6 +94,20 @@ TEST(Balancer, ANewEpochAroundALargeMoveKeepsDomainsWhole) {
   }
 }
 
+TEST(Balancer, ANewLeaderKeepsThePlanOfTheOld) {
+  PoolModel pool(large_pool());
+  run(pool, 40);
+  pool.servers().front().present = false;
+  pool.recover(true);
+  EXPECT_LT(run(pool, 10).moved, 0.02);
+}
+
+TEST(Balancer, TheLeaderOfALargePoolIsGivenLessWork) {
+  PoolModel pool({.servers = 400, .labs = 20, .particles_each = 2e5});
+  run(pool, 30);
+  EXPECT_LT(pool.owned(id_of(pool, 0)), 1.3e5);
+}
+
 TEST(Balancer, TheLossOfAServerLeavesTheRelayTreeAlone) {
   PoolModel pool({.servers = 600, .labs = 40, .particles_each = 2e4});
   run(pool, 8);

@@ -17,6 +17,8 @@ constexpr double kRelaySpeed = 0.4;
 // it merges and forwards their reports, and the leader plans, while everyone waits.
 constexpr double kSpareShare = 1.0 / 800;
 constexpr double kMostSpare = 0.75;
+// A new leader is to shed its work bit by bit, and not look like an emergency.
+constexpr double kMostFeignedLateness = 1.2;
 
 using Members = std::span<const WorkerIndex>;
 
@@ -160,8 +162,10 @@ void spare_relays(Draft& draft, const Parents& tree) {
   for (const auto& link : tree) {
     for (const ServerId relay : path_up(tree, link.second)) ++beneath[relay];
   }
+  const double ideal_s = draft.ideal_s();
   for (Worker& worker : draft.workers) {
-    const double usable = 1 - std::min(kSpareShare * beneath[worker.id], kMostSpare);
+    const double aim = 1 - std::min(kSpareShare * beneath[worker.id], kMostSpare);
+    const double usable = std::clamp(worker.finish_s() / (kMostFeignedLateness * ideal_s), aim, 1.0);
     worker.speed *= usable;
     worker.speed_now *= usable;
   }
