@@ -131,6 +131,7 @@ Balancer::Balancer(BalanceMode mode, uint64_t seed) : state_(new State{mode, std
 Balancer::~Balancer() = default;
 
 Plan Balancer::first_plan(const Crew& crew, const std::vector<Key>& sample, uint64_t count) {
+  state_->speeds.hear(crew);
   Draft draft = state_->new_draft(crew);
   return state_->open_epoch(draft, divide_sample(draft, sample, count, state_->ids), {});
 }
@@ -138,6 +139,7 @@ Plan Balancer::first_plan(const Crew& crew, const std::vector<Key>& sample, uint
 Plan Balancer::recover(const Crew& crew, const std::vector<FoundSlice>& found, const Plan& previous) {
   for (const FoundSlice& slice : found) state_->ids.note(slice.id);
   for (const SlicePlan& slice : previous.slices) state_->ids.note(slice.id);
+  state_->speeds.hear(crew);
   Draft draft = state_->new_draft(crew);
   return state_->open_epoch(draft, adopt_found(draft, found, previous), previous);
 }

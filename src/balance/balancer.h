@@ -17,7 +17,8 @@ struct ServerTraits {
   uint64_t memory_bytes = 0;  // Limits; 0 for none.
   uint64_t disk_bytes = 0;
   bool voter = false;
-  bool draining = false;  // Takes part, but must be relieved of all slices and relaying, soon.
+  bool draining = false;   // Takes part, but must be relieved of all slices and relaying, soon.
+  double force_speed = 0;  // By its own account as the epoch opened, or 0. Only its ratio to the others' counts.
 };
 
 // The servers that can take part now.

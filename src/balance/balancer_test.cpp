@@ -173,6 +173,27 @@ TEST(Balancer, ANewEpochRelievesASlowServer) {
   EXPECT_EQ(pool.owned(id_of(pool, 3)), 0);
 }
 
+TEST(Balancer, OneNewEpochRelievesAllWhoSayTheyAreSlow) {
+  PoolModel pool({.servers = 64, .labs = 8});
+  run(pool, 30);
+  for (const size_t slow : {3, 30, 50}) pool.servers()[slow].speed = 0.1;
+  pool.recover();
+  run(pool, 1);
+  for (const size_t slow : {3, 30, 50}) EXPECT_LT(pool.owned(id_of(pool, slow)), 0.3e6);
+}
+
+TEST(Balancer, ANewLeaderGivesNoWorkToThoseThatTheLastHadBenched) {
+  PoolModel pool({.servers = 64, .labs = 8});
+  for (const size_t slow : {3, 30, 50}) pool.servers()[slow].speed = 0.1;
+  run(pool, 40);
+  pool.servers()[0].present = false;
+  pool.recover(true);
+  for (int step = 0; step < 20; ++step) {
+    const ModelStep next = pool.step();
+    EXPECT_LT(next.time_s, 2 * next.ideal_s) << "in step " << step;
+  }
+}
+
 TEST(Balancer, AServerBackFromAPauseGetsItsPlaceBackInTheBackground) {
   PoolModel pool({.servers = 32, .labs = 4, .noise = 0});
   run(pool, 60);

@@ -57,7 +57,7 @@ ModelServer& PoolModel::add_server(size_t lab) {
 Crew PoolModel::crew() const {
   Crew crew{.copies = settings_.copies};
   for (const ModelServer& server : servers_) {
-    if (server.present) crew.servers.push_back(server.traits);
+    if (server.present) crew.servers.emplace_back(server.traits).force_speed = plan_.slices.empty() ? 0 : server.speed;
   }
   crew.leader = crew.servers.front().id;
   return crew;

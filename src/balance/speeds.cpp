@@ -24,6 +24,7 @@ constexpr double kJumpOverNoise = 3;            // Two steps this far out on ave
 constexpr double kLeastJump = 0.15;             // however steady the server has been.
 
 constexpr double kAlarmingSpeed = 0.3;   // One step at less than this share of the usual speed is acted on.
+constexpr double kHeededAccount = 0.6;   // A server's own account covers a fraction of one step, and is noisier.
 constexpr double kDisturbedShare = 0.2;  // Of a step's work spent on moves, whose cost is known only roughly.
 
 // Below this share of a typical thread's speed a server adds little, and every round has to wait for its answers.
@@ -122,8 +123,39 @@ void Speeds::observe(const std::vector<Account>& accounts) {
 void Speeds::slowed(ServerId server, double factor) {
   const auto entry = records_.find(server);
   if (entry == records_.end() || !(factor > 0 && factor < 1)) return;
-  entry->second.outlier = entry->second.speed * factor;
+  entry->second.outlier = std::min(entry->second.speed * factor, entry->second.outlier.value_or(HUGE_VAL));
   entry->second.last_seen = step_;
+}
+
+double Speeds::typical_thread_speed(const Crew& crew) const {
+  std::vector<double> thread_speeds;
+  for (const ServerTraits& server : crew.servers) {
+    if (const double known = speed(server.id); known > 0) thread_speeds.push_back(known / threads_of(server));
+  }
+  return thread_speeds.empty() ? kThreadSpeed : median(thread_speeds);
+}
+
+void Speeds::hear(const Crew& crew) {
+  const auto has_account = [](const ServerTraits& server) {
+    return std::isnormal(server.force_speed) && server.force_speed > 0;
+  };
+  std::vector<double> accounts;
+  for (const ServerTraits& server : crew.servers) {
+    if (has_account(server)) accounts.push_back(server.force_speed / threads_of(server));
+  }
+  if (accounts.empty()) return;
+  const double typical_thread = typical_thread_speed(crew), scale = typical_thread / median(accounts);
+  for (const ServerTraits& server : crew.servers) {
+    if (!has_account(server)) continue;
+    const double told = scale * server.force_speed;
+    if (const double known = speed(server.id); known == 0) {
+      // Nobody is benched on the evidence of one step.
+      const bool slow = told < kBenchedSpeed * typical_thread * threads_of(server);
+      records_[server.id] = {.speed = told, .steps = slow ? 2 : 1, .last_seen = step_};
+    } else if (told < kHeededAccount * known) {
+      slowed(server.id, told / known);
+    }
+  }
 }
 
 bool Speeds::acquainted() const { return step_ >= kStepsToAcquaint; }
@@ -156,11 +188,7 @@ void Speeds::review_bench(const Crew& crew, double typical_thread) {
 }
 
 std::vector<Rating> Speeds::rate(const Crew& crew) {
-  std::vector<double> thread_speeds;
-  for (const ServerTraits& server : crew.servers) {
-    if (const double known = speed(server.id); known > 0) thread_speeds.push_back(known / threads_of(server));
-  }
-  const double typical_thread = thread_speeds.empty() ? kThreadSpeed : median(thread_speeds);
+  const double typical_thread = typical_thread_speed(crew);
   review_bench(crew, typical_thread);
 
   std::vector<Rating> ratings;

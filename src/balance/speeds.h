@@ -25,6 +25,8 @@ class Speeds {
   // There is at least one account.
   void observe(const std::vector<Account>& accounts);
   void slowed(ServerId server, double factor);
+  // Takes the servers' own accounts of their speed, where nothing is known or they are much slower than was known.
+  void hear(const Crew& crew);
 
   // One for each of the crew. A server that has not been measured is taken to have typical threads.
   std::vector<Rating> rate(const Crew& crew);
@@ -50,6 +52,7 @@ class Speeds {
   // The spread of the logarithm of one step's speed.
   double noise_of(const Record& record) const;
   void update(Record& record, double speed, bool disturbed) const;
+  double typical_thread_speed(const Crew& crew) const;
   void review_bench(const Crew& crew, double typical_thread);
 
   std::map<ServerId, Record> records_;

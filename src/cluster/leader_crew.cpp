@@ -38,7 +38,7 @@ Crew Leader::crew() const {
     const pb::Server& server = standing.server();
     crew.servers.push_back({id, server.lab(), server.machine(), std::max(server.threads(), 1U), server.memory_bytes(),
                             server.disk_bytes(), is_voter(charter().council(), id),
-                            departing_.contains(id) || barred.contains(id)});
+                            departing_.contains(id) || barred.contains(id), standing.force_speed()});
     if (!crew.servers.back().draining) machines.insert(server.machine());
   }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.

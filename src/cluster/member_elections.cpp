@@ -35,6 +35,7 @@ pb::Standing Member::standing() const {
   standing.set_informed(witness_.informed());
   standing.set_caught_up(trusted_);
   standing.set_unfit(unfit_);
+  standing.set_force_speed(static_cast<float>(context_.pacer.force_speed()));
   standing.set_seen_charter_epoch(context_.config.seen_charter.first);
   standing.set_seen_charter_revision(context_.config.seen_charter.second);
   return standing;

@@ -10,6 +10,8 @@ namespace {
 
 // A pass has built its tree when it has sent up its counts and then its cells. This only names the phases of a step.
 constexpr size_t kRoundsOfTheTree = 2;
+// Sent and received. This much keeps one core busy for about half a second, with the records that follow.
+constexpr size_t kBytesOfALargeMove = 24 << 20;
 
 }  // namespace
 
@@ -188,6 +190,7 @@ void Pipeline::depart() {
         for (const auto& batch : *batches) (*manifest.mutable_batches())[batch.first] = 1;
         handlers_.up(std::move(manifest));
         for (auto& batch : *batches) {
+          migrant_bytes_ += batch.second.ByteSizeLong();
           pb::Message message;
           *message.mutable_migrants() = std::move(batch.second);
           team_.links.send(batch.first, Lane::step, message);
@@ -199,6 +202,8 @@ void Pipeline::arrive() {
   // The manifest has come back, so everyone has finished the pass before.
   pass_.reset();
   inboxes_.erase(inboxes_.begin(), inboxes_.find(step_));
+  for (const pb::Migrants& batch : inboxes_[step_].batches) migrant_bytes_ += batch.ByteSizeLong();
+  if (std::exchange(migrant_bytes_, 0) > kBytesOfALargeMove) team_.context.pacer.forgive();
   compute(
       "migrate",
       [&workshop = workshop_, assignment = assignment(), batches = std::move(inboxes_[step_].batches)] {
@@ -219,6 +224,7 @@ void Pipeline::advance_pass() {
     double cost = 0;
   };
   const auto turn = std::make_shared<Turn>();
+  const double busy_before_s = meter_.busy_s();
   Inbox& inbox = inboxes_[pass_->step];
   turn->inbox.downs.swap(inbox.downs);
   turn->inbox.letters.swap(inbox.letters);
@@ -233,11 +239,13 @@ void Pipeline::advance_pass() {
         turn->finished = pass.finished();
         turn->cost = pass.cost_so_far();
       },
-      [this, turn] {
+      [this, turn, busy_before_s] {
         pass_->answered_rounds += turn->inbox.downs.size();
         pass_->more = turn->output.more;
         pass_->finished = turn->finished;
-        if (pass_->step == step_) cost_ = turn->cost;
+        if (pass_->step == step_) {
+          team_.context.pacer.worked(turn->cost - std::exchange(cost_, turn->cost), meter_.busy_s() - busy_before_s);
+        }
         if (turn->output.up) {
           pb::Up up = report(pb::Up::FORCE, pass_->step);
           up.set_round(++pass_->rounds);

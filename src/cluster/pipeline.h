@@ -69,6 +69,7 @@ class Pipeline {
   Handlers handlers_;
   Meter meter_;
   double cost_ = 0;  // Of this step's forces, so far.
+  size_t migrant_bytes_ = 0;
 
   Step step_;
   Stage stage_ = Stage::planning;

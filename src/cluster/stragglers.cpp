@@ -1,6 +1,7 @@
 #include "cluster/stragglers.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace driftwell {
@@ -10,6 +11,10 @@ namespace {
 constexpr double kOverdueSteps = 2.5;
 // nor when steps are so short that a roll call takes longer than many of them.
 constexpr double kLeastDelayS = 1;
+
+constexpr double kForceMemoryS = 0.25;
+constexpr double kLongestStretchS = 0.1;  // A longer one counts no more, so that a lone stall is not taken for a speed.
+constexpr double kLeastStretchCost = 1e6;  // With less, the overheads are all that is measured.
 
 // Servers that turn slow together are overdue at about the same time, and one new epoch should do for them all.
 constexpr Duration kGathering = std::chrono::milliseconds(200);
@@ -31,9 +36,20 @@ void Pacer::end_step(Instant now, double cost) {
   cost_ = cost;
 }
 
+void Pacer::worked(double cost, double busy_s) {
+  if (cost < kLeastStretchCost || busy_s <= 0) return;
+  const double counted_s = std::min(busy_s, kLongestStretchS);
+  const double kept = std::exp(-counted_s / kForceMemoryS);
+  weighted_speed_ = kept * weighted_speed_ + (1 - kept) * cost / busy_s;
+  weight_ = kept * weight_ + (1 - kept);
+}
+
 bool Pacer::overdue(double busy_s, double cost_so_far) {
   if (judged_ || opening_ || steps_ < step_s_.size() || cost_ <= 0) return false;
-  const double due_s = *std::max_element(step_s_.begin(), step_s_.end()) * std::max(1.0, cost_so_far / cost_);
+  // Not the longest, which may be the step in which this server began to slow.
+  std::array sorted = step_s_;
+  std::sort(sorted.begin(), sorted.end());
+  const double due_s = sorted[sorted.size() / 2] * std::max(1.0, cost_so_far / cost_);
   judged_ = busy_s > std::max(kOverdueSteps * due_s, due_s + kLeastDelayS);
   if (judged_) steps_ = 0;  // It speaks again only after more steps, so the run advances whatever happens.
   return judged_;

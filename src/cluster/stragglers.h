@@ -18,7 +18,12 @@ class Pacer {
   void begin_epoch(RunId run);
   // A step has ended, whose forces cost this server `cost`.
   void end_step(Instant now, double cost);
-  // The process stood still for a while, which says nothing about its speed from now on.
+  // A stretch of force work has ended.
+  void worked(double cost, double busy_s);
+  // Cost a second in the last moments of force work, or 0 before any. A roll call gathers these, so that one new epoch
+  // does for all who turned slow together, and so that a new leader knows whom the last one had benched.
+  double force_speed() const { return weight_ > 0 ? weighted_speed_ / weight_ : 0; }
+  // The process stood still for a while, or had many particles to move, which says nothing about its speed.
   void forgive() { judged_ = true; }
   // Whether the step has kept this server busy for far too long. True at most once a step.
   bool overdue(double busy_s, double cost_so_far);
@@ -30,6 +35,8 @@ class Pacer {
   bool opening_ = true;
   Instant ended_{};
   double cost_ = 0;
+  double weighted_speed_ = 0;  // These two fade together.
+  double weight_ = 0;
   bool judged_ = false;  // Nothing more is to be said about this step.
 };
 

@@ -43,6 +43,23 @@ TEST(Pacer, APauseIsNotSlowness) {
   EXPECT_FALSE(pacer.overdue(10, 10));
 }
 
+TEST(Pacer, TheStepInWhichItBeganToSlowIsNotItsPace) {
+  Pacer pacer = after_steps(5, 1s);
+  pacer.end_step(Instant{} + 8s, 100);
+  EXPECT_TRUE(pacer.overdue(3, 10));
+}
+
+TEST(Pacer, ForceSpeedFollowsALastingChangeButNotAStall) {
+  Pacer pacer;
+  EXPECT_EQ(pacer.force_speed(), 0);
+  for (int turn = 0; turn < 200; ++turn) pacer.worked(6e6, 0.006);
+  EXPECT_NEAR(pacer.force_speed(), 1e9, 1e6);
+  pacer.worked(6e6, 10);
+  EXPECT_GT(pacer.force_speed(), 0.6e9);
+  for (int turn = 0; turn < 12; ++turn) pacer.worked(6e6, 0.06);
+  EXPECT_LT(pacer.force_speed(), 0.15e9);
+}
+
 TEST(Stragglers, AreGatheredAndActedOnOnlyIfThatHelps) {
   const Instant start = Instant{} + 1h;
   const auto two_late_in_step_7 = [&] {
