@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "world/prefetch.h"
 #include "world/vectorized.h"
 
 namespace driftwell {
@@ -34,8 +35,9 @@ double greatest_sharpness(const Physics& physics, const uint8_t* types, std::spa
 
 }  // namespace
 
-Diagnostics Diagnostics::measure(const Physics& physics, const Particles& particles, size_t begin,
-                                 std::span<const Force> forces, const Velocities& before) {
+Diagnostics Diagnostics::measure(const Physics& physics, const Particles& particles, size_t begin, size_t end,
+                                 std::span<const Force> all_forces, const Velocities& before) {
+  const std::span<const Force> forces = all_forces.subspan(begin, end - begin);
   DW_CHECK(forces.size() <= kBlockParticles);
   Diagnostics measured;
   std::array<std::array<double, kBlockParticles>, kQuantities> terms;
@@ -66,7 +68,12 @@ Diagnostics Diagnostics::measure(const Physics& physics, const Particles& partic
     }
     return greatest_sharpness(physics, &particles.type[begin], forces);
   });
-  for (int k = 0; k < kQuantities; ++k) measured.sums_[k] = ReproducibleSum::of({terms[k].data(), forces.size()});
+  for (int k = 0; k < kQuantities; ++k) {
+    // The sums leave the memory idle, so each fetches a little of the next block.
+    constexpr size_t kShare = kBlockParticles / kQuantities;
+    prefetch(all_forces, end + k * kShare, kShare);
+    measured.sums_[k] = ReproducibleSum::of({terms[k].data(), forces.size()});
+  }
   return measured;
 }
 

@@ -25,10 +25,10 @@ class Diagnostics {
   static constexpr size_t kBlockParticles = 512;
   using Velocities = std::array<std::array<int64_t, kBlockParticles>, 3>;
 
-  // Of the particles from `begin` on, one for each of `forces` and at most a block. They have just been kicked from
-  // the velocities `before`, and have not drifted since.
-  static Diagnostics measure(const Physics& physics, const Particles& particles, size_t begin,
-                             std::span<const Force> forces, const Velocities& before);
+  // Of the particles in [begin, end), at most a block. `all_forces` are for the whole slice. They have just been kicked
+  // from the velocities `before`, and have not drifted since.
+  static Diagnostics measure(const Physics& physics, const Particles& particles, size_t begin, size_t end,
+                             std::span<const Force> all_forces, const Velocities& before);
 
   Diagnostics& operator+=(const Diagnostics& other);
   Conserved result(const Physics& physics) const;

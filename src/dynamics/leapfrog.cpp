@@ -109,7 +109,7 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces) {
         std::copy_n(&particles_.velocity[axis][begin], end - begin, &before[axis][0]);
       require_on_grid(motion.round_kicks(forces, begin, end, kicks), particles_, kTooFast);
       require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);
-      sum.diagnostics += Diagnostics::measure(physics_, particles_, begin, forces.subspan(begin, end - begin), before);
+      sum.diagnostics += Diagnostics::measure(physics_, particles_, begin, end, forces, before);
       require_on_grid(motion.drift(particles_, begin, end, Direction::forward), particles_, kTooFar);
       sum.tally += tally(particles_, begin, end);
       sum.box += bounds(particles_, begin, end);

@@ -7,6 +7,7 @@
 #endif
 
 #include <optional>
+#include <utility>
 
 #include "gravity/lanes-inl.h"
 
@@ -76,12 +77,12 @@ HWY_INLINE Part partition(Part& part, const Split split, Part right) {
   int left_count = 0;
   for (int i = 0, count = part.count; i < count; i += kWidth) {
     const auto goes_left = load(split.keys + i) < all_ints(split.pivot);
-    DW_UNROLL for (int column = 0; column < 4; ++column) {
-      const Ints values = load(from[column] + i);
-      append(values, goes_left, from[column] + left_count);
-      append(values, hn::Not(goes_left), to[column] + (i - left_count));
-    }
-    left_count += static_cast<int>(hn::CountTrue(kInts, goes_left));
+    const int before = std::exchange(left_count, left_count + static_cast<int>(hn::CountTrue(kInts, goes_left)));
+    Ints values[4];  // Loaded first, so that no load waits to learn where a store went.
+    DW_UNROLL for (int column = 0; column < 4; ++column) values[column] = load(from[column] + i);
+    DW_UNROLL for (int column = 0; column < 4; ++column) append(values[column], goes_left, from[column] + before);
+    DW_UNROLL for (int column = 0; column < 4; ++column)
+        append(values[column], hn::Not(goes_left), to[column] + (i - before));
   }
   right.count = part.count - left_count;
   right.shift = part.shift;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "gravity/simd.h"
+#include "world/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "gravity/tree/kd_tree.cpp"
@@ -22,6 +23,11 @@ constexpr int32_t kLeastResolution = 1 << 20;
 // A cell this many kernel sizes wide is split at a gap, if it has one of half its width. That keeps outliers from
 // sharing a leaf, and with it a tolerance and a float frame, with particles that have near neighbours.
 constexpr float kWidthForGaps = 0x1p10F;
+
+// In a part larger than this, guessing a pivot from the counts so far is quicker than halving the range. Guesses can
+// creep where the keys are very uneven, so there are only a few.
+constexpr int kLeastForGuessing = 128;
+constexpr int kMostGuesses = 8;
 
 class Builder {
  public:
@@ -122,6 +128,7 @@ class Builder {
         partition(part, split ? *split : split_evenly(part, keys, range), make_part(part.level, part.count));
     const size_t first_leaf = memory_.leaves.size();
     Cell* children = tree_.cells.take<Cell>(2);
+    prefetch(std::span(children, 2), 0, 2);  // Fresh memory, which is written only when all is planned.
     plan_cell(children[0], part);
     plan_cell(children[1], right);
     plan_parent(cell, children, first_leaf);
@@ -130,13 +137,22 @@ class Builder {
   HWY_INLINE Split split_evenly(const Part& part, const int32_t* keys, Interval range) {
     const int unit = part.count > kLanes * kLanes ? kLanes * kLanes : kLanes;
     const int wanted = ((part.count - 1) / unit + 1) / 2 * unit;
+    // Every pivot with that many keys below it gives the same split.
+    int guesses = part.count > kLeastForGuessing ? kMostGuesses : 0, below_low = 0, below_high = part.count;
     for (int32_t low = range.low, high = range.high + 1;;) {
       if (high - low <= 1) return split_ties(part, keys, low, wanted);
-      const int32_t pivot = low + (high - low) / 2;
+      int32_t pivot = low + (high - low) / 2;
+      if (guesses-- > 0) {
+        const float share = static_cast<float>(wanted - below_low) / static_cast<float>(below_high - below_low);
+        pivot = std::clamp(low + static_cast<int32_t>(share * static_cast<float>(high - low)), low + 1, high - 1);
+      }
       const int below = count_below(keys, part.count, pivot);
       if (below == wanted) return {keys, pivot};
-      low = below < wanted ? pivot : low;
-      high = below < wanted ? high : pivot;
+      const bool too_low = below < wanted;
+      low = too_low ? pivot : low;
+      high = too_low ? high : pivot;
+      below_low = too_low ? below : below_low;
+      below_high = too_low ? below_high : below;
     }
   }
 

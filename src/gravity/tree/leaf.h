@@ -3,6 +3,9 @@
 
 #include "gravity/tree/cell.h"
 
+// GCC would unroll a loop over lanes before it vectorises it, and then leave much of it scalar.
+#define DW_VECTOR_LOOP _Pragma("GCC unroll 1")
+
 namespace driftwell::fmm {
 
 // Unused lanes repeat the first position, with no mass and no slot.
@@ -31,7 +34,7 @@ inline float weighted_sum(const Lanes<float>& a, const Lanes<float>& b) {
 // Whether differences of these positions fit in 32 bits.
 inline bool is_narrow(const std::array<Lanes<int64_t>, 3>& position) {
   uint64_t spans = 0;
-  for (int i = 0; i < kLanes; ++i) {
+  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) {
     // Halved, the differences cannot overflow.
     const auto span = [&](int axis) {
       return static_cast<uint64_t>((position[axis][i] >> 1) - (position[axis][0] >> 1)) + (1 << 27);
@@ -44,7 +47,7 @@ inline bool is_narrow(const std::array<Lanes<int64_t>, 3>& position) {
 template <bool kNarrow>
 Lanes<float> offsets_from(int64_t origin, const Lanes<int64_t>& position) {
   Lanes<float> offset;
-  for (int i = 0; i < kLanes; ++i) {
+  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) {
     const auto low_bits = static_cast<int32_t>(static_cast<uint32_t>(position[i]) - static_cast<uint32_t>(origin));
     offset[i] = (kNarrow ? static_cast<float>(low_bits) : steps_between(origin, position[i])) * kGridStep;
   }
@@ -54,13 +57,13 @@ Lanes<float> offsets_from(int64_t origin, const Lanes<int64_t>& position) {
 // Floats that are not negative have the order of their bits, and integers may be compared in any order.
 inline float largest(const Lanes<float>& values) {
   int32_t bits = 0;
-  for (float value : values) bits = std::max(bits, std::bit_cast<int32_t>(value));
+  DW_VECTOR_LOOP for (float value : values) bits = std::max(bits, std::bit_cast<int32_t>(value));
   return std::bit_cast<float>(bits);
 }
 
 inline Lanes<float> product(const Lanes<float>& a, const Lanes<float>& b) {
   Lanes<float> result;
-  for (int i = 0; i < kLanes; ++i) result[i] = a[i] * b[i];
+  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) result[i] = a[i] * b[i];
   return result;
 }
 
@@ -91,7 +94,7 @@ inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* 
   const Lanes<float>& shares = cell.mass > 0 ? particles.mass : kOnes;
   const float total = cell.mass > 0 ? cell.mass : kLanes;
   Lanes<float> weight;
-  for (int i = 0; i < kLanes; ++i) weight[i] = shares[i] / total;
+  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) weight[i] = shares[i] / total;
 
   Leaf& leaf = *new (memory.leaves.take<Leaf>()) Leaf;
   is_narrow(particles.position) ? fill_leaf<true>(particles, weight, leaf, cell)
@@ -101,7 +104,7 @@ inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* 
   add_second_moments(cell, {weighted_sum(wx, x), weighted_sum(wx, y), weighted_sum(wx, z), weighted_sum(wy, y),
                             weighted_sum(wy, z), weighted_sum(wz, z)});
   Lanes<float> square;
-  for (int i = 0; i < kLanes; ++i) square[i] = x[i] * x[i] + y[i] * y[i] + z[i] * z[i];
+  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) square[i] = x[i] * x[i] + y[i] * y[i] + z[i] * z[i];
   set_radius(cell, std::sqrt(largest(square)));
   cell.leaf = &leaf;
   if (cell.radius >= kWideRadius) cell.leaf = new (memory.leaves.take<WideLeaf>()) WideLeaf{leaf, particles.position};
@@ -110,7 +113,7 @@ inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* 
 inline Lanes<int64_t> exact_positions(const Cell& cell, int axis) {
   if (cell.radius >= kWideRadius) return static_cast<const WideLeaf*>(cell.leaf)->position[axis];
   Lanes<int64_t> position;
-  for (int i = 0; i < kLanes; ++i) {
+  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) {
     position[i] = cell.centre[axis] + static_cast<int32_t>(cell.leaf->offset[axis][i] / kGridStep);
   }
   return position;

@@ -5,6 +5,7 @@
 
 #include "gravity/tree/cell.h"
 #include "world/hilbert.h"
+#include "world/prefetch.h"
 #include "world/vectorized.h"
 
 namespace driftwell::fmm {
@@ -116,6 +117,8 @@ inline void Sieve::sift_block(const Particles& particles, size_t begin, std::spa
   uint64_t differing = 0;
   for (size_t i = 0; i < count; ++i) differing |= (x[i] ^ landmark_[0]) | (y[i] ^ landmark_[1]) | (z[i] ^ landmark_[2]);
   int depth = std::min<int>(std::countl_zero(differing) / kTableLevels, path_.size() - 1);
+
+  for (const auto& column : particles.position) prefetch(column, begin + count, kBlock);
 
   // No branches: how deep a particle goes is unpredictable. One that has its bin looks at entry 0 and ignores it.
   std::array<uint32_t, kBlock> found, looked_up;

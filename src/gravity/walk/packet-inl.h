@@ -70,6 +70,7 @@ class Packet {
       for (int i = begin; i < end; ++i) {
         const Cell& cell = *sources.cell[i];
         __builtin_prefetch(cell.children);  // In case it is opened.
+        __builtin_prefetch(cell.children + 1);
         const Floats3 d = sources.separation(i, offset, kGridStep * inverse_scale);
         const Floats pair_size = kMixed ? hn::Max(widest, all(rules_.kernel_size[cell.widest])) : widest;
         const Floats size = pair_size * unit, square = dot(d, d), mass = all(cell.mass);
@@ -91,7 +92,9 @@ class Packet {
         }
         note(sources.far[i], lane, accepts);
         note(sources.near[i], lane, square < size * size * newtonian);
-        note(sources.small[i], lane, opens);
+        note(sources.small[i], lane, opens, static_cast<int32_t>(cell.is_leaf) - 1);  // A leaf cannot be opened.
+        if (!(cell.mass > 0)) [[unlikely]]
+          sources.lanes[i] = 0;
       }
     }
   }
@@ -100,10 +103,6 @@ class Packet {
   // pass.
   HWY_NOINLINE void sort(Sources& queue, int begin, int end) const {
     Sources sources = queue;
-    for (int i = begin; i < end; ++i) {
-      sources.lanes[i] &= -static_cast<int32_t>(sources.cell[i]->mass > 0);
-      sources.small[i] &= static_cast<int32_t>(sources.cell[i]->is_leaf) - 1;
-    }
     store(all_ints(0), sources.lanes + end);
     // Lanes follow each other into an opened source, which fills the vectors. Not so above the buckets: there a server
     // walks only its own lanes, so they must not depend on the others.
@@ -189,8 +188,8 @@ class Packet {
     }
   }
 
-  static HWY_INLINE void note(int32_t& mask, int lane, Mask chosen) {
-    const auto bits = static_cast<int32_t>(bits_of(chosen));
+  static HWY_INLINE void note(int32_t& mask, int lane, Mask chosen, int32_t allowed = -1) {
+    const auto bits = static_cast<int32_t>(bits_of(chosen)) & allowed;
     mask = kWidth == kLanes || lane == 0 ? bits : mask | bits << lane;
   }
 

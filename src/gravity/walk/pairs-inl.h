@@ -6,6 +6,8 @@
 #define DRIFTWELL_GRAVITY_PAIRS_INL_H
 #endif
 
+#include <atomic>
+
 #include "gravity/tree/leaf.h"
 #include "gravity/walk/softening-inl.h"
 
@@ -24,11 +26,11 @@ struct Pull {
 class FastKernel {
  public:
   HWY_INLINE FastKernel(const Rules& rules, float size)
-      : plummer_square_(rules.plummer ? size * size : 0),
-        spline_square_(rules.plummer ? 0 : size * size * 1.001F),  // With room for the rounding of s.
-        slope_(-1 / (size * size)) {
+      : plummer_square_(all(rules.plummer ? size * size : 0)),
+        spline_square_(all(rules.plummer ? 0 : size * size * 1.001F)),  // With room for the rounding of s.
+        slope_(all(-1 / (size * size))) {
     constexpr std::array<float, 5> kFit{0.46684995F, 0.75201285F, -3.1597538F, 3.302342F, -1.1550126F};
-    DW_UNROLL for (int i = 0; i < 5; ++i) fit_[i] = kFit[i] * size * size;
+    DW_UNROLL for (int i = 0; i < 5; ++i) fit_[i] = all(kFit[i] * size * size);
   }
 
   // Adds to `pull` in units of kInverseRootCubedUnit. `offset` is from the centre of the source. A leaf that acts on
@@ -36,29 +38,39 @@ class FastKernel {
   template <bool kSelf>
   HWY_INLINE void add(const Cell& source, const Floats3& offset, int own_lane, Pull& pull) const {
     const Leaf& leaf = *source.leaf;
-    for (int first = 0, count = source.count; first < count; first += kTogether) {
-      Floats3 d[kTogether];
-      Floats square[kTogether];
-      DW_UNROLL for (int j = 0; j < kTogether; ++j) {
-        DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[j][axis] = offset[axis] - all(leaf.offset[axis][first + j]);
-        square[j] = fma(d[j][0], d[j][0], fma(d[j][1], d[j][1], fma(d[j][2], d[j][2], plummer_square_)));
+    // Whether a group needs the spline is hard to predict, so that is found for all before the first branch.
+    Floats square[kLanes];
+    bool is_inside[kLanes / kTogether];
+    DW_UNROLL for (int first = 0; first < kLanes; first += kTogether) {
+      Floats least;
+      DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
+        const Floats3 d = from_particle(leaf, j, offset);
+        square[j] = fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plummer_square_)));
+        least = j == first ? square[j] : hn::Min(least, square[j]);
       }
-      Floats least = square[0];
-      DW_UNROLL for (int j = 1; j < kTogether; ++j) least = hn::Min(least, square[j]);
-      if (hn::AllFalse(kFloats, least < all(spline_square_))) {
-        DW_UNROLL for (int j = 0; j < kTogether; ++j) {
-          add_pair(mass_of<kSelf>(leaf, first + j, own_lane), d[j], square[j], square[j], pull);
+      is_inside[first / kTogether] = !hn::AllFalse(kFloats, least < spline_square_);
+    }
+    // The separations are quicker to work out again than to keep, and this stops the compiler from keeping them.
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    DW_UNROLL for (int first = 0; first < kLanes; first += kTogether) {
+      if (is_inside[first / kTogether]) {
+        DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
+          add_softened_pair(mass_of<kSelf>(leaf, j, own_lane), from_particle(leaf, j, offset), square[j], pull);
         }
       } else {
-        DW_UNROLL for (int j = 0; j < kTogether; ++j) {
-          add_softened_pair(mass_of<kSelf>(leaf, first + j, own_lane), d[j], square[j], pull);
+        DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
+          add_pair(mass_of<kSelf>(leaf, j, own_lane), from_particle(leaf, j, offset), square[j], square[j], pull);
         }
       }
     }
   }
 
  private:
-  static constexpr int kTogether = 4;  // Sources in flight, to hide the latency of each.
+  static constexpr int kTogether = 4;  // Sources that share one test for the spline.
+
+  static HWY_INLINE Floats3 from_particle(const Leaf& leaf, int j, const Floats3& offset) {
+    return {offset[0] - all(leaf.offset[0][j]), offset[1] - all(leaf.offset[1][j]), offset[2] - all(leaf.offset[2][j])};
+  }
 
   template <bool kSelf>
   static HWY_INLINE Floats mass_of(const Leaf& leaf, int j, int own_lane) {
@@ -78,10 +90,10 @@ class FastKernel {
     add_pair(mass, d, square + c, fma(c, fma(s, -0.23555776F, 1.50822995F), square), pull);
   }
 
-  float plummer_square_;
-  float spline_square_;
-  float slope_;
-  std::array<float, 5> fit_;
+  Floats plummer_square_;
+  Floats spline_square_;
+  Floats slope_;
+  std::array<Floats, 5> fit_;
 };
 
 // Whether some pair is too close for float offsets of this size. `offset` is from the centre of the source.
