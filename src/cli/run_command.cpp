@@ -160,8 +160,10 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
       return ports;
     });
   }
-  RunWatch watch(folder, servers, *feed, log,
-                 {options.json, run.start_time(), run.physics().dt(), options.run.steps, options.started});
+  StepPrinter::Options printing{options.json, run.start_time(), run.physics().dt(), options.run.steps, options.started};
+  if (const pb::Commit* one = testimony.history.find(Step{1}))
+    printing.first_energy = one->kinetic() + one->potential();
+  RunWatch watch(folder, servers, *feed, log, printing);
   watch_to_the_end(watch, options);
 }
 

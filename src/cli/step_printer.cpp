@@ -57,8 +57,9 @@ void StepPrinter::print_text(const pb::Commit& commit) {
   std::string line = fmt::format("step {}  time {:.6g}", commit.step(), time_of(commit));
   if (has_diagnostics(commit)) {
     const double energy = commit.kinetic() + commit.potential();
-    if (!first_energy_) first_energy_ = energy;
-    const double drift = *first_energy_ == 0 ? 0 : (energy - *first_energy_) / std::abs(*first_energy_);
+    if (!options_.first_energy) options_.first_energy = energy;
+    const double first = *options_.first_energy;
+    const double drift = first == 0 ? 0 : (energy - first) / std::abs(first);
     line += fmt::format("  energy {:.6e} ({:+.1e})  momentum {:.2e}  angular momentum {:.5e}", energy, drift,
                         length(commit.momentum()), length(commit.angular_momentum()));
   } else {

@@ -21,6 +21,7 @@ class StepPrinter {
     double dt = 0;
     std::optional<uint64_t> last_step;
     Clock::time_point started = Clock::now();  // When the command began.
+    std::optional<double> first_energy;        // Of step 1, if that is not among the steps to print.
   };
 
   explicit StepPrinter(const Options& options) : options_(options) {}
@@ -40,7 +41,6 @@ class StepPrinter {
   double time_of(const pb::Commit& commit) const;
 
   Options options_;
-  std::optional<double> first_energy_;
   std::optional<double> warned_at_dt_;
   std::deque<double> recent_wall_s_;
   bool progress_shown_ = false;

@@ -53,6 +53,16 @@ def test_resumes_with_other_servers_after_everything_is_killed(start_pool, refer
     assert [line["digest"] for line in json_lines((runs[0].dir / "steps.jsonl").read_text())] == expected
 
 
+def test_the_energy_drift_counts_from_the_start_of_the_run(driftwell, tmp_path):
+    def step_lines(done):
+        return [line for line in done.stderr.splitlines() if line.startswith("step ")]
+
+    unbroken = driftwell("evolve", "--ic", MERGER, "--steps", 8, "--out", "/dev/null")
+    driftwell("run", "--dir", tmp_path / "run", "--ic", MERGER, "--steps", 4, "--servers", 2)
+    resumed = driftwell("run", "--dir", tmp_path / "run", "--steps", 8)
+    assert step_lines(resumed) == step_lines(unbroken)[4:]
+
+
 @pytest.mark.parametrize("fault", ["missing", "old", "damaged"])
 def test_one_bad_folder_costs_nothing(start_pool, driftwell, reference, tmp_path, fault):
     write_hdf5(tmp_path / "ic.hdf5", cloud(2000, seed=3))
