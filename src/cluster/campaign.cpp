@@ -19,6 +19,11 @@ Epoch epoch_after(Epoch epoch, uint64_t random) {
   return {((epoch.value >> kEpochRandomBits) + 1) << kEpochRandomBits | random >> (64 - kEpochRandomBits)};
 }
 
+bool names_a_leader(const pb::Answers& answers) {
+  const auto follows_another = [](const pb::Standing& standing) { return standing.has_leader(); };
+  return std::any_of(answers.servers().begin(), answers.servers().end(), follows_another);
+}
+
 }  // namespace
 
 std::string refusal(const Context& context, const pb::Charter& charter, const pb::Standing& standing) {
@@ -180,11 +185,9 @@ void Campaign::note_doubts(const pb::Answers& answers, bool has_quorum) {
 
 // Along rows, each server that has answered can ask others in the next poll.
 bool Campaign::worth_another_try(const pb::Poll::Question& question, const pb::Answers& answers) {
-  const auto follows_another = [](const pb::Standing& standing) { return standing.has_leader(); };
   const bool grew = answers.servers_size() > most_answers_;
   most_answers_ = std::max(most_answers_, answers.servers_size());
-  return question.along_rows() && (grew || question.hasty()) &&
-         std::none_of(answers.servers().begin(), answers.servers().end(), follows_another);
+  return question.along_rows() && (grew || question.hasty()) && !names_a_leader(answers);
 }
 
 void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
@@ -194,6 +197,12 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
     context_.sight(standing);
     brief_.above = std::max(brief_.above, Epoch{standing.promised()});
     outbid |= Epoch{standing.promised()} > epoch_ && !standing.has_leader();
+  }
+
+  // To learn a living leader's charter is to promise its epoch, which this server could then not join without a pause.
+  if (kind == pb::Poll::SOUNDING && names_a_leader(answers)) {
+    const Roster willing = willing_servers(context_, *witness_.charter(), answers);
+    if (!has_quorum(willing)) return lose(answers, willing);
   }
 
   // The witness may have been told of another run since the question was asked.

@@ -7,8 +7,7 @@
 namespace driftwell {
 namespace {
 
-// In units of the patience: how long a council may fail before it is replaced, and how long a new one gets to form.
-constexpr int kFailingCouncil = 3;
+// In units of the patience: how long a new council gets to form.
 constexpr int kFormingCouncil = 12;
 constexpr int kFoundingsBeforeAlert = 4;
 
@@ -126,7 +125,9 @@ void Registrar::keep_council() {
     }
   } else {
     const pb::Council& council = charter.council();
-    const bool failing = failing_since_ && now - *failing_since_ > kFailingCouncil * context_.patience;
+    // That is time for etcd to hold an election. If it ends later, the new council has cost no step.
+    const bool failing =
+        failing_since_ && now - *failing_since_ > context_.patience + context_.config.timing.suspicion / 2;
     const auto is_shunned = [&](const pb::Council::Voter& voter) {
       return voter.server() != context_.self && roster_.contains(voter.server()) && shunned_(voter.server());
     };

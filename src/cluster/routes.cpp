@@ -14,6 +14,7 @@ constexpr Duration kHailAgainAfter = 1s;
 constexpr Duration kWarmFor = 20s;
 // While a pool forms its rows keep changing, and following them would mean meeting everyone.
 constexpr Duration kRowsSettleIn = 3s;
+constexpr Duration kGrowingRowsSettleIn = 10s;
 
 // Eight followers, and the neighbours in space that take nine tenths of the remote cells and migrants.
 constexpr size_t kMostBulkPeers = 24;
@@ -75,8 +76,9 @@ void Routes::arrange(const pb::Charter& charter, const Plan& plan) {
   }
   const bool routed = charter.members().size() > static_cast<int>(direct_up_to_) && own != charter.members().end();
   if (std::vector<Row> rows = routed ? rows_of(charter) : std::vector<Row>(); rows != rows_) {
+    const bool growing = !rows_.empty() && std::cmp_greater(charter.members_size(), row_of_.size() + rows_[0].size());
+    rows_settled_ = std::max(rows_settled_, clock_.now() + (growing ? kGrowingRowsSettleIn : kRowsSettleIn));
     rows_ = std::move(rows);
-    rows_changed_ = clock_.now();
     row_of_.clear();
     for (size_t row = 0; row < rows_.size(); ++row) {
       for (size_t place = 0; place < rows_[row].size(); ++place) {
@@ -211,7 +213,7 @@ void Routes::tick() {
     if (links_.contains(server)) hail_if_due(server);
   }
   // One first contact a tick, so that a whole pool's handshakes do not come at once.
-  const size_t most_links = links_.size() + (now - rows_changed_ < kRowsSettleIn ? 0 : 1);
+  const size_t most_links = links_.size() + (now < rows_settled_ ? 0 : 1);
   for (const ServerId server : mates_and_doors_) {
     if (links_.contains(server) || links_.size() < most_links) hail_if_due(server);
   }

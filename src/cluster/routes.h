@@ -66,7 +66,7 @@ class Routes {
   std::vector<Row> rows_;  // Empty in a small pool.
   std::unordered_map<ServerId, size_t> row_of_;
   size_t place_ = 0;  // Of this server in its row.
-  Instant rows_changed_{};
+  Instant rows_settled_{};
   std::unordered_set<ServerId> present_;
   std::unordered_set<ServerId> lab_mates_;
 

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kLongestDelay = 5s;  // Beyond two steps.
 constexpr size_t kMostPeers = 128;
-constexpr Duration kAbsence = 12s;
+constexpr Duration kLongAbsence = 12s;
 constexpr Duration kTimeToRejoin = 25s;
 constexpr Duration kTimeToStart = 150s;
 
@@ -34,6 +34,7 @@ void Drill::run() {
                             {"a relay loses power", &Drill::cut_relays_power},
                             {"the leader loses power", &Drill::cut_leaders_power},
                             {"the leader crashes", &Drill::crash_leader},
+                            {"the leader's etcd dies", &Drill::kill_leaders_etcd},
                             {"a relay's lab is cut off", &Drill::cut_off_relays_lab},
                             {"the leader's lab is cut off", &Drill::cut_off_leaders_lab},
                             {"a hang as an epoch opens", &Drill::hang_as_epoch_opens},
@@ -67,8 +68,9 @@ void Drill::suffer(const Fault& fault) {
   timeline_.run(timeline_.chance.between(0s, 3s));
   timeline_.trace("drill: {}", fault.name);
   const uint64_t before = referee_.shown();
+  absence_ = timeline_.chance.happens(0.7) ? kLongAbsence : timeline_.chance.between(1s, 5s);
   (this->*fault.strike)();
-  timeline_.run(kAbsence);
+  timeline_.run(absence_);
   const Instant healed = timeline_.now();
   const uint64_t goal = referee_.shown() + 1;
   await(fmt::format("recover when {}", fault.name), kTimeToRejoin,
@@ -157,11 +159,11 @@ Host& Drill::relay() {
 void Drill::pause(Host& victim) {
   timeline_.trace("{}: is paused", victim.name());
   victim.pause();
-  timeline_.after(kAbsence, [&victim] { victim.resume(); });
+  timeline_.after(absence_, [&victim] { victim.resume(); });
 }
 
 void Drill::restart_later(Host& victim) {
-  timeline_.after(kAbsence, [&victim] { victim.start(); });
+  timeline_.after(absence_, [&victim] { victim.start(); });
 }
 
 void Drill::cut_off_lab(const std::string& lab) {
@@ -170,7 +172,7 @@ void Drill::cut_off_lab(const std::string& lab) {
   for (const Host& each : world_.hosts) (each.server.lab() == lab ? cut.from : cut.to).insert(each.id);
   struck_.insert(cut.from.begin(), cut.from.end());
   for (const uint64_t handle : {world_.fabric.cut(cut), world_.fabric.cut({cut.to, cut.from})}) {
-    timeline_.after(kAbsence, [this, handle] { world_.fabric.mend(handle); });
+    timeline_.after(absence_, [this, handle] { world_.fabric.mend(handle); });
   }
 }
 
@@ -199,6 +201,8 @@ void Drill::crash_leader() {
   victim.crash();
   restart_later(victim);
 }
+
+void Drill::kill_leaders_etcd() { leader().kill_voters(); }
 
 void Drill::cut_off_relays_lab() { cut_off_lab(relay().server.lab()); }
 

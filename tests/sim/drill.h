@@ -30,6 +30,7 @@ class Drill {
   void pause_worker();
   void crash_worker();
   void cut_relays_power();
+  void kill_leaders_etcd();
   void cut_leaders_power();
   void crash_leader();
   void cut_off_relays_lab();
@@ -61,6 +62,7 @@ class Drill {
   Referee& referee_;
   const bool report_;
   Duration step_{};
+  Duration absence_{};         // Of the present fault's victims.
   std::set<ServerId> struck_;  // A server that fails twice is rightly left out for a while.
   Peak peers_;
   Peak packets_;

@@ -45,12 +45,17 @@ BUGS = {
          "void Member::accepted() { if (draft_view_.caught_up) { draft_view_.history = witness_.history(); publish(); }"),
     ],
     "pins-ignored": [("cluster/view.cpp", "steps.insert({pin.first});", "(void)pin;")],
+    "plan-for-an-earlier-incarnation": [
+        ("cluster/session.cpp", "contact.incarnation() != context.incarnation;", "false;"),
+    ],
     "kick-depends-on-the-split": [
         ("dynamics/leapfrog.cpp", "  Undo& undo = *unfinished_;",
          "  Undo& undo = *unfinished_; if (undo.holes.size() == 3 && undo.stayed < particles_.size())"
          " particles_.velocity[0].back() ^= 1;"),
     ],
 }
+# Storms meet these too seldom, so the drill stages them.
+DRILLED = {"plan-for-an-earlier-incarnation"}
 
 
 def copy_tree():
@@ -66,7 +71,7 @@ def copy_tree():
     subprocess.run(["cmake", "--preset", "release"], cwd=SCRATCH, check=True, stdout=subprocess.DEVNULL)
 
 
-def failures_with(edits, seeds, jobs):
+def failures_with(edits, seeds, jobs, flags):
     """The simulator's complaints, by seed."""
     try:
         for name, old, new in edits:
@@ -78,7 +83,7 @@ def failures_with(edits, seeds, jobs):
         if build.returncode != 0:
             sys.exit(build.stdout)
         command = [SCRATCH / "build/bin/driftwell_sim", "--seeds", f"1..{seeds}", "--jobs", str(jobs), "--most-failures", "20"]
-        output = subprocess.run(command, capture_output=True, text=True).stdout
+        output = subprocess.run(command + flags, capture_output=True, text=True).stdout
     finally:
         for name, _, _ in edits:
             shutil.copy(ROOT / "src" / name, SCRATCH / "src" / name)
@@ -97,7 +102,8 @@ def main():
     print("| Bug | First seed to fail | Seeds that fail | Usual complaint |\n|---|---|---|---|")
     missed = False
     for name in arguments.names:
-        failures, tried = failures_with(BUGS[name], arguments.seeds, arguments.jobs)
+        flags = ["--drill"] if name in DRILLED else []
+        failures, tried = failures_with(BUGS[name], arguments.seeds, arguments.jobs, flags)
         missed |= not failures
         kinds = Counter(re.sub(r"\d+", "#", why.split(":")[0]) for why in failures.values())
         usual = kinds.most_common(1)[0][0] if failures else "NOT CAUGHT"
