@@ -231,7 +231,10 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
 void Campaign::lose(const pb::Answers& answers, const Roster& present) {
   Outcome outcome;
   for (const pb::Standing& standing : answers.servers()) {
-    if (standing.has_leader() && standing.leader().server() != context_.self) outcome.leader = standing.leader();
+    if (!standing.has_leader() || standing.leader().server() == context_.self) continue;
+    if (context_.in_touch(outcome.follower)) break;
+    outcome.leader = standing.leader();
+    outcome.follower = id_of(standing.server());
   }
   const pb::Charter& charter = *witness_.charter();
   for (const pb::Enrolment& member : charter.members()) {

@@ -41,6 +41,7 @@ class Campaign {
     // If it was lost:
     Obstacle obstacle;
     std::optional<pb::Contact> leader;
+    ServerId follower = 0;  // Of that leader.
   };
   // `done` runs once, later, and may destroy the campaign.
   Campaign(Context& context, Witness& witness, Polls& polls, Brief brief, std::function<void(Outcome)> done);

@@ -189,6 +189,7 @@ void Member::lost(Campaign::Outcome outcome) {
   if (outcome.leader) {
     context_.meet(*outcome.leader);
     leader_hint_ = outcome.leader->server();
+    sponsor_ = outcome.follower;  // Its doors may all be without a leader too.
     next_hello_ = {};
   } else if (!outcome.obstacle.why.empty()) {
     if (outcome.obstacle.why != obstacle_.why) spdlog::warn("The run waits: {}", outcome.obstacle.why);
