@@ -110,7 +110,7 @@ void Leader::announce(Planned planned) {
   office.clerk = std::make_unique<Clerk>(context_, parts_.witness, session, office.roster, start.step, planned.plan,
                                          Clerk::Handlers{[this] { return archivist_.floor(); }, [this] { settled(); }});
   office.registrar = std::make_unique<Registrar>(
-      context_, *office.clerk, office.roster, epoch_, [this](ServerId id) { return shunned(id); },
+      context_, *office.clerk, office.roster, epoch_, [this](ServerId id) { return unfit_to_vote(id); },
       [this] {
         context_.event("leader fenced");
         resign({}, false);

@@ -72,6 +72,7 @@ class Leader {
   // leader_crew.cpp: servers coming and going.
   const pb::Charter& charter() const;
   bool shunned(ServerId server) const;
+  bool unfit_to_vote(ServerId server) const;
   const pb::Standing* participant(ServerId server) const;
   Crew crew() const;
   Crew next_crew(const Plan& current);

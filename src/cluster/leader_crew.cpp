@@ -18,6 +18,11 @@ bool Leader::shunned(ServerId server) const {
   return departing_.contains(server) || std::any_of(members.begin(), members.end(), is_barred);
 }
 
+// Voters are the first to stand for election, and every round of a step waits for the leader.
+bool Leader::unfit_to_vote(ServerId server) const {
+  return shunned(server) || (office_->conductor && office_->conductor->latest().very_slow.contains(server));
+}
+
 // Null unless the epoch depends on this server.
 const pb::Standing* Leader::participant(ServerId server) const {
   if (const auto found = office_->roster.find(server); found != office_->roster.end()) return &found->second;

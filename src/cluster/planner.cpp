@@ -24,6 +24,23 @@ std::vector<Key> sample_of(const Model& model, const Grid& grid, size_t servers)
   return sample;
 }
 
+// In a small crew every server is needed, however slow.
+std::set<ServerId> very_slow_in(const Crew& crew, const Balancer& balancer) {
+  constexpr size_t kLeastCrew = 16;
+  constexpr double kVerySlow = 0.3;  // Of the median thread's speed.
+  std::vector<std::pair<double, ServerId>> speeds;
+  for (const ServerTraits& server : crew.servers) {
+    if (const double speed = balancer.speed(server.id); speed > 0)
+      speeds.emplace_back(speed / server.threads, server.id);
+  }
+  std::sort(speeds.begin(), speeds.end());
+  std::set<ServerId> slow;
+  for (const auto& [speed, server] : speeds) {
+    if (speeds.size() >= kLeastCrew && speed < kVerySlow * speeds[speeds.size() / 2].first) slow.insert(server);
+  }
+  return slow;
+}
+
 Planned whole_plan(Plan plan) {
   validate(plan);
   Planned planned{std::make_shared<const Plan>(std::move(plan))};
@@ -73,6 +90,7 @@ Planned Planner::open(const pb::Run& run, const Crew& crew, const std::optional<
   }
 
   Planned planned = whole_plan(balancer_->recover(crew, found->slices, previous));
+  planned.very_slow = very_slow_in(crew, *balancer_);
   std::map<SliceId, const FoundSlice*> by_id;
   for (const FoundSlice& slice : found->slices) {
     by_id[slice.id] = &slice;
@@ -111,6 +129,7 @@ Planned Planner::next(const Crew& crew, std::shared_ptr<const Plan> current,
   }
 
   Plan plan = balancer_->revise(crew, *current);
+  planned.very_slow = very_slow_in(crew, *balancer_);
   if (plan == *current) {
     planned.plan = std::move(current);
     return planned;

@@ -25,6 +25,7 @@ struct Planned {
   pb::Go go;  // With its plan, givers and fills.
   std::map<ServerId, Workload> workloads;
   std::map<SliceId, uint64_t> counts;
+  std::set<ServerId> very_slow;
 };
 
 // The LOADS report of a step, and the plan that it ran under.
