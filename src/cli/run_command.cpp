@@ -1,6 +1,5 @@
 // `driftwell run`: a whole pool on this machine, from initial conditions or from where a stopped run left off.
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <tbb/info.h>
 
 #include <atomic>
@@ -14,6 +13,7 @@
 #include "cli/physics_options.h"
 #include "cli/run_options.h"
 #include "platform/authority.h"
+#include "platform/machine.h"
 
 namespace driftwell {
 namespace {
@@ -44,13 +44,6 @@ std::atomic<bool> interrupted = false;
 void catch_signals() {
   for (const int signal : {SIGINT, SIGTERM, SIGPIPE}) std::signal(signal, [](int) { interrupted = true; });
   if (std::signal(SIGHUP, [](int) { interrupted = true; }) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // Under nohup.
-}
-
-void allow_many_open_files() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 void check_folder(const Options& options, const RunFolder& folder) {

@@ -46,12 +46,16 @@ unsigned available_cores() {
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-void tune_process(unsigned threads) {
-  std::signal(SIGPIPE, SIG_IGN);
+void allow_many_open_files() {
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &files);
+}
+
+void tune_process(unsigned threads) {
+  std::signal(SIGPIPE, SIG_IGN);
+  allow_many_open_files();
 
   // Every step allocates the same large arrays again. Left alone, malloc hands them back to the kernel, which must then
   // fault in and clear each page anew. Few arenas let one thread reuse what another has freed.

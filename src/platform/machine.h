@@ -11,6 +11,8 @@ std::string machine_identity();
 // The cores that this process may use.
 unsigned available_cores();
 
+void allow_many_open_files();
+
 // For a long-running server with that many compute threads. Call it before any other thread starts.
 void tune_process(unsigned threads);
 

@@ -1,7 +1,6 @@
 #include "cli/local/run_folder.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -28,10 +27,7 @@ bool RunFolder::holds_run() const {
   return fs::exists(servers_file()) || (fs::exists(root_ / "servers") && !fs::exists(founding()));
 }
 
-bool RunFolder::in_use() const {
-  const Descriptor folder(::open(root_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return folder && ::flock(folder.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-}
+bool RunFolder::in_use() const { return folder_is_locked(root_); }
 
 void RunFolder::begin_founding() const {
   if (holds_run()) throw InputError("{} already holds a run: leave out --ic to resume it", root_.string());

@@ -1,5 +1,6 @@
 #include "query/holder/holder.h"
 
+#include "dynamics/migration.h"
 #include "query/holder/binner.h"
 #include "query/holder/fields.h"
 #include "store/wire.h"
@@ -98,7 +99,7 @@ pb::Findings Holder::pick(const Job& job) {
     picked.set_slice(id);
     picked.set_count(indices.size());
     if (indices.size() > pick.most_per_slice()) return;
-    Particles particles = take_particles(slice.particles(), indices);
+    Particles particles = gather(slice.particles(), indices);
     if (pick.without_positions()) blank(particles.position);
     if (pick.without_velocities()) blank(particles.velocity);
     picked.set_particles(pack(particles));

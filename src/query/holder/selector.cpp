@@ -127,16 +127,6 @@ bool may_touch(const pb::Selection& selection, const pb::StepMap::Slice& slice) 
   return selection.sphere().empty() || squared <= selection.sphere(3) * selection.sphere(3);
 }
 
-Particles take_particles(const Particles& particles, IndexSpan indices) {
-  Particles taken;
-  taken.resize(indices.size());
-  const auto take_column = [&](auto& to, const auto& from) {
-    for (size_t i = 0; i < indices.size(); ++i) to[i] = from[indices[i]];
-  };
-  Particles::for_columns(take_column, taken, particles);
-  return taken;
-}
-
 void blank(std::array<std::vector<int64_t>, 3>& columns) {
   for (auto& column : columns) std::fill(column.begin(), column.end(), 0);
 }

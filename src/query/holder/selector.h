@@ -33,7 +33,6 @@ class Selector {
 // False only if the slice certainly has none of the selected particles.
 bool may_touch(const pb::Selection& selection, const pb::StepMap::Slice& slice);
 
-Particles take_particles(const Particles& particles, IndexSpan indices);
 // Zeroes positions or velocities that nobody needs, so that they pack into nothing.
 void blank(std::array<std::vector<int64_t>, 3>& columns);
 

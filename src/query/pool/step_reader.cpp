@@ -5,6 +5,7 @@
 #include <charconv>
 #include <numeric>
 
+#include "dynamics/migration.h"
 #include "query/holder/binner.h"
 #include "store/wire.h"
 
@@ -257,7 +258,7 @@ Particles sorted_by_id(const Particles& particles) {
       [](const auto& a, const auto& b) { return a.first < b.first; });
   std::vector<uint32_t> order(keyed.size());
   std::transform(keyed.begin(), keyed.end(), order.begin(), [](const auto& one) { return one.second; });
-  return take_particles(particles, order);
+  return gather(particles, order);
 }
 
 }  // namespace driftwell
