@@ -10,7 +10,6 @@ Every case's digests are checked against those of that even run.
 
 import argparse
 import contextlib
-import os
 import random
 import signal
 import statistics
@@ -21,19 +20,12 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
 
-from support.pool import Pool, group_members  # noqa: E402
+from support.pool import Pool  # noqa: E402
 from throttle import Throttle  # noqa: E402
+from timed import LONG_WAIT_S, core_list  # noqa: E402
 
 SETTLING_STEPS = 25
-LONG_WAIT_S = 3600
 DEAR_FACTOR = 30
-
-
-def pin(group, core):
-    for pid in group_members(group):
-        for task in Path(f"/proc/{pid}/task").glob("*"):
-            with contextlib.suppress(OSError):
-                os.sched_setaffinity(int(task.name), {core})
 
 
 class Trial:
@@ -58,7 +50,7 @@ class Trial:
             self._stack.close()
             raise
         for server, core in zip(self.pool.servers, self.bench.options.cores):
-            pin(server.pid, core)
+            server.pin({core})
         return self
 
     def __exit__(self, failure, *_):
@@ -156,15 +148,10 @@ CASES = {
 }
 
 
-def parse_cores(text):
-    ranges = [[int(end) for end in part.split("-")] for part in text.split(",")]
-    return [core for ends in ranges for core in range(ends[0], ends[-1] + 1)]
-
-
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="*", help=f"any of {', '.join(CASES)} (default: all)")
-    parser.add_argument("--cores", type=parse_cores, required=True, help="one for each server, such as 4-19")
+    parser.add_argument("--cores", type=core_list, required=True, help="one for each server, such as 4-19")
     parser.add_argument("--particles", type=float, default=2e6, help="for each server")
     parser.add_argument("--labs", type=int, default=4)
     parser.add_argument("--steps", type=int, default=40, help="measured in each case")

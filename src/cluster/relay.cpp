@@ -109,7 +109,7 @@ void Relay::merge_forces(const Round& round, const SharedLayout& layout, Reports
 
   work(
       [merging, layout, physics = team_.physics] {
-        merging->merged = std::make_shared<ForceRelay>(physics, layout->territory, std::move(merging->branches));
+        merging->merged = std::make_shared<ForceRelay>(physics, std::move(merging->branches));
         if (layout->parent != 0) merging->up.set_force(merging->merged->up());
       },
       [this, merging, layout, round] {

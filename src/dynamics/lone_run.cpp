@@ -49,7 +49,7 @@ std::span<const Force> LoneRun::compute_forces() {
   pass_ = gravity_.begin(kSelf, territory_, {{0, &particles()}});
   while (!pass_->finished()) {
     if (std::optional<Bytes> up = pass_->advance().up) {
-      pass_->receive_down(ForceRelay(physics_, territory_, {std::move(*up)}).down(std::nullopt).front());
+      pass_->receive_down(ForceRelay(physics_, {std::move(*up)}).down(std::nullopt).front());
     }
   }
   return pass_->forces(0);

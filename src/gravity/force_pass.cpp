@@ -42,7 +42,7 @@ std::vector<Force> compute_forces(const Physics& physics, const Particles& parti
   fmm::Workspace workspace;
   fmm::Pass pass(rules, {kOnlyServer, territory, {{0, &particles}}}, workspace, {});
   while (!pass.finished()) {
-    if (auto up = pass.advance().up) pass.receive_down(ForceRelay(physics, territory, {*up}).down({})[0]);
+    if (auto up = pass.advance().up) pass.receive_down(ForceRelay(physics, {*up}).down({})[0]);
   }
   return {pass.forces(0).begin(), pass.forces(0).end()};
 }

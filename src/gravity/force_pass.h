@@ -118,7 +118,7 @@ class Gravity {
 class ForceRelay {
  public:
   // One message from each branch under this relay: a server's own, or another relay's `up()`.
-  ForceRelay(const Physics& physics, std::shared_ptr<const Territory> territory, std::vector<Bytes> branches);
+  ForceRelay(const Physics& physics, std::vector<Bytes> branches);
   ~ForceRelay();
 
   Bytes up() const;

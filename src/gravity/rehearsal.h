@@ -145,9 +145,9 @@ class Rehearsal {
     for (size_t first = 0; first < ups_.size(); first += options_.fan_out) {
       const std::vector<Bytes> ups(ups_.begin() + first,
                                    ups_.begin() + std::min(first + options_.fan_out, ups_.size()));
-      relay_s.push_back(seconds_for([&] { branches.push_back(relays.emplace_back(physics_, territory_, ups).up()); }));
+      relay_s.push_back(seconds_for([&] { branches.push_back(relays.emplace_back(physics_, ups).up()); }));
     }
-    const double root_s = seconds_for([&] { from_root = ForceRelay(physics_, territory_, branches).down({}); });
+    const double root_s = seconds_for([&] { from_root = ForceRelay(physics_, branches).down({}); });
     std::vector<Bytes> downs;
     for (size_t i = 0; i < relays.size(); ++i) {
       root_bytes_ += branches[i].size() + from_root[i].size();

@@ -54,8 +54,7 @@ class Tournament {
     std::vector<Bytes> ups;
     for (Player& player : players_) ups.push_back(*std::exchange(player.up, std::nullopt));
     ServerId to = 1;
-    for (Bytes& down : ForceRelay(physics_, territory_, std::move(ups)).down(std::nullopt))
-      post(kRelay, to++, std::move(down));
+    for (Bytes& down : ForceRelay(physics_, std::move(ups)).down(std::nullopt)) post(kRelay, to++, std::move(down));
   }
 
   // Delivers the messages, and works until more are needed.

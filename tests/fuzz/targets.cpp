@@ -54,8 +54,8 @@ Bytes run_force_pass(const SampleRun& run, const std::function<Bytes(Bytes)>& al
     if (!output.up) continue;
     ups[turn % kServers] = alter(std::move(*output.up));
     if (++reported % kServers != 0) continue;
-    const ForceRelay relay(run.physics(), territory, {ups[1], ups[2]});
-    const auto from_root = ForceRelay(run.physics(), territory, {ups[0], alter(relay.up())}).down(std::nullopt);
+    const ForceRelay relay(run.physics(), {ups[1], ups[2]});
+    const auto from_root = ForceRelay(run.physics(), {ups[0], alter(relay.up())}).down(std::nullopt);
     const auto from_relay = relay.down(alter(from_root[1]));
     for (size_t i = 0; i < kServers; ++i) passes[i]->receive_down(alter(i == 0 ? from_root[0] : from_relay[i - 1]));
   }

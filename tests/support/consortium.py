@@ -3,11 +3,9 @@
 import contextlib
 import json
 import random
-import urllib.error
-import urllib.request
 from pathlib import Path
 
-from support.pool import Answer, Server
+from support.pool import Server, ask
 from support.program import BINARY, driftwell, wait_until
 
 PEER_PORT = 17400
@@ -61,14 +59,7 @@ class Consortium:
         return self.folder / f"{name}.log"
 
     def request(self, name, path, body=None, token=None):
-        headers = {"Authorization": f"Bearer {token or self.token}"}
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        try:
-            response = opener.open(urllib.request.Request(self.servers[name].url + path, body, headers), timeout=30)
-        except urllib.error.HTTPError as refusal:
-            response = refusal
-        with response:
-            return Answer(response.status, response.headers, response.read())
+        return ask(self.servers[name].url + path, token or self.token, body, timeout_s=30)
 
     def request_succeeds(self, name, path):
         with contextlib.suppress(OSError):

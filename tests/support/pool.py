@@ -19,6 +19,17 @@ Answer = namedtuple("Answer", "status headers body")
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
+def ask(url, token, body, timeout_s, method=None):
+    """Returns an Answer whatever its status. Without a method, a body makes it a POST."""
+    request = urllib.request.Request(url, body, {"Authorization": f"Bearer {token}"}, method=method)
+    try:
+        response = _opener.open(request, timeout=timeout_s)
+    except urllib.error.HTTPError as refusal:
+        response = refusal
+    with response:
+        return Answer(response.status, response.headers, response.read())
+
+
 def group_members(group):
     """The live processes of a process group, as {pid: name}."""
     members = {}
@@ -130,14 +141,8 @@ class Pool:
 
     def request(self, path, server=None, method="GET", body=None, token=None, timeout_s=PATIENCE_S):
         """Asks a server, by default the first, and returns an Answer whatever its status."""
-        headers = {"Authorization": f"Bearer {self.token if token is None else token}"}
-        request = urllib.request.Request((server or self.servers[0]).url + path, body, headers, method=method)
-        try:
-            response = _opener.open(request, timeout=timeout_s)
-        except urllib.error.HTTPError as refusal:
-            response = refusal
-        with response:
-            return Answer(response.status, response.headers, response.read())
+        url = (server or self.servers[0]).url + path
+        return ask(url, self.token if token is None else token, body, timeout_s, method)
 
     def status(self, server=None):
         """/v1/status from that server, or from the first that answers. None if none does."""

@@ -127,7 +127,7 @@ struct ForceRelay::Merged {
   std::variant<fmm::CensusRound, fmm::SummaryRound> round;
 };
 
-ForceRelay::ForceRelay(const Physics& physics, std::shared_ptr<const Territory>, std::vector<Bytes> branches) {
+ForceRelay::ForceRelay(const Physics& physics, std::vector<Bytes> branches) {
   if (branches.empty() || fmm::kind_of(branches[0]) == fmm::Message::claims) {
     merged_ = std::make_unique<Merged>(Merged{fmm::CensusRound(branches)});
   } else {
