@@ -1,5 +1,7 @@
 #include "formats/hdf5.h"
 
+#include <unistd.h>
+
 #include <array>
 #include <atomic>
 #include <mutex>
@@ -15,13 +17,27 @@ constexpr hsize_t kChunkRows = 1 << 14;
 constexpr size_t kMemoryFileIncrement = 1 << 20;
 constexpr hssize_t kMostAttributeValues = 1 << 16;
 
-// Comes before a thread's first use of the library, which otherwise prints its errors, and whose clean-up at exit
-// crashes once a file has failed to close, as on a full disk.
-void prepare() {
-  static std::once_flag once;
-  std::call_once(once, H5dont_atexit);
-  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
-}
+// Held during every use of the library. The library's own lock lets in one thread at a time anyway, but cannot be held
+// across a fork, and a child that inherits it from another thread waits for ever.
+class LibraryTurn {
+ public:
+  LibraryTurn() {
+    if (depth_++ > 0) return;
+    mutex_.lock();
+    // The library's clean-up at exit crashes once a file has failed to close, as on a full disk.
+    static std::once_flag once;
+    std::call_once(once, H5dont_atexit);
+    H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // Or it prints this thread's errors.
+  }
+  LibraryTurn(const LibraryTurn&) = delete;
+  ~LibraryTurn() {
+    if (--depth_ == 0) mutex_.unlock();
+  }
+
+ private:
+  static inline std::mutex mutex_;  // A recursive mutex could not be unlocked in the child.
+  static inline thread_local int depth_ = 0;
+};
 
 [[noreturn]] void throw_last_error() {
   std::string reason = "unknown HDF5 error";
@@ -55,7 +71,6 @@ hid_t native_type() {
 
 // Locks fail on many cluster file systems, and nobody else knows the name of a file while it is being written.
 Handle access_without_locks() {
-  prepare();
   Handle access(H5Pcreate(H5P_FILE_ACCESS));
   checked(H5Pset_file_locking(access.id(), false, true));
   return access;
@@ -74,27 +89,37 @@ void write_values(const Handle& object, const std::string& name, const Handle& s
 Handle::Handle(hid_t id) : id_(checked(id)) {}
 
 Handle::~Handle() {
+  const LibraryTurn turn;
   if (is_open()) H5Idec_ref(id_);
 }
 
 void Handle::close() {
+  const LibraryTurn turn;
   if (is_open()) checked(H5Idec_ref(std::exchange(id_, H5I_INVALID_HID)));
 }
 
+pid_t fork() {
+  const LibraryTurn turn;
+  return ::fork();
+}
+
 bool is_file(const std::filesystem::path& path) {
-  prepare();
+  const LibraryTurn turn;
   return H5Fis_hdf5(path.c_str()) > 0;
 }
 
 Handle open_file(const std::filesystem::path& path, bool writable) {
+  const LibraryTurn turn;
   return Handle(H5Fopen(path.c_str(), writable ? H5F_ACC_RDWR : H5F_ACC_RDONLY, access_without_locks().id()));
 }
 
 Handle create_file(const std::filesystem::path& path) {
+  const LibraryTurn turn;
   return Handle(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access_without_locks().id()));
 }
 
 Handle create_file_in_memory() {
+  const LibraryTurn turn;
   static std::atomic<uint64_t> made = 0;  // The library tells open files apart by name, even these.
   const Handle access = access_without_locks();
   checked(H5Pset_fapl_core(access.id(), kMemoryFileIncrement, false));
@@ -102,6 +127,7 @@ Handle create_file_in_memory() {
 }
 
 Bytes file_image(const Handle& file) {
+  const LibraryTurn turn;
   checked(H5Fflush(file.id(), H5F_SCOPE_LOCAL));
   Bytes image(checked(H5Fget_file_image(file.id(), nullptr, 0)), '\0');
   checked(H5Fget_file_image(file.id(), image.data(), image.size()));
@@ -109,20 +135,23 @@ Bytes file_image(const Handle& file) {
 }
 
 bool has_child(const Handle& parent, const std::string& name) {
+  const LibraryTurn turn;
   return checked(H5Lexists(parent.id(), name.c_str(), H5P_DEFAULT)) > 0;
 }
 
 Handle open_child(const Handle& parent, const std::string& name) {
+  const LibraryTurn turn;
   return Handle(H5Oopen(parent.id(), name.c_str(), H5P_DEFAULT));
 }
 
 Handle create_group(const Handle& parent, const std::string& name) {
-  prepare();
+  const LibraryTurn turn;
   return Handle(H5Gcreate2(parent.id(), name.c_str(), H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT));
 }
 
 template <class T>
 std::vector<T> read_attribute(const Handle& object, const std::string& name) {
+  const LibraryTurn turn;
   if (checked(H5Aexists(object.id(), name.c_str())) == 0) return {};
   const Handle attribute(H5Aopen(object.id(), name.c_str(), H5P_DEFAULT));
   const hssize_t count = checked(H5Sget_simple_extent_npoints(Handle(H5Aget_space(attribute.id())).id()));
@@ -135,16 +164,20 @@ std::vector<T> read_attribute(const Handle& object, const std::string& name) {
 
 template <class T>
 void write_attribute(const Handle& object, const std::string& name, const std::vector<T>& values) {
+  const LibraryTurn turn;
   const hsize_t count = values.size();
   write_values(object, name, Handle(H5Screate_simple(1, &count, nullptr)), values.data());
 }
 
 template <class T>
 void write_scalar(const Handle& object, const std::string& name, T value) {
+  const LibraryTurn turn;
   write_values(object, name, Handle(H5Screate(H5S_SCALAR)), &value);
 }
 
-Table::Table(const Handle& group, const std::string& name) : dataset_(H5Dopen2(group.id(), name.c_str(), H5P_DEFAULT)) {
+Table::Table(const Handle& group, const std::string& name) {
+  const LibraryTurn turn;
+  dataset_ = Handle(H5Dopen2(group.id(), name.c_str(), H5P_DEFAULT));
   const Handle space(H5Dget_space(dataset_.id()));
   const int rank = checked(H5Sget_simple_extent_ndims(space.id()));
   if (rank != 1 && rank != 2) throw DataError("{} has {} dimensions", name, rank);
@@ -156,6 +189,7 @@ Table::Table(const Handle& group, const std::string& name) : dataset_(H5Dopen2(g
 
 template <class T>
 Table Table::create(const Handle& group, const std::string& name, size_t rows, size_t columns, bool can_grow) {
+  const LibraryTurn turn;
   const std::array<hsize_t, 2> shape{rows, columns}, limit{H5S_UNLIMITED, columns}, chunk{kChunkRows, columns};
   const Handle space(H5Screate_simple(rank_for(columns), shape.data(), can_grow ? limit.data() : nullptr));
   const Handle layout(H5Pcreate(H5P_DATASET_CREATE));
@@ -166,12 +200,17 @@ Table Table::create(const Handle& group, const std::string& name, size_t rows, s
   return Table(std::move(dataset), rows, columns);
 }
 
-bool Table::holds_integers() const { return H5Tget_class(Handle(H5Dget_type(dataset_.id())).id()) == H5T_INTEGER; }
+bool Table::holds_integers() const {
+  const LibraryTurn turn;
+  return H5Tget_class(Handle(H5Dget_type(dataset_.id())).id()) == H5T_INTEGER;
+}
 
-bool Table::is_signed() const { return H5Tget_sign(Handle(H5Dget_type(dataset_.id())).id()) == H5T_SGN_2; }
+bool Table::is_signed() const {
+  const LibraryTurn turn;
+  return H5Tget_sign(Handle(H5Dget_type(dataset_.id())).id()) == H5T_SGN_2;
+}
 
 std::pair<Handle, Handle> Table::select(size_t first_row, size_t values) const {
-  prepare();
   const std::array<hsize_t, 2> start{first_row, 0}, shape{values / columns_, columns_};
   Handle in_file(H5Dget_space(dataset_.id()));
   checked(H5Sselect_hyperslab(in_file.id(), H5S_SELECT_SET, start.data(), nullptr, shape.data(), nullptr));
@@ -181,18 +220,21 @@ std::pair<Handle, Handle> Table::select(size_t first_row, size_t values) const {
 
 template <class T>
 void Table::read(size_t first_row, std::span<T> values) const {
+  const LibraryTurn turn;
   const auto [in_memory, in_file] = select(first_row, values.size());
   checked(H5Dread(dataset_.id(), native_type<T>(), in_memory.id(), in_file.id(), H5P_DEFAULT, values.data()));
 }
 
 template <class T>
 void Table::write(size_t first_row, std::span<const T> values) {
+  const LibraryTurn turn;
   grow_to(first_row + values.size() / columns_);
   const auto [in_memory, in_file] = select(first_row, values.size());
   checked(H5Dwrite(dataset_.id(), native_type<T>(), in_memory.id(), in_file.id(), H5P_DEFAULT, values.data()));
 }
 
 void Table::grow_to(size_t rows) {
+  const LibraryTurn turn;
   if (rows <= rows_) return;
   const std::array<hsize_t, 2> shape{rows, columns_};
   checked(H5Dset_extent(dataset_.id(), shape.data()));

@@ -37,6 +37,9 @@ class Handle {
   hid_t id_ = H5I_INVALID_HID;
 };
 
+// Forks while no other thread is in the library, so that the child can use it.
+pid_t fork();
+
 bool is_file(const std::filesystem::path& path);
 Handle open_file(const std::filesystem::path& path, bool writable);
 Handle create_file(const std::filesystem::path& path);

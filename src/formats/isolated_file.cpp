@@ -9,6 +9,8 @@
 
 #include <csignal>
 
+#include "formats/hdf5.h"
+
 namespace driftwell {
 namespace {
 
@@ -150,7 +152,7 @@ std::unique_ptr<SnapshotFile> open_isolated(const std::function<std::unique_ptr<
   const auto cannot_start = [] { return Error("cannot start a process: {}", std::generic_category().message(errno)); };
   std::array<int, 2> sockets{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) throw cannot_start();
-  const pid_t process = ::fork();
+  const pid_t process = hdf5::fork();
   if (process <= 0) ::close(sockets[0]);
   if (process == 0) serve(Channel(sockets[1]), open);
   ::close(sockets[1]);

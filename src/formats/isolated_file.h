@@ -6,7 +6,7 @@
 
 namespace driftwell {
 
-// `open` runs in the child, and must not return null. No other thread may be using HDF5 during this call.
+// `open` runs in the child, and must not return null.
 std::unique_ptr<SnapshotFile> open_isolated(const std::function<std::unique_ptr<SnapshotFile>()>& open);
 
 }  // namespace driftwell
