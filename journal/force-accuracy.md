@@ -58,3 +58,15 @@ lengths from 30 to 125 kpc), because its lanes are narrower: classes divide the 
 So with several softenings, a lane whose kernel holds much of all the mass gets 0.4 of the tolerance. The two cases fell to
 0.64e-2 and 0.75e-2 at worst, on two seeds. The test is local, since an escaper would spoil any measure of the system's
 size. It is not applied to runs with one softening, which meet the limit and keep their bits. This is physics version 3.
+
+## A heap cut by a split
+
+A test's heap of coincident particles had been made ten times lighter to pass, which hid a real fault. When a split fell
+inside a heap, a few members could end up in a wide leaf with strangers. That leaf's tolerance came from the heap's pull,
+which its members do not feel. With heaps of 120 and 1,000 among 600 other particles, some member was off by over 5e-3 in
+49 of 240 trials, and by up to 120%. A split now moves to the nearer end of the heap, and the worst in those trials is
+1.6e-4. Smaller heaps are within 1e-2. The test has its first mass again. Input without coincident particles keeps its bits.
+This is physics version 4.
+
+A clump that is only a few grid steps wide, and not coincident, still has errors as large as its forces: its centres of
+mass are rounded to the grid.

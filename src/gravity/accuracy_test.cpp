@@ -97,6 +97,20 @@ TEST(Accuracy, HoldsForAwkwardParticles) {
   }
 }
 
+TEST(Accuracy, HoldsForEveryMemberOfAHeap) {
+  for (const size_t members : {2, 5, 17, 120, 1000}) {
+    for (const double mass : {0.02, 0.5, 20.0}) {
+      for (uint64_t seed = 0; seed < 40; ++seed) {
+        SCOPED_TRACE(fmt::format("{} members, mass {}, seed {}", members, mass, seed));
+        Particles particles = menagerie(600, seed);
+        particles.append(World(seed + 99).halo(members, mass, 0, 150).particles);
+        const Physics physics = menagerie_physics();
+        EXPECT_LE(errors_of(physics, particles, members).quantile(1), 20 * physics.accuracy);
+      }
+    }
+  }
+}
+
 TEST(Accuracy, HoldsAcrossTheWholeGrid) {
   World world(5);
   world.halo(3000, 0.3, 10, -3.2e14).halo(3000, 0.3, 10, 2.3e14).add({0, 2.3e14, -3.2e14}, 0.1).add({0, -3.2e14, 0}, 0);

@@ -55,7 +55,7 @@ class World {
 inline Particles menagerie(size_t count, uint64_t seed) {
   World world(seed);
   world.halo(count / 3, 0.5, 300).halo(count / 6, 0.2, 40, 900, 2).halo(count / 10, 0.01, 1, -500);
-  world.halo(count / 5, 0.002, 0, 200)
+  world.halo(count / 5, 0.02, 0, 200)
       .halo(count / 10, 0, 200, 100)
       .sheet(static_cast<int>(std::sqrt(count / 10)), 0.05, 7);
   return world.add({1e14, 0, 0}, 1e-4).add({-2e14, 3e9, 1e5}, 1e-4, 2).particles;

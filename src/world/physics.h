@@ -9,7 +9,7 @@
 namespace driftwell {
 
 // Rises whenever a step would give other bits.
-constexpr uint32_t kPhysicsVersion = 3;
+constexpr uint32_t kPhysicsVersion = 4;
 
 enum class Kernel : uint8_t { spline, plummer };
 
