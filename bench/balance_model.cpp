@@ -192,6 +192,7 @@ struct Case {
 std::vector<Case> cases(const ModelSettings& quiet) {
   ModelSettings real = quiet;
   real.speed_spread = 1.8;
+  real.moved_ns = 600;
   real.jitter = 0.08;
   real.wander = 0.05;
   real.landscape = Landscape::galaxies;

@@ -86,6 +86,12 @@ struct Balancer::State {
     return plan;
   }
 
+  // Those that stand in for others only seem late until their speeds are known.
+  void meet_emergencies(Draft& draft) const {
+    if (knows_speeds()) seats.mark_homes(draft);
+    relieve(draft);
+  }
+
   Plan open_epoch(Draft& draft, const Opening& opening, const Plan& previous) {
     const auto same_cuts = [cuts = fingerprint(opening.plan)](const auto& past) { return past.first == cuts; };
     const auto past = std::find_if(past_seats.begin(), past_seats.end(), same_cuts);
@@ -95,14 +101,14 @@ struct Balancer::State {
       hot_spots = {};
     }
     seats = continues ? past->second : Seats(opening.seating, draft);
+    if (!continues && previous.slices.empty()) seats.mark_as_guess();
     steps_ahead = 0;  // This plan is for a step that has been taken.
     split_due = true;
     draft.load(opening.plan, cells_for(opening.plan));
     evacuate(draft);
     if (mode == BalanceMode::adaptive) {
       hot_spots.predict(draft, steps_ahead + 1);
-      seats.mark_homes(draft);
-      if (knows_speeds()) relieve(draft);
+      meet_emergencies(draft);
     }
     complete_followers(draft, random);
     return finish(draft, previous);
@@ -111,8 +117,7 @@ struct Balancer::State {
   // Free moves come first, then those in the background, and last those that the step has to wait for.
   void rebalance(Draft& draft) {
     hot_spots.predict(draft, steps_ahead);
-    seats.mark_homes(draft);
-    if (knows_speeds()) relieve(draft);
+    if (mode == BalanceMode::adaptive) meet_emergencies(draft);
     // A new leader would otherwise undo its predecessor's work, and do it again two steps later.
     const bool may_resize = knows_speeds() || mode == BalanceMode::fixed;
     if (may_resize) split_due = seats.update_members(draft) || split_due;

@@ -15,17 +15,23 @@ using Bounds = std::vector<size_t>;
 constexpr double kTolerances[] = {0, 0.01, 0.02, 0.04, 0.07, 0.12, 0.2};
 constexpr double kNoTolerance = 1e6;
 
-constexpr double kHorizonSteps = 50;  // A move must be repaid in this time.
-constexpr double kTrafficPrice = 2;   // Of the mean server's time spent moving, beside the wait for the longest.
-constexpr double kLeastGain = 0.003;  // Of a step.
+constexpr double kHorizonSteps = 100;  // A move must be repaid in this time.
+constexpr double kStallPrice = 1.5;    // Of the wait for the server that moves most, since steps should also be even.
+constexpr double kLeastGain = 0.003;   // Of a step.
 constexpr double kDoubtWeight = 0.15;
 constexpr double kLeastNoise = 0.02;
 
-// A step may be lengthened by this much of itself, or by so many steps' gain. A dearer move is made in parts.
-constexpr double kGentleMove = 0.08;
+// Cuts creep: a step is lengthened by this much of the time that a server is busy, or by so many steps' gain.
+constexpr double kGentleMove = 0.25;
 constexpr double kGainsAdvanced = 3;
-// But if parts would cost so many times the whole, because particles would pass from hand to hand, it is made at once.
-constexpr double kLeapSaving = 2.5;
+// Or they leap, which takes several steps' time, but no more however far they go. A leap must gain this much of a step,
+constexpr double kUrgentGain = 0.3;
+// or enough to have saved so many steps since the last one, and more than noise can feign.
+constexpr double kLastingLossSteps = 30;
+constexpr double kLeastLeapGain = 0.06;
+// When more than so many servers have come or gone, they also leap if creeping would cost so many times as much.
+constexpr double kUpheavalServers = 2;
+constexpr double kLeapSaving = 1.5;
 constexpr double kMostSent = 16e6;  // Particles, which keeps a message to half a gigabyte.
 
 // Shares of the work that a server could do. One that is idle grows by so much a step, at the cost of those with more.
@@ -63,10 +69,18 @@ struct Move {
   double most_crossing = 0;  // The particles that any one cut passes over.
 };
 
+struct Option {
+  Bounds bounds;
+  Move move;
+  double gain_s = 0;  // In each step from then on.
+  bool leaps = false;
+  double worth_s = 0;
+};
+
 class Partitioner {
  public:
-  Partitioner(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds)
-      : sums_(sums), claimants_(claimants), present_(bounds) {
+  Partitioner(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds, int calm_steps)
+      : sums_(sums), claimants_(claimants), present_(bounds), calm_steps_(calm_steps) {
     const double usual_density = between(sums.work, bounds.front(), bounds.back()) /
                                  std::max(between(sums.count, bounds.front(), bounds.back()), 1.0);
     for (size_t i = 0; i < claimants.size(); ++i) {
@@ -91,16 +105,26 @@ class Partitioner {
   Bounds next() const {
     // An error in the speeds looks like an imbalance, and mending that gains nothing.
     const double least_gain_s = (kLeastGain + kDoubtWeight * sharpness_ * doubt_ / 2) * even_s_ + kNegligibleS;
-    Bounds best = within(kNoTolerance);
-    double best_s = price_s(best) - kHorizonSteps * least_gain_s;
+    const double present_s = step_s(present_);
+    const bool upheaval = servers_come_or_gone() > kUpheavalServers;
+    const double leap_gain = std::clamp(kLastingLossSteps / (calm_steps_ + 1), kLeastLeapGain, kUrgentGain);
+
+    const auto weigh = [&](Bounds bounds) {
+      Option option{.move = move_to(bounds), .gain_s = present_s - step_s(bounds)};
+      option.bounds = std::move(bounds);
+      option.leaps = overfull_ || option.gain_s > leap_gain * even_s_ ||
+                     (upheaval && option.move.relayed_s > kLeapSaving * option.move.longest_s);
+      const double wait_s = option.leaps ? option.move.longest_s : option.move.relayed_s;
+      option.worth_s = kHorizonSteps * option.gain_s - kStallPrice * wait_s - option.move.mean_s;
+      return option;
+    };
+    Option best = weigh(within(kNoTolerance));
+    best.worth_s += kHorizonSteps * least_gain_s;
     for (const double tolerance : kTolerances) {
-      Bounds bounds = within(tolerance);
-      const double total_s = price_s(bounds);
-      if (total_s >= best_s) continue;
-      best_s = total_s;
-      best = std::move(bounds);
+      Option option = weigh(within(tolerance));
+      if (option.worth_s > best.worth_s) best = std::move(option);
     }
-    return one_cell_each(paced(best, step_s(present_) - step_s(best)));
+    return one_cell_each(paced(best));
   }
 
  private:
@@ -109,6 +133,17 @@ class Partitioner {
   double done_by(size_t i, double time_s) const {
     const Claimant& claimant = claimants_[i];
     return claimant.worker ? std::clamp(time_s * claimant.worker->speed_now - claimant.duties, 0.0, most_work_[i]) : 0;
+  }
+
+  // The work in seats to be emptied, and that which idle servers lack, in mean shares.
+  double servers_come_or_gone() const {
+    double misplaced = 0;
+    for (size_t i = 0; i < claimants_.size(); ++i) {
+      const double work = between(sums_.work, present_[i], present_[i + 1]);
+      const double share = done_by(i, even_s_);
+      if (!claimants_[i].worker || work < kGrowth * share) misplaced += std::abs(work - share);
+    }
+    return misplaced * servers_ / std::max(between(sums_.work, present_.front(), present_.back()), 1.0);
   }
 
   // The least move after which nobody is later than the tolerance allows, and the idle have more to do.
@@ -171,7 +206,7 @@ class Partitioner {
     Move move;
     for (size_t i = 0; i < claimants_.size(); ++i) {
       if (!claimants_[i].worker) continue;
-      const double each_s = kMigrantWork / claimants_[i].worker->speed_now;
+      const double each_s = kMovedWork / claimants_[i].worker->speed_now;
       const double kept = std::max(0.0, std::min(from[i + 1], to[i + 1]) - std::max(from[i], to[i]));
       const double sent = from[i + 1] - from[i] - kept;
       const double time_s = (sent + to[i + 1] - to[i] - kept) * each_s;
@@ -186,19 +221,12 @@ class Partitioner {
     return move;
   }
 
-  double price_s(const Bounds& bounds) const {
-    const Move move = move_to(bounds);
-    // A long step is worse than its length says: it shows as a stall, and it strains the network.
-    const double wait_s = move.longest_s * (1 + move.longest_s / even_s_);
-    return kHorizonSteps * step_s(bounds) + wait_s + kTrafficPrice * move.mean_s;
-  }
-
   // All cuts go the same share of their way. Seats then stay whole, and each is a blend of what it was and will be.
-  Bounds paced(const Bounds& goal, double gain_s) const {
-    const Move move = move_to(goal);
-    const double allowed_s = std::max(kGentleMove * even_s_, kGainsAdvanced * gain_s) + kNegligibleS;
-    const bool at_once = overfull_ || move.longest_s <= allowed_s || move.relayed_s > kLeapSaving * move.longest_s;
-    double share = at_once ? 1 : allowed_s / move.relayed_s;
+  Bounds paced(const Option& option) const {
+    const Bounds& goal = option.bounds;
+    const Move& move = option.move;
+    const double allowed_s = std::max(kGentleMove * even_s_, kGainsAdvanced * option.gain_s) + kNegligibleS;
+    double share = option.leaps || move.relayed_s <= allowed_s ? 1 : allowed_s / move.relayed_s;
     if (move.most_sent > kMostSent) share = std::min(share, kMostSent / move.most_crossing);
     if (share == 1) return goal;
     std::vector<double> places = places_of(sums_.work, present_);
@@ -219,6 +247,7 @@ class Partitioner {
   const Sums& sums_;
   const std::vector<Claimant>& claimants_;
   const Bounds& present_;
+  int calm_steps_;
   std::vector<double> most_work_;  // For each claimant, what its memory and disk allow.
   double servers_ = 0;
   double noise_ = 0;  // Means over the servers.
@@ -247,8 +276,8 @@ double level_s(double work, const std::function<double(double)>& work_done_by) {
   return high;
 }
 
-Bounds repartition(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds) {
-  return Partitioner(sums, claimants, bounds).next();
+Bounds repartition(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds, int calm_steps) {
+  return Partitioner(sums, claimants, bounds, calm_steps).next();
 }
 
 }  // namespace driftwell::balance

@@ -184,7 +184,7 @@ ModelStep PoolModel::step() {
     }
     own_work += count * kOwnerNs + static_cast<double>(load.migrants) * kMigrantNs;
     total_work += own_work + count * kFollowerNs * (settings_.copies - 1);
-    work[slice.owner].early += count * kEarlyNs + migrants[slice.id] * kMigrantNs;
+    work[slice.owner].early += count * kEarlyNs + migrants[slice.id] * settings_.moved_ns;
     work[slice.owner].late += own_work - count * kEarlyNs;
     load.migrants += static_cast<uint64_t>(migrants[slice.id]);
     const auto old = before.extract(slice.id);
@@ -196,7 +196,7 @@ ModelStep PoolModel::step() {
     }
     loads_[slice.owner].slices.push_back(std::move(load));
   }
-  for (const auto& [id, dropped] : before) work[dropped.owner].early += migrants[id] * kMigrantNs;
+  for (const auto& [id, dropped] : before) work[dropped.owner].early += migrants[id] * settings_.moved_ns;
   for (const auto& [server, parent] : plan_.parents) work[parent].late += kChildNs * even_share();
   charge_stretches(work);
   meet_followers();

@@ -19,6 +19,7 @@ struct ModelSettings {
   double wander = 0;        // Other users' load: the spread of the logarithm of speed, which lingers for a few steps.
   double jitter = 0;        // The same, but normally distributed and new in every step.
   double stalls = 0;        // The chance that a server's step takes two to three times as long as it should.
+  double moved_ns = 220;    // A departure or an arrival that a moved cut causes. Bulk moves on real machines took 600.
   Landscape landscape = Landscape::rolling;
   double hot_factor = 1;  // See CurveSettings.
   uint32_t copies = 2;

@@ -14,6 +14,9 @@ constexpr double kBearableImbalance = 1.35;
 
 constexpr double kDutiesGain = 0.05;
 
+constexpr double kLargeMove = 0.1;  // Of all particles.
+constexpr int kLongestCalm = 1000000;
+
 bool is_bearable(const Draft& draft) {
   const double limit_s = kBearableImbalance * draft.ideal_s();
   return std::all_of(draft.workers.begin(), draft.workers.end(), [&](const Worker& worker) {
@@ -63,6 +66,8 @@ void Seats::group_by_lab(const Draft& draft) {
     for (const ServerId server : servers) (seat++)->server = server;
   }
 }
+
+void Seats::mark_as_guess() { calm_steps_ = kLongestCalm; }
 
 std::vector<Key> Seats::starts() const {
   std::vector<Key> keys;
@@ -190,11 +195,13 @@ bool Seats::resize(Draft& draft) {
     while (end < seats_.size() && !is_kept(seats_[end], draft)) ++end;
     const std::vector<Claimant> row(all.data() + begin, all.data() + end);
     if (std::none_of(row.begin(), row.end(), [](const Claimant& claimant) { return claimant.worker; })) continue;
-    const std::vector<size_t> moved = repartition(sums, row, {&before[begin], &before[end] + 1});
+    const std::vector<size_t> moved = repartition(sums, row, {&before[begin], &before[end] + 1}, calm_steps_);
     std::copy(moved.begin(), moved.end(), &after[begin]);
   }
+  calm_steps_ = std::min(calm_steps_ + 1, kLongestCalm);
   if (after == before) return false;
 
+  double moved = 0;
   for (size_t i = 0; i < seats_.size(); ++i) {
     seats_[i].from = after[i] < draft.cells.size() ? draft.cells[after[i]].from : kLastKey;
     const WorkerIndex worker = occupant(seats_[i], draft);
@@ -203,8 +210,10 @@ bool Seats::resize(Draft& draft) {
       if (c >= before[i] && c < before[i + 1]) continue;
       if (!cell.hot && !cell.rescued) draft.move_cell(cell, worker);
       cell.home = kNobody;
+      moved += cell.count;
     }
   }
+  if (moved > kLargeMove * sums.count.back()) calm_steps_ = 0;
   return true;
 }
 

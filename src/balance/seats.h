@@ -13,6 +13,8 @@ class Seats {
   Seats() = default;
   // Seats each owner in `plan` where its longest run of slices starts, even one that is no longer in the crew.
   Seats(const Plan& plan, const Draft& draft);
+  // The seats were cut without knowing costs or speeds, so a large move need not wait.
+  void mark_as_guess();
 
   // Where the seats start. They never fall, and a seat may be empty.
   std::vector<Key> starts() const;
@@ -25,7 +27,7 @@ class Seats {
   // Moves the starts where that pays, and with them the cells that change seat. Hot cells do not count. The seats that
   // are being kept stand still. Returns whether any moved.
   bool resize(Draft& draft);
-  // Sets each cell's `home`.
+  // Sets each cell's `home`, and each worker's `stands_in`.
   void mark_homes(Draft& draft) const;
 
  private:
@@ -49,6 +51,7 @@ class Seats {
   std::vector<Seat> seats_;
   bool bearable_ = true;  // Nobody is so late that waiting would cost more than moving twice.
   bool hesitated_ = false;
+  int calm_steps_ = 0;  // Since the last large move.
 };
 
 }  // namespace driftwell::balance

@@ -36,6 +36,9 @@ constexpr double kEarlyFinish = 0.35;
 constexpr uint64_t kTrialSteps = 3;
 constexpr uint64_t kFirstRest = 8;
 constexpr uint64_t kLongestRest = 128;
+// A trial delays the whole pool, and can win back only one server. So in a large pool trials are rare, and held
+// together.
+constexpr uint64_t kServersPerRestStep = 4;
 
 double median(std::vector<double> values) {
   std::sort(values.begin(), values.end());
@@ -167,6 +170,7 @@ double Speeds::speed(ServerId server) const {
 
 // A slow server rests, is tried on a little work, and rests twice as long if it is still slow.
 void Speeds::review_bench(const Crew& crew, double typical_thread) {
+  const uint64_t period = std::clamp<uint64_t>(crew.servers.size() / kServersPerRestStep, 1, kLongestRest);
   double allowance = 0;
   for (const ServerTraits& server : crew.servers) allowance += kMostBenched * speed(server.id);
   for (const ServerTraits& server : crew.servers) {
@@ -179,9 +183,10 @@ void Speeds::review_bench(const Crew& crew, double typical_thread) {
     }
     allowance -= record.speed;
     if (record.had_time) continue;
-    if (record.next_rest == 0 || (record.last_seen > record.benched_until + kTrialSteps && !record.outlier)) {
+    const bool improving = record.outlier > record.speed;
+    if (record.next_rest == 0 || (record.last_seen > record.benched_until + kTrialSteps && !improving)) {
       const uint64_t rest = std::max(record.next_rest, kFirstRest);
-      record.benched_until = step_ + rest;
+      record.benched_until = (step_ + rest + period - 1) / period * period;
       record.next_rest = std::min(2 * rest, kLongestRest);
     }
   }

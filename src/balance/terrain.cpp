@@ -25,7 +25,7 @@ void append_profile(const std::vector<Piece>& profile, const Key& from, const Ke
     if (piece.from > cells.back().from && piece.from < end) cells.push_back({.from = piece.from, .churn = churn});
     const auto count = static_cast<double>(piece.count);
     cells.back().count += count;
-    cells.back().work += piece.cost + count * (kOwnerWork + churn * kMigrantWork);
+    cells.back().work += piece.cost + count * (kOwnerWork + churn * (kMigrantWork + kMigrantWait));
   }
 }
 

@@ -15,6 +15,11 @@ inline constexpr double kStepWork = 2e6;      // Taking part in a step at all.
 inline constexpr double kThreadSpeed = 1e9;   // Work a second, until one has been measured.
 inline constexpr double kNegligibleS = 2e-3;  // Nothing is moved to save less time than this.
 
+// What the whole pool waits, although no server counts it as busy. From traces of 268 real machines: servers in the
+// cores, with much migration, also wait longest for remote cells; and moving every particle once took 4 s.
+inline constexpr double kMigrantWait = 80;  // On top of kMigrantWork, for a particle that migrates by itself.
+inline constexpr double kMovedWork = 450;   // In all, for a departure or an arrival that a moved cut causes.
+
 inline constexpr double kMemoryBytesOwned = 200;  // For each particle.
 inline constexpr double kDiskBytesHeld = 800;     // Bases, logs and the steps still kept.
 
