@@ -79,8 +79,8 @@ struct Option {
 
 class Partitioner {
  public:
-  Partitioner(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds, int calm_steps)
-      : sums_(sums), claimants_(claimants), present_(bounds), calm_steps_(calm_steps) {
+  Partitioner(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds, const Setting& setting)
+      : sums_(sums), claimants_(claimants), present_(bounds), setting_(setting) {
     const double usual_density = between(sums.work, bounds.front(), bounds.back()) /
                                  std::max(between(sums.count, bounds.front(), bounds.back()), 1.0);
     for (size_t i = 0; i < claimants.size(); ++i) {
@@ -99,7 +99,7 @@ class Partitioner {
       for (size_t i = 0; i < claimants.size(); ++i) done += done_by(i, time_s);
       return done;
     });
-    sharpness_ = std::sqrt(2 * std::log(servers_ + 1)) / std::max(noise_, kLeastNoise);
+    sharpness_ = std::sqrt(2 * std::log(servers_ + setting.other_servers + 1)) / std::max(noise_, kLeastNoise);
   }
 
   Bounds next() const {
@@ -107,7 +107,7 @@ class Partitioner {
     const double least_gain_s = (kLeastGain + kDoubtWeight * sharpness_ * doubt_ / 2) * even_s_ + kNegligibleS;
     const double present_s = step_s(present_);
     const bool upheaval = servers_come_or_gone() > kUpheavalServers;
-    const double leap_gain = std::clamp(kLastingLossSteps / (calm_steps_ + 1), kLeastLeapGain, kUrgentGain);
+    const double leap_gain = std::clamp(kLastingLossSteps / (setting_.calm_steps + 1), kLeastLeapGain, kUrgentGain);
 
     const auto weigh = [&](Bounds bounds) {
       Option option{.move = move_to(bounds), .gain_s = present_s - step_s(bounds)};
@@ -194,10 +194,11 @@ class Partitioner {
       if (claimant.worker && work > 0) times.push_back((work + claimant.duties) / claimant.worker->speed_now);
     }
     if (times.empty()) return 0;
-    const double latest_s = *std::max_element(times.begin(), times.end());
-    double sum = 0;
+    const double others = setting_.other_servers;  // Taken to be on time.
+    const double latest_s = std::max(*std::max_element(times.begin(), times.end()), even_s_);
+    double sum = others * std::pow(even_s_ / latest_s, sharpness_);
     for (const double time_s : times) sum += std::pow(time_s / latest_s, sharpness_);
-    return latest_s * std::pow(sum / servers_, 1 / sharpness_);
+    return latest_s * std::pow(sum / (servers_ + others), 1 / sharpness_);
   }
 
   Move move_to(const Bounds& bounds) const {
@@ -247,7 +248,7 @@ class Partitioner {
   const Sums& sums_;
   const std::vector<Claimant>& claimants_;
   const Bounds& present_;
-  int calm_steps_;
+  Setting setting_;
   std::vector<double> most_work_;  // For each claimant, what its memory and disk allow.
   double servers_ = 0;
   double noise_ = 0;  // Means over the servers.
@@ -276,8 +277,9 @@ double level_s(double work, const std::function<double(double)>& work_done_by) {
   return high;
 }
 
-Bounds repartition(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds, int calm_steps) {
-  return Partitioner(sums, claimants, bounds, calm_steps).next();
+Bounds repartition(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds,
+                   const Setting& setting) {
+  return Partitioner(sums, claimants, bounds, setting).next();
 }
 
 }  // namespace driftwell::balance

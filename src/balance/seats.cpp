@@ -195,7 +195,8 @@ bool Seats::resize(Draft& draft) {
     while (end < seats_.size() && !is_kept(seats_[end], draft)) ++end;
     const std::vector<Claimant> row(all.data() + begin, all.data() + end);
     if (std::none_of(row.begin(), row.end(), [](const Claimant& claimant) { return claimant.worker; })) continue;
-    const std::vector<size_t> moved = repartition(sums, row, {&before[begin], &before[end] + 1}, calm_steps_);
+    const Setting setting{calm_steps_, static_cast<double>(seats_.size() - row.size())};
+    const std::vector<size_t> moved = repartition(sums, row, {&before[begin], &before[end] + 1}, setting);
     std::copy(moved.begin(), moved.end(), &after[begin]);
   }
   calm_steps_ = std::min(calm_steps_ + 1, kLongestCalm);
