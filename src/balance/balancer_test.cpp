@@ -114,6 +114,9 @@ TEST(Balancer, TheLossOfAServerLeavesTheRelayTreeAlone) {
   pool.servers()[599].present = false;
   pool.recover();
   EXPECT_LE(pool.step().new_parents, 16);  // Its own children, at most.
+  pool.servers()[0].present = false;
+  pool.recover(true);
+  EXPECT_LE(pool.step().new_parents, 64);  // Those of the old leader and of the new.
 }
 
 TEST(Balancer, TellsDearRegionsFromSlowServers) {

@@ -11,7 +11,7 @@ constexpr size_t kFanOut = 16;
 constexpr size_t kFlatFanOut = 24;  // So many are still not worth another level.
 constexpr size_t kMostFanOut = 32;
 // The least, over that of the fastest in its subtree. A new relay means new links, so like machines all pass.
-constexpr double kRelaySpeed = 0.4;
+constexpr double kRelaySpeed = 0.33;
 
 // A relay keeps this share of its time free for each server beneath it. That is a millisecond of a usual step, in which
 // it merges and forwards their reports, and the leader plans, while everyone waits.
@@ -33,27 +33,26 @@ class TreeBuilder {
  public:
   TreeBuilder(const Draft& draft, const Parents& current) : draft_(draft), parents_(draft.workers.size()) {
     was_relay_.resize(draft.workers.size());
-    old_parents_.resize(draft.workers.size());
-    for (const auto& [server, parent] : current) {
-      if (const WorkerIndex relay = draft.find(parent); relay != kNobody) was_relay_[relay] = true;
-      if (const WorkerIndex child = draft.find(server); child != kNobody) old_parents_[child] = parent;
+    for (const auto& link : current) {
+      if (const WorkerIndex relay = draft.find(link.second); relay != kNobody) was_relay_[relay] = true;
     }
     for (const Worker& worker : draft.workers) {
       const std::vector<ServerId> path = path_up(current, worker.id);
+      old_levels_.push_back(path.size());
       old_branches_.push_back(path.size() < 2 ? 0 : path[path.size() - 2]);
     }
   }
 
   Parents build(std::vector<WorkerIndex> members) {
     std::erase(members, draft_.leader);
-    attach(draft_.leader, members);
+    attach(draft_.leader, members, 1);
     Parents tree;
     for (size_t i = 0; i < parents_.size(); ++i) tree[draft_.workers[i].id] = parents_[i];
     return tree;
   }
 
  private:
-  void attach(WorkerIndex relay, Members members) {
+  void attach(WorkerIndex relay, Members members, size_t level) {
     const ServerId id = draft_.workers[relay].id;
     for (const WorkerIndex member : members) parents_[member] = id;
     if (members.size() <= kFlatFanOut) return;
@@ -61,14 +60,14 @@ class TreeBuilder {
     const std::vector<Members> groups = divide(members, relay == draft_.leader);
     size_t children = groups.size();
     for (const Members group : groups) {
-      const WorkerIndex head = choose_head(group, id);
+      const WorkerIndex head = choose_head(group, level + 1);
       if (!can_relay(head) && children + group.size() - 1 <= kMostFanOut) {
         children += group.size() - 1;
         continue;
       }
       std::vector<WorkerIndex> rest(group.begin(), group.end());
       std::erase(rest, head);
-      attach(head, rest);
+      attach(head, rest, level + 1);
     }
   }
 
@@ -119,7 +118,7 @@ class TreeBuilder {
     return draft_.workers[worker].may_own() && !draft_.workers[worker].faltering();
   }
 
-  WorkerIndex choose_head(Members group, ServerId parent) const {
+  WorkerIndex choose_head(Members group, size_t level) const {
     double fastest = 0;
     for (const WorkerIndex member : group) {
       if (can_relay(member)) fastest = std::max(fastest, draft_.workers[member].speed);
@@ -128,14 +127,14 @@ class TreeBuilder {
       const Worker& worker = draft_.workers[member];
       const bool was_relay = was_relay_[member];
       return std::tuple(can_relay(member), worker.speed >= kRelaySpeed * fastest,
-                        was_relay && old_parents_[member] == parent, was_relay, !worker.voter, worker.speed);
+                        was_relay && old_levels_[member] == level, was_relay, !worker.voter, worker.speed);
     };
     return *std::max_element(group.begin(), group.end(), [&](auto a, auto b) { return merit(a) < merit(b); });
   }
 
   const Draft& draft_;
-  std::vector<ServerId> parents_;  // These are for each worker.
-  std::vector<ServerId> old_parents_;
+  std::vector<ServerId> parents_;       // These are for each worker.
+  std::vector<size_t> old_levels_;      // The leader's is 1.
   std::vector<ServerId> old_branches_;  // The child of the leader that it was under, or 0.
   std::vector<bool> was_relay_;
 };
