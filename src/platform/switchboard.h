@@ -57,9 +57,9 @@ class Switchboard final : Link::Owner {
     Instant next_hangup{};
     Instant next_dial{};
     bool was_reached = false;
-    bool hung_up = false;  // On the last call, before it had greeted.
-    bool gone = false;     // Its port is closed, or who answers there will not do.
-    std::string trouble;   // As last logged.
+    int hangups = 0;      // In a row, on calls that it had not greeted yet.
+    bool gone = false;    // Its port is closed, or who answers there will not do.
+    std::string trouble;  // As last logged.
 
     void forget_attempt(const Link& attempt) {
       if (patient == &attempt) patient = nullptr;

@@ -19,6 +19,9 @@ constexpr Duration kLateAnswer = 2s;       // A peer that has taken a call is mo
 constexpr Duration kAskAgainAfter = 1s;
 constexpr Duration kWarnEvery = 15s;
 
+// A process that is ending closes its port last, and until then hangs up on those who call again.
+constexpr int kHangupsOfTheDying = 5;
+
 // Calls that are not welcome yet. All of a pool's servers may call at once, but a flood must not use up the
 // descriptors.
 constexpr ptrdiff_t kMostStrangers = 2048;
@@ -164,7 +167,7 @@ void Switchboard::turn_away(Link& link, const std::string& name, const std::stri
 void Switchboard::adopt(Peer& peer, Link& link) {
   peer.forget_attempt(link);
   peer.was_reached = true;
-  peer.hung_up = false;
+  peer.hangups = 0;
   peer.gone = false;
   peer.next_hangup = {};
   peer.trouble.clear();
@@ -178,8 +181,8 @@ void Switchboard::adopt(Peer& peer, Link& link) {
 void Switchboard::dial_failed(Peer& peer, Link::Fault fault, const std::string& why) {
   if (fresh(peer.link)) return;
   if (fault == Link::Fault::nonsense) return rebuff(peer, why);
-  // A process that is ending may do so once.
-  if (std::exchange(peer.hung_up, fault == Link::Fault::hung_up) && peer.hung_up) {
+  peer.hangups = fault == Link::Fault::hung_up ? peer.hangups + 1 : 0;
+  if (peer.hangups > kHangupsOfTheDying) {
     return rebuff(peer, "it hangs up without a greeting, as when only one of the two uses TLS");
   }
   peer.gone = fault == Link::Fault::nobody_listens;
