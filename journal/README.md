@@ -36,6 +36,7 @@ before this code was written, and are not in the repository.
 - [Storing a step](storing-a-step.md): a base and a log of changes, against whole slices.
 - [The log's layout](log-layout.md): one sync a step, and old steps go by deleting whole files.
 - [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
+- [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
 - [Reading and exporting](reading-and-exporting.md): input is read twice, and an export proves that it is unedited.
 
 ## The protocol
@@ -45,6 +46,7 @@ before this code was written, and are not in the repository.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Disposable etcd](disposable-etcd.md): councils are thrown away, never repaired.
 - [What broke beyond 256 machines](broken-links.md): broken links, detours, and servers with too many peers.
+- [Rows and doors](routes.md): light traffic takes warm links, so peers are bounded and no step meets a stranger.
 - [Starting etcd](starting-etcd.md): one voter's head start saves seconds.
 
 ## Queries and clients

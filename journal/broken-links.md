@@ -1,6 +1,6 @@
 # What broke beyond 256 machines
 
-Large pools stalled on a few broken links, and on servers that talked to hundreds. Three fixes helped; one cause remains.
+Large pools stalled on a few broken links, and on servers that talked to hundreds. Three fixes helped, and [a fourth](routes.md) ended it.
 
 ## How we knew
 
@@ -21,10 +21,9 @@ run on 260 machines committed nothing in 55 s. Two machines could not reach doze
 The first version of the detours failed 48 of 600 simulator seeds. A server kept a route through a dead go-between, and
 used it for its requests to resend. Now an answer goes back the way that its question came.
 
-## What is left
+## What was left
 
-In one process, with shrunken buckets, the busiest of 600 servers had 83 peers. On real machines it had 139 in the first
-steps and up to 310 later, so the emulation missed something: probably the balancer, whose takeovers and moves give a
-server scattered pieces, and migration, which it leaves out. The same few servers are affected each time. The next
-thing to try is to make peers a cost in the balancer, so that a wide, sparse region is split among more servers, or to
-send the small requests of far peers through the relay tree.
+In one process, with shrunken buckets, the busiest of 600 servers had 83 peers. On real machines it had 83 in the first steps,
+and then more in every step, up to 310. We guessed at a few servers in the outer halo. It was the balancer, which was
+[shattering every domain](balancing.md). And the stalls came from first contacts more than from their number:
+[routes.md](routes.md) goes on from here.

@@ -42,3 +42,15 @@ took about 0.1 s here. But two servers would then answer for one range within on
 Only the server itself can tell slowness from waiting for others, so it does the judging. It allows for its forces
 having become dearer, and ignores a step in which its process was paused. The leader waits 0.2 s for others, and does
 nothing if the step has ended meanwhile or if more than a third are slow.
+
+## Many at once, and a new leader
+
+On 268 machines we slowed 13 to a tenth at the same moment, and the pool committed nothing for 24 s. It gave the step up three
+times, each time for the few that had spoken first. Two never spoke: the slowdown had caught the end of their step before, and
+they judged by the longest of their last three. Later the leader was killed. Its successor knew no speeds, gave the benched
+servers full shares, and made two commits in 25 s.
+
+Both have one remedy. Each server keeps the speed of its last quarter second of force work, and states it at every roll call. One
+new epoch then relieves all who are slow, whoever caused it, and a new leader starts from those speeds. A server also judges by the
+median of its last three steps now, and excuses a step in which it moved many particles. On 64 machines the same slowdown then cost
+one epoch.

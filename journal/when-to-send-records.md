@@ -1,0 +1,29 @@
+# When to send a step's records
+
+A server that is late keeps its records until it next has to wait. That gained about 4% on 64 machines.
+
+## The problem
+
+We traced every server's phases on 268 one-core virtual machines. In a step of 1.0 s the median server finished its drift at
+0.72 s, and the last at 0.99 s. A drift needs 0.03 s of CPU, but took 0.09 to 0.13 s, as the same core was encrypting and
+sending the records of the step before. The last server paid that while everyone waited for it. Later in the step nearly all
+servers stood idle for 0.1 s, waiting for the top of the tree.
+
+## Options
+
+Four ways took turns in one run of 240 steps on 64 machines, five steps at a time, so that all met the same conditions. Steps
+that write new bases are left out.
+
+| Records are sent | Steps | Median, ms | Mean, ms |
+|---|---|---|---|
+| At once | 34 | 792 | 833 |
+| After the drift | 34 | 801 | 808 |
+| When the server's own tree is built | 37 | 775 | 798 |
+| After 60 ms of idleness, or when the tree is built | 38 | 757 | 800 |
+
+We took the last. Early servers send while they wait for the late ones, as before, and late ones while the relays work. It also
+needs no special cases: a server that waits for a plan, or for a record of a slice that it takes over, is idle too.
+
+The quartiles of each row are about 110 ms apart, so the gain is likely but not sharply measured. An earlier try on 8 machines
+had shown nothing, as so small a pool has little idle time to use. The price is that a commit trails its step by up to 0.2 s more.
+The other three ways were switches in a test build, a line each, and were never committed.
