@@ -77,8 +77,7 @@ class Balancer {
 
   // The plan for the step after the one that `current` is for. Loads lag: `current` has not been observed yet. The
   // crew holds every server of `current` that has slices, and perhaps new ones. A plan without slices gives only a
-  // relay tree. A slice that is being handed over has one
-  // follower more than usual.
+  // relay tree. A slice that is being handed over has one follower more than usual.
   Plan revise(const Crew& crew, const Plan& current);
 
   // Cost units a second, or 0 if not known.

@@ -41,8 +41,8 @@ inline int64_t nearest(double x) { return static_cast<int64_t>(x + std::copysign
 
 // For a positive, normal x.
 inline double log(double x) {
-  // x = 2^exponent * mantissa, with the mantissa between sqrt(1/2) and sqrt(2); then log m = 2 atanh((m - 1) / (m +
-  // 1)).
+  // x = 2^exponent * mantissa, with the mantissa between sqrt(1/2) and sqrt(2).
+  // Then log m = 2 atanh((m - 1) / (m + 1)).
   const auto bits = std::bit_cast<int64_t>(x);
   const int64_t exponent = (bits - std::bit_cast<int64_t>(std::numbers::sqrt2 / 2)) >> detail::kMantissaBits;
   const auto mantissa = std::bit_cast<double>(bits - exponent * (int64_t{1} << detail::kMantissaBits));

@@ -63,8 +63,8 @@ HWY_INLINE Floats3 quadrupole_times(const Cell& cell, const Floats3& v) {
 }
 
 // What a cell's second moments S make of a softened kernel, with u the direction:
-//   psi ~ F_0,   d_i psi ~ F_1 u_i + G_2 (S u)_i,   d_i d_j psi ~ F_2 u_i u_j + F_1 delta_ij + 2 G_3 u_(i (S u)_j) +
-//   G_2 S_ij
+//   psi ~ F_0,   d_i psi ~ F_1 u_i + G_2 (S u)_i,
+//   d_i d_j psi ~ F_2 u_i u_j + F_1 delta_ij + 2 G_3 u_(i (S u)_j) + G_2 S_ij
 struct Extended {
   std::array<Floats, 3> f;
   Floats3 second_times_direction;
