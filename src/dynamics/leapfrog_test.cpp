@@ -4,8 +4,10 @@
 #include <hwy/targets.h>
 
 #include <cmath>
+#include <random>
 #include <set>
 
+#include "dynamics/motion.h"
 #include "dynamics/replay.h"
 #include "world/random_particles.h"
 
@@ -89,6 +91,26 @@ TEST(Leapfrog, GivesTheSameBitsOnAnySplitAndSimdTarget) {
       hwy::DisableTargets(0);
       EXPECT_EQ(whole.total, split.total);
       EXPECT_EQ(whole.diagnostics.encode(), split.diagnostics.encode());
+    }
+  }
+}
+
+TEST(Leapfrog, DriftsAlikeOnEverySimdTargetAtEverySpeed) {
+  Particles start;
+  std::mt19937_64 random(7);
+  for (int i = 0; i < 64'000; ++i) {
+    const int64_t speed = static_cast<int64_t>(random()) >> i % 64;
+    start.push_back({.velocity = {speed, ~speed, (INT64_MIN >> i % 64) + i / 64}});
+  }
+  for (const double dt : {1.0, -1.999, 1e-7}) {
+    Physics physics = unit_physics();
+    physics.dt = dt;
+    std::vector<Particles> drifted;
+    for (const int64_t best : {HWY_AVX3, HWY_AVX2, HWY_SSE4}) {
+      hwy::DisableTargets(best - 1);
+      EXPECT_FALSE(Motion(physics).drift(drifted.emplace_back(start), 0, start.size(), Direction::forward));
+      hwy::DisableTargets(0);
+      EXPECT_TRUE(drifted.back() == drifted.front()) << "dt " << dt << ", target " << best;
     }
   }
 }

@@ -23,6 +23,29 @@ constexpr int kKickBits = 8 * sizeof(Word) - kExponentBitsInWord - 1;
 // Only for values that fit.
 int64_t nearest(double value) { return static_cast<int64_t>(value + std::copysign(0.5, value)); }
 
+// The same conversions between integers and doubles, to the bit, for AVX2. It has no instructions for them, so each
+// half of a word passes through the mantissa of a large double.
+struct ByHalves {
+  static double to_double(int64_t value) {
+    const auto bits = static_cast<uint64_t>(value);
+    const auto high = std::bit_cast<double>(bits >> 32 ^ std::bit_cast<uint64_t>(0x1p84 + 0x1p63));
+    const auto low = std::bit_cast<double>((bits & UINT32_MAX) | std::bit_cast<uint64_t>(0x1p52));
+    return (high - (0x1p84 + 0x1p63 + 0x1p52)) + low;
+  }
+  static int64_t to_nearest(double value) {
+    constexpr double kLowCarrier = 0x1.8p52, kHighCarrier = 0x1.8p84;
+    const double whole = std::trunc(value + std::copysign(0.5, value)), high = whole + kHighCarrier;
+    const double low = (whole - (high - kHighCarrier)) + kLowCarrier;
+    return static_cast<int64_t>((std::bit_cast<uint64_t>(high) << 32) + std::bit_cast<uint64_t>(low) -
+                                std::bit_cast<uint64_t>(kLowCarrier));
+  }
+};
+
+struct Directly {
+  static double to_double(int64_t value) { return static_cast<double>(value); }
+  static int64_t to_nearest(double value) { return nearest(value); }
+};
+
 // Adds with wrap-around, and returns a negative number if it wrapped.
 int64_t add_to(int64_t& value, int64_t change) {
   const auto sum = static_cast<int64_t>(static_cast<uint64_t>(value) + static_cast<uint64_t>(change));
@@ -49,6 +72,15 @@ Motion::Offender move_each(size_t begin, size_t end, const Move& move) {
       }
     }
     return offender;
+  });
+}
+
+template <class Convert>
+Motion::Offender drift_along(int64_t* position, const int64_t* velocity, size_t begin, size_t end, double scale) {
+  return move_each(begin, end, [position, velocity, scale](size_t i) {
+    const double move = Convert::to_double(velocity[i]) * scale;
+    const bool fits = std::abs(move) < kLargestMove;
+    return add_to(position[i], Convert::to_nearest(fits ? move : 0)) | (fits ? 0 : -1);
   });
 }
 
@@ -117,15 +149,11 @@ Motion::Motion(const Physics& physics)
 
 Motion::Offender Motion::drift(Particles& particles, size_t begin, size_t end, Direction direction) const {
   const double scale = drift_scale_ * static_cast<int>(direction);
+  const auto drift_axis = chosen_simd_target() == HWY_AVX2 ? drift_along<ByHalves> : drift_along<Directly>;
   Offender offender;
   for (int axis = 0; axis < 3; ++axis) {
-    int64_t* position = particles.position[axis].data();
-    const int64_t* velocity = particles.velocity[axis].data();
-    offender = std::max(offender, move_each(begin, end, [position, velocity, scale](size_t i) {
-                          const double move = static_cast<double>(velocity[i]) * scale;
-                          const bool fits = std::abs(move) < kLargestMove;
-                          return add_to(position[i], nearest(fits ? move : 0)) | (fits ? 0 : -1);
-                        }));
+    offender = std::max(
+        offender, drift_axis(particles.position[axis].data(), particles.velocity[axis].data(), begin, end, scale));
   }
   return offender;
 }

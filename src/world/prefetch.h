@@ -18,4 +18,9 @@ template <class Items>
   for (size_t at = first * sizeof items[0]; at < end; at += kCacheLineBytes) __builtin_prefetch(&bytes[at]);
 }
 
+template <class Items>
+[[gnu::always_inline]] inline void prefetch(const Items& items) {
+  prefetch(items, 0, std::size(items));
+}
+
 }  // namespace driftwell

@@ -1,6 +1,7 @@
 // Gravity's messages are streams of bits, since a byte on the wire costs as much as dozens of interactions.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstring>
 
@@ -19,6 +20,21 @@ class BitWriter {
     words_.push_back(pending_);
     used_ -= 64;
     pending_ = used_ == 0 ? 0 : value >> (width - used_);
+  }
+  // The same bits as a `put` of each of the first `count`, with no branch that depends on the width.
+  template <size_t kMost>
+  void put_each(const std::array<uint64_t, kMost>& values, int count, int width) {
+    std::array<uint64_t, kMost + 1> words;
+    size_t bit = used_;
+    uint64_t word = pending_;
+    for (int i = 0; i < count; ++i, bit += width) {
+      words[bit / 64] = word |= values[i] << bit % 64;
+      const uint64_t is_full = 0 - (bit % 64 + width) / 64;
+      word = (word & ~is_full) | values[i] >> 1 >> (63 - bit % 64);
+    }
+    words_.insert(words_.end(), words.begin(), words.begin() + bit / 64);
+    pending_ = word;
+    used_ = static_cast<int>(bit % 64);
   }
   void put_flag(bool flag) { put(flag, 1); }
   // Its leading bits.

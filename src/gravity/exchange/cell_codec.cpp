@@ -18,16 +18,19 @@ void put_form(BitWriter& writer, Form form) { writer.put(static_cast<uint8_t>(fo
 // Masses come from a palette, since a leaf seldom has more than two or three.
 void put_masses(BitWriter& writer, const Cell& cell) {
   const auto masses = std::bit_cast<Lanes<uint32_t>>(cell.leaf->mass);
-  Lanes<uint32_t> palette, choice;
+  Lanes<uint32_t> palette;
+  Lanes<uint64_t> choice{};
   uint32_t size = 0;
-  for (int i = 0; i < cell.count; ++i) {
-    palette[size] = masses[i];
-    choice[i] = std::find(palette.begin(), palette.end(), masses[i]) - palette.begin();
-    size += choice[i] == size;
+  for (uint32_t left = (1U << cell.count) - 1; left != 0; ++size) {
+    const uint32_t mass = palette[size] = masses[std::countr_zero(left)];
+    DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) {
+      choice[i] = masses[i] == mass ? size : choice[i];
+      left &= ~(masses[i] == mass ? 1U << i : 0);
+    }
   }
   writer.put(size - 1, kLaneBits);
   for (uint32_t i = 0; i < size; ++i) writer.put(palette[i], 32);
-  for (int i = 0; size > 1 && i < cell.count; ++i) writer.put(choice[i], std::bit_width(size - 1));
+  if (size > 1) writer.put_each(choice, cell.count, std::bit_width(size - 1));
 }
 
 void get_masses(BitReader& reader, LeafParticles& leaf) {
@@ -46,16 +49,19 @@ void put_particles(BitWriter& writer, const Cell& cell) {
   for (int axis = 0; axis < 3; ++axis) {
     position[axis] = exact_positions(cell, axis);
     corner[axis] = INT64_MAX;
-    for (const int64_t coordinate : position[axis]) corner[axis] = std::min(corner[axis], coordinate);
+    DW_VECTOR_LOOP for (const int64_t coordinate : position[axis]) corner[axis] = std::min(corner[axis], coordinate);
   }
   writer.put_position(corner);
   for (int axis = 0; axis < 3; ++axis) {
-    const uint64_t low = corner[axis];
+    Lanes<uint64_t> offset;
     uint64_t used = 0;
-    for (const int64_t coordinate : position[axis]) used |= coordinate - low;
+    DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) {
+      offset[i] = static_cast<uint64_t>(position[axis][i]) - static_cast<uint64_t>(corner[axis]);
+      used |= offset[i];
+    }
     const int width = std::bit_width(used);
     writer.put(width, kWidthBits);
-    for (int i = 0; i < cell.count; ++i) writer.put(position[axis][i] - low, width);
+    writer.put_each(offset, cell.count, width);
   }
   put_masses(writer, cell);
 }
@@ -106,7 +112,7 @@ Cell get_moments(BitReader& reader) {
 
 void put_opened(BitWriter& writer, const Cell& cell) {
   put_form(writer, cell.is_leaf ? Form::leaf : Form::inner);
-  cell.is_leaf ? put_particles(writer, cell) : writer.put_float(cell.radius, kSizeBits);
+  cell.is_leaf ? vectorized([&] { put_particles(writer, cell); }) : writer.put_float(cell.radius, kSizeBits);
 }
 
 void put_hollow(BitWriter& writer, const Cell& cell) {

@@ -4,6 +4,7 @@
 
 #include "gravity/exchange/cell_codec.h"
 #include "gravity/threads.h"
+#include "world/prefetch.h"
 
 namespace driftwell::fmm {
 namespace {
@@ -49,7 +50,7 @@ class PartWriter {
  private:
   void add(const Cell& cell, int levels, Forecast::Openers parents) {
     if (cell.keeper != 0) return put_foreign(writer, cell, top_.node_of(cell)->name);
-    __builtin_prefetch(cell.children);
+    if (!cell.is_hollow()) cell.is_leaf ? prefetch(std::span(cell.leaf, 1)) : prefetch(std::span(cell.children, 2));
     const Forecast::Openers openers = forecast_.openers(cell, parents);
     if (levels <= 0 && openers.empty()) {
       lent.push_back(&cell);

@@ -128,7 +128,7 @@ class Builder {
         partition(part, split ? *split : split_evenly(part, keys, range), make_part(part.level, part.count));
     const size_t first_leaf = memory_.leaves.size();
     Cell* children = tree_.cells.take<Cell>(2);
-    prefetch(std::span(children, 2), 0, 2);  // Fresh memory, which is written only when all is planned.
+    prefetch(std::span(children, 2));  // Fresh memory, which is written only when all is planned.
     plan_cell(children[0], part);
     plan_cell(children[1], right);
     plan_parent(cell, children, first_leaf);
