@@ -10,8 +10,6 @@ namespace {
 
 // A pass has built its tree when it has sent up its counts and then its cells.
 constexpr size_t kRoundsOfTheTree = 2;
-// Longer than a round through the relay tree takes when nobody is late.
-constexpr Duration kIdleEnough = std::chrono::milliseconds(60);
 // Sent and received. This much keeps one core busy for about half a second, with the records that follow.
 constexpr size_t kBytesOfALargeMove = 24 << 20;
 
@@ -24,6 +22,7 @@ Pipeline::Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Step first, c
       keeper_(keeper),
       handlers_(std::move(handlers)),
       meter_(team),
+      courier_(team),
       step_(first),
       settled_(team.start.step) {
   team.context.pacer.begin_epoch(team.start.run);
@@ -123,7 +122,7 @@ void Pipeline::proceed() {
   } else if (pass_->finished) {
     finish();
   }
-  if (!computing_) send_records_when_idle();
+  if (!computing_) courier_.idle();
 }
 
 bool Pipeline::overdue(bool was_paused) {
@@ -140,7 +139,7 @@ const char* Pipeline::awaited() const {
 void Pipeline::compute(const char* phase, Task job, Task done) {
   meter_.charge(awaited());
   computing_ = true;
-  ++jobs_;
+  courier_.busy();
   const auto guarded = [&workshop = workshop_, job = std::move(job)] {
     try {
       job();
@@ -255,7 +254,7 @@ void Pipeline::advance_pass() {
           up.set_round(++pass_->rounds);
           up.set_force(std::move(*turn->output.up));
           handlers_.up(std::move(up));
-          if (pass_->rounds == kRoundsOfTheTree) send_records();  // The top of the tree is a while in coming.
+          if (pass_->rounds == kRoundsOfTheTree) courier_.send();  // The top of the tree is a while in coming.
         }
         for (ForcePass::Letter& letter : turn->output.letters) {
           pb::Message message;
@@ -288,31 +287,13 @@ void Pipeline::finish() {
       });
 }
 
-// Sending records takes a tenth of a step's CPU. A server that is late would hold everyone up with it, so it goes on
-// until it has to wait anyway.
-void Pipeline::send_records_when_idle() {
-  if (unsent_.empty() || std::exchange(idle_after_job_, jobs_) == jobs_) return;
-  team_.context.clock.after(kIdleEnough, lifetime_.guard([this, jobs = jobs_] {
-    if (jobs_ == jobs) send_records();
-  }));
-}
-
-void Pipeline::send_records() {
-  for (const Delivery& delivery : std::exchange(unsent_, {})) {
-    if (delivery.fills) team_.context.event("follower filled");
-    pb::Message message;
-    *message.mutable_record() = describe(delivery.record);
-    team_.links.send(delivery.holders, Lane::store, message, delivery.record.payload);
-  }
-}
-
 void Pipeline::end_step(Produce produce) {
   for (Delivery& delivery : produce.deliveries) {
     if (std::erase(delivery.holders, team_.context.self) > 0) keeper_.store(delivery.record);
-    if (!delivery.holders.empty()) unsent_.push_back(std::move(delivery));
+    if (!delivery.holders.empty()) courier_.keep(std::move(delivery));
   }
   // What an epoch opens with is not put off, and a server without slices has nothing to hurry for.
-  if (step_ == team_.start.step || team_.layout(step_)->owned.empty()) send_records();
+  if (step_ == team_.start.step || team_.layout(step_)->owned.empty()) courier_.send();
 
   previous_layout_ = team_.layout(step_);
   pb::Up& up = unstored_[step_] = report(pb::Up::STORED, step_);

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/courier.h"
 #include "cluster/keeper.h"
 #include "cluster/meter.h"
 #include "cluster/workshop.h"
@@ -60,8 +61,6 @@ class Pipeline {
   void advance_pass();
   void finish();
   void end_step(Produce produce);
-  void send_records_when_idle();
-  void send_records();
   pb::Up report(pb::Up::Phase phase, Step step) const;
   const char* awaited() const;
 
@@ -70,14 +69,13 @@ class Pipeline {
   Keeper& keeper_;
   Handlers handlers_;
   Meter meter_;
+  Courier courier_;
   double cost_ = 0;  // Of this step's forces, so far.
   size_t migrant_bytes_ = 0;
 
   Step step_;
   Stage stage_ = Stage::planning;
   bool computing_ = false;
-  uint64_t jobs_ = 0;  // Begun so far.
-  uint64_t idle_after_job_ = 0;
   Step settled_;
   SharedLayout previous_layout_;
   std::map<Step, Inbox> inboxes_;
@@ -90,7 +88,6 @@ class Pipeline {
     bool finished = false;
   };
   std::optional<Pass> pass_;
-  std::vector<Delivery> unsent_;     // The last step's records for other holders.
   std::map<Step, pb::Up> unstored_;  // The STORED reports that wait for this server's disk.
   Lifetime lifetime_;
 };
