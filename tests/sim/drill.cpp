@@ -23,6 +23,10 @@ bool relays(const Plan& plan, ServerId server) {
   return std::any_of(plan.parents.begin(), plan.parents.end(), [&](auto& entry) { return entry.second == server; });
 }
 
+pb::Notice notice_in(const Packet& packet) {
+  return parse<pb::Frame>(packet.head).kind() == pb::Frame::NOTICE ? parse<pb::Notice>(*packet.body) : pb::Notice();
+}
+
 }  // namespace
 
 Drill::Drill(World& world, Referee& referee, bool report)
@@ -208,16 +212,20 @@ void Drill::cut_off_relays_lab() { cut_off_lab(relay().server.lab()); }
 
 void Drill::cut_off_leaders_lab() { cut_off_lab(leader().server.lab()); }
 
-void Drill::after_roll_call_of(Host& victim, std::function<void(ServerId, const Packet&)> task) {
-  world_.fabric.tap = [this, id = victim.id, task, before = world_.fabric.tap, asked = std::optional<Packet>()](
-                          ServerId from, ServerId to, Lane lane, Packet& packet) mutable {
+void Drill::eavesdrop(const std::function<void(ServerId from, ServerId to, const Packet&)>& listener) {
+  world_.fabric.tap = [listener, before = world_.fabric.tap](ServerId from, ServerId to, Lane lane, Packet& packet) {
     if (before) before(from, to, lane, packet);
-    if (!task || (from != id && to != id) || parse<pb::Frame>(packet.head).kind() != pb::Frame::NOTICE) return;
-    const auto notice = parse<pb::Notice>(*packet.body);
-    if (to == id && notice.poll().question().kind() == pb::Poll::ROLL_CALL) asked = packet;
-    if (from != id || !asked || notice.answers().servers().empty()) return;
-    timeline_.after({}, [task = std::exchange(task, {}), to, poll = *asked] { task(to, poll); });
+    listener(from, to, packet);
   };
+}
+
+void Drill::after_roll_call_of(Host& victim, std::function<void(ServerId, const Packet&)> task) {
+  eavesdrop([this, id = victim.id, task, asked = std::optional<Packet>()](ServerId from, ServerId to,
+                                                                          const Packet& packet) mutable {
+    if (task && to == id && notice_in(packet).poll().question().kind() == pb::Poll::ROLL_CALL) asked = packet;
+    if (!task || from != id || !asked || notice_in(packet).answers().servers().empty()) return;
+    timeline_.after({}, [task = std::exchange(task, {}), to, poll = *asked] { task(to, poll); });
+  });
 }
 
 // The epoch opens because a server that holds nothing in common with the victim restarts.
@@ -230,6 +238,15 @@ void Drill::hang_as_epoch_opens() {
   }).restart();
 }
 
+// From now until it gets a roll call of its own, the victim must follow no plan.
+void Drill::expect_idle_until_called(const Host& victim) {
+  eavesdrop([&victim, called = false](ServerId from, ServerId to, const Packet& packet) mutable {
+    called = called || (to == victim.id && notice_in(packet).poll().question().kind() == pb::Poll::ROLL_CALL);
+    require(called || (from != victim.id && to != victim.id) || !victim.up() || victim.view()->plan->parents.empty(),
+            "{} follows a plan that was made for its earlier self", victim.name());
+  });
+}
+
 // It forgets its promise and hears the same question again, so the plan that it gets was made for its earlier self.
 void Drill::lose_disk_in_roll_call() {
   Host& victim = worker();
@@ -238,7 +255,11 @@ void Drill::lose_disk_in_roll_call() {
     victim.cut_power();
     victim.disk = MemoryDisk();
     victim.start();
+    Fabric::Cut mute{{victim.id}, {}};  // Or its hello would end the epoch first.
+    for (const Host& each : world_.hosts) mute.to.insert(each.id);
+    timeline_.after(500ms, [this, handle = world_.fabric.cut(mute)] { world_.fabric.mend(handle); });
     world_.fabric.arrive(asker, victim.id, Lane::control, poll);
+    expect_idle_until_called(victim);
   });
   choose([](const Plan& plan, ServerId server) { return !relays(plan, server); }).restart();
 }

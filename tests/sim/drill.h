@@ -54,6 +54,8 @@ class Drill {
   void cut_off_lab(const std::string& lab);
   void pause(Host& victim);
   void restart_later(Host& victim);
+  void eavesdrop(const std::function<void(ServerId from, ServerId to, const Packet&)>& listener);
+  void expect_idle_until_called(const Host& victim);
   // Runs `task` once, when the victim's answer to a roll call arrives, with the poll that it answers.
   void after_roll_call_of(Host& victim, std::function<void(ServerId asker, const Packet& poll)> task);
 
