@@ -190,6 +190,15 @@ bool Campaign::worth_another_try(const pb::Poll::Question& question, const pb::A
   return question.along_rows() && (grew || question.hasty()) && !names_a_leader(answers);
 }
 
+// The others may have been a moment behind in missing the leader. The next sounding need not wait for the silent again.
+void Campaign::sound_again_or_lose(const pb::Poll::Question& question, const pb::Answers& answers,
+                                   const Roster& willing) {
+  const size_t doubted = brief_.doubtful.size();
+  note_doubts(answers, true);
+  const bool waited = question.hasty() && brief_.doubtful.size() > doubted;
+  waited && --polls_left_ > kMostPolls / 2 ? ask(pb::Poll::SOUNDING) : lose(answers, willing);
+}
+
 void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   const pb::Poll::Kind kind = question.kind();
   bool outbid = false;
@@ -202,7 +211,7 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   // To learn a living leader's charter is to promise its epoch, which this server could then not join without a pause.
   if (kind == pb::Poll::SOUNDING && names_a_leader(answers)) {
     const Roster willing = willing_servers(context_, *witness_.charter(), answers);
-    if (!has_quorum(willing)) return lose(answers, willing);
+    if (!has_quorum(willing)) return sound_again_or_lose(question, answers, willing);
   }
 
   // The witness may have been told of another run since the question was asked.

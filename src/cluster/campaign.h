@@ -53,6 +53,7 @@ class Campaign {
   void weigh(const pb::Poll::Question& question, pb::Answers answers);
   void note_doubts(const pb::Answers& answers, bool has_quorum);
   bool worth_another_try(const pb::Poll::Question& question, const pb::Answers& answers);
+  void sound_again_or_lose(const pb::Poll::Question& question, const pb::Answers& answers, const Roster& willing);
   bool learn(pb::Answers& answers);
   bool has_quorum(const Roster& present) const;
   bool has_newest_step(const Roster& present) const;
