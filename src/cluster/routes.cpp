@@ -139,7 +139,9 @@ ServerId Routes::next_hop(ServerId to, bool forwarded) const {
   if (is_warm(door)) return door;
   if (const ServerId other = first_in(rows_[row->second], to + place_, warm)) return other;
   if (const ServerId mate = forwarded ? 0 : first_in(rows_[own_row], to + place_, warm)) return mate;
-  return door != 0 ? door : to;
+  // Or else everyone without a door would call the same busy server, such as the leader.
+  const auto is_present = [&](ServerId server) { return present_.contains(server); };
+  return door != 0 ? door : first_in(rows_[row->second], place_ + own_row, is_present);
 }
 
 void Routes::note(ServerId to, size_t bytes) {
