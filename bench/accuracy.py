@@ -22,7 +22,7 @@ from support.snapshots import read_hdf5, write_hdf5
 
 CATALOGUE = workloads.ORDINARY | workloads.AWKWARD
 SETTINGS = 1e-2, 3e-3, 1e-3, 3e-4, 1e-4, 3e-5, 1e-5
-TIMED_STEPS = 5
+TIMED_STEPS = 20  # The fastest counts, since other work only ever adds time.
 
 
 def measure(workload, arguments, *flags):

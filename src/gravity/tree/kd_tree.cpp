@@ -169,7 +169,8 @@ class Builder {
     std::nth_element(tied.begin(), tied.begin() + wanted, tied.end(),
                      [&](int a, int b) { return precedes(part.index()[a], part.index()[b]); });
     for (int i = 0; i < wanted; ++i) sides[tied[i]] = 0;
-    keep_heap_whole(part, tied, part.index()[tied[wanted]]);
+    const int member = part.index()[tied[wanted]];
+    if (part.width > 0) keep_heap_whole(part, std::move(tied), member);
     return {sides.data(), 1};
   }
 
@@ -177,7 +178,7 @@ class Builder {
   // that they do not feel. A split through the heap of particle `member` therefore moves to its nearer end, unless the
   // part holds nothing else.
   void keep_heap_whole(const Part& part, std::vector<int> heap, int member) {
-    std::erase_if(heap, [&](int i) { return position_of(part.index()[i]) != position_of(member); });
+    std::erase_if(heap, [&](int i) { return !coincide(part.index()[i], member); });
     const auto sides = std::span(memory_.sides).first(part.count);
     const auto on_left = std::count_if(heap.begin(), heap.end(), [&](int i) { return sides[i] == 0; });
     const auto on_right = std::ssize(heap) - on_left, all_on_left = std::count(sides.begin(), sides.end(), 0);
@@ -186,12 +187,16 @@ class Builder {
     for (const int i : heap) sides[i] = may_go_right && (on_left <= on_right || !may_go_left);
   }
 
-  GridVector position_of(int i) const {
-    return {particles_.position[0][i], particles_.position[1][i], particles_.position[2][i]};
+  bool coincide(int a, int b) const {
+    const auto& [x, y, z] = particles_.position;
+    return x[a] == x[b] && y[a] == y[b] && z[a] == z[b];
   }
 
   bool precedes(int a, int b) const {
-    return position_of(a) != position_of(b) ? position_of(a) < position_of(b) : particles_.id(a) < particles_.id(b);
+    for (const std::vector<int64_t>& position : particles_.position) {
+      if (position[a] != position[b]) return position[a] < position[b];
+    }
+    return particles_.id(a) < particles_.id(b);
   }
 
   // Any order will do that depends on the particles alone. That of a hash of the coordinates takes no branches.
