@@ -64,9 +64,11 @@ void Speeds::update(Record& record, double speed, bool disturbed) const {
   const bool odd = std::abs(error) > jump / 2;
   const double last_error = outlier ? std::log(*outlier / record.speed) : 0;
   if (odd && error * last_error > 0 && std::abs(error + last_error) > 2 * jump) {
-    // The first of the two may have begun at the old speed.
+    // If they disagree, the first may have begun at the old speed, or either may be a stall. The next step will tell.
     const bool agree = std::abs(std::log(speed / *outlier)) < jump;
-    record.speed = agree ? std::sqrt(speed * *outlier) : speed;
+    const bool goes_further = std::abs(error) > std::abs(last_error);
+    record.speed = agree ? std::sqrt(speed * *outlier) : goes_further ? *outlier : speed;
+    if (!agree && goes_further) record.outlier = speed;
     record.steps = 2;
     record.trend = 0;
     return;
