@@ -27,6 +27,7 @@ before this code was written, and are not in the repository.
 ## Balancing
 
 - [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
+- [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap once.
 - [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.
 - [Stragglers](stragglers.md): a step that one server holds up is given up, and its followers compute it.
 - [Followers and relays](followers-and-relays.md): each server's peers stay few as the pool grows.

@@ -2,6 +2,9 @@
 
 Free swaps deal with what is urgent, cuts deal with what lasts, and nothing moves for a difference that noise explains.
 
+This is the first balancer, up to 582cd39, and the model and its figures are of that time. Its way of moving toward the
+seats, a fraction at a step, failed in large pools and [was replaced](balancing-large-pools.md).
+
 ## The problem
 
 The design study found like machines 1.6 times apart in speed, one in twelve wandering by 12% from step to step, and
@@ -42,7 +45,8 @@ Each of these was switched off in turn, in a scratch build.
 Diffusion, in which neighbours trade particles until they are level, was not built. With random speeds the cuts of 600
 servers must shift by several whole domains, and diffusion would pass those particles through every server between.
 Sending each one straight to its seat moves it once. Moving the same fraction of everything that is out of place makes
-each load a blend of the old and the new, so the way there is never worse than the start.
+each load a blend of the old and the new, so the way there is never worse than the start. So we thought: it also
+breaks domains into slivers.
 
 ## On real processes
 

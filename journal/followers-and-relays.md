@@ -7,9 +7,9 @@ Both choices keep each server's peers flat as the pool grows.
 With one follower for all of a server's slices, a failure would double one server's work, and so the step. With a
 different one for each of eight slices it adds an eighth, and new copies are made by eight pairs at once. That is
 RAMCloud's scattering. Against it, every distinct pair of holders is a connection to keep warm, and one more way for two
-failures to hit one slice (the argument of the Copysets paper). So servers prefer to follow those that follow them, and
-a follower is replaced only by a much better one. In the model (see [balancing](balancing.md)) no server exchanges
-copies with more than 13 others in a pool of 64 or of 1,000.
+failures to hit one slice (the argument of the Copysets paper). So a slice prefers a follower that is already a partner
+of its owner, and a follower is replaced only by a much better one. In the model (see [balancing](balancing.md)) no
+server exchanges copies with more than 12 others in a pool of 64, 600 or 1,000.
 
 Sixteen slices a server would halve the cost of an absence, but double those peers and the records written each step. It
 was not tried.
@@ -26,7 +26,11 @@ servers. Subtrees are runs of the curve, so that what is pruned for them is smal
 with up to 16 labs a message crosses between labs once, and with more, twice. This was reasoned, not measured against
 other shapes.
 
+A new parent is a new link, so labs that were under one relay stay together, and relays keep their levels under a new
+leader. In the model of 600 servers, losing the leader gives 31 servers a new parent. Before relays kept their levels, it
+gave 245.
+
 ## The time to plan
 
-Observing a step, revising the plan and checking it takes 2.7 ms for 64 servers and 33 ms for 1,000, on a shared
+Observing a step and revising the plan takes 3 ms for 64 servers and 21 ms for 1,000, on a shared
 32-core AMD EPYC virtual machine. It overlaps the step before. Profiles are limited to 60,000 pieces in all.
