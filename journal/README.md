@@ -11,6 +11,7 @@ before this code was written, and are not in the repository.
 
 - [The force method](force-method.md): a fast multipole method with 16 targets in the SIMD lanes.
 - [When to accept a cell](force-accuracy.md): five changes that made the criterion hold for awkward input.
+- [Faster with the same bits](faster-with-the-same-bits.md): 8% from branches, prefetches and loops, and why not more.
 - [The top of the tree](top-of-the-tree.md): two relay rounds let cuts fall anywhere, and keep peers few.
 - [Remote cells](remote-cells.md): pulls that describe their targets beat pushed supersets.
 
