@@ -192,6 +192,8 @@ void Member::start_session(Epoch epoch, ServerId leader) {
                                auditor_.send_sample(auditor, version, std::move(sample));
                              }};
   witness_.promise(epoch);
+  // Most were tried in vain while the last epoch failed, and lead over cold links. Routes avoid broken links anyway.
+  if (context_.is_large(witness_.charter()->members().size())) context_.detours.clear();
   session_ = std::make_unique<Session>(Session::Parts{context_, witness_, keeper_, workshop_}, epoch, leader,
                                        std::move(handlers));
 }
