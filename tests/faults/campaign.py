@@ -2,6 +2,7 @@
 """Runs a pool of real processes through faults, under query load, and leaves a record for check.py. Needs root.
 
     tests/faults/campaign.py --out /tmp/record --seed 1 crashes partitions black_out
+    tests/faults/campaign.py --out /tmp/large --servers 72 --labs 9 rows all
 """
 
 import argparse
@@ -13,7 +14,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from faults.catalogue import GROUPS
+from faults.catalogue import GROUPS, ROWS
 from faults.machines import shell
 from faults.record import unix_time
 from faults.stage import Stage
@@ -23,7 +24,8 @@ from support.program import driftwell
 # The pool gets a loopback, mounts and processes of its own. However the campaign ends, they end with it.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 DAY_S = 86400
-FAULTS = {fault.__name__: fault for group in GROUPS.values() for fault in group}
+SETS = {"all": [fault for group in GROUPS.values() for fault in group], **GROUPS, "rows": ROWS}
+FAULTS = {fault.__name__: fault for faults in SETS.values() for fault in faults}
 
 
 def prepare(out):
@@ -50,9 +52,9 @@ def save_commits(pool, out):
 
 
 @contextlib.contextmanager
-def staged_run(out, ic, seed, *flags, servers=7, queries_per_s=20):
+def staged_run(out, ic, seed, *flags, servers=7, labs=3, queries_per_s=20):
     """Yields the Stage of a healthy pool under load. Ends with a power cut, so that the disks can be checked."""
-    with Pool(out / "run", "--ic", ic, "--servers", servers, "--labs", 3, *flags) as pool:
+    with Pool(out / "run", "--ic", ic, "--servers", servers, "--labs", labs, *flags) as pool:
         stage = Stage(pool, out, seed)
         stage.note("run", ic=ic)
         try:
@@ -69,12 +71,14 @@ def staged_run(out, ic, seed, *flags, servers=7, queries_per_s=20):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("faults", nargs="+", choices=["all", *GROUPS, *FAULTS], metavar="FAULT",
-                        help=f"a fault in catalogue/, `all`, or a group: {', '.join(GROUPS)}")
+    parser.add_argument("faults", nargs="+", choices=[*SETS, *FAULTS], metavar="FAULT",
+                        help=f"a fault in catalogue/, or a set of them: {', '.join(SETS)}")
     parser.add_argument("--out", type=Path, required=True, help="a new folder")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--particles", type=int, default=20000)
     parser.add_argument("--servers", type=int, default=7, help="some faults need at least 7")
+    parser.add_argument("--labs", type=int, default=3)
+    parser.add_argument("--balance", default="scrambled", help="the balancer's mode")
     parser.add_argument("--copies", type=int, default=2)
     parser.add_argument("--from-file", action="store_true", help="so that step 0 cannot be made again from the model")
     parser.add_argument("--rounds", type=int, default=1, help="how often to go through the faults, in random order")
@@ -85,10 +89,9 @@ def main():
         driftwell("evolve", "--ic", ic, "--steps", 0, "--out", out / "ic.hdf5")
         ic = out / "ic.hdf5"
 
-    sets = {"all": list(FAULTS.values()), **GROUPS}
-    faults = [fault for name in options.faults for fault in sets.get(name) or [FAULTS[name]]]
-    flags = ["--balance", "scrambled", "--copies", options.copies]
-    with staged_run(out, ic, options.seed, *flags, servers=options.servers) as stage:
+    faults = [fault for name in options.faults for fault in SETS.get(name) or [FAULTS[name]]]
+    flags = ["--balance", options.balance, "--copies", options.copies]
+    with staged_run(out, ic, options.seed, *flags, servers=options.servers, labs=options.labs) as stage:
         if options.from_file:
             stage.expect(lambda: json.loads(stage.pool.request("/v1/steps").body)["kept"], "the first anchor")
         for _ in range(options.rounds):

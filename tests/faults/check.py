@@ -27,11 +27,19 @@ def judge_answer(exchange, particles, _physics):
            complaint and f"{promises.describe(exchange)}, step {exchange['step']}: {complaint}")
 
 
-def judge_disks(folders, step, particles, physics):
-    for verdict in promises.two_machines_hold(folders, step, particles, physics):
+def judge_disks(machines, step, particles, physics):
+    for verdict in promises.two_machines_hold(machines, step, particles, physics):
         yield "2: a shown step is whole on the disks, less any one machine", verdict
-    for verdict in promises.export_needs_no_one_machine(folders, step, particles):
+    for verdict in promises.export_needs_no_one_machine(machines, step, particles):
         yield "2: export gives that step, less any one machine", verdict
+
+
+def machines_in(disks):
+    """Each folder is a server's, and is named SERVER, or SERVER@MACHINE if it shares a machine."""
+    machines = collections.defaultdict(list)
+    for folder in sorted(disks.iterdir()):
+        machines[folder.name.rpartition("@")[2]].append(folder)
+    return list(machines.values())
 
 
 def tasks_by_step(history):
@@ -41,7 +49,7 @@ def tasks_by_step(history):
             tasks[step].append(functools.partial(judge_answer, {**answer, "step": step}))
     for event in history.events("disks"):
         step = history.shown.newest_at(event["at"])
-        tasks[step].append(functools.partial(judge_disks, sorted((history.folder / event["folder"]).iterdir()), step))
+        tasks[step].append(functools.partial(judge_disks, machines_in(history.folder / event["folder"]), step))
     return dict(tasks)
 
 

@@ -137,10 +137,9 @@ class Links:
     def block(self, pairs, loss_percent=100):
         """Replaces all cuts with these. Each pair is (sender, receiver)."""
         chance = f"numgen random mod 100 < {loss_percent}" if loss_percent < 100 else ""
-        rules = []
-        for sender, receiver in pairs:
-            a, b = self._code(sender), self._code(receiver)
-            rules += [f"ct mark {a | b << 8} ct direction original", f"ct mark {b | a << 8} ct direction reply"]
+        codes = [(self._code(sender), self._code(receiver)) for sender, receiver in pairs]
+        marks = {"original": [a | b << 8 for a, b in codes], "reply": [b | a << 8 for a, b in codes]}
+        rules = [f"ct mark {{ {', '.join(map(str, each))} }} ct direction {way}" for way, each in marks.items() if each]
         self._nft("flush chain inet faults cuts",
                   *(f"add rule inet faults cuts {rule} {chance} drop" for rule in rules))
 

@@ -18,6 +18,8 @@ STEP_STAYS_S = 30
 CUT_SETTLES_S = 2
 STEPS_IN_FLIGHT = 4
 REFUSALS = {404, 410, 429, 503}
+# An export reads every disk, so in a larger pool it is tried once. The checker's own reader still leaves out each.
+MOST_MACHINES_FOR_ALL_EXPORTS = 16
 
 
 def describe(exchange):
@@ -131,19 +133,20 @@ def nothing_stalled(history):
     yield from (stall["what"] for stall in history.events("stall"))
 
 
-def two_machines_hold(folders, step, particles, physics):
-    holdings = {folder: disks.Disk(folder).slices(step, physics) for folder in folders}
-    for absent in folders:
-        whole = disks.holds_whole([slices for folder, slices in holdings.items() if folder != absent], particles)
+def two_machines_hold(machines, step, particles, physics):
+    """`machines` has, for each machine, the folders of its servers."""
+    holdings = {folder: disks.Disk(folder).slices(step, physics) for folders in machines for folder in folders}
+    for absent in machines:
+        whole = disks.holds_whole([slices for folder, slices in holdings.items() if folder not in absent], particles)
         yield None if whole else f"step {step} was shown, but is not whole without {absent}"
 
 
-def export_needs_no_one_machine(folders, step, particles):
-    for absent in folders:
+def export_needs_no_one_machine(machines, step, particles):
+    for absent in machines if len(machines) <= MOST_MACHINES_FOR_ALL_EXPORTS else machines[:1]:
         with tempfile.TemporaryDirectory() as name:
             run, out = Path(name) / "run", Path(name) / "out.hdf5"
             (run / "servers").mkdir(parents=True)
-            for folder in set(folders) - {absent}:
+            for folder in (folder for folders in machines for folder in folders if folder not in absent):
                 (run / "servers" / folder.name).symlink_to(folder.resolve())
             done = driftwell("export", "--from", run, "--step", step, "--out", out, check=False)
             right = done.returncode == 0 and np.array_equal(read_particles(out), particles)

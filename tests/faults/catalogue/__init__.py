@@ -3,7 +3,7 @@
 With 7 servers in 3 labs, any one lab is a minority. The balancer is scrambled, so slices are always on the move.
 """
 
-from faults.catalogue import crashes, disks, etcd, network, outages
+from faults.catalogue import crashes, disks, etcd, network, outages, rows
 
 GROUPS = {
     "crashes": [crashes.kill_worker, crashes.kill_leader, crashes.cut_voters_power, crashes.cut_leaders_power,
@@ -20,3 +20,7 @@ GROUPS = {
     "copies": [outages.black_out_while_copies_lag],
     "losses": [outages.lose_both_holders_for_a_while, outages.destroy_both_holders],
 }
+
+# These need more than 64 servers, in nine labs or so.
+ROWS = [rows.lose_go_betweens, rows.cut_lab_from_lab, rows.cut_lab_within, rows.cut_scattered_links,
+        rows.cut_off_bare_minority, rows.black_out_with_bare_majority_first]
