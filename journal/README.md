@@ -49,6 +49,7 @@ before this code was written, and are not in the repository.
 - [Disposable etcd](disposable-etcd.md): councils are thrown away, never repaired.
 - [What broke beyond 256 machines](broken-links.md): broken links, detours, and servers with too many peers.
 - [Rows and doors](routes.md): light traffic takes warm links, so peers are bounded and no step meets a stranger.
+- [Recovering a large pool](recovering-a-large-pool.md): roll calls and hellos keep to links that are warm.
 - [Starting etcd](starting-etcd.md): one voter's head start saves seconds.
 
 ## Queries and clients

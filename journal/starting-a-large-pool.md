@@ -26,5 +26,6 @@ And a fixed circle of 16 servers to ask still costs 16 connections a server, so 
 
 ## What remains
 
-A server whose parent has gone greets the leader directly, which costs the leader a handshake. A leader with a few per
-cent of a core can lose its roll call to them, and then another is elected. See [performance](../docs/performance.md).
+A server whose parent had gone greeted the leader directly, and a leader with a few per cent of a core could lose its
+roll call to those handshakes. [Later](recovering-a-large-pool.md), sponsors and polls along rows replaced both that and
+the calls to everybody. The 200 processes above have not been run again since.

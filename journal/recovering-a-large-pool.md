@@ -1,0 +1,63 @@
+# Recovering a large pool
+
+A fault among 600 simulated servers cost two steps and up to 13 s, with a storm of calls; now it is 4.3 s, with none.
+
+## How we knew
+
+On 15 real machines four gaps had passed the bound of two steps and 5 s, and nothing had timed a fault in a large pool.
+So the simulator got a [drill](../docs/simulator.md#the-drill): one fault after another, on a network where first
+contact takes up to 2 s. All figures are its virtual time, in seconds beyond two steps, and the worst of the seeds.
+
+| Fault | 600 servers before (621f2c4) | 600 after (f222346) | 1,000 after |
+|---|---|---|---|
+| A worker hangs | 6.7 | 2.3 | 2.0 |
+| A relay loses power | 5.4 | 1.2 | 1.2 |
+| The leader loses power | 6.6 | 3.3 | 2.9 |
+| A relay's lab is cut off | 12.0 | 2.1 | 3.0 |
+| The leader's lab is cut off | 8.6, and once not all came back | 4.3 | 3.4 |
+| A server hangs as an epoch opens | 12.6 | 2.6 | 2.2 |
+| Most peers of one server, from the fourth fault on | 599 | 89 | 94 |
+| Seeds | 2 | 4 | 2 |
+
+The earlier drill had 600 particles and not 100, and every absence in it was 12 s long, so the columns differ in more
+than the code. Among 15 servers, the hang as an epoch opens passed the bound in 35 of 40 seeds, and now in none of 100.
+
+## What was wrong
+
+| Cause | Remedy |
+|---|---|
+| A roll call followed the relay tree. Each silent level cost two thirds of the patience, and going around it meant first contacts. A candidate that was cut off called everyone | It goes to the candidate's row, and from there to the doors. Those links are always warm, so 0.6 s is enough to wait. Nobody goes around a silent relay: the candidate asks again |
+| Whoever wanted to join or complain called the leader | Hellos go through a sponsor, and complaints through a door |
+| Every peer was a stranger in each new epoch, and got six times the patience. It was then benched for broken links | One that was heard in the last 10 s is no stranger, and one that stayed away is not blamed for its links |
+| A peer that became a neighbour in the tree was suspected at once if it owed an old acknowledgement. This ended epochs in healthy pools | Its silence counts from the change |
+| The first server of a lab to return became everyone's door | A row gets stand-in doors only while three quarters of it are there |
+| Detours that were tried in vain during a fault stayed in use, over cold links | A large pool forgets them with each epoch |
+| A returning voter learnt the new charter from its own sounding, and could then join only by a new epoch | A sounding that finds a leader learns nothing |
+| The patience was 2.7 s at 600 servers, and 3.9 s at 1,000 | It stops at 2.25 s. On real machines, servers at a tenth of their speed stood still for up to 2.3 s, so less would not do |
+
+## What was not built
+
+Both of these were weighed on paper only. A parent could start calling its grandchildren when a child is a third of
+the patience late, and the relay tree could be kept unchanged through a recovery. Rows made both needless, as a new
+tree's messages go over warm links too.
+
+A poll could go to the doors first and along their rows second. But then a lab's cut takes a relay with it, and costs
+two waits. The candidate's own lab is the only one that is sure to be there.
+
+## What failed on the way
+
+- At first a server greeted only its doors. Two simulator seeds of 2,000 hung, as two servers without a leader were each
+  other's only doors. A lost sounding now names a sponsor.
+- The leader's lab missed the bound twice with nearly all of this in place, at 5.1 and 5.9 s. The first had a sounding
+  that came a moment too early, and the second stale detours. Each fix changed the seed's history, so neither miss could
+  be replayed. This fault has the least room to spare.
+
+## What remains
+
+- **Starting up passes 128 peers.** When 560 servers enrol within 18 s, the rows keep changing, and some server has 157
+  to 171 peers for about a minute. If they were enrolled before, it is up to 108 among 600, and 129 among 1,000. A seed
+  meets everyone who asks it, so the drill gives each lab a seed of its own.
+- A hung worker costs more than the 2 s that a small pool keeps to, as the patience alone is longer.
+- If the leader dies between its roll call and its first plan, the others wait three times the patience.
+- A voter that turns very slow loses its seat, but a leader that does stays the leader.
+- The drill has no cost for bytes or for loading 2M particles, and only some of its servers own particles.
