@@ -30,6 +30,7 @@ before this code was written, and are not in the repository.
 - [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
 - [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap once.
 - [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.
+- [Foresight](foresight.md): in a collapse each plan waits for a sample of the next keys, and a guard protects memory.
 - [Stragglers](stragglers.md): a step that one server holds up is given up, and its followers compute it.
 - [Followers and relays](followers-and-relays.md): each server's peers stay few as the pool grows.
 

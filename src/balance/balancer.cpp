@@ -5,8 +5,10 @@
 #include <deque>
 #include <iterator>
 #include <random>
+#include <utility>
 
 #include "balance/followers.h"
+#include "balance/foresight.h"
 #include "balance/hot_spots.h"
 #include "balance/opening.h"
 #include "balance/relay_tree.h"
@@ -27,6 +29,13 @@ constexpr size_t kPiecesInAll = 60000;  // About 0.6 MB for the leader to take i
 constexpr size_t kLeastPieces = 4;
 constexpr size_t kMostPieces = 64;
 constexpr int kMostStepsAhead = 6;
+
+// In one step. On 64 real machines a merger had 0.003, and a collapse this much 60 steps before its densest moment.
+constexpr double kGreatUpheaval = 0.03;
+// Enough to get past a step that was given up, from the last commit before it.
+constexpr int kWarySteps = 8;
+// A server's particles, over those meant for it. The usual planning sets less than this right by itself.
+constexpr double kUsualMiss = 1.25;
 
 // More than the plans that can be made beyond the last commit.
 constexpr size_t kPlansRemembered = 12;
@@ -53,8 +62,17 @@ struct Balancer::State {
   // Those of the last plans, newest first, with the fingerprints of their cuts. An epoch goes back to one of them.
   std::deque<std::pair<uint64_t, Seats>> past_seats;
   SliceIds ids;
-  int steps_ahead = 0;     // Of the newest plan made, beyond the newest step observed.
-  bool split_due = false;  // In the fixed mode: the seats have not been sized for the present crew.
+  int steps_ahead = 0;               // Of the newest plan made, beyond the newest step observed.
+  bool split_due = false;            // In the fixed mode: the seats have not been sized for the present crew.
+  int wary_steps = 0;                // For which previews are still wanted.
+  bool in_step = false;              // The terrain is that of the step before the next to be observed.
+  std::map<ServerId, double> meant;  // Each server's particles, in the newest plan.
+
+  double count() const {
+    double sum = 0;
+    for (const Cell& cell : terrain.cells()) sum += cell.count;
+    return sum;
+  }
 
   bool knows_speeds() const { return mode == BalanceMode::adaptive && speeds.acquainted(); }
 
@@ -79,6 +97,8 @@ struct Balancer::State {
   }
 
   Plan finish(const Draft& draft, const Plan& current) {
+    meant.clear();
+    for (const DraftCell& cell : draft.cells) meant[draft.workers[cell.owner].id] += cell.count;
     if (mode == BalanceMode::scrambled) return {draft.slice_plans(), scrambled_tree(draft, current.parents, random)};
     Plan plan{draft.slice_plans(), relay_tree(draft, seats.order(draft), current.parents)};
     past_seats.emplace_front(fingerprint(plan), seats);
@@ -103,6 +123,7 @@ struct Balancer::State {
     seats = continues ? past->second : Seats(opening.seating, draft);
     if (!continues && previous.slices.empty()) seats.mark_as_guess();
     steps_ahead = 0;  // This plan is for a step that has been taken.
+    in_step = false;
     split_due = true;
     draft.load(opening.plan, cells_for(opening.plan));
     evacuate(draft);
@@ -153,10 +174,50 @@ void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
   state_->steps_ahead = std::max(state_->steps_ahead - 1, 0);
   // A run's first step is cold, and mostly spent on moving particles to their slices.
   const bool warm = state_->terrain.measured();
+  const std::vector<Cell> before = state_->terrain.cells();
   const std::vector<Account> accounts = state_->terrain.observe(plan, loads);
+  const bool comparable = std::exchange(state_->in_step, !accounts.empty());
   if (accounts.empty()) return;
   if (warm) state_->speeds.observe(accounts);
-  if (state_->mode == BalanceMode::adaptive) state_->hot_spots.observe(state_->terrain.cells(), plan.parents.size());
+  if (state_->mode != BalanceMode::adaptive) return;
+  state_->hot_spots.observe(state_->terrain.cells(), plan.parents.size());
+  if (comparable && upheaval(before, state_->terrain.cells(), plan) > kGreatUpheaval) state_->wary_steps = kWarySteps;
+}
+
+void Balancer::surprised() { state_->wary_steps = kWarySteps; }
+
+double Balancer::preview_share() const {
+  return state_->wary_steps > 0 ? share_to_preview(state_->count(), std::max<size_t>(state_->meant.size(), 1)) : 0;
+}
+
+Plan Balancer::revise_with_preview(const Crew& crew, const Plan& current, const std::vector<Key>& preview) {
+  State& state = *state_;
+  state.steps_ahead = std::min(state.steps_ahead + 1, kMostStepsAhead);
+  state.wary_steps = std::max(state.wary_steps - 1, 0);
+  for (const SlicePlan& slice : current.slices) state.ids.note(slice.id);
+  Draft draft = state.new_draft(crew);
+  // Every particle may well be an arrival.
+  for (Worker& worker : draft.workers)
+    worker.most_owned *= kMemoryBytesOwned / (kMemoryBytesOwned + kMemoryBytesArrived);
+  const Opening foreseen = foresee(draft, current, preview, state.count(), state.ids);
+  draft.load(foreseen.plan, Terrain(foreseen.plan, foreseen.counts).cells());
+  state.seats = Seats(foreseen.seating, draft);
+  state.seats.mark_as_guess();
+  if (state.knows_speeds()) spare_relays(draft, current.parents);
+  evacuate(draft);
+  improve_followers(draft, state.random);
+  return state.finish(draft, current);
+}
+
+Allowance Balancer::allowance(const ServerTraits& server) const {
+  const auto meant = state_->meant.find(server.id);
+  return {meant == state_->meant.end() ? 0 : meant->second, server.memory_bytes};
+}
+
+bool Allowance::admits(uint64_t kept, uint64_t arrivals) const {
+  const double owned = static_cast<double>(kept) + static_cast<double>(arrivals);
+  const double bytes = owned * kMemoryBytesOwned + static_cast<double>(arrivals) * kMemoryBytesArrived;
+  return memory_bytes == 0 || bytes <= static_cast<double>(memory_bytes) || owned <= kUsualMiss * count;
 }
 
 void Balancer::slowed(ServerId server, double factor) { state_->speeds.slowed(server, factor); }

@@ -49,6 +49,15 @@ struct FoundSlice {
   std::vector<ServerId> holders;  // At least one, all in the crew.
 };
 
+// What a plan expects of one server.
+struct Allowance {
+  double count = 0;
+  uint64_t memory_bytes = 0;
+
+  // False if the server is about to get far more particles than were meant for it, and more than it has memory for.
+  bool admits(uint64_t kept, uint64_t arrivals) const;
+};
+
 enum class BalanceMode {
   adaptive,
   fixed,      // An equal split that changes only when servers come or go; for comparison.
@@ -79,6 +88,16 @@ class Balancer {
   // crew holds every server of `current` that has slices, and perhaps new ones. A plan without slices gives only a
   // relay tree. A slice that is being handed over has one follower more than usual.
   Plan revise(const Crew& crew, const Plan& current);
+
+  // If not 0, the particles move so fast that the plan after the newest should come from `revise_with_preview`, with
+  // this share of them.
+  double preview_share() const;
+  // As `revise`. `preview` holds, sorted, the keys that a fair sample of the particles will have in that step.
+  Plan revise_with_preview(const Crew& crew, const Plan& current, const std::vector<Key>& preview);
+  // A step had to be given up, as it broke an allowance. The next plans want previews, in any mode.
+  void surprised();
+  // For the newest plan.
+  Allowance allowance(const ServerTraits& server) const;
 
   // Cost units a second, or 0 if not known.
   double speed(ServerId server) const;

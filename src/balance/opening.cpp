@@ -15,24 +15,6 @@ namespace {
 constexpr double kCutLeeway = 1.0 / 16;
 constexpr double kFullness = 0.9;  // Of a server's limit, since the sample is only a sample.
 
-// The particles for each worker. If they do not fit, the limits count for nothing.
-std::vector<double> fair_counts(const Draft& draft, double count) {
-  double room = 0;
-  for (const Worker& worker : draft.workers) room += worker.may_own() ? kFullness * worker.most_owned : 0;
-  const double stretch = std::max(1.0, count / room);
-  const auto taken = [&](const Worker& worker, double time_s) {
-    return worker.may_own() ? std::min(time_s * worker.speed, stretch * kFullness * worker.most_owned) : 0;
-  };
-  const double level = level_s(count, [&](double time_s) {
-    double sum = 0;
-    for (const Worker& worker : draft.workers) sum += taken(worker, time_s);
-    return sum;
-  });
-  std::vector<double> counts;
-  for (const Worker& worker : draft.workers) counts.push_back(taken(worker, level));
-  return counts;
-}
-
 // A round key with about `rank` of the sample before it, or nothing if the sample has no gap there.
 std::optional<Key> cut_near(const std::vector<Key>& sample, double rank, double leeway) {
   if (sample.size() < 2) return std::nullopt;
@@ -66,6 +48,23 @@ ptrdiff_t held_nearby(const std::vector<FoundSlice>& found, size_t slice, Server
 }
 
 }  // namespace
+
+std::vector<double> fair_counts(const Draft& draft, double count) {
+  double room = 0;
+  for (const Worker& worker : draft.workers) room += worker.may_own() ? kFullness * worker.most_owned : 0;
+  const double stretch = std::max(1.0, count / room);
+  const auto taken = [&](const Worker& worker, double time_s) {
+    return worker.may_own() ? std::min(time_s * worker.speed_now, stretch * kFullness * worker.most_owned) : 0;
+  };
+  const double level = level_s(count, [&](double time_s) {
+    double sum = 0;
+    for (const Worker& worker : draft.workers) sum += taken(worker, time_s);
+    return sum;
+  });
+  std::vector<double> counts;
+  for (const Worker& worker : draft.workers) counts.push_back(taken(worker, level));
+  return counts;
+}
 
 Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64_t count, SliceIds& ids) {
   const double particles = std::max(static_cast<double>(count), 1.0);

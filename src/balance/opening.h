@@ -13,6 +13,9 @@ struct Opening {
   Plan seating;                // The same slices, with the owners that they had, even those that have gone.
 };
 
+// The particles for each worker. If they do not fit, all limits are overstepped alike.
+std::vector<double> fair_counts(const Draft& draft, double count);
+
 // Shares out `count` particles, of which `sample` is a sorted fair sample, in proportion to speed.
 Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64_t count, SliceIds& ids);
 

@@ -21,6 +21,9 @@ inline constexpr double kMigrantWait = 80;  // On top of kMigrantWork, for a par
 inline constexpr double kMovedWork = 450;   // In all, for a departure or an arrival that a moved cut causes.
 
 inline constexpr double kMemoryBytesOwned = 200;  // For each particle.
-inline constexpr double kDiskBytesHeld = 800;     // Bases, logs and the steps still kept.
+// More for one that has just come: packed, unpacked, and packed again for the followers. With all of 2 million
+// particles arriving in every step, servers peaked at 1.0 to 1.1 GB.
+inline constexpr double kMemoryBytesArrived = 300;
+inline constexpr double kDiskBytesHeld = 800;  // Bases, logs and the steps still kept.
 
 }  // namespace driftwell::balance

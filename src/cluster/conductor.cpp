@@ -56,13 +56,15 @@ void Conductor::proceed() {
   const Step next = planned_ + 1;
   if (planning_ || held_ || !wants_more_steps() || next > observed_ + 2) return;
   if (next > (settled ? settled->step : start_.step) + kRunAheadSteps) return;
+  if (latest_.wants_preview && previews_.empty()) return;
 
   planning_ = true;
   const auto planned = std::make_shared<Planned>();
   parts_.context.attempt(
       Queue::plan,
       [planned, planner = parts_.planner, crew = parts_.crew(*latest_.plan), current = latest_.plan,
-       observations = std::exchange(observations_, {})] { *planned = planner->next(crew, current, observations); },
+       observations = std::exchange(observations_, {}),
+       previews = std::exchange(previews_, {})] { *planned = planner->next(crew, current, observations, previews); },
       lifetime_.guard([this, planned](const std::exception_ptr& failure) {
         failure ? parts_.session.fail(failure) : announce(std::move(*planned));
       }));
@@ -89,11 +91,18 @@ void Conductor::announce(Planned planned) {
   }
   latest_ = std::move(planned);
   plans_[planned_] = latest_.plan;
+  allowances_[planned_] = std::move(latest_.allowances);
   proceed();
 }
 
 void Conductor::take(pb::Up report) {
   const Step step{report.step()};
+  if (report.phase() == pb::Up::MANIFEST) return answer_manifest(std::move(report));
+  if (latest_.wants_preview && step == planned_ && report.phase() == pb::Up::LOADS) {
+    parts_.context.event("step previewed");
+    previews_.assign(report.previews().begin(), report.previews().end());
+    if (step == start_.step) return proceed();
+  }
   if (!plans_.contains(step)) throw DataError("a report came for no step");
   (report.phase() == pb::Up::LOADS ? loads_ : stored_)[step] = std::move(report);
   while (auto loads = loads_.extract(observed_ + 1)) {
@@ -102,6 +111,21 @@ void Conductor::take(pb::Up report) {
   }
   proceed();
   check_stored();
+}
+
+// Large batches of migrants wait for the answer, so without one nobody is sent what it has no room for.
+void Conductor::answer_manifest(pb::Up manifest) {
+  const auto allowances = allowances_.extract({manifest.step()});
+  if (!allowances) throw DataError("a manifest came for no step");
+  for (const auto& [server, allowance] : allowances.mapped()) {
+    const uint64_t kept = (*manifest.mutable_kept())[server];
+    const uint64_t arrivals = (*manifest.mutable_arrivals())[server];
+    if (!allowance.admits(kept, arrivals)) return parts_.overflow(server, kept + arrivals);
+  }
+  pb::Message message;
+  message.mutable_down()->set_step(manifest.step());
+  message.mutable_down()->mutable_batches()->swap(*manifest.mutable_batches());
+  parts_.session.announce(std::move(message));
 }
 
 // A step waits for its loads too, as relays forget its plan once it is committed.

@@ -21,11 +21,13 @@ class Conductor {
     std::shared_ptr<Planner> planner;
     // The servers for the plan after `current`.
     std::function<Crew(const Plan& current)> crew;
+    // The step under way cannot go on, as this server would get too many particles.
+    std::function<void(ServerId, uint64_t count)> overflow;
   };
   // The opening plan has been announced.
   Conductor(Parts parts, Version start, Planned opening);
 
-  // A whole pool's LOADS or STORED. Throws DataError.
+  // A whole pool's MANIFEST, LOADS or STORED. Throws DataError.
   void take(pb::Up report);
   // Plans the next step if it is due. Call it whenever anything changes.
   void proceed();
@@ -49,6 +51,7 @@ class Conductor {
 
  private:
   void announce(Planned planned);
+  void answer_manifest(pb::Up manifest);
   void check_stored();
   // Returns whether the step is sound, and fills in `commit` if it is a new one.
   bool verify(Step step, const pb::Up& report, std::optional<pb::Commit>& commit);
@@ -64,7 +67,9 @@ class Conductor {
   bool held_ = false;
   std::optional<std::pair<Step, std::string>> doom_;
 
-  std::map<Step, std::shared_ptr<const Plan>> plans_;  // Until the step is checked.
+  std::map<Step, std::shared_ptr<const Plan>> plans_;         // Until the step is checked.
+  std::map<Step, std::map<ServerId, Allowance>> allowances_;  // Until the step's manifest comes.
+  std::vector<Bytes> previews_;                               // Of the step after the newest planned.
   std::map<Step, pb::Up> loads_;
   std::map<Step, pb::Up> stored_;
   std::vector<Observation> observations_;

@@ -1,5 +1,7 @@
 #include "cluster/layout.h"
 
+#include <algorithm>
+
 namespace driftwell {
 namespace {
 
@@ -54,6 +56,14 @@ const std::vector<ServerId>& Layout::senders(pb::Up::Phase phase) const {
 const SlicePlan* Layout::find(SliceId slice) const {
   const auto found = index_.find(slice);
   return found == index_.end() ? nullptr : &plan->slices[found->second];
+}
+
+bool Layout::borders_on(ServerId other) const {
+  const auto is_others = [&](size_t range) {
+    return range < plan->slices.size() && plan->slices[range].owner == other;
+  };
+  return std::any_of(owned.begin(), owned.end(),
+                     [&](size_t range) { return (range > 0 && is_others(range - 1)) || is_others(range + 1); });
 }
 
 std::set<ServerId> givers_between(const Plan& before, const Plan& after) {

@@ -20,6 +20,8 @@ struct Layout {
   const std::vector<ServerId>& senders(pb::Up::Phase phase) const;
   // Null unless this server holds the slice.
   const SlicePlan* find(SliceId slice) const;
+  // Whether `other` owns a slice next to one of this server's.
+  bool borders_on(ServerId other) const;
 
   std::shared_ptr<const Plan> plan;
   std::shared_ptr<const Territory> territory;  // Null if there are no slices.

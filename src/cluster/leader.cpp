@@ -120,7 +120,8 @@ void Leader::announce(Planned planned) {
     archivist_.begin(*office.clerk, epoch_);
     office.conductor = std::make_unique<Conductor>(
         Conductor::Parts{context_, parts_.witness, session, *office.clerk, *office.registrar, office.roster, planner_,
-                         [this](const Plan& current) { return next_crew(current); }},
+                         [this](const Plan& current) { return next_crew(current); },
+                         std::bind_front(&Leader::overflow, this)},
         start, std::move(planned));
   }
   for (const auto& entry : std::map(requests_)) carry_out(entry.second);
@@ -240,6 +241,15 @@ void Leader::review_stragglers() {
       Queue::plan, [planner = planner_, slow] { planner->slowed(slow); }, [] {});
   const auto first = participant(*slow.begin());
   reopen(fmt::format("{} turned very slow", slow.size() == 1 && first ? first->server().name() : "some servers"));
+}
+
+void Leader::overflow(ServerId server, uint64_t count) {
+  context_.event("step given up for lack of memory");
+  context_.workers.submit(
+      Queue::plan, [planner = planner_] { planner->surprised(); }, [] {});
+  const pb::Standing* standing = participant(server);
+  reopen(fmt::format("{} would get {} particles, which is more than it has memory for",
+                     standing ? standing->server().name() : "a server", count));
 }
 
 void Leader::tick(bool was_paused) {

@@ -67,6 +67,7 @@ class Leader {
   void settled();
   void review_epoch();
   void review_stragglers();
+  void overflow(ServerId server, uint64_t count);
   bool stepping() const;
 
   // leader_crew.cpp: servers coming and going.

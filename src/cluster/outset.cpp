@@ -2,8 +2,35 @@
 
 #include <fmt/format.h>
 
+#include "dynamics/model.h"
+#include "store/wire.h"
+
 namespace driftwell {
 namespace {
+
+// Half of the usual peak. Between this and what the balancer allows for, its limits are overstepped.
+constexpr double kLeastBytesOwned = 120;
+
+// Setting up a model takes a while, so it is the last resort.
+uint64_t count_of(const pb::Run& run, const History& history) {
+  if (!history.empty()) return from_wire(history.newest().tally()).count;
+  return run.model().empty() ? from_wire(run.initial()).count : Model::parse(run.model())->count();
+}
+
+// Why the run cannot fit in the memory of those present, or nothing.
+std::string lack_of_memory(const pb::Run& run, const History& history, const Roster& present) {
+  constexpr double kMiB = 1 << 20;
+  double bytes = 0;
+  for (const auto& entry : present) {
+    if (entry.second.server().memory_bytes() == 0) return {};
+    bytes += static_cast<double>(entry.second.server().memory_bytes());
+  }
+  const uint64_t count = count_of(run, history);
+  const double needed = kLeastBytesOwned * static_cast<double>(count);
+  if (needed <= bytes) return {};
+  return fmt::format("{} particles need at least {:.0f} MiB of memory, and the servers that are here have {:.0f} MiB",
+                     count, needed / kMiB, bytes / kMiB);
+}
 
 // The absent holders of the slices that nobody present has, or if the plan does not tell, everyone who is absent.
 std::vector<std::string> missed_servers(const pb::Charter& charter, Step step, const Roster& present,
@@ -45,6 +72,11 @@ Outset choose_outset(const pb::Charter& charter, const History& history, const R
   if (machines.size() < 2) {
     outset.obstacle = {"a step must be stored on two machines, and only one is here",
                        missed_servers(charter, newest, present, {})};
+    return outset;
+  }
+
+  if (std::string lack = lack_of_memory(run, history, present); !lack.empty()) {
+    outset.obstacle = {std::move(lack), missed_servers(charter, newest, present, {})};
     return outset;
   }
 

@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kRoundsOfTheTree = 2;
 // Sent and received. This much keeps one core busy for about half a second, with the records that follow.
 constexpr size_t kBytesOfALargeMove = 24 << 20;
+// A batch of migrants goes before the leader has seen that there is room for it, if it is at most so many times that of
+// the step before, or if all servers' like batches would come to at most so many shares.
+constexpr uint64_t kUnannouncedFactor = 2;
 
 }  // namespace
 
@@ -38,7 +41,10 @@ Pipeline::Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Step first, c
       "load",
       [&workshop, produce, fills, run = team.run, assignment = assignment(),
        generate = team.start.epoch == team.epoch] { *produce = workshop.open(run, assignment, generate, fills); },
-      [this, produce] { end_step(std::move(*produce)); });
+      [this, produce] {
+        if (produce->preview) report_loads(*produce);
+        end_step(std::move(*produce));
+      });
 }
 
 void Pipeline::receive(pb::Migrants migrants) {
@@ -56,6 +62,7 @@ void Pipeline::receive(pb::Down down) {
   if (down.round() == 0) {
     const auto mine = down.batches().find(team_.context.self);
     inbox.expected_batches = mine == down.batches().end() ? 0 : mine->second;
+    for (auto& batch : std::exchange(held_back_, {})) send_migrants(batch.first, std::move(batch.second));
   } else {
     inbox.downs.push_back(std::move(*down.mutable_force()));
   }
@@ -159,7 +166,8 @@ void Pipeline::compute(const char* phase, Task job, Task done) {
 }
 
 Assignment Pipeline::assignment() const {
-  return {team_.version(step_), team_.layout(step_), team_.version(step_ - 1), previous_layout_};
+  return {team_.version(step_), team_.layout(step_), team_.version(step_ - 1), previous_layout_,
+          team_.preview_shares.at(step_)};
 }
 
 pb::Up Pipeline::report(pb::Up::Phase phase, Step step) const {
@@ -181,24 +189,48 @@ void Pipeline::begin_step() {
 }
 
 void Pipeline::depart() {
-  const auto batches = std::make_shared<std::map<ServerId, pb::Migrants>>();
+  const auto departures = std::make_shared<Departures>();
   compute(
       "drift",
-      [&workshop = workshop_, batches, assignment = assignment(), settled = settled_] {
-        *batches = workshop.depart(assignment, settled);
+      [&workshop = workshop_, departures, assignment = assignment(), settled = settled_] {
+        *departures = workshop.depart(assignment, settled);
       },
-      [this, batches] {
-        stage_ = Stage::migrating;
-        pb::Up manifest = report(pb::Up::MANIFEST, step_);
-        for (const auto& batch : *batches) (*manifest.mutable_batches())[batch.first] = 1;
-        handlers_.up(std::move(manifest));
-        for (auto& batch : *batches) {
-          migrant_bytes_ += batch.second.ByteSizeLong();
-          pb::Message message;
-          *message.mutable_migrants() = std::move(batch.second);
-          team_.links.send(batch.first, Lane::step, message);
-        }
-      });
+      [this, departures] { announce(std::move(*departures)); });
+}
+
+void Pipeline::announce(Departures departures) {
+  stage_ = Stage::migrating;
+  pb::Up manifest = report(pb::Up::MANIFEST, step_);
+  (*manifest.mutable_kept())[team_.context.self] = departures.kept;
+  uint64_t had = departures.kept;
+  for (const auto& [to, batch] : departures.batches) {
+    (*manifest.mutable_batches())[to] = 1;
+    (*manifest.mutable_arrivals())[to] = batch.count();
+    had += batch.count();
+  }
+  handlers_.up(std::move(manifest));
+
+  const Layout& layout = *team_.layout(step_);
+  const uint64_t even_part = had / layout.plan->parents.size();
+  std::map<ServerId, uint64_t> before = std::exchange(last_sent_, {});
+  for (auto& [to, batch] : departures.batches) {
+    last_sent_[to] = batch.count();
+    // Cuts creep toward neighbours, and each server has too few of those for them to swamp it.
+    const bool is_modest = batch.count() <= kUnannouncedFactor * std::max(even_part, before[to]);
+    if (previewed_ || is_modest || layout.borders_on(to)) {
+      send_migrants(to, std::move(batch));
+    } else {
+      team_.context.event("migrants held back");
+      held_back_[to] = std::move(batch);
+    }
+  }
+}
+
+void Pipeline::send_migrants(ServerId to, pb::Migrants batch) {
+  migrant_bytes_ += batch.ByteSizeLong();
+  pb::Message message;
+  *message.mutable_migrants() = std::move(batch);
+  team_.links.send(to, Lane::step, message);
 }
 
 void Pipeline::arrive() {
@@ -265,6 +297,13 @@ void Pipeline::advance_pass() {
       });
 }
 
+void Pipeline::report_loads(const Produce& produce) {
+  pb::Up loads = report(pb::Up::LOADS, step_);
+  loads.add_loads(to_wire(ServerLoad{team_.context.self, meter_.busy_s(), produce.loads}).SerializeAsString());
+  if (produce.preview) loads.add_previews(*produce.preview);
+  handlers_.up(std::move(loads));
+}
+
 void Pipeline::finish() {
   const auto produce = std::make_shared<Produce>();
   compute(
@@ -273,9 +312,7 @@ void Pipeline::finish() {
         *produce = workshop.finish(assignment, seed);
       },
       [this, produce] {
-        pb::Up loads = report(pb::Up::LOADS, step_);
-        loads.add_loads(to_wire(ServerLoad{team_.context.self, meter_.busy_s(), produce->loads}).SerializeAsString());
-        handlers_.up(std::move(loads));
+        report_loads(*produce);
         if (!produce->audit_sample.empty()) {
           // A follower is in another lab, and the link to it is warm.
           const Layout& layout = *team_.layout(step_);
@@ -296,11 +333,13 @@ void Pipeline::end_step(Produce produce) {
   if (step_ == team_.start.step || team_.layout(step_)->owned.empty()) courier_.send();
 
   previous_layout_ = team_.layout(step_);
+  previewed_ = produce.preview.has_value();
   pb::Up& up = unstored_[step_] = report(pb::Up::STORED, step_);
   *up.mutable_tally() = to_wire(produce.tally);
   if (produce.diagnostics) up.set_diagnostics(produce.diagnostics->encode());
   *up.mutable_costs() = meter_.take(previous_layout_->parent == 0);
   if (previous_layout_->owned.empty()) up.mutable_costs()->clear_seconds();
+  up.mutable_costs()->set_most_particles(produce.tally.count);
   up.set_workers(previous_layout_->owned.empty() ? 0 : 1);
   for (const SliceLoad& load : produce.loads) up.mutable_costs()->set_migrants(up.costs().migrants() + load.migrants);
 

@@ -57,9 +57,12 @@ class Pipeline {
   std::vector<SliceId> takeovers(Step step) const;
   void begin_step();
   void depart();
+  void announce(Departures departures);
+  void send_migrants(ServerId to, pb::Migrants batch);
   void arrive();
   void advance_pass();
   void finish();
+  void report_loads(const Produce& produce);
   void end_step(Produce produce);
   pb::Up report(pb::Up::Phase phase, Step step) const;
   const char* awaited() const;
@@ -79,6 +82,9 @@ class Pipeline {
   Step settled_;
   SharedLayout previous_layout_;
   std::map<Step, Inbox> inboxes_;
+  std::map<ServerId, pb::Migrants> held_back_;  // Until the manifest is answered.
+  std::map<ServerId, uint64_t> last_sent_;      // Migrants, in the step before.
+  bool previewed_ = false;                      // This step's plan was made from a preview.
 
   struct Pass {
     Step step;

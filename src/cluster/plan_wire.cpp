@@ -1,6 +1,7 @@
 #include "cluster/plan_wire.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <unordered_map>
 
@@ -41,6 +42,21 @@ class KeyChain {
 
   Digits last_{};
 };
+
+// How many leading bits two keys have in common.
+size_t shared_bits(const Key& a, const Key& b) {
+  size_t word = 0;
+  while (word + 1 < a.words.size() && a.words[word] == b.words[word]) ++word;
+  return 64 * word + std::countl_zero(a.words[word] ^ b.words[word]);
+}
+
+Key leading_bits(Key key, size_t bits) {
+  for (uint64_t& word : key.words) {
+    if (bits < 64) word &= ~(UINT64_MAX >> bits);
+    bits -= std::min<size_t>(bits, 64);
+  }
+  return key;
+}
 
 void add_slice_changes(const Plan& from, const Plan& to, pb::PlanDelta& delta) {
   std::unordered_map<SliceId, const SlicePlan*> unmatched;
@@ -143,6 +159,27 @@ pb::ServerLoad to_wire(const ServerLoad& load) {
     }
   }
   return wire;
+}
+
+Bytes preview_to_wire(std::vector<Key> keys) {
+  constexpr size_t kSpareBits = 32;  // The keys of other servers fall between these.
+  std::sort(keys.begin(), keys.end());
+  Bytes wire;
+  KeyChain chain;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const Key& before = keys[i > 0 ? i - 1 : i];
+    const Key& after = keys[i + 1 < keys.size() ? i + 1 : i];
+    const size_t shared = std::max(shared_bits(before, keys[i]), shared_bits(keys[i], after));
+    chain.put(leading_bits(keys[i], shared + kSpareBits), wire);
+  }
+  return wire;
+}
+
+std::vector<Key> preview_from_wire(ByteView wire) {
+  std::vector<Key> keys;
+  KeyChain chain;
+  for (ByteReader in(wire); !in.done();) keys.push_back(chain.get(in));
+  return keys;
 }
 
 ServerLoad from_wire(const pb::ServerLoad& wire) {

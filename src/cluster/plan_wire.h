@@ -15,4 +15,8 @@ Plan apply_delta(const Plan& from, const pb::PlanDelta& delta);
 pb::ServerLoad to_wire(const ServerLoad& load);
 ServerLoad from_wire(const pb::ServerLoad& wire);
 
+// The keys come back sorted, and without the digits that are far too fine to matter for a cut.
+Bytes preview_to_wire(std::vector<Key> keys);
+std::vector<Key> preview_from_wire(ByteView wire);
+
 }  // namespace driftwell

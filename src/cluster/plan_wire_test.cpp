@@ -54,6 +54,16 @@ TEST(PlanWire, LoadsSurviveTheTrip) {
   }
 }
 
+TEST(PlanWire, APreviewKeepsWhatTellsItsKeysApart) {
+  const Key far{{1, 2, 3, 4}};
+  const std::vector<Key> coincident{{{7ULL << 60, 7, 7, 1}}, {{7ULL << 60, 7, 7, 2}}};
+  const Key last{{~0ULL, 5, 5, 5}};
+  const std::vector<Key> keys =
+      preview_from_wire(preview_to_wire({last, coincident[1], Key{{1, 9}}, Key{{1ULL << 60, 9}}, far, coincident[0]}));
+  EXPECT_EQ(keys, (std::vector{far, Key{{1, 9}}, Key{{1ULL << 60}}, coincident[0], coincident[1], last}));
+  EXPECT_TRUE(preview_from_wire(preview_to_wire({})).empty());
+}
+
 TEST(PlanWire, DamagedLoadsGiveAnErrorOrALoad) {
   const Bytes bytes = to_wire(kLoad).SerializeAsString();
   int refused = 0;

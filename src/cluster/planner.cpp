@@ -41,6 +41,16 @@ std::set<ServerId> very_slow_in(const Crew& crew, const Balancer& balancer) {
   return slow;
 }
 
+std::vector<Key> merged(const std::vector<Bytes>& previews) {
+  std::vector<Key> all;
+  for (const Bytes& preview : previews) {
+    const std::vector<Key> keys = preview_from_wire(preview);
+    all.insert(all.end(), keys.begin(), keys.end());
+  }
+  std::sort(all.begin(), all.end());
+  return all;
+}
+
 Planned whole_plan(Plan plan) {
   validate(plan);
   Planned planned{std::make_shared<const Plan>(std::move(plan))};
@@ -86,7 +96,7 @@ Planned Planner::open(const pb::Run& run, const Crew& crew, const std::optional<
   if (!found) {
     const auto model = Model::parse(run.model());
     const std::vector<Key> sample = sample_of(*model, from_wire(run.physics()).grid, crew.servers.size());
-    return whole_plan(balancer_->first_plan(crew, sample, model->count()));
+    return asking_for_preview(whole_plan(balancer_->first_plan(crew, sample, model->count())));
   }
 
   Planned planned = whole_plan(balancer_->recover(crew, found->slices, previous));
@@ -105,6 +115,12 @@ Planned Planner::open(const pb::Run& run, const Crew& crew, const std::optional<
       fill.set_follower(follower);
     }
   }
+  return asking_for_preview(std::move(planned));
+}
+
+Planned Planner::asking_for_preview(Planned planned) const {
+  planned.go.set_preview_share(balancer_->preview_share());
+  planned.wants_preview = planned.go.preview_share() > 0;
   return planned;
 }
 
@@ -113,7 +129,7 @@ void Planner::slowed(const std::set<ServerId>& servers) {
 }
 
 Planned Planner::next(const Crew& crew, std::shared_ptr<const Plan> current,
-                      const std::vector<Observation>& observations) {
+                      const std::vector<Observation>& observations, const std::vector<Bytes>& previews) {
   Planned planned;
   for (const Observation& observation : observations) {
     std::vector<ServerLoad> loads;
@@ -128,7 +144,12 @@ Planned Planner::next(const Crew& crew, std::shared_ptr<const Plan> current,
     }
   }
 
-  Plan plan = balancer_->revise(crew, *current);
+  Plan plan = previews.empty() ? balancer_->revise(crew, *current)
+                               : balancer_->revise_with_preview(crew, *current, merged(previews));
+  for (const ServerTraits& server : crew.servers) {
+    if (previews.empty()) planned.allowances[server.id] = balancer_->allowance(server);
+  }
+  planned = asking_for_preview(std::move(planned));
   planned.very_slow = very_slow_in(crew, *balancer_);
   if (plan == *current) {
     planned.plan = std::move(current);

@@ -26,6 +26,8 @@ struct Planned {
   std::map<ServerId, Workload> workloads;
   std::map<SliceId, uint64_t> counts;
   std::set<ServerId> very_slow;
+  std::map<ServerId, Allowance> allowances;  // None if it was made from a preview, as no plan can do better.
+  bool wants_preview = false;                // For the next plan.
 };
 
 // The LOADS report of a step, and the plan that it ran under.
@@ -42,11 +44,17 @@ class Planner {
   static Planned idle(const Crew& crew, const Plan& previous);
   // Starts from `found`, or without it from the run's model.
   Planned open(const pb::Run& run, const Crew& crew, const std::optional<WholeVersion>& found, const Plan& previous);
-  Planned next(const Crew& crew, std::shared_ptr<const Plan> current, const std::vector<Observation>& observations);
+  // `previews` are those of all servers, if the current plan wanted them.
+  Planned next(const Crew& crew, std::shared_ptr<const Plan> current, const std::vector<Observation>& observations,
+               const std::vector<Bytes>& previews);
   // These servers have turned very slow, so the next plan should do without them.
   void slowed(const std::set<ServerId>& servers);
+  // A step broke its allowances.
+  void surprised() { balancer_->surprised(); }
 
  private:
+  Planned asking_for_preview(Planned planned) const;
+
   uint64_t seed_;
   RunId run_ = 0;
   std::unique_ptr<Balancer> balancer_;

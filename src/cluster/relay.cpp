@@ -16,6 +16,7 @@ void add_costs(pb::Costs& sum, const pb::Costs& part) {
   sum.set_slowest_busy_s(std::max(sum.slowest_busy_s(), part.slowest_busy_s()));
   sum.set_busiest_bytes(std::max(sum.busiest_bytes(), part.busiest_bytes()));
   sum.set_most_peers(std::max(sum.most_peers(), part.most_peers()));
+  sum.set_most_particles(std::max(sum.most_particles(), part.most_particles()));
   sum.set_migrants(sum.migrants() + part.migrants());
   sum.set_leader_messages(sum.leader_messages() + part.leader_messages());
 }
@@ -24,6 +25,9 @@ void add_costs(pb::Costs& sum, const pb::Costs& part) {
 
 void merge_report(pb::Up& into, pb::Up from) {
   for (const auto& entry : from.batches()) (*into.mutable_batches())[entry.first] += entry.second;
+  for (const auto& entry : from.kept()) (*into.mutable_kept())[entry.first] += entry.second;
+  for (const auto& entry : from.arrivals()) (*into.mutable_arrivals())[entry.first] += entry.second;
+  for (Bytes& preview : *from.mutable_previews()) into.add_previews(std::move(preview));
   for (Bytes& load : *from.mutable_loads()) into.add_loads(std::move(load));
   if (from.has_tally()) *into.mutable_tally() = to_wire(from_wire(into.tally()) += from_wire(from.tally()));
   if (into.diagnostics().empty()) {
@@ -70,12 +74,7 @@ void Relay::try_to_merge(const Round& round) {
   pb::Up merged = std::move(reports.extract(reports.begin()).mapped());
   for (auto& report : reports) merge_report(merged, std::move(report.second));
   if (layout->parent != 0) return send_up(*layout, std::move(merged));
-  if (phase != pb::Up::MANIFEST) return handlers_.top(std::move(merged));
-
-  pb::Down down;
-  down.set_step(merged.step());
-  down.mutable_batches()->swap(*merged.mutable_batches());
-  receive(std::move(down));
+  handlers_.top(std::move(merged));
 }
 
 void Relay::receive(pb::Down down) {
@@ -136,8 +135,8 @@ void Relay::split_forces(const Round& round, const SharedLayout& layout, std::sh
 }
 
 void Relay::send_up(const Layout& layout, pb::Up up) {
-  // Loads are large and in no hurry.
-  const Lane lane = up.phase() == pb::Up::LOADS ? Lane::store : Lane::step;
+  // Loads are large and in no hurry, unless the next plan waits for them.
+  const Lane lane = up.phase() == pb::Up::LOADS && up.previews().empty() ? Lane::store : Lane::step;
   pb::Message message;
   *message.mutable_up() = std::move(up);
   team_.links.send(layout.parent, lane, message);

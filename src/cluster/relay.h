@@ -16,7 +16,7 @@ class Relay {
  public:
   struct Handlers {
     std::function<void(pb::Down)> down;  // For this server's own pipeline.
-    std::function<void(pb::Up)> top;     // At the root: a whole pool's LOADS, STORED or WITNESSED.
+    std::function<void(pb::Up)> top;     // At the root: a whole pool's MANIFEST, LOADS, STORED or WITNESSED.
   };
   Relay(Team& team, Handlers handlers);
 

@@ -140,6 +140,7 @@ void Session::take_plan(const pb::Go& go) {
   const bool same = before && !go.has_plan() && givers.empty() && !before->has_givers;
   const SharedLayout layout = same ? before : std::make_shared<const Layout>(plan, parts_.context.self, givers);
   team_.layouts[step] = layout;
+  team_.preview_shares[step] = go.preview_share();
   if (!before) start_ = go.start();
   if (!before || before->plan->parents != plan->parents)
     parts_.context.routes.arrange(*parts_.witness.charter(), *plan);
@@ -222,6 +223,7 @@ void Session::take_decree(pb::Decree decree) {
 
   // Everything before this step is stored, so its plans are done with.
   team_.layouts.erase(team_.layouts.begin(), team_.layouts.find(step));
+  team_.preview_shares.erase(team_.preview_shares.begin(), team_.preview_shares.find(step));
   watch_neighbours();
 
   pb::Testimony news;

@@ -21,7 +21,8 @@ struct Team {
   Physics physics;
   Version start;
 
-  std::map<Step, SharedLayout> layouts;  // Of the steps that are under way, without gaps.
+  std::map<Step, SharedLayout> layouts;   // Of the steps that are under way, without gaps.
+  std::map<Step, double> preview_shares;  // Of those steps, as their plans asked.
 
   SharedLayout layout(Step step) const {
     const auto found = layouts.find(step);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/plan_wire.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
 
@@ -133,10 +134,11 @@ Produce Workshop::open(const pb::Run& run, const Assignment& assignment, bool ge
     SliceRecord& record = produce.deliveries[i].record;
     record.payload = share(pack(slices_.at(record.info.slice).stepper.particles()));
   });
+  produce.preview = preview(assignment);
   return produce;
 }
 
-std::map<ServerId, pb::Migrants> Workshop::depart(const Assignment& assignment, Step settled) {
+Departures Workshop::depart(const Assignment& assignment, Step settled) {
   const Layout& layout = *assignment.layout;
   const std::vector<SlicePlan>& plans = layout.plan->slices;
   for (const size_t range : layout.owned) {
@@ -184,20 +186,24 @@ std::map<ServerId, pb::Migrants> Workshop::depart(const Assignment& assignment, 
   return address(std::move(by_range), assignment);
 }
 
-std::map<ServerId, pb::Migrants> Workshop::address(std::map<size_t, Particles> by_range, const Assignment& assignment) {
-  std::map<ServerId, pb::Migrants> batches;
+Departures Workshop::address(std::map<size_t, Particles> by_range, const Assignment& assignment) {
+  Departures departures;
+  for (const auto& entry : slices_) departures.kept += entry.second.stepper.particles().size();
   std::vector<std::pair<Particles*, Bytes*>> to_pack;
   for (auto& [range, particles] : by_range) {
     const ServerId owner = assignment.layout->territory->owners[range];
     if (owner == self_) {
+      departures.kept += particles.size();
       staying_[range] = std::move(particles);
     } else {
-      batches[owner].set_step(assignment.version.step.value);
-      to_pack.emplace_back(&particles, &(*batches[owner].mutable_by_range())[static_cast<uint32_t>(range)]);
+      pb::Migrants& batch = departures.batches[owner];
+      batch.set_step(assignment.version.step.value);
+      batch.set_count(batch.count() + particles.size());
+      to_pack.emplace_back(&particles, &(*batch.mutable_by_range())[static_cast<uint32_t>(range)]);
     }
   }
   each_in_parallel(to_pack.size(), [&](size_t i) { *to_pack[i].second = pack(std::exchange(*to_pack[i].first, {})); });
-  return batches;
+  return departures;
 }
 
 void Workshop::arrive(const Assignment& assignment, const std::vector<pb::Migrants>& batches) {
@@ -250,7 +256,18 @@ Produce Workshop::finish(const Assignment& assignment, uint64_t audit_seed) {
     *produce.diagnostics += results[i].diagnostics;
     deliver(assignment, i, std::move(results[i].change), produce);
   }
+  produce.preview = preview(assignment);
   return produce;
+}
+
+std::optional<Bytes> Workshop::preview(const Assignment& assignment) const {
+  if (assignment.preview_share == 0 || assignment.layout->owned.empty()) return std::nullopt;
+  std::vector<Key> all;
+  for (const auto& entry : slices_) {
+    const std::vector<Key> keys = entry.second.stepper.preview(assignment.preview_share);
+    all.insert(all.end(), keys.begin(), keys.end());
+  }
+  return preview_to_wire(std::move(all));
 }
 
 // A holder that has the step before gets the change, and any other gets the whole slice. Now and then all get it whole,

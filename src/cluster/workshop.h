@@ -21,6 +21,7 @@ struct Assignment {
   // Of the step before. Null when an epoch opens, and for a server that has just joined.
   Version previous_version;
   SharedLayout previous_layout;
+  double preview_share = 0;
 };
 
 struct Delivery {
@@ -36,6 +37,12 @@ struct Produce {
   std::optional<Diagnostics> diagnostics;
   std::vector<SliceLoad> loads;
   Bytes audit_sample;
+  std::optional<Bytes> preview;  // If one was asked for.
+};
+
+struct Departures {
+  std::map<ServerId, pb::Migrants> batches;
+  uint64_t kept = 0;
 };
 
 class Workshop {
@@ -51,8 +58,8 @@ class Workshop {
   // Takes over a slice that this server has followed, a step or two before it is needed.
   void prepare(SliceState slice);
 
-  // A step, in order. `depart` gives each peer's migrants. No step up to `settled` will ever be undone.
-  std::map<ServerId, pb::Migrants> depart(const Assignment& assignment, Step settled);
+  // A step, in order. No step up to `settled` will ever be undone.
+  Departures depart(const Assignment& assignment, Step settled);
   void arrive(const Assignment& assignment, const std::vector<pb::Migrants>& batches);
   ForcePass& pass() { return *pass_; }
   Produce finish(const Assignment& assignment, uint64_t audit_seed);
@@ -74,7 +81,8 @@ class Workshop {
   bool rewind(SliceId slice, const Version& version);
   void load(SliceId slice, const Version& version);
   void generate(const Assignment& assignment);
-  std::map<ServerId, pb::Migrants> address(std::map<size_t, Particles> by_range, const Assignment& assignment);
+  Departures address(std::map<size_t, Particles> by_range, const Assignment& assignment);
+  std::optional<Bytes> preview(const Assignment& assignment) const;
   void deliver(const Assignment& assignment, size_t owned, SharedBytes change, Produce& produce);
 
   const ServerId self_;

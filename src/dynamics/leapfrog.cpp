@@ -23,6 +23,12 @@ void require_on_grid(Motion::Offender offender, const Particles& particles, cons
 constexpr const char* kTooFar = "too far from the rest";
 constexpr const char* kTooFast = "too fast";
 
+// A number in [0, 1). Multiples of the golden ratio spread evenly, so every long run of IDs has its share of low lots.
+double lot_of(uint64_t id) {
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  return static_cast<double>(static_cast<int64_t>(id * kGoldenRatio >> 11)) * 0x1p-53;
+}
+
 // What `finish` learns of some particles.
 struct Summary {
   Tally tally;
@@ -120,6 +126,18 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces) {
   finished_.push_back(std::move(undo));
   unfinished_.reset();
   return {change, summary.tally, summary.box, summary.diagnostics};
+}
+
+std::vector<Key> SliceStepper::preview(double share) const {
+  DW_CHECK(!unfinished_);
+  Particles sample;
+  for (size_t i = 0; i < particles_.size(); ++i) {
+    if (lot_of(particles_.id[i]) < share) sample.push_back(particles_.get(i));
+  }
+  Motion(physics_).drift(sample, 0, sample.size(), Direction::forward);  // `depart` will name any offender.
+  std::vector<Key> keys(sample.size());
+  for (size_t i = 0; i < keys.size(); ++i) keys[i] = key_of(sample.get(i).position, sample.id[i]);
+  return keys;
 }
 
 void SliceStepper::undo_migration(const Undo& undo) {

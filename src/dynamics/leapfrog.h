@@ -45,6 +45,10 @@ class SliceStepper {
   // Kicks, and drifts the second half. Throws OffGridError, and is then of no further use.
   Finished finish(std::span<const Force> forces);
 
+  // Between steps: the keys that about `share` of the particles will have after the next `depart`. They are picked by
+  // ID, so they are the same ones in every step and on any server.
+  std::vector<Key> preview(double share) const;
+
   // Undoes the unfinished step, if there is one, and `steps` finished ones, to the same bits in the same order.
   void rewind(size_t steps);
   // How many finished steps can be undone, and a way to lower that and free the memory.

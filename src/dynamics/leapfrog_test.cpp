@@ -166,6 +166,16 @@ TEST(Leapfrog, ADissolvedSliceGivesUpEverything) {
   EXPECT_TRUE(follower.empty());
 }
 
+TEST(Leapfrog, PreviewsTheKeysOfTheNextStep) {
+  SliceStepper slice(unit_physics(), random_particles(4000, 9));
+  const std::vector<Key> all = slice.preview(1);
+  EXPECT_NEAR(static_cast<double>(slice.preview(0.1).size()), 400, 80);
+  slice.depart(Cuts({Key{}}), 0);
+  ASSERT_EQ(all.size(), slice.particles().size());
+  for (size_t i = 0; i < all.size(); ++i)
+    EXPECT_EQ(all[i], key_of(slice.particles().get(i).position, slice.particles().id[i]));
+}
+
 TEST(Leapfrog, MeasuresWhatIsConserved) {
   Particles one;
   one.push_back(

@@ -6,7 +6,9 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <memory>
 
@@ -44,6 +46,26 @@ std::string machine_identity() {
 unsigned available_cores() {
   cpu_set_t cores;
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+uint64_t available_memory_bytes() {
+  uint64_t least = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::getpagesize();
+  const auto heed = [&](const std::filesystem::path& root, std::filesystem::path group, const char* file) {
+    for (bool is_root = false; !is_root; group = group.parent_path()) {
+      is_root = !group.has_relative_path();
+      uint64_t limit = 0;  // Stays so for "max".
+      std::ifstream(root / group.relative_path() / file) >> limit;
+      if (limit > 0) least = std::min(least, limit);
+    }
+  };
+  // Each line is "number:controllers:path", with no controllers in version 2.
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string number, controllers, path;
+       std::getline(groups, number, ':') && std::getline(groups, controllers, ':') && std::getline(groups, path);) {
+    if (controllers.empty()) heed("/sys/fs/cgroup", path, "memory.max");
+    if (controllers == "memory") heed("/sys/fs/cgroup/memory", path, "memory.limit_in_bytes");
+  }
+  return least;
 }
 
 void allow_many_open_files() {

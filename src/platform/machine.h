@@ -1,6 +1,7 @@
 // Facts about the machine, and settings of the whole process.
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 namespace driftwell {
@@ -10,6 +11,9 @@ std::string machine_identity();
 
 // The cores that this process may use.
 unsigned available_cores();
+
+// The machine's memory, or less if a control group of this process has a limit.
+uint64_t available_memory_bytes();
 
 void allow_many_open_files();
 

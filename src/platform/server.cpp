@@ -57,7 +57,7 @@ pb::Server describe(const ServerConfig& config, const Identity& identity) {
   self.set_address(config.address.text());
   self.set_url(config.url);
   self.set_threads(config.threads);
-  self.set_memory_bytes(config.memory_bytes);
+  self.set_memory_bytes(config.memory_bytes > 0 ? config.memory_bytes : available_memory_bytes());
   self.set_disk_bytes(config.disk_bytes);
   self.set_software(config.software);
   return self;

@@ -11,10 +11,10 @@ Json sorted(const Map& map) {
 }
 
 Json costs_json(const pb::Costs& costs) {
-  return {{"seconds", sorted(costs.seconds())},        {"bytes", sorted(costs.bytes())},
-          {"slowest_busy_s", costs.slowest_busy_s()},  {"busiest_bytes", costs.busiest_bytes()},
-          {"most_peers", costs.most_peers()},          {"migrants", costs.migrants()},
-          {"leader_messages", costs.leader_messages()}};
+  return {{"seconds", sorted(costs.seconds())},       {"bytes", sorted(costs.bytes())},
+          {"slowest_busy_s", costs.slowest_busy_s()}, {"busiest_bytes", costs.busiest_bytes()},
+          {"most_peers", costs.most_peers()},         {"migrants", costs.migrants()},
+          {"most_particles", costs.most_particles()}, {"leader_messages", costs.leader_messages()}};
 }
 
 }  // namespace

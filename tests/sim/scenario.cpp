@@ -78,6 +78,12 @@ void Scenario::choose_hardships(Chance& chance) {
   if (job.uploaded()) founding = Founding::with_run;
   routed = job.run.id() % 3 == 0;
   if (chance.happens(0.3)) sequel = choose_job(chance, {});
+  if (job.run.id() % 5 == 0) {
+    // Any two servers have room for the run, but only just, so that steps are given up and previewed.
+    constexpr uint64_t kTightBytes = 80;
+    const size_t count = std::max(job.initial.size(), sequel ? sequel->initial.size() : 0);
+    for (pb::Server& server : servers) server.set_memory_bytes(kTightBytes * count);
+  }
 
   timing.retention = chance.among<Duration>({1s, 3s, 45s});
   timing.anchor_every_steps = chance.among({4, 12, 2000});
