@@ -41,10 +41,12 @@ stage_unit() {
 # The unit tests, for the thread sanitizer. It cannot see how oneTBB hands work over, so each test gets one core, on
 # which oneTBB starts no threads. Our own still run.
 stage_races() {
+  local cores
+  cores=$(/usr/bin/python3 -c 'import os; print(*os.sched_getaffinity(0))')
   # shellcheck disable=SC2016 # The inner shell expands these.
   find "$build/bin" -name '*_test' |
-    TSAN_OPTIONS=suppressions=$PWD/tools/races.supp \
-    xargs -P "$jobs" -n 1 --process-slot-var CORE sh -c 'taskset -c "$CORE" "$0" --gtest_brief=1'
+    CORES=$cores TSAN_OPTIONS=suppressions=$PWD/tools/races.supp xargs -P "$jobs" -n 1 --process-slot-var SLOT \
+      bash -c 'cores=($CORES); taskset -c "${cores[SLOT % ${#cores[@]}]}" "$0" --gtest_brief=1'
 }
 
 stage_system() {
