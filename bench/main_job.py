@@ -23,8 +23,6 @@ from support.workloads import Workload
 SAMPLES = 500  # Particles whose forces are checked. With fewer, the 99th percentile is luck.
 
 
-
-
 def check_forces(snapshot, softening, seed):
     targets = np.random.default_rng(seed).choice(len(snapshot), min(SAMPLES, len(snapshot)), replace=False)
     errors, _ = direct.errors(snapshot, Workload(snapshot, softening), targets)
