@@ -75,6 +75,7 @@ def main():
                         help=f"a fault in catalogue/, or a set of them: {', '.join(SETS)}")
     parser.add_argument("--out", type=Path, required=True, help="a new folder")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--model", default="merger")
     parser.add_argument("--particles", type=int, default=20000)
     parser.add_argument("--servers", type=int, default=7, help="some faults need at least 7")
     parser.add_argument("--labs", type=int, default=3)
@@ -84,7 +85,7 @@ def main():
     parser.add_argument("--rounds", type=int, default=1, help="how often to go through the faults, in random order")
     options = parser.parse_args()
     out = prepare(options.out)
-    ic = f"merger:n={options.particles},seed={options.seed}"
+    ic = f"{options.model}:n={options.particles},seed={options.seed}"
     if options.from_file:
         driftwell("evolve", "--ic", ic, "--steps", 0, "--out", out / "ic.hdf5")
         ic = out / "ic.hdf5"
