@@ -56,7 +56,8 @@ All of a server's CPU time over its compute thread's, for steps 13 to 36 of thre
 | After (`c336d79`) | 1.105, 1.155, 1.131 | 1.094, 1.099, 1.076 | 3.7% | 4.6% |
 
 This time the first row agrees with the real machines. It is still CPU time on a busy machine, not steps an hour:
-[performance.md](../docs/performance.md) has those.
+on real machines, twelve pairs of runs
+lost 6.9% of those on average, with a standard error of 1.1% ([performance.md](../docs/performance.md)). So the CPU time was too hopeful again.
 
 ## What we left alone
 

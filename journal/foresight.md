@@ -62,3 +62,7 @@ the 300 bytes for an arrival come from.
 
 A step in which every particle migrates takes about twice as long as a usual one, however well it is balanced. The aim
 of 1.5 would need cheaper migration. Previews ignore the cost of regions, and count only particles.
+
+That factor of two was a figure from one machine, where bytes are cheap. On the 64 real machines the run now passes its densest
+moment with no server lost, but steps in which everything migrates take 3 to 6 s against a median of 1.1 s. After 40 of them a
+server's disk was full. Those steps should perhaps be followed by new bases at once, so that their logs can go.
