@@ -26,10 +26,10 @@ def main():
 
     figure, axes = plt.subplots(figsize=(7, 4), layout="constrained")
     for servers, times in runs.items():
-        axes.loglog([servers] * len(times), times, "_", color="tab:blue", alpha=0.4, markersize=14)
-    axes.loglog(list(runs), [statistics.median(times) for times in runs.values()], "o-", color="tab:red", label="median")
+        axes.semilogx([servers] * len(times), times, "_", color="tab:blue", alpha=0.4, markersize=14)
+    axes.semilogx(list(runs), [statistics.median(times) for times in runs.values()], "o-r", label="median")
     axes.set_xticks(list(runs), [str(servers) for servers in runs])
-    axes.set(xlabel="one-core servers, with 2M particles each", ylabel="seconds of each step")
+    axes.set(xlabel="one-core servers, with 2M particles each", ylabel="seconds of each step", ylim=(0, None))
     axes.legend()
     figure.savefig(arguments.out, dpi=110)
 
