@@ -25,5 +25,5 @@ used it for its requests to resend. Now an answer goes back the way that its que
 
 In one process, with shrunken buckets, the busiest of 600 servers had 83 peers. On real machines it had 83 in the first steps,
 and then more in every step, up to 310. We guessed at a few servers in the outer halo. It was the balancer, which was
-[shattering every domain](balancing.md). And the stalls came from first contacts more than from their number:
+[shattering every domain](balancing-large-pools.md). And the stalls came from first contacts more than from their number:
 [routes.md](routes.md) goes on from here.

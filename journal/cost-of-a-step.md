@@ -35,7 +35,8 @@ every takeover, query and kept step checks the digest. Holders still fold a log 
 Sending and writing a step's records takes the core just when the next step's drift wants it, while that step's round trips
 leave it idle. Commit 1bf07c7 could hold the records back for those waits. On eight virtual machines with 2M particles
 each, timed alternately, the median step was 0.680 and 0.641 s without, and 0.630 and 0.652 s with. That is within the
-noise, and holding records delays commits, so it was removed.
+noise, and holding records delays commits, so it was removed. A larger pool has more idle time, and there
+[it came back](when-to-send-records.md).
 
 ## Huge pages for the heap
 

@@ -31,7 +31,7 @@ Highway 1.0 would have needed a masked tail and a copy of its dispatch boilerpla
 `world/vectorized.h` compiles a lambda for AVX-512, AVX2 and the baseline, and follows Highway's choice among them. The
 catch is silence: GCC 12 left the 16-bit kick loops scalar while they also tracked which particle had overflowed. They
 now write a flag for each particle, and a second loop looks at the flags. AVX2 cannot convert between 64-bit integers
-and doubles, so the drift stays scalar there.
+and doubles, so the drift stayed scalar there, until it got [conversions of its own](faster-with-the-same-bits.md).
 
 ## The packed form
 

@@ -1,6 +1,6 @@
 # Getting remote cells
 
-Pulls that describe their targets beat pushed supersets: a fifth to a third fewer bytes, and less waiting between labs.
+Pulls that describe their targets beat pushed supersets: a fifth to a third fewer bytes, for the same time a step.
 
 ## The choices
 
@@ -35,7 +35,6 @@ of CPU a MB. The machine was busy, so compare bytes and waiting, which is the me
 
 Both fetch what they miss in follow-ups. Our push holds those back until a peer's push has come or the work has run out,
 which is where it loses at 40 ms. Asking sooner would send many cells twice.
-
 
 ## What went wrong
 

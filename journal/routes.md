@@ -43,7 +43,7 @@ One-core virtual machines with 2M particles each. The first two rows have the sa
 |---|---|---|---|---|
 | Before (6db61dc) | 260 | 247 | 5 in 27 steps | not recorded |
 | Rows and doors (c73bb46) | 270 | 64 | 0 in 29 steps, and 0 in 40 with a fixed split | 2.2 s |
-| And [domains kept whole](balancing.md) (c336d79) | 268 | 52 | 1 in 60 steps | 4.5 s |
+| And [domains kept whole](balancing-large-pools.md) (c336d79) | 268 | 52 | 1 in 60 steps | 4.5 s |
 
 In the last row 2% of all bytes were passed on by a door. The lost epoch was a server that had just become a neighbour in the
 relay tree, and was suspected for the time in which nobody had listened for it.
