@@ -12,9 +12,6 @@ namespace {
 constexpr size_t kRoundsOfTheTree = 2;
 // Sent and received. This much keeps one core busy for about half a second, with the records that follow.
 constexpr size_t kBytesOfALargeMove = 24 << 20;
-// A batch of migrants goes before the leader has seen that there is room for it, if it is at most so many times that of
-// the step before, or if all servers' like batches would come to at most so many shares.
-constexpr uint64_t kUnannouncedFactor = 2;
 
 }  // namespace
 
@@ -25,6 +22,7 @@ Pipeline::Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Step first, c
       keeper_(keeper),
       handlers_(std::move(handlers)),
       meter_(team),
+      ferry_(team),
       courier_(team),
       step_(first),
       settled_(team.start.step) {
@@ -62,7 +60,7 @@ void Pipeline::receive(pb::Down down) {
   if (down.round() == 0) {
     const auto mine = down.batches().find(team_.context.self);
     inbox.expected_batches = mine == down.batches().end() ? 0 : mine->second;
-    for (auto& batch : std::exchange(held_back_, {})) send_migrants(batch.first, std::move(batch.second));
+    ferry_.release();
   } else {
     inbox.downs.push_back(std::move(*down.mutable_force()));
   }
@@ -202,43 +200,21 @@ void Pipeline::announce(Departures departures) {
   stage_ = Stage::migrating;
   pb::Up manifest = report(pb::Up::MANIFEST, step_);
   (*manifest.mutable_kept())[team_.context.self] = departures.kept;
-  uint64_t had = departures.kept;
   for (const auto& [to, batch] : departures.batches) {
     (*manifest.mutable_batches())[to] = 1;
     (*manifest.mutable_arrivals())[to] = batch.count();
-    had += batch.count();
   }
   handlers_.up(std::move(manifest));
-
-  const Layout& layout = *team_.layout(step_);
-  const uint64_t even_part = had / layout.plan->parents.size();
-  std::map<ServerId, uint64_t> before = std::exchange(last_sent_, {});
-  for (auto& [to, batch] : departures.batches) {
-    last_sent_[to] = batch.count();
-    // Cuts creep toward neighbours, and each server has too few of those for them to swamp it.
-    const bool is_modest = batch.count() <= kUnannouncedFactor * std::max(even_part, before[to]);
-    if (previewed_ || is_modest || layout.borders_on(to)) {
-      send_migrants(to, std::move(batch));
-    } else {
-      team_.context.event("migrants held back");
-      held_back_[to] = std::move(batch);
-    }
-  }
-}
-
-void Pipeline::send_migrants(ServerId to, pb::Migrants batch) {
-  migrant_bytes_ += batch.ByteSizeLong();
-  pb::Message message;
-  *message.mutable_migrants() = std::move(batch);
-  team_.links.send(to, Lane::step, message);
+  ferry_.depart(*team_.layout(step_), std::move(departures), previewed_);
 }
 
 void Pipeline::arrive() {
   // The manifest has come back, so everyone has finished the pass before.
   pass_.reset();
   inboxes_.erase(inboxes_.begin(), inboxes_.find(step_));
-  for (const pb::Migrants& batch : inboxes_[step_].batches) migrant_bytes_ += batch.ByteSizeLong();
-  if (std::exchange(migrant_bytes_, 0) > kBytesOfALargeMove) team_.context.pacer.forgive();
+  size_t moved_bytes = ferry_.take_bytes_sent();
+  for (const pb::Migrants& batch : inboxes_[step_].batches) moved_bytes += batch.ByteSizeLong();
+  if (moved_bytes > kBytesOfALargeMove) team_.context.pacer.forgive();
   compute(
       "migrate",
       [&workshop = workshop_, assignment = assignment(), batches = std::move(inboxes_[step_].batches)] {

@@ -3,10 +3,10 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "cluster/courier.h"
+#include "cluster/ferry.h"
 #include "cluster/keeper.h"
 #include "cluster/meter.h"
 #include "cluster/workshop.h"
@@ -58,7 +58,6 @@ class Pipeline {
   void begin_step();
   void depart();
   void announce(Departures departures);
-  void send_migrants(ServerId to, pb::Migrants batch);
   void arrive();
   void advance_pass();
   void finish();
@@ -72,9 +71,9 @@ class Pipeline {
   Keeper& keeper_;
   Handlers handlers_;
   Meter meter_;
+  Ferry ferry_;
   Courier courier_;
   double cost_ = 0;  // Of this step's forces, so far.
-  size_t migrant_bytes_ = 0;
 
   Step step_;
   Stage stage_ = Stage::planning;
@@ -82,9 +81,7 @@ class Pipeline {
   Step settled_;
   SharedLayout previous_layout_;
   std::map<Step, Inbox> inboxes_;
-  std::map<ServerId, pb::Migrants> held_back_;  // Until the manifest is answered.
-  std::map<ServerId, uint64_t> last_sent_;      // Migrants, in the step before.
-  bool previewed_ = false;                      // This step's plan was made from a preview.
+  bool previewed_ = false;  // This step's plan was made from a preview.
 
   struct Pass {
     Step step;

@@ -144,10 +144,12 @@ Planned Planner::next(const Crew& crew, std::shared_ptr<const Plan> current,
     }
   }
 
-  Plan plan = previews.empty() ? balancer_->revise(crew, *current)
-                               : balancer_->revise_with_preview(crew, *current, merged(previews));
-  for (const ServerTraits& server : crew.servers) {
-    if (previews.empty()) planned.allowances[server.id] = balancer_->allowance(server);
+  Plan plan;
+  if (previews.empty()) {
+    plan = balancer_->revise(crew, *current);
+    for (const ServerTraits& server : crew.servers) planned.allowances[server.id] = balancer_->allowance(server);
+  } else {
+    plan = balancer_->revise_with_preview(crew, *current, merged(previews));
   }
   planned = asking_for_preview(std::move(planned));
   planned.very_slow = very_slow_in(crew, *balancer_);

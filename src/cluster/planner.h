@@ -27,7 +27,7 @@ struct Planned {
   std::map<SliceId, uint64_t> counts;
   std::set<ServerId> very_slow;
   std::map<ServerId, Allowance> allowances;  // None if it was made from a preview, as no plan can do better.
-  bool wants_preview = false;                // For the next plan.
+  bool wants_preview = false;                // For the next plan. It outlasts `go`, which is given away when sent.
 };
 
 // The LOADS report of a step, and the plan that it ran under.

@@ -11,7 +11,6 @@ namespace driftwell {
 namespace {
 
 constexpr size_t kMostEarlyPlans = 64;
-constexpr int kUnheardComplaint = 3;  // In units of the patience.
 
 // A newcomer that relays hands its whole plan on, so `start` alone does not show that none came before.
 bool is_first_plan(const pb::Go& go, ServerId server) {
@@ -42,7 +41,8 @@ Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
       relay_(team_, {[this](pb::Down down) {
                        if (pipeline_) pipeline_->receive(std::move(down));
                      },
-                     handlers_.top}) {
+                     handlers_.top}),
+      complaints_(parts.context, epoch, leader) {
   parts.keeper.abandon();
 }
 
@@ -293,19 +293,7 @@ void Session::suspect(ServerId server, bool long_silence) {
 }
 
 void Session::complain(pb::Complaint complaint) {
-  complaint.set_epoch(epoch().value);
-  const auto same = [&](const pb::Complaint& other) {
-    return other.kind_case() == complaint.kind_case() && other.silent() == complaint.silent() &&
-           other.voter_died() == complaint.voter_died();
-  };
-  if (closed_ || std::any_of(complaints_.begin(), complaints_.end(), same)) return;
-  pb::Notice notice;
-  *notice.mutable_complaint() = complaint;
-  parts_.context.notify_by_route(leader_, notice);
-  if (complaints_.empty()) first_complained_ = parts_.context.now();
-  if (complaint.has_stuck()) stuck_since_ = parts_.context.now();
-  complaints_.push_back(std::move(complaint));
-  complained_ = parts_.context.now();
+  if (!closed_) complaints_.make(std::move(complaint));
 }
 
 void Session::close_if_parent(ServerId server) {
@@ -333,31 +321,10 @@ void Session::tick(bool was_paused) {
   if (was_paused) team_.links.forgive();
   team_.links.tick();
 
-  Context& context = parts_.context;
-  if (pipeline_ && pipeline_->overdue(was_paused)) {
-    // Said only once: if it is lost, the balancer hears of it when the step ends.
-    pb::Notice notice;
-    notice.mutable_complaint()->set_epoch(epoch().value);
-    notice.mutable_complaint()->set_step(pipeline_->step().value);
-    notice.mutable_complaint()->set_overdue(true);
-    context.notify_by_route(leader_, notice);
-  }
+  if (pipeline_ && pipeline_->overdue(was_paused)) complaints_.mention_overdue(pipeline_->step());
   // Complaints take no detour. If the leader cannot hear this one, it will hear of this server's silence.
-  if (stuck_since_ && context.now() - *stuck_since_ > kUnheardComplaint * context.patience) return close();
-  if (context.now() - complained_ < context.repeat_every()) return;
-  complained_ = context.now();
-  std::erase_if(complaints_, [&](const pb::Complaint& complaint) {
-    const pb::Charter& charter = *parts_.witness.charter();
-    const uint64_t council = complaint.voter_died();
-    return complaint.has_voter_died() && council != charter.council().id() && council != charter.next_council().id();
-  });
-  for (const pb::Complaint& complaint : complaints_) {
-    pb::Notice notice;
-    *notice.mutable_complaint() = complaint;
-    // The go-between may be the very server that has failed. But long silences are met by many servers at once.
-    const bool directly = !complaint.long_silence() && context.now() - first_complained_ > context.patience / 4;
-    directly ? context.notify(leader_, notice) : context.notify_by_route(leader_, notice);
-  }
+  if (complaints_.unheard()) return close();
+  complaints_.repeat(parts_.witness);
 }
 
 }  // namespace driftwell

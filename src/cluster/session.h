@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/complaints.h"
 #include "cluster/pipeline.h"
 #include "cluster/relay.h"
 #include "cluster/witness.h"
@@ -72,6 +73,7 @@ class Session {
   Handlers handlers_;
   Team team_;
   Relay relay_;
+  Complaints complaints_;
   std::unique_ptr<Pipeline> pipeline_;
 
   pb::Go::Start start_;
@@ -84,10 +86,6 @@ class Session {
   Instant opened_{};
   bool confirmed_ = false;
   bool closed_ = false;
-  std::vector<pb::Complaint> complaints_;
-  Instant first_complained_{};
-  Instant complained_{};
-  std::optional<Instant> stuck_since_;
   Lifetime lifetime_;
 };
 

@@ -3,53 +3,18 @@
 #include <algorithm>
 #include <mutex>
 
-#include "dynamics/replay.h"
 #include "store/catalog.h"
 #include "store/fold_schedule.h"
+#include "store/recipe.h"
 #include "store/slice_file.h"
 
 namespace driftwell {
 namespace {
 
-constexpr size_t kChangesAtOnce = 8;  // Together about as large as the slice.
-
 using Batch = std::vector<const SliceRecord*>;
 
 std::string name_of(SliceId slice, const Version& version) {
   return fmt::format("slice {} of step {} (epoch {})", slice, version.step.value, version.epoch.value);
-}
-
-// A base, or consecutive changes. Returns whether they could be read and applied.
-bool apply_records(Disk& disk, const Physics& physics, std::span<const StoredRecord> records, Particles& particles) {
-  std::vector<Bytes> payloads;
-  for (const StoredRecord& record : records) {
-    std::optional<Bytes> payload = read_payload(disk, record.location);
-    if (!payload) return false;
-    payloads.push_back(std::move(*payload));
-  }
-  try {
-    if (records.front().parent) {
-      apply_changes(physics, std::vector<ByteView>(payloads.begin(), payloads.end()), particles);
-    } else {
-      particles = unpack(payloads.front());
-    }
-  } catch (const DataError&) {
-    return false;
-  }
-  return true;
-}
-
-// Applies the records in turn, and returns null if all is well. Only a careful replay takes them one at a time, and
-// checks the digest after each, so only then is the record that it returns sure to be the bad one.
-const StoredRecord* replay(Disk& disk, const Physics& physics, std::span<const StoredRecord> recipe,
-                           Particles& particles, bool careful) {
-  while (!recipe.empty()) {
-    const auto batch = recipe.first(careful || !recipe.front().parent ? 1 : std::min(kChangesAtOnce, recipe.size()));
-    recipe = recipe.subspan(batch.size());
-    if (!apply_records(disk, physics, batch, particles)) return &batch.back();
-    if ((careful || recipe.empty()) && tally(particles) != batch.back().info.tally) return &batch.back();
-  }
-  return nullptr;
 }
 
 }  // namespace
@@ -280,7 +245,7 @@ SliceState Store::load(const Physics& physics, SliceId slice, const Version& ver
     lock.unlock();
     start.reset();
 
-    const StoredRecord* bad = replay(impl_->disk, physics, recipe, state.particles, careful);
+    const StoredRecord* bad = follow_recipe(impl_->disk, physics, recipe, state.particles, careful);
     if (bad == nullptr) return state;
     if (careful) impl_->condemn(*bad);
   }
