@@ -294,6 +294,30 @@ TEST(Balancer, FollowersAreScatteredOverOtherLabs) {
   for (const auto& entry : followers) EXPECT_GE(entry.second.size(), 5U);
 }
 
+TEST(Balancer, NoLabEverHoldsAllCopiesOfASlice) {
+  for (const BalanceMode mode : {BalanceMode::adaptive, BalanceMode::fixed, BalanceMode::scrambled}) {
+    PoolModel pool({.servers = 96, .labs = 8, .particles_each = 4e5, .hot_factor = 30, .mode = mode});
+    auto labs = labs_of(pool);
+    std::mt19937_64 random(1);
+    for (int step = 0; step < 200; ++step) {
+      pool.step();
+      for (const SlicePlan& slice : pool.plan().slices) {
+        const auto is_elsewhere = [&](ServerId follower) { return labs[follower] != labs[slice.owner]; };
+        EXPECT_TRUE(std::any_of(slice.followers.begin(), slice.followers.end(), is_elsewhere))
+            << "step " << step << " in mode " << static_cast<int>(mode);
+      }
+      ModelServer& server = pool.servers()[random() % pool.servers().size()];
+      server.speed = std::array{0.1, 0.5, 1.0, 1.0}[random() % 4];
+      server.traits.draining = random() % 8 == 0;
+      if (step % 4 != 0) continue;
+      for (ModelServer& other : pool.servers()) {
+        other.present = step % 12 == 0 ? other.traits.lab != server.traits.lab : &other != &server;
+      }
+      pool.recover(random() % 4 == 0);
+    }
+  }
+}
+
 TEST(Balancer, TheRelayTreeIsShallowAndSteadyAndLoadsTheLeaderNoMoreAsItGrows) {
   for (const auto& [servers, labs] : {std::pair<size_t, size_t>{100, 7}, {600, 40}, {1000, 40}, {1000, 1}}) {
     PoolModel pool({.servers = servers, .labs = labs, .particles_each = 2e4});

@@ -56,6 +56,7 @@ class Matcher {
         add(*slice, choice.worker);
       }
     }
+    scatter();
   }
 
   void improve() {
@@ -80,6 +81,26 @@ class Matcher {
   };
 
   size_t followers_needed(const DraftSlice& slice) const { return draft_.copies - (slice.heir == kNobody ? 1 : 0); }
+
+  // A slice that one lab holds alone is lost to the rest if that lab is cut off, so its new copy does not wait its
+  // turn. But when a second lab joins, all slices are such, and they are left to `improve`.
+  void scatter() {
+    std::vector<DraftSlice*> confined;
+    for (DraftSlice& slice : draft_.slices) {
+      const auto is_near = [&](WorkerIndex other) {
+        return draft_.workers[other].lab == draft_.workers[slice.owner].lab;
+      };
+      if (std::all_of(slice.followers.begin(), slice.followers.end(), is_near)) confined.push_back(&slice);
+    }
+    if (draft_.labs < 2 || confined.size() > draft_.workers.size()) return;
+    for (DraftSlice* slice : confined) {
+      const WorkerIndex worst = worst_follower(*slice).worker;
+      const Choice best = best_of(everyone(), *slice, worst);
+      if (worst == kNobody || best.penalty >= kSameLabPenalty) continue;
+      drop(*slice, worst);
+      add(*slice, best.worker);
+    }
+  }
 
   double load(WorkerIndex worker, double more) const {
     return (draft_.workers[worker].followed + more) / (draft_.workers[worker].speed * fair_count_per_speed_);
