@@ -7,8 +7,9 @@
 namespace driftwell {
 namespace {
 
-// In units of the patience: how long a new council gets to form.
-constexpr int kFormingCouncil = 12;
+// In units of the patience: how long a new council gets to form. Each that fails adds as much again for the next.
+constexpr int kFormingCouncil = 3;
+constexpr int kLongestForming = 12;
 constexpr int kFoundingsBeforeAlert = 4;
 
 }  // namespace
@@ -90,6 +91,9 @@ std::vector<ServerId> Registrar::choose_voters() const {
       }
     }
   }
+  // Nothing tells which voter or which link made a council fail, so all its seats go to others if there are any.
+  const auto failures = [&](ServerId id) { return failures_.contains(id) ? failures_.at(id) : 0; };
+  std::stable_sort(candidates.begin() + 1, candidates.end(), [&](auto a, auto b) { return failures(a) < failures(b); });
   std::vector<ServerId> voters;
   std::set<std::string> labs;
   std::set<std::string> machines;
@@ -115,8 +119,9 @@ void Registrar::keep_council() {
   const pb::Charter& charter = clerk_.charter();
   if (!charter.has_run()) return;
   if (charter.has_next_council()) {
-    const int rest = usable(charter.next_council()) ? kFormingCouncil : std::min(failed_foundings_, kFormingCouncil);
-    if (now - founded_ < rest * context_.patience) return;
+    const int rest = usable(charter.next_council()) ? kFormingCouncil * (failed_foundings_ + 1) : failed_foundings_;
+    if (now - founded_ < std::min(rest, kLongestForming) * context_.patience) return;
+    distrust(charter.next_council());
     if (++failed_foundings_ == kFoundingsBeforeAlert) {
       clerk_.alert(
           fmt::format("{} councils in a row did not form, so steps may not commit; check etcd and its two ports, "
@@ -133,8 +138,13 @@ void Registrar::keep_council() {
     };
     const bool has_shunned = std::any_of(council.voters().begin(), council.voters().end(), is_shunned);
     if (usable(council) && !failing && !has_shunned && live_voters(council) >= choose_voters().size()) return;
+    if (failing) distrust(council);
   }
   found_council();
+}
+
+void Registrar::distrust(const pb::Council& council) {
+  for (const pb::Council::Voter& voter : council.voters()) ++failures_[voter.server()];
 }
 
 void Registrar::found_council() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "cluster/clerk.h"
@@ -29,6 +30,7 @@ class Registrar {
   bool usable(const pb::Council& council) const;
   std::vector<ServerId> choose_voters() const;
   void keep_council();
+  void distrust(const pb::Council& council);
   void found_council();
   void try_next_council();
   void write();
@@ -45,6 +47,7 @@ class Registrar {
   bool writing_ = false;
   std::optional<Instant> failing_since_;
   std::set<std::pair<uint64_t, ServerId>> dead_voters_;
+  std::map<ServerId, int> failures_;  // Of councils in which the server had a seat.
   Instant founded_;
   int failed_foundings_ = 0;  // In a row.
   bool trying_next_ = false;
