@@ -18,6 +18,7 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
       planner_(std::make_shared<Planner>(context_.random())),
       archivist_(context_, parts_.witness, parts_.polls),
       suspicions_(context_),
+      elected_(context_.now()),
       last_plan_(std::move(last_plan)),
       stall_limit_(kFirstStallLimit) {
   spdlog::info("This server leads the pool now");
@@ -26,14 +27,16 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
 }
 
 // Leaves out the benched and the departing, as far as the rest can do as much without them.
-Roster Leader::choose_crew(Roster present, bool waited, Outset& outset) {
+Roster Leader::choose_crew(Roster present, Outset& outset) {
+  const Duration waited = context_.now() - lacking_since_.value_or(context_.now());
   const auto outset_for = [&](const Roster& roster) {
-    return choose_outset(charter(), parts_.witness.history(), roster, *last_plan_, waited);
+    return choose_outset(charter(), parts_.witness.history(), roster, *last_plan_, waited,
+                         context_.config.timing.wait_for_holders);
   };
   const auto start_of = [](const Outset& o) { return o.found ? std::optional(o.found->version.step) : std::nullopt; };
   outset = outset_for(present);
   for (const ServerId id : ids_of(present)) {
-    const bool unwanted = id != context_.self && (suspicions_.benched(id) || departing_.contains(id));
+    const bool unwanted = id != context_.self && (benched(id) || departing_.contains(id));
     if (!unwanted || !can_spare(present, id)) continue;
     auto spared = present.extract(id);
     Outset without = outset_for(present);
@@ -62,16 +65,16 @@ void Leader::open(Campaign::Outcome won) {
     }
   }
 
+  review_labs(won.present);
   auto office = std::make_unique<Office>();
-  const bool waited = lacking_since_ && context_.now() - *lacking_since_ >= context_.config.timing.wait_for_holders;
-  office->roster = choose_crew(std::move(won.present), waited, office->outset);
+  office->roster = choose_crew(std::move(won.present), office->outset);
   for (auto& entry : office->roster) entry.second.clear_slices();
   office->seen = ids_of(office->roster);
   office->opened = context_.now();
   office_ = std::move(office);
 
   const Outset& outset = office_->outset;
-  const bool lacking = outset.replays || outset.may_replay_later;
+  const bool lacking = outset.replays || outset.replays_after;
   lacking_since_ = lacking ? std::optional(lacking_since_.value_or(context_.now())) : std::nullopt;
   spdlog::info("Epoch {:x} opens with {} of {} servers{}", epoch_.value, office_->roster.size(),
                charter().members_size(), outset.obstacle.why.empty() ? "" : ": " + outset.obstacle.why);
@@ -141,9 +144,12 @@ void Leader::reopen(const std::string& why, ServerId doubtful) {
   // Parts of the office may be further up the stack.
   context_.clock.after({}, lifetime_.guard([this] {
     if (!office_) return;
-    if (office_->conductor) last_plan_ = office_->conductor->latest().plan;
+    if (office_->conductor) {
+      last_plan_ = office_->conductor->latest().plan;
+      very_slow_ = office_->conductor->latest().very_slow;
+    }
     Campaign::Brief brief{.incumbent = true, .above = highest_promise_, .relays = last_plan_};
-    brief.doubtful = std::exchange(doubtful_, {});
+    losses_.missing = brief.doubtful = std::exchange(doubtful_, {});
     for (const pb::Enrolment& member : charter().members()) {
       const ServerId id = id_of(member.server());
       if (!office_->roster.contains(id) && !knocking_.contains(id)) brief.doubtful.insert(id);
@@ -174,6 +180,7 @@ void Leader::take(ServerId from, const pb::Complaint& complaint) {
   } else if (complaint.has_stuck()) {
     reopen(fmt::format("{} says that {}", name(from), complaint.stuck()));
   } else if (participant(complaint.silent())) {
+    losses_.out_of_touch.insert({from, complaint.silent()});
     if (complaint.long_silence()) return office_->broken_links.add(from, complaint.silent(), context_.now());
     // One of the two must go if the link between them stays broken, and it cannot be the leader.
     const ServerId suspect = complaint.silent() == context_.self ? from : complaint.silent();
@@ -212,7 +219,7 @@ void Leader::review_epoch() {
   if (office.clerk->idle() && office.clerk->charter().run().id() != office.clerk->opening_run()) {
     return reopen("there is a new run");
   }
-  if (office.outset.may_replay_later && context_.now() - *lacking_since_ > context_.config.timing.wait_for_holders) {
+  if (office.outset.replays_after && context_.now() - *lacking_since_ > *office.outset.replays_after) {
     return reopen("the holders of lost slices have not returned");
   }
   if (stepping()) return;
@@ -254,6 +261,7 @@ void Leader::overflow(ServerId server, uint64_t count) {
 
 void Leader::tick(bool was_paused) {
   suspicions_.tick(charter().members().size());
+  dark_labs_.tick(context_.now());
   if (ending_ || !office_->clerk) return;
   if (const auto& since = office_->broken_links.since(); since && context_.now() - *since > context_.patience / 2) {
     return reopen("some links are broken");
@@ -266,6 +274,11 @@ void Leader::tick(bool was_paused) {
 
   Conductor* conductor = office_->conductor.get();
   if (!conductor || ending_) return;
+  if (too_slow_to_lead()) {
+    spdlog::warn("This server has turned very slow, and lets another lead");
+    context_.event("slow leader stepped down");
+    return resign({}, true);
+  }
   conductor->proceed();
   review_stragglers();
   if (!conductor->replaying()) lacking_since_.reset();

@@ -9,6 +9,7 @@
 #include "cluster/archivist.h"
 #include "cluster/campaign.h"
 #include "cluster/conductor.h"
+#include "cluster/dark_labs.h"
 #include "cluster/outset.h"
 #include "cluster/stragglers.h"
 #include "cluster/suspicions.h"
@@ -60,7 +61,7 @@ class Leader {
 
   // leader.cpp: epochs.
   void open(Campaign::Outcome won);
-  Roster choose_crew(Roster present, bool waited, Outset& outset);
+  Roster choose_crew(Roster present, Outset& outset);
   void announce(Planned planned);
   void reopen(const std::string& why, ServerId doubtful = 0);
   void resign(Campaign::Outcome lost, bool dismissed);
@@ -73,6 +74,9 @@ class Leader {
   // leader_crew.cpp: servers coming and going.
   const pb::Charter& charter() const;
   bool shunned(ServerId server) const;
+  bool benched(ServerId server) const;
+  void review_labs(const Roster& present);
+  bool too_slow_to_lead() const;
   bool unfit_to_vote(ServerId server) const;
   const pb::Standing* participant(ServerId server) const;
   Crew crew() const;
@@ -99,6 +103,10 @@ class Leader {
   std::shared_ptr<Planner> planner_;
   Archivist archivist_;
   Suspicions suspicions_;
+  DarkLabs dark_labs_;
+  DarkLabs::Losses losses_;       // Of the epoch that is ending.
+  std::set<ServerId> very_slow_;  // In that epoch.
+  const Instant elected_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<Office> office_;
   bool ending_ = false;  // The epoch is over, and its office is about to go.

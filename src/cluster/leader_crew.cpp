@@ -23,6 +23,28 @@ bool Leader::unfit_to_vote(ServerId server) const {
   return shunned(server) || (office_->conductor && office_->conductor->latest().very_slow.contains(server));
 }
 
+// Its own account must agree with the balancer's, to which a leader's other duties look like slowness.
+bool Leader::too_slow_to_lead() const {
+  constexpr int kShortestTerm = 4;  // In units of the patience, so that the run advances even if all voters are slow.
+  return stepping() && office_->conductor->latest().very_slow.contains(context_.self) && context_.pacer.has_slowed() &&
+         context_.now() - elected_ > kShortestTerm * context_.patience;
+}
+
+bool Leader::benched(ServerId server) const { return suspicions_.benched(server) || dark_labs_.contains(server); }
+
+void Leader::review_labs(const Roster& present) {
+  DarkLabs::Losses losses = std::exchange(losses_, {});
+  if (!context_.is_large(charter().members().size())) return;
+  for (const auto& entry : last_plan_->parents) {
+    // The very slow are often late for a roll call.
+    if (!present.contains(entry.first) && !very_slow_.contains(entry.first)) losses.missing.insert(entry.first);
+  }
+  for (const std::string& lab : dark_labs_.review(charter(), *last_plan_, losses, context_.now())) {
+    spdlog::warn("Lab {} seems to be cut off, and is left out until all of it is heard again", lab);
+    context_.event("lab went dark");
+  }
+}
+
 // Null unless the epoch depends on this server.
 const pb::Standing* Leader::participant(ServerId server) const {
   if (const auto found = office_->roster.find(server); found != office_->roster.end()) return &found->second;
@@ -90,6 +112,7 @@ void Leader::take(ServerId from, const pb::Hello& hello) {
   }
   highest_promise_ = std::max(highest_promise_, Epoch{standing.promised()});
   suspicions_.sighted(from, standing.incarnation());
+  dark_labs_.heard(from, context_.now());
 
   pb::Notice notice;
   *notice.mutable_redirect()->mutable_leader() = context_.contact();
@@ -120,7 +143,7 @@ void Leader::take(ServerId from, const pb::Hello& hello) {
     if (restarted || promised > epoch_ || (promised == epoch_ && hello.orphaned() && !office_->broken_links.since())) {
       reopen(fmt::format("{} has dropped out", standing.server().name()));
     }
-  } else if (standing.unfit().empty() && !suspicions_.benched(from) && !departing_.contains(from)) {
+  } else if (standing.unfit().empty() && !benched(from) && !departing_.contains(from)) {
     knocking_.insert(from);
   }
 }

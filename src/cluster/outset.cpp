@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "dynamics/model.h"
 #include "store/wire.h"
 
@@ -58,10 +60,20 @@ std::vector<std::string> missed_servers(const pb::Charter& charter, Step step, c
   return missed.empty() ? absent : missed;
 }
 
+// What the steps after `from` took the first time, or `most`. The last of them is not worth an epoch of waiting.
+Duration time_to_recompute(const History& history, Step from, Duration most) {
+  double sum_s = 0;
+  for (Step step = from + 1; step + 1 < history.end(); step = step + 1) {
+    const pb::Commit* commit = history.find(step);
+    if (!commit || !((sum_s += std::abs(commit->interval_s())) < seconds(most))) return most;
+  }
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(sum_s));
+}
+
 }  // namespace
 
 Outset choose_outset(const pb::Charter& charter, const History& history, const Roster& present, const Plan& previous,
-                     bool waited) {
+                     Duration waited, Duration longest_wait) {
   Outset outset;
   const pb::Run& run = charter.run();
   if (run.id() == 0) return outset;
@@ -90,15 +102,16 @@ Outset choose_outset(const pb::Charter& charter, const History& history, const R
 
   std::vector<std::string> missed = missed_servers(charter, newest, present, previous);
   const std::string lack = fmt::format("no server that is here holds some slices of step {}", newest.value);
+  const Duration wait = time_to_recompute(history, from, longest_wait);
   if (!possible) {
     outset.obstacle = {fmt::format("{}, nor all of any earlier step: {}", lack,
                                    missed.empty() ? "the run is lost" : "it is lost unless their holders return"),
                        std::move(missed)};
-  } else if (waited || missed.empty()) {
+  } else if (waited >= wait || missed.empty()) {
     outset.steps = outset.replays = true;
     outset.obstacle = {fmt::format("{}, so it is being recomputed from step {}", lack, from.value), std::move(missed)};
   } else {
-    outset.may_replay_later = true;
+    outset.replays_after = wait;
     outset.obstacle = {
         fmt::format("{}; unless their holders return soon, it is recomputed from step {}", lack, from.value),
         std::move(missed)};

@@ -7,15 +7,16 @@
 namespace driftwell {
 
 struct Outset {
-  bool steps = false;                 // Otherwise the epoch only holds the pool together.
-  std::optional<WholeVersion> found;  // Without it, step 0 is made from the run's model.
-  bool replays = false;               // It starts before the newest commit, and must recompute up to there.
-  bool may_replay_later = false;      // It waits for holders to return, but need not wait for ever.
+  bool steps = false;                     // Otherwise the epoch only holds the pool together.
+  std::optional<WholeVersion> found;      // Without it, step 0 is made from the run's model.
+  bool replays = false;                   // It starts before the newest commit, and must recompute up to there.
+  std::optional<Duration> replays_after;  // It waits for holders to return, but only for so long in all.
   Obstacle obstacle;
 };
 
-// `previous` is the last plan known. `waited` is whether the holders of lost slices have had their time to return.
+// `previous` is the last plan known. The holders of lost slices get as long to return as recomputing would take, but at
+// most `longest_wait`, of which `waited` has passed.
 Outset choose_outset(const pb::Charter& charter, const History& history, const Roster& present, const Plan& previous,
-                     bool waited);
+                     Duration waited, Duration longest_wait);
 
 }  // namespace driftwell

@@ -15,6 +15,8 @@ constexpr double kLeastDelayS = 1;
 constexpr double kForceMemoryS = 0.25;
 constexpr double kLongestStretchS = 0.1;  // A longer one counts no more, so that a lone stall is not taken for a speed.
 constexpr double kLeastStretchCost = 1e6;  // With less, the overheads are all that is measured.
+// Of its best. Half a core, shared with a leader's other duties, still gives more.
+constexpr double kSlowedSpeed = 0.2;
 
 // Servers that turn slow together are overdue at about the same time, and one new epoch should do for them all.
 constexpr Duration kGathering = std::chrono::milliseconds(200);
@@ -24,7 +26,10 @@ constexpr size_t kRarity = 3;
 }  // namespace
 
 void Pacer::begin_epoch(RunId run) {
-  if (std::exchange(run_, run) != run) steps_ = 0;
+  if (std::exchange(run_, run) != run) {
+    steps_ = 0;
+    best_speed_ = 0;
+  }
   opening_ = true;
 }
 
@@ -42,7 +47,10 @@ void Pacer::worked(double cost, double busy_s) {
   const double kept = std::exp(-counted_s / kForceMemoryS);
   weighted_speed_ = kept * weighted_speed_ + (1 - kept) * cost / busy_s;
   weight_ = kept * weight_ + (1 - kept);
+  if (weight_ > 0.5) best_speed_ = std::max(best_speed_, force_speed());
 }
+
+bool Pacer::has_slowed() const { return force_speed() < kSlowedSpeed * best_speed_; }
 
 bool Pacer::overdue(double busy_s, double cost_so_far) {
   if (judged_ || opening_ || steps_ < step_s_.size() || cost_ <= 0) return false;

@@ -23,6 +23,8 @@ class Pacer {
   // Cost a second in the last moments of force work, or 0 before any. A roll call gathers these, so that one new epoch
   // does for all who turned slow together, and so that a new leader knows whom the last one had benched.
   double force_speed() const { return weight_ > 0 ? weighted_speed_ / weight_ : 0; }
+  // Whether that is far below the best that this server has shown in this run.
+  bool has_slowed() const;
   // The process stood still for a while, or had many particles to move, which says nothing about its speed.
   void forgive() { judged_ = true; }
   // Whether the step has kept this server busy for far too long. True at most once a step.
@@ -37,6 +39,7 @@ class Pacer {
   double cost_ = 0;
   double weighted_speed_ = 0;  // These two fade together.
   double weight_ = 0;
+  double best_speed_ = 0;
   bool judged_ = false;  // Nothing more is to be said about this step.
 };
 

@@ -1,0 +1,88 @@
+#include "cluster/dark_labs.h"
+
+#include <algorithm>
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Among 600 virtual machines a cut took up to half a minute to reach them all.
+constexpr Duration kLongestSpread = 35s;
+// Until a cut is well under way, each of the lab's servers may still find some way to the leader.
+constexpr Duration kShortestDarkness = 8s;
+constexpr Duration kHeardFor = 4s;  // Several hellos.
+// The pool does without a lab on a mere guess only if that is at most one part in so many.
+constexpr size_t kLeastParts = 5;
+
+}  // namespace
+
+std::vector<std::string> DarkLabs::review(const pb::Charter& charter, const Plan& last_plan, const Losses& losses,
+                                          Instant now) {
+  struct Lab {
+    std::vector<ServerId> servers;
+    std::set<std::string> lost_machines;
+    size_t missing = 0;
+    bool out_of_touch = false;
+  };
+  std::erase_if(lately_lost_, [&](const auto& entry) { return now - entry.second > kLongestSpread; });
+  for (const ServerId server : losses.missing) lately_lost_[server] = now;
+  std::map<std::string, Lab> labs;
+  for (const pb::Enrolment& member : charter.members()) {
+    const ServerId id = server_id(member.server().name());
+    if (!last_plan.parents.contains(id) && !lately_lost_.contains(id)) continue;
+    Lab& lab = labs[member.server().lab()];
+    lab.servers.push_back(id);
+    if (lately_lost_.contains(id)) lab.lost_machines.insert(member.server().machine());
+    lab.missing += losses.missing.contains(id);
+    lab.out_of_touch |= losses.out_of_touch.contains(id);
+  }
+
+  std::vector<std::string> darkened;
+  for (const auto& [name, lab] : labs) {
+    // A few servers are late for any roll call, so it takes more evidence against a lab that had no part in the
+    // failure.
+    const bool failing =
+        lab.lost_machines.size() >= 2 && lab.missing > 0 && (lab.out_of_touch || 3 * lab.missing > lab.servers.size());
+    if (!failing || std::cmp_greater(kLeastParts * lab.servers.size(), charter.members_size())) continue;
+    Darkness& darkness = labs_[name] = {.began = now};
+    for (const ServerId server : lab.servers) darkness.last_heard[server];
+    darkened.push_back(name);
+  }
+  return darkened;
+}
+
+void DarkLabs::heard(ServerId server, Instant now) {
+  for (auto& entry : labs_) {
+    auto& last_heard = entry.second.last_heard;
+    if (last_heard.contains(server)) last_heard[server] = now;
+  }
+}
+
+bool DarkLabs::contains(ServerId server) const {
+  return std::any_of(labs_.begin(), labs_.end(), [&](auto& entry) { return entry.second.last_heard.contains(server); });
+}
+
+bool DarkLabs::Darkness::has_ended(Instant now) {
+  const auto is_heard = [&](const auto& entry) { return entry.second && now - *entry.second < kHeardFor; };
+  const size_t heard = std::count_if(last_heard.begin(), last_heard.end(), is_heard);
+  some_heard_since = heard > 0 ? std::optional(some_heard_since.value_or(now)) : std::nullopt;
+  all_heard_since = heard == last_heard.size() ? std::optional(all_heard_since.value_or(now)) : std::nullopt;
+  if (!some_heard_since || now - began < kShortestDarkness) return false;
+  // The longer its own servers took to return, the longer the last of the other labs' machines may still take.
+  if (all_heard_since) return now - *all_heard_since >= (*all_heard_since - *some_heard_since) / 3;
+  return now - *some_heard_since > kLongestSpread;  // The rest are dead.
+}
+
+void DarkLabs::tick(Instant now) {
+  for (auto lab = labs_.begin(); lab != labs_.end();) {
+    if (!lab->second.has_ended(now)) {
+      ++lab;
+      continue;
+    }
+    for (const auto& entry : lab->second.last_heard) lately_lost_.erase(entry.first);
+    lab = labs_.erase(lab);
+  }
+}
+
+}  // namespace driftwell

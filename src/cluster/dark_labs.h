@@ -1,0 +1,44 @@
+// The leader's watch over labs that are being cut off. On a large network a cut reaches the machines one by one, and so
+// does its end. Meanwhile ever more of the lab's links are dead, and each would hold up an epoch. So a lab that loses
+// two machines is left out as a whole, until all of it can be heard again.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "balance/plan.h"
+#include "env/runtime.h"
+#include "proto/pool.pb.h"
+
+namespace driftwell {
+
+class DarkLabs {
+ public:
+  // What a roll call shows about the epoch before it.
+  struct Losses {
+    std::set<ServerId> missing;       // They had a part in it, and were suspected or have not answered.
+    std::set<ServerId> out_of_touch;  // Both ends of each silence that ended it.
+  };
+  // Returns the labs that have gone dark.
+  std::vector<std::string> review(const pb::Charter& charter, const Plan& last_plan, const Losses& losses, Instant now);
+  // The server has asked to take part.
+  void heard(ServerId server, Instant now);
+  bool contains(ServerId server) const;
+  void tick(Instant now);
+
+ private:
+  struct Darkness {
+    Instant began{};
+    std::map<ServerId, std::optional<Instant>> last_heard;
+    std::optional<Instant> some_heard_since;
+    std::optional<Instant> all_heard_since;
+
+    bool has_ended(Instant now);
+  };
+  std::map<ServerId, Instant> lately_lost_;
+  std::map<std::string, Darkness> labs_;
+};
+
+}  // namespace driftwell
