@@ -68,14 +68,33 @@ void Councils::Seat::write(uint64_t council, Epoch epoch, Bytes value, std::func
   });
 }
 
-bool Councils::has_quorum(uint64_t council, const Seat& seat) const {
+bool Councils::in_touch(const Register& shared, ServerId one, ServerId other) const {
+  const auto is_awake = [&](ServerId voter) {
+    const auto seat = shared.seats.find(voter);
+    return seat != shared.seats.end() && seat->second && !seat->second->runtime_.paused();
+  };
+  return is_awake(one) && is_awake(other) && fabric_.passes(one, other) && fabric_.passes(other, one);
+}
+
+bool Councils::could_preside(const Register& shared, ServerId voter) const {
+  const auto is_reached = [&](const auto& entry) { return in_touch(shared, voter, entry.first); };
+  const size_t reached = std::count_if(shared.seats.begin(), shared.seats.end(), is_reached);
+  return 2 * reached > shared.council.voters.size();
+}
+
+bool Councils::has_quorum(uint64_t council, const Seat& seat) {
   if (!seat.sitting(council)) return false;
-  const Register& shared = registers_.at(council);
-  const size_t reachable = std::count_if(shared.seats.begin(), shared.seats.end(), [&](const auto& entry) {
-    return entry.second && !entry.second->runtime_.paused() && fabric_.passes(seat.self_, entry.first) &&
-           fabric_.passes(entry.first, seat.self_);
-  });
-  return timeline_.now() >= shared.opens && 2 * reachable > shared.council.voters.size();
+  Register& shared = registers_.at(council);
+  if (timeline_.now() < shared.opens) return false;
+  if (!could_preside(shared, shared.chief)) {
+    std::vector<ServerId> candidates;
+    for (const auto& entry : shared.seats) {
+      if (could_preside(shared, entry.first)) candidates.push_back(entry.first);
+    }
+    if (candidates.empty()) return false;
+    shared.chief = timeline_.chance.among(candidates);
+  }
+  return in_touch(shared, seat.self_, shared.chief);
 }
 
 Consensus::Outcome Councils::store(uint64_t council, Epoch epoch, const Bytes& value) {

@@ -1,4 +1,5 @@
-// Stands in for etcd: each council is one fenced register, which works while a voter can reach most of the others.
+// Stands in for etcd: each council is one fenced register, which works for a voter that can reach its chief. That is
+// any voter that can reach most of the others, and it stays in office for as long as it can.
 #pragma once
 
 #include <map>
@@ -39,18 +40,23 @@ class Councils {
 
   Councils(Timeline& timeline, Fabric& fabric) : timeline_(timeline), fabric_(fabric) {}
 
+  ServerId chief(uint64_t council) const { return registers_.at(council).chief; }
+
   bool strict = true;  // Whether a server that takes a seat it should not is a violation.
 
  private:
   struct Register {
     Council council;
     std::map<ServerId, const Seat*> seats;  // Null once the voter is gone.
+    ServerId chief = 0;                     // etcd's own leader, through which every request goes.
     Instant opens{};
     Epoch epoch;
     Bytes value;
   };
 
-  bool has_quorum(uint64_t council, const Seat& seat) const;
+  bool in_touch(const Register& shared, ServerId one, ServerId other) const;
+  bool could_preside(const Register& shared, ServerId voter) const;
+  bool has_quorum(uint64_t council, const Seat& seat);
   Consensus::Outcome store(uint64_t council, Epoch epoch, const Bytes& value);
   Duration round_trip() { return timeline_.chance.skewed(1ms, 60ms); }
   Duration time_out() { return timeline_.chance.between(100ms, 1000ms); }

@@ -1,6 +1,7 @@
 #include "tests/sim/drill.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "proto/cluster.pb.h"
 #include "store/wire.h"
@@ -32,7 +33,7 @@ pb::Notice notice_in(const Packet& packet) {
 Drill::Drill(World& world, Referee& referee, bool report)
     : world_(world), timeline_(world.timeline), referee_(referee), report_(report) {}
 
-void Drill::run() {
+void Drill::run(const std::string& only) {
   std::vector<Fault> faults{{"a worker hangs", &Drill::pause_worker},
                             {"a worker crashes", &Drill::crash_worker},
                             {"a relay loses power", &Drill::cut_relays_power},
@@ -41,8 +42,13 @@ void Drill::run() {
                             {"the leader's etcd dies", &Drill::kill_leaders_etcd},
                             {"a relay's lab is cut off", &Drill::cut_off_relays_lab},
                             {"the leader's lab is cut off", &Drill::cut_off_leaders_lab},
+                            {"a voter's link is dead", &Drill::cut_link_to_etcds_leader},
                             {"a hang as an epoch opens", &Drill::hang_as_epoch_opens},
                             {"a disk lost in a roll call", &Drill::lose_disk_in_roll_call}};
+  if (world_.hosts.size() > NodeConfig().direct_up_to)
+    faults.push_back({"a lab is cut off gradually", &Drill::cut_off_lab_gradually});
+  std::erase_if(faults, [&](const Fault& fault) { return !std::strstr(fault.name, only.c_str()); });
+  require(!faults.empty(), "no fault has '{}' in its name", only);
   sample_loads();
   start_up();
   for (; !faults.empty(); faults.pop_back()) {
@@ -79,6 +85,8 @@ void Drill::suffer(const Fault& fault) {
   const uint64_t goal = referee_.shown() + 1;
   await(fmt::format("recover when {}", fault.name), kTimeToRejoin,
         [&] { return all_at_work() && referee_.shown() >= goal; });
+
+  require(!awaits_roll_call_, "the drill failed to stage {}", fault.name);
 
   const Duration delay = referee_.longest_gap(before) - 2 * step_;
   if (delay > kLongestDelay) misses_ += fmt::format(" {}: two steps and {:.1f} s;", fault.name, seconds(delay));
@@ -175,9 +183,14 @@ void Drill::cut_off_lab(const std::string& lab) {
   Fabric::Cut cut;
   for (const Host& each : world_.hosts) (each.server.lab() == lab ? cut.from : cut.to).insert(each.id);
   struck_.insert(cut.from.begin(), cut.from.end());
-  for (const uint64_t handle : {world_.fabric.cut(cut), world_.fabric.cut({cut.to, cut.from})}) {
-    timeline_.after(absence_, [this, handle] { world_.fabric.mend(handle); });
-  }
+  cut_for_a_while(cut, {}, absence_);
+  cut_for_a_while({cut.to, cut.from}, {}, absence_);
+}
+
+void Drill::cut_for_a_while(const Fabric::Cut& cut, Duration from, Duration until) {
+  timeline_.after(from, [this, cut, lasting = until - from] {
+    timeline_.after(lasting, [this, handle = world_.fabric.cut(cut)] { world_.fabric.mend(handle); });
+  });
 }
 
 void Drill::pause_worker() { pause(worker()); }
@@ -212,6 +225,36 @@ void Drill::cut_off_relays_lab() { cut_off_lab(relay().server.lab()); }
 
 void Drill::cut_off_leaders_lab() { cut_off_lab(leader().server.lab()); }
 
+// Each machine of either side learns of the cut at a moment of its own, and likewise of its end. It stops sending to
+// the other side first, and hearing it a little later. Among 600 virtual machines that took up to half a minute.
+void Drill::cut_off_lab_gradually() {
+  const Duration spread = std::min<Duration>(30s, 100ms * static_cast<int64_t>(world_.hosts.size()));
+  const std::string lab = choose([&, own = leader().server.lab()](const Plan&, ServerId server) {
+                            return host(server).server.lab() != own;
+                          }).server.lab();
+  timeline_.trace("{} is cut off within {:.0f} s", lab, seconds(spread));
+  std::array<std::set<ServerId>, 2> sides;
+  for (const Host& each : world_.hosts) sides[each.server.lab() == lab].insert(each.id);
+  struck_.insert(sides[1].begin(), sides[1].end());
+  for (const Host& each : world_.hosts) {
+    const std::set<ServerId>& others = sides[each.server.lab() != lab];
+    const Duration from = timeline_.chance.between(0s, spread);
+    const Duration until = spread + absence_ + timeline_.chance.between(0s, spread);
+    cut_for_a_while({{each.id}, others}, from, until);
+    cut_for_a_while({others, {each.id}}, from + timeline_.chance.between(0s, 1s), until);
+  }
+  absence_ += 2 * spread;
+}
+
+// Or to any other server, if the pool's leader is etcd's too.
+void Drill::cut_link_to_etcds_leader() {
+  const ServerId chief = world_.councils.chief(leaders_view()->charter->council().id());
+  const ServerId voter = chief != leader().id ? chief : relay().id;
+  struck_.insert(voter);
+  cut_for_a_while({{leader().id}, {voter}}, {}, absence_);
+  cut_for_a_while({{voter}, {leader().id}}, {}, absence_);
+}
+
 void Drill::eavesdrop(const std::function<void(ServerId from, ServerId to, const Packet&)>& listener) {
   world_.fabric.tap = [listener, before = world_.fabric.tap](ServerId from, ServerId to, Lane lane, Packet& packet) {
     if (before) before(from, to, lane, packet);
@@ -220,10 +263,12 @@ void Drill::eavesdrop(const std::function<void(ServerId from, ServerId to, const
 }
 
 void Drill::after_roll_call_of(Host& victim, std::function<void(ServerId, const Packet&)> task) {
+  awaits_roll_call_ = true;
   eavesdrop([this, id = victim.id, task, asked = std::optional<Packet>()](ServerId from, ServerId to,
                                                                           const Packet& packet) mutable {
     if (task && to == id && notice_in(packet).poll().question().kind() == pb::Poll::ROLL_CALL) asked = packet;
     if (!task || from != id || !asked || notice_in(packet).answers().servers().empty()) return;
+    awaits_roll_call_ = false;
     timeline_.after({}, [task = std::exchange(task, {}), to, poll = *asked] { task(to, poll); });
   });
 }

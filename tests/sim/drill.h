@@ -13,11 +13,10 @@ class Drill {
   // `report`: print a line for each fault.
   Drill(World& world, Referee& referee, bool report);
 
-  // The pool must have been founded. Throws Violation.
-  void run();
+  // Strikes with the faults that have `only` in their names. The pool must have been founded. Throws Violation.
+  void run(const std::string& only);
 
  private:
-  using Group = std::vector<Host*>;
   struct Fault {
     const char* name;
     void (Drill::*strike)();
@@ -35,6 +34,8 @@ class Drill {
   void crash_leader();
   void cut_off_relays_lab();
   void cut_off_leaders_lab();
+  void cut_off_lab_gradually();
+  void cut_link_to_etcds_leader();
   void hang_as_epoch_opens();
   void lose_disk_in_roll_call();
 
@@ -52,6 +53,7 @@ class Drill {
   Host& relay();
   Host& leader() const { return host(leaders_view()->leader); }
   void cut_off_lab(const std::string& lab);
+  void cut_for_a_while(const Fabric::Cut& cut, Duration from, Duration until);
   void pause(Host& victim);
   void restart_later(Host& victim);
   void eavesdrop(const std::function<void(ServerId from, ServerId to, const Packet&)>& listener);
@@ -64,8 +66,9 @@ class Drill {
   Referee& referee_;
   const bool report_;
   Duration step_{};
-  Duration absence_{};         // Of the present fault's victims.
-  std::set<ServerId> struck_;  // A server that fails twice is rightly left out for a while.
+  Duration absence_{};             // Of the present fault's victims.
+  std::set<ServerId> struck_;      // A server that fails twice is rightly left out for a while.
+  bool awaits_roll_call_ = false;  // The present fault is staged, and has yet to strike.
   Peak peers_;
   Peak packets_;
   size_t leaders_peers_ = 0;

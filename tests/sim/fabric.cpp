@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace driftwell::sim {
+namespace {
+
+uint64_t link(ServerId from, ServerId to) { return uint64_t{from} << 32 | to; }
+
+}  // namespace
 
 Fabric::Port::Port(Fabric& fabric, ServerId self, Runtime& runtime) : fabric_(fabric), self_(self), runtime_(runtime) {
   fabric_.sites_.at(self_).port = this;
@@ -65,16 +70,30 @@ void Fabric::set_refusing(ServerId server, bool refusing) {
   for (const auto& site : sites_) hint_hangup(server, site.first);
 }
 
+void Fabric::count_links(const Cut& cut, int change) {
+  for (const ServerId from : cut.from) {
+    for (const ServerId to : cut.to) {
+      if ((cuts_by_link_[link(from, to)] += change) == 0) cuts_by_link_.erase(link(from, to));
+    }
+  }
+}
+
 uint64_t Fabric::cut(Cut cut) {
+  count_links(cut, 1);
   cuts_[next_handle_] = std::move(cut);
   return next_handle_++;
 }
 
-bool Fabric::passes(ServerId from, ServerId to) const {
-  return std::none_of(cuts_.begin(), cuts_.end(), [&](const auto& entry) {
-    return entry.second.from.contains(from) && entry.second.to.contains(to);
-  });
+void Fabric::mend(uint64_t handle) {
+  if (const auto cut = cuts_.extract(handle)) count_links(cut.mapped(), -1);
 }
+
+void Fabric::mend_all() {
+  cuts_.clear();
+  cuts_by_link_.clear();
+}
+
+bool Fabric::passes(ServerId from, ServerId to) const { return !cuts_by_link_.contains(link(from, to)); }
 
 Duration Fabric::latency(ServerId from, ServerId to) {
   return timeline_.chance.skewed(50us, 3ms) + (sites_.at(from).lab == sites_.at(to).lab ? Duration{} : between_labs_);

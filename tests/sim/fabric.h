@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "env/network.h"
 #include "tests/sim/contacts.h"
@@ -59,8 +60,8 @@ class Fabric {
 
   // Returns a handle for `mend`.
   uint64_t cut(Cut cut);
-  void mend(uint64_t handle) { cuts_.erase(handle); }
-  void mend_all() { cuts_.clear(); }
+  void mend(uint64_t handle);
+  void mend_all();
   bool passes(ServerId from, ServerId to) const;
   Duration latency(ServerId from, ServerId to);
   void arrive(ServerId from, ServerId to, Lane lane, Packet packet);
@@ -78,12 +79,14 @@ class Fabric {
     bool refusing = false;
   };
 
+  void count_links(const Cut& cut, int change);
   void hint_hangup(ServerId gone, ServerId to);
 
   Timeline& timeline_;
   Duration between_labs_;
   std::map<ServerId, Site> sites_;
   std::map<uint64_t, Cut> cuts_;
+  std::unordered_map<uint64_t, int> cuts_by_link_;
   uint64_t next_handle_ = 0;
 };
 

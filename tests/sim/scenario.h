@@ -12,6 +12,7 @@ namespace driftwell::sim {
 struct Options {
   std::optional<size_t> servers;
   std::optional<size_t> particles;
+  std::string only;      // The drill keeps to the faults that have this in their names.
   bool calm = false;     // No faults, and the product's own settings: for counting peers and messages.
   bool drill = false;    // Also calm, but for one fault after another: for timing the recoveries.
   bool garbled = false;  // Packets are altered, so no promise holds but that no server crashes.

@@ -27,7 +27,7 @@ class Simulation {
       if (options_.trace) trace_packets(world_);
       operator_.found_pool();
       if (options_.drill) {
-        Drill(world_, referee_, options_.report).run();
+        Drill(world_, referee_, options_.report).run(options_.only);
       } else {
         options_.calm ? count_traffic() : options_.garbled ? garble() : suffer_and_recover();
       }

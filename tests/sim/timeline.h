@@ -47,7 +47,6 @@ class Timeline {
   void trace(fmt::format_string<Args...> format, Args&&... args) const {
     if (tracing_) fmt::print("{:10.4f} {}\n", seconds(now_), fmt::format(format, std::forward<Args>(args)...));
   }
-  bool tracing() const { return tracing_; }
 
   // Notes that a path was reached.
   void count(const std::string& who, const std::string& event);
