@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr uint64_t kMostPins = 64, kMostSmallPins = 2048, kMostPinnedParticles = 100'000'000;
 constexpr int kMostKept = 1000;
 constexpr uint32_t kLongestPinSeconds = 24 * 3600;
+// Each recount sends the whole charter to every server, so long pins get few.
+constexpr uint32_t kRecountsInATerm = 16, kSoonestRecountSeconds = 5, kLatestRecountSeconds = 600;
 constexpr size_t kKeptStepsPerCensus = 2;
 // A packed particle takes 27 to 35 bytes. By default kept steps may take about as much room as the logs do.
 constexpr uint64_t kBytesPerCopy = 35;
@@ -25,18 +27,16 @@ constexpr Duration kCensusRestPerServer = 20ms;
 
 }  // namespace
 
-Archivist::Archivist(Context& context, const Witness& witness, Polls& polls)
-    : context_(context), witness_(witness), polls_(polls) {
+Archivist::Archivist(Context& context, const Witness& witness, Polls& polls, Sunset& sunset)
+    : context_(context), witness_(witness), polls_(polls), sunset_(sunset) {
   restart();
 }
 
-// A new leader does not know how long ago anything was shown or pinned, so all terms start afresh.
 void Archivist::restart() {
   const History& history = witness_.history();
   run_ = witness_.charter()->run().id();
   seen_end_ = {};
   floor_ = witness_.floor().value_or(history.empty() ? Step{} : Step{history.newest().step()});
-  shown_.clear();
   pinned_until_.clear();
   std::chrono::duration<double> age{};
   for (const pb::Commit* commit : history.since({witness_.charter()->anchor() + 1})) age += 1s * commit->interval_s();
@@ -58,10 +58,7 @@ void Archivist::end() {
 
 Step Archivist::floor() {
   if (run_ != witness_.charter()->run().id()) restart();
-  for (; !shown_.empty() && context_.now() - shown_.front().first > context_.config.timing.retention;
-       shown_.pop_front()) {
-    floor_ = std::max(floor_, shown_.front().second);
-  }
+  floor_ = std::max(floor_, sunset_.floor(run_, context_.now()));
   return floor_;
 }
 
@@ -78,7 +75,7 @@ std::string Archivist::pin(Clerk& clerk, Step step, uint32_t seconds) {
   expire_pins(clerk);
   Instant& until = pinned_until_[step];
   until = std::max(until, context_.now() + std::chrono::seconds(seconds));
-  (*clerk.amend().mutable_pins())[step.value] = std::chrono::ceil<std::chrono::seconds>(until - context_.now()).count();
+  (*clerk.amend().mutable_pins())[step.value] = seconds_until(until);
   return "";
 }
 
@@ -94,6 +91,23 @@ void Archivist::expire_pins(Clerk& clerk) {
   });
 }
 
+uint32_t Archivist::seconds_until(Instant end) const {
+  return std::chrono::ceil<std::chrono::seconds>(std::max<Duration>(end - context_.now(), {})).count();
+}
+
+// A new leader takes each pin's term from the charter. If that stayed as it was asked for, a pin that is longer than
+// leaders last would never end.
+void Archivist::count_pins_down() {
+  const auto is_stale = [&](const auto& pin) {
+    const uint32_t allowed = std::clamp(pin.second / kRecountsInATerm, kSoonestRecountSeconds, kLatestRecountSeconds);
+    return pin.second >= seconds_until(pinned_until_.at({pin.first})) + allowed;
+  };
+  const auto& pins = clerk_->charter().pins();
+  if (std::none_of(pins.begin(), pins.end(), is_stale)) return;
+  context_.event("pins counted down");
+  for (auto& pin : *clerk_->amend().mutable_pins()) pin.second = seconds_until(pinned_until_.at({pin.first}));
+}
+
 void Archivist::settled() {
   const History& history = witness_.history();
   if (!clerk_ || clerk_->charter().run().id() != run_ || history.end() <= seen_end_) return;
@@ -103,7 +117,6 @@ void Archivist::settled() {
     if (every > 0 && commit->step() % every == 0) keep({commit->step()});
   }
   seen_end_ = history.end();
-  shown_.emplace_back(context_.now(), seen_end_ - 1);
 }
 
 void Archivist::keep(Step step) {
@@ -121,6 +134,7 @@ void Archivist::keep(Step step) {
 void Archivist::tick() {
   if (!clerk_ || clerk_->charter().run().id() != run_ || !clerk_->settled_version()) return;
   expire_pins(*clerk_);
+  count_pins_down();
   choose_anchor();
   if (!census_ && context_.now() >= next_census_) take_census();
 }

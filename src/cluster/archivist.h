@@ -2,18 +2,18 @@
 // which lost steps can be recomputed. A periodic census finds those that are short of copies, and has them copied.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "cluster/clerk.h"
 #include "cluster/holdings.h"
 #include "cluster/polls.h"
+#include "cluster/sunset.h"
 
 namespace driftwell {
 
 class Archivist {
  public:
-  Archivist(Context& context, const Witness& witness, Polls& polls);
+  Archivist(Context& context, const Witness& witness, Polls& polls, Sunset& sunset);
 
   // These start and end an epoch in which the pool holds its steps.
   void begin(Clerk& clerk, Epoch epoch);
@@ -31,6 +31,8 @@ class Archivist {
   void restart();
   void keep(Step step);
   void expire_pins(Clerk& clerk);
+  uint32_t seconds_until(Instant end) const;
+  void count_pins_down();
   void choose_anchor();
   void take_census();
   void review(const std::vector<Step>& steps, const pb::Answers& answers);
@@ -40,13 +42,13 @@ class Archivist {
   Context& context_;
   const Witness& witness_;
   Polls& polls_;
+  Sunset& sunset_;
   Clerk* clerk_ = nullptr;
   Epoch epoch_;
 
   RunId run_ = 0;
   Step floor_;
   Step seen_end_;
-  std::deque<std::pair<Instant, Step>> shown_;  // When each step became the newest.
   std::map<Step, Instant> pinned_until_;
   Instant anchored_{};
 

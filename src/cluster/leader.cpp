@@ -16,7 +16,7 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
     : parts_(std::move(parts)),
       context_(parts_.context),
       planner_(std::make_shared<Planner>(context_.random())),
-      archivist_(context_, parts_.witness, parts_.polls),
+      archivist_(context_, parts_.witness, parts_.polls, parts_.sunset),
       suspicions_(context_),
       elected_(context_.now()),
       last_plan_(std::move(last_plan)),

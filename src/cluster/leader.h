@@ -22,6 +22,7 @@ class Leader {
     Context& context;
     Witness& witness;
     Polls& polls;
+    Sunset& sunset;
     const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
     // The leader is destroyed after this, but not at once. `dismissed`: it is departing, and must not lead again.
     std::function<void(Campaign::Outcome lost, bool dismissed)> resign;

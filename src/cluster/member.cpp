@@ -214,6 +214,7 @@ void Member::settled(const pb::Decree& decree) {
   // This server may know of a later commit, from an epoch that ended before a majority had it.
   draft_view_.history = witness_.history().before({decree.history_end()});
   draft_view_.floor = {decree.floor()};
+  if (!draft_view_.history.empty()) sunset_.shown(charter.run().id(), draft_view_.history.end() - 1, context_.now());
   if (decree.has_stored()) {
     keeper_.retain(from_wire(charter.run().physics()),
                    {from_wire(decree.stored()), draft_view_.floor, kept_steps(charter), charter.incoming_run()});

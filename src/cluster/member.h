@@ -63,6 +63,7 @@ class Member {
   Polls polls_;
   Petitioner petitioner_;
   Auditor auditor_;
+  Sunset sunset_{context_.config.timing.retention};
   std::unique_ptr<Session> session_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<Leader> leader_;

@@ -107,7 +107,9 @@ void Member::answer(const pb::Poll::Question& question, bool vouched, Polls::Rep
   if (edition(charter) > std::pair(question.charter_epoch(), question.charter_revision())) {
     *answers.mutable_charter() = charter;
   }
-  if (charter.run().id() == question.run()) {
+  // A server that returns to a led pool sounds it again and again, and gets the commits that it lacks when it joins.
+  const bool turned_away = question.kind() == pb::Poll::SOUNDING && own.has_leader();
+  if (charter.run().id() == question.run() && !turned_away) {
     for (const pb::Commit* commit : witness_.history().since(overlap_before({question.history_end()})))
       *answers.add_commits() = *commit;
     if (witness_.floor()) answers.set_floor(witness_.floor()->value);
@@ -177,7 +179,7 @@ void Member::stand() {
           step_down();
           lost(std::move(defeat));
         };
-        leader_ = std::make_unique<Leader>(Leader::Parts{context_, witness_, polls_, session_, resign},
+        leader_ = std::make_unique<Leader>(Leader::Parts{context_, witness_, polls_, sunset_, session_, resign},
                                            std::move(outcome), draft_view_.plan);
       });
 }

@@ -8,7 +8,7 @@ namespace driftwell::sim {
 namespace {
 
 constexpr double kShareInspected = 0.1;  // Of the steps in quiet times. Rebuilding every disk is most of the cost.
-constexpr double kFastestClock = 1.3;
+constexpr double kFastestClock = 1.3, kSlowestClock = 0.7;
 
 // While the membership changes, the servers both before and after the change.
 std::array<HostSet, 2> memberships(const pb::Charter& charter) {
@@ -72,6 +72,11 @@ void Referee::observe(Host& host, const PoolView& view) {
   if (promises_apply_) check_order(host, seen, job, view);
   for (const pb::Commit* commit : view.history.since({seen.job == &job ? seen.end : 0}))
     check_commit(host, job, *commit);
+  if (seen.job != &job) seen.advances.clear();
+  if (seen.job != &job || end > seen.end) {
+    if (promises_apply_ && view.leader == host.id) check_floor(host, seen, view);
+    seen.advances.emplace_back(world_.timeline.now(), end);
+  }
   seen.job = &job;
   seen.end = end;
   seen.caught_up = true;
@@ -97,6 +102,17 @@ void Referee::check_order(const Host& host, const Seen& seen, const Job& job, co
   for (const pb::Enrolment& member : view.charter->members()) {
     require(member.barred().empty(), "{} is barred, though honest: {}", member.server().name(), member.barred());
   }
+}
+
+// Old steps go, however briefly this server has led. It chose the floor after it showed the step before.
+void Referee::check_floor(const Host& host, const Seen& seen, const PoolView& view) const {
+  if (seen.advances.empty()) return;
+  const auto retention = std::chrono::duration_cast<Duration>(world_.scenario.timing.retention / kSlowestClock);
+  const auto is_old = [&](const auto& advance) { return advance.first + retention < seen.advances.back().first; };
+  const auto old = std::find_if(seen.advances.rbegin(), seen.advances.rend(), is_old);
+  if (old == seen.advances.rend()) return;
+  require(view.floor.value + 1 >= old->second, "{} keeps step {}, though it showed step {} long ago", host.name(),
+          view.floor.value, old->second - 1);
 }
 
 void Referee::begin_sequel() {

@@ -49,6 +49,7 @@ class Referee {
     const Job* job = nullptr;
     uint64_t end = 0;
     bool caught_up = false;
+    std::vector<std::pair<Instant, uint64_t>> advances;  // When this process first showed each `end` of `job`.
   };
   struct Damage {
     uint64_t shown;
@@ -58,6 +59,7 @@ class Referee {
 
   void observe(Host& host, const PoolView& view);
   void check_order(const Host& host, const Seen& seen, const Job& job, const PoolView& view) const;
+  void check_floor(const Host& host, const Seen& seen, const PoolView& view) const;
   void begin_sequel();
   void check_commit(const Host& host, const Job& job, const pb::Commit& commit);
   void check_first_showing(const PoolView& view);
