@@ -6,6 +6,7 @@
 
 #include "cluster/plan_wire.h"
 #include "dynamics/model.h"
+#include "store/fold_schedule.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -174,10 +175,10 @@ Departures Workshop::depart(const Assignment& assignment, Step settled) {
 
   std::map<size_t, Particles> by_range;
   for (Leaving& each : leaving) {
-    each.slice->migrants = 0;
+    each.slice->departures = 0;
     while (!each.by_range.empty()) {
       auto group = each.by_range.extract(each.by_range.begin());
-      each.slice->migrants += group.mapped().size();
+      each.slice->departures += group.mapped().size();
       const auto placed = by_range.insert(std::move(group));
       if (!placed.inserted) placed.position->second.append(placed.node.mapped());
     }
@@ -221,7 +222,7 @@ void Workshop::arrive(const Assignment& assignment, const std::vector<pb::Migran
       if (packed != batch.by_range().end()) arrivals.append(unpack(packed->second));
     }
     Slice& slice = slices_.at(layout.plan->slices[range].id);
-    slice.migrants += arrivals.size();
+    slice.arrivals = arrivals.size();
     slice.stepper.arrive(std::move(arrivals));
     owned[i] = {range, &slice.stepper.particles()};
   });
@@ -244,7 +245,8 @@ Produce Workshop::finish(const Assignment& assignment, uint64_t audit_seed) {
   const auto plan_of = [&](size_t i) -> const SlicePlan& { return layout.plan->slices[layout.owned[i]]; };
   for (size_t i = 0; i < results.size(); ++i) {
     const SliceId id = plan_of(i).id;
-    produce.loads.push_back({id, pass_->profile(i, profile_pieces(*layout.plan)), slices_.at(id).migrants});
+    const uint64_t migrants = slices_.at(id).departures + slices_.at(id).arrivals;
+    produce.loads.push_back({id, pass_->profile(i, profile_pieces(*layout.plan)), migrants});
   }
   each_in_parallel(results.size(),
                    [&](size_t i) { results[i] = slices_.at(plan_of(i).id).stepper.finish(pass_->forces(i)); });
@@ -277,7 +279,9 @@ void Workshop::deliver(const Assignment& assignment, size_t owned, SharedBytes c
   const SlicePlan& plan = assignment.layout->plan->slices[assignment.layout->owned[owned]];
   const Slice& slice = slices_.at(plan.id);
   const SlicePlan* before = assignment.previous_layout ? assignment.previous_layout->find(plan.id) : nullptr;
-  const bool base_is_due = (assignment.version.step.value + owned) % store_.options().fold_steps == 0;
+  const uint32_t period =
+      steps_between_bases(store_.options().fold_steps, slice.finished.back().tally.count, slice.arrivals);
+  const bool base_is_due = (assignment.version.step.value + owned) % period == 0;
   Delivery changed{{slice.finished.back(), assignment.previous_version, std::move(change)}};
   Delivery whole{.record = {slice.finished.back()}, .fills = !base_is_due};
   for (const ServerId holder : holders_of(plan)) {

@@ -74,7 +74,8 @@ class Workshop {
   struct Slice {
     SliceStepper stepper;
     std::deque<SliceInfo> finished;  // The versions that it has been, oldest first. Empty if it is new.
-    uint64_t migrants = 0;
+    uint64_t departures = 0;         // In the latest step.
+    uint64_t arrivals = 0;
   };
 
   void adopt_run(const pb::Run& run);

@@ -6,6 +6,8 @@ namespace driftwell {
 namespace {
 
 constexpr uint64_t kPackedParticleBytes = 40;  // Roughly.
+// The arrivals in a log may add up to this many times the slice. Its 48 kicks take the room of about eight.
+constexpr uint64_t kMostTurnovers = 4;
 
 // The first, and as many more as can share its file.
 std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {
@@ -20,6 +22,12 @@ std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {
 }
 
 }  // namespace
+
+uint32_t steps_between_bases(uint32_t fold_steps, uint64_t count, uint64_t arrivals) {
+  uint32_t steps = fold_steps;
+  while (steps > 1 && steps * arrivals > kMostTurnovers * count) steps = steps % 2 == 0 ? steps / 2 : 1;
+  return steps;
+}
 
 std::vector<SliceInfo> FoldSchedule::next(const Catalog& catalog, const Retention& retention) {
   std::vector<SliceInfo> due = next_settled(catalog, retention.settled);

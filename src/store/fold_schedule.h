@@ -11,6 +11,11 @@ namespace driftwell {
 // Bases smaller than this share a file and a sync. A sync costs about as much as writing this many bytes.
 constexpr uint64_t kSharedFileBytes = 1 << 20;
 
+// How often an owner sends a slice as a new base, if `arrivals` of its `count` particles are new in each step. A change
+// holds every arrival whole, so a slice that churns needs a shorter log to take the same room. The result divides
+// `fold_steps`, so that no turn is missed when the rate changes.
+uint32_t steps_between_bases(uint32_t fold_steps, uint64_t count, uint64_t arrivals);
+
 class FoldSchedule {
  public:
   explicit FoldSchedule(uint32_t fold_steps) : fold_steps_(fold_steps) {}
