@@ -215,7 +215,10 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   }
 
   // The witness may have been told of another run since the question was asked.
-  if (question.run() != witness_.charter()->run().id()) answers.clear_commits();
+  if (question.run() != witness_.charter()->run().id()) {
+    answers.clear_commits();
+    answers.clear_floor();
+  }
   const auto asked_edition = std::pair(question.charter_epoch(), question.charter_revision());
   const bool learned = learn(answers) || asked_edition != edition(*witness_.charter());
   Roster present = willing_servers(context_, *witness_.charter(), answers);
