@@ -7,20 +7,26 @@
 #include <array>
 #include <chrono>
 
+#include "platform/wide_gcm.h"
+
 namespace driftwell {
 namespace {
 
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 
 // The shortest of a few tries, since the thread may be interrupted.
-std::chrono::nanoseconds time_one_record(const EVP_CIPHER* cipher) {
+std::chrono::nanoseconds time_one_record(const char* name) {
   constexpr int kTries = 8;
+  const std::unique_ptr<EVP_CIPHER, decltype(&EVP_CIPHER_free)> cipher(
+      EVP_CIPHER_fetch(library_with_wide_gcm(), name, kPreferWideGcm), EVP_CIPHER_free);
   const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(EVP_CIPHER_CTX_new(),
                                                                                 EVP_CIPHER_CTX_free);
   std::array<unsigned char, kRecordBytes> zeros{};
   auto best = std::chrono::nanoseconds::max();
-  if (EVP_EncryptInit(context.get(), cipher, zeros.data(), zeros.data()) != 1) return best;
-  for (int i = 0, size = 0; i < kTries; ++i) {
+  int size = 0;
+  if (EVP_EncryptInit(context.get(), cipher.get(), zeros.data(), zeros.data()) != 1) return best;
+  EVP_EncryptUpdate(context.get(), nullptr, &size, zeros.data(), SSL3_RT_HEADER_LENGTH);
+  for (int i = 0; i < kTries; ++i) {
     const auto start = std::chrono::steady_clock::now();
     EVP_EncryptUpdate(context.get(), zeros.data(), &size, zeros.data(), zeros.size());
     best = std::min(best, std::chrono::steady_clock::now() - start);
@@ -28,10 +34,9 @@ std::chrono::nanoseconds time_one_record(const EVP_CIPHER* cipher) {
   return best;
 }
 
-// Either may be half as fast again as the other, depending on the CPU and on OpenSSL's version. The caller's order
-// holds.
+// Either may be much the faster, depending on the CPU. The caller's order holds.
 const char* ciphers_fastest_first() {
-  static const bool chacha_wins = time_one_record(EVP_chacha20_poly1305()) < time_one_record(EVP_aes_128_gcm());
+  static const bool chacha_wins = time_one_record("ChaCha20-Poly1305") < time_one_record("AES-128-GCM");
   return chacha_wins ? "TLS_CHACHA20_POLY1305_SHA256:TLS_AES_128_GCM_SHA256"
                      : "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256";
 }
@@ -49,7 +54,7 @@ std::string failure(const SSL* ssl) {
 std::shared_ptr<SSL_CTX> make_link_context(const std::filesystem::path& chain_file,
                                            const std::filesystem::path& key_file,
                                            const std::filesystem::path& pool_file) {
-  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(library_with_wide_gcm(), kPreferWideGcm, TLS_method()), SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context.get(), ciphers_fastest_first());
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
@@ -62,7 +67,8 @@ std::shared_ptr<SSL_CTX> make_link_context(const std::filesystem::path& chain_fi
   return context;
 }
 
-TlsSession::TlsSession(SSL_CTX& context, Side side) : ssl_(SSL_new(&context), SSL_free) {
+TlsSession::TlsSession(SSL_CTX& context, Side side, uint64_t bytes_for_a_key)
+    : ssl_(SSL_new(&context), SSL_free), bytes_for_a_key_(bytes_for_a_key) {
   BIO* const pipe = make_pipe();
   SSL_set_bio(ssl_.get(), pipe, pipe);
   side == Side::caller ? SSL_connect(ssl_.get()) : SSL_accept(ssl_.get());
@@ -112,6 +118,10 @@ Identity TlsSession::peer() const { return identify_server(SSL_get0_verified_cha
 void TlsSession::expect(size_t bytes) { output_.reserve(output_.size() + bytes + bytes / 64 + 256); }
 
 bool TlsSession::encrypt(ByteView bytes) {
+  bytes_under_key_ += bytes.size();
+  if (bytes_under_key_ > bytes_for_a_key_ && SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    bytes_under_key_ = bytes.size();
+  }
   size_t written = 0;
   return SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &written) == 1;
 }

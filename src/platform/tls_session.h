@@ -21,8 +21,11 @@ class TlsSession {
  public:
   enum class Side { caller, callee };
 
+  // RFC 8446, section 5.5, allows one key of AES-GCM about 390 GB, which a link carries in a few days.
+  static constexpr uint64_t kBytesForAKey = uint64_t{64} << 30;
+
   // A caller has output at once.
-  TlsSession(SSL_CTX& context, Side side);
+  TlsSession(SSL_CTX& context, Side side, uint64_t bytes_for_a_key = kBytesForAKey);
   TlsSession(const TlsSession&) = delete;
 
   // Takes what has arrived, split anywhere. Throws DataError, after which the output may hold a last alert.
@@ -43,6 +46,8 @@ class TlsSession {
   BIO* make_pipe();
 
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  const uint64_t bytes_for_a_key_;
+  uint64_t bytes_under_key_ = 0;
   ByteView input_;
   Bytes output_;
 };
