@@ -6,7 +6,10 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMostWaitingSamples = 8;
+// A server that is the last in one step is seldom so in the next few. These bound the delay for one that always is.
+constexpr size_t kMostPutOff = 4;
+constexpr Duration kLongestPutOff = std::chrono::seconds(3);
+constexpr size_t kMostWaitingSamples = 8 + kMostPutOff;
 
 }  // namespace
 
@@ -22,6 +25,24 @@ void Auditor::send_sample(ServerId auditor, const Version& version, Bytes sample
 }
 
 void Auditor::check(pb::Audit request, ServerId leader) {
+  if (!busy_ || request.stage() == pb::Audit::APPEAL) return repeat(std::move(request), leader);
+  put_off_.push_back({std::move(request), leader, context_.now() + kLongestPutOff});
+  if (put_off_.size() > kMostPutOff) begin_those_due(put_off_.front().due);
+  context_.clock.after(kLongestPutOff, [this] { begin_those_due(context_.now()); });
+}
+
+void Auditor::idle() {
+  busy_ = false;
+  begin_those_due(Instant::max());
+}
+
+void Auditor::begin_those_due(Instant time) {
+  for (; !put_off_.empty() && put_off_.front().due <= time; put_off_.pop_front()) {
+    repeat(std::move(put_off_.front().audit), put_off_.front().leader);
+  }
+}
+
+void Auditor::repeat(pb::Audit request, ServerId leader) {
   const pb::Run& run = witness_.charter()->run();
   if (request.run() != run.id() || run.id() == 0) return;
   if (waiting_ >= kMostWaitingSamples) return context_.event("audit skipped");

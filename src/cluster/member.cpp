@@ -187,14 +187,11 @@ void Member::start_session(Epoch epoch, ServerId leader) {
                              [this](pb::Up report) {
                                if (leader_ && !stepping_down_) leader_->take(std::move(report));
                              },
-                             [this](const std::exception_ptr& failure) { disk_failed(failure); },
-                             [this](ServerId auditor, const Version& version, Bytes sample) {
-                               auditor_.send_sample(auditor, version, std::move(sample));
-                             }};
+                             [this](const std::exception_ptr& failure) { disk_failed(failure); }};
   witness_.promise(epoch);
   // Most were tried in vain while the last epoch failed, and lead over cold links. Routes avoid broken links anyway.
   if (context_.is_large(witness_.charter()->members().size())) context_.detours.clear();
-  session_ = std::make_unique<Session>(Session::Parts{context_, witness_, keeper_, workshop_}, epoch, leader,
+  session_ = std::make_unique<Session>(Session::Parts{context_, witness_, keeper_, workshop_, auditor_}, epoch, leader,
                                        std::move(handlers));
 }
 

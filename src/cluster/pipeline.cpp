@@ -15,12 +15,13 @@ constexpr size_t kBytesOfALargeMove = 24 << 20;
 
 }  // namespace
 
-Pipeline::Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Step first, const pb::Go::Start& start,
-                   Handlers handlers)
+Pipeline::Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Auditor& auditor, Step first,
+                   const pb::Go::Start& start, SendUp send_up)
     : team_(team),
       workshop_(workshop),
       keeper_(keeper),
-      handlers_(std::move(handlers)),
+      auditor_(auditor),
+      send_up_(std::move(send_up)),
       meter_(team),
       ferry_(team),
       courier_(team),
@@ -108,7 +109,7 @@ void Pipeline::stored() {
     const std::vector<SliceId>& held = team_.layout(step)->held;
     const auto is_durable = [&](SliceId slice) { return team_.context.store.holds(slice, team_.version(step)); };
     if (!std::all_of(held.begin(), held.end(), is_durable)) break;
-    handlers_.up(std::move(unstored_.extract(step).mapped()));
+    send_up_(std::move(unstored_.extract(step).mapped()));
   }
   proceed();
 }
@@ -119,15 +120,18 @@ void Pipeline::proceed() {
     const Inbox& inbox = inboxes_[pass_->step];
     if (!inbox.letters.empty() || !inbox.downs.empty() || pass_->more) return advance_pass();
   }
-  if (stage_ == Stage::planning) {
-    begin_step();
-  } else if (stage_ == Stage::migrating) {
+  if (stage_ == Stage::planning) begin_step();
+  if (computing_) return;
+  // Everyone waits for the last server's migrants, so its sample comes after them, while the manifest goes round.
+  if (pass_ && pass_->auditor) return draw_sample();
+  if (stage_ == Stage::migrating) {
     const Inbox& inbox = inboxes_[step_];
-    if (inbox.expected_batches == inbox.batches.size()) arrive();
-  } else if (pass_->finished) {
-    finish();
+    if (inbox.expected_batches == inbox.batches.size()) return arrive();
+  } else if (stage_ == Stage::pulling && pass_->finished) {
+    return finish();
   }
-  if (!computing_) courier_.idle();
+  courier_.idle();
+  if (stage_ != Stage::pulling) auditor_.idle();
 }
 
 bool Pipeline::overdue(bool was_paused) {
@@ -145,6 +149,7 @@ void Pipeline::compute(const char* phase, Task job, Task done) {
   meter_.charge(awaited());
   computing_ = true;
   courier_.busy();
+  auditor_.busy();
   const auto guarded = [&workshop = workshop_, job = std::move(job)] {
     try {
       job();
@@ -204,7 +209,7 @@ void Pipeline::announce(Departures departures) {
     (*manifest.mutable_batches())[to] = 1;
     (*manifest.mutable_arrivals())[to] = batch.count();
   }
-  handlers_.up(std::move(manifest));
+  send_up_(std::move(manifest));
   ferry_.depart(*team_.layout(step_), std::move(departures), previewed_);
 }
 
@@ -261,7 +266,7 @@ void Pipeline::advance_pass() {
           pb::Up up = report(pb::Up::FORCE, pass_->step);
           up.set_round(++pass_->rounds);
           up.set_force(std::move(*turn->output.up));
-          handlers_.up(std::move(up));
+          send_up_(std::move(up));
           if (pass_->rounds == kRoundsOfTheTree) courier_.send();  // The top of the tree is a while in coming.
         }
         for (ForcePass::Letter& letter : turn->output.letters) {
@@ -277,26 +282,32 @@ void Pipeline::report_loads(const Produce& produce) {
   pb::Up loads = report(pb::Up::LOADS, step_);
   loads.add_loads(to_wire(ServerLoad{team_.context.self, meter_.busy_s(), produce.loads}).SerializeAsString());
   if (produce.preview) loads.add_previews(*produce.preview);
-  handlers_.up(std::move(loads));
+  send_up_(std::move(loads));
 }
 
 void Pipeline::finish() {
   const auto produce = std::make_shared<Produce>();
   compute(
-      "kick",
-      [&workshop = workshop_, produce, assignment = assignment(), seed = team_.context.random()] {
-        *produce = workshop.finish(assignment, seed);
-      },
+      "kick", [&workshop = workshop_, produce, assignment = assignment()] { *produce = workshop.finish(assignment); },
       [this, produce] {
         report_loads(*produce);
-        if (!produce->audit_sample.empty()) {
-          // A follower is in another lab, and the link to it is warm.
-          const Layout& layout = *team_.layout(step_);
-          const SlicePlan& slice = layout.plan->slices[layout.owned[team_.context.random() % layout.owned.size()]];
-          if (!slice.followers.empty())
-            handlers_.audit(slice.followers[0], team_.version(step_), std::move(produce->audit_sample));
-        }
+        // A follower is in another lab, and the link to it is warm.
+        const Layout& layout = *team_.layout(step_);
+        const SlicePlan& slice = layout.plan->slices[layout.owned[team_.context.random() % layout.owned.size()]];
+        if (team_.run.audit_share() > 0 && !slice.followers.empty()) pass_->auditor = slice.followers[0];
         end_step(std::move(*produce));
+      });
+}
+
+void Pipeline::draw_sample() {
+  const auto sample = std::make_shared<Bytes>();
+  compute(
+      "audit",
+      [&workshop = workshop_, sample, share = team_.run.audit_share(), seed = team_.context.random()] {
+        *sample = workshop.pass().audit_sample(share, seed);
+      },
+      [this, sample, auditor = *std::exchange(pass_->auditor, std::nullopt)] {
+        if (!sample->empty()) auditor_.send_sample(auditor, team_.version(pass_->step), std::move(*sample));
       });
 }
 

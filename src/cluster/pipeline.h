@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "cluster/auditor.h"
 #include "cluster/courier.h"
 #include "cluster/ferry.h"
 #include "cluster/keeper.h"
@@ -15,12 +16,11 @@ namespace driftwell {
 
 class Pipeline {
  public:
-  struct Handlers {
-    std::function<void(pb::Up)> up;  // To this server's own post in the relay tree.
-    std::function<void(ServerId auditor, const Version&, Bytes sample)> audit;
-  };
+  // Takes a report to this server's own post in the relay tree.
+  using SendUp = std::function<void(pb::Up)>;
   // The team has its first layout, which is for `first`.
-  Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Step first, const pb::Go::Start& start, Handlers handlers);
+  Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Auditor& auditor, Step first, const pb::Go::Start& start,
+           SendUp send_up);
 
   void receive(pb::Migrants migrants);
   void receive(ServerId from, pb::Letter letter);
@@ -61,6 +61,7 @@ class Pipeline {
   void arrive();
   void advance_pass();
   void finish();
+  void draw_sample();
   void report_loads(const Produce& produce);
   void end_step(Produce produce);
   pb::Up report(pb::Up::Phase phase, Step step) const;
@@ -69,7 +70,8 @@ class Pipeline {
   Team& team_;
   Workshop& workshop_;
   Keeper& keeper_;
-  Handlers handlers_;
+  Auditor& auditor_;
+  SendUp send_up_;
   Meter meter_;
   Ferry ferry_;
   Courier courier_;
@@ -89,6 +91,7 @@ class Pipeline {
     uint64_t answered_rounds = 0;
     bool more = true;
     bool finished = false;
+    std::optional<ServerId> auditor;  // From the end of the step until its sample is drawn.
   };
   std::optional<Pass> pass_;
   std::map<Step, pb::Up> unstored_;  // The STORED reports that wait for this server's disk.

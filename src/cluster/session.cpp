@@ -160,9 +160,8 @@ void Session::begin(Step step) {
   team_.physics = from_wire(start_.run().physics());
   team_.start = from_wire(start_.version());
   if (!team_.layout(step)->territory) throw DataError("a run came without slices");
-  pipeline_ =
-      std::make_unique<Pipeline>(team_, parts_.workshop, parts_.keeper, step, start_,
-                                 Pipeline::Handlers{[this](pb::Up up) { report(std::move(up)); }, handlers_.audit});
+  pipeline_ = std::make_unique<Pipeline>(team_, parts_.workshop, parts_.keeper, parts_.auditor, step, start_,
+                                         [this](pb::Up up) { report(std::move(up)); });
   for (auto& early : std::exchange(early_work_, {})) dispatch(early.first, std::move(early.second));
 }
 

@@ -20,13 +20,13 @@ class Session {
     std::function<void(const pb::Decree&)> settled;  // It is on everyone's.
     std::function<void(pb::Up)> top;                 // For the leader.
     std::function<void(const std::exception_ptr&)> disk_failed;
-    std::function<void(ServerId auditor, const Version&, Bytes sample)> audit;
   };
   struct Parts {
     Context& context;
     Witness& witness;
     Keeper& keeper;
     Workshop& workshop;
+    Auditor& auditor;
   };
   Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers);
 

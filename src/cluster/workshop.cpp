@@ -236,10 +236,9 @@ void Workshop::arrive(const Assignment& assignment, const std::vector<pb::Migran
   pass_ = gravity_->begin(self_, layout.territory, std::move(owned));
 }
 
-Produce Workshop::finish(const Assignment& assignment, uint64_t audit_seed) {
+Produce Workshop::finish(const Assignment& assignment) {
   const Layout& layout = *assignment.layout;
   Produce produce{.diagnostics = Diagnostics()};
-  if (run_.audit_share() > 0) produce.audit_sample = pass_->audit_sample(run_.audit_share(), audit_seed);
 
   std::vector<SliceStepper::Finished> results(layout.owned.size());
   const auto plan_of = [&](size_t i) -> const SlicePlan& { return layout.plan->slices[layout.owned[i]]; };

@@ -36,7 +36,6 @@ struct Produce {
   Tally tally;
   std::optional<Diagnostics> diagnostics;
   std::vector<SliceLoad> loads;
-  Bytes audit_sample;
   std::optional<Bytes> preview;  // If one was asked for.
 };
 
@@ -62,7 +61,7 @@ class Workshop {
   Departures depart(const Assignment& assignment, Step settled);
   void arrive(const Assignment& assignment, const std::vector<pb::Migrants>& batches);
   ForcePass& pass() { return *pass_; }
-  Produce finish(const Assignment& assignment, uint64_t audit_seed);
+  Produce finish(const Assignment& assignment);
 
   // A step in which this server owns nothing.
   void stand_by() { slices_.clear(); }
