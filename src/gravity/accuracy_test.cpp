@@ -19,8 +19,9 @@ Errors errors_of(const Physics& physics, const Particles& particles, size_t last
   const std::vector<Force> forces = compute_forces(physics, particles);
   std::vector<size_t> sample;
   std::vector<Probe> probes;
-  for (size_t i = last > 0 ? particles.size() - last : 0;
-       i<particles.size(); i += last> 0 ? 1 : particles.size() / 2000 + 1) {
+  const size_t first = last > 0 ? particles.size() - last : 0;
+  const size_t stride = last > 0 ? 1 : particles.size() / 2000 + 1;
+  for (size_t i = first; i < particles.size(); i += stride) {
     sample.push_back(i);
     probes.push_back(probe_of(physics, particles.get(i)));
   }

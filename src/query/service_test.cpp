@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "query/json.h"
 #include "query/test_pool.h"
@@ -7,6 +7,7 @@ namespace driftwell {
 namespace {
 
 constexpr size_t kParticles = 20000;
+constexpr int kPollsOfAHang = 2400;  // Four minutes, at the least.
 const std::string kSums = "/v1/steps/latest/sums";
 
 // A busy machine may make servers seem silent or busy, which a client answers by trying again.
@@ -88,7 +89,10 @@ TEST(QueryService, CannotSeeAStepThatIsStoredButNotShown) {
   TestPool pool(3, 3, kParticles);
   pool.step();
   EXPECT_EQ(get_patiently(pool, 1, kSums).headers["Driftwell-Step"], "0");
-  EXPECT_NE(pool.get(1, "/v1/steps/1/sums").status, 200);
+  // Only a leader's word justifies a 404, and this pool has none.
+  const HttpResponse refusal = pool.get(1, "/v1/steps/1/sums");
+  EXPECT_EQ(refusal.status, 503);
+  EXPECT_THAT(refusal.body, testing::HasSubstr("knows of no step 1"));
 }
 
 TEST(QueryService, LatestDoesNotGoBackOnAServerThatLags) {
@@ -109,7 +113,9 @@ TEST(QueryService, ALargeRunsLatestMovesOnToSlicesRolledForwardAhead) {
   get_patiently(pool, 1, kSums, region);
   pool.step();
   HttpResponse response;
+  int polls = 0;
   do {
+    ASSERT_LT(++polls, kPollsOfAHang) << "latest stays at step 0";
     pool.show(0, 2);
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
     response = get_patiently(pool, 1, kSums, region);

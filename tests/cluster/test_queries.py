@@ -213,12 +213,25 @@ def test_the_command_line(pool, world, core, tmp_path):
     ("steps/latest/profile?rmin=5&rmax=1", 400, "rise"),
     ("steps/latest/histogram?x=r", 400, "range"),
     ("steps/latest/histogram?x=r&xrange=0,1e-320", 400, "rise"),
+    (f"steps/{STEPS}/force-check", 404, f"read from the next one, but step {STEPS + 1}"),
     ("snapshots/..%2F..%2Ftoken", 404, "no such"),
     ("tracks", 400, "ids"),
 ])
 def test_a_bad_request_says_what_to_change(pool, path, status, advice):
     answer = pool.request(f"/v1/{path}")
     assert answer.status == status and advice in json.loads(answer.body)["error"]
+
+
+def test_openapi_lists_the_type_and_the_headers_of_each_answer(pool):
+    paths = json.loads(fetch(pool, "openapi.json").body)["paths"]
+    needed = {"profile": dict(rmax=1), "histogram": dict(x="r", xrange=[0, 1], y="r", yrange=[0, 1], format="png"),
+              "tracks": dict(ids=1)}
+    for path, methods in paths.items():
+        if "get" in methods and path.startswith("/v1/") and "{name}" not in path:
+            answer = fetch(pool, path.removeprefix("/v1/").format(step=2), **needed.get(path.split("/")[-1], {}))
+            described = methods["get"]["responses"]["200"]
+            assert answer.headers["Content-Type"] in described["content"], path
+            assert {name for name in answer.headers if name.startswith("Driftwell-")} <= {*described.get("headers", ())}
 
 
 def test_openapi_lists_the_parameters_that_each_query_takes(pool):

@@ -38,6 +38,13 @@ void append(std::vector<double>& all, const std::vector<double>& more) {
   all.insert(all.end(), more.begin(), more.end());
 }
 
+StepReader successor_of(const StepReader& reader) try {
+  return {reader.pool(), std::to_string(reader.step().value + 1), reader.user()};
+} catch (const HttpError& error) {
+  throw HttpError(error.status, "the forces of step {} are read from the next one, but {}", reader.step().value,
+                  error.what());
+}
+
 std::vector<Array> compare_forces(const Physics& physics, const Particles& before, const Particles& after,
                                   const Sums& sums) {
   std::vector<double> exact, applied, potential, errors;
@@ -109,7 +116,7 @@ Answerer ask_force_check(Parameters& parameters) {
   if (static_cast<size_t>(selection.ids_size()) > kMostProbes) throw HttpError(413, "give at most {} IDs", kMostProbes);
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     const Slots::Ticket ticket = room.bulk.take(reader.user());
-    StepReader next(reader.pool(), std::to_string(reader.step().value + 1), reader.user());
+    StepReader next = successor_of(reader);
     reader.pool().commands.pin(reader.step(), kDirectSumPin);
     reader.set_urgency(pb::QueryTask::UNMETERED);
     next.set_urgency(pb::QueryTask::UNMETERED);
