@@ -61,6 +61,7 @@ def staged_run(out, ic, seed, *flags, servers=7, labs=3, queries_per_s=20):
             with stage.clients("--rate", queries_per_s, "--bytes-per-s", 1e5 * queries_per_s, "--seconds", DAY_S):
                 stage.expect_health()
                 yield stage
+                stage.expect_every_kind_of_answer()
                 stage.black_out()
         except TimeoutError as stall:
             stage.note("stall", what=str(stall), status=pool.status())

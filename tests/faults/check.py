@@ -2,7 +2,8 @@
 """Compares a record of what clients were told with a fault-free `evolve`, promise by promise.
 
 FOLDER is the output of campaign.py, or holds clients*.jsonl from record.py, and then --ic says what was run. Any other
-flags go to `evolve`. It shares no code with the product, and exits with status 1 if a promise was broken.
+flags go to `evolve`. It shares no code with the product, and exits with status 1 if a promise was broken, or
+if the record should have tested one and did not.
 """
 
 import argparse
@@ -18,20 +19,27 @@ from faults import answers, promises, reference
 from faults.history import History
 
 COMPLAINTS_SHOWN = 5
-EVERYTHING = "1: a whole step has each particle once, bit for bit"
+ANSWERED = {**{kind: f"3: {kind} is of the step that it names" for kind in answers.JUDGES},
+            "everything": "1: a whole step has each particle once, bit for bit"}
+ON_DISKS = "2: a shown step is whole on the disks, less any one machine"
+EXPORTED = "2: export gives that step, less any one machine"
+MINORITIES = "5: without a majority nothing advances"
+REFUSALS = "refusals are 404, 410, 429 or 503"
+PRINTED = "run prints each step once and in order"
+RECOVERS = "the pool recovers by itself"
 
 
 def judge_answer(exchange, particles, _physics):
     complaint = answers.judge(exchange, particles)
-    yield (EVERYTHING if exchange["kind"] == "everything" else f"3: {exchange['kind']} is of the step that it names",
+    yield (ANSWERED[exchange["kind"]],
            complaint and f"{promises.describe(exchange)}, step {exchange['step']}: {complaint}")
 
 
 def judge_disks(machines, step, particles, physics):
     for verdict in promises.two_machines_hold(machines, step, particles, physics):
-        yield "2: a shown step is whole on the disks, less any one machine", verdict
+        yield ON_DISKS, verdict
     for verdict in promises.export_needs_no_one_machine(machines, step, particles):
-        yield "2: export gives that step, less any one machine", verdict
+        yield EXPORTED, verdict
 
 
 def machines_in(disks):
@@ -63,17 +71,28 @@ def check(history, ic, flags=()):
         "4: every digest is that of evolve": promises.digests_match(history, truth),
         "4: equal questions get equal answers": promises.answers_never_vary(history),
         "4: every energy is that of evolve": promises.energies_match(history, truth),
-        "5: without a majority nothing advances": promises.minorities_stop(history),
+        MINORITIES: promises.minorities_stop(history),
         "latest never goes back for a client": promises.latest_never_goes_back(history),
         "a named step stays for 30 s": promises.named_steps_stay(history),
-        "refusals are 404, 410, 429 or 503": promises.refusals_are_documented(history),
-        "run prints each step once and in order": promises.lines_come_once_and_in_order(history),
-        "the pool recovers by itself": promises.nothing_stalled(history),
+        REFUSALS: promises.refusals_are_documented(history),
+        PRINTED: promises.lines_come_once_and_in_order(history),
+        RECOVERS: promises.nothing_stalled(history),
     }
     verdicts = collections.defaultdict(list, {promise: list(each) for promise, each in verdicts.items()})
     for promise, verdict in judged:
         verdicts[promise].append(verdict)
     return dict(sorted(verdicts.items()))
+
+
+def untested(history, verdicts):
+    """The promises that have no verdict, though the record should have given them some."""
+    # A record need hold no cut and no refusal. `minorities_stop` itself demands evidence of each cut.
+    expected = set(verdicts) - {MINORITIES, REFUSALS, PRINTED, RECOVERS}
+    if history.events("run"):
+        expected |= {*ANSWERED.values(), ON_DISKS, EXPORTED, PRINTED}
+    if history.events("fault"):
+        expected.add(RECOVERS)
+    return sorted(promise for promise in expected if not verdicts.get(promise))
 
 
 def print_verdicts(verdicts):
@@ -117,10 +136,13 @@ def main():
 
     verdicts = check(history, options.ic or history.events("run")[0]["ic"], flags)
     print_verdicts(verdicts)
+    lacking = untested(history, verdicts)
+    for promise in lacking:
+        print("NOT TESTED:", promise)
     print_gaps(history)
     statuses = collections.Counter(exchange["status"] for exchange in history.exchanges if exchange["kind"] != "status")
     print("\nQueries by HTTP status (0 for no answer):", dict(sorted(statuses.items())))
-    return 1 if any(any(each) for each in verdicts.values()) else 0
+    return 1 if lacking or any(any(each) for each in verdicts.values()) else 0
 
 
 if __name__ == "__main__":

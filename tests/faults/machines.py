@@ -51,8 +51,8 @@ class Machine:
         # The journal is committed only when asked, so that whatever was not synced is really at risk.
         shell("mount", "-o", "loop,discard,commit=600,noauto_da_alloc", self._image, self.dir)
 
-    def start(self, *flags, env=None):
-        self.server.start(*flags, group=self.group_id, env={**os.environ, **(env or {})})
+    def start(self):
+        self.server.start(group=self.group_id)
 
     def kill(self):
         self.server.kill()

@@ -120,12 +120,16 @@ def named_steps_stay(history):
 
 
 def minorities_stop(history):
+    """Only an answer that names a step is evidence, and each cut must have some."""
     for cut in history.events("no majority"):
         limit = history.shown.newest_at(cut["since"] + CUT_SETTLES_S) + STEPS_IN_FLIGHT
-        for exchange in history.exchanges:
-            if exchange["url"] in cut["urls"] and cut["since"] < exchange["sent"] and exchange["got"] < cut["at"]:
-                step = told_step(exchange) or 0
-                yield None if step <= limit else f"{describe(exchange)} gave step {step} with no majority since {limit}"
+        during = [answer for answer in history.answers
+                  if answer["url"] in cut["urls"] and cut["since"] < answer["sent"] and answer["got"] < cut["at"]]
+        if not during:
+            yield f"no server without a majority told its step during the cut from {cut['since']:.2f}"
+        for answer in during:
+            step = told_step(answer)
+            yield None if step <= limit else f"{describe(answer)} gave step {step} with no majority since {limit}"
 
 
 def nothing_stalled(history):

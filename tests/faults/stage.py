@@ -10,8 +10,9 @@ import sys
 import time
 from pathlib import Path
 
+from faults.history import told_step
 from faults.machines import Links, Machine, copy_folder, shell
-from faults.record import now
+from faults.record import QUESTION_SHARES, now
 from support.program import wait_until
 
 # More than can be in flight, so that going this far proves that new steps were computed.
@@ -113,6 +114,20 @@ class Stage:
         self.expect(lambda: all(server["state"] in ("working", "idle") for server in self.status()["servers"]),
                     "every server to be fit for work")
         self.expect_progress()
+
+    def expect_every_kind_of_answer(self):
+        """A short campaign may not have got to the rarer questions yet, and the checker demands them all."""
+        def all_answered():
+            lacking = set(QUESTION_SHARES)
+            with open(self.out / "clients.jsonl") as lines:
+                for exchange in (json.loads(line) for line in lines if line.endswith("\n")):
+                    if told_step(exchange) is not None:
+                        lacking.discard(exchange["kind"])
+                    if not lacking:
+                        return True
+            return False
+
+        self.expect(all_answered, "an answer to each kind of question")
 
     @contextlib.contextmanager
     def without_majority(self, machines):

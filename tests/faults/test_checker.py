@@ -76,3 +76,16 @@ def test_each_forged_breach_is_found(start_pool, tmp_path):
         shutil.rmtree(disk)
     found, promises = broken(tmp_path)
     assert found == promises
+
+
+def test_a_record_without_evidence_does_not_pass(tmp_path):
+    url = "http://127.0.0.1:1"
+    write_lines(tmp_path / "clients.jsonl", [{"sent": 1, "got": 2, "client": "watcher", "url": url, "kind": "status",
+                                              "path": "/v1/status", "status": 0, "error": "TimeoutError"}])
+    write_lines(tmp_path / "events.jsonl", [{"event": "run"}, {"event": "fault"},
+                                            {"event": "no majority", "since": 0, "at": 3, "urls": [url]}])
+    history = History(tmp_path)
+    verdicts = check.check(history, IC)
+    assert any(verdicts[check.MINORITIES])
+    promised = {*verdicts, *check.ANSWERED.values(), check.ON_DISKS, check.EXPORTED}
+    assert set(check.untested(history, verdicts)) == promised - {check.MINORITIES, check.REFUSALS}

@@ -6,24 +6,35 @@ import signal
 
 
 def signal_etcd(machines, number):
-    for pid in [pid for machine in machines for pid in machine.etcd_pids()]:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, number)
+    """Returns the machines whose etcd got the signal."""
+    reached = []
+    for machine in machines:
+        for pid in machine.etcd_pids():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+                reached.append(machine)
+    return reached
+
+
+def strike_etcd(stage, choose_machines, number):
+    """A voter may be between two councils, and a fault that hits nothing proves nothing."""
+    victims = stage.expect(lambda: signal_etcd(choose_machines(), number), "an etcd to strike")
+    stage.note("victims", names=victims)
+    return victims
 
 
 def kill_one_etcd(stage):
-    signal_etcd([stage.random.choice([stage.leader(), *stage.voters()])], signal.SIGKILL)
+    strike_etcd(stage, lambda: [stage.random.choice([stage.leader(), *stage.voters()])], signal.SIGKILL)
 
 
 def kill_every_etcd(stage):
-    signal_etcd(stage.machines, signal.SIGKILL)
+    strike_etcd(stage, lambda: stage.machines, signal.SIGKILL)
 
 
 def pause_leaders_etcd(stage):
-    leader = stage.leader()
-    signal_etcd([leader], signal.SIGSTOP)
+    victims = strike_etcd(stage, lambda: [stage.leader()], signal.SIGSTOP)
     stage.expect_progress()
-    signal_etcd([leader], signal.SIGCONT)
+    signal_etcd(victims, signal.SIGCONT)
 
 
 def lose_voters_in_turn(stage):
