@@ -57,8 +57,9 @@ def main():
     parser.add_argument("run_flags", nargs="*", help="more flags for `driftwell run`, after --")
     options = parser.parse_args()
 
-    summary = main_job(Build(options.binary.resolve(), options.scratch), options.cores, options.servers, options.threads,
-                       options.servers * options.particles, options.steps, options.seed, options.run_flags)
+    build = Build(options.binary.resolve(), options.scratch)
+    summary = main_job(build, options.cores, options.servers, options.threads, options.servers * options.particles,
+                       options.steps, options.seed, options.run_flags)
     print(json.dumps(summary))
     print(summary["steps_per_hour"], "committed steps an hour")
 

@@ -31,7 +31,10 @@ class World:
 
     def particles(self, query):
         sphere = query.parameters.get("sphere")
-        rows = self.sphere(sphere[:3], sphere[3])[0] if sphere else np.searchsorted(self.all.id, np.sort(np.uint64(query.ids)))
+        if sphere:
+            rows = self.sphere(sphere[:3], sphere[3])[0]
+        else:
+            rows = np.searchsorted(self.all.id, np.sort(np.uint64(query.ids)))
         records = np.empty(len(rows), RECORD)
         for name in RECORD.names:
             records[name] = getattr(self.all, name)[rows]
@@ -45,7 +48,8 @@ class World:
         return count.tolist() == query.evidence["count"] and np.allclose(mass, query.evidence["mass"], 1e-8, 0)
 
     def projection(self, query):
-        axes, width, pixels = SCREEN_AXES[query.parameters["axis"]], query.parameters["width"], query.parameters["pixels"]
+        axes = SCREEN_AXES[query.parameters["axis"]]
+        width, pixels = query.parameters["width"], query.parameters["pixels"]
         offsets = (self.all.position[:, axis] - query.parameters["centre"][axis] for axis in axes)
         mass = np.histogram2d(*offsets, pixels, [[-width / 2, width / 2]] * 2, weights=self.all.mass)[0]
         low, high = map(float, query.evidence[0].split(","))

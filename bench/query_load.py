@@ -105,15 +105,16 @@ class Workload:
         centres = client.json(f"steps/{self.step}/centres")
         self.hot = [Place(*pair) for pair in zip(centres["centres"], centres["velocities"])]
         self.hot.append(Place([sum(x) / len(x) for x in zip(*centres["centres"])], [0, 0, 0]))
-        self.cold = [Place(position, [0, 0, 0]) for position in self.random.choices(sample["coordinates"], k=COLD_PLACES)]
+        positions = self.random.choices(sample["coordinates"], k=COLD_PLACES)
+        self.cold = [Place(position, [0, 0, 0]) for position in positions]
         for place in self.hot + self.cold:
             self.measure(client, place, least)
 
     def measure(self, client, place, least):
         # Outward by stages, since one profile of everything for each place would itself be a heavy load.
         for outer in (self.view["width"] / 4**k for k in (4, 3, 2, 1, 0)):
-            shells = client.json(f"steps/{self.first_step}/profile", centre=place.position, rmin=min(least, outer) / 100,
-                                 rmax=outer, bins=400)
+            shells = client.json(f"steps/{self.first_step}/profile", centre=place.position,
+                                 rmin=min(least, outer) / 100, rmax=outer, bins=400)
             place.radii, place.enclosed = shells["edges"][1:], list(itertools.accumulate(shells["count"]))
             if place.enclosed[-1] >= SMALL_CUTOUT:
                 return
@@ -124,7 +125,8 @@ class Workload:
     def centre_and_radius(self, count):
         place = self.random.choice(self.hot if self.random.random() < 0.5 else self.cold)
         radius, elapsed = place.radius_holding(count), (self.step - self.first_step) * self.dt
-        return [x + v * elapsed + self.random.gauss(0, radius / 20) for x, v in zip(place.position, place.velocity)], radius
+        centre = [x + v * elapsed + self.random.gauss(0, radius / 20) for x, v in zip(place.position, place.velocity)]
+        return centre, radius
 
     def draw(self, cutout_format):
         kind = self.random.choices(list(MIX), list(MIX.values()))[0]
@@ -209,7 +211,8 @@ def query_cpu(options):
         return status == 200 and json.loads(body)
 
     with ThreadPoolExecutor(32) as threads:
-        return {status["server"]: status["query_cpu_s"] for status in threads.map(ask, range(len(options.urls))) if status}
+        statuses = threads.map(ask, range(len(options.urls)))
+        return {status["server"]: status["query_cpu_s"] for status in statuses if status}
 
 
 def summarise(queries):
@@ -262,9 +265,11 @@ def main():
     for name, intervals in ("quiet", quiet), ("loaded", loaded):
         report[f"{name}_steps_per_hour"] = round(3600 * len(intervals) / sum(intervals)) if intervals else None
     if quiet and loaded:
-        report["steps_lost_percent"] = round(100 - 100 * report["loaded_steps_per_hour"] / report["quiet_steps_per_hour"], 1)
+        pace_kept = report["loaded_steps_per_hour"] / report["quiet_steps_per_hour"]
+        report["steps_lost_percent"] = round(100 - 100 * pace_kept, 1)
     report["servers_asked"] = len(options.urls)
-    report["metered_cpu_percent"] = dict(median=round(shares[len(shares) // 2], 1), most=[round(x, 1) for x in shares[-5:]])
+    report["metered_cpu_percent"] = dict(median=round(shares[len(shares) // 2], 1),
+                                         most=[round(x, 1) for x in shares[-5:]])
     if options.log:
         with open(options.log, "w") as log:
             for query in queries:

@@ -176,7 +176,8 @@ def test_metrics_doctor_and_the_modes_of_secrets(labs, driftwell, tmp_path):
     labs.operate("submit", "--ic", IC, "--steps", 2)
     wait_for_step(labs, 2)
     text = labs.request("a", "/metrics").body.decode()
-    samples = {sample.name: sample.value for family in text_string_to_metric_families(text) for sample in family.samples}
+    samples = {sample.name: sample.value for family in text_string_to_metric_families(text)
+               for sample in family.samples}
     assert samples["driftwell_step"] == 2 and samples["driftwell_members"] == 3
     assert samples["driftwell_sent_bytes_total"] > 0
 

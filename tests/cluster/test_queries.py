@@ -115,13 +115,15 @@ def test_a_profile(pool, world, core, scale, spacing):
 
 
 def test_a_phase_space_histogram(pool, world, core):
-    parameters = dict(centre=core, x="r", xrange=[0.1, 200], xscale="log", xbins=20, y="vz", yrange=[-300, 300], ybins=30)
+    parameters = dict(centre=core, x="r", xrange=[0.1, 200], xscale="log", xbins=20,
+                      y="vz", yrange=[-300, 300], ybins=30)
     found = arrays(pool, "histogram", **parameters)
     values = np.linalg.norm(world.position - core, axis=1), world.velocity[:, 2]
     edges = np.geomspace(0.1, 200, 21), np.linspace(-300, 300, 31)
     np.testing.assert_array_equal(found["count"], np.histogram2d(*values, edges)[0])
     np.testing.assert_allclose(found["mass"], np.histogram2d(*values, edges, weights=world.mass)[0], rtol=1e-12)
-    assert Image.open(io.BytesIO(fetch(pool, "steps/latest/histogram", format="png", **parameters).body)).size == (20, 30)
+    picture = fetch(pool, "steps/latest/histogram", format="png", **parameters).body
+    assert Image.open(io.BytesIO(picture)).size == (20, 30)
 
 
 @pytest.mark.parametrize("axis, right, up", [("x", [0, 1, 0], [0, 0, 1]), ("y", [1, 0, 0], [0, 0, 1]),
@@ -170,11 +172,12 @@ def test_status_history_and_the_list_of_steps(pool):
     assert (status["step"], status["n"], status["digest"]) == (STEPS, 30000, pool.digests[-1])
     assert status["leader"] in {server["name"] for server in status["servers"]} == {s.name for s in pool.servers}
     commits = json.loads(fetch(pool, "history", **{"from": 1}).body)["commits"]
-    assert [(commit["digest"], commit["energy"]) for commit in commits] == [(x["digest"], x["energy"]) for x in pool.lines[1:]]
+    printed = [(line["digest"], line["energy"]) for line in pool.lines[1:]]
+    assert [(commit["digest"], commit["energy"]) for commit in commits] == printed
     assert [commit["step"] for commit in json.loads(fetch(pool, "history", points=3).body)["commits"]] == [0, 2, 4]
     fetch(pool, "steps/3/pin", body=b"", seconds=100)
-    wait_until(lambda: any(kept["step"] == 3 and kept["pinned"] for kept in json.loads(fetch(pool, "steps").body)["kept"]),
-               "the pin to be listed")
+    wait_until(lambda: any(kept["step"] == 3 and kept["pinned"]
+                           for kept in json.loads(fetch(pool, "steps").body)["kept"]), "the pin to be listed")
 
 
 def test_a_scheduled_snapshot_is_whole_and_starts_a_run(pool, world, tmp_path):
@@ -193,7 +196,8 @@ def test_the_command_line(pool, world, core, tmp_path):
     driftwell("query", "--from", pool.dir, "particles", sphere, "--out", tmp_path / "core.hdf5")
     assert_same(read_hdf5(tmp_path / "core.hdf5"), within(world, core, 5))
     remote = dict(env={"DRIFTWELL_TOKEN": pool.token})
-    assert json.loads(driftwell("query", "--from", pool.servers[1].url, "sums", "--step", 2, **remote).stdout)["step"] == 2
+    sums = driftwell("query", "--from", pool.servers[1].url, "sums", "--step", 2, **remote).stdout
+    assert json.loads(sums)["step"] == 2
     refused = driftwell("query", "--from", pool.dir, "particles", "sphere=1", "--out", tmp_path / "no.npz", check=False)
     assert refused.returncode == 2 and "x,y,z,r" in refused.stderr and not list(tmp_path.glob("no.*"))
 

@@ -92,7 +92,8 @@ def test_says_what_is_lost_and_never_goes_back(start_pool, driftwell, tmp_path):
     assert pool.wait() == 0
     shutil.copytree(pool.dir / "servers", tmp_path / "old")
     assert start_pool("--steps", 8).wait() == 0
-    commands = [("export", "--from", pool.dir, "--out", tmp_path / "lost.hdf5"), ("run", "--dir", pool.dir, "--steps", 9)]
+    commands = [("export", "--from", pool.dir, "--out", tmp_path / "lost.hdf5"),
+                ("run", "--dir", pool.dir, "--steps", 9)]
 
     for server in pool.servers[1:]:
         for path in (server.dir / "store").glob("slices.*"):

@@ -230,7 +230,8 @@ def test_random_oversized_and_endless_requests(labs):
         attacks.append((socket.create_connection(address), b""))
 
     head = f"POST /v1/admin/commands HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {labs.token}\r\n".encode()
-    for opening, drip in [(head, b"X"), (head + b"X: ", b"x" * 100_000), (head + b"Content-Length: 9999999999\r\n\r\n", b"x")]:
+    for opening, drip in [(head, b"X"), (head + b"X: ", b"x" * 100_000),
+                          (head + b"Content-Length: 9999999999\r\n\r\n", b"x")]:
         attacks.append((socket.create_connection(http), drip))
         attacks[-1][0].sendall(opening)
     # A member's certificate gets past TLS, but no further.
