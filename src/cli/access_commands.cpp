@@ -1,6 +1,7 @@
 // `driftwell token` and `driftwell revoke`: who may use a live pool.
 #include "cli/admin/remote_pool.h"
 #include "cli/commands.h"
+#include "formats/destination.h"
 #include "platform/authority.h"
 #include "platform/files.h"
 #include "platform/gate.h"
@@ -28,7 +29,7 @@ void issue_token(const Options& options) {
   check_name(options.name);
   const NewToken token = make_token(options.name, options.for_operator ? Role::administrator : Role::researcher);
   if (charter.notes().contains(token.note_key)) throw InputError("{} has a token: revoke it first", options.name);
-  if (!options.out.empty()) write_secret(options.out, token.secret + "\n");
+  if (!options.out.empty()) write_secret(destination_for(options.out), token.secret + "\n");
   pool.set_note(token.note_key, token.note_value);
   if (options.out.empty()) fmt::print("{}\n", token.secret);
 }

@@ -4,7 +4,7 @@
 
 #include "cli/admin/remote_pool.h"
 #include "cli/commands.h"
-#include "cli/physics_options.h"
+#include "cli/flags.h"
 #include "platform/files.h"
 #include "platform/server.h"
 

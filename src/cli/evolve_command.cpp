@@ -4,6 +4,7 @@
 #include <tbb/task_arena.h>
 
 #include "cli/commands.h"
+#include "cli/flags.h"
 #include "cli/physics_options.h"
 #include "cli/step_printer.h"
 #include "dynamics/lone_run.h"

@@ -2,7 +2,7 @@
 #include <malloc.h>
 
 #include "cli/commands.h"
-#include "cli/physics_options.h"
+#include "cli/flags.h"
 #include "cli/pool_source.h"
 #include "cli/step_export.h"
 

@@ -4,7 +4,8 @@
 #include "base/errors.h"
 #include "cli/admin/pool_folder.h"
 #include "cli/commands.h"
-#include "cli/physics_options.h"
+#include "cli/flags.h"
+#include "formats/destination.h"
 
 namespace driftwell {
 namespace {
@@ -36,7 +37,8 @@ void found(const Options& options) {
 void invite(const Options& options) {
   const std::chrono::seconds lifetime(options.lifetime_s);
   const auto out = options.out.empty() ? std::filesystem::path(options.lab + ".invitation") : options.out;
-  write_invitation(out, PoolFolder(options.pool).invite(options.lab, lifetime, options.parsed_seeds()));
+  write_invitation(destination_for(out),
+                   PoolFolder(options.pool).invite(options.lab, lifetime, options.parsed_seeds()));
   fmt::print(
       "Wrote {0}, which is secret. Until {1:%F %R} UTC, any machine of {2} can join with:\n"
       "  driftwell server --dir DIR --invitation {0}\n"

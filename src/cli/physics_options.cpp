@@ -39,23 +39,6 @@ Kernel parse_kernel(const std::string& text) {
   return text == "spline" ? Kernel::spline : Kernel::plummer;
 }
 
-CLI::Validator duration_in_seconds() {
-  const std::map<std::string, uint32_t> units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
-  return CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description("");
-}
-
-CLI::Validator whole_number(uint64_t least, uint64_t most) {
-  const auto check = [=](std::string& text) {
-    uint64_t value = 0;
-    const auto parsed = std::from_chars(text.data(), text.data() + text.size(), value);
-    // CLI11 would read a leading zero as octal.
-    const bool plain = parsed.ec == std::errc() && text == std::to_string(value);
-    if (plain && value >= least && value <= most) return std::string();
-    return fmt::format("'{}' is not a whole number from {} to {}", text, least, most);
-  };
-  return {check, ""};
-}
-
 CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   const auto add_text = [&](const char* flag, const char* placeholder, const char* help, auto store) {
     command.add_option_function<std::string>(flag, store, help)->type_name(placeholder)->group("Physics");

@@ -8,8 +8,6 @@
 
 namespace driftwell {
 
-constexpr uint64_t kMostThreads = 4096;  // For --threads.
-
 struct PhysicsOptions {
   std::string ic;  // Empty if --ic was not given.
   PhysicsChoices choices;
@@ -25,10 +23,5 @@ struct PhysicsOptions {
 // Parsers for those flags' values. They throw InputError.
 std::array<double, kTypes> parse_softening(const std::string& text);
 Kernel parse_kernel(const std::string& text);
-
-// For an option that takes a count: refuses signs, fractions and all else that is not a whole number within bounds.
-CLI::Validator whole_number(uint64_t least, uint64_t most);
-// Turns a duration such as 90m or 7d into seconds.
-CLI::Validator duration_in_seconds();
 
 }  // namespace driftwell

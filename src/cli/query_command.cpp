@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/pool_source.h"
+#include "formats/destination.h"
 #include "platform/http_pool.h"
 
 namespace driftwell {
@@ -50,9 +51,20 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
   const bool post = options.kind == "pin" || !options.ids_file.empty();
   HttpResponse response;
   const auto live = [&](const HttpClient& client) {
-    // A force check is silent until it is done.
-    response = request_patiently(client.with_timeout(std::chrono::hours(1)), post ? "POST" : "GET", target_of(options),
-                                 ids.str(), [&](ByteView bytes) { out << bytes; });
+    bool begun = false;
+    const auto write = [&](ByteView bytes) {
+      begun = true;
+      out << bytes;
+    };
+    try {
+      // A force check is silent until it is done.
+      response = request_patiently(client.with_timeout(std::chrono::hours(1)), post ? "POST" : "GET",
+                                   target_of(options), ids.str(), write);
+    } catch (const ConnectionError& error) {
+      if (!begun) throw;
+      // Or the next server's answer would be written after this piece.
+      throw Error("the answer broke off, so ask again: {}", error.what());
+    }
   };
   read_pool(options.from, live, [&](const RunFolder&) {
     throw InputError("the run in {} is not live; start it with `driftwell run --stay`, or use `driftwell export`",
@@ -62,18 +74,23 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
 }
 
 void query(const QueryOptions& options) {
+  if (options.step != "latest" && !kAboutAStep.contains(options.kind)) {
+    throw InputError("--step does not apply to {}, which is about the whole run", options.kind);
+  }
   if (options.out.empty()) {
     ask(options, std::cout);
+    if (!std::cout.flush()) throw Error("cannot write the answer to stdout");
     return;
   }
   // Under another name until it is whole.
-  const fs::path partial = fs::path(options.out) += ".partial";
+  const fs::path destination = destination_for(options.out);
+  const fs::path partial = fs::path(destination) += ".partial";
   std::ofstream file(partial, std::ios::binary);
   if (!file) throw InputError("cannot write {}", options.out.string());
   try {
     HttpResponse response = ask(options, file);
     if (!file.flush()) throw Error("cannot write {}", options.out.string());
-    fs::rename(partial, options.out);
+    fs::rename(partial, destination);
     const std::string& step = response.headers["driftwell-step"];
     std::cerr << "wrote " << options.out.string() << (step.empty() ? "" : ", of step " + step) << '\n';
   } catch (...) {

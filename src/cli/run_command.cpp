@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "cli/flags.h"
 #include "cli/local/enrolment.h"
 #include "cli/local/local_pool.h"
 #include "cli/local/proxy.h"

@@ -3,7 +3,8 @@
 #include <map>
 
 #include "balance/balancer.h"
-#include "cli/physics_options.h"
+#include "base/errors.h"
+#include "cli/flags.h"
 #include "query/answers/snapshots.h"
 
 namespace driftwell {
@@ -34,7 +35,8 @@ void RunOptions::add_to(CLI::App& command) {
   command.add_option("--keep-every", keep_every, "Keep every k-th step for queries and export")
       ->check(whole_number(0, kMostSteps));
   command.add_option("--keep-bytes", keep_bytes, "The pool's disk budget for kept steps, such as 200GB")
-      ->transform(CLI::AsSizeValue(true));
+      ->transform(size_in_bytes())
+      ->type_name("SIZE");
   command.add_option("--snapshot-every", snapshot_every, "Write a GADGET HDF5 snapshot of every k-th step")
       ->check(whole_number(0, kMostSteps));
   command.add_option(

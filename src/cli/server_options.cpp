@@ -1,6 +1,6 @@
 #include "cli/server_options.h"
 
-#include "cli/physics_options.h"
+#include "cli/flags.h"
 #include "platform/machine.h"
 
 namespace driftwell {
@@ -55,17 +55,16 @@ void ServerOptions::add_addresses(CLI::App& command) {
 }
 
 void ServerOptions::add_limits(CLI::App& command) {
-  const CLI::AsSizeValue size(/*kb_is_1000=*/true);
   command.add_option("--threads", given_.threads, "Compute threads (default: all cores)")
       ->check(whole_number(1, kMostThreads));
   command.add_option("--memory", given_.memory_bytes, "Take no more work than fits in this, such as 16GiB")
-      ->transform(size.description(""))
+      ->transform(size_in_bytes())
       ->type_name("SIZE");
   command.add_option("--disk", given_.disk_bytes, "Store no more than this, such as 500GB")
-      ->transform(size.description(""))
+      ->transform(size_in_bytes())
       ->type_name("SIZE");
   command.add_option("--bandwidth", given_.bytes_per_second, "Send other servers no more a second, such as 50MB")
-      ->transform(size.description(""))
+      ->transform(size_in_bytes())
       ->type_name("SIZE");
   command.add_option("--query-share", given_.query_share,
                      "The share of its threads that queries may take (default 0.1)");

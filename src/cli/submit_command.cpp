@@ -5,6 +5,7 @@
 #include "cli/admin/remote_pool.h"
 #include "cli/admin/upload.h"
 #include "cli/commands.h"
+#include "cli/flags.h"
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
 #include "cli/run_options.h"

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <optional>
 
+#include "formats/destination.h"
 #include "formats/snapshot_file.h"
 #include "formats/type_writer.h"
 
@@ -56,15 +57,10 @@ void write_header(const hdf5::Handle& file, const SnapshotHeader& contents) {
 // A file under a hidden name beside its final one. Removed unless it has been published.
 class Draft {
  public:
-  explicit Draft(fs::path destination) : destination_(std::move(destination)) {
+  explicit Draft(const fs::path& destination) : destination_(destination_for(destination)) {
     static std::atomic<uint64_t> made = 0;
     path_ = destination_.parent_path() /
             fmt::format(".{}.{}-{}.partial", destination_.filename().string(), ::getpid(), made++);
-    std::error_code ignored;
-    const fs::file_status status = fs::status(destination_, ignored);
-    if (!destination_.has_filename() || (fs::exists(status) && !fs::is_regular_file(status))) {
-      throw DataError("it is not a regular file");
-    }
     const int descriptor = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
     if (descriptor < 0) throw DataError("{}", std::generic_category().message(errno));
     ::close(descriptor);
@@ -128,7 +124,7 @@ class SnapshotWriter::Files {
     for (const auto& draft : drafts_) sync(draft->path());
     // The first file comes last, so whoever sees it finds the rest.
     for (size_t number = drafts_.size(); number-- > 0;) drafts_[number]->publish();
-    sync(fs::absolute(*path_).parent_path());
+    sync(fs::absolute(drafts_[0]->path()).parent_path());
     return {};
   }
 

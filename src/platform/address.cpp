@@ -11,6 +11,10 @@
 namespace driftwell {
 
 Address Address::parse(const std::string& text, uint16_t default_port) {
+  // The resolver would take it for a short form of an IP address.
+  const bool only_a_port =
+      !text.empty() && text.size() <= 5 && text.find_first_not_of("0123456789") == std::string::npos;
+  if (only_a_port) throw InputError("the address '{0}' has no host: write HOST:{0}", text);
   Address address{text, default_port};
   const size_t colon = text.rfind(':');
   if (colon != std::string::npos && text.back() != ']') {

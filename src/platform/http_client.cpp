@@ -9,6 +9,7 @@
 #include <boost/url/encode.hpp>
 #include <boost/url/parse.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
+#include <charconv>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
@@ -82,6 +83,10 @@ HttpClient::HttpClient(HttpClientConfig config) : config_(std::move(config)) {
   host_ = url->host_address();
   port_ = secure_ ? "443" : "80";
   if (url->has_port()) port_ = url->port();
+  uint16_t number = 0;
+  if (std::from_chars(port_.data(), port_.data() + port_.size(), number).ec != std::errc()) {
+    throw InputError("'{}' has no valid port", config_.url);
+  }
 }
 
 HttpResponse HttpClient::request(const std::string& method, const std::string& target, ByteView body,

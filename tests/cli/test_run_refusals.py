@@ -1,5 +1,6 @@
-"""`run`, `export` and `status` refuse bad input with one message, and leave nothing behind."""
+"""The commands around a run refuse bad input with one message, and leave nothing behind."""
 
+import os
 import socket
 
 import pytest
@@ -27,6 +28,8 @@ def assert_refused(done, naming):
     (f"{IC} --audit-share nan", "--audit-share"),
     (f"{IC} --balance perfect", "--balance"),
     (f"{IC} --listen 127.0.0.1:99999", "99999"),
+    (f"{IC} --listen 8080", "HOST:8080"),
+    (f"{IC} --keep-bytes -5", "--keep-bytes"),
 ])
 def test_senseless_flags(driftwell, tmp_path, flags, naming):
     assert_refused(driftwell("run", "--dir", tmp_path / "run", *flags.split(), check=False), naming)
@@ -37,7 +40,8 @@ def test_a_bad_file_loads_nothing(driftwell, tmp_path):
     particles = cloud(100, seed=1)
     particles.id[70] = particles.id[5]
     write_hdf5(tmp_path / "ic.hdf5", particles)
-    assert_refused(driftwell("run", "--dir", tmp_path / "run", "--ic", tmp_path / "ic.hdf5", *PHYSICS, check=False), "ID")
+    done = driftwell("run", "--dir", tmp_path / "run", "--ic", tmp_path / "ic.hdf5", *PHYSICS, check=False)
+    assert_refused(done, "ID")
     assert not (tmp_path / "run").exists()
 
 
@@ -58,3 +62,19 @@ def test_no_run_to_read(driftwell, tmp_path):
     assert_refused(driftwell("status", "--from", tmp_path, check=False), "no run")
     assert_refused(driftwell("export", "--from", "http://127.0.0.1:1", "--out", tmp_path / "out", check=False,
                              env={"DRIFTWELL_TOKEN": ""}), "DRIFTWELL_TOKEN")
+    assert_refused(driftwell("status", "--from", "http://127.0.0.1:99999", check=False, env={"DRIFTWELL_TOKEN": "t"}),
+                   "no valid port")
+    assert_refused(driftwell("query", "--from", tmp_path, "tracks", "--step", 3, check=False), "--step")
+
+
+def test_an_output_never_replaces_a_link_or_a_pipe(driftwell, tmp_path):
+    pool, pipe, link, target = (tmp_path / name for name in ("pool", "pipe", "link", "target"))
+    driftwell("found", "--pool", pool, "--seed", "127.0.0.1")
+    os.mkfifo(pipe)
+    link.symlink_to(target)
+    assert_refused(driftwell("query", "--from", pool, "sums", "--out", pipe, check=False), "not a regular file")
+    for command in ["evolve", *IC.split(), "--steps", 0], ["invite", "--pool", pool, "--lab", "east"]:
+        assert_refused(driftwell(*command, "--out", pipe, check=False), "not a regular file")
+        target.write_text("")
+        driftwell(*command, "--out", link)
+        assert pipe.is_fifo() and link.is_symlink() and target.stat().st_size > 0

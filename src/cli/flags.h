@@ -1,0 +1,18 @@
+// Checks on the values of flags, for all commands.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+
+namespace driftwell {
+
+constexpr uint64_t kMostThreads = 4096;  // For --threads.
+
+// For an option that takes a count: refuses signs, fractions and all else that is not a whole number within bounds.
+CLI::Validator whole_number(uint64_t least, uint64_t most);
+// Turns a duration such as 90m or 7d into seconds.
+CLI::Validator duration_in_seconds();
+// Turns a size such as 500GB or 16GiB into bytes.
+CLI::Validator size_in_bytes();
+
+}  // namespace driftwell
