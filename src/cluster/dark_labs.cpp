@@ -1,6 +1,7 @@
 #include "cluster/dark_labs.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace driftwell {
 namespace {
@@ -10,21 +11,27 @@ using namespace std::chrono_literals;
 // Among 600 virtual machines a cut took up to half a minute to reach them all.
 constexpr Duration kLongestSpread = 35s;
 // Until a cut is well under way, each of the lab's servers may still find some way to the leader.
-constexpr Duration kShortestDarkness = 8s;
-constexpr Duration kHeardFor = 4s;  // Several hellos.
-// The pool does without a lab on a mere guess only if that is at most one part in so many.
+constexpr Duration kShortestDarkness = 10s;
+constexpr Duration kHeardFor = 7s;  // Longer than between the hellos of the most patient server.
+// The pool does without labs on a mere guess only if they are at most one part in so many.
 constexpr size_t kLeastParts = 5;
+
+struct Lab {
+  std::vector<ServerId> servers;
+  std::set<std::string> lost_machines;
+  size_t missing = 0;
+  bool out_of_touch = false;
+
+  // A few servers are late for any roll call, so it takes more evidence against a lab that had no part in the failure.
+  bool is_failing() const {
+    return lost_machines.size() >= 2 && missing > 0 && (out_of_touch || 3 * missing > servers.size());
+  }
+};
 
 }  // namespace
 
 std::vector<std::string> DarkLabs::review(const pb::Charter& charter, const Plan& last_plan, const Losses& losses,
                                           Instant now) {
-  struct Lab {
-    std::vector<ServerId> servers;
-    std::set<std::string> lost_machines;
-    size_t missing = 0;
-    bool out_of_touch = false;
-  };
   std::erase_if(lately_lost_, [&](const auto& entry) { return now - entry.second > kLongestSpread; });
   for (const ServerId server : losses.missing) lately_lost_[server] = now;
   std::map<std::string, Lab> labs;
@@ -38,13 +45,14 @@ std::vector<std::string> DarkLabs::review(const pb::Charter& charter, const Plan
     lab.out_of_touch |= losses.out_of_touch.contains(id);
   }
 
+  std::erase_if(labs, [](const auto& entry) { return !entry.second.is_failing(); });
+  size_t left_out = 0;
+  for (const auto& [name, lab] : labs) left_out += lab.servers.size();
+  for (const auto& [name, darkness] : labs_) left_out += labs.contains(name) ? 0 : darkness.last_heard.size();
+  if (std::cmp_greater(kLeastParts * left_out, charter.members_size())) return {};
+
   std::vector<std::string> darkened;
   for (const auto& [name, lab] : labs) {
-    // A few servers are late for any roll call, so it takes more evidence against a lab that had no part in the
-    // failure.
-    const bool failing =
-        lab.lost_machines.size() >= 2 && lab.missing > 0 && (lab.out_of_touch || 3 * lab.missing > lab.servers.size());
-    if (!failing || std::cmp_greater(kLeastParts * lab.servers.size(), charter.members_size())) continue;
     Darkness& darkness = labs_[name] = {.began = now};
     for (const ServerId server : lab.servers) darkness.last_heard[server];
     darkened.push_back(name);

@@ -1,0 +1,90 @@
+#include "cluster/dark_labs.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+using Names = std::vector<std::string>;
+
+constexpr int kLabs = 10;
+constexpr int kLabSize = 9;
+
+std::string name_of(int lab, int place) { return fmt::format("s{}-{}", lab, place); }
+ServerId id(int lab, int place) { return server_id(name_of(lab, place)); }
+
+class DarkLabsTest : public testing::Test {
+ protected:
+  DarkLabsTest() {
+    for (int lab = 0; lab < kLabs; ++lab) {
+      for (int place = 0; place < kLabSize; ++place) {
+        pb::Server& server = *charter_.add_members()->mutable_server();
+        server.set_name(name_of(lab, place));
+        server.set_machine(server.name());
+        server.set_lab(std::to_string(lab));
+        plan_.parents[id(lab, place)] = 0;
+      }
+    }
+  }
+
+  Names review(const DarkLabs::Losses& losses) { return labs_.review(charter_, plan_, losses, now_); }
+  void darken_first_lab() { ASSERT_EQ(review({{id(0, 0), id(0, 1)}, {id(0, 0)}}), Names{"0"}); }
+
+  // So many of the first lab's servers keep asking to take part.
+  void pass(Duration time, int heard) {
+    for (const Instant end = now_ + time; now_ < end; now_ += 500ms) {
+      for (int place = 0; place < heard; ++place) labs_.heard(id(0, place), now_);
+      labs_.tick(now_);
+    }
+  }
+  bool is_dark() const { return labs_.contains(id(0, kLabSize - 1)); }
+
+ private:
+  pb::Charter charter_;
+  Plan plan_;
+  DarkLabs labs_;
+  Instant now_ = 1h;
+};
+
+TEST_F(DarkLabsTest, TakesTwoMachinesOfTheLabInWhichTheFailureBegan) {
+  EXPECT_EQ(review({{id(0, 0), id(1, 0), id(1, 1)}, {id(0, 0)}}), Names{});
+  pass(40s, 0);
+  EXPECT_EQ(review({{id(0, 1)}, {id(0, 1)}}), Names{});
+  pass(5s, 0);
+  EXPECT_EQ(review({{id(0, 2)}, {id(0, 2)}}), Names{"0"});
+  EXPECT_TRUE(is_dark());
+}
+
+TEST_F(DarkLabsTest, LeavesOutNobodyIfMuchOfThePoolIsFailing) {
+  DarkLabs::Losses losses;
+  for (int lab = 0; lab < 3; ++lab) losses.missing.insert({id(lab, 0), id(lab, 1), id(lab, 2), id(lab, 3)});
+  EXPECT_EQ(review(losses), Names{});
+}
+
+TEST_F(DarkLabsTest, ALabThatReturnsAtOnceIsTakenBackAtOnce) {
+  darken_first_lab();
+  pass(100s, 0);
+  EXPECT_TRUE(is_dark());
+  pass(1s, kLabSize);
+  EXPECT_FALSE(is_dark());
+}
+
+TEST_F(DarkLabsTest, ALabThatReturnsSlowlyWaitsForTheLastLinks) {
+  darken_first_lab();
+  pass(20s, 0);
+  for (int heard = 1; heard <= kLabSize; ++heard) pass(3s, heard);
+  EXPECT_TRUE(is_dark());
+  pass(6s, kLabSize);
+  EXPECT_FALSE(is_dark());
+}
+
+TEST_F(DarkLabsTest, TheLivingDoNotWaitForTheDeadForEver) {
+  darken_first_lab();
+  pass(40s, 1);
+  EXPECT_FALSE(is_dark());
+}
+
+}  // namespace
+}  // namespace driftwell
