@@ -30,8 +30,8 @@ struct Lab {
 
 }  // namespace
 
-std::vector<std::string> DarkLabs::review(const pb::Charter& charter, const Plan& last_plan, const Losses& losses,
-                                          Instant now) {
+std::optional<std::string> DarkLabs::review(const pb::Charter& charter, const Plan& last_plan, const Losses& losses,
+                                            Instant now) {
   std::erase_if(lately_lost_, [&](const auto& entry) { return now - entry.second > kLongestSpread; });
   for (const ServerId server : losses.missing) lately_lost_[server] = now;
   std::map<std::string, Lab> labs;
@@ -45,22 +45,25 @@ std::vector<std::string> DarkLabs::review(const pb::Charter& charter, const Plan
     lab.out_of_touch |= losses.out_of_touch.contains(id);
   }
 
-  std::erase_if(labs, [](const auto& entry) { return !entry.second.is_failing(); });
-  size_t left_out = 0;
-  for (const auto& [name, lab] : labs) left_out += lab.servers.size();
-  for (const auto& [name, darkness] : labs_) left_out += labs.contains(name) ? 0 : darkness.last_heard.size();
+  std::erase_if(labs, [&](const auto& entry) { return !entry.second.is_failing() || entry.first == own_lab_; });
+  const auto lost_fewer = [](const auto& a, const auto& b) { return a.second.missing < b.second.missing; };
+  const auto worst = std::max_element(labs.begin(), labs.end(), lost_fewer);
+  if (worst == labs.end()) return {};
+  size_t left_out = worst->second.servers.size();
+  for (const auto& [name, darkness] : labs_) left_out += name == worst->first ? 0 : darkness.last_heard.size();
   if (std::cmp_greater(kLeastParts * left_out, charter.members_size())) return {};
 
-  std::vector<std::string> darkened;
-  for (const auto& [name, lab] : labs) {
-    Darkness& darkness = labs_[name] = {.began = now};
-    for (const ServerId server : lab.servers) darkness.last_heard[server];
-    darkened.push_back(name);
-  }
-  return darkened;
+  Darkness& darkness = labs_[worst->first] = {.began = now};
+  for (const ServerId server : worst->second.servers) darkness.last_heard[server];
+  return worst->first;
+}
+
+void DarkLabs::keep(ServerId server) {
+  for (auto& entry : labs_) entry.second.last_heard.erase(server);
 }
 
 void DarkLabs::heard(ServerId server, Instant now) {
+  lately_lost_.erase(server);
   for (auto& entry : labs_) {
     auto& last_heard = entry.second.last_heard;
     if (last_heard.contains(server)) last_heard[server] = now;
@@ -73,6 +76,7 @@ bool DarkLabs::contains(ServerId server) const {
 
 bool DarkLabs::Darkness::has_ended(Instant now) {
   const auto is_heard = [&](const auto& entry) { return entry.second && now - *entry.second < kHeardFor; };
+  if (last_heard.empty()) return true;
   const size_t heard = std::count_if(last_heard.begin(), last_heard.end(), is_heard);
   some_heard_since = heard > 0 ? std::optional(some_heard_since.value_or(now)) : std::nullopt;
   all_heard_since = heard == last_heard.size() ? std::optional(all_heard_since.value_or(now)) : std::nullopt;

@@ -18,11 +18,16 @@ class DarkLabs {
  public:
   // What a roll call shows about the epoch before it.
   struct Losses {
-    std::set<ServerId> missing;       // They had a part in it, and were suspected or have not answered.
+    std::set<ServerId> missing;       // They had a part in it, and have not answered.
     std::set<ServerId> out_of_touch;  // Both ends of each silence that ended it.
   };
-  // Returns the labs that have gone dark.
-  std::vector<std::string> review(const pb::Charter& charter, const Plan& last_plan, const Losses& losses, Instant now);
+  explicit DarkLabs(std::string own_lab) : own_lab_(std::move(own_lab)) {}
+
+  // Returns the lab that has gone dark, if any.
+  std::optional<std::string> review(const pb::Charter& charter, const Plan& last_plan, const Losses& losses,
+                                    Instant now);
+  // The pool cannot do without this server, whatever its lab.
+  void keep(ServerId server);
   // The server has asked to take part.
   void heard(ServerId server, Instant now);
   bool contains(ServerId server) const;
@@ -37,6 +42,7 @@ class DarkLabs {
 
     bool has_ended(Instant now);
   };
+  const std::string own_lab_;
   std::map<ServerId, Instant> lately_lost_;
   std::map<std::string, Darkness> labs_;
 };

@@ -7,7 +7,6 @@ namespace driftwell {
 namespace {
 
 using namespace std::chrono_literals;
-using Names = std::vector<std::string>;
 
 constexpr int kLabs = 10;
 constexpr int kLabSize = 9;
@@ -29,8 +28,10 @@ class DarkLabsTest : public testing::Test {
     }
   }
 
-  Names review(const DarkLabs::Losses& losses) { return labs_.review(charter_, plan_, losses, now_); }
-  void darken_first_lab() { ASSERT_EQ(review({{id(0, 0), id(0, 1)}, {id(0, 0)}}), Names{"0"}); }
+  std::optional<std::string> review(const DarkLabs::Losses& losses) {
+    return labs_.review(charter_, plan_, losses, now_);
+  }
+  void darken_first_lab() { ASSERT_EQ(review({{id(0, 0), id(0, 1)}, {id(0, 0)}}), "0"); }
 
   // So many of the first lab's servers keep asking to take part.
   void pass(Duration time, int heard) {
@@ -44,23 +45,25 @@ class DarkLabsTest : public testing::Test {
  private:
   pb::Charter charter_;
   Plan plan_;
-  DarkLabs labs_;
+  DarkLabs labs_{"9"};
   Instant now_ = 1h;
 };
 
 TEST_F(DarkLabsTest, TakesTwoMachinesOfTheLabInWhichTheFailureBegan) {
-  EXPECT_EQ(review({{id(0, 0), id(1, 0), id(1, 1)}, {id(0, 0)}}), Names{});
+  EXPECT_EQ(review({{id(0, 0), id(1, 0), id(1, 1)}, {id(0, 0)}}), std::nullopt);
   pass(40s, 0);
-  EXPECT_EQ(review({{id(0, 1)}, {id(0, 1)}}), Names{});
+  EXPECT_EQ(review({{id(0, 1)}, {id(0, 1)}}), std::nullopt);
   pass(5s, 0);
-  EXPECT_EQ(review({{id(0, 2)}, {id(0, 2)}}), Names{"0"});
+  EXPECT_EQ(review({{id(0, 2)}, {id(0, 2)}}), "0");
   EXPECT_TRUE(is_dark());
 }
 
-TEST_F(DarkLabsTest, LeavesOutNobodyIfMuchOfThePoolIsFailing) {
-  DarkLabs::Losses losses;
-  for (int lab = 0; lab < 3; ++lab) losses.missing.insert({id(lab, 0), id(lab, 1), id(lab, 2), id(lab, 3)});
-  EXPECT_EQ(review(losses), Names{});
+TEST_F(DarkLabsTest, SparesTheLeadersLabAndFourFifthsOfThePool) {
+  const auto lose = [&](int lab) { return review({{id(lab, 0), id(lab, 1), id(lab, 2), id(lab, 3)}, {}}); };
+  EXPECT_EQ(lose(9), std::nullopt);
+  EXPECT_EQ(lose(0), "0");
+  EXPECT_EQ(lose(1), "1");
+  EXPECT_EQ(lose(2), std::nullopt);
 }
 
 TEST_F(DarkLabsTest, ALabThatReturnsAtOnceIsTakenBackAtOnce) {

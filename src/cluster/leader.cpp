@@ -18,6 +18,7 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
       planner_(std::make_shared<Planner>(context_.random())),
       archivist_(context_, parts_.witness, parts_.polls, parts_.sunset),
       suspicions_(context_),
+      dark_labs_(context_.config.self.lab()),
       elected_(context_.now()),
       last_plan_(std::move(last_plan)),
       stall_limit_(kFirstStallLimit) {
@@ -68,7 +69,10 @@ void Leader::open(Campaign::Outcome won) {
   review_labs(won.present);
   auto office = std::make_unique<Office>();
   office->roster = choose_crew(std::move(won.present), office->outset);
-  for (auto& entry : office->roster) entry.second.clear_slices();
+  for (auto& entry : office->roster) {
+    entry.second.clear_slices();
+    dark_labs_.keep(entry.first);
+  }
   office->seen = ids_of(office->roster);
   office->opened = context_.now();
   office_ = std::move(office);
@@ -149,7 +153,7 @@ void Leader::reopen(const std::string& why, ServerId doubtful) {
       very_slow_ = office_->conductor->latest().very_slow;
     }
     Campaign::Brief brief{.incumbent = true, .above = highest_promise_, .relays = last_plan_};
-    losses_.missing = brief.doubtful = std::exchange(doubtful_, {});
+    brief.doubtful = std::exchange(doubtful_, {});
     for (const pb::Enrolment& member : charter().members()) {
       const ServerId id = id_of(member.server());
       if (!office_->roster.contains(id) && !knocking_.contains(id)) brief.doubtful.insert(id);
@@ -180,7 +184,7 @@ void Leader::take(ServerId from, const pb::Complaint& complaint) {
   } else if (complaint.has_stuck()) {
     reopen(fmt::format("{} says that {}", name(from), complaint.stuck()));
   } else if (participant(complaint.silent())) {
-    losses_.out_of_touch.insert({from, complaint.silent()});
+    out_of_touch_.insert({from, complaint.silent()});
     if (complaint.long_silence()) return office_->broken_links.add(from, complaint.silent(), context_.now());
     // One of the two must go if the link between them stays broken, and it cannot be the leader.
     const ServerId suspect = complaint.silent() == context_.self ? from : complaint.silent();

@@ -105,8 +105,8 @@ class Leader {
   Archivist archivist_;
   Suspicions suspicions_;
   DarkLabs dark_labs_;
-  DarkLabs::Losses losses_;       // Of the epoch that is ending.
-  std::set<ServerId> very_slow_;  // In that epoch.
+  std::set<ServerId> out_of_touch_;  // These two are of the epoch that is ending.
+  std::set<ServerId> very_slow_;
   const Instant elected_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<Office> office_;

@@ -33,14 +33,14 @@ bool Leader::too_slow_to_lead() const {
 bool Leader::benched(ServerId server) const { return suspicions_.benched(server) || dark_labs_.contains(server); }
 
 void Leader::review_labs(const Roster& present) {
-  DarkLabs::Losses losses = std::exchange(losses_, {});
+  DarkLabs::Losses losses{.out_of_touch = std::exchange(out_of_touch_, {})};
   if (!context_.is_large(charter().members().size())) return;
   for (const auto& entry : last_plan_->parents) {
     // The very slow are often late for a roll call.
     if (!present.contains(entry.first) && !very_slow_.contains(entry.first)) losses.missing.insert(entry.first);
   }
-  for (const std::string& lab : dark_labs_.review(charter(), *last_plan_, losses, context_.now())) {
-    spdlog::warn("Lab {} seems to be cut off, and is left out until all of it is heard again", lab);
+  if (const auto lab = dark_labs_.review(charter(), *last_plan_, losses, context_.now())) {
+    spdlog::warn("Lab {} seems to be cut off, and is left out until all of it is heard again", *lab);
     context_.event("lab went dark");
   }
 }

@@ -125,7 +125,8 @@ void Member::take(ServerId from, const pb::Redirect& redirect) {
   // The leader hears it, so nobody else need be asked.
   next_enquiry_ = context_.now() + context_.patience * (witness_.charter()->members().empty() ? kTimeForASeed : 1);
   // A sponsor in this server's own epoch may just not have noticed yet that the leader is dead.
-  if (from != named && !is_later) return;
+  const bool left_out = leaderless_since_ && context_.now() - *leaderless_since_ > context_.patience;
+  if (from != named && !is_later && !left_out) return;
   next_campaign_ = latest_campaign_ = context_.now() + 2 * context_.patience + turn_to_stand();
   if (leader() == 0) obstacle_ = {"this server waits to be taken in by the leader"};
   const pb::Run& run = witness_.charter()->run();

@@ -28,3 +28,15 @@ def test_a_dear_region_changes_no_digest(start_pool, reference):
     pool = start_pool("--ic", IC, "--servers", 4, "--steps", 12, "--dear-region", 30)
     assert pool.wait() == 0
     assert pool.digests == reference(IC, 12)
+
+
+def test_a_leader_that_turns_very_slow_lets_another_lead(start_pool, reference):
+    pool = start_pool("--ic", IC, "--servers", 16, "--labs", 4)
+    pool.wait_for_step(6)
+    slow = pool.server(pool.status()["leader"])
+    witness = next(server for server in pool.servers if server.name != slow.name)
+    with Throttle(slow.pid, 0.04):
+        wait_until(lambda: (pool.status(witness) or {}).get("leader") not in (None, "", slow.name), "another to lead")
+        pool.wait_for_step(pool.step + 3)
+    assert pool.stop() == 0
+    assert pool.digests == reference(IC, pool.step)
