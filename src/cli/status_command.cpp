@@ -123,7 +123,9 @@ void show_status(const Options& options) {
 void add_status_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("status", "Show how far a run has come, and what each server is doing");
-  command.add_option("--from", options->from, "A run's folder, or a pool's URL with its token in DRIFTWELL_TOKEN")
+  command
+      .add_option("--from", options->from, "A run's or an operator's folder, or a URL with a token in DRIFTWELL_TOKEN")
+      ->envname("DRIFTWELL_POOL")
       ->required();
   command.add_flag("--json", options->json, "Print it as one line of JSON");
   command.callback([options] { show_status(*options); });

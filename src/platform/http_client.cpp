@@ -99,7 +99,8 @@ HttpResponse HttpClient::request(const std::string& method, const std::string& t
   if (method != "GET") header.content_length(body.size());
   header.keep_alive(false);
   try {
-    const auto socket = HttpSocket::connect(host_, port_, config_.timeout);
+    const auto socket = HttpSocket::connect(host_, port_, config_.connect_timeout.value_or(config_.timeout));
+    socket->allow(config_.timeout);
     if (secure_) socket->connect_tls(config_.tls ? *config_.tls : *default_trust(), host_, !config_.tls);
     http::request_serializer<http::empty_body> serializer(header);
     http::write_header(*socket, serializer);

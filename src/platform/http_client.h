@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "query/http.h"
@@ -23,6 +24,7 @@ struct HttpClientConfig {
   // by DRIFTWELL_CA, with the host's name checked.
   std::shared_ptr<SSL_CTX> tls;
   std::chrono::milliseconds timeout = std::chrono::seconds(60);  // The longest silence.
+  std::optional<std::chrono::milliseconds> connect_timeout;      // If unset, `timeout`.
 };
 
 // Methods may be called from several threads, and throw ConnectionError.
@@ -32,7 +34,7 @@ class HttpClient {
   explicit HttpClient(HttpClientConfig config);
 
   HttpClient with_timeout(std::chrono::milliseconds timeout) const {
-    return HttpClient({config_.url, config_.token, config_.tls, timeout});
+    return HttpClient({config_.url, config_.token, config_.tls, timeout, config_.connect_timeout});
   }
 
   // `target` is a path with its query string. Returns any status, with header names in lower case. With a `sink`, the

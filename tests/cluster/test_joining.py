@@ -54,6 +54,16 @@ def test_a_pool_takes_in_a_server_loses_one_and_restarts_each_in_turn(labs, drif
     labs.assert_digests(lambda steps: reference(IC, steps))
 
 
+def test_the_environment_names_the_pool_only_where_no_flag_does(labs, driftwell, tmp_path):
+    usual = {"DRIFTWELL_POOL": str(labs.pool)}
+    assert "north" in driftwell("status", env=usual).stdout
+    assert "founder" in driftwell("token", env=usual).stdout
+    for command in (["stop"], ["token"], ["leave", "c"], ["remove", "c"], ["revoke", "server", "c"]):
+        refused = driftwell(*command, "--pool", tmp_path / "another", env=usual, check=False)
+        assert refused.returncode == 2 and "another" in refused.stderr
+    labs.wait_for_members(*"abc")
+
+
 def test_the_first_server_does_not_found_again_after_losing_its_data(labs, reference):
     labs.operate("submit", "--ic", IC)
     labs.advance()

@@ -16,11 +16,17 @@ using namespace std::chrono_literals;
 constexpr auto kPatience = 30s;
 constexpr auto kPause = 200ms;
 constexpr auto kLongestSilence = 15s;  // A server gives up on the leader sooner.
+constexpr auto kLongestConnect = 2s;   // Enough for one lost packet. A seed that is gone costs every command this.
 
 }  // namespace
 
 CLI::Option* add_pool_option(CLI::App& command, std::string& pool) {
-  return command.add_option("--pool", pool, "The operator's folder, or a server's URL")->envname("DRIFTWELL_POOL");
+  // CLI11 gives the variable to commands that were not named too, and several may share `pool`.
+  const auto take = [&command, &pool](const std::string& value) {
+    if (command.parsed()) pool = value;
+  };
+  return command.add_option_function<std::string>("--pool", take, "The operator's folder, or a server's URL")
+      ->envname("DRIFTWELL_POOL");
 }
 
 RemotePool::RemotePool(const std::string& pool) {
@@ -45,8 +51,9 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
   while (true) {
     std::string trouble;
     try {
-      return expect_success(HttpClient({.url = urls_.front(), .token = token_, .timeout = kLongestSilence})
-                                .request(method, target, body));
+      const HttpClient server(
+          {.url = urls_.front(), .token = token_, .timeout = kLongestSilence, .connect_timeout = kLongestConnect});
+      return expect_success(server.request(method, target, body));
     } catch (const HttpError& error) {
       if (error.status < 500 && error.status != 429) throw InputError("{}", error.what());
       trouble = error.what();
