@@ -157,6 +157,14 @@ std::string leader_lost(Trial& pool) {
   return pool.transient();
 }
 
+// A server is lost in the middle of the first large move.
+std::string interrupted(Trial& pool, bool leader) {
+  pool.run(7);
+  pool.servers()[leader ? 0 : pool.servers().size() / 2].present = false;
+  pool.recover(leader);
+  return pool.transient();
+}
+
 std::string growth(Trial& pool) {
   pool.run(kSettlingSteps);
   for (size_t i = pool.servers().size() / 8 + 1; i > 0; --i) pool.add_server(i % 3);
@@ -216,6 +224,8 @@ std::vector<Case> cases(const ModelSettings& quiet) {
           {"lab-outages", real, [](Trial& pool) { return outages(pool, true); }},
           {"lab-lost", real, loss},
           {"leader-lost", real, leader_lost},
+          {"move-cut", real, [](Trial& pool) { return interrupted(pool, false); }},
+          {"move-unled", real, [](Trial& pool) { return interrupted(pool, true); }},
           {"growth", real, growth},
           {"fan-out", real, fan_out}};
 }

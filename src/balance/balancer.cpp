@@ -139,6 +139,17 @@ struct Balancer::State {
   void rebalance(Draft& draft) {
     hot_spots.predict(draft, steps_ahead);
     if (mode == BalanceMode::adaptive) meet_emergencies(draft);
+    if (!seats.under_way()) review_seats(draft);
+    if (seats.under_way()) {
+      seats.stride(draft);
+    } else {
+      shift_home(draft);
+    }
+    deal_hot_cells(draft);
+    reslice(draft, ids);
+  }
+
+  void review_seats(Draft& draft) {
     // A new leader would otherwise undo its predecessor's work, and do it again two steps later.
     const bool may_resize = knows_speeds() || mode == BalanceMode::fixed;
     if (may_resize) split_due = seats.update_members(draft) || split_due;
@@ -146,9 +157,6 @@ struct Balancer::State {
     return_home(draft);
     name_heirs(draft);
     if (may_resize && (knows_speeds() || split_due)) split_due = seats.resize(draft);
-    shift_home(draft);
-    deal_hot_cells(draft);
-    reslice(draft, ids);
   }
 };
 

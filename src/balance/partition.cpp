@@ -32,6 +32,10 @@ constexpr double kLeastLeapGain = 0.06;
 // When more than so many servers have come or gone, they also leap if creeping would cost so many times as much.
 constexpr double kUpheavalServers = 2;
 constexpr double kLeapSaving = 1.5;
+// The particles follow a leap in strides, each of which takes this much of the time that a server is busy, or one
+// step's gain. In one step, real machines took five times as long as usual over it.
+constexpr double kStride = 0.5;
+constexpr double kMostStrides = 8;
 constexpr double kMostSent = 16e6;  // Particles, which keeps a message to half a gigabyte.
 
 // Shares of the work that a server could do. One that is idle grows by so much a step, at the cost of those with more.
@@ -102,7 +106,7 @@ class Partitioner {
     sharpness_ = std::sqrt(2 * std::log(servers_ + setting.other_servers + 1)) / std::max(noise_, kLeastNoise);
   }
 
-  Bounds next() const {
+  Partition next() const {
     // An error in the speeds looks like an imbalance, and mending that gains nothing.
     const double least_gain_s = (kLeastGain + kDoubtWeight * sharpness_ * doubt_ / 2) * even_s_ + kNegligibleS;
     const double present_s = step_s(present_);
@@ -124,7 +128,7 @@ class Partitioner {
       Option option = weigh(within(tolerance));
       if (option.worth_s > best.worth_s) best = std::move(option);
     }
-    return one_cell_each(paced(best));
+    return {one_cell_each(paced(best)), strides(best)};
   }
 
  private:
@@ -236,6 +240,12 @@ class Partitioner {
     return bounds == present_ ? goal : bounds;  // The cells may be too coarse for a part of the way.
   }
 
+  int strides(const Option& option) const {
+    if (!option.leaps || overfull_) return 1;
+    const double stride_s = std::max(kStride * even_s_, option.gain_s) + kNegligibleS;
+    return static_cast<int>(std::clamp(std::ceil(option.move.longest_s / stride_s), 1.0, kMostStrides));
+  }
+
   // Leaves no server without a cell if there are enough to go round.
   Bounds one_cell_each(Bounds bounds) const {
     if (static_cast<double>(bounds.back() - bounds.front()) < servers_) return bounds;
@@ -277,8 +287,8 @@ double level_s(double work, const std::function<double(double)>& work_done_by) {
   return high;
 }
 
-Bounds repartition(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds,
-                   const Setting& setting) {
+Partition repartition(const Sums& sums, const std::vector<Claimant>& claimants, const Bounds& bounds,
+                      const Setting& setting) {
   return Partitioner(sums, claimants, bounds, setting).next();
 }
 

@@ -25,11 +25,16 @@ struct Setting {
   double other_servers = 0;  // In the pool, beside the claimants. They wait for any move too.
 };
 
+struct Partition {
+  std::vector<size_t> bounds;
+  int strides = 1;  // The steps over which the particles should follow the cuts.
+};
+
 // `bounds` holds the first cell of each claimant, and then the end of the last. Returns those for the next step, with
 // the same two ends. They move only if the steps to come will repay it, or if they must: to empty a seat, to keep
 // within a server's limits, or to give an idle one work. Some claimant has a worker.
-std::vector<size_t> repartition(const Sums& sums, const std::vector<Claimant>& claimants,
-                                const std::vector<size_t>& bounds, const Setting& setting);
+Partition repartition(const Sums& sums, const std::vector<Claimant>& claimants, const std::vector<size_t>& bounds,
+                      const Setting& setting);
 
 // The least time, in seconds, at which `work_done_by` reaches `work`. The function must not fall.
 double level_s(double work, const std::function<double(double)>& work_done_by);

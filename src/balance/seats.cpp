@@ -3,6 +3,7 @@
 #include <map>
 
 #include "balance/keys.h"
+#include "balance/shifts.h"
 
 namespace driftwell::balance {
 namespace {
@@ -190,14 +191,16 @@ bool Seats::resize(Draft& draft) {
   const std::vector<Claimant> all = claimants(draft);
   const std::vector<size_t> before = bounds(draft);
   std::vector<size_t> after = before;
+  int strides = 1;
   // The seats between two that are kept settle it among themselves.
   for (size_t begin = 0, end = 0; begin < seats_.size(); begin = ++end) {
     while (end < seats_.size() && !is_kept(seats_[end], draft)) ++end;
     const std::vector<Claimant> row(all.data() + begin, all.data() + end);
     if (std::none_of(row.begin(), row.end(), [](const Claimant& claimant) { return claimant.worker; })) continue;
     const Setting setting{calm_steps_, static_cast<double>(seats_.size() - row.size())};
-    const std::vector<size_t> moved = repartition(sums, row, {&before[begin], &before[end] + 1}, setting);
-    std::copy(moved.begin(), moved.end(), &after[begin]);
+    const Partition moved = repartition(sums, row, {&before[begin], &before[end] + 1}, setting);
+    std::copy(moved.bounds.begin(), moved.bounds.end(), &after[begin]);
+    strides = std::max(strides, moved.strides);
   }
   calm_steps_ = std::min(calm_steps_ + 1, kLongestCalm);
   if (after == before) return false;
@@ -209,13 +212,21 @@ bool Seats::resize(Draft& draft) {
     for (size_t c = after[i]; c < after[i + 1] && worker != kNobody; ++c) {
       DraftCell& cell = draft.cells[c];
       if (c >= before[i] && c < before[i + 1]) continue;
+      moved += cell.count;
+      if (strides > 1) continue;
       if (!cell.hot && !cell.rescued) draft.move_cell(cell, worker);
       cell.home = kNobody;
-      moved += cell.count;
     }
   }
+  if (strides > 1) strides_left_ = strides;
   if (moved > kLargeMove * sums.count.back()) calm_steps_ = 0;
   return true;
+}
+
+void Seats::stride(Draft& draft) {
+  mark_homes(draft);
+  shift_share_home(draft, 1.0 / strides_left_);
+  --strides_left_;
 }
 
 void Seats::mark_homes(Draft& draft) const {
@@ -229,6 +240,7 @@ void Seats::mark_homes(Draft& draft) const {
       if (!cell.hot && cell.home == kNobody) draft.workers[cell.owner].stands_in = true;
     }
   }
+  if (under_way()) return;
   // One that stands in for another may have passed on slices of its own to make room.
   for (DraftCell& cell : draft.cells) {
     if (cell.home != kNobody && cell.home != cell.owner && draft.workers[cell.home].stands_in) cell.home = kNobody;

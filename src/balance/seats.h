@@ -27,6 +27,10 @@ class Seats {
   // Moves the starts where that pays, and with them the cells that change seat. Hot cells do not count. The seats that
   // are being kept stand still. Returns whether any moved.
   bool resize(Draft& draft);
+  // After a long move of the seats, their cells follow over a few steps, in which a server has an old stretch that
+  // shrinks and a new one that grows. The seats must stand still meanwhile.
+  bool under_way() const { return strides_left_ > 0; }
+  void stride(Draft& draft);
   // Sets each cell's `home`, and each worker's `stands_in`.
   void mark_homes(Draft& draft) const;
 
@@ -51,6 +55,7 @@ class Seats {
   std::vector<Seat> seats_;
   bool bearable_ = true;  // Nobody is so late that waiting would cost more than moving twice.
   bool hesitated_ = false;
+  int strides_left_ = 0;
   int calm_steps_ = 0;  // Since the last large move.
 };
 

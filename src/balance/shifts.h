@@ -8,4 +8,8 @@ namespace driftwell::balance {
 // Runs of cells go whole or not at all, so that this never makes more stretches. A server takes a few in a step.
 void shift_home(Draft& draft);
 
+// Moves the same share of every run of cells that is away from home. Each server's load then lies between what it was
+// and what it will be.
+void shift_share_home(Draft& draft, double share);
+
 }  // namespace driftwell::balance
