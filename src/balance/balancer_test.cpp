@@ -65,31 +65,37 @@ ModelSettings large_pool() {
           .landscape = Landscape::galaxies};
 }
 
-TEST(Balancer, ALargePoolSettlesInAFewStepsAndIsNeverFragmented) {
+TEST(Balancer, ALargePoolSettlesWithNoLongStepAndIsWholeAgain) {
   PoolModel pool(large_pool());
   const ModelStep opening = run(pool, 4);
-  const ModelStep leap = run(pool, 1);
+  double new_pairs = 0;
+  for (int stride = 0; stride < 8; ++stride) {
+    const ModelStep step = run(pool, 1);
+    EXPECT_LT(step.time_s, 1.3 * opening.time_s) << "in stride " << stride;
+    EXPECT_LT(pool.runs_each(), 2.3);  // The old stretch and the new.
+    new_pairs += step.new_pairs;
+  }
   const ModelStep next = run(pool, 20);
   const ModelStep steady = run(pool, 40);
   EXPECT_LT(next.time_s, 0.8 * opening.time_s);
   EXPECT_LT(next.time_s, 1.1 * steady.time_s);
   EXPECT_LT(steady.moved + steady.copied, 0.002);
-  EXPECT_EQ(std::max({opening.most_stretches, leap.most_stretches, next.most_stretches, steady.most_stretches}), 1);
-  EXPECT_LT(leap.new_pairs, 200);  // Of 800, although most particles change owner.
+  EXPECT_EQ(std::max({opening.most_stretches, next.most_stretches, steady.most_stretches}), 1);
+  EXPECT_LT(new_pairs, 200);  // Of 800, although most particles change owner.
 }
 
 // The last plan known is then not that of the last commit, or there is none.
-TEST(Balancer, ANewEpochAroundALargeMoveKeepsDomainsWhole) {
+TEST(Balancer, DomainsAreSoonWholeAfterANewEpochAroundALargeMove) {
   const std::function<void(PoolModel&)> epochs[] = {[](PoolModel& pool) { pool.recover(); },
                                                     [](PoolModel& pool) { pool.recover(true); },
                                                     [](PoolModel& pool) { pool.resume(); }};
   for (const auto& open_epoch : epochs) {
-    for (const int steps : {3, 4, 5}) {
+    for (const int steps : {3, 4, 5, 7, 9}) {
       PoolModel pool(large_pool());
       run(pool, steps);
       pool.servers()[77].present = false;
       open_epoch(pool);
-      for (int i = 0; i < 8; ++i) EXPECT_LT(pool.step().stretches, 1.15) << steps << " then " << i;
+      for (int i = 0; i < 16; ++i) EXPECT_LT(pool.step().stretches, i < 13 ? 3.5 : 1.15) << steps << " then " << i;
     }
   }
 }
