@@ -109,6 +109,7 @@ void Campaign::ask(pb::Poll::Kind kind) {
   }
   pb::Poll::Question question = question_from(context_, witness_, kind, epoch_);
   question.set_sounded(!brief_.incumbent);
+  question.set_gauges(std::exchange(brief_.gauges, false));
   question.set_waiting(brief_.obstacle.why);
   question.mutable_waiting_for()->Add(brief_.obstacle.servers.begin(), brief_.obstacle.servers.end());
   if (kind == pb::Poll::ROLL_CALL && witness_.charter()->has_run()) {

@@ -28,6 +28,7 @@ class Campaign {
   struct Brief {
     bool incumbent = false;
     bool trust_disks = false;
+    bool gauges = false;           // The first roll call has every server measure its speed.
     Epoch above;                   // The latest that anyone is known to have promised.
     std::set<ServerId> newcomers;  // Not enrolled yet, but sighted.
     std::set<ServerId> doubtful;

@@ -152,7 +152,8 @@ void Leader::reopen(const std::string& why, ServerId doubtful) {
       last_plan_ = office_->conductor->latest().plan;
       very_slow_ = office_->conductor->latest().very_slow;
     }
-    Campaign::Brief brief{.incumbent = true, .above = highest_promise_, .relays = last_plan_};
+    Campaign::Brief brief{
+        .incumbent = true, .gauges = office_->held_up, .above = highest_promise_, .relays = last_plan_};
     brief.doubtful = std::exchange(doubtful_, {});
     for (const pb::Enrolment& member : charter().members()) {
       const ServerId id = id_of(member.server());
@@ -248,6 +249,7 @@ void Leader::review_stragglers() {
   const auto adaptive = static_cast<uint32_t>(BalanceMode::adaptive);
   if (slow.empty() || !stepping() || charter().run().balance_mode() != adaptive) return;
   context_.event("step taken from a straggler");
+  office_->held_up = true;
   context_.workers.submit(
       Queue::plan, [planner = planner_, slow] { planner->slowed(slow); }, [] {});
   const auto first = participant(*slow.begin());

@@ -53,6 +53,7 @@ class Leader {
     Instant opened{};
     bool winding_down = false;  // A new epoch follows once the steps under way are settled.
     bool welcoming = false;
+    bool held_up = false;  // By a straggler, which is why it ends.
     Lifetime lifetime;
   };
   struct Departure {

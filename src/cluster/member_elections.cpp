@@ -16,6 +16,19 @@ constexpr int kMostDeferrals = 8;
 // This many stand in quick succession, and the rest a whole patience apart. A candidate without a majority calls every
 // server: when 300 started one by one, 97 stood, and their handshakes kept the others from starting.
 constexpr int64_t kQuickCandidates = 10;
+constexpr double kNotableShare = 0.7;  // Of a core. With less, the machine's owner may want to know.
+
+// Holds this server's answer back until it can state its present speed.
+Polls::Reply after_gauging(Context& context, Polls::Reply reply) {
+  return [&context, reply = std::move(reply)](pb::Answers answers) {
+    context.workers.gauge(kGaugeSpan, [&context, reply, answers, began = context.now()](double share) mutable {
+      if (share < kNotableShare) spdlog::info("This server gets only {:.0f}% of a core", 100 * share);
+      context.pacer.gauged(share, context.now() - began);
+      answers.mutable_servers(0)->set_force_speed(static_cast<float>(context.pacer.force_speed()));
+      reply(std::move(answers));
+    });
+  };
+}
 
 }  // namespace
 
@@ -115,6 +128,7 @@ void Member::answer(const pb::Poll::Question& question, bool vouched, Polls::Rep
     if (witness_.floor()) answers.set_floor(witness_.floor()->value);
   }
   if (!willing || question.kind() == pb::Poll::SOUNDING) return reply(std::move(answers));
+  if (question.gauges()) reply = after_gauging(context_, std::move(reply));
   witness_.save([reply = std::move(reply), answers = std::move(answers)] { reply(answers); });
 }
 

@@ -135,7 +135,7 @@ void Pipeline::proceed() {
 }
 
 bool Pipeline::overdue(bool was_paused) {
-  if (was_paused) team_.context.pacer.forgive();
+  team_.context.pacer.tick(team_.context.now(), was_paused);
   return computing_ && team_.context.pacer.overdue(meter_.busy_s() + meter_.uncharged_s(), cost_);
 }
 

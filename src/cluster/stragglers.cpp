@@ -17,6 +17,8 @@ constexpr double kLongestStretchS = 0.1;  // A longer one counts no more, so tha
 constexpr double kLeastStretchCost = 1e6;  // With less, the overheads are all that is measured.
 // Of its best. Half a core, shared with a leader's other duties, still gives more.
 constexpr double kSlowedSpeed = 0.2;
+// A gauge that ends later than this has met a pause. At a tenth of its speed, a busy loop has been 0.7 s late.
+constexpr Duration kLongestGauge = std::chrono::milliseconds(1500);
 
 // Servers that turn slow together are overdue at about the same time, and one new epoch should do for them all.
 constexpr Duration kGathering = std::chrono::milliseconds(200);
@@ -36,6 +38,7 @@ void Pacer::begin_epoch(RunId run) {
 void Pacer::end_step(Instant now, double cost) {
   const Instant began = std::exchange(ended_, now);
   judged_ = false;
+  paused_s_ = 0;
   if (std::exchange(opening_, false)) return;
   step_s_[steps_++ % step_s_.size()] = seconds(now - began);
   cost_ = cost;
@@ -50,7 +53,18 @@ void Pacer::worked(double cost, double busy_s) {
   if (weight_ > 0.5) best_speed_ = std::max(best_speed_, force_speed());
 }
 
+void Pacer::gauged(double share, Duration span) {
+  if (span > kLongestGauge || best_speed_ <= 0 || share <= 0) return;
+  weighted_speed_ = std::min(weighted_speed_, weight_ * share * best_speed_);
+  if (has_slowed()) steps_ = 0;  // The leader is about to hear of it, and another epoch would add nothing.
+}
+
 bool Pacer::has_slowed() const { return force_speed() < kSlowedSpeed * best_speed_; }
+
+void Pacer::tick(Instant now, bool was_paused) {
+  const Instant before = std::exchange(ticked_, now);
+  if (was_paused) paused_s_ += seconds(now - before);
+}
 
 bool Pacer::overdue(double busy_s, double cost_so_far) {
   if (judged_ || opening_ || steps_ < step_s_.size() || cost_ <= 0) return false;
@@ -58,7 +72,7 @@ bool Pacer::overdue(double busy_s, double cost_so_far) {
   std::array sorted = step_s_;
   std::sort(sorted.begin(), sorted.end());
   const double due_s = sorted[sorted.size() / 2] * std::max(1.0, cost_so_far / cost_);
-  judged_ = busy_s > std::max(kOverdueSteps * due_s, due_s + kLeastDelayS);
+  judged_ = busy_s - paused_s_ > std::max(kOverdueSteps * due_s, due_s + kLeastDelayS);
   if (judged_) steps_ = 0;  // It speaks again only after more steps, so the run advances whatever happens.
   return judged_;
 }

@@ -11,6 +11,9 @@
 
 namespace driftwell {
 
+// How long a server measures its share of a core. Operating systems ration a core in periods of up to 0.1 s.
+constexpr Duration kGaugeSpan = std::chrono::milliseconds(120);
+
 // Each server watches itself, since only it can tell its own slowness from waiting for others, or from dearer work.
 class Pacer {
  public:
@@ -20,12 +23,18 @@ class Pacer {
   void end_step(Instant now, double cost);
   // A stretch of force work has ended.
   void worked(double cost, double busy_s);
-  // Cost a second in the last moments of force work, or 0 before any. A roll call gathers these, so that one new epoch
-  // does for all who turned slow together, and so that a new leader knows whom the last one had benched.
+  // The process has just run for this share of `span`. That shows a slowdown which began while it had nothing to do.
+  void gauged(double share, Duration span);
+  // Cost a second in the last moments of force work, or less if a gauge since then rules that out, or 0 before any. A
+  // roll call gathers these, so that one new epoch does for all who turned slow together, and so that a new leader
+  // knows whom the last one had benched.
   double force_speed() const { return weight_ > 0 ? weighted_speed_ / weight_ : 0; }
   // Whether that is far below the best that this server has shown in this run.
   bool has_slowed() const;
-  // The process stood still for a while, or had many particles to move, which says nothing about its speed.
+  // Called at every tick. Time for which the process stood still is not held against it. The rest of that step is, as
+  // a very slow server also seems to stand still now and then.
+  void tick(Instant now, bool was_paused);
+  // This server had many particles to move, which says nothing about its speed.
   void forgive() { judged_ = true; }
   // Whether the step has kept this server busy for far too long. True at most once a step.
   bool overdue(double busy_s, double cost_so_far);
@@ -36,6 +45,8 @@ class Pacer {
   RunId run_ = 0;
   bool opening_ = true;
   Instant ended_{};
+  Instant ticked_{};
+  double paused_s_ = 0;  // In this step.
   double cost_ = 0;
   double weighted_speed_ = 0;  // These two fade together.
   double weight_ = 0;

@@ -37,7 +37,15 @@ TEST(Pacer, KeepsThePaceIntoTheNextEpochButSpeaksOnlyOnce) {
   }
 }
 
-TEST(Pacer, APauseIsNotSlowness) {
+TEST(Pacer, APauseIsNotSlownessButDoesNotExcuseIt) {
+  Pacer pacer = after_steps(5, 1s);
+  pacer.tick(Instant{} + 4s, false);
+  pacer.tick(Instant{} + 13s, true);
+  EXPECT_FALSE(pacer.overdue(10, 10));
+  EXPECT_TRUE(pacer.overdue(12, 10));
+}
+
+TEST(Pacer, ALargeMoveIsNotSlowness) {
   Pacer pacer = after_steps(5, 1s);
   pacer.forgive();
   EXPECT_FALSE(pacer.overdue(10, 10));
@@ -58,6 +66,38 @@ TEST(Pacer, ForceSpeedFollowsALastingChangeButNotAStall) {
   EXPECT_GT(pacer.force_speed(), 0.6e9);
   for (int turn = 0; turn < 12; ++turn) pacer.worked(6e6, 0.06);
   EXPECT_LT(pacer.force_speed(), 0.15e9);
+}
+
+Pacer at_full_speed() {
+  Pacer pacer = after_steps(5, 1s);
+  for (int turn = 0; turn < 200; ++turn) pacer.worked(6e6, 0.006);
+  return pacer;
+}
+
+TEST(Pacer, AGaugeShowsASlowdownWithoutAnyWorkAndServesAsItsAlarm) {
+  Pacer pacer = at_full_speed();
+  pacer.gauged(0.1, kGaugeSpan);
+  EXPECT_NEAR(pacer.force_speed(), 0.1e9, 1e6);
+  EXPECT_FALSE(pacer.overdue(10, 10));
+  for (int turn = 0; turn < 200; ++turn) pacer.worked(6e6, 0.006);
+  EXPECT_GT(pacer.force_speed(), 0.99e9);
+}
+
+TEST(Pacer, AGaugeNeitherCountsASlowdownTwiceNorHidesOne) {
+  Pacer pacer = at_full_speed();
+  for (int turn = 0; turn < 100; ++turn) pacer.worked(6e6, 0.06);
+  for (const double share : {0.1, 1.0}) {
+    pacer.gauged(share, kGaugeSpan);
+    EXPECT_NEAR(pacer.force_speed(), 0.1e9, 1e6);
+  }
+}
+
+TEST(Pacer, AGaugeOfAHealthyOrPausedServerChangesNothing) {
+  Pacer pacer = at_full_speed();
+  pacer.gauged(1, kGaugeSpan);
+  pacer.gauged(0.01, 10s);
+  EXPECT_NEAR(pacer.force_speed(), 1e9, 1e6);
+  EXPECT_TRUE(pacer.overdue(3, 10));
 }
 
 TEST(Stragglers, AreGatheredAndActedOnOnlyIfThatHelps) {

@@ -40,6 +40,9 @@ class Workers {
 
   // Runs `job` off the loop, then `done` on it. Neither may throw. `job` is destroyed before the queue's next starts.
   virtual void submit(Queue queue, Task job, Task done) = 0;
+  // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
+  // that time the machine let this process run: 1 if it had at least one whole core.
+  virtual void gauge(Duration span, std::function<void(double share)> done) = 0;
 };
 
 }  // namespace driftwell

@@ -5,11 +5,13 @@
 #include <tbb/task_scheduler_observer.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <ctime>
 #include <list>
 
 namespace driftwell {
@@ -23,6 +25,13 @@ constexpr int kChoresNiceness = 10;
 // Relative to the process, which its owner may have made nicer already. On Linux each thread has its own.
 void set_thread_niceness(int niceness) {
   ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::getpid()) + niceness);
+}
+
+double process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+void spin_briefly() {
+  const auto end = std::chrono::steady_clock::now() + std::chrono::microseconds(100);
+  while (std::chrono::steady_clock::now() < end) continue;
 }
 
 void await_signal(asio::signal_set& signals, const Task& handler) {
@@ -89,10 +98,24 @@ void JobThread::submit(Task job) {
   changed_.notify_one();
 }
 
+void JobThread::stay_awake() {
+  {
+    const std::lock_guard lock(mutex_);
+    ++vigils_;
+  }
+  changed_.notify_one();
+}
+
+void JobThread::allow_sleep() {
+  const std::lock_guard lock(mutex_);
+  --vigils_;
+}
+
 Task JobThread::take() {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
+  changed_.wait(lock, [this] { return stopping_ || !jobs_.empty() || vigils_ > 0; });
   if (stopping_) return nullptr;
+  if (jobs_.empty()) return spin_briefly;
   Task job = std::move(jobs_.front());
   jobs_.pop_front();
   return job;
@@ -135,6 +158,17 @@ void ThreadWorkers::submit(Queue queue, Task job, Task done) {
   threads_[static_cast<size_t>(queue)]->submit([this, job = std::move(job), done = std::move(done)]() mutable {
     if (job) std::exchange(job, nullptr)();
     if (done) clock_.after(Duration::zero(), std::move(done));
+  });
+}
+
+// The whole process's time counts, so that its own queries and stores are not taken for a slow machine.
+void ThreadWorkers::gauge(Duration span, std::function<void(double)> done) {
+  JobThread& compute = *threads_[static_cast<size_t>(Queue::compute)];
+  compute.stay_awake();
+  clock_.after(span, [this, &compute, began = clock_.now(), cpu_s = process_cpu_s(), done = std::move(done)] {
+    const double share = (process_cpu_s() - cpu_s) / seconds(clock_.now() - began);
+    compute.allow_sleep();
+    done(std::min(share, 1.0));
   });
 }
 

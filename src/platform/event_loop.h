@@ -40,6 +40,9 @@ class JobThread {
   ~JobThread();
 
   void submit(Task job);
+  // Between these two, which may nest, the thread spins while it has no job.
+  void stay_awake();
+  void allow_sleep();
 
  private:
   Task take();
@@ -48,6 +51,7 @@ class JobThread {
   std::condition_variable changed_;
   std::deque<Task> jobs_;
   bool stopping_ = false;
+  int vigils_ = 0;
   std::thread thread_;
 };
 
@@ -59,6 +63,7 @@ class ThreadWorkers final : public Workers {
   ~ThreadWorkers() override;
 
   void submit(Queue queue, Task job, Task done) override;
+  void gauge(Duration span, std::function<void(double)> done) override;
 
  private:
   class ComputePool;

@@ -17,6 +17,7 @@ class Runtime final : public Clock, public Workers {
   Instant now() const override;
   void after(Duration delay, Task task) override;
   void submit(Queue queue, Task job, Task done) override;
+  void gauge(Duration span, std::function<void(double)> done) override;
 
   void pause() { actor_.paused = true; }
   void resume() { timeline_.resume(actor_); }
