@@ -98,22 +98,18 @@ void JobThread::submit(Task job) {
   changed_.notify_one();
 }
 
-void JobThread::stay_awake() {
+void JobThread::stay_awake(Duration span) {
   {
     const std::lock_guard lock(mutex_);
-    ++vigils_;
+    awake_until_ = std::chrono::steady_clock::now() + span;
   }
   changed_.notify_one();
 }
 
-void JobThread::allow_sleep() {
-  const std::lock_guard lock(mutex_);
-  --vigils_;
-}
-
 Task JobThread::take() {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return stopping_ || !jobs_.empty() || vigils_ > 0; });
+  changed_.wait(lock,
+                [this] { return stopping_ || !jobs_.empty() || std::chrono::steady_clock::now() < awake_until_; });
   if (stopping_) return nullptr;
   if (jobs_.empty()) return spin_briefly;
   Task job = std::move(jobs_.front());
@@ -162,12 +158,11 @@ void ThreadWorkers::submit(Queue queue, Task job, Task done) {
 }
 
 // The whole process's time counts, so that its own queries and stores are not taken for a slow machine.
+// The spinning ends by itself, as in a throttled process it can keep the loop from running.
 void ThreadWorkers::gauge(Duration span, std::function<void(double)> done) {
-  JobThread& compute = *threads_[static_cast<size_t>(Queue::compute)];
-  compute.stay_awake();
-  clock_.after(span, [this, &compute, began = clock_.now(), cpu_s = process_cpu_s(), done = std::move(done)] {
+  threads_[static_cast<size_t>(Queue::compute)]->stay_awake(span);
+  clock_.after(span, [this, began = clock_.now(), cpu_s = process_cpu_s(), done = std::move(done)] {
     const double share = (process_cpu_s() - cpu_s) / seconds(clock_.now() - began);
-    compute.allow_sleep();
     done(std::min(share, 1.0));
   });
 }

@@ -40,9 +40,8 @@ class JobThread {
   ~JobThread();
 
   void submit(Task job);
-  // Between these two, which may nest, the thread spins while it has no job.
-  void stay_awake();
-  void allow_sleep();
+  // For so long, the thread spins whenever it has no job.
+  void stay_awake(Duration span);
 
  private:
   Task take();
@@ -51,7 +50,7 @@ class JobThread {
   std::condition_variable changed_;
   std::deque<Task> jobs_;
   bool stopping_ = false;
-  int vigils_ = 0;
+  std::chrono::steady_clock::time_point awake_until_;
   std::thread thread_;
 };
 
