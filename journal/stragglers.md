@@ -54,3 +54,28 @@ Both have one remedy. Each server keeps the speed of its last quarter second of 
 new epoch then relieves all who are slow, whoever caused it, and a new leader starts from those speeds. A server also judges by the
 median of its last three steps now, and excuses a step in which it moved many particles. On 64 machines the same slowdown then cost
 one epoch.
+
+## Those who were only waiting
+
+On 80 machines we slowed four to a tenth at once, and it cost three epochs and 17 s. Most of a pool waits for the last server of a
+step, and a server that turns slow while it waits does no force work by which to notice. It stated its old speed, was given its
+old share, and held up the next try. We staged this on 8 pinned servers by slowing a second one while it waited for the first.
+
+Timing all kinds of work would not help, since a waiting server does none. So the roll call that follows an alarm asks for a
+**gauge**: each server keeps its compute thread busy for 0.12 s, and divides its process's CPU time by the time that passed. Its own
+queries count as time received, so they do not look like slowness. It then states at most its best speed times that share. A
+healthy pool never gauges, and neither does the roll call after a failure. A core that runs all the time but slowly still shows
+only in force work.
+
+| Second server slowed a step after the first | Trials with an alarm | Of those, with a second epoch |
+|---|---|---|
+| Before | 7 | 2 |
+| With the gauge | 8 | 0 |
+
+These ran on a shared 32-core AMD EPYC virtual machine, so busy that the steps lost (4 to 24) tell the two apart no better than
+chance. Servers throttled to a tenth gauged 2 to 21%.
+
+At first the loop ended the spinning, and in two trials a slow server then missed the roll call. A small test program showed
+why: in a process that runs for 2 ms at a time, a spinning thread can keep a less nice one off the core for seconds. The spinning
+now ends by itself. The same effect makes a very slow server seem to stand still, which used to excuse its whole step, so that it
+raised no alarm. Now only the time of the stall is excused.
