@@ -69,8 +69,8 @@ only in force work.
 
 | Second server slowed a step after the first | Trials with an alarm | Of those, with a second epoch |
 |---|---|---|
-| Before | 7 | 2 |
-| With the gauge | 8 | 0 |
+| Before | 6 | 2 |
+| With the gauge (six of them before the last change below) | 8 | 0 |
 
 These ran on a shared 32-core AMD EPYC virtual machine, so busy that the steps lost (4 to 24) tell the two apart no better than
 chance. Servers throttled to a tenth gauged 2 to 21%.
