@@ -11,6 +11,7 @@ namespace {
 // first contact can be slow, so both get more time.
 constexpr int kDistantPatience = 3;
 constexpr int kStrangerPatience = 6;
+constexpr int kRoutesTried = 3;  // Within the patience.
 // More than this is worth a ping, to free the memory.
 constexpr size_t kBulkyBytes = 1 << 20;
 constexpr uint64_t kMostEarlyMessages = 4096;
@@ -78,6 +79,14 @@ void Links::try_another_route(ServerId server) {
   context_.detours[server] = go_betweens[context_.random() % go_betweens.size()];
 }
 
+// Packets that were on their way when the direct link proved sound must not bring the detour back, or the two ends
+// would keep it going for ever.
+void Links::follow_detour(ServerId server, ServerId go_between) {
+  const auto peer = peers_.find(server);
+  if (peer != peers_.end() && context_.now() < peer->second.sound_until) return;
+  context_.detours[server] = go_between;
+}
+
 void Links::send(std::span<const ServerId> to, Lane lane, const pb::Message& message, SharedBytes payload) {
   if (to.empty()) return;
   const Parcel parcel = payload ? Parcel{message.SerializeAsString(), std::move(payload)}
@@ -119,7 +128,8 @@ void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const Share
     answer(with_counts(frame(pb::Frame::ACK), peer));
   } else if (head.kind() == pb::Frame::ACK) {
     if (head.origin() == 0) {
-      context_.detours.erase(from);
+      if (context_.detours.erase(from) > 0) context_.event("detour ended");
+      peer.sound_until = context_.now() + context_.patience / kRoutesTried;
       context_.routes.confirm(from);
     }
     take_counts(peer, head);
@@ -180,19 +190,22 @@ void Links::watch(const std::set<ServerId>& servers) {
   }
 }
 
+void Links::ping_directly(ServerId server, Peer& peer) {
+  peer.tried_directly = context_.now();
+  context_.send(server, Lane::control, frame(pb::Frame::PING));
+}
+
 void Links::ping(ServerId server, Peer& peer) {
   const Instant now = peer.pinged = context_.now();
   if (peer.route_tried <= peer.silent_since) {
     peer.route_tried = now;
-  } else if (now - peer.route_tried > context_.patience / 3) {
+  } else if (now - peer.route_tried > context_.patience / kRoutesTried) {
     peer.route_tried = now;
     try_another_route(server);
   }
   // A peer is never blamed for its go-between: one that is watched, or in doubt, is also pinged directly.
   const bool indirect = transmit(server, Lane::control, frame(pb::Frame::PING)) != server;
-  if (indirect && (peer.watched || context_.detours.contains(server))) {
-    context_.send(server, Lane::control, frame(pb::Frame::PING));
-  }
+  if (indirect && (peer.watched || context_.detours.contains(server))) ping_directly(server, peer);
   for (size_t lane = 0; lane < kLanes; ++lane) {
     Stream& stream = peer.streams[lane];
     if (stream.acknowledged < stream.sent_at_ping) {
@@ -208,6 +221,9 @@ void Links::tick() {
   const Instant now = context_.now();
   std::vector<std::pair<ServerId, bool>> silent;
   for (auto& [server, peer] : peers_) {
+    if (context_.detours.contains(server) && now - peer.tried_directly >= context_.repeat_every()) {
+      ping_directly(server, peer);
+    }
     if (!peer.awaited()) continue;
     const bool is_stranger = peer.incarnation == 0 && !peer.familiar;
     const int patience = is_stranger ? kStrangerPatience : peer.watched && peer.familiar ? 1 : kDistantPatience;

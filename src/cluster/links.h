@@ -44,6 +44,8 @@ class Links {
     uint64_t forwarded_bytes = 0;
     uint32_t messages = 0;  // Received ones too.
   };
+  // A packet from `server` has come by a detour, so the answers should go back that way.
+  void follow_detour(ServerId server, ServerId go_between);
   void count_forwarded(ServerId to, size_t bytes);
   Traffic take_traffic() { return std::exchange(traffic_, {}); }
 
@@ -72,6 +74,8 @@ class Links {
     Instant silent_since{};
     Instant pinged{};
     Instant heard{};
+    Instant tried_directly{};
+    Instant sound_until{};  // It has answered directly, and cannot find that link broken before this.
     Instant route_tried{};  // When the first ping went on the present route, if after `silent_since`.
 
     bool awaited() const;
@@ -85,6 +89,7 @@ class Links {
   ServerId transmit(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
   ServerId transmit(ServerId to, Lane lane, pb::Frame frame, const Parcel& parcel);
   void try_another_route(ServerId server);
+  void ping_directly(ServerId server, Peer& peer);
   void ping(ServerId server, Peer& peer);
   void take_message(ServerId from, Stream& stream, uint64_t number, Parcel parcel);
   void take_counts(Peer& peer, const pb::Frame& head);

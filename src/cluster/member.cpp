@@ -78,7 +78,7 @@ void Member::receive(ServerId from, Lane lane, const Packet& packet) {
     } else if (Routes::takes(frame)) {
       context_.routes.receive(from, frame);
     } else if (session_ && Epoch{frame.epoch()} == session_->epoch()) {
-      if (frame.detour() && frame.origin() != 0) context_.detours[frame.origin()] = from;
+      if (frame.detour() && frame.origin() != 0) session_->follow_detour(frame.origin(), from);
       session_->receive(frame.origin() != 0 ? frame.origin() : from, lane, frame, packet.body);
     } else if (session_ && Epoch{frame.epoch()} < session_->epoch() && frame.kind() == pb::Frame::PING &&
                frame.origin() == 0) {

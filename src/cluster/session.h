@@ -52,6 +52,7 @@ class Session {
   void close();
   void close_if_parent(ServerId server);
   void hangup(ServerId server);
+  void follow_detour(ServerId server, ServerId go_between) { team_.links.follow_detour(server, go_between); }
   void count_forwarded(ServerId to, size_t bytes) { team_.links.count_forwarded(to, bytes); }
   void tick(bool was_paused);
 
