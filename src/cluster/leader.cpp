@@ -19,7 +19,7 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
       archivist_(context_, parts_.witness, parts_.polls, parts_.sunset),
       suspicions_(context_),
       dark_labs_(context_.config.self.lab()),
-      elected_(context_.now()),
+      next_gauge_(context_.now() + kGaugeRest * context_.patience),
       last_plan_(std::move(last_plan)),
       stall_limit_(kFirstStallLimit) {
   spdlog::info("This server leads the pool now");
@@ -280,11 +280,7 @@ void Leader::tick(bool was_paused) {
 
   Conductor* conductor = office_->conductor.get();
   if (!conductor || ending_) return;
-  if (too_slow_to_lead()) {
-    spdlog::warn("This server has turned very slow, and lets another lead");
-    context_.event("slow leader stepped down");
-    return resign({}, true);
-  }
+  review_own_speed();
   conductor->proceed();
   review_stragglers();
   if (!conductor->replaying()) lacking_since_.reset();

@@ -38,6 +38,9 @@ class Leader {
   void tick(bool was_paused);
 
  private:
+  // In units of the patience. A new leader waits as long, so that the run advances even if all voters are slow.
+  static constexpr int kGaugeRest = 4;
+
   // What lasts for one epoch. The conductor is absent while there is nothing to compute.
   struct Office {
     Roster roster;
@@ -78,7 +81,7 @@ class Leader {
   bool shunned(ServerId server) const;
   bool benched(ServerId server) const;
   void review_labs(const Roster& present);
-  bool too_slow_to_lead() const;
+  void review_own_speed();
   bool unfit_to_vote(ServerId server) const;
   const pb::Standing* participant(ServerId server) const;
   Crew crew() const;
@@ -108,7 +111,7 @@ class Leader {
   DarkLabs dark_labs_;
   std::set<ServerId> out_of_touch_;  // These two are of the epoch that is ending.
   std::set<ServerId> very_slow_;
-  const Instant elected_;
+  Instant next_gauge_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<Office> office_;
   bool ending_ = false;  // The epoch is over, and its office is about to go.

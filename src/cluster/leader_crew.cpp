@@ -23,11 +23,20 @@ bool Leader::unfit_to_vote(ServerId server) const {
   return shunned(server) || (office_->conductor && office_->conductor->latest().very_slow.contains(server));
 }
 
-// Its own account must agree with the balancer's, to which a leader's other duties look like slowness.
-bool Leader::too_slow_to_lead() const {
-  constexpr int kShortestTerm = 4;  // In units of the patience, so that the run advances even if all voters are slow.
-  return stepping() && office_->conductor->latest().very_slow.contains(context_.self) && context_.pacer.has_slowed() &&
-         context_.now() - elected_ > kShortestTerm * context_.patience;
+// Its own account must agree with the balancer's, to which a leader's other duties look like slowness. By now it may
+// have no work left to judge itself by, so it gauges its share of a core.
+void Leader::review_own_speed() {
+  if (!stepping() || context_.now() < next_gauge_ || !office_->conductor->latest().very_slow.contains(context_.self)) {
+    return;
+  }
+  next_gauge_ = context_.now() + kGaugeRest * context_.patience;
+  context_.workers.gauge(kGaugeSpan, office_->lifetime.guard([this, began = context_.now()](double share) {
+    context_.pacer.gauged(share, context_.now() - began);
+    if (ending_ || !context_.pacer.has_slowed()) return;
+    spdlog::warn("This server has turned very slow, and lets another lead");
+    context_.event("slow leader stepped down");
+    resign({}, true);
+  }));
 }
 
 bool Leader::benched(ServerId server) const { return suspicions_.benched(server) || dark_labs_.contains(server); }
