@@ -43,6 +43,7 @@ void Drill::run(const std::string& only) {
                             {"a relay's lab is cut off", &Drill::cut_off_relays_lab},
                             {"the leader's lab is cut off", &Drill::cut_off_leaders_lab},
                             {"a voter's link is dead", &Drill::cut_link_to_etcds_leader},
+                            {"a relay's link is dead", &Drill::cut_link_to_relay},
                             {"a hang as an epoch opens", &Drill::hang_as_epoch_opens},
                             {"a disk lost in a roll call", &Drill::lose_disk_in_roll_call}};
   if (world_.hosts.size() > NodeConfig().direct_up_to)
@@ -86,7 +87,7 @@ void Drill::suffer(const Fault& fault) {
   await(fmt::format("recover when {}", fault.name), kTimeToRejoin,
         [&] { return all_at_work() && referee_.shown() >= goal; });
 
-  require(!awaits_roll_call_, "the drill failed to stage {}", fault.name);
+  require(!yet_to_strike_, "the drill failed to stage {}", fault.name);
 
   const Duration delay = referee_.longest_gap(before) - 2 * step_;
   if (delay > kLongestDelay) misses_ += fmt::format(" {}: two steps and {:.1f} s;", fault.name, seconds(delay));
@@ -255,6 +256,23 @@ void Drill::cut_link_to_etcds_leader() {
   cut_for_a_while({{voter}, {leader().id}}, {}, absence_);
 }
 
+// The two must take a detour, and give it up soon after the link is sound again.
+void Drill::cut_link_to_relay() {
+  constexpr Duration kShortestCut = 3s, kTimeToNotice = 2s, kWatched = 3s;
+  const std::set<ServerId> ends{leader().id, relay().id};
+  const Duration lasting = std::max(absence_, kShortestCut);
+  cut_for_a_while({{*ends.begin()}, {*ends.rbegin()}}, {}, lasting);
+  cut_for_a_while({{*ends.rbegin()}, {*ends.begin()}}, {}, lasting);
+  absence_ = lasting + kTimeToNotice + kWatched;
+  yet_to_strike_ = true;
+  eavesdrop([this, ends, end = timeline_.now() + absence_, kWatched](ServerId, ServerId to, const Packet& packet) {
+    const auto frame = parse<pb::Frame>(packet.head);
+    if (timeline_.now() > end || !frame.detour() || std::set{frame.origin(), to} != ends) return;
+    yet_to_strike_ = false;
+    require(timeline_.now() < end - kWatched, "a packet for {} still takes a detour", host(to).name());
+  });
+}
+
 void Drill::eavesdrop(const std::function<void(ServerId from, ServerId to, const Packet&)>& listener) {
   world_.fabric.tap = [listener, before = world_.fabric.tap](ServerId from, ServerId to, Lane lane, Packet& packet) {
     if (before) before(from, to, lane, packet);
@@ -263,12 +281,12 @@ void Drill::eavesdrop(const std::function<void(ServerId from, ServerId to, const
 }
 
 void Drill::after_roll_call_of(Host& victim, std::function<void(ServerId, const Packet&)> task) {
-  awaits_roll_call_ = true;
+  yet_to_strike_ = true;
   eavesdrop([this, id = victim.id, task, asked = std::optional<Packet>()](ServerId from, ServerId to,
                                                                           const Packet& packet) mutable {
     if (task && to == id && notice_in(packet).poll().question().kind() == pb::Poll::ROLL_CALL) asked = packet;
     if (!task || from != id || !asked || notice_in(packet).answers().servers().empty()) return;
-    awaits_roll_call_ = false;
+    yet_to_strike_ = false;
     timeline_.after({}, [task = std::exchange(task, {}), to, poll = *asked] { task(to, poll); });
   });
 }

@@ -36,6 +36,7 @@ class Drill {
   void cut_off_leaders_lab();
   void cut_off_lab_gradually();
   void cut_link_to_etcds_leader();
+  void cut_link_to_relay();
   void hang_as_epoch_opens();
   void lose_disk_in_roll_call();
 
@@ -66,9 +67,9 @@ class Drill {
   Referee& referee_;
   const bool report_;
   Duration step_{};
-  Duration absence_{};             // Of the present fault's victims.
-  std::set<ServerId> struck_;      // A server that fails twice is rightly left out for a while.
-  bool awaits_roll_call_ = false;  // The present fault is staged, and has yet to strike.
+  Duration absence_{};          // Of the present fault's victims.
+  std::set<ServerId> struck_;   // A server that fails twice is rightly left out for a while.
+  bool yet_to_strike_ = false;  // The present fault is staged, and has yet to strike.
   Peak peers_;
   Peak packets_;
   size_t leaders_peers_ = 0;
