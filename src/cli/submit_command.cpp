@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
+#include "cli/admin/branch.h"
 #include "cli/admin/remote_pool.h"
 #include "cli/admin/upload.h"
 #include "cli/commands.h"
@@ -66,13 +67,18 @@ void check_room(const pb::Charter& charter, bool replace) {
   throw InputError("the pool holds a run: export what you need of it, stop it, and submit with --replace");
 }
 
-void submit(Options options) {
-  if (options.pool.empty()) throw InputError("--pool is required");
-  if (options.branch && !options.physics.ic.empty()) throw InputError("give either --ic or --branch");
-  RemotePool pool(options.pool);
-  const pb::Charter charter = pool.charter();
-  check_room(charter, options.replace);
+struct Prepared {
+  pb::Run run;
+  uint64_t count = 0;
+};
 
+// Puts the particles on the servers, unless they come from a model.
+Prepared prepare(RemotePool& pool, Options options) {
+  const pb::Run settings = options.run.new_run();
+  if (options.branch) {
+    const auto run = branch_in_place(pool, Step{*options.branch}, options.physics.choices, settings);
+    if (run) return {*run, from_wire(run->initial()).count};
+  }
   std::optional<ScratchFolder> scratch;
   if (!is_model(options.physics.ic)) scratch.emplace(options.scratch);
   if (options.branch) {
@@ -80,13 +86,24 @@ void submit(Options options) {
     export_live({.out = options.physics.ic, .step = options.branch}, pool.client());
   }
   const InitialConditions ic = options.physics.resolve();
+  pb::Run run = describe_run(ic, settings);
+  if (!ic.model) *run.mutable_initial() = to_wire(upload(pool, ic, run, scratch->path() / "slices"));
+  return {run, ic.count};
+}
 
+void submit(const Options& options) {
+  if (options.pool.empty()) throw InputError("--pool is required");
+  if (options.branch && !options.physics.ic.empty()) throw InputError("give either --ic or --branch");
+  RemotePool pool(options.pool);
+  const pb::Charter charter = pool.charter();
+  check_room(charter, options.replace);
+
+  const Prepared prepared = prepare(pool, options);
   pb::Command command;
   command.mutable_submit()->set_replace(options.replace);
-  pb::Run& run = *command.mutable_submit()->mutable_run() = describe_run(ic, options.run.new_run());
-  if (!ic.model) *run.mutable_initial() = to_wire(upload(pool, ic, run, scratch->path() / "slices"));
+  *command.mutable_submit()->mutable_run() = prepared.run;
   pool.command(command);
-  spdlog::info("submitted {} particles to {} servers", ic.count, charter.members_size());
+  spdlog::info("submitted {} particles to {} servers", prepared.count, charter.members_size());
 }
 
 }  // namespace

@@ -26,6 +26,12 @@ double positive(const char* flag, double value) {
   return value;
 }
 
+TypeSet softened_types(const Physics& physics) {
+  TypeSet types{};
+  for (int type = 0; type < kTypes; ++type) types[type] = physics.softening[type] > 0;
+  return types;
+}
+
 // All but the grid.
 Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physics>& defaults, const TypeSet& present) {
   const char* missing = !choices.softening ? "--softening" : !choices.dt ? "--dt" : !choices.G ? "--G" : nullptr;
@@ -80,9 +86,7 @@ void read_model(const Model& model, const Grid& grid, const InitialConditions::S
 InitialConditions open_model(const std::string& ic, const PhysicsChoices& choices) {
   if (choices.G) positive("--G", *choices.G);
   const std::shared_ptr<const Model> model = Model::parse(ic, choices.G);
-  TypeSet present{};
-  for (int type = 0; type < kTypes; ++type) present[type] = model->defaults().softening[type] > 0;
-  Physics physics = settle_physics(choices, model->defaults(), present);
+  Physics physics = settle_physics(choices, model->defaults(), softened_types(model->defaults()));
   physics.grid = choose_grid(model->extent(), physics);
   return {.physics = physics,
           .units = settle_units(choices, {}),
@@ -207,6 +211,14 @@ InitialConditions open_initial_conditions(const std::string& ic, const PhysicsCh
   const bool meant_as_model =
       ic.find(':') != std::string::npos && ic.find('/') > ic.find(':') && !std::filesystem::exists(ic, ignored);
   return is_model(ic) || meant_as_model ? open_model(ic, choices) : open_file(ic, choices);
+}
+
+std::optional<InitialConditions> continue_on_grid(InitialConditions step, const PhysicsChoices& choices) {
+  const Physics before = step.physics;
+  step.physics = settle_physics(choices, before, softened_types(before));
+  step.physics.grid = before.grid;
+  step.units = settle_units(choices, step.units);
+  return suits_same_grid(step.physics, before) ? std::optional(std::move(step)) : std::nullopt;
 }
 
 }  // namespace driftwell

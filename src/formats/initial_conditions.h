@@ -51,4 +51,8 @@ struct InitialConditions {
 // Reads a file through, with bounded memory, and throws InputError for whatever is wrong with it or with the choices.
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices);
 
+// `step` with the choices applied, as if it had been exported and opened again. Nothing if they call for another grid,
+// so that its particles would change. Throws InputError.
+std::optional<InitialConditions> continue_on_grid(InitialConditions step, const PhysicsChoices& choices);
+
 }  // namespace driftwell

@@ -9,7 +9,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from support.consortium import Consortium
-from support.program import wait_until
+from support.program import json_lines, wait_until
 
 IC = "merger:n=4000,seed=8"
 
@@ -168,8 +168,44 @@ def test_a_file_is_uploaded_and_a_kept_step_is_branched_from(labs, driftwell, re
     assert wait_for_step(labs, 10)["digest"] == digests[12]
 
     labs.seen.clear()
-    labs.operate("submit", "--branch", 4, "--steps", 3, "--replace", "--scratch", tmp_path)
+    assert "through this machine" not in branch(labs, 4, "--steps", 3)
     assert wait_for_step(labs, 3)["digest"] == digests[9]
+
+
+def branch(labs, step, *flags):
+    done = labs.operate("submit", "--branch", step, "--replace", "--scratch", labs.folder, *flags)
+    labs.seen.clear()
+    return done.stderr
+
+
+@pytest.mark.parametrize("dt, moves", [(-0.002, False), (1e-6, True)])
+def test_a_branch_with_other_physics_equals_a_run_from_the_export(labs, driftwell, tmp_path, dt, moves):
+    labs.operate("submit", "--ic", IC, "--dt", 0.001, "--steps", 7, "--keep-every", 5)
+    wait_for_step(labs, 7)
+    driftwell("export", "--from", labs.pool, "--step", 5, "--out", tmp_path / "five.hdf5")
+    flags = "--dt", dt, "--steps", 3
+    alone = driftwell("evolve", "--ic", tmp_path / "five.hdf5", *flags, "--out", tmp_path / "end.hdf5", "--json")
+    expected = json_lines(alone.stdout)[-1]
+
+    assert ("needs another grid" in branch(labs, 5, *flags)) == moves
+    status = wait_for_step(labs, 3)
+    assert (status["digest"], status["time"]) == (expected["digest"], expected["time"])
+
+
+def test_a_branch_that_cannot_be_made_leaves_the_run_alone(labs, reference):
+    labs.operate("submit", "--ic", IC, "--steps", 6)
+    wait_for_step(labs, 6)
+    for flags in ["--branch", 7], ["--branch", 6, "--dt", 0]:
+        assert labs.operate("submit", *flags, "--replace", "--scratch", labs.folder, check=False).returncode != 0
+    assert labs.status()["digest"] == reference(IC, 6)[6]
+
+
+def test_a_branch_is_made_just_after_a_holder_has_died(labs, reference):
+    labs.operate("submit", "--ic", IC, "--steps", 6)
+    wait_for_step(labs, 6)
+    labs.servers.pop("c").kill()
+    branch(labs, 6, "--steps", 3)
+    assert wait_for_step(labs, 3)["digest"] == reference(IC, 9)[9]
 
 
 def test_an_operator_can_send_a_server_away_and_sigint_ends_one_at_once(labs):

@@ -68,6 +68,12 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
 
 void RemotePool::command(const pb::Command& command) { request("POST", kCommandPath, to_json(command)); }
 
+void RemotePool::expect_run(RunId run) {
+  pb::Command announcement;
+  announcement.set_expect_run(run);
+  command(announcement);
+}
+
 void RemotePool::set_note(const std::string& key, const std::optional<Bytes>& value) {
   pb::Command change;
   change.mutable_note()->set_key(key);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "platform/http_client.h"
 #include "proto/pool.pb.h"
 
@@ -33,6 +34,8 @@ class RemotePool {
 
   // Returns once a majority has stored the change.
   void command(const pb::Command& command);
+  // From now on the servers take and keep step 0 of this run, and of no other that is to come.
+  void expect_run(RunId run);
   void set_note(const std::string& key, const std::optional<Bytes>& value);
   pb::Charter charter();
 

@@ -78,10 +78,7 @@ class Uploader {
 }  // namespace
 
 Tally upload(RemotePool& pool, const InitialConditions& ic, const pb::Run& run, const std::filesystem::path& scratch) {
-  pb::Command announcement;
-  announcement.set_expect_run(run.id());
-  pool.command(announcement);
-
+  pool.expect_run(run.id());
   Uploader uploader(pool, run.copies());
   const size_t slices = std::max<size_t>(kSlicesPerServer * uploader.servers(), ic.count / kMostInSlice + 1);
   PosixDisk disk(scratch);
