@@ -70,9 +70,10 @@ Crew Leader::crew() const {
   for (const pb::Enrolment& member : charter().members()) {
     if (!member.barred().empty()) barred.insert(id_of(member.server()));
   }
+  const std::map<ServerId, uint64_t> memory = usable_memory(office_->roster);
   for (const auto& [id, standing] : office_->roster) {
     const pb::Server& server = standing.server();
-    crew.servers.push_back({id, server.lab(), server.machine(), std::max(server.threads(), 1U), server.memory_bytes(),
+    crew.servers.push_back({id, server.lab(), server.machine(), std::max(server.threads(), 1U), memory.at(id),
                             server.disk_bytes(), is_voter(charter().council(), id),
                             departing_.contains(id) || barred.contains(id), standing.force_speed()});
     if (!crew.servers.back().draining) machines.insert(server.machine());

@@ -23,9 +23,9 @@ uint64_t count_of(const pb::Run& run, const History& history) {
 std::string lack_of_memory(const pb::Run& run, const History& history, const Roster& present) {
   constexpr double kMiB = 1 << 20;
   double bytes = 0;
-  for (const auto& entry : present) {
-    if (entry.second.server().memory_bytes() == 0) return {};
-    bytes += static_cast<double>(entry.second.server().memory_bytes());
+  for (const auto& entry : usable_memory(present)) {
+    if (entry.second == 0) return {};
+    bytes += static_cast<double>(entry.second);
   }
   const uint64_t count = count_of(run, history);
   const double needed = kLeastBytesOwned * static_cast<double>(count);
@@ -71,6 +71,20 @@ Duration time_to_recompute(const History& history, Step from, Duration most) {
 }
 
 }  // namespace
+
+std::map<ServerId, uint64_t> usable_memory(const Roster& servers) {
+  const auto threads_of = [](const pb::Server& server) -> uint64_t { return std::max(server.threads(), 1U); };
+  std::map<std::string, uint64_t> threads;
+  for (const auto& entry : servers) threads[entry.second.server().machine()] += threads_of(entry.second.server());
+
+  std::map<ServerId, uint64_t> usable;
+  for (const auto& [id, standing] : servers) {
+    const pb::Server& server = standing.server();
+    const uint64_t share = server.machine_memory_bytes() * threads_of(server) / threads[server.machine()];
+    usable[id] = share == 0 ? server.memory_bytes() : std::min(share, server.memory_bytes());
+  }
+  return usable;
+}
 
 Outset choose_outset(const pb::Charter& charter, const History& history, const Roster& present, const Plan& previous,
                      Duration waited, Duration longest_wait) {

@@ -14,6 +14,10 @@ struct Outset {
   Obstacle obstacle;
 };
 
+// What each may use, or 0 if that is not known. Those without a limit of their own share their machine's memory with
+// the other servers there, in proportion to their threads.
+std::map<ServerId, uint64_t> usable_memory(const Roster& servers);
+
 // `previous` is the last plan known. The holders of lost slices get as long to return as recomputing would take, but at
 // most `longest_wait`, of which `waited` has passed.
 Outset choose_outset(const pb::Charter& charter, const History& history, const Roster& present, const Plan& previous,

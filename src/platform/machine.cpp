@@ -48,8 +48,10 @@ unsigned available_cores() {
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
+uint64_t physical_memory_bytes() { return static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::getpagesize(); }
+
 uint64_t available_memory_bytes() {
-  uint64_t least = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::getpagesize();
+  uint64_t least = physical_memory_bytes();
   const auto heed = [&](const std::filesystem::path& root, std::filesystem::path group, const char* file) {
     for (bool is_root = false; !is_root; group = group.parent_path()) {
       is_root = !group.has_relative_path();

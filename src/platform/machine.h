@@ -12,6 +12,7 @@ std::string machine_identity();
 // The cores that this process may use.
 unsigned available_cores();
 
+uint64_t physical_memory_bytes();
 // The machine's memory, or less if a control group of this process has a limit.
 uint64_t available_memory_bytes();
 

@@ -58,6 +58,7 @@ pb::Server describe(const ServerConfig& config, const Identity& identity) {
   self.set_url(config.url);
   self.set_threads(config.threads);
   self.set_memory_bytes(config.memory_bytes > 0 ? config.memory_bytes : available_memory_bytes());
+  if (config.memory_bytes == 0) self.set_machine_memory_bytes(physical_memory_bytes());
   self.set_disk_bytes(config.disk_bytes);
   self.set_software(config.software);
   return self;
