@@ -1,6 +1,6 @@
 # What TLS and the recomputation cost
 
-They cost 9% of the steps an hour against a budget of 7%, until leaner links and samples halved the CPU that they take.
+They cost 9% of the steps an hour against a budget of 7%, until leaner links, a faster cipher and better timing cut their CPU to a third.
 
 ## How it was measured
 
@@ -59,8 +59,49 @@ This time the first row agrees with the real machines. It is still CPU time on a
 on real machines, twelve pairs of runs
 lost 6.9% of those on average, with a standard error of 1.1% ([performance.md](../docs/performance.md)). So the CPU time was too hopeful again.
 
+## Looking for a margin
+
+In a profile of eight pinned servers the cipher was 17 ms of a step's 655, and the audit about 11.
+
+**The cipher.** We had meant to wait for an OpenSSL with vector code for AES-GCM. But Debian 12 has Intel's IPsec library,
+and OpenSSL lets a provider bring one algorithm. With records of 16 KiB, on a busy machine:
+
+| | GB/s |
+|---|---|
+| OpenSSL 3.0, AES-128-GCM | 1.9 |
+| OpenSSL 3.0, ChaCha20-Poly1305, which the links had chosen | 2.9 |
+| The IPsec library's AES-128-GCM, held to AVX2 | 2.2 |
+| **The same with AVX-512 and VAES** | 8.3 |
+
+`network_bench 24 30 tls` went from 1.37, 1.69 and 1.37 ms a MB to 1.07, 0.83 and 0.92, taken in turn; without TLS it is 0.44.
+The price is 200 lines, 15 MB of program and about 4 MB of memory. The wire is the same, and a CPU without VAES still chooses by
+timing. Unlike ChaCha20, AES-GCM wears its key out within days on such a link, so keys now change every 64 GiB.
+
+A server's CPU time over its compute thread's again, for steps 11 to 38 of six new seeds, taken in turn:
+
+| | Runs | Mean | Cost | With drawing the sample |
+|---|---|---|---|---|
+| Before (`d3506d2`) | 1.136, 1.129, 1.125, 1.143, 1.139, 1.122 | 1.132 | 3.5% | 4.5% |
+| After (`a065fb1`) | 1.116, 1.113, 1.114, 1.125, 1.110, 1.115 | 1.116 | 2.0% | 3.0% |
+| Neither TLS nor audit | 1.100, 1.090, 1.094, 1.097, 1.087, 1.095 | 1.094 | | |
+
+The steps of those runs took from 0.76 to 1.22 s whatever the build, so they show nothing.
+
+**The audit's timing.** A step lasts as long as its last server, and that one drew its sample before it sent the migrants that
+everyone was waiting for. It also repeated another's sample in the middle of its own forces. Now the sample is drawn after the
+migrants have left. An auditor puts a sample off until it waits for the others, but for 3 s at most, and no more than four of them.
+Every step is still sampled, and as much of it.
+
+To see this through the noise, a test build changed between the two ways every five steps, on eight pinned servers with 500,000
+particles each and **5%** audited. In four runs of 600 steps the new way's steps were 4.4, 2.5, 1.6 and 4.6% shorter. Leaving out the two
+steps after each change, they were 5.1, 3.0, 3.8 and 5.5% shorter, each with a standard error of about 1.2%. At the default share the
+gain will be smaller, and we did not measure it.
+
 ## What we left alone
 
-- The cipher is now most of TLS's cost. Newer code for AES-GCM, with the vector instructions that this CPU has, should be
-  several times as fast. It will come with a newer OpenSSL, and the timing at start-up will then choose it.
+- The idle scheduling class would time the audits with no code of ours. But another program on the machine would starve them, and
+  they share malloc's lock with the heartbeats.
+- A late server could skip its sample and draw a double one later. That leaves steps unchecked.
+- OpenSSL copies each record twice more in each direction, within the cache. All of the network thread's copying is 3 ms a step.
+- Outside gravity the profile is flat. The largest are the digest, at 2.5% of the compute thread, and the drifts, at 1.8%.
 - Auditing 8% at every eighth step would send fewer surrounding cells for each bucket, but leave most steps unchecked.

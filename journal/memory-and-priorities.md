@@ -17,6 +17,14 @@ virtual machine, for each server and step:
 We expected keeping memory to raise the peak. It does when each of the server's threads has an arena of its own. With one
 arena, what the store's thread frees serves the network's next packet.
 
+## Servers that share a machine
+
+Each used to count all of the machine's memory as its own, so the balancer could give them more than fits. The leader now shares
+it among the servers with one `--machine`, in proportion to their threads. A limit from the owner or a control group still holds.
+
+We did not go by the machine's true identity, which would also cover `driftwell run`, whose servers pose as separate machines.
+Cloned virtual machines can have the same one, and a pool that wrongly took them for one machine would wait for memory that it has.
+
 ## Priorities
 
 On one core, a heartbeat or a relay's merge must not wait for a force pass. The compute threads run at niceness 5 and the
