@@ -85,7 +85,8 @@ A server's CPU time over its compute thread's again, for steps 11 to 38 of six n
 | After (`a065fb1`) | 1.116, 1.113, 1.114, 1.125, 1.110, 1.115 | 1.116 | 2.0% | 3.0% |
 | Neither TLS nor audit | 1.100, 1.090, 1.094, 1.097, 1.087, 1.095 | 1.094 | | |
 
-The steps of those runs took from 0.76 to 1.22 s whatever the build, so they show nothing.
+The steps of those runs took from 0.76 to 1.22 s whatever the build, so they show nothing. Five more pairs, at a steadier time,
+lost 11.7, −3.9, 5.4, −5.6 and 0.4% of their steps an hour to TLS and the audit: 1.6% on average, with a standard error of 3.2%.
 
 **The audit's timing.** A step lasts as long as its last server, and that one drew its sample before it sent the migrants that
 everyone was waiting for. It also repeated another's sample in the middle of its own forces. Now the sample is drawn after the
