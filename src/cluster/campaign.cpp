@@ -1,8 +1,10 @@
 #include "cluster/campaign.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include "cluster/dark_labs.h"
 #include "cluster/holdings.h"
+#include "cluster/registrar.h"
 #include "gravity/force_pass.h"
 #include "store/wire.h"
 
@@ -71,7 +73,7 @@ Campaign::Campaign(Context& context, Witness& witness, Polls& polls, Brief brief
       polls_left_(kMostPolls) {
   brief_.above = std::max(brief_.above, witness.promised());
   if (!brief_.incumbent) read_register();
-  ask(brief_.incumbent ? pb::Poll::ROLL_CALL : pb::Poll::SOUNDING);
+  ask(brief_.incumbent || brief_.successor ? pb::Poll::ROLL_CALL : pb::Poll::SOUNDING);
 }
 
 // The last leader may have committed a step that it had no time to announce. Nobody has seen that step, so it is not
@@ -184,6 +186,29 @@ void Campaign::note_doubts(const pb::Answers& answers, bool has_quorum) {
   for (const pb::Standing& standing : answers.servers()) brief_.doubtful.erase(id_of(standing.server()));
 }
 
+// While the leader's own lab is being cut off, its roll calls succeed for many seconds, each with fewer answers.
+bool Campaign::yields_to_successor(const pb::Poll::Question& question, const pb::Answers& answers) {
+  if (!brief_.incumbent || !question.hasty() || !answers.silent_relays().empty()) return false;
+  const pb::Charter& charter = *witness_.charter();
+  const Roster present = willing_servers(context_, charter, answers);
+  if (!own_lab_is_fading(charter, context_.config.self.lab(), ids_of(present), brief_.doubtful)) return false;
+  const auto merit = [&](const auto& entry) {
+    return std::tuple(entry.second.server().lab() != context_.config.self.lab(), entry.second.caught_up(),
+                      is_voter(charter.council(), entry.first));
+  };
+  const auto best =
+      std::max_element(present.begin(), present.end(), [&](auto& a, auto& b) { return merit(a) < merit(b); });
+  if (best == present.end() || !std::get<0>(merit(*best))) return false;
+  spdlog::warn("This lab seems to be cut off, so {} is asked to lead", best->second.server().name());
+  context_.event("leader named a successor");
+  pb::Notice notice;
+  notice.set_succession(epoch_.value);
+  // The surest way is the one by which it has just answered: through its door into this row.
+  for (const ServerId mate : row_with(rows_of(charter), context_.self))
+    context_.notify_through(mate, best->first, notice);
+  return true;
+}
+
 // Along rows, each server that has answered can ask others in the next poll.
 bool Campaign::worth_another_try(const pb::Poll::Question& question, const pb::Answers& answers) {
   const bool grew = answers.servers_size() > most_answers_;
@@ -208,6 +233,8 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
     brief_.above = std::max(brief_.above, Epoch{standing.promised()});
     outbid |= Epoch{standing.promised()} > epoch_ && !standing.has_leader();
   }
+
+  if (yields_to_successor(question, answers)) return finish({.yielded = true});
 
   // To learn a living leader's charter is to promise its epoch, which this server could then not join without a pause.
   if (kind == pb::Poll::SOUNDING && names_a_leader(answers)) {

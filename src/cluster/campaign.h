@@ -27,6 +27,7 @@ class Campaign {
  public:
   struct Brief {
     bool incumbent = false;
+    bool successor = false;  // The leader has asked it to take over, so it need not sound anyone.
     bool trust_disks = false;
     bool gauges = false;           // The first roll call has every server measure its speed.
     Epoch above;                   // The latest that anyone is known to have promised.
@@ -41,6 +42,7 @@ class Campaign {
     Roster present;
     // If it was lost:
     Obstacle obstacle;
+    bool yielded = false;  // Another has been asked to lead.
     std::optional<pb::Contact> leader;
     ServerId follower = 0;  // Of that leader.
   };
@@ -52,6 +54,7 @@ class Campaign {
   void ask(pb::Poll::Kind kind);
   PollTargets targets() const;
   void weigh(const pb::Poll::Question& question, pb::Answers answers);
+  bool yields_to_successor(const pb::Poll::Question& question, const pb::Answers& answers);
   void note_doubts(const pb::Answers& answers, bool has_quorum);
   bool worth_another_try(const pb::Poll::Question& question, const pb::Answers& answers);
   void sound_again_or_lose(const pb::Poll::Question& question, const pb::Answers& answers, const Roster& willing);

@@ -77,7 +77,10 @@ void Context::notify(ServerId to, const pb::Notice& notice, Lane lane) {
 }
 
 void Context::notify_by_route(ServerId to, const pb::Notice& notice) {
-  const ServerId hop = routes.next_hop(to);
+  notify_through(routes.next_hop(to), to, notice);
+}
+
+void Context::notify_through(ServerId hop, ServerId to, const pb::Notice& notice) {
   pb::Frame frame;
   if (hop != to) frame.set_destination(to);
   send(hop, Lane::control, std::move(frame), share(notice.SerializeAsString()));

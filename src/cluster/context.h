@@ -65,6 +65,7 @@ struct Context : Environment {
   void notify(ServerId to, const pb::Notice& notice, Lane lane = Lane::control);
   // The same, but through go-betweens where that saves a first contact.
   void notify_by_route(ServerId to, const pb::Notice& notice);
+  void notify_through(ServerId hop, ServerId to, const pb::Notice& notice);
 
   // Runs `job` on a queue, then `done` on the loop with the Error that it threw, or with null.
   void attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done);

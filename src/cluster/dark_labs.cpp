@@ -30,6 +30,26 @@ struct Lab {
 
 }  // namespace
 
+bool own_lab_is_fading(const pb::Charter& charter, const std::string& own_lab, const std::set<ServerId>& present,
+                       const std::set<ServerId>& excused) {
+  constexpr size_t kManyIsOneIn = 8;  // A twentieth may be very slow, and late for any roll call.
+  std::set<std::string> labs;
+  std::set<std::string> thinned;
+  size_t missing = 0;
+  for (const pb::Enrolment& member : charter.members()) {
+    const ServerId id = server_id(member.server().name());
+    if (excused.contains(id)) continue;
+    const std::string& lab = member.server().lab();
+    if (lab == own_lab && !present.contains(id)) return false;
+    labs.insert(lab);
+    if (present.contains(id)) continue;
+    thinned.insert(lab);
+    ++missing;
+  }
+  return labs.size() >= kLeastParts && 3 * thinned.size() >= 2 * labs.size() &&
+         kManyIsOneIn * missing >= present.size() + missing;
+}
+
 std::optional<std::string> DarkLabs::review(const pb::Charter& charter, const Plan& last_plan, const Losses& losses,
                                             Instant now) {
   std::erase_if(lately_lost_, [&](const auto& entry) { return now - entry.second > kLongestSpread; });

@@ -14,6 +14,11 @@
 
 namespace driftwell {
 
+// Whether those who missed a roll call are many, and spread over most other labs, as when the cut is around the
+// caller's.
+bool own_lab_is_fading(const pb::Charter& charter, const std::string& own_lab, const std::set<ServerId>& present,
+                       const std::set<ServerId>& excused);
+
 class DarkLabs {
  public:
   // What a roll call shows about the epoch before it.

@@ -42,6 +42,16 @@ class DarkLabsTest : public testing::Test {
   }
   bool is_dark() const { return labs_.contains(id(0, kLabSize - 1)); }
 
+  // In a roll call by the last lab, the first servers of so many labs are missing.
+  bool seems_to_fade(int thinned_labs, int missing_in_each) const {
+    std::set<ServerId> present;
+    for (int lab = 0; lab < kLabs; ++lab) {
+      for (int place = lab < thinned_labs ? missing_in_each : 0; place < kLabSize; ++place)
+        present.insert(id(lab, place));
+    }
+    return own_lab_is_fading(charter_, "9", present, {});
+  }
+
  private:
   pb::Charter charter_;
   Plan plan_;
@@ -64,6 +74,13 @@ TEST_F(DarkLabsTest, SparesTheLeadersLabAndFourFifthsOfThePool) {
   EXPECT_EQ(lose(0), "0");
   EXPECT_EQ(lose(1), "1");
   EXPECT_EQ(lose(2), std::nullopt);
+}
+
+TEST_F(DarkLabsTest, TheLeaderSuspectsItsOwnLabIfItMissesManyInMostOthers) {
+  EXPECT_TRUE(seems_to_fade(9, 2));
+  EXPECT_FALSE(seems_to_fade(9, 1));
+  EXPECT_FALSE(seems_to_fade(4, kLabSize));
+  EXPECT_FALSE(seems_to_fade(10, 2));
 }
 
 TEST_F(DarkLabsTest, ALabThatReturnsAtOnceIsTakenBackAtOnce) {

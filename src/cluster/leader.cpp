@@ -52,7 +52,7 @@ Roster Leader::choose_crew(Roster present, Outset& outset) {
 
 void Leader::open(Campaign::Outcome won) {
   campaign_.reset();
-  if (!won.won) return resign(std::move(won), false);
+  if (const bool retires = won.yielded; !won.won) return resign(std::move(won), retires);
   epoch_ = won.epoch;
   ending_ = false;
   for (const auto& [id, standing] : won.present) {
@@ -81,7 +81,8 @@ void Leader::open(Campaign::Outcome won) {
   const bool lacking = outset.replays || outset.replays_after;
   lacking_since_ = lacking ? std::optional(lacking_since_.value_or(context_.now())) : std::nullopt;
   spdlog::info("Epoch {:x} opens with {} of {} servers{}", epoch_.value, office_->roster.size(),
-               charter().members_size(), outset.obstacle.why.empty() ? "" : ": " + outset.obstacle.why);
+               std::max<size_t>(charter().members_size(), office_->roster.size()),
+               outset.obstacle.why.empty() ? "" : ": " + outset.obstacle.why);
   context_.event("epoch opened");
   if (!outset.obstacle.why.empty()) context_.event(outset.replays ? "replay begun" : "waited for a slice");
 
@@ -168,9 +169,9 @@ void Leader::reopen(const std::string& why, ServerId doubtful) {
   }));
 }
 
-void Leader::resign(Campaign::Outcome lost, bool dismissed) {
+void Leader::resign(Campaign::Outcome lost, bool retires) {
   ending_ = true;
-  parts_.resign(std::move(lost), dismissed);
+  parts_.resign(std::move(lost), retires);
 }
 
 void Leader::take(ServerId from, const pb::Complaint& complaint) {

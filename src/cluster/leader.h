@@ -24,8 +24,8 @@ class Leader {
     Polls& polls;
     Sunset& sunset;
     const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
-    // The leader is destroyed after this, but not at once. `dismissed`: it is departing, and must not lead again.
-    std::function<void(Campaign::Outcome lost, bool dismissed)> resign;
+    // The leader is destroyed after this, but not at once. `retires`: it must let others lead for a while.
+    std::function<void(Campaign::Outcome lost, bool retires)> resign;
   };
   Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan);
 
@@ -69,7 +69,7 @@ class Leader {
   Roster choose_crew(Roster present, Outset& outset);
   void announce(Planned planned);
   void reopen(const std::string& why, ServerId doubtful = 0);
-  void resign(Campaign::Outcome lost, bool dismissed);
+  void resign(Campaign::Outcome lost, bool retires);
   void settled();
   void review_epoch();
   void review_stragglers();

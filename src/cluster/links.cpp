@@ -31,7 +31,7 @@ size_t Links::Peer::unacknowledged_bytes() const {
 }
 
 Links::Links(Context& context, Epoch epoch, Handlers handlers)
-    : context_(context), epoch_(epoch), handlers_(std::move(handlers)) {}
+    : context_(context), epoch_(epoch), handlers_(std::move(handlers)), awake_since_(context.now()) {}
 
 pb::Frame Links::frame(pb::Frame::Kind kind, uint64_t number) const {
   pb::Frame frame;
@@ -46,11 +46,15 @@ pb::Frame Links::with_counts(pb::Frame frame, const Peer& peer) const {
   return frame;
 }
 
+bool Links::is_within_reach(ServerId server) const {
+  return context_.in_touch(server) || context_.routes.is_reliable(server);
+}
+
 Links::Peer& Links::await(ServerId server) {
   Peer& peer = peers_[server];
   if (peer.awaited()) return peer;
   peer.silent_since = peer.pinged = context_.now();
-  peer.familiar = context_.in_touch(server);
+  peer.familiar = is_within_reach(server);
   return peer;
 }
 
@@ -185,7 +189,7 @@ void Links::watch(const std::set<ServerId>& servers) {
   for (const ServerId server : servers) {
     Peer& peer = await(server);
     if (std::exchange(peer.watched, true)) continue;
-    peer.familiar = context_.in_touch(server);
+    peer.familiar = is_within_reach(server);
     peer.silent_since = context_.now();  // It may owe an acknowledgement that nobody has asked for yet.
   }
 }
@@ -237,6 +241,9 @@ void Links::tick() {
       ping(server, peer);
     }
   }
+  if (const Duration limit = kDistantPatience * context_.patience; now - awake_since_ > limit) {
+    for (const ServerId mate : context_.routes.lost_mates(limit)) silent.emplace_back(mate, true);
+  }
   for (const auto& [server, for_long] : silent) handlers_.silent(server, for_long);
 }
 
@@ -246,6 +253,7 @@ void Links::hangup(ServerId server) {
 }
 
 void Links::forgive() {
+  awake_since_ = context_.now();
   for (auto& entry : peers_) entry.second.silent_since = context_.now();
 }
 

@@ -70,7 +70,7 @@ class Links {
     std::array<Stream, kLanes> streams;
     uint64_t incarnation = 0;
     bool watched = false;
-    bool familiar = false;  // Its direct link is past the first contact.
+    bool familiar = false;  // The way to it is past the first contact.
     Instant silent_since{};
     Instant pinged{};
     Instant heard{};
@@ -82,6 +82,7 @@ class Links {
     size_t unacknowledged_bytes() const;
   };
 
+  bool is_within_reach(ServerId server) const;
   Peer& await(ServerId server);
   pb::Frame frame(pb::Frame::Kind kind, uint64_t number = 0) const;
   pb::Frame with_counts(pb::Frame frame, const Peer& peer) const;
@@ -98,6 +99,7 @@ class Links {
   Context& context_;
   Epoch epoch_;
   Handlers handlers_;
+  Instant awake_since_;
   std::map<ServerId, Peer> peers_;
   Traffic traffic_;
 };

@@ -126,6 +126,8 @@ void Member::receive(ServerId from, pb::Notice notice) {
       return leading ? leading->take(from, notice.complaint()) : void();
     case pb::Notice::kClose:
       return session_ && session_->epoch() == Epoch{notice.close()} ? session_->close_if_parent(from) : void();
+    case pb::Notice::kSuccession:
+      return succeed(from, {notice.succession()});
     case pb::Notice::kDismissal:
       return take(notice.dismissal());
     case pb::Notice::kRequest:

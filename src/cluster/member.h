@@ -43,7 +43,8 @@ class Member {
   int64_t place_in_line() const;
   bool far_back() const;
   Duration turn_to_stand() const;
-  void stand();
+  void stand(bool as_successor);
+  void succeed(ServerId from, Epoch epoch);
   void lost(Campaign::Outcome outcome);
   void step_down();
 
@@ -76,7 +77,7 @@ class Member {
   bool trusted_ = false;  // Its journal has been brought up to date since it started.
   bool trust_disks_ = false;
   bool rival_reported_ = false;
-  Instant retired_until_{};  // It gave up the lead in order to depart, and lets others take it.
+  Instant retired_until_{};  // It gave up the lead, and lets others take it.
   bool dismissed_ = false;
   std::vector<Council> seats_;
 

@@ -174,11 +174,17 @@ void Member::seek_leader() {
   }
   if (now >= next_hello_) say_hello();
   const bool eligible = unfit_.empty() && now >= retired_until_ && find_member(*witness_.charter(), context_.self);
-  if (eligible && !campaign_ && now >= next_campaign_) stand();
+  if (eligible && !campaign_ && now >= next_campaign_) stand(false);
 }
 
-void Member::stand() {
-  Campaign::Brief brief{.trust_disks = trust_disks_, .relays = draft_view_.plan, .obstacle = obstacle_};
+void Member::succeed(ServerId from, Epoch epoch) {
+  const bool follows = session_ && !session_->open() && session_->epoch() == epoch && session_->leader() == from;
+  if (follows && unfit_.empty() && !campaign_ && !leader_) stand(true);
+}
+
+void Member::stand(bool as_successor) {
+  Campaign::Brief brief{
+      .successor = as_successor, .trust_disks = trust_disks_, .relays = draft_view_.plan, .obstacle = obstacle_};
   if (leader_hint_ != context_.self) brief.doubtful.insert(leader_hint_);
   for (const pb::Enrolment& member : witness_.charter()->members()) {
     const ServerId id = id_of(member.server());
@@ -188,8 +194,8 @@ void Member::stand() {
       std::make_unique<Campaign>(context_, witness_, polls_, std::move(brief), [this](Campaign::Outcome outcome) {
         campaign_.reset();
         if (!outcome.won) return lost(std::move(outcome));
-        const auto resign = [this](Campaign::Outcome defeat, bool departing) {
-          if (departing) retired_until_ = context_.now() + kMostDeferrals * context_.patience;
+        const auto resign = [this](Campaign::Outcome defeat, bool retires) {
+          if (retires) retired_until_ = context_.now() + kMostDeferrals * context_.patience;
           step_down();
           lost(std::move(defeat));
         };

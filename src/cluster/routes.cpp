@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace driftwell {
 namespace {
@@ -15,6 +16,7 @@ constexpr Duration kWarmFor = 20s;
 // While a pool forms its rows keep changing, and following them would mean meeting everyone.
 constexpr Duration kRowsSettleIn = 3s;
 constexpr Duration kGrowingRowsSettleIn = 10s;
+constexpr Duration kRowWarmsIn = 5s;  // A few first contacts, side by side.
 
 // Eight followers, and the neighbours in space that take nine tenths of the remote cells and migrants.
 constexpr size_t kMostBulkPeers = 24;
@@ -88,13 +90,13 @@ void Routes::arrange(const pb::Charter& charter, const Plan& plan) {
     }
   }
   rest_until_ = {};
-  present_.clear();
+  const auto before = std::exchange(present_, {});
   tree_neighbours_.clear();
   mates_and_doors_.clear();
   if (rows_.empty()) return;
 
   for (const auto& [server, parent] : plan.parents) {
-    if (server != self_) present_.insert(server);
+    if (server != self_) present_[server] = before.contains(server) ? before.at(server) : clock_.now();
     if (parent == self_) tree_neighbours_.push_back(server);
     if (server == self_ && parent != 0) tree_neighbours_.push_back(parent);
   }
@@ -109,6 +111,25 @@ void Routes::arrange(const pb::Charter& charter, const Plan& plan) {
 bool Routes::is_warm(ServerId server) const {
   const auto link = links_.find(server);
   return link != links_.end() && link->second.warm_until > clock_.now();
+}
+
+bool Routes::is_reliable(ServerId server) const {
+  const auto present = present_.find(server);
+  return present != present_.end() && clock_.now() > std::max(present->second, rows_settled_) + kRowWarmsIn &&
+         is_warm(next_hop(server));
+}
+
+std::vector<ServerId> Routes::lost_mates(Duration silence) const {
+  std::vector<ServerId> lost;
+  if (rows_.empty() || clock_.now() < rows_settled_ + kRowWarmsIn) return lost;
+  for (const ServerId mate : rows_[row_of_.at(self_)]) {
+    const auto link = links_.find(mate);
+    if (link == links_.end() || !link->second.unanswered_since) continue;
+    if (clock_.now() > std::max(*link->second.unanswered_since, present_.at(mate) + kRowWarmsIn) + silence) {
+      lost.push_back(mate);
+    }
+  }
+  return lost;
 }
 
 template <class Test>
@@ -161,7 +182,10 @@ void Routes::receive(ServerId from, const pb::Frame& frame) {
 }
 
 void Routes::confirm(ServerId server) {
-  if (present_.contains(server)) links_[server].warm_until = clock_.now() + kWarmFor;
+  if (!present_.contains(server)) return;
+  Link& link = links_[server];
+  link.warm_until = clock_.now() + kWarmFor;
+  link.unanswered_since.reset();
 }
 
 void Routes::choose_bulk_peers() {
@@ -196,6 +220,7 @@ void Routes::hail_if_due(ServerId server) {
   Link& link = entry->second;
   if (!is_new && (link.warm_until - now > kWarmFor - kHailEvery || now - link.hailed < kHailAgainAfter)) return;
   link.hailed = now;
+  link.unanswered_since = link.unanswered_since.value_or(now);
   pb::Frame hail = frame_of(pb::Frame::HAIL);
   hail.set_welcomed(is_warm(server));
   send_(server, std::move(hail));

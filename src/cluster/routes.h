@@ -8,6 +8,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <unordered_map>
 #include <unordered_set>
 #include <vector>
@@ -31,6 +32,10 @@ class Routes {
   ServerId next_hop(ServerId to, bool forwarded = false) const;
   bool shares_lab(ServerId server) const { return lab_mates_.contains(server); }
   bool is_warm(ServerId server) const;
+  // Whether the way to that server needs no first contact, as far as this one can tell.
+  bool is_reliable(ServerId server) const;
+  // Those of its row that have not answered for so long. Packets for them that come through this door are lost.
+  std::vector<ServerId> lost_mates(Duration silence) const;
   // Counts toward a link of that peer's own.
   void note(ServerId to, size_t bytes);
 
@@ -46,6 +51,7 @@ class Routes {
  private:
   struct Link {
     Instant hailed{};
+    std::optional<Instant> unanswered_since;
     Instant warm_until{};  // Packets have lately passed both ways.
   };
   using Row = std::vector<ServerId>;
@@ -67,7 +73,7 @@ class Routes {
   std::unordered_map<ServerId, size_t> row_of_;
   size_t place_ = 0;  // Of this server in its row.
   Instant rows_settled_{};
-  std::unordered_set<ServerId> present_;
+  std::unordered_map<ServerId, Instant> present_;  // And since when.
   std::unordered_set<ServerId> lab_mates_;
 
   std::vector<ServerId> tree_neighbours_;

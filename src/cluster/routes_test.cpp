@@ -139,6 +139,20 @@ TEST(Routes, BrokenLinksAreAvoided) {
   EXPECT_EQ(pool.longest_path(), 3U);
 }
 
+TEST(Routes, ADoorKnowsWhomOfItsRowItCannotReach) {
+  RoutedPool pool(std::vector<size_t>(20, 10));
+  const Routes& door = pool.routes.at(pool.ids[70]);
+  EXPECT_FALSE(door.is_reliable(pool.ids[155]));
+  pool.run(10s);
+  EXPECT_TRUE(door.is_reliable(pool.ids[155]));
+  pool.broken = {std::minmax(pool.ids[70], pool.ids[71]), std::minmax(pool.ids[70], pool.ids[120])};
+  pool.run(12s);
+  EXPECT_EQ(door.lost_mates(3s), std::vector{pool.ids[71]});
+  pool.broken.clear();
+  pool.run(2s);
+  EXPECT_TRUE(door.lost_mates(3s).empty());
+}
+
 TEST(Routes, BulkGetsItsOwnLinksButNoServerDrawsACrowd) {
   RoutedPool pool(std::vector<size_t>(20, 15));
   const ServerId popular = pool.ids[200];
