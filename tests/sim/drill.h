@@ -20,6 +20,7 @@ class Drill {
   struct Fault {
     const char* name;
     void (Drill::*strike)();
+    bool stops_the_pool = false;  // Its gap counts from its end.
   };
   struct Peak {
     size_t value = 0;
@@ -34,9 +35,11 @@ class Drill {
   void crash_leader();
   void cut_off_relays_lab();
   void cut_off_leaders_lab();
-  void cut_off_lab_gradually();
+  void cut_off_other_lab_gradually();
+  void cut_off_leaders_lab_gradually();
   void cut_link_to_etcds_leader();
   void cut_link_to_relay();
+  void split_three_ways();
   void hang_as_epoch_opens();
   void lose_disk_in_roll_call();
 
@@ -54,6 +57,7 @@ class Drill {
   Host& relay();
   Host& leader() const { return host(leaders_view()->leader); }
   void cut_off_lab(const std::string& lab);
+  void cut_off_gradually(const std::string& lab);
   void cut_for_a_while(const Fabric::Cut& cut, Duration from, Duration until);
   void pause(Host& victim);
   void restart_later(Host& victim);

@@ -147,6 +147,7 @@ void Operator::pin() {
   if (referee_.shown() == 0) return;
   const Step step{chance_.between(referee_.shown() - std::min<uint64_t>(referee_.shown(), 8), referee_.shown() - 1)};
   pb::Command command;
+  world_.timeline.count("operator", "(operator) pins a step");
   command.mutable_pin()->set_step(step.value);
   command.mutable_pin()->set_seconds(kLength.count());
   ask(command, [this, step, began_in_sequel = &referee_.job() != &world_.scenario.job,

@@ -46,6 +46,19 @@ Referee::Referee(World& world, const Options& options)
   world_.on_view = [this](Host& host, const PoolView& view) { observe(host, view); };
 }
 
+void Referee::stop_judging() {
+  world_.on_event = [](Host&, std::string_view) {};
+  world_.on_view = [this](Host&, const PoolView& view) {
+    if (edition(*view.charter) > edition(*charter_)) charter_ = view.charter;
+    const std::optional<Job>& sequel = world_.scenario.sequel;
+    if (sequel && job_ != &*sequel && view.charter->run().id() == sequel->run.id()) begin_sequel();
+    // One step at a time, as the newest may have any number.
+    if (view.charter->run().id() == job_->run.id() && view.history.find({shown()})) {
+      first_shown_.push_back(world_.timeline.now());
+    }
+  };
+}
+
 Duration Referee::longest_gap(uint64_t step) const {
   Duration longest{};
   for (step = std::max<uint64_t>(step, 1); step < shown(); ++step)

@@ -31,6 +31,9 @@ class Referee {
   // False once more was damaged than the promises cover. No server may show a wrong step even then.
   bool promises_apply() const { return promises_apply_; }
 
+  // From now on it only follows the run, so that the operator knows what to ask for.
+  void stop_judging();
+
   // Something was done to the pool, so the next steps deserve a close look.
   void note_fault() { close_looks_ = 2; }
   // Its disk may leave with it at any moment.

@@ -109,8 +109,7 @@ class Simulation {
   }
 
   void garble() {
-    world_.on_view = [](Host&, const PoolView&) {};
-    world_.on_event = [](Host&, std::string_view) {};
+    referee_.stop_judging();
     world_.councils.strict = false;
     garble_packets(world_);
     for (int round = 0; round < 10; ++round) {
