@@ -51,6 +51,7 @@ void Leader::review_labs(const Roster& present) {
   if (const auto lab = dark_labs_.review(charter(), *last_plan_, losses, context_.now())) {
     spdlog::warn("Lab {} seems to be cut off, and is left out until all of it is heard again", *lab);
     context_.event("lab went dark");
+    for (const ServerId id : losses.out_of_touch) suspicions_.pardon(id);
   }
 }
 

@@ -241,8 +241,9 @@ void Links::tick() {
       ping(server, peer);
     }
   }
-  if (const Duration limit = kDistantPatience * context_.patience; now - awake_since_ > limit) {
-    for (const ServerId mate : context_.routes.lost_mates(limit)) silent.emplace_back(mate, true);
+  if (now - awake_since_ > context_.patience * 3 / 2) {  // Time for one more hail, after whatever went before.
+    for (const ServerId mate : context_.routes.lost_mates(kDistantPatience * context_.patience))
+      silent.emplace_back(mate, true);
   }
   for (const auto& [server, for_long] : silent) handlers_.silent(server, for_long);
 }

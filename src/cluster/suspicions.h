@@ -32,6 +32,8 @@ class Suspicions {
   void suspect(ServerId server, uint64_t incarnation, size_t broken_links);
   // The server has been heard from.
   void sighted(ServerId server, uint64_t incarnation);
+  // Something else explains its silence.
+  void pardon(ServerId server) { records_.erase(server); }
   bool benched(ServerId server) const;
   void tick(size_t pool_size);
 
