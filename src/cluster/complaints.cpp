@@ -50,6 +50,9 @@ void Complaints::repeat(const Witness& witness) {
     // The go-between may be the very server that has failed. But long silences are met by many servers at once.
     const bool directly = !complaint.long_silence() && context_.now() - first_sent_ > context_.patience / 4;
     directly ? context_.notify(leader_, notice) : context_.notify_by_route(leader_, notice);
+    // This server may be cut off from all other labs, and yet keep its place in the tree by detours.
+    const ServerId mate = complaint.long_silence() ? context_.routes.any_mate(context_.random()) : 0;
+    if (mate != 0) context_.notify_through(mate, leader_, notice);
   }
 }
 

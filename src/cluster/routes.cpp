@@ -140,6 +140,12 @@ ServerId Routes::first_in(const Row& row, size_t place, Test test) {
   return 0;
 }
 
+ServerId Routes::any_mate(uint64_t draw) const {
+  if (rows_.empty()) return 0;
+  const Row& own = rows_[row_of_.at(self_)];
+  return first_in(own, draw % own.size(), [&](ServerId server) { return is_warm(server); });
+}
+
 // The server in the same place, so that two are each other's doors. Each row picks another stand-in for an absent one,
 // unless many are absent: the first server of a lab to return would be everyone's door. Then it is 0.
 ServerId Routes::door_into(size_t row) const {

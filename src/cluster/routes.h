@@ -36,6 +36,8 @@ class Routes {
   bool is_reliable(ServerId server) const;
   // Those of its row that have not answered for so long. Packets for them that come through this door are lost.
   std::vector<ServerId> lost_mates(Duration silence) const;
+  // One of its row with a warm link, chosen by `draw`, or 0.
+  ServerId any_mate(uint64_t draw) const;
   // Counts toward a link of that peer's own.
   void note(ServerId to, size_t bytes);
 

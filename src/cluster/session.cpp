@@ -321,7 +321,7 @@ void Session::tick(bool was_paused) {
   team_.links.tick();
 
   if (pipeline_ && pipeline_->overdue(was_paused)) complaints_.mention_overdue(pipeline_->step());
-  // Complaints take no detour. If the leader cannot hear this one, it will hear of this server's silence.
+  // If the leader cannot hear this one, it will hear of this server's silence.
   if (complaints_.unheard()) return close();
   complaints_.repeat(parts_.witness);
 }
