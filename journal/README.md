@@ -52,6 +52,7 @@ before this code was written, and are not in the repository.
 - [What broke beyond 256 machines](broken-links.md): broken links, detours, and servers with too many peers.
 - [Rows and doors](routes.md): light traffic takes warm links, so peers are bounded and no step meets a stranger.
 - [Recovering a large pool](recovering-a-large-pool.md): roll calls and hellos keep to links that are warm.
+- [A lab that fades away](fading-labs.md): a cut that arrives machine by machine takes the whole lab out at once.
 - [Starting etcd](starting-etcd.md): one voter's head start saves seconds.
 
 ## Queries and clients

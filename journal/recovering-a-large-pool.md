@@ -52,12 +52,29 @@ two waits. The candidate's own lab is the only one that is sure to be there.
   that came a moment too early, and the second stale detours. Each fix changed the seed's history, so neither miss could
   be replayed. This fault has the least room to spare.
 
+## Later mends
+
+An independent review's faults on real processes found more. "Here" is a shared 32-core AMD EPYC virtual machine.
+
+| Miss | Remedy | Since |
+|---|---|---|
+| A lab's cut cost 22.5 s, as one lab had both copies of some slices | Such a slice gets a copy elsewhere in the same plan. Only scrambled plans had done this, in a model pool with slow, leaving and absent servers | 2.6 s here, on 72 servers |
+| A majority waited 20 s for slices that it could recompute in one | It waits as long as all but one of those steps took, and at most 20 s | |
+| A dead link to etcd's own leader stopped commits for 16.8 s | A council that fails is replaced by other voters. One gets three patiences to form, and three more after each failure | Two steps and at most 3.7 s, in two drills of 600 |
+| A leader that turned very slow stayed the leader | It steps down, if the balancer and its own share of a core agree. By the balancer's word alone, a leader's duties could pass for slowness | |
+| With the links inside a lab dead, every step took several seconds | A server reports those of its row that answer no hail, and they are left out | Here the harness's steps took 20 s in all, and 65 s before. But the longest gap grew from 6.7 s to 9.4 s |
+| A server that hung before its first contact with a new neighbour got six patiences | It is no stranger if the route to it is warm | |
+
+The slow leader at first judged itself by its force work alone. Once it was benched it had none, and never stepped down.
+
+A three-way split cost the drill at most two steps and 1 s after it healed, so the 5.2 s of real machines is not explained.
+
 ## What remains
 
 - **Starting up passes 128 peers.** When 560 servers enrol within 18 s, the rows keep changing, and some server has 157
   to 171 peers for about a minute. If they were enrolled before, it is up to 108 among 600, and 129 among 1,000. A seed
-  meets everyone who asks it, so the drill gives each lab a seed of its own.
+  meets everyone who asks it, so the drill gives each lab a seed of its own. Sending roll calls down the relay tree while
+  the rows change did not help: three seeds went from 131, 171 and 157 peers to 143, 171 and 176.
 - A hung worker costs more than the 2 s that a small pool keeps to, as the patience alone is longer.
 - If the leader dies between its roll call and its first plan, the others wait three times the patience.
-- A voter that turns very slow loses its seat, but a leader that does stays the leader.
 - The drill has no cost for bytes or for loading 2M particles, and only some of its servers own particles.
