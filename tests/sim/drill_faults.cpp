@@ -1,0 +1,218 @@
+// Whom each of the drill's faults strikes, and how.
+#include <algorithm>
+
+#include "proto/cluster.pb.h"
+#include "store/wire.h"
+#include "tests/sim/drill.h"
+
+namespace driftwell::sim {
+namespace {
+
+bool relays(const Plan& plan, ServerId server) {
+  return std::any_of(plan.parents.begin(), plan.parents.end(), [&](auto& entry) { return entry.second == server; });
+}
+
+pb::Notice notice_in(const Packet& packet) {
+  return parse<pb::Frame>(packet.head).kind() == pb::Frame::NOTICE ? parse<pb::Notice>(*packet.body) : pb::Notice();
+}
+
+}  // namespace
+
+// Not the leader. One that has not been struck yet, and that suits, if there is one.
+Host& Drill::choose(const std::function<bool(const Plan&, ServerId)>& suits) {
+  const std::shared_ptr<const PoolView> view = leaders_view();
+  std::map<int, std::vector<ServerId>> by_merit;
+  for (const auto& [server, parent] : view->plan->parents) {
+    if (parent != 0) by_merit[2 * !struck_.contains(server) + suits(*view->plan, server)].push_back(server);
+  }
+  return host(*struck_.insert(timeline_.chance.among(by_merit.rbegin()->second)).first);
+}
+
+Host& Drill::worker() {
+  return choose([](const Plan& plan, ServerId server) {
+    return std::any_of(plan.slices.begin(), plan.slices.end(), [&](auto& slice) { return slice.owner == server; });
+  });
+}
+
+Host& Drill::relay() {
+  return choose([root = leader().id](const Plan& plan, ServerId server) {
+    return plan.parents.at(server) == root && relays(plan, server);
+  });
+}
+
+void Drill::pause(Host& victim) {
+  timeline_.trace("{}: is paused", victim.name());
+  victim.pause();
+  timeline_.after(absence_, [&victim] { victim.resume(); });
+}
+
+void Drill::restart_later(Host& victim) {
+  timeline_.after(absence_, [&victim] { victim.start(); });
+}
+
+void Drill::cut_off_lab(const std::string& lab) {
+  timeline_.trace("{} is cut off", lab);
+  Fabric::Cut cut;
+  for (const Host& each : world_.hosts) (each.server.lab() == lab ? cut.from : cut.to).insert(each.id);
+  struck_.insert(cut.from.begin(), cut.from.end());
+  cut_for_a_while(cut, {}, absence_);
+  cut_for_a_while({cut.to, cut.from}, {}, absence_);
+}
+
+void Drill::cut_for_a_while(const Fabric::Cut& cut, Duration from, Duration until) {
+  timeline_.after(from, [this, cut, lasting = until - from] {
+    timeline_.after(lasting, [this, handle = world_.fabric.cut(cut)] { world_.fabric.mend(handle); });
+  });
+}
+
+void Drill::pause_worker() { pause(worker()); }
+
+void Drill::crash_worker() {
+  Host& victim = worker();
+  victim.crash();
+  restart_later(victim);
+}
+
+void Drill::cut_relays_power() {
+  Host& victim = relay();
+  victim.cut_power();
+  restart_later(victim);
+}
+
+void Drill::cut_leaders_power() {
+  Host& victim = leader();
+  victim.cut_power();
+  restart_later(victim);
+}
+
+void Drill::crash_leader() {
+  Host& victim = leader();
+  victim.crash();
+  restart_later(victim);
+}
+
+void Drill::kill_leaders_etcd() { leader().kill_voters(); }
+
+void Drill::cut_off_relays_lab() { cut_off_lab(relay().server.lab()); }
+
+void Drill::cut_off_leaders_lab() { cut_off_lab(leader().server.lab()); }
+
+// Each machine of either side learns of the cut at a moment of its own, and likewise of its end. It stops sending to
+// the other side first, and hearing it a little later. Among 600 virtual machines that took up to half a minute.
+void Drill::cut_off_gradually(const std::string& lab) {
+  const Duration spread = std::min<Duration>(30s, 100ms * static_cast<int64_t>(world_.hosts.size()));
+  timeline_.trace("{} is cut off within {:.0f} s", lab, seconds(spread));
+  std::array<std::set<ServerId>, 2> sides;
+  for (const Host& each : world_.hosts) sides[each.server.lab() == lab].insert(each.id);
+  struck_.insert(sides[1].begin(), sides[1].end());
+  for (const Host& each : world_.hosts) {
+    const std::set<ServerId>& others = sides[each.server.lab() != lab];
+    const Duration from = timeline_.chance.between(0s, spread);
+    const Duration until = spread + absence_ + timeline_.chance.between(0s, spread);
+    cut_for_a_while({{each.id}, others}, from, until);
+    cut_for_a_while({others, {each.id}}, from + timeline_.chance.between(0s, 1s), until);
+  }
+  absence_ += 2 * spread;
+}
+
+void Drill::cut_off_other_lab_gradually() {
+  const auto is_elsewhere = [&, lab = leader().server.lab()](const Plan&, ServerId server) {
+    return host(server).server.lab() != lab;
+  };
+  cut_off_gradually(choose(is_elsewhere).server.lab());
+}
+
+void Drill::cut_off_leaders_lab_gradually() { cut_off_gradually(leader().server.lab()); }
+
+void Drill::split_three_ways() {
+  std::set<std::string> labs;
+  for (const Host& each : world_.hosts) labs.insert(each.server.lab());
+  std::array<Fabric::Cut, 3> cuts;
+  for (const Host& each : world_.hosts) {
+    const size_t side = std::distance(labs.begin(), labs.find(each.server.lab())) % cuts.size();
+    for (size_t i = 0; i < cuts.size(); ++i) (i == side ? cuts[i].from : cuts[i].to).insert(each.id);
+  }
+  for (const Fabric::Cut& cut : cuts) cut_for_a_while(cut, {}, absence_);
+}
+
+// Or to any other server, if the pool's leader is etcd's too.
+void Drill::cut_link_to_etcds_leader() {
+  const ServerId chief = world_.councils.chief(leaders_view()->charter->council().id());
+  const ServerId voter = chief != leader().id ? chief : relay().id;
+  struck_.insert(voter);
+  cut_for_a_while({{leader().id}, {voter}}, {}, absence_);
+  cut_for_a_while({{voter}, {leader().id}}, {}, absence_);
+}
+
+// The two must take a detour, and give it up soon after the link is sound again.
+void Drill::cut_link_to_relay() {
+  constexpr Duration kShortestCut = 3s, kTimeToNotice = 2s, kWatched = 3s;
+  const std::set<ServerId> ends{leader().id, relay().id};
+  const Duration lasting = std::max(absence_, kShortestCut);
+  cut_for_a_while({{*ends.begin()}, {*ends.rbegin()}}, {}, lasting);
+  cut_for_a_while({{*ends.rbegin()}, {*ends.begin()}}, {}, lasting);
+  absence_ = lasting + kTimeToNotice + kWatched;
+  yet_to_strike_ = true;
+  eavesdrop([this, ends, end = timeline_.now() + absence_, kWatched](ServerId, ServerId to, const Packet& packet) {
+    const auto frame = parse<pb::Frame>(packet.head);
+    if (timeline_.now() > end || !frame.detour() || std::set{frame.origin(), to} != ends) return;
+    yet_to_strike_ = false;
+    require(timeline_.now() < end - kWatched, "a packet for {} still takes a detour", host(to).name());
+  });
+}
+
+void Drill::eavesdrop(const std::function<void(ServerId from, ServerId to, const Packet&)>& listener) {
+  world_.fabric.tap = [listener, before = world_.fabric.tap](ServerId from, ServerId to, Lane lane, Packet& packet) {
+    if (before) before(from, to, lane, packet);
+    listener(from, to, packet);
+  };
+}
+
+void Drill::after_roll_call_of(Host& victim, std::function<void(ServerId, const Packet&)> task) {
+  yet_to_strike_ = true;
+  eavesdrop([this, id = victim.id, task, asked = std::optional<Packet>()](ServerId from, ServerId to,
+                                                                          const Packet& packet) mutable {
+    if (task && to == id && notice_in(packet).poll().question().kind() == pb::Poll::ROLL_CALL) asked = packet;
+    if (!task || from != id || !asked || notice_in(packet).answers().servers().empty()) return;
+    yet_to_strike_ = false;
+    timeline_.after({}, [task = std::exchange(task, {}), to, poll = *asked] { task(to, poll); });
+  });
+}
+
+// The epoch opens because a server that holds nothing in common with the victim restarts.
+void Drill::hang_as_epoch_opens() {
+  Host& victim = worker();
+  after_roll_call_of(victim, [this, &victim](ServerId, const Packet&) { pause(victim); });
+  choose([&](const Plan& plan, ServerId server) {
+    const auto is_shared = [&](const SlicePlan& slice) { return holds(slice, server) && holds(slice, victim.id); };
+    return std::none_of(plan.slices.begin(), plan.slices.end(), is_shared);
+  }).restart();
+}
+
+// From now until it gets a roll call of its own, the victim must follow no plan.
+void Drill::expect_idle_until_called(const Host& victim) {
+  eavesdrop([&victim, called = false](ServerId from, ServerId to, const Packet& packet) mutable {
+    called = called || (to == victim.id && notice_in(packet).poll().question().kind() == pb::Poll::ROLL_CALL);
+    require(called || (from != victim.id && to != victim.id) || !victim.up() || victim.view()->plan->parents.empty(),
+            "{} follows a plan that was made for its earlier self", victim.name());
+  });
+}
+
+// It forgets its promise and hears the same question again, so the plan that it gets was made for its earlier self.
+void Drill::lose_disk_in_roll_call() {
+  Host& victim = worker();
+  referee_.note_damage({victim.id}, false);
+  after_roll_call_of(victim, [this, &victim](ServerId asker, const Packet& poll) {
+    victim.cut_power();
+    victim.disk = MemoryDisk();
+    victim.start();
+    Fabric::Cut mute{{victim.id}, {}};  // Or its hello would end the epoch first.
+    for (const Host& each : world_.hosts) mute.to.insert(each.id);
+    timeline_.after(500ms, [this, handle = world_.fabric.cut(mute)] { world_.fabric.mend(handle); });
+    world_.fabric.arrive(asker, victim.id, Lane::control, poll);
+    expect_idle_until_called(victim);
+  });
+  choose([](const Plan& plan, ServerId server) { return !relays(plan, server); }).restart();
+}
+
+}  // namespace driftwell::sim
