@@ -1,4 +1,6 @@
 // The operator's one-line commands to a live pool: pause, resume, stop, leave, remove, pardon and trust-disks.
+#include <spdlog/spdlog.h>
+
 #include <csignal>
 #include <thread>
 
@@ -7,6 +9,7 @@
 #include "cli/flags.h"
 #include "platform/files.h"
 #include "platform/server.h"
+#include "query/json.h"
 
 namespace driftwell {
 namespace {
@@ -36,8 +39,22 @@ Compose set_state(pb::Run::State state) {
   return [state](pb::Command& command, const Options&) { command.set_set_state(state); };
 }
 
+// The leader would take any last step without a word, and the run would just stand still.
+void check_steps_left(RemotePool& pool, std::optional<uint64_t> new_last_step) {
+  const Json status = Json::parse(pool.request("GET", "/v1/status").body);
+  if (status.at("step").is_null()) return;
+  const auto step = status.at("step").get<uint64_t>();
+  if (new_last_step && *new_last_step < step) {
+    throw InputError("--steps {} is in the past: step {} is committed", *new_last_step, step);
+  }
+  if (!new_last_step && status.at("run").at("last_step") == step) {
+    spdlog::warn("the run is at its last step, {}: give a later one with --steps", step);
+  }
+}
+
 void resume(const Options& options) {
   RemotePool pool(options.pool);
+  check_steps_left(pool, options.steps);
   pb::Command command;
   if (options.steps) {
     command.set_set_last_step(*options.steps);

@@ -157,6 +157,8 @@ def test_pause_resume_and_stop(labs):
     last = labs.status()["step"] + 20
     labs.operate("resume", "--steps", last)
     wait_for_step(labs, last)
+    wait_until(lambda: "at its last step" in labs.operate("resume").stderr, "a warning that nothing is left")
+    assert "in the past" in labs.operate("resume", "--steps", 1, check=False).stderr
     labs.operate("stop")
     assert labs.operate("submit", "--ic", IC, check=False).returncode == 2
 
