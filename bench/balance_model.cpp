@@ -1,4 +1,4 @@
-// Runs the balancer against the paper pool of balance/pool_model.h, and prints a table.
+// Runs the balancer against the paper pool of balance/model/pool_model.h, and prints a table.
 // These are figures from a model. They show what the plans are worth, and nothing about real machines.
 //
 //   balance_model [SERVERS [SEED [CASE]]]
@@ -12,7 +12,7 @@
 #include <set>
 #include <string>
 
-#include "balance/pool_model.h"
+#include "balance/model/pool_model.h"
 
 namespace driftwell::balance {
 namespace {

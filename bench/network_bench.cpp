@@ -9,7 +9,7 @@
 
 #include "platform/event_loop.h"
 #include "platform/machine.h"
-#include "platform/tcp_network.h"
+#include "platform/network/tcp_network.h"
 
 namespace driftwell {
 namespace {

@@ -13,7 +13,7 @@ the loads of one step can shape only the step after the next.
 
 ## The model
 
-Plans were developed against `src/balance/pool_model.cpp`: buckets with counts and costs, two phases with a barrier
+Plans were developed against `src/balance/model/pool_model.cpp`: buckets with counts and costs, two phases with a barrier
 between, the same delay as the leader has, and on purpose other costs than the balancer assumes. **The figures in this
 section and the next are from that model**, by `balance_model 64 21`: 64 servers with 2M particles each. Ideal is an
 even pool with the same noise, scaled by work over speed.

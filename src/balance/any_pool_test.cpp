@@ -5,7 +5,7 @@
 #include <set>
 
 #include "balance/keys.h"
-#include "balance/pool_model.h"
+#include "balance/model/pool_model.h"
 
 namespace driftwell::balance {
 namespace {

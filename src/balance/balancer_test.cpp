@@ -5,7 +5,7 @@
 #include <functional>
 #include <set>
 
-#include "balance/pool_model.h"
+#include "balance/model/pool_model.h"
 
 namespace driftwell::balance {
 namespace {

@@ -2,10 +2,10 @@
 #include "cli/admin/remote_pool.h"
 #include "cli/commands.h"
 #include "formats/destination.h"
-#include "platform/authority.h"
 #include "platform/files.h"
-#include "platform/gate.h"
-#include "platform/tokens.h"
+#include "platform/trust/authority.h"
+#include "platform/trust/gate.h"
+#include "platform/trust/tokens.h"
 
 namespace driftwell {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "cli/commands.h"
 #include "cli/server_options.h"
-#include "platform/etcd_process.h"
+#include "platform/etcd/etcd_process.h"
 #include "platform/posix_disk.h"
 
 namespace driftwell {

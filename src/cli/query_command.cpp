@@ -8,7 +8,7 @@
 #include "cli/commands.h"
 #include "cli/pool_source.h"
 #include "formats/destination.h"
-#include "platform/http_pool.h"
+#include "platform/http/http_pool.h"
 
 namespace driftwell {
 namespace {

@@ -13,8 +13,8 @@
 #include "cli/local/run_watch.h"
 #include "cli/physics_options.h"
 #include "cli/run_options.h"
-#include "platform/authority.h"
 #include "platform/machine.h"
+#include "platform/trust/authority.h"
 
 namespace driftwell {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "cli/local/run_folder.h"
-#include "platform/http_client.h"
+#include "platform/http/http_client.h"
 
 namespace driftwell {
 

@@ -5,9 +5,9 @@
 #include <memory>
 #include <mutex>
 
-#include "cluster/auditor.h"
-#include "cluster/leader.h"
-#include "cluster/petitioner.h"
+#include "cluster/leader/leader.h"
+#include "cluster/server/auditor.h"
+#include "cluster/server/petitioner.h"
 
 namespace driftwell {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "env/disk.h"
-#include "platform/tcp_network.h"
+#include "platform/network/tcp_network.h"
 #include "proto/pool.pb.h"
 
 namespace driftwell {

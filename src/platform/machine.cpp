@@ -13,7 +13,7 @@
 #include <memory>
 
 #include "platform/address.h"
-#include "platform/certificates.h"
+#include "platform/trust/certificates.h"
 
 namespace driftwell {
 namespace {

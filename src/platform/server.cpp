@@ -7,19 +7,19 @@
 #include <fstream>
 #include <set>
 
-#include "platform/admin_routes.h"
-#include "platform/custodian.h"
-#include "platform/etcd_consensus.h"
+#include "platform/etcd/etcd_consensus.h"
+#include "platform/etcd/grpc_setup.h"
 #include "platform/event_loop.h"
 #include "platform/founding.h"
-#include "platform/gate.h"
-#include "platform/grpc_setup.h"
-#include "platform/http_server.h"
+#include "platform/http/admin_routes.h"
+#include "platform/http/http_server.h"
 #include "platform/machine.h"
 #include "platform/metrics.h"
+#include "platform/network/tcp_network.h"
 #include "platform/posix_disk.h"
-#include "platform/tcp_network.h"
-#include "platform/tokens.h"
+#include "platform/trust/custodian.h"
+#include "platform/trust/gate.h"
+#include "platform/trust/tokens.h"
 #include "query/service.h"
 
 namespace driftwell {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "platform/address.h"
-#include "platform/credentials.h"
+#include "platform/trust/credentials.h"
 
 namespace driftwell {
 

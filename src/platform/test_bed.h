@@ -5,8 +5,8 @@
 
 #include <cstdlib>
 
-#include "platform/credentials.h"
 #include "platform/event_loop.h"
+#include "platform/trust/credentials.h"
 
 namespace driftwell {
 

@@ -1,4 +1,4 @@
-// Requests, responses and routes, free of sockets. platform/http_server.h serves them.
+// Requests, responses and routes, free of sockets. platform/http/http_server.h serves them.
 #pragma once
 
 #include <functional>

@@ -20,7 +20,7 @@ from support.consortium import ETCD_PORTS, HTTP_PORT, PEER_PORT, Consortium
 from support.program import PATIENCE_S, ROOT, wait_until
 
 IC = "merger:n=3000,seed=9"
-WIRE_VERSION = int(re.search(r"kWireVersion = (\d+)", (ROOT / "src/platform/wire_version.h").read_text())[1])
+WIRE_VERSION = int(re.search(r"kWireVersion = (\d+)", (ROOT / "src/platform/network/wire_version.h").read_text())[1])
 
 
 @pytest.fixture

@@ -21,7 +21,7 @@ BUGS = {
     "slices-not-synced": [("store/slice_file.cpp", "file_->sync();", "")],
     "journal-not-synced": [("store/journal.cpp", "\n  file->sync();", "")],
     "commit-on-one-copy": [
-        ("cluster/pipeline.cpp", "is_durable = [&](SliceId slice) {",
+        ("cluster/epoch/pipeline.cpp", "is_durable = [&](SliceId slice) {",
          "is_durable = [&](SliceId slice) { if (team_.layout(step)->find(slice)->owner != team_.context.self) return true;"),
     ],
     "copies-on-one-machine": [
@@ -31,12 +31,12 @@ BUGS = {
         ("cluster/member.cpp", "Epoch{frame.epoch()} == session_->epoch()", "Epoch{frame.epoch()} <= session_->epoch()"),
     ],
     "no-majority-rule": [
-        ("cluster/quorum.cpp", "return 2 * present > members.size();", "return present > 0;"),
-        ("cluster/quorum.cpp", "return answered == members.size() ||", "return answered > 0 ||"),
+        ("cluster/common/quorum.cpp", "return 2 * present > members.size();", "return present > 0;"),
+        ("cluster/common/quorum.cpp", "return answered == members.size() ||", "return answered > 0 ||"),
     ],
-    "no-catch-up-rule": [("cluster/quorum.cpp", "if (!standing.caught_up())", "if (false)")],
+    "no-catch-up-rule": [("cluster/common/quorum.cpp", "if (!standing.caught_up())", "if (false)")],
     "repeated-migration-batch": [
-        ("cluster/pipeline.cpp", "void Pipeline::arrive() {",
+        ("cluster/epoch/pipeline.cpp", "void Pipeline::arrive() {",
          "void Pipeline::arrive() { if (auto& all = inboxes_[step_].batches; step_.value % 9 == 8 && !all.empty())"
          " all.push_back(pb::Migrants(all[0]));"),
     ],
@@ -46,7 +46,7 @@ BUGS = {
     ],
     "pins-ignored": [("cluster/view.cpp", "steps.insert({pin.first});", "(void)pin;")],
     "plan-for-an-earlier-incarnation": [
-        ("cluster/session.cpp", "contact.incarnation() != context.incarnation;", "false;"),
+        ("cluster/epoch/session.cpp", "contact.incarnation() != context.incarnation;", "false;"),
     ],
     "kick-depends-on-the-split": [
         ("dynamics/leapfrog.cpp", "  Undo& undo = *unfinished_;",

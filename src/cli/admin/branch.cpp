@@ -8,10 +8,10 @@
 #include <thread>
 
 #include "cli/new_run.h"
-#include "cluster/context.h"
-#include "cluster/holdings.h"
-#include "platform/admin_routes.h"
-#include "platform/http_pool.h"
+#include "cluster/common/context.h"
+#include "cluster/leader/holdings.h"
+#include "platform/http/admin_routes.h"
+#include "platform/http/http_pool.h"
 #include "platform/proto_json.h"
 #include "query/records.h"
 #include "store/wire.h"

@@ -3,7 +3,7 @@
 #include "cli/local/run_folder.h"
 #include "platform/address.h"
 #include "platform/files.h"
-#include "platform/tokens.h"
+#include "platform/trust/tokens.h"
 
 namespace driftwell {
 namespace {

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "platform/authority.h"
+#include "platform/trust/authority.h"
 
 namespace driftwell {
 

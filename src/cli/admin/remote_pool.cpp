@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "cli/admin/pool_folder.h"
-#include "platform/admin_routes.h"
 #include "platform/files.h"
+#include "platform/http/admin_routes.h"
 #include "platform/proto_json.h"
 
 namespace driftwell {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "platform/http_client.h"
+#include "platform/http/http_client.h"
 #include "proto/pool.pb.h"
 
 namespace driftwell {

@@ -7,8 +7,8 @@
 
 #include "balance/plan.h"
 #include "cli/new_run.h"
-#include "platform/admin_routes.h"
-#include "platform/http_pool.h"
+#include "platform/http/admin_routes.h"
+#include "platform/http/http_pool.h"
 #include "platform/posix_disk.h"
 
 namespace driftwell {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "platform/http_pool.h"
+#include "platform/http/http_pool.h"
 
 namespace driftwell {
 namespace {

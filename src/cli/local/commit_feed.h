@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "platform/http_client.h"
+#include "platform/http/http_client.h"
 #include "proto/query.pb.h"
 
 namespace driftwell {

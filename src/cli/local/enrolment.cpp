@@ -4,8 +4,8 @@
 
 #include "cli/local/recipients.h"
 #include "cli/new_run.h"
-#include "platform/authority.h"
-#include "platform/tokens.h"
+#include "platform/trust/authority.h"
+#include "platform/trust/tokens.h"
 #include "store/wire.h"
 
 namespace driftwell {

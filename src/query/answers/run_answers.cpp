@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "cluster/quorum.h"
+#include "cluster/common/quorum.h"
 #include "proto/query.pb.h"
 #include "query/answers/parameters.h"
 #include "query/answers/snapshots.h"

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "cluster/quorum.h"
+#include "cluster/common/quorum.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
 #include "query/json.h"

@@ -1,0 +1,257 @@
+#include "balance/model/pool_model.h"
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <numbers>
+
+namespace driftwell::balance {
+namespace {
+
+// Nanoseconds of a fast core. On purpose, these are not the figures that the balancer assumes.
+constexpr double kOwnerNs = 80;
+constexpr double kEarlyNs = 60;  // The part of that and of gravity that drifts the particles and builds the tree.
+constexpr double kFollowerNs = 30;
+constexpr double kMigrantNs = 220;
+constexpr double kCopyNs = 100;
+constexpr double kStepNs = 10;    // For each particle of an even share: the top of the tree, and answering peers.
+constexpr double kChildNs = 0.5;  // The same, for each child of a relay.
+// Each stretch that a server owns has a surface, across which cells are fetched and served. This is for one of an even
+// share, and for each of its particles. On real machines, shattered domains made the forces a third dearer.
+constexpr double kSurfaceNs = 25;
+constexpr double kStretchNs = 2;  // And it has peers of its own, however short it is.
+
+constexpr double kLingering = 0.5;
+
+double normal(std::mt19937_64& random) {
+  const double radius = std::sqrt(-2 * std::log(uniform(random, 1e-12, 1)));
+  return radius * std::cos(uniform(random, 0, 2 * std::numbers::pi));
+}
+
+double seconds_since(std::chrono::steady_clock::time_point start) {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+}
+
+}  // namespace
+
+PoolModel::PoolModel(const ModelSettings& settings)
+    : settings_(settings), random_(settings.seed), balancer_(std::make_unique<Balancer>(settings.mode, settings.seed)) {
+  for (size_t i = 0; i < settings.servers; ++i) {
+    add_server(i % settings.labs).speed = std::pow(settings.speed_spread, uniform(random_, -1, 0));
+  }
+  const double count = settings.particles_each * static_cast<double>(settings.servers);
+  curve_ = ModelCurve({count, settings.particles_each, settings.landscape, settings.hot_factor}, random_);
+  coming_.push_back(balancer_->first_plan(crew(), curve_.sample(), static_cast<uint64_t>(curve_.count())));
+  check(coming_.back());
+  plan_ = coming_.back();
+  curve_.migrate(plan_);
+  meet_followers();
+  plan_two();
+}
+
+ModelServer& PoolModel::add_server(size_t lab) {
+  const std::string name = fmt::format("server{}", servers_.size());
+  return servers_.emplace_back(ModelServer{{server_id(name), fmt::format("lab{:02}", lab), name}});
+}
+
+Crew PoolModel::crew() const {
+  Crew crew{.copies = settings_.copies};
+  for (const ModelServer& server : servers_) {
+    if (server.present) crew.servers.emplace_back(server.traits).force_speed = plan_.slices.empty() ? 0 : server.speed;
+  }
+  crew.leader = crew.servers.front().id;
+  return crew;
+}
+
+void PoolModel::check(const Plan& plan) const {
+  validate(plan);
+  const Crew present = crew();
+  std::map<ServerId, std::string_view> machines;
+  std::set<std::string_view> all_machines;
+  for (const ServerTraits& server : present.servers) {
+    all_machines.insert(machines[server.id] = server.machine);
+    if (!plan.parents.contains(server.id)) throw DataError("a server is missing from the tree");
+  }
+  if (plan.parents.size() != machines.size() || plan.parents.at(present.leader) != 0) throw DataError("a wrong tree");
+  for (const SlicePlan& slice : plan.slices) {
+    std::set<std::string_view> used{machines[slice.owner]};
+    for (const ServerId follower : slice.followers) used.insert(machines[follower]);
+    if (used.size() <= slice.followers.size()) throw DataError("two holders share a machine");
+    if (used.size() < std::min<size_t>(settings_.copies, all_machines.size())) throw DataError("too few copies");
+  }
+}
+
+void PoolModel::plan_next() {
+  const Crew present = crew();
+  const auto start = std::chrono::steady_clock::now();
+  coming_.push_back(balancer_->revise(present, coming_.back()));
+  last_.revise_s += seconds_since(start);
+  validate_transition(coming_[coming_.size() - 2], coming_.back());
+  check(coming_.back());
+}
+
+// The opening plan is for the step that has been taken already.
+void PoolModel::plan_two() {
+  plan_next();
+  plan_next();
+  coming_.pop_front();
+}
+
+void PoolModel::recover(bool new_leader) {
+  std::set<ServerId> present;
+  for (const ServerTraits& server : crew().servers) present.insert(server.id);
+  std::vector<FoundSlice> found;
+  for (size_t i = 0; i < plan_.slices.size(); ++i) {
+    const SlicePlan& slice = plan_.slices[i];
+    found.push_back({slice.id, slice.from, curve_.count_of(plan_, i), slice.followers});
+    found.back().holders.push_back(slice.owner);
+    std::erase_if(found.back().holders, [&](ServerId holder) { return !present.contains(holder); });
+  }
+  if (new_leader) balancer_ = std::make_unique<Balancer>(settings_.mode, random_());
+  coming_ = {balancer_->recover(crew(), found, coming_.back())};
+  check(coming_.back());
+  for (size_t i = 0; i < found.size(); ++i) {
+    const SlicePlan& slice = coming_.back().slices.at(i);
+    if (slice.id != found[i].id || !holds(plan_.slices[i], slice.owner)) throw DataError("a slice was not kept");
+  }
+  plan_two();
+}
+
+void PoolModel::resume() {
+  coming_ = {Plan{}};
+  recover(true);
+}
+
+void PoolModel::charge_stretches(std::map<ServerId, Work>& work) {
+  std::map<ServerId, double> stretches;
+  for (size_t i = 0; i < plan_.slices.size();) {
+    const ServerId owner = plan_.slices[i].owner;
+    double count = 0;
+    for (; i < plan_.slices.size() && plan_.slices[i].owner == owner; ++i) count += count_of(i);
+    work[owner].late += even_share() * (kStretchNs + kSurfaceNs * std::pow(count / even_share(), 2.0 / 3));
+    last_.most_stretches = std::max(last_.most_stretches, ++stretches[owner]);
+    ++last_.stretches;
+  }
+  last_.stretches /= static_cast<double>(stretches.size());
+}
+
+void PoolModel::meet_followers() {
+  for (const SlicePlan& slice : plan_.slices) {
+    for (const ServerId follower : slice.followers) {
+      last_.new_pairs += pairs_.insert(std::minmax(slice.owner, follower)).second ? 1 : 0;
+    }
+  }
+}
+
+// Seconds for a nanosecond's work, in this step.
+double PoolModel::draw_slowness(size_t index) {
+  ModelServer& server = servers_[index];
+  const double noise = settings_.noise * (index % 12 == 11 ? 4 : 1) * uniform(random_, -1, 1);
+  if (settings_.wander > 0) {
+    const double reach = settings_.wander * std::sqrt(3 * (1 - kLingering * kLingering));
+    server.hindrance = kLingering * server.hindrance + uniform(random_, -reach, reach);
+  }
+  const double jitter = settings_.jitter > 0 ? settings_.jitter * normal(random_) : 0;
+  const bool stalled = settings_.stalls > 0 && uniform(random_, 0, 1) < settings_.stalls;
+  return (stalled ? uniform(random_, 2, 3) : 1) * (1 + noise) * std::exp(server.hindrance + jitter) / server.speed /
+         1e9;
+}
+
+ModelStep PoolModel::step() {
+  std::map<SliceId, SlicePlan> before;
+  for (SlicePlan& slice : plan_.slices) before[slice.id] = std::move(slice);
+  last_ = {};
+  for (const auto& [server, parent] : coming_.front().parents) {
+    last_.new_parents += plan_.parents.contains(server) && plan_.parents.at(server) != parent ? 1 : 0;
+  }
+  plan_ = std::move(coming_.front());
+  coming_.pop_front();
+  curve_.move_hot_region();
+
+  std::map<ServerId, Work> work;
+  std::map<SliceId, double> migrants = curve_.migrate(plan_);
+  for (const auto& [id, count] : migrants) last_.moved += count / 2 / curve_.count();
+  double total_work = 0;
+  loads_.clear();
+  for (size_t i = 0; i < plan_.slices.size(); ++i) {
+    const SlicePlan& slice = plan_.slices[i];
+    SliceLoad load = curve_.load_of(plan_, i);
+    double count = 0;
+    double own_work = 0;
+    for (const Piece& piece : load.profile) {
+      count += static_cast<double>(piece.count);
+      own_work += piece.cost;
+    }
+    own_work += count * kOwnerNs + static_cast<double>(load.migrants) * kMigrantNs;
+    total_work += own_work + count * kFollowerNs * (settings_.copies - 1);
+    work[slice.owner].early += count * kEarlyNs + migrants[slice.id] * settings_.moved_ns;
+    work[slice.owner].late += own_work - count * kEarlyNs;
+    load.migrants += static_cast<uint64_t>(migrants[slice.id]);
+    const auto old = before.extract(slice.id);
+    for (const ServerId follower : slice.followers) {
+      const double copied = old && !holds(old.mapped(), follower) ? count : 0;
+      work[follower].late += count * kFollowerNs + copied * kCopyNs;
+      work[slice.owner].late += copied * kCopyNs;
+      last_.copied += copied / curve_.count();
+    }
+    loads_[slice.owner].slices.push_back(std::move(load));
+  }
+  for (const auto& [id, dropped] : before) work[dropped.owner].early += migrants[id] * settings_.moved_ns;
+  for (const auto& [server, parent] : plan_.parents) work[parent].late += kChildNs * even_share();
+  charge_stretches(work);
+  meet_followers();
+  finish(work, total_work);
+  return last_;
+}
+
+// Turns work into times, and lets the balancer see them and plan the step after the next.
+void PoolModel::finish(const std::map<ServerId, Work>& work, double total_work) {
+  std::vector<ServerLoad> loads;
+  double total_speed = 0;
+  double longest_early_s = 0;
+  double longest_late_s = 0;
+  for (size_t i = 0; i < servers_.size(); ++i) {
+    ModelServer& server = servers_[i];
+    if (!server.present) continue;
+    const auto own_work = work.find(server.traits.id);
+    const auto load = loads_.find(server.traits.id);
+    const double step_work = kStepNs * even_share();
+    total_speed += server.speed;
+    total_work += (step_work + (kSurfaceNs + kStretchNs) * even_share()) * server.speed;
+    if (own_work == work.end()) continue;
+    const double slowness = draw_slowness(i);
+    const double early_s = own_work->second.early * slowness;
+    const double late_s = (own_work->second.late + (load == loads_.end() ? 0 : step_work)) * slowness;
+    longest_early_s = std::max(longest_early_s, early_s);
+    longest_late_s = std::max(longest_late_s, late_s);
+    if (load != loads_.end()) loads.push_back({server.traits.id, early_s + late_s, std::move(load->second.slices)});
+  }
+  last_.time_s = longest_early_s + longest_late_s;
+  last_.ideal_s = total_work / total_speed / 1e9;
+  double busy_s = 0;
+  for (const ServerLoad& load : loads) busy_s += load.busy_s / static_cast<double>(loads.size());
+  for (const ServerLoad& load : loads) last_.slowest = std::max(last_.slowest, load.busy_s / busy_s);
+
+  const auto start = std::chrono::steady_clock::now();
+  balancer_->observe(plan_, loads);
+  last_.revise_s = seconds_since(start);
+  plan_next();
+}
+
+double PoolModel::owned(ServerId server) const {
+  double count = 0;
+  for (size_t i = 0; i < plan_.slices.size(); ++i) {
+    if (plan_.slices[i].owner == server) count += count_of(i);
+  }
+  return count;
+}
+
+double PoolModel::held(ServerId server) const {
+  double count = 0;
+  for (size_t i = 0; i < plan_.slices.size(); ++i) {
+    if (holds(plan_.slices[i], server)) count += count_of(i);
+  }
+  return count;
+}
+
+}  // namespace driftwell::balance

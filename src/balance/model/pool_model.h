@@ -1,0 +1,101 @@
+// A pool on paper, for testing and measuring the balancer: buckets with counts and costs in place of particles, and
+// arithmetic in place of time. It drives a Balancer as the leader does, and checks every plan that it is given.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "balance/model/model_curve.h"
+
+namespace driftwell::balance {
+
+struct ModelSettings {
+  size_t servers = 64;
+  size_t labs = 8;
+  double particles_each = 2e6;
+  double speed_spread = 1;  // The fastest server over the slowest.
+  double noise = 0.03;      // Every step's time is off by up to this much; on one server in twelve, by four times it.
+  double wander = 0;        // Other users' load: the spread of the logarithm of speed, which lingers for a few steps.
+  double jitter = 0;        // The same, but normally distributed and new in every step.
+  double stalls = 0;        // The chance that a server's step takes two to three times as long as it should.
+  double moved_ns = 220;    // A departure or an arrival that a moved cut causes. Bulk moves on real machines took 600.
+  Landscape landscape = Landscape::rolling;
+  double hot_factor = 1;  // See CurveSettings.
+  uint32_t copies = 2;
+  BalanceMode mode = BalanceMode::adaptive;
+  uint64_t seed = 1;
+};
+
+struct ModelServer {
+  ServerTraits traits;
+  double speed = 1;  // Over a fast core's.
+  bool present = true;
+  double hindrance = 0;  // The present value of its wander.
+};
+
+struct ModelStep {
+  double time_s = 0;
+  double ideal_s = 0;         // With no noise and no moves, and all work shared by speed.
+  double moved = 0;           // Shares of all particles: those that changed slice because of the plan,
+  double copied = 0;          // and those sent to new followers.
+  double revise_s = 0;        // Real time taken to observe the step, and to make a plan.
+  double slowest = 0;         // The longest that a server was busy, over the mean.
+  double stretches = 0;       // Unbroken stretches of the curve that an owner has: the mean,
+  double most_stretches = 0;  // and the most.
+  double new_pairs = 0;       // Owners and followers that have never been paired before, either way round.
+  double new_parents = 0;     // Servers whose relay has changed.
+};
+
+class PoolModel {
+ public:
+  explicit PoolModel(const ModelSettings& settings);
+
+  // Throws DataError if the balancer breaks a rule.
+  ModelStep step();
+  // Opens an epoch from what the present servers hold. Call it after making any absent.
+  void recover(bool new_leader = false);
+  // The same, after an outage of the whole pool, which leaves no plan.
+  void resume();
+  ModelServer& add_server(size_t lab);
+  void scale_cost(double from, double to, double factor) { curve_.scale_cost(from, to, factor); }
+
+  std::deque<ModelServer>& servers() { return servers_; }
+  Balancer& balancer() { return *balancer_; }
+  // Of the last step.
+  const Plan& plan() const { return plan_; }
+  double owned(ServerId server) const;
+  double held(ServerId server) const;
+  double runs_each() const { return last_.stretches; }
+
+ private:
+  // Nanoseconds of a fast core. Everyone must finish the early part before anyone can go on.
+  struct Work {
+    double early = 0;
+    double late = 0;
+  };
+
+  double even_share() const { return curve_.count() / static_cast<double>(servers_.size()); }
+  Crew crew() const;
+  void check(const Plan& plan) const;
+  void plan_next();
+  void plan_two();
+  double count_of(size_t slice) const { return static_cast<double>(curve_.count_of(plan_, slice)); }
+  void charge_stretches(std::map<ServerId, Work>& work);
+  void meet_followers();
+  double draw_slowness(size_t index);
+  void finish(const std::map<ServerId, Work>& work, double total_work);
+
+  ModelSettings settings_;
+  std::mt19937_64 random_;
+  std::deque<ModelServer> servers_;
+  ModelCurve curve_;
+  std::unique_ptr<Balancer> balancer_;
+  Plan plan_;
+  std::deque<Plan> coming_;
+  std::map<ServerId, ServerLoad> loads_;
+  std::set<std::pair<ServerId, ServerId>> pairs_;
+  ModelStep last_;
+};
+
+}  // namespace driftwell::balance

@@ -1,0 +1,79 @@
+#include "cluster/common/layout.h"
+
+#include <algorithm>
+
+namespace driftwell {
+namespace {
+
+// The children of `self` with any of `servers` at or under them, and `self` if it is one of them.
+std::vector<ServerId> branches_with(const Plan& plan, ServerId self, const std::set<ServerId>& servers) {
+  std::set<ServerId> branches;
+  for (ServerId server : servers) {
+    if (!plan.parents.contains(server)) throw DataError("a server with work is not in the relay tree");
+    while (server != 0 && server != self && plan.parents.at(server) != self) server = plan.parents.at(server);
+    if (server != 0) branches.insert(server);
+  }
+  return {branches.begin(), branches.end()};
+}
+
+}  // namespace
+
+Layout::Layout(std::shared_ptr<const Plan> whole, ServerId self, const std::set<ServerId>& givers)
+    : plan(std::move(whole)), gives(givers.contains(self)), has_givers(!givers.empty()) {
+  if (!plan->parents.contains(self)) throw DataError("a plan came to a server that it leaves out");
+  parent = plan->parents.at(self);
+  for (const auto& [server, its_parent] : plan->parents) {
+    if (its_parent == self) children.push_back(server);
+    if (its_parent == self || server == self) everyone_.push_back(server);
+  }
+
+  std::vector<Key> starts;
+  std::vector<ServerId> owners;
+  for (const SlicePlan& slice : plan->slices) {
+    if (slice.owner == self) owned.push_back(starts.size());
+    if (holds(slice, self)) {
+      held.push_back(slice.id);
+      index_[slice.id] = starts.size();
+    }
+    starts.push_back(slice.from);
+    owners.push_back(slice.owner);
+  }
+
+  std::set<ServerId> workers(owners.begin(), owners.end());
+  working_ = branches_with(*plan, self, workers);
+  workers.insert(givers.begin(), givers.end());
+  migrating_ = branches_with(*plan, self, workers);
+  if (!starts.empty()) {
+    territory = std::make_shared<const Territory>(Territory{Cuts(std::move(starts)), std::move(owners)});
+  }
+}
+
+const std::vector<ServerId>& Layout::senders(pb::Up::Phase phase) const {
+  if (phase == pb::Up::MANIFEST) return migrating_;
+  return phase == pb::Up::FORCE || phase == pb::Up::LOADS ? working_ : everyone_;
+}
+
+const SlicePlan* Layout::find(SliceId slice) const {
+  const auto found = index_.find(slice);
+  return found == index_.end() ? nullptr : &plan->slices[found->second];
+}
+
+bool Layout::borders_on(ServerId other) const {
+  const auto is_others = [&](size_t range) {
+    return range < plan->slices.size() && plan->slices[range].owner == other;
+  };
+  return std::any_of(owned.begin(), owned.end(),
+                     [&](size_t range) { return (range > 0 && is_others(range - 1)) || is_others(range + 1); });
+}
+
+std::set<ServerId> givers_between(const Plan& before, const Plan& after) {
+  std::set<SliceId> lasting;
+  for (const SlicePlan& slice : after.slices) lasting.insert(slice.id);
+  std::set<ServerId> givers;
+  for (const SlicePlan& slice : before.slices) {
+    if (!lasting.contains(slice.id)) givers.insert(slice.owner);
+  }
+  return givers;
+}
+
+}  // namespace driftwell

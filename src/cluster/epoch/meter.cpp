@@ -1,0 +1,43 @@
+#include "cluster/epoch/meter.h"
+
+namespace driftwell {
+
+Meter::Meter(Team& team)
+    : team_(team),
+      mark_(team.context.now()),
+      sent_(team.context.network.bytes_sent()),
+      written_(team.context.disk.bytes_written()) {}
+
+void Meter::charge(const char* phase) {
+  const Instant now = team_.context.now();
+  (*costs_.mutable_seconds())[phase] += seconds(now - std::exchange(mark_, now));
+}
+
+void Meter::charge_work(const char* phase) {
+  busy_s_ += uncharged_s();
+  charge(phase);
+}
+
+pb::Costs Meter::take(bool is_leader) {
+  pb::Costs costs = std::exchange(costs_, {});
+  Links::Traffic traffic = team_.links.take_traffic();
+  const uint64_t sent = team_.context.network.bytes_sent();
+  const uint64_t written = team_.context.disk.bytes_written();
+
+  auto& bytes = *costs.mutable_bytes();
+  bytes["sent"] = sent - std::exchange(sent_, sent);
+  bytes["written"] = written - std::exchange(written_, written);
+  bytes["migrants"] = traffic.bytes[pb::Message::kMigrants];
+  bytes["remote_mass"] = traffic.bytes[pb::Message::kLetter];
+  bytes["relayed"] = traffic.bytes[pb::Message::kUp] + traffic.bytes[pb::Message::kDown];
+  bytes["between_labs"] = traffic.bytes_to_other_labs;
+  bytes["forwarded"] = traffic.forwarded_bytes;
+  bytes["records"] = traffic.bytes[pb::Message::kRecord];
+  costs.set_busiest_bytes(bytes["sent"]);
+  costs.set_slowest_busy_s(std::exchange(busy_s_, 0));
+  costs.set_most_peers(static_cast<uint32_t>(traffic.peers.size()));
+  if (is_leader) costs.set_leader_messages(traffic.messages);
+  return costs;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,69 @@
+#include "cluster/leader/holdings.h"
+
+#include <algorithm>
+
+#include "cluster/common/context.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+// What a step must add up to, if it may be started from at all.
+std::optional<Tally> expected_tally(const pb::Run& run, const History& history, Step step) {
+  if (const pb::Commit* commit = history.find(step)) return from_wire(commit->tally());
+  if (step == Step{} && run.has_initial()) return from_wire(run.initial());
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Roster& servers) {
+  struct Pile {
+    std::map<SliceId, FoundSlice> slices;
+    Tally tally;
+  };
+  std::map<Version, Pile> piles;
+  for (const auto& [server, standing] : servers) {
+    for (const pb::SliceInfo& wire : standing.slices()) {
+      const SliceInfo info = from_wire(wire);
+      if (info.version.run != run.id()) continue;
+      Pile& pile = piles[info.version];
+      const auto [slice, is_new] =
+          pile.slices.try_emplace(info.slice, FoundSlice{info.slice, info.from, info.tally.count});
+      if (is_new) pile.tally += info.tally;
+      slice->second.holders.push_back(server);
+    }
+  }
+
+  std::map<Step, WholeVersion> whole;
+  for (auto& [version, pile] : piles) {
+    if (pile.tally != expected_tally(run, history, version.step)) continue;
+    std::vector<FoundSlice> slices;
+    for (auto& entry : pile.slices) slices.push_back(std::move(entry.second));
+    std::stable_sort(slices.begin(), slices.end(), [](const auto& a, const auto& b) { return a.from < b.from; });
+    whole[version.step] = {version, std::move(slices)};
+  }
+  return whole;
+}
+
+std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const History& history, const Roster& servers) {
+  auto whole = whole_versions(run, history, servers);
+  if (whole.empty()) return std::nullopt;
+  return std::move(whole.rbegin()->second);
+}
+
+void list_holdings(const Store& store, const pb::Poll::Question& question, pb::Standing& standing) {
+  if (question.steps().empty()) return;
+  const std::set<uint64_t> steps(question.steps().begin(), question.steps().end());
+  std::vector<Version> versions = store.versions(question.run());
+  // While lost steps are recomputed, the work to go on from is in the latest epoch, not at the latest step.
+  std::sort(versions.begin(), versions.end(),
+            [](const Version& a, const Version& b) { return std::tie(a.epoch, a.step) > std::tie(b.epoch, b.step); });
+  const size_t recent = question.deep() ? 2 * kRunAheadSteps : 0;
+  for (size_t i = 0; i < versions.size(); ++i) {
+    if (i >= recent && !steps.contains(versions[i].step.value)) continue;
+    for (const SliceInfo& info : store.slices(versions[i])) *standing.add_slices() = to_wire(info);
+  }
+}
+
+}  // namespace driftwell

@@ -1,0 +1,30 @@
+// Works out, from what servers say that they hold, which steps the pool has whole. Nothing is taken on trust: the
+// slices of a version count only if their tallies add up to the commit's.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "balance/balancer.h"
+#include "cluster/common/quorum.h"
+#include "cluster/view.h"
+#include "store/store.h"
+
+namespace driftwell {
+
+struct WholeVersion {
+  Version version;
+  std::vector<FoundSlice> slices;  // Sorted by `from`.
+};
+
+// The latest version of each step that these servers hold whole. Throws DataError.
+std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Roster& servers);
+
+// The newest of those.
+std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const History& history, const Roster& servers);
+
+// What this server holds of the steps that a poll asks about.
+void list_holdings(const Store& store, const pb::Poll::Question& question, pb::Standing& standing);
+
+}  // namespace driftwell

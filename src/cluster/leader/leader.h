@@ -1,0 +1,135 @@
+// The leader: it opens an epoch whenever the last one cannot go on, takes servers in and lets them go, and carries out
+// commands. All that it knows can be rebuilt by a roll call.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "cluster/common/stragglers.h"
+#include "cluster/leader/archivist.h"
+#include "cluster/leader/campaign.h"
+#include "cluster/leader/conductor.h"
+#include "cluster/leader/dark_labs.h"
+#include "cluster/leader/outset.h"
+#include "cluster/leader/suspicions.h"
+
+namespace driftwell {
+
+class Leader {
+ public:
+  struct Parts {
+    Context& context;
+    Witness& witness;
+    Polls& polls;
+    Sunset& sunset;
+    const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
+    // The leader is destroyed after this, but not at once. `retires`: it must let others lead for a while.
+    std::function<void(Campaign::Outcome lost, bool retires)> resign;
+  };
+  Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan);
+
+  void take(ServerId from, const pb::Hello& hello);
+  void take(ServerId from, const pb::Complaint& complaint);
+  void take(const pb::Request& request);
+  void take(pb::Up report);
+  // A dispute about some forces, or the verdict on it.
+  void take(pb::Audit audit);
+  void tick(bool was_paused);
+
+ private:
+  // In units of the patience. A new leader waits as long, so that the run advances even if all voters are slow.
+  static constexpr int kGaugeRest = 4;
+
+  // What lasts for one epoch. The conductor is absent while there is nothing to compute.
+  struct Office {
+    Roster roster;
+    std::set<ServerId> seen;  // Everyone who has had a part in this epoch.
+    // Those who have left the roster, with the last step that needs them. Its tree still counts on them.
+    std::map<ServerId, std::pair<pb::Standing, Step>> released;
+    Outset outset;
+    std::unique_ptr<Clerk> clerk;
+    std::unique_ptr<Registrar> registrar;
+    std::unique_ptr<Conductor> conductor;
+    Stragglers stragglers;
+    BrokenLinks broken_links;
+    Instant opened{};
+    bool winding_down = false;  // A new epoch follows once the steps under way are settled.
+    bool welcoming = false;
+    bool held_up = false;  // By a straggler, which is why it ends.
+    Lifetime lifetime;
+  };
+  struct Departure {
+    uint64_t incarnation = 0;
+    bool for_good = false;
+  };
+
+  // leader.cpp: epochs.
+  void open(Campaign::Outcome won);
+  Roster choose_crew(Roster present, Outset& outset);
+  void announce(Planned planned);
+  void reopen(const std::string& why, ServerId doubtful = 0);
+  void resign(Campaign::Outcome lost, bool retires);
+  void settled();
+  void review_epoch();
+  void review_stragglers();
+  void overflow(ServerId server, uint64_t count);
+  bool stepping() const;
+
+  // leader_crew.cpp: servers coming and going.
+  const pb::Charter& charter() const;
+  bool shunned(ServerId server) const;
+  bool benched(ServerId server) const;
+  void review_labs(const Roster& present);
+  void review_own_speed();
+  bool unfit_to_vote(ServerId server) const;
+  const pb::Standing* participant(ServerId server) const;
+  Crew crew() const;
+  Crew next_crew(const Plan& current);
+  bool can_spare(const Roster& roster, ServerId server) const;
+  void welcome();
+  void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
+  void dismiss_departed();
+  void hand_over();
+  void dismiss(ServerId server, const Departure& departure);
+  void dismiss(ServerId server, uint64_t incarnation, bool refused, const std::string& why);
+
+  // leader_commands.cpp.
+  void carry_out(const pb::Request& request);
+  std::string amend(const pb::Command& command);
+  std::string submit(const pb::Command::Submit& submit);
+  std::string send_away(const std::string& name, bool for_good);
+  void confirm(const pb::Request& request);
+  void respond(const pb::Request& request, pb::Reply reply);
+  pb::Reply status() const;
+
+  Parts parts_;
+  Context& context_;
+  std::shared_ptr<Planner> planner_;
+  Archivist archivist_;
+  Suspicions suspicions_;
+  DarkLabs dark_labs_;
+  std::set<ServerId> out_of_touch_;  // These two are of the epoch that is ending.
+  std::set<ServerId> very_slow_;
+  Instant next_gauge_;
+  std::unique_ptr<Campaign> campaign_;
+  std::unique_ptr<Office> office_;
+  bool ending_ = false;  // The epoch is over, and its office is about to go.
+
+  std::shared_ptr<const Plan> last_plan_;
+  Epoch epoch_;
+  Epoch highest_promise_;
+  std::set<ServerId> doubtful_;
+  std::set<ServerId> knocking_;
+  std::map<ServerId, std::string> unfit_;
+  std::map<ServerId, Departure> departing_;
+  std::map<ServerId, Departure> dismissed_;
+  std::optional<Instant> lacking_since_;
+  Duration stall_limit_;
+
+  std::map<uint64_t, pb::Request> requests_;
+  std::deque<pb::Response> responses_;  // The last few, for requests that come again.
+  Lifetime lifetime_;
+};
+
+}  // namespace driftwell

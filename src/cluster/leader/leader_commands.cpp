@@ -1,0 +1,213 @@
+// The leader's answers to operators and researchers. A change is confirmed only once it is settled, and is made again
+// if its epoch ends before that.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/leader/leader.h"
+#include "dynamics/model.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMostRequests = 256;
+constexpr size_t kResponsesKept = 256;
+constexpr size_t kMostCharterBytes = 4 << 20;
+
+// Why the run is senseless, or nothing.
+std::string flaw(const pb::Run& run) {
+  try {
+    if (from_wire(run.physics()).version != kPhysicsVersion) return "the run is for another version of the physics";
+    if (!run.model().empty()) Model::parse(run.model());
+  } catch (const Error& error) {
+    return error.what();
+  }
+  if (run.id() == 0 || run.model().empty() == !run.has_initial())
+    return "a run needs an ID, and a model or uploaded slices";
+  return "";
+}
+
+void describe_work(const Planned& planned, std::map<ServerId, pb::ServerStatus>& servers) {
+  const auto count_of = [&](SliceId id) { return planned.counts.contains(id) ? planned.counts.at(id) : 0; };
+  double total = 0;
+  for (const SlicePlan& slice : planned.plan->slices) total += static_cast<double>(count_of(slice.id));
+  total = std::max(total, 1.0);
+
+  double before = 0;
+  ServerId last_owner = 0;
+  for (const SlicePlan& slice : planned.plan->slices) {
+    pb::ServerStatus& owner = servers[slice.owner];
+    owner.set_owned(owner.owned() + 1);
+    owner.set_particles(owner.particles() + count_of(slice.id));
+    if (std::exchange(last_owner, slice.owner) != slice.owner) owner.add_ranges()->set_from(before / total);
+    before += static_cast<double>(count_of(slice.id));
+    owner.mutable_ranges()->rbegin()->set_to(before / total);
+    for (const ServerId follower : slice.followers) servers[follower].set_followed(servers[follower].followed() + 1);
+  }
+  for (const auto& entry : planned.plan->parents) servers[entry.second].set_relay(true);
+  for (const auto& [id, workload] : planned.workloads) {
+    servers[id].set_busy_s(workload.busy_s);
+    servers[id].set_speed(workload.speed);
+  }
+}
+
+}  // namespace
+
+void Leader::take(const pb::Request& request) {
+  const auto is_answer = [&](const pb::Response& response) { return response.id() == request.id(); };
+  if (const auto old = std::find_if(responses_.begin(), responses_.end(), is_answer); old != responses_.end()) {
+    return respond(request, old->reply());
+  }
+  const bool in_office = !ending_ && office_->clerk;
+  if (request.command().has_status()) {
+    if (in_office && office_->clerk->settled_plan()) respond(request, status());
+  } else if (requests_.size() < kMostRequests && requests_.try_emplace(request.id(), request).second && in_office) {
+    carry_out(request);
+  }
+}
+
+void Leader::carry_out(const pb::Request& request) {
+  const std::string why_not = amend(request.command());
+  if (why_not.empty()) {
+    if (!request.command().has_drain() && !request.command().has_remove()) {
+      office_->clerk->when_settled([this, request] { confirm(request); });
+    }
+    return;
+  }
+  pb::Reply reply;
+  reply.set_outcome(pb::Reply::REFUSED);
+  reply.set_message(why_not);
+  respond(request, std::move(reply));
+}
+
+void Leader::confirm(const pb::Request& request) {
+  const pb::Command& command = request.command();
+  const bool departure = command.has_drain() || command.has_remove();
+  if (departure && departing_.contains(server_id(command.has_drain() ? command.drain() : command.remove()))) return;
+  respond(request, {});
+}
+
+void Leader::respond(const pb::Request& request, pb::Reply reply) {
+  pb::Notice notice;
+  notice.mutable_response()->set_id(request.id());
+  *notice.mutable_response()->mutable_reply() = std::move(reply);
+  context_.notify(request.from().server(), notice);
+  if (requests_.erase(request.id()) == 0) return;
+  responses_.push_back(notice.response());
+  if (responses_.size() > kResponsesKept) responses_.pop_front();
+}
+
+// Returns why not, or nothing.
+std::string Leader::amend(const pb::Command& command) {
+  Clerk& clerk = *office_->clerk;
+  const bool needs_run = command.has_pin() || command.has_set_state() || command.has_set_last_step();
+  if (needs_run && !charter().has_run()) return "the pool has no run";
+  switch (command.kind_case()) {
+    case pb::Command::kPin:
+      return archivist_.pin(clerk, {command.pin().step()}, command.pin().seconds());
+    case pb::Command::kExpectRun:
+      clerk.amend().set_incoming_run(command.expect_run());
+      return "";
+    case pb::Command::kSubmit:
+      return submit(command.submit());
+    case pb::Command::kSetState:
+      if (command.set_state() > pb::Run::STOPPED) return "a run can only be resumed, paused or stopped";
+      office_->winding_down |= charter().run().state() == pb::Run::FAILED;  // The failed step is still under way.
+      clerk.amend().mutable_run()->set_state(command.set_state());
+      clerk.amend().mutable_run()->clear_failure();
+      return "";
+    case pb::Command::kSetLastStep:
+      clerk.amend().mutable_run()->set_last_step(command.set_last_step());
+      return "";
+    case pb::Command::kDrain:
+      return send_away(command.drain(), false);
+    case pb::Command::kRemove:
+      return send_away(command.remove(), true);
+    case pb::Command::kNote:
+      if (!command.note().has_value()) {
+        clerk.amend().mutable_notes()->erase(command.note().key());
+      } else if (charter().ByteSizeLong() + command.ByteSizeLong() > kMostCharterBytes) {
+        return "the charter is full";
+      } else {
+        (*clerk.amend().mutable_notes())[command.note().key()] = command.note().value();
+      }
+      return "";
+    case pb::Command::kPardon:
+      if (!find_member(charter(), server_id(command.pardon())))
+        return fmt::format("no server is named {}", command.pardon());
+      find_member(clerk.amend(), server_id(command.pardon()))->clear_barred();
+      return "";
+    default:
+      return "the leader does not know this command";
+  }
+}
+
+std::string Leader::submit(const pb::Command::Submit& submit) {
+  const pb::Run& old = charter().run();
+  if (std::string why = flaw(submit.run()); !why.empty()) return why;
+  if (old.id() == submit.run().id()) return "";
+  if (old.id() != 0) {
+    const bool ended = old.has_last_step() && parts_.witness.history().end() > Step{old.last_step()};
+    if (!ended && old.state() != pb::Run::STOPPED && old.state() != pb::Run::FAILED)
+      return "a run is under way; stop it first";
+    if (!submit.replace()) return "the pool still holds a run; export what you need, then ask to replace it";
+  }
+  pb::Charter& charter = office_->clerk->amend();
+  *charter.mutable_run() = submit.run();
+  charter.clear_incoming_run();
+  charter.clear_anchor();
+  charter.clear_next_anchor();
+  charter.clear_kept();
+  charter.clear_pins();
+  return "";
+}
+
+std::string Leader::send_away(const std::string& name, bool for_good) {
+  const ServerId id = server_id(name);
+  const auto present = office_->roster.find(id);
+  if (present == office_->roster.end()) {
+    if (!find_member(charter(), id) && !departing_.contains(id)) return fmt::format("no server is named {}", name);
+    departing_[id].for_good |= for_good;
+    return "";
+  }
+  Roster staying = office_->roster;
+  for (const auto& entry : departing_) staying.erase(entry.first);
+  if (!can_spare(staying, id)) {
+    departing_.erase(id);  // It may have been granted in an epoch that had more servers.
+    return fmt::format("without {} the pool would lack a majority, or a second machine", name);
+  }
+  departing_[id].incarnation = present->second.incarnation();
+  departing_[id].for_good |= for_good;
+  return "";
+}
+
+pb::Reply Leader::status() const {
+  std::map<ServerId, pb::ServerStatus> servers;
+  if (office_->conductor) describe_work(office_->conductor->latest(), servers);
+
+  pb::Reply reply;
+  if (const std::optional<Step> shown = office_->clerk->newest_shown()) reply.set_step(shown->value);
+  for (const pb::Enrolment& member : charter().members()) {
+    const ServerId id = id_of(member.server());
+    pb::ServerStatus& status = *reply.add_servers() = servers[id];
+    status.set_name(member.server().name());
+    status.set_voter(is_voter(charter().council(), id));
+    status.set_why(unfit_.contains(id) ? unfit_.at(id) : member.barred());
+    if (!office_->roster.contains(id)) {
+      status.set_state(knocking_.contains(id) ? pb::ServerStatus::CATCHING_UP : pb::ServerStatus::DOWN);
+      if (suspicions_.benched(id)) status.set_why("its links keep failing, so it is left out for a while");
+    } else if (!office_->clerk->settled_plan()->parents.contains(id)) {
+      status.set_state(pb::ServerStatus::CATCHING_UP);
+    } else if (!member.barred().empty()) {
+      status.set_state(pb::ServerStatus::BARRED);
+    } else if (departing_.contains(id)) {
+      status.set_state(pb::ServerStatus::DRAINING);
+    } else {
+      status.set_state(status.owned() + status.followed() > 0 ? pb::ServerStatus::WORKING : pb::ServerStatus::IDLE);
+    }
+  }
+  return reply;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,167 @@
+#include "cluster/leader/planner.h"
+
+#include <algorithm>
+
+#include "cluster/common/layout.h"
+#include "cluster/common/plan_wire.h"
+#include "dynamics/model.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kIdleFanOut = 16;
+// The first slices then differ by a few per cent, and a server's eight together by less.
+constexpr size_t kLandmarksPerServer = 2048;
+// A guess, which the balancer corrects when it next tries the server.
+constexpr double kStragglerSpeed = 0.1;
+
+std::vector<Key> sample_of(const Model& model, const Grid& grid, size_t servers) {
+  const size_t size = std::min(model.blocks(), kLandmarksPerServer * servers);
+  std::vector<Key> sample(size);
+  for (size_t i = 0; i < size; ++i) sample[i] = key_of(model.landmark(grid, i * model.blocks() / size), 0);
+  std::sort(sample.begin(), sample.end());
+  return sample;
+}
+
+// In a small crew every server is needed, however slow.
+std::set<ServerId> very_slow_in(const Crew& crew, const Balancer& balancer) {
+  constexpr size_t kLeastCrew = 16;
+  constexpr double kVerySlow = 0.3;  // Of the median thread's speed.
+  std::vector<std::pair<double, ServerId>> speeds;
+  for (const ServerTraits& server : crew.servers) {
+    if (const double speed = balancer.speed(server.id); speed > 0)
+      speeds.emplace_back(speed / server.threads, server.id);
+  }
+  std::sort(speeds.begin(), speeds.end());
+  std::set<ServerId> slow;
+  for (const auto& [speed, server] : speeds) {
+    if (speeds.size() >= kLeastCrew && speed < kVerySlow * speeds[speeds.size() / 2].first) slow.insert(server);
+  }
+  return slow;
+}
+
+std::vector<Key> merged(const std::vector<Bytes>& previews) {
+  std::vector<Key> all;
+  for (const Bytes& preview : previews) {
+    const std::vector<Key> keys = preview_from_wire(preview);
+    all.insert(all.end(), keys.begin(), keys.end());
+  }
+  std::sort(all.begin(), all.end());
+  return all;
+}
+
+Planned whole_plan(Plan plan) {
+  validate(plan);
+  Planned planned{std::make_shared<const Plan>(std::move(plan))};
+  *planned.go.mutable_plan() = plan_delta({}, *planned.plan);
+  planned.go.mutable_start();
+  return planned;
+}
+
+}  // namespace
+
+Planned Planner::idle(const Crew& crew, const Plan& previous) {
+  std::map<ServerId, std::vector<ServerId>> children;
+  for (const ServerTraits& server : crew.servers) {
+    const auto old = previous.parents.find(server.id);
+    if (old != previous.parents.end() && server.id != crew.leader) children[old->second].push_back(server.id);
+  }
+  std::vector<ServerId> order{crew.leader};
+  Plan plan;
+  plan.parents[crew.leader] = 0;
+  std::map<ServerId, size_t> fan_outs;
+  const auto hang = [&](ServerId server, ServerId parent) {
+    if (!plan.parents.emplace(server, parent).second) return;
+    order.push_back(server);
+    ++fan_outs[parent];
+  };
+  for (size_t i = 0; i < order.size(); ++i) {
+    for (const ServerId child : children[order[i]]) hang(child, order[i]);
+  }
+  size_t with_room = 0;
+  for (const ServerTraits& server : crew.servers) {
+    while (fan_outs[order[with_room]] >= kIdleFanOut) ++with_room;
+    hang(server.id, order[with_room]);
+  }
+  return whole_plan(std::move(plan));
+}
+
+Planned Planner::open(const pb::Run& run, const Crew& crew, const std::optional<WholeVersion>& found,
+                      const Plan& previous) {
+  if (std::exchange(run_, run.id()) != run.id()) {
+    const auto last_mode = static_cast<uint32_t>(BalanceMode::scrambled);
+    balancer_ = std::make_unique<Balancer>(static_cast<BalanceMode>(std::min(run.balance_mode(), last_mode)), seed_);
+  }
+  if (!found) {
+    const auto model = Model::parse(run.model());
+    const std::vector<Key> sample = sample_of(*model, from_wire(run.physics()).grid, crew.servers.size());
+    return asking_for_preview(whole_plan(balancer_->first_plan(crew, sample, model->count())));
+  }
+
+  Planned planned = whole_plan(balancer_->recover(crew, found->slices, previous));
+  planned.very_slow = very_slow_in(crew, *balancer_);
+  std::map<SliceId, const FoundSlice*> by_id;
+  for (const FoundSlice& slice : found->slices) {
+    by_id[slice.id] = &slice;
+    planned.counts[slice.id] = slice.count;
+  }
+  for (const SlicePlan& slice : planned.plan->slices) {
+    const std::vector<ServerId>& holders = by_id.at(slice.id)->holders;
+    for (const ServerId follower : slice.followers) {
+      if (std::find(holders.begin(), holders.end(), follower) != holders.end()) continue;
+      pb::Go::Start::Fill& fill = *planned.go.mutable_start()->add_fills();
+      fill.set_slice(slice.id);
+      fill.set_follower(follower);
+    }
+  }
+  return asking_for_preview(std::move(planned));
+}
+
+Planned Planner::asking_for_preview(Planned planned) const {
+  planned.go.set_preview_share(balancer_->preview_share());
+  planned.wants_preview = planned.go.preview_share() > 0;
+  return planned;
+}
+
+void Planner::slowed(const std::set<ServerId>& servers) {
+  for (const ServerId server : servers) balancer_->slowed(server, kStragglerSpeed);
+}
+
+Planned Planner::next(const Crew& crew, std::shared_ptr<const Plan> current,
+                      const std::vector<Observation>& observations, const std::vector<Bytes>& previews) {
+  Planned planned;
+  for (const Observation& observation : observations) {
+    std::vector<ServerLoad> loads;
+    for (const Bytes& load : observation.loads.loads()) loads.push_back(from_wire(parse<pb::ServerLoad>(load)));
+    balancer_->observe(*observation.plan, loads);
+    for (const ServerLoad& load : loads) {
+      planned.workloads[load.id] = {load.busy_s, balancer_->speed(load.id)};
+      for (const SliceLoad& slice : load.slices) {
+        uint64_t& count = planned.counts[slice.id] = 0;
+        for (const Piece& piece : slice.profile) count += piece.count;
+      }
+    }
+  }
+
+  Plan plan;
+  if (previews.empty()) {
+    plan = balancer_->revise(crew, *current);
+    for (const ServerTraits& server : crew.servers) planned.allowances[server.id] = balancer_->allowance(server);
+  } else {
+    plan = balancer_->revise_with_preview(crew, *current, merged(previews));
+  }
+  planned = asking_for_preview(std::move(planned));
+  planned.very_slow = very_slow_in(crew, *balancer_);
+  if (plan == *current) {
+    planned.plan = std::move(current);
+    return planned;
+  }
+  validate_transition(*current, plan);
+  *planned.go.mutable_plan() = plan_delta(*current, plan);
+  for (const ServerId giver : givers_between(*current, plan)) planned.go.add_givers(giver);
+  planned.plan = std::make_shared<const Plan>(std::move(plan));
+  return planned;
+}
+
+}  // namespace driftwell

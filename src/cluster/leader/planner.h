@@ -1,0 +1,63 @@
+// The leader's planning: the balancer, and the plans' wire form. It lasts as long as its leader, and is used on
+// Queue::plan alone.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "balance/balancer.h"
+#include "cluster/leader/holdings.h"
+#include "proto/cluster.pb.h"
+
+namespace driftwell {
+
+// What is known of one server's work, for the status.
+struct Workload {
+  double busy_s = 0;
+  double speed = 0;
+};
+
+struct Planned {
+  std::shared_ptr<const Plan> plan;
+  pb::Go go;  // With its plan, givers and fills.
+  std::map<ServerId, Workload> workloads;
+  std::map<SliceId, uint64_t> counts;
+  std::set<ServerId> very_slow;
+  std::map<ServerId, Allowance> allowances;  // None if it was made from a preview, as no plan can do better.
+  bool wants_preview = false;                // For the next plan. It outlasts `go`, which is given away when sent.
+};
+
+// The LOADS report of a step, and the plan that it ran under.
+struct Observation {
+  std::shared_ptr<const Plan> plan;
+  pb::Up loads;
+};
+
+class Planner {
+ public:
+  explicit Planner(uint64_t seed) : seed_(seed) {}
+
+  // A relay tree with as much of the previous one as is left, and no slices.
+  static Planned idle(const Crew& crew, const Plan& previous);
+  // Starts from `found`, or without it from the run's model.
+  Planned open(const pb::Run& run, const Crew& crew, const std::optional<WholeVersion>& found, const Plan& previous);
+  // `previews` are those of all servers, if the current plan wanted them.
+  Planned next(const Crew& crew, std::shared_ptr<const Plan> current, const std::vector<Observation>& observations,
+               const std::vector<Bytes>& previews);
+  // These servers have turned very slow, so the next plan should do without them.
+  void slowed(const std::set<ServerId>& servers);
+  // A step broke its allowances.
+  void surprised() { balancer_->surprised(); }
+
+ private:
+  Planned asking_for_preview(Planned planned) const;
+
+  uint64_t seed_;
+  RunId run_ = 0;
+  std::unique_ptr<Balancer> balancer_;
+};
+
+}  // namespace driftwell

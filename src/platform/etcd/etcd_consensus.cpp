@@ -1,0 +1,186 @@
+#include "platform/etcd/etcd_consensus.h"
+
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "platform/etcd/grpc_setup.h"
+#include "proto/etcd.pb.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+namespace etcd = pb::etcd;
+
+constexpr auto kCallTimeout = 1s;
+constexpr auto kConnectTimeout = 10s;  // etcd accepts connections at once, but answers only when it has a leader.
+
+// The register is one key. Its value starts with a stamp, the epoch and then a count of the writer's own writes, so a
+// write that was given up on and arrives late cannot undo a later one either.
+constexpr const char* kKey = "register";
+constexpr size_t kStampBytes = 32;
+
+etcd::Transaction write_unless_later(const std::string& stamp, const Bytes& value) {
+  etcd::Put put;
+  put.set_key(kKey);
+  put.set_value(stamp + value);
+
+  etcd::Transaction transaction;
+  etcd::Condition& earlier = *transaction.add_conditions();
+  earlier.set_key(kKey);
+  earlier.set_subject(etcd::Condition::VALUE);
+  earlier.set_relation(etcd::Condition::LESS);
+  earlier.set_value(stamp);
+  *transaction.add_then()->mutable_put() = put;
+
+  etcd::Transaction& first_write = *transaction.add_otherwise()->mutable_nested();
+  etcd::Condition& missing = *first_write.add_conditions();
+  missing.set_key(kKey);
+  missing.set_version(0);
+  *first_write.add_then()->mutable_put() = std::move(put);
+  first_write.add_otherwise()->mutable_range()->set_key(kKey);
+  return transaction;
+}
+
+Bytes value_of(const etcd::RangeAnswer& answer) {
+  return answer.entries().empty() ? Bytes() : answer.entries(0).value();
+}
+
+// A write that a later one of its own epoch has overtaken is as good as done.
+bool fenced(const etcd::TransactionAnswer& answer, const std::string& epoch) {
+  if (answer.held()) return false;
+  if (answer.results().empty()) return true;
+  const etcd::TransactionAnswer& first_write = answer.results(0).nested();
+  if (first_write.held()) return false;
+  return first_write.results().empty() || !value_of(first_write.results(0).range()).starts_with(epoch);
+}
+
+}  // namespace
+
+// A voter's process, and a thread that waits for its answers.
+class EtcdConsensus::Seat {
+ public:
+  Seat(const EtcdConfig& config, const Council& council)
+      : process_(config, council), channel_(make_channel(process_.client_target(), kConnectTimeout)), thread_([this] {
+          void* tag = nullptr;
+          bool ok = false;
+          while (queue_.Next(&tag, &ok)) (*std::unique_ptr<Task>(static_cast<Task*>(tag)))();
+        }) {}
+
+  ~Seat() {
+    for (const auto& call : calls_) {
+      if (const auto context = call.lock()) context->TryCancel();
+    }
+    queue_.Shutdown();
+    thread_.join();
+  }
+
+  bool running() { return process_.running(); }
+
+  // `done` runs on this seat's thread.
+  template <class Answer, class Request>
+  void call(const char* method, const Request& request, std::function<void(std::optional<Answer>)> done) {
+    struct Call {
+      grpc::ClientContext context;
+      std::unique_ptr<grpc::ClientAsyncResponseReader<Answer>> reader;
+      Answer answer;
+      grpc::Status status;
+    };
+    const auto call = std::make_shared<Call>();
+    std::erase_if(calls_, [](const auto& earlier) { return earlier.expired(); });
+    calls_.push_back(std::shared_ptr<grpc::ClientContext>(call, &call->context));
+    call->context.set_deadline(gpr_time_from_millis(std::chrono::milliseconds(kCallTimeout).count(), GPR_TIMESPAN));
+    call->context.set_wait_for_ready(true);
+    call->reader = grpc::TemplatedGenericStub<Request, Answer>(channel_).PrepareUnaryCall(&call->context, method,
+                                                                                          request, &queue_);
+    call->reader->StartCall();
+    call->reader->Finish(&call->answer, &call->status, new Task([call, done = std::move(done)] {
+      if (!call->status.ok()) spdlog::debug("etcd: {}", call->status.error_message());
+      done(call->status.ok() ? std::optional(std::move(call->answer)) : std::nullopt);
+    }));
+  }
+
+ private:
+  EtcdProcess process_;
+  std::shared_ptr<grpc::Channel> channel_;
+  grpc::CompletionQueue queue_;
+  std::vector<std::weak_ptr<grpc::ClientContext>> calls_;
+  std::thread thread_;
+};
+
+EtcdConsensus::EtcdConsensus(Clock& clock, EtcdConfig config) : clock_(clock), config_(std::move(config)) {
+  find_etcd();
+  std::error_code ignored;
+  std::filesystem::remove_all(config_.folder, ignored);
+}
+
+EtcdConsensus::~EtcdConsensus() = default;
+
+void EtcdConsensus::sit(const std::vector<Council>& councils) {
+  std::erase_if(seats_, [&](const auto& seat) {
+    return std::none_of(councils.begin(), councils.end(), [&](const Council& kept) { return kept.id == seat.first; });
+  });
+  for (const Council& council : councils) {
+    if (!joined_.insert(council.id).second) continue;
+    seats_[council.id] = nullptr;
+    try {
+      clock_.after(head_start_to_give(config_, council), [this, council] { take_seat(council); });
+    } catch (const Error& error) {
+      give_up(council, error);
+    }
+  }
+}
+
+void EtcdConsensus::take_seat(const Council& council) {
+  const auto seat = seats_.find(council.id);
+  try {
+    if (seat != seats_.end()) seat->second = std::make_unique<Seat>(config_, council);
+  } catch (const Error& error) {
+    give_up(council, error);
+  }
+}
+
+void EtcdConsensus::give_up(const Council& council, const Error& error) {
+  spdlog::error("cannot vote: {}", error.what());
+  seats_.erase(council.id);
+}
+
+bool EtcdConsensus::sitting(uint64_t council) const {
+  const auto seat = seats_.find(council);
+  return seat != seats_.end() && (!seat->second || seat->second->running());
+}
+
+template <class Answer, class Request>
+void EtcdConsensus::call(uint64_t council, const char* method, const Request& request,
+                         std::function<void(std::optional<Answer>)> done) {
+  const auto on_loop = [this, done = std::move(done)](std::optional<Answer> answer) {
+    clock_.after(Duration::zero(), [done, answer = std::move(answer)] { done(answer); });
+  };
+  if (!sitting(council) || !seats_.at(council)) return on_loop(std::nullopt);
+  seats_.at(council)->call<Answer>(method, request, on_loop);
+}
+
+void EtcdConsensus::read(uint64_t council, std::function<void(Outcome, Bytes value)> done) {
+  etcd::Range range;
+  range.set_key(kKey);
+  call<etcd::RangeAnswer>(council, "/etcdserverpb.KV/Range", range, [done = std::move(done)](const auto& answer) {
+    if (!answer) return done(Outcome::unavailable, {});
+    const Bytes stored = value_of(*answer);
+    done(Outcome::done, stored.substr(std::min(kStampBytes, stored.size())));
+  });
+}
+
+void EtcdConsensus::write(uint64_t council, Epoch epoch, Bytes value, std::function<void(Outcome)> done) {
+  const std::string digits = fmt::format("{:016x}", epoch.value);
+  const auto transaction = write_unless_later(fmt::format("{}{:016x}", digits, ++writes_), value);
+  const auto conclude = [digits, done = std::move(done)](const auto& answer) {
+    done(!answer ? Outcome::unavailable : fenced(*answer, digits) ? Outcome::fenced : Outcome::done);
+  };
+  call<etcd::TransactionAnswer>(council, "/etcdserverpb.KV/Txn", transaction, conclude);
+}
+
+}  // namespace driftwell

@@ -1,0 +1,42 @@
+// The commit register on real etcd. This server runs one etcd process for each council that it sits in.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "env/consensus.h"
+#include "env/runtime.h"
+#include "platform/etcd/etcd_process.h"
+
+namespace driftwell {
+
+class EtcdConsensus final : public Consensus {
+ public:
+  // Deletes what earlier councils left in the folder. Destroy it only once the loop has stopped.
+  EtcdConsensus(Clock& clock, EtcdConfig config);
+  ~EtcdConsensus() override;
+
+  void sit(const std::vector<Council>& councils) override;
+  bool sitting(uint64_t council) const override;
+  void read(uint64_t council, std::function<void(Outcome, Bytes value)> done) override;
+  void write(uint64_t council, Epoch epoch, Bytes value, std::function<void(Outcome)> done) override;
+
+ private:
+  class Seat;
+
+  void take_seat(const Council& council);
+  void give_up(const Council& council, const Error& error);
+
+  template <class Answer, class Request>
+  void call(uint64_t council, const char* method, const Request& request,
+            std::function<void(std::optional<Answer>)> done);
+
+  Clock& clock_;
+  EtcdConfig config_;
+  std::map<uint64_t, std::unique_ptr<Seat>> seats_;  // Null until its process is started.
+  std::set<uint64_t> joined_;                        // Ever.
+  uint64_t writes_ = 0;
+};
+
+}  // namespace driftwell

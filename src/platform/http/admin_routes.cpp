@@ -1,0 +1,127 @@
+#include "platform/http/admin_routes.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "cluster/leader/holdings.h"
+#include "platform/proto_json.h"
+#include "query/answers/parameters.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMaxCommandBytes = 64 << 10;
+
+HttpResponse done(const std::string& message) { return {.body = nlohmann::json{{"message", message}}.dump()}; }
+
+HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
+  const auto command = from_json<pb::Command>(request.body);
+  const auto* const kind = pb::Command::descriptor()->FindFieldByNumber(command.kind_case());
+  if (!kind) throw InputError("the body names no command");
+  spdlog::info("the operator {} asks for {}", request.caller.name, kind->name());
+
+  const auto promise = std::make_shared<std::promise<pb::Reply>>();
+  std::future<pb::Reply> answered = promise->get_future();
+  clock.after({}, [&node, command, promise] {
+    node.command(command, [promise](pb::Reply reply) { promise->set_value(std::move(reply)); });
+  });
+  const pb::Reply reply = answered.get();
+  if (reply.outcome() == pb::Reply::REFUSED) throw HttpError(409, "{}", reply.message());
+  if (reply.outcome() != pb::Reply::DONE) throw HttpError(503, "no leader answered; {}", reply.message());
+  return done(reply.message());
+}
+
+HttpResponse show_charter(const Node& node) {
+  const auto view = node.view();
+  if (!view->caught_up) throw HttpError(503, "this server has not caught up with the pool");
+  pb::Charter charter = *view->charter;
+  for (auto& note : *charter.mutable_notes()) note.second.clear();
+  return {.body = to_json(charter)};
+}
+
+SliceRecord decode_upload(ByteView body) try {
+  ByteReader reader(body);
+  SliceRecord base{.info = from_wire(parse<pb::SliceInfo>(reader.get_bytes()))};
+  base.payload = share(Bytes(reader.get_bytes()));
+  const Particles particles = unpack(*base.payload);
+  if (tally(particles) != base.info.tally || bounds(particles) != base.info.box) {
+    throw DataError("its particles do not fit its description");
+  }
+  return base;
+} catch (const DataError& error) {
+  throw InputError("the slice is damaged: {}", error.what());
+}
+
+// The store would sweep any other away. The announcement may still be on its way here.
+void require_incoming(const Node& node, const Version& version) {
+  const RunId incoming = node.view()->charter->incoming_run();
+  if (incoming == 0 || version != Version{.run = incoming}) throw HttpError(503, "that run is not expected");
+}
+
+HttpResponse take_slice(const Node& node, Store& store, const HttpRequest& request) {
+  const SliceRecord base = decode_upload(request.body);
+  require_incoming(node, base.info.version);
+  store.write({base});
+  return done("stored");
+}
+
+std::optional<uint64_t> only_parameter(const HttpRequest& request, const std::string& name) {
+  Parameters parameters(request);
+  const std::optional<uint64_t> value = parameters.whole(name, 0, UINT64_MAX);
+  parameters.finish();
+  return value;
+}
+
+HttpResponse show_holdings(const Node& node, const Store& store, const HttpRequest& request) {
+  const auto view = node.view();
+  const uint64_t newest = view->history.empty() ? 0 : view->history.newest().step();
+  pb::Poll::Question question;
+  question.set_run(view->charter->run().id());
+  question.add_steps(only_parameter(request, "step").value_or(newest));
+  pb::Standing standing;
+  list_holdings(store, question, standing);
+  return {.body = to_json(standing)};
+}
+
+HttpResponse branch_slice(const Node& node, Store& store, const HttpRequest& request) {
+  const std::optional<RunId> new_run = only_parameter(request, "run");
+  if (!new_run) throw InputError("run is required");
+  const auto asked = from_json<pb::SliceInfo>(request.body);
+  const Version version = from_wire(asked.version());
+  const Version first{.run = *new_run};
+  require_incoming(node, first);
+  const pb::Run run = node.view()->charter->run();
+  if (version.run != run.id() || !store.holds(asked.slice(), version)) throw HttpError(404, "that slice is not here");
+
+  SliceState slice = store.load(from_wire(run.physics()), asked.slice(), version);
+  slice.info.version = first;
+  store.write({{slice.info, std::nullopt, share(pack(slice.particles))}});
+  return done("stored");
+}
+
+}  // namespace
+
+Bytes encode_upload(const SliceRecord& base) {
+  ByteWriter writer;
+  writer.put_bytes(to_wire(base.info).SerializeAsString());
+  writer.put_bytes(*base.payload);
+  return writer.take();
+}
+
+std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store) {
+  return {
+      {"POST", kCommandPath, Role::administrator,
+       [&clock, &node](const HttpRequest& request) { return run_command(clock, node, request); }, kMaxCommandBytes},
+      {"GET", kCharterPath, Role::administrator, [&node](const HttpRequest&) { return show_charter(node); }},
+      {"POST", kSlicePath, Role::administrator,
+       [&node, &store](const HttpRequest& request) { return take_slice(node, store, request); }, kMaxUploadBytes},
+      {"GET", kHoldingsPath, Role::administrator,
+       [&node, &store](const HttpRequest& request) { return show_holdings(node, store, request); }},
+      {"POST", kBranchPath, Role::administrator,
+       [&node, &store](const HttpRequest& request) { return branch_slice(node, store, request); }, kMaxCommandBytes}};
+}
+
+}  // namespace driftwell

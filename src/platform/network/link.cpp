@@ -1,0 +1,165 @@
+#include "platform/network/link.h"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/write.hpp>
+
+namespace driftwell {
+namespace asio = boost::asio;
+using boost::system::error_code;
+namespace {
+
+constexpr size_t kMaxGreetingBytes = 4096;
+
+// An urgent packet cannot pass what the kernel holds already, which would otherwise grow to 4 MiB.
+constexpr int kMostUnsentBytes = 4 * kFrameBytes;
+
+FramePart part_of(Bytes bytes) {
+  const SharedBytes owner = share(std::move(bytes));
+  return {*owner, owner};
+}
+
+size_t size_of(const Frame& frame) {
+  size_t bytes = 0;
+  for (const FramePart& part : frame) bytes += part.bytes.size();
+  return bytes;
+}
+
+// Asio would hand the kernel 64 KiB at a time.
+size_t all_at_once(const error_code& error, size_t) { return error ? 0 : kMostUnsentBytes; }
+
+}  // namespace
+
+Link::Link(Owner& owner, const Clock& clock, Socket socket, std::shared_ptr<SSL_CTX> tls)
+    : owner_(owner),
+      clock_(clock),
+      socket_(std::move(socket)),
+      tls_(std::move(tls)),
+      last_read_(clock.now()),
+      last_write_(last_read_) {}
+
+void Link::dial(const Endpoints& endpoints, const pb::Greeting& greeting) {
+  dialled_ = true;
+  opening_ = greeting;
+  asio::async_connect(socket_, endpoints, [self = shared_from_this()](const error_code& error, const auto&) {
+    if (self->closed_) return;
+    if (!error) return self->begin(TlsSession::Side::caller);
+    self->fail(error == asio::error::connection_refused ? Fault::nobody_listens : Fault::unreachable, error.message());
+  });
+}
+
+void Link::answer() { begin(TlsSession::Side::callee); }
+
+void Link::begin(TlsSession::Side side) {
+  connected_ = true;
+  const int on = 1;
+  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentBytes, sizeof kMostUnsentBytes);
+  if (tls_) session_.emplace(*tls_, side);
+  shake_hands();
+  await_bytes();
+}
+
+// Sends what the handshake has to say, and a caller's greeting as soon as it is over.
+void Link::shake_hands() {
+  if (opening_ && (!session_ || session_->established())) return greet(*std::exchange(opening_, std::nullopt));
+  if (session_) send({});
+}
+
+void Link::greet(const pb::Greeting& greeting) {
+  ByteWriter length;
+  length.put<uint32_t>(greeting.ByteSizeLong());
+  greeting_sent_ = true;
+  write({part_of(length.take() + greeting.SerializeAsString())});
+}
+
+size_t Link::write(Frame frame) {
+  last_write_ = clock_.now();
+  return send(std::move(frame));
+}
+
+size_t Link::send(Frame frame) {
+  if (session_) {
+    if (!frame.empty()) session_->expect(size_of(frame));
+    for (const FramePart& part : frame) {
+      if (!session_->encrypt(part.bytes)) ::shutdown(socket_.native_handle(), SHUT_RDWR);  // The read reports it.
+    }
+    Bytes records = session_->take_output();
+    if (records.empty()) return 0;
+    frame = {part_of(std::move(records))};
+  }
+  unsent_.insert(unsent_.end(), frame.begin(), frame.end());
+  if (!writing_) flush();
+  return size_of(frame);
+}
+
+void Link::flush() {
+  std::vector<asio::const_buffer> buffers;
+  buffers.reserve(unsent_.size());
+  for (const FramePart& part : unsent_) buffers.emplace_back(part.bytes.data(), part.bytes.size());
+  writing_ = true;
+  asio::async_write(
+      socket_, buffers, all_at_once,
+      [self = shared_from_this(), kept = std::exchange(unsent_, {})](const error_code& error, size_t) mutable {
+        kept.clear();                        // The next frame can have its memory, which is in the cache.
+        if (error || self->closed_) return;  // The read fails too, and reports it.
+        self->writing_ = false;
+        self->unsent_.empty() ? self->owner_.on_writable(*self) : self->flush();
+      });
+}
+
+// Waiting needs no buffer, so all of a thread's links read into one.
+void Link::await_bytes() {
+  socket_.async_wait(Socket::wait_read, [self = shared_from_this()](const error_code&) {
+    if (!self->closed_) self->read();
+    if (!self->closed_) self->await_bytes();
+  });
+}
+
+void Link::read() {
+  thread_local Bytes buffer(kFrameBytes, 0);
+  const ssize_t size = ::recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (size <= 0) return fail(Fault::hung_up, size == 0 ? "it closed the connection" : std::strerror(errno));
+  try {
+    const ByteView arrived(buffer.data(), size);
+    session_ ? session_->decrypt(arrived, std::bind_front(&Link::digest, this)) : digest(arrived);
+  } catch (const DataError& error) {
+    if (closed_) return;
+    if (session_) send({});  // The alert that tells why.
+    return fail(Fault::nonsense, error.what());
+  }
+  if (identity) last_read_ = clock_.now();
+  if (!closed_) shake_hands();
+}
+
+void Link::digest(ByteView bytes) {
+  if (!greeted_) take_greeting(bytes);
+  if (closed_ || bytes.empty()) return;
+  if (!identity) throw DataError("it is not welcome");
+  inbox_.feed(bytes, [this](Lane lane, Packet packet) { owner_.on_packet(*this, lane, std::move(packet)); });
+}
+
+void Link::take_greeting(ByteView& bytes) {
+  constexpr size_t kLengthBytes = sizeof(uint32_t);
+  if (!fill(their_greeting_, kLengthBytes, bytes)) return;
+  const size_t length = ByteReader(their_greeting_).get<uint32_t>();
+  if (length > kMaxGreetingBytes) throw DataError("it is no server of a pool, or only one of the two uses TLS");
+  if (!fill(their_greeting_, kLengthBytes + length, bytes)) return;
+  pb::Greeting greeting;
+  if (!greeting.ParseFromString(their_greeting_.substr(kLengthBytes))) throw DataError("its greeting is unreadable");
+  greeted_ = true;
+  owner_.on_greeting(*this, greeting);
+}
+
+void Link::fail(Fault fault, const std::string& why) {
+  close();
+  owner_.on_broken(*this, fault, why);
+}
+
+void Link::close() {
+  closed_ = true;
+  error_code ignored;
+  socket_.close(ignored);
+}
+
+}  // namespace driftwell

@@ -1,0 +1,97 @@
+// One long-lived TCP connection between two servers, whichever of them dialled. After the TLS handshake the caller
+// sends a pb::Greeting, with its length before it in four bytes, and the callee answers with its own. Frames (frames.h)
+// follow. A link is used only on the thread that runs its socket's context.
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <memory>
+#include <optional>
+
+#include "platform/network/frames.h"
+#include "platform/network/resolver.h"
+#include "platform/trust/tls_session.h"
+#include "proto/trust.pb.h"
+
+namespace driftwell {
+
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  using Socket = boost::asio::ip::tcp::socket;
+
+  enum class Fault {
+    nobody_listens,
+    nonsense,  // The other side failed the handshake, or sent what no server would.
+    hung_up,
+    unreachable,
+  };
+
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void on_greeting(Link& link, const pb::Greeting& greeting) = 0;
+    virtual void on_packet(Link& link, Lane lane, Packet packet) = 0;
+    virtual void on_writable(Link& link) = 0;
+    // Not called after `close`.
+    virtual void on_broken(Link& link, Fault fault, const std::string& why) = 0;
+  };
+
+  // Without `tls`, the bytes travel as they are.
+  Link(Owner& owner, const Clock& clock, Socket socket, std::shared_ptr<SSL_CTX> tls);
+
+  // One of these two starts the link. `answer` is for a socket that was accepted.
+  void dial(const Endpoints& endpoints, const pb::Greeting& greeting);
+  void answer();
+
+  bool dialled() const { return dialled_; }
+  bool connected() const { return connected_; }
+  bool greeting_sent() const { return greeting_sent_; }
+  // What the other side proved in the TLS handshake. Throws DataError.
+  Identity certified() const { return session_->peer(); }
+
+  bool writable() const { return !writing_ && !closed_; }
+  void greet(const pb::Greeting& greeting);
+  // Needs a writable link. Returns the bytes sent, TLS's own included.
+  size_t write(Frame frame);
+  void close();
+
+  // Only what a welcome peer sends counts. Until then this is when the link was started.
+  Instant last_read() const { return last_read_; }
+  Instant last_write() const { return last_write_; }
+
+  // For the owner's use.
+  ServerId peer = 0;
+  std::optional<Identity> identity;  // Set while the peer is welcome.
+  Instant last_packet{};
+  Instant roused{};  // When a packet was last sent after a long quiet.
+
+ private:
+  void begin(TlsSession::Side side);
+  void shake_hands();
+  void await_bytes();
+  void read();
+  void digest(ByteView bytes);
+  void take_greeting(ByteView& bytes);
+  size_t send(Frame frame);
+  void flush();
+  void fail(Fault fault, const std::string& why);
+
+  Owner& owner_;
+  const Clock& clock_;
+  Socket socket_;
+  std::shared_ptr<SSL_CTX> tls_;
+  std::optional<TlsSession> session_;
+  std::optional<pb::Greeting> opening_;  // A caller's, until the handshake lets it be sent.
+  Bytes their_greeting_;                 // As far as it has come.
+  Inbox inbox_;
+  Frame unsent_;  // Waits behind the write that is under way.
+  bool dialled_ = false;
+  bool connected_ = false;
+  bool greeting_sent_ = false;
+  bool greeted_ = false;
+  bool writing_ = false;
+  bool closed_ = false;
+  Instant last_read_;
+  Instant last_write_;
+};
+
+}  // namespace driftwell

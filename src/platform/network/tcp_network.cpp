@@ -1,0 +1,148 @@
+#include "platform/network/tcp_network.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <mutex>
+#include <thread>
+
+#include "platform/network/switchboard.h"
+
+namespace driftwell {
+namespace {
+
+// Packets that arrive while the loop has this much still to handle are dropped.
+constexpr int64_t kMaxUnhandledBytes = int64_t{1} << 30;
+constexpr int64_t kBookkeepingBytes = 256;  // So that empty packets count too.
+
+}  // namespace
+
+struct TcpNetwork::Impl {
+  using Errand = std::function<void(Switchboard&)>;
+
+  Impl(Clock& clock, const Credentials& credentials, NetworkConfig settings)
+      : clock(clock), self(server_id(credentials.identity().name)), config(std::move(settings)) {
+    Switchboard::Events events{
+        .packet = [this](ServerId from, Lane lane, Packet packet) { deliver(from, lane, std::move(packet)); },
+        .hangup = [this](ServerId peer) { notify(hangup_handler, peer); },
+        .refused = [this](const std::string& why) { notify(config.on_refused, why); }};
+    switchboard.emplace(clock, credentials, config, context, std::move(events), counters);
+    thread = std::thread([this] { run(); });
+  }
+
+  ~Impl() {
+    context->stop();
+    thread.join();
+  }
+
+  void post(Errand errand) {
+    {
+      const std::lock_guard lock(mutex);
+      errands.push_back(std::move(errand));
+      if (errands.size() > 1) return;  // The thread has been woken already.
+    }
+    boost::asio::post(*context, [this] { run_errands(); });
+  }
+
+  void run_errands() {
+    std::vector<Errand> batch;
+    {
+      const std::lock_guard lock(mutex);
+      batch.swap(errands);
+    }
+    for (const Errand& errand : batch) errand(*switchboard);
+    switchboard->flush();
+  }
+
+  void run() {
+    ::pthread_setname_np(::pthread_self(), "network");
+    schedule_tick();
+    context->run();
+  }
+
+  void schedule_tick() {
+    ticker.expires_after(Switchboard::kTick);
+    ticker.async_wait([this](const boost::system::error_code&) {
+      switchboard->tick();
+      schedule_tick();
+    });
+  }
+
+  // Calls a handler on the loop, if it is set by then.
+  template <class Handler, class Argument>
+  void notify(const Handler& slot, Argument argument) {
+    clock.after(Duration::zero(), [this, &slot, argument] {
+      if (const Handler handler = current(slot)) handler(argument);
+    });
+  }
+
+  void deliver(ServerId from, Lane lane, Packet packet) {
+    const auto bytes = static_cast<int64_t>(packet.head.size() + (packet.body ? packet.body->size() : 0));
+    if (unhandled_bytes > kMaxUnhandledBytes) {
+      ++counters.packets_dropped;
+      return;
+    }
+    unhandled_bytes += bytes + kBookkeepingBytes;
+    clock.after(Duration::zero(), [this, from, lane, bytes, packet = std::move(packet)]() mutable {
+      unhandled_bytes -= bytes + kBookkeepingBytes;
+      if (const auto handler = current(packet_handlers[static_cast<size_t>(lane)])) handler(from, std::move(packet));
+    });
+  }
+
+  template <class Handler>
+  Handler current(const Handler& handler) {
+    const std::lock_guard lock(handlers_mutex);
+    return handler;
+  }
+
+  Clock& clock;
+  const ServerId self;
+  const NetworkConfig config;
+  const std::shared_ptr<boost::asio::io_context> context = std::make_shared<boost::asio::io_context>(1);
+  Switchboard::Counters counters;
+  std::atomic<int64_t> unhandled_bytes = 0;
+
+  std::mutex handlers_mutex;
+  std::array<std::function<void(ServerId, Packet)>, kLanes> packet_handlers;
+  std::function<void(ServerId)> hangup_handler;
+
+  std::mutex mutex;
+  std::vector<Errand> errands;
+
+  // These belong to the network's thread.
+  std::optional<Switchboard> switchboard;
+  boost::asio::steady_timer ticker{*context};
+  std::thread thread;
+};
+
+TcpNetwork::TcpNetwork(Clock& clock, const Credentials& credentials, NetworkConfig config)
+    : impl_(std::make_unique<Impl>(clock, credentials, std::move(config))) {}
+
+TcpNetwork::~TcpNetwork() = default;
+
+void TcpNetwork::set_address(ServerId server, const std::string& address) {
+  impl_->post([server, address](Switchboard& switchboard) { switchboard.set_address(server, address); });
+}
+
+void TcpNetwork::send(ServerId to, Lane lane, Packet packet) {
+  if (to == impl_->self) return impl_->deliver(to, lane, std::move(packet));
+  impl_->post([to, lane, packet = std::move(packet)](Switchboard& switchboard) mutable {
+    switchboard.enqueue(to, lane, std::move(packet));
+  });
+}
+
+void TcpNetwork::on_packet(Lane lane, std::function<void(ServerId from, Packet)> handler) {
+  const std::lock_guard lock(impl_->handlers_mutex);
+  impl_->packet_handlers[static_cast<size_t>(lane)] = std::move(handler);
+}
+
+void TcpNetwork::on_hangup(std::function<void(ServerId peer)> handler) {
+  const std::lock_guard lock(impl_->handlers_mutex);
+  impl_->hangup_handler = std::move(handler);
+}
+
+uint64_t TcpNetwork::bytes_sent() const { return impl_->counters.bytes_sent; }
+uint16_t TcpNetwork::port() const { return impl_->switchboard->port(); }
+size_t TcpNetwork::open_links() const { return impl_->counters.open_links; }
+uint64_t TcpNetwork::packets_dropped() const { return impl_->counters.packets_dropped; }
+
+}  // namespace driftwell

@@ -1,0 +1,47 @@
+// The real network: one TCP connection for each pair of servers that talk, opened on demand and kept warm. One thread
+// does all of its work, encryption included, so `send` only queues.
+#pragma once
+
+#include <memory>
+
+#include "env/network.h"
+#include "env/runtime.h"
+#include "platform/address.h"
+#include "platform/trust/credentials.h"
+
+namespace driftwell {
+
+struct NetworkConfig {
+  Address listen;                 // Port 0 for any free one.
+  std::string advertised;         // Where others can call back.
+  bool tls = true;                // Without it, a peer is whoever it claims to be.
+  uint64_t bytes_per_second = 0;  // The owner's limit on what is sent; 0 for none. Lane::control is never held back.
+
+  // Why this peer is not welcome, or nothing. Asked on the network's thread, of open links too. May be unset.
+  std::function<std::string(const Identity&)> judge;
+  // A peer has turned this server away. Runs on the loop, and may be unset.
+  std::function<void(const std::string& why)> on_refused;
+};
+
+class TcpNetwork final : public Network {
+ public:
+  // Listens at once, or throws Error. Destroy it only once the loop has stopped.
+  TcpNetwork(Clock& clock, const Credentials& credentials, NetworkConfig config);
+  ~TcpNetwork() override;
+
+  void set_address(ServerId server, const std::string& address) override;
+  void send(ServerId to, Lane lane, Packet packet) override;
+  void on_packet(Lane lane, std::function<void(ServerId from, Packet)> handler) override;
+  void on_hangup(std::function<void(ServerId peer)> handler) override;
+  uint64_t bytes_sent() const override;
+
+  uint16_t port() const;
+  size_t open_links() const;
+  uint64_t packets_dropped() const;
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace driftwell

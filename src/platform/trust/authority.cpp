@@ -1,0 +1,80 @@
+#include "platform/trust/authority.h"
+
+#include <algorithm>
+
+#include "platform/address.h"
+#include "platform/files.h"
+#include "platform/proto_json.h"
+#include "platform/trust/certificates.h"
+
+namespace driftwell {
+namespace {
+
+constexpr const char* kCertificateFile = "pool.pem";
+constexpr const char* kKeyFile = "pool.key";
+constexpr size_t kLongestName = 64;  // What a certificate's common name can hold.
+
+}  // namespace
+
+Seed parse_seed(const std::string& text) {
+  const size_t equals = text.find('=');
+  const Address address = Address::parse(equals == std::string::npos ? text : text.substr(equals + 1));
+  Seed seed;
+  seed.set_name(equals == std::string::npos ? address.host : text.substr(0, equals));
+  seed.set_address(address.text());
+  check_name(seed.name());
+  return seed;
+}
+
+void check_name(const std::string& name) {
+  const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '-' || c == '_'; };
+  if (name.empty() || name.size() > kLongestName || !std::all_of(name.begin(), name.end(), allowed)) {
+    throw InputError("'{}' is not a valid name: use up to {} letters, digits, dots, dashes and underscores", name,
+                     kLongestName);
+  }
+}
+
+Authority::Authority(std::filesystem::path folder) : folder_(std::move(folder)) {
+  if (exists(folder_)) return;
+  const Descriptor lock = lock_folder(folder_);
+  const std::string key = make_key();
+  write_secret(folder_ / kKeyFile, key);
+  write_secret(certificate_file(), make_pool_certificate(key));
+}
+
+bool Authority::exists(const std::filesystem::path& folder) {
+  return std::filesystem::exists(folder / kCertificateFile);
+}
+
+uint64_t Authority::pool() const { return pool_id(read_file(certificate_file())); }
+
+std::filesystem::path Authority::certificate_file() const { return folder_ / kCertificateFile; }
+
+pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds lifetime,
+                                 const std::vector<Seed>& seeds) const {
+  check_name(lab);
+  const Signer pool{read_file(certificate_file()), read_file(folder_ / kKeyFile)};
+  pb::Invitation invitation;
+  invitation.set_lab(lab);
+  invitation.mutable_seeds()->Assign(seeds.begin(), seeds.end());
+  invitation.set_pool_certificate(pool.certificate);
+  invitation.set_lab_key(make_key());
+  invitation.set_lab_certificate(
+      make_lab_certificate(pool, invitation.lab_key(), lab, std::chrono::system_clock::now() + lifetime));
+  return invitation;
+}
+
+void write_invitation(const std::filesystem::path& file, const pb::Invitation& invitation) {
+  write_secret(file, to_json(invitation));
+}
+
+pb::Invitation read_invitation(const std::filesystem::path& file) {
+  const std::string text = read_file(file);
+  try {
+    return from_json<pb::Invitation>(text);
+  } catch (const InputError&) {
+    throw InputError("{} is not an invitation", file.string());  // The parser's own message could quote the key.
+  }
+}
+
+}  // namespace driftwell

@@ -1,0 +1,239 @@
+#include "platform/trust/certificates.h"
+
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <charconv>
+#include <memory>
+
+#include "platform/address.h"
+
+namespace driftwell {
+namespace {
+
+using std::chrono::system_clock;
+
+constexpr auto kAuthorityLifetime = std::chrono::years(20);
+constexpr auto kClockSkew = std::chrono::days(2);  // Certificates are valid from this long before they are made.
+constexpr size_t kFingerprintBytes = 16;
+
+template <class T, auto release>
+using Owned = std::unique_ptr<T, std::integral_constant<decltype(release), release>>;
+using Stream = Owned<BIO, BIO_free>;
+using PrivateKey = Owned<EVP_PKEY, EVP_PKEY_free>;
+using Certificate = Owned<X509, X509_free>;
+using Serial = Owned<ASN1_INTEGER, ASN1_INTEGER_free>;
+using Time = Owned<ASN1_TIME, ASN1_TIME_free>;
+
+void free_stack(STACK_OF(X509) * stack) { sk_X509_pop_free(stack, X509_free); }
+
+Stream reader(const std::string& text) { return Stream(BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))); }
+
+template <class Write>
+std::string to_pem(Write write) {
+  const Stream stream(BIO_new(BIO_s_mem()));
+  DW_CHECK(write(stream.get()) == 1);
+  char* text = nullptr;
+  const long size = BIO_get_mem_data(stream.get(), &text);
+  return {text, static_cast<size_t>(size)};
+}
+
+PrivateKey read_key(const std::string& text) {
+  PrivateKey key(PEM_read_bio_PrivateKey(reader(text).get(), nullptr, nullptr, nullptr));
+  if (!key) throw DataError("a key is unreadable");
+  return key;
+}
+
+Certificate read_certificate(BIO* stream) {
+  Certificate certificate(PEM_read_bio_X509(stream, nullptr, nullptr, nullptr));
+  if (!certificate) throw DataError("a certificate is unreadable");
+  return certificate;
+}
+
+uint64_t hash_number(ByteView text) { return ByteReader(sha256(text)).get<uint64_t>(); }
+
+// Serial numbers follow from names, so that a server or a lab can be revoked without a list of its certificates.
+Serial serial_of(const char* kind, const std::string& name) {
+  Serial serial(ASN1_INTEGER_new());
+  ASN1_INTEGER_set_uint64(serial.get(), hash_number(fmt::format("{}/{}", kind, name)));
+  return serial;
+}
+
+Time to_asn1(WallTime time) { return Time(ASN1_TIME_set(nullptr, system_clock::to_time_t(time))); }
+
+struct Request {
+  Serial serial;
+  std::vector<std::pair<int, std::string>> subject;
+  std::vector<std::pair<int, std::string>> extensions;
+  WallTime expires = system_clock::now() + kAuthorityLifetime;
+};
+
+// A signer with no certificate signs its own.
+std::string issue(const Signer& signer, const std::string& key, const Request& request) {
+  const Certificate made(X509_new());
+  const Certificate above = signer.certificate.empty() ? nullptr : read_certificate(reader(signer.certificate).get());
+  X509* const issuer = above ? above.get() : made.get();
+  X509_set_version(made.get(), X509_VERSION_3);
+  X509_set_serialNumber(made.get(), request.serial.get());
+  X509_set1_notBefore(made.get(), to_asn1(std::min(system_clock::now(), request.expires) - kClockSkew).get());
+  X509_set1_notAfter(made.get(), to_asn1(request.expires).get());
+  X509_set_pubkey(made.get(), read_key(key).get());
+  for (const auto& [field, text] : request.subject) {
+    if (X509_NAME_add_entry_by_NID(X509_get_subject_name(made.get()), field, MBSTRING_UTF8,
+                                   reinterpret_cast<const unsigned char*>(text.c_str()), -1, -1, 0) != 1) {
+      throw DataError("'{}' does not fit in a certificate", text);
+    }
+  }
+  X509_set_issuer_name(made.get(), X509_get_subject_name(issuer));
+
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, made.get(), nullptr, nullptr, 0);
+  auto extensions = request.extensions;
+  extensions.emplace_back(NID_subject_key_identifier, "hash");
+  if (above) extensions.emplace_back(NID_authority_key_identifier, "keyid");
+  for (const auto& [kind, text] : extensions) {
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, kind, text.c_str()));
+    if (!extension) throw DataError("'{}' does not fit in a certificate", text);
+    X509_add_ext(made.get(), extension.get(), -1);
+  }
+  if (X509_sign(made.get(), read_key(signer.key).get(), EVP_sha256()) <= 0) throw DataError("a key cannot sign");
+  return to_pem([&](BIO* out) { return PEM_write_bio_X509(out, made.get()); });
+}
+
+std::string subject_field(X509* certificate, int field) {
+  char text[128] = {};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), field, text, sizeof text);
+  return text;
+}
+
+Bytes fingerprint(X509* certificate) {
+  const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificate);
+  return sha256({reinterpret_cast<const char*>(key->data), static_cast<size_t>(key->length)})
+      .substr(0, kFingerprintBytes);
+}
+
+// The lab is read from the certificate that the pool signed, so no lab can speak for another.
+Identity identify(X509* server, X509* lab) {
+  std::tm expires{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(server), &expires);
+  const std::string deadline = subject_field(lab, NID_description);
+  std::time_t join_by = 0;
+  std::from_chars(deadline.data(), deadline.data() + deadline.size(), join_by);
+  const std::time_t latest = system_clock::to_time_t(system_clock::now() + kAuthorityLifetime);
+  return {.name = subject_field(server, NID_commonName),
+          .lab = subject_field(lab, NID_organizationName),
+          .fingerprint = fingerprint(server),
+          .join_by = system_clock::from_time_t(std::min(join_by, latest)),
+          .expires = system_clock::from_time_t(std::min(::timegm(&expires), latest))};
+}
+
+}  // namespace
+
+Bytes random_bytes(size_t count) {
+  Bytes bytes(count, 0);
+  DW_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(count)) == 1);
+  return bytes;
+}
+
+Bytes sha256(ByteView bytes) {
+  Bytes hash(SHA256_DIGEST_LENGTH, 0);
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+         reinterpret_cast<unsigned char*>(hash.data()));
+  return hash;
+}
+
+std::string to_hex(ByteView bytes) {
+  std::string text;
+  for (const unsigned char byte : bytes) text += fmt::format("{:02x}", byte);
+  return text;
+}
+
+std::string make_key() {
+  const PrivateKey key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  return to_pem(
+      [&](BIO* out) { return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr); });
+}
+
+std::string make_pool_certificate(const std::string& key) {
+  const std::string name = "Driftwell pool " + to_hex(random_bytes(4));
+  return issue(
+      {.key = key}, key,
+      {.serial = serial_of("pool", name),
+       .subject = {{NID_commonName, name}},
+       .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:1"}, {NID_key_usage, "critical,keyCertSign"}}});
+}
+
+std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by) {
+  return issue(
+      pool, key,
+      {.serial = serial_of("lab", lab),
+       .subject = {{NID_organizationName, lab},
+                   {NID_commonName, "invitation " + to_hex(random_bytes(4))},
+                   {NID_description, std::to_string(system_clock::to_time_t(join_by))}},
+       .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}}});
+}
+
+std::string make_server_chain(const Signer& lab, const std::string& key, const std::string& name,
+                              const std::vector<std::string>& hosts, WallTime expires) {
+  std::string names = fmt::format("DNS:{}", kAnyServerHost);
+  for (const std::string& host : hosts) names += fmt::format(",{}:{}", Address{host}.numeric() ? "IP" : "DNS", host);
+  const std::string lab_name =
+      subject_field(read_certificate(reader(lab.certificate).get()).get(), NID_organizationName);
+  return issue(lab, key,
+               {.serial = serial_of("server", name),
+                .subject = {{NID_organizationName, lab_name}, {NID_commonName, name}},
+                .extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                               {NID_key_usage, "critical,digitalSignature"},
+                               {NID_ext_key_usage, "serverAuth,clientAuth"},
+                               {NID_subject_alt_name, names}},
+                .expires = expires}) +
+         lab.certificate;
+}
+
+std::string make_revocation_list(const std::string& key, const std::vector<std::string>& servers,
+                                 const std::vector<std::string>& labs) {
+  const Owned<X509_CRL, X509_CRL_free> list(X509_CRL_new());
+  const Time now = to_asn1(system_clock::now());
+  X509_CRL_set1_lastUpdate(list.get(), now.get());
+  const auto revoke = [&](const Serial& serial) {
+    X509_REVOKED* entry = X509_REVOKED_new();
+    X509_REVOKED_set_serialNumber(entry, serial.get());
+    X509_REVOKED_set_revocationDate(entry, now.get());
+    X509_CRL_add0_revoked(list.get(), entry);
+  };
+  for (const std::string& server : servers) revoke(serial_of("server", server));
+  for (const std::string& lab : labs) revoke(serial_of("lab", lab));
+  if (X509_CRL_sign(list.get(), read_key(key).get(), EVP_sha256()) <= 0) throw DataError("a key cannot sign");
+  return to_pem([&](BIO* out) { return PEM_write_bio_X509_CRL(out, list.get()); });
+}
+
+uint64_t pool_id(const std::string& pool_certificate) {
+  return hash_number(fingerprint(read_certificate(reader(pool_certificate).get()).get()));
+}
+
+Identity verify_chain(const std::string& pool_certificate, const std::string& chain) {
+  const Stream stream = reader(chain);
+  const Certificate server = read_certificate(stream.get());
+  const Owned<STACK_OF(X509), free_stack> others(sk_X509_new_null());
+  while (!BIO_eof(stream.get())) sk_X509_push(others.get(), read_certificate(stream.get()).release());
+
+  const Owned<X509_STORE, X509_STORE_free> trusted(X509_STORE_new());
+  X509_STORE_add_cert(trusted.get(), read_certificate(reader(pool_certificate).get()).get());
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(check.get(), trusted.get(), server.get(), others.get());
+  if (X509_verify_cert(check.get()) != 1) {
+    throw DataError("the certificate is not valid in this pool: {}",
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+  }
+  return identify_server(X509_STORE_CTX_get0_chain(check.get()));
+}
+
+Identity identify_server(const STACK_OF(X509) * verified) {
+  constexpr int kDepth = 3;  // Server, lab, pool.
+  if (sk_X509_num(verified) != kDepth) throw DataError("the certificate is not a server's");
+  return identify(sk_X509_value(verified, 0), sk_X509_value(verified, 1));
+}
+
+}  // namespace driftwell

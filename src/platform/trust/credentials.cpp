@@ -1,0 +1,91 @@
+#include "platform/trust/credentials.h"
+
+#include <openssl/ssl.h>
+
+#include "platform/files.h"
+#include "platform/trust/tls_session.h"
+
+namespace driftwell {
+namespace {
+
+// A new invitation replaces the one that was kept.
+pb::Invitation combine(const std::optional<pb::Invitation>& given, const std::filesystem::path& kept_file) {
+  if (!std::filesystem::exists(kept_file)) {
+    if (!given) throw InputError("this server has not joined a pool yet, so it needs --invitation");
+    return *given;
+  }
+  pb::Invitation kept = read_invitation(kept_file);
+  if (!given || given->lab_certificate() == kept.lab_certificate()) return kept;
+  if (given->pool_certificate() != kept.pool_certificate()) {
+    throw InputError("the invitation is to another pool than the one in {}", kept_file.parent_path().string());
+  }
+  return *given;
+}
+
+}  // namespace
+
+Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::Invitation>& invitation,
+                         std::string name, std::vector<std::string> hosts, std::chrono::seconds lifetime)
+    : folder_(std::filesystem::absolute(folder)),
+      invitation_(combine(invitation, invitation_file(folder_))),
+      name_(std::move(name)),
+      hosts_(std::move(hosts)),
+      lifetime_(lifetime) {
+  check_name(name_);
+  const Descriptor lock = lock_folder(folder_);
+  if (!std::filesystem::exists(key_file())) write_secret(key_file(), make_key());
+  key_ = read_file(key_file());
+  try {
+    identity_ = verify_chain(invitation_.pool_certificate(), make_chain());
+    pool_ = pool_id(invitation_.pool_certificate());
+  } catch (const DataError& error) {
+    throw InputError("the invitation cannot be used: {}", error.what());
+  }
+  write_secret(pool_file(), invitation_.pool_certificate());
+  renew();
+  if (!std::filesystem::exists(revocations_file())) write_revocations({}, {});
+  write_invitation(invitation_file(folder_), invitation_);
+}
+
+std::shared_ptr<SSL_CTX> Credentials::link_context() const {
+  const std::lock_guard lock(mutex_);
+  return link_;
+}
+
+std::shared_ptr<SSL_CTX> Credentials::https_context() const {
+  const std::lock_guard lock(mutex_);
+  if (https_) return https_;
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  if (SSL_CTX_use_certificate_chain_file(context.get(), chain_file().c_str()) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context.get(), key_file().c_str(), SSL_FILETYPE_PEM) != 1) {
+    throw DiskError("cannot read the certificate in {}", folder_.string());
+  }
+  return https_ = context;
+}
+
+std::string Credentials::make_chain() const {
+  return make_server_chain({invitation_.lab_certificate(), invitation_.lab_key()}, key_, name_, hosts_,
+                           std::chrono::system_clock::now() + lifetime_);
+}
+
+void Credentials::renew() {
+  write_secret(chain_file(), make_chain());
+  std::shared_ptr<SSL_CTX> link = make_link_context(chain_file(), key_file(), pool_file());
+  const std::lock_guard lock(mutex_);
+  link_ = std::move(link);
+  https_ = nullptr;
+}
+
+void Credentials::write_revocations(const std::vector<std::string>& servers,
+                                    const std::vector<std::string>& labs) const {
+  write_secret(revocations_file(), make_revocation_list(key_, servers, labs));
+}
+
+void Credentials::remember_seeds(const std::vector<Seed>& seeds) const {
+  pb::Invitation updated = invitation_;
+  updated.mutable_seeds()->Assign(seeds.begin(), seeds.end());
+  write_invitation(invitation_file(folder_), updated);
+}
+
+}  // namespace driftwell

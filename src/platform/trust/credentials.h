@@ -1,0 +1,72 @@
+// One server's own key and certificates, in a folder apart from its data, which may be wiped or restored.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "platform/trust/authority.h"
+#include "platform/trust/certificates.h"
+
+namespace driftwell {
+
+// Methods may be called from any thread.
+class Credentials {
+ public:
+  static constexpr auto kUsualLifetime = std::chrono::days(30);
+
+  // Makes a key if the folder has none, and a fresh certificate for `name` at `hosts`. The invitation is kept there, so
+  // it is needed only once. Throws InputError.
+  Credentials(std::filesystem::path folder, const std::optional<pb::Invitation>& invitation, std::string name,
+              std::vector<std::string> hosts, std::chrono::seconds lifetime = kUsualLifetime);
+  static std::filesystem::path invitation_file(const std::filesystem::path& folder) {
+    return folder / "invitation.json";
+  }
+  static bool exist(const std::filesystem::path& folder) { return std::filesystem::exists(invitation_file(folder)); }
+
+  const pb::Invitation& invitation() const { return invitation_; }
+  const Identity& identity() const { return identity_; }
+  uint64_t pool() const { return pool_; }
+  std::chrono::seconds lifetime() const { return lifetime_; }
+
+  // etcd reads these again from time to time.
+  std::filesystem::path key_file() const { return folder_ / "server.key"; }
+  std::filesystem::path chain_file() const { return folder_ / "server.pem"; }
+  std::filesystem::path pool_file() const { return folder_ / "pool.pem"; }
+  std::filesystem::path revocations_file() const { return folder_ / "revoked.pem"; }
+  // These lie here so that they outlive the data.
+  std::filesystem::path edition_file() const { return folder_ / "charter-edition"; }
+  std::filesystem::path founded_file() const { return folder_ / "founded"; }
+
+  // These have the newest certificate.
+  std::shared_ptr<SSL_CTX> link_context() const;
+  std::shared_ptr<SSL_CTX> https_context() const;
+
+  // These block, and throw DiskError.
+  void renew();
+  void write_revocations(const std::vector<std::string>& servers, const std::vector<std::string>& labs) const;
+  // Replaces the invitation's seeds for the next start, as they may all be gone by then.
+  void remember_seeds(const std::vector<Seed>& seeds) const;
+
+ private:
+  std::string make_chain() const;
+
+  std::filesystem::path folder_;
+  pb::Invitation invitation_;
+  std::string name_;
+  std::vector<std::string> hosts_;
+  std::chrono::seconds lifetime_;
+  std::string key_;
+  Identity identity_;
+  uint64_t pool_ = 0;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<SSL_CTX> link_;
+  mutable std::shared_ptr<SSL_CTX> https_;  // Made when first needed.
+};
+
+}  // namespace driftwell
