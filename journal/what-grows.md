@@ -1,7 +1,7 @@
 # What grew in a long run
 
 Nothing leaked. Old steps stayed for as long as leaders kept changing, a returning lab made everyone hoard commits, and a
-collapse made the logs seven times as heavy.
+collapse made each step's record as heavy as its slice.
 
 All figures are from a shared 32-core AMD EPYC virtual machine.
 
@@ -40,7 +40,7 @@ server that turns a sounding away sends no commits, and those spikes are gone.
 ## Logs in a collapse
 
 A change holds a kick of 6 bytes for each particle, and each arrival whole. When all particles move, it is larger than a
-base, and 48 of them filled [a disk of 8 GiB](../docs/performance.md).
+base, and about 40 of them filled a disk of 8 GiB at 2M particles a server.
 
 | Option | |
 |---|---|
@@ -58,10 +58,15 @@ file that waits for the rest to expire. It has not been run again at full size.
 The retained steps themselves still take their full weight. Where steps are quick, 45 s are more than 48 of them, and this
 saves little: 2,107 MB against 2,265 MB after 110 such steps, none of which had expired.
 
+## The result
+
+Three soaks of 100,000 steps ended with the largest server at 67, 79 and 79 MB, and no store ever passed 154 MB, with 20
+or more changes of leader in the two runs where we counted them.
+
 ## Wrong guesses
 
-- We suspected the query caches, the links' buffers, the copies of `PoolView` and the history of commits. All are bounded,
-  though the history's bound rested on old steps going.
+- We suspected the query caches, the links' buffers and the copies of `PoolView`. The bytes in use show no growth in any of
+  them. The history of commits is thinned, but only as far as old steps go.
 - Seed 4219 then lost a step early, and we blamed the new rule. It was an old bug: if the run was replaced during a roll
   call, the old run's oldest retained step was taken for the new one's. The new run then kept no earlier steps for
   queries until it had passed that number.
