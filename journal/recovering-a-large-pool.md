@@ -69,6 +69,30 @@ The slow leader at first judged itself by its force work alone. Once it was benc
 
 A three-way split cost the drill at most two steps and 1 s after it healed, so the 5.2 s of real machines is not explained.
 
+## On 600 real machines
+
+At 9dc8de1, 600 one-core virtual machines ran 1.2 billion particles, a quarter of them at half speed and a twentieth at a
+tenth, under queries. A step took about 1.5 s, so the bound was 8 s. A client saw these gaps, each once, in seconds:
+
+| Fault | Gap | From the last commit to the epoch's end | Roll call | From the opening to the next commit |
+|---|---|---|---|---|
+| A server hangs | 4.9 | 3.7 | 0.2 | 1.0, for a step that the old epoch had committed. The next took 2.1 more |
+| A server crashes | 4.3 | 0.8 | 0.2 | 3.2 |
+| A machine is destroyed | 6.5 | 2.6 | 0.3 | 3.6 |
+| The leader falls silent | 7.4 | 4.2, with the election | | 3.2 |
+| A lab is cut off, within some 6 s | 7.8 | 3.6 | 0.7 | 3.5 |
+
+Each cost one epoch, and the whole lab was left out at once. Roll calls are cheap. A gap is the patience of 2.25 s, what was
+done of the step that is lost, and a little over two steps for the first commit, which must load slices and copy them.
+
+**The leader was replaced a third of a second before it was killed.** Three seconds earlier the test's script had asked
+all 600 servers for the status, and each of them asked the leader over a new link. Its log shows nothing, so that cause is
+inferred from the timing. Such requests now go through the doors, and the leader answers 128 a second at most. That has
+not been tried at this size. A killed leader refuses connections, so it should cost less than this row.
+
+The new leader's third step took 5.0 s, and the next 3.8 s. It had begun to move particles, 131 million against the usual 41,
+and some server was busy for 4.0 s. The logs do not say which, nor whether it was one of the slow.
+
 ## What remains
 
 - **Starting up passes 128 peers.** When 560 servers enrol within 18 s, the rows keep changing, and some server has 157

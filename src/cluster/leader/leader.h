@@ -101,6 +101,7 @@ class Leader {
   std::string send_away(const std::string& name, bool for_good);
   void confirm(const pb::Request& request);
   void respond(const pb::Request& request, pb::Reply reply);
+  bool has_time_for_status();
   pb::Reply status() const;
 
   Parts parts_;
@@ -127,6 +128,8 @@ class Leader {
   std::optional<Instant> lacking_since_;
   Duration stall_limit_;
 
+  Instant statuses_since_{};
+  int statuses_ = 0;
   std::map<uint64_t, pb::Request> requests_;
   std::deque<pb::Response> responses_;  // The last few, for requests that come again.
   Lifetime lifetime_;

@@ -61,10 +61,20 @@ void Leader::take(const pb::Request& request) {
   }
   const bool in_office = !ending_ && office_->clerk;
   if (request.command().has_status()) {
-    if (in_office && office_->clerk->settled_plan()) respond(request, status());
+    if (in_office && office_->clerk->settled_plan() && has_time_for_status()) respond(request, status());
   } else if (requests_.size() < kMostRequests && requests_.try_emplace(request.id(), request).second && in_office) {
     carry_out(request);
   }
+}
+
+// Each status describes every server. When 600 servers asked at once, the leader fell silent and was replaced.
+bool Leader::has_time_for_status() {
+  constexpr int kMostInASecond = 128;
+  if (context_.now() - statuses_since_ >= std::chrono::seconds(1)) {
+    statuses_since_ = context_.now();
+    statuses_ = 0;
+  }
+  return ++statuses_ <= kMostInASecond;
 }
 
 void Leader::carry_out(const pb::Request& request) {
@@ -92,7 +102,8 @@ void Leader::respond(const pb::Request& request, pb::Reply reply) {
   pb::Notice notice;
   notice.mutable_response()->set_id(request.id());
   *notice.mutable_response()->mutable_reply() = std::move(reply);
-  context_.notify(request.from().server(), notice);
+  const ServerId asker = request.from().server();
+  request.command().has_status() ? context_.notify_by_route(asker, notice) : context_.notify(asker, notice);
   if (requests_.erase(request.id()) == 0) return;
   responses_.push_back(notice.response());
   if (responses_.size() > kResponsesKept) responses_.pop_front();
@@ -196,7 +207,7 @@ pb::Reply Leader::status() const {
     status.set_why(unfit_.contains(id) ? unfit_.at(id) : member.barred());
     if (!office_->roster.contains(id)) {
       status.set_state(knocking_.contains(id) ? pb::ServerStatus::CATCHING_UP : pb::ServerStatus::DOWN);
-      if (suspicions_.benched(id)) status.set_why("its links keep failing, so it is left out for a while");
+      if (benched(id)) status.set_why("its links keep failing, so it is left out for a while");
     } else if (!office_->clerk->settled_plan()->parents.contains(id)) {
       status.set_state(pb::ServerStatus::CATCHING_UP);
     } else if (!member.barred().empty()) {

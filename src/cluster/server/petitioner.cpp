@@ -21,7 +21,12 @@ void Petitioner::submit(pb::Command command, ServerId leader, std::function<void
   request.set_id(id);
   *request.mutable_from() = context_.contact();
   *request.mutable_command() = std::move(command);
-  if (leader != 0) context_.notify(leader, petition.notice);
+  if (leader != 0) send(leader, petition.notice);
+}
+
+// Every server may be asked for the status at once, and the leader must not have to meet them all.
+void Petitioner::send(ServerId leader, const pb::Notice& notice) {
+  notice.request().command().has_status() ? context_.notify_by_route(leader, notice) : context_.notify(leader, notice);
 }
 
 void Petitioner::receive(const pb::Response& response) {
@@ -39,7 +44,7 @@ void Petitioner::tick(ServerId leader) {
       response.mutable_reply()->set_message("no leader has answered");
     } else if (leader != 0 && now - petition.sent >= 2 * context_.repeat_every()) {
       petition.sent = now;
-      context_.notify(leader, petition.notice);
+      send(leader, petition.notice);
     }
   }
   for (const pb::Response& response : expired) receive(response);

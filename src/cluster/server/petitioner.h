@@ -23,6 +23,8 @@ class Petitioner {
     Instant sent{};
     Instant expires{};
   };
+  void send(ServerId leader, const pb::Notice& notice);
+
   Context& context_;
   std::map<uint64_t, Petition> petitions_;
 };
