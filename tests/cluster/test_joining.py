@@ -202,6 +202,19 @@ def test_a_branch_that_cannot_be_made_leaves_the_run_alone(labs, reference):
     assert labs.status()["digest"] == reference(IC, 6)[6]
 
 
+def test_a_submission_that_another_has_overtaken_leaves_the_run_alone(labs, reference):
+    def command(**kind):
+        return labs.request("a", "/v1/admin/commands", json.dumps(kind).encode())
+
+    labs.operate("submit", "--ic", IC, "--steps", 2)
+    wait_for_step(labs, 2)
+    physics = json.loads(labs.request("a", "/v1/admin/charter").body)["run"]["physics"]
+    assert [command(expect_run=run).status for run in (1, 2)] == [200, 200]
+    answer = command(submit={"replace": True, "run": {"id": 1, "physics": physics, "initial": {"count": 4000}}})
+    assert answer.status == 409 and b"displaced" in answer.body
+    assert labs.status()["digest"] == reference(IC, 2)[2]
+
+
 def test_a_branch_is_made_just_after_a_holder_has_died(labs, reference):
     labs.operate("submit", "--ic", IC, "--steps", 6)
     wait_for_step(labs, 6)

@@ -163,6 +163,9 @@ std::string Leader::submit(const pb::Command::Submit& submit) {
     if (!ended && old.state() != pb::Run::STOPPED && old.state() != pb::Run::FAILED)
       return "a run is under way; stop it first";
     if (!submit.replace()) return "the pool still holds a run; export what you need, then ask to replace it";
+    // The stores keep the slices of one incoming run only, so the old run would be given up for nothing.
+    if (submit.run().has_initial() && charter().incoming_run() != submit.run().id())
+      return "another submission has displaced this one's particles; submit again";
   }
   pb::Charter& charter = office_->clerk->amend();
   *charter.mutable_run() = submit.run();
