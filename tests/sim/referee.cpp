@@ -88,6 +88,7 @@ void Referee::observe(Host& host, const PoolView& view) {
   if (seen.job != &job) seen.advances.clear();
   if (seen.job != &job || end > seen.end) {
     if (promises_apply_ && view.leader == host.id) check_floor(host, seen, view);
+    check_every_kth_step(host, view);
     seen.advances.emplace_back(world_.timeline.now(), end);
   }
   seen.job = &job;
@@ -126,6 +127,16 @@ void Referee::check_floor(const Host& host, const Seen& seen, const PoolView& vi
   if (old == seen.advances.rend()) return;
   require(view.floor.value + 1 >= old->second, "{} keeps step {}, though it showed step {} long ago", host.name(),
           view.floor.value, old->second - 1);
+}
+
+// The floor never passes a k-th step that the charter does not keep. No run here is long enough to fill the budget.
+void Referee::check_every_kth_step(const Host& host, const PoolView& view) {
+  const uint64_t every = view.charter->run().keep_every();
+  const auto& kept = view.charter->kept();
+  for (uint64_t step = 0; every > 0 && step < view.floor.value; step += every) {
+    require(std::binary_search(kept.begin(), kept.end(), step), "{} lets step {} go, but one in {} is to be kept",
+            host.name(), step, every);
+  }
 }
 
 void Referee::begin_sequel() {

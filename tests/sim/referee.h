@@ -63,6 +63,7 @@ class Referee {
   void observe(Host& host, const PoolView& view);
   void check_order(const Host& host, const Seen& seen, const Job& job, const PoolView& view) const;
   void check_floor(const Host& host, const Seen& seen, const PoolView& view) const;
+  static void check_every_kth_step(const Host& host, const PoolView& view);
   void begin_sequel();
   void check_commit(const Host& host, const Job& job, const pb::Commit& commit);
   void check_first_showing(const PoolView& view);

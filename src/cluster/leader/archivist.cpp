@@ -56,9 +56,11 @@ void Archivist::end() {
   census_.reset();
 }
 
-Step Archivist::floor() {
+Step Archivist::floor(Clerk& clerk) {
   if (run_ != witness_.charter()->run().id()) restart();
   floor_ = std::max(floor_, sunset_.floor(run_, context_.now()));
+  // Some were shown under another leader, or in an epoch that only waited, so `settled` has not seen them.
+  keep_every_kth(clerk, witness_.floor().value_or(floor_), floor_);
   return floor_;
 }
 
@@ -111,22 +113,26 @@ void Archivist::count_pins_down() {
 void Archivist::settled() {
   const History& history = witness_.history();
   if (!clerk_ || clerk_->charter().run().id() != run_ || history.end() <= seen_end_) return;
-  const uint64_t every = clerk_->charter().run().keep_every();
-  const Step from = std::max(floor_, overlap_before(seen_end_));
-  for (const pb::Commit* commit : history.since(from)) {
-    if (every > 0 && commit->step() % every == 0) keep({commit->step()});
-  }
+  keep_every_kth(*clerk_, std::max(floor_, overlap_before(seen_end_)), history.end());
   seen_end_ = history.end();
 }
 
-void Archivist::keep(Step step) {
-  const pb::Charter& charter = clerk_->charter();
+void Archivist::keep_every_kth(Clerk& clerk, Step from, Step end) {
+  const uint64_t every = clerk.charter().run().keep_every();
+  if (every == 0) return;
+  for (const pb::Commit* commit : witness_.history().since(from)) {
+    if (commit->step() < end.value && commit->step() % every == 0) keep(clerk, {commit->step()});
+  }
+}
+
+void Archivist::keep(Clerk& clerk, Step step) {
+  const pb::Charter& charter = clerk.charter();
   if (!charter.kept().empty() && *charter.kept().rbegin() >= step.value) return;
   const pb::Run& run = charter.run();
   const uint64_t budget = run.keep_bytes() > 0 ? run.keep_bytes() : kDefaultKeepBytesPerServer * charter.members_size();
   const uint64_t each = (witness_.history().newest().tally().count() + 1) * kBytesPerCopy * copies_of(run);
   const int most = static_cast<int>(std::clamp<uint64_t>(budget / each, 1, kMostKept));
-  auto& kept = *clerk_->amend().mutable_kept();
+  auto& kept = *clerk.amend().mutable_kept();
   kept.Add(step.value);
   if (kept.size() > most) kept.erase(kept.begin(), kept.end() - most);
 }

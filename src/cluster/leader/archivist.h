@@ -19,8 +19,8 @@ class Archivist {
   void begin(Clerk& clerk, Epoch epoch);
   void end();
 
-  // The oldest step that must stay with all later ones.
-  Step floor();
+  // The oldest step that must stay with all later ones. The k-th steps that it passes are first put in the charter.
+  Step floor(Clerk& clerk);
   // Why the step cannot be pinned, or nothing.
   std::string pin(Clerk& clerk, Step step, uint32_t seconds);
 
@@ -29,7 +29,8 @@ class Archivist {
 
  private:
   void restart();
-  void keep(Step step);
+  void keep_every_kth(Clerk& clerk, Step from, Step end);
+  void keep(Clerk& clerk, Step step);
   void expire_pins(Clerk& clerk);
   uint32_t seconds_until(Instant end) const;
   void count_pins_down();

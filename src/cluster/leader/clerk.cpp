@@ -128,10 +128,6 @@ void Clerk::issue() {
   pb::Decree& decree = *message.mutable_decree();
   decree.set_number(++number_);
   decree.set_step(tree_step_.value);
-  if (std::exchange(amended_, false)) {
-    draft_.set_revision(draft_.revision() + 1);
-    *decree.mutable_charter() = draft_;
-  }
   // With a new run, this epoch's steps and commits are of no more use.
   if (draft_.run().id() == run_) {
     for (const pb::Commit* commit : witness_.history().since(lacking)) *decree.add_commits() = *commit;
@@ -139,6 +135,10 @@ void Clerk::issue() {
     for (pb::Commit& commit : commits_) *decree.add_commits() = std::move(commit);
     decree.set_floor(handlers_.floor().value);
     if (stored_) *decree.mutable_stored() = to_wire(*stored_);
+  }
+  if (std::exchange(amended_, false)) {
+    draft_.set_revision(draft_.revision() + 1);
+    *decree.mutable_charter() = draft_;
   }
   commits_.clear();
   in_flight_->history_end = {decree.history_end()};

@@ -21,7 +21,7 @@ struct StoredStep {
 class Clerk {
  public:
   struct Handlers {
-    std::function<Step()> floor;
+    std::function<Step()> floor;  // May amend the charter.
     Task settled;
   };
   // The first decree travels on `plan`, the plan of `step`.

@@ -115,8 +115,9 @@ void Leader::announce(Planned planned) {
   wire.mutable_waiting_for()->Add(outset.obstacle.servers.begin(), outset.obstacle.servers.end());
   session.announce(std::move(message));
 
-  office.clerk = std::make_unique<Clerk>(context_, parts_.witness, session, office.roster, start.step, planned.plan,
-                                         Clerk::Handlers{[this] { return archivist_.floor(); }, [this] { settled(); }});
+  office.clerk = std::make_unique<Clerk>(
+      context_, parts_.witness, session, office.roster, start.step, planned.plan,
+      Clerk::Handlers{[this] { return archivist_.floor(*office_->clerk); }, [this] { settled(); }});
   office.registrar = std::make_unique<Registrar>(
       context_, *office.clerk, office.roster, epoch_, [this](ServerId id) { return unfit_to_vote(id); },
       [this] {
