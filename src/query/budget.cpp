@@ -18,6 +18,10 @@ constexpr double kBurstSeconds = 1.5;  // For each thread. Enough to rebuild all
 constexpr double kReserve = 0.2;       // The part of the bucket that only small queries may use.
 constexpr double kDeepestDebt = 0.1;   // Of the bucket, so that one dear query does not shut everyone out for long.
 constexpr double kSmallRunFactor = 4;  // A small run leaves the CPU idle for much of each step.
+// The leader of a large pool merges every wide answer, and is given little to compute. Among 600 real machines, 20
+// queries a second took about 1.4 times the usual share of it.
+constexpr double kServersPerLeadersShare = 200;
+constexpr double kMostLeadersShares = 3;
 constexpr double kUsageFadesSeconds = 10;
 // For each end. TLS and the kernel were seen to take about 0.3 ms a packet and 10 ms a MB on one-core machines.
 constexpr uint64_t kPacketNs = 200'000, kByteNs = 7;
@@ -34,6 +38,12 @@ double cpu_seconds_since_last_call() {
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   const double now = static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
   return now - std::exchange(last, now);
+}
+
+double shares_in(const PoolView& view) {
+  if (is_small(view)) return kSmallRunFactor;
+  if (view.leader != view.self) return 1;
+  return std::min(1 + view.charter->members_size() / kServersPerLeadersShare, kMostLeadersShares);
 }
 
 HttpError overloaded() { return {429, "queries have used up their share of the server; try again shortly"}; }
@@ -119,8 +129,7 @@ void Budget::refill() {
   refilled_ = watch_.now();
   spend(static_cast<double>(packets_ns_.exchange(0)) * 1e-9);
   const ViewPtr view = watch_.view();
-  const double rate = is_small(*view) ? kSmallRunFactor * rate_ : rate_;
-  balance_ = is_at_rest(*view) ? capacity_ : std::min(capacity_, balance_ + elapsed * rate);
+  balance_ = is_at_rest(*view) ? capacity_ : std::min(capacity_, balance_ + elapsed * rate_ * shares_in(*view));
   const double fading = std::exp(-elapsed / kUsageFadesSeconds);
   for (auto& [user, used] : usage_) used *= fading;
   std::erase_if(usage_, [](const auto& entry) { return entry.second < 1e-6; });

@@ -24,11 +24,15 @@ class BudgetTest : public testing::Test {
  protected:
   BudgetTest() { set_state(pb::Run::RUNNING); }
 
-  void set_state(pb::Run::State state) {
+  void set_state(pb::Run::State state, int members = 0, bool leads = false) {
     const auto charter = std::make_shared<pb::Charter>();
+    while (charter->members_size() < members) charter->add_members();
     charter->mutable_run()->set_id(1);
     charter->mutable_run()->set_state(state);
-    watch_.update(std::make_shared<PoolView>(PoolView{.charter = charter}));
+    const auto view = std::make_shared<PoolView>(PoolView{.charter = charter});
+    view->self = 1;
+    view->leader = leads ? 1 : 2;
+    watch_.update(view);
   }
 
   bool admits(pb::QueryTask::Urgency urgency) {
@@ -57,6 +61,16 @@ TEST_F(BudgetTest, RefillsForSmallQueriesBeforeLargeOnes) {
   EXPECT_FALSE(admits(pb::QueryTask::LARGE));
   clock_.time = clock_.now() + 3s;
   EXPECT_TRUE(admits(pb::QueryTask::LARGE));
+}
+
+TEST_F(BudgetTest, OnlyTheLeaderOfALargePoolRefillsFaster) {
+  for (const auto& [members, leads] : {std::pair{600, true}, {600, false}, {8, true}}) {
+    set_state(pb::Run::RUNNING, members, leads);
+    budget_.charge_packet(kDearBytes);
+    EXPECT_FALSE(admits(pb::QueryTask::SMALL));
+    clock_.time = clock_.now() + 1s;
+    EXPECT_EQ(admits(pb::QueryTask::SMALL), members == 600 && leads);
+  }
 }
 
 TEST_F(BudgetTest, HoldsNothingBackFromARunThatIsPaused) {
