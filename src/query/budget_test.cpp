@@ -64,6 +64,7 @@ TEST_F(BudgetTest, RefillsForSmallQueriesBeforeLargeOnes) {
 }
 
 TEST_F(BudgetTest, OnlyTheLeaderOfALargePoolRefillsFaster) {
+  EXPECT_TRUE(admits(pb::QueryTask::SMALL));  // Starts the bucket's clock.
   for (const auto& [members, leads] : {std::pair{600, true}, {600, false}, {8, true}}) {
     set_state(pb::Run::RUNNING, members, leads);
     budget_.charge_packet(kDearBytes);
