@@ -28,7 +28,7 @@ before this code was written, and are not in the repository.
 ## Balancing
 
 - [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
-- [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap once.
+- [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap and are followed in strides.
 - [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.
 - [Foresight](foresight.md): in a collapse each plan waits for a sample of the next keys, and a guard protects memory.
 - [Stragglers](stragglers.md): a step that one server holds up is given up, and its followers compute it.
@@ -54,6 +54,7 @@ before this code was written, and are not in the repository.
 - [Rows and doors](routes.md): light traffic takes warm links, so peers are bounded and no step meets a stranger.
 - [Recovering a large pool](recovering-a-large-pool.md): roll calls and hellos keep to links that are warm.
 - [A lab that fades away](fading-labs.md): a cut that arrives machine by machine takes the whole lab out at once.
+- [Reaching full size](the-full-size-run.md): from 379 steps an hour on 600 machines to 3,216, and what each cause was.
 - [Starting etcd](starting-etcd.md): one voter's head start saves seconds.
 
 ## Queries and clients

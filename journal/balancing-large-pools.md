@@ -1,6 +1,6 @@
 # Seats move whole: cuts creep, or leap once
 
-Every server keeps one stretch of the curve. Cuts move only when the steps to come repay it, and a long way in one step.
+Every server keeps one stretch of the curve. Cuts move only when the steps to come repay it, and a long way at once.
 
 ## The problem
 
@@ -93,8 +93,30 @@ An early form (c336d79) ran on 268 real machines, with every server tracing its 
 - **That lateness is lateness.** A server on trial has about one piece of a profile, and the whole pool leapt for the luck
   of rounding it.
 
+## Strides
+
+At first the particles made a leap in one step. On 80 real machines that took 2.2 to 2.6 s, and held up the commit before it as long,
+where a step took 0.75 s. With slow servers in the pool one took 8.9 s, just after a lab had come back, which passed the bound on gaps
+though nothing had failed.
+
+Now the seats still leap at once, and then stand still while every run of cells that is away from home sends the same share of itself
+in each step. Each server's load so lies between its old and its new one, and it has about two stretches. That is what the slivers
+lacked: a goal that stays put. A stride may take half of a server's busy time, or one step's gain if that is more.
+
+| | One step (506eb49) | Strides |
+|---|---|---|
+| Model of 600, worst step of the first 40, over the ideal | 5.3 | 2.4 |
+| The same, their mean | 1.30 | 1.35 |
+| The same two, after a lab is lost for good | 5.2, 1.24 | 1.9, 1.27 |
+| 80 real machines, slowest of steps 2 to 13 | 2.64 s | 1.11 s (1.42 s in a run with [stuck detours](routes.md#detours-that-never-ended)) |
+| The same steps, in all | 12.4 s | 11.4 s (13.6 s) |
+
+The model says that strides cost about two steps more in all, and the real machines showed no clear difference. On 600, no step of the
+first leap took over 1.6 s. The price is that a pool is slower to reach its balance: after 180 of 600 servers slowed at once, it took 13 steps
+and two leaps.
+
 ## Not solved
 
-A leap is about five steps long, so a run has one long step near its start, and another when many servers change at once.
+A new leader that comes in the middle of the strides does not know their goal, and begins another leap.
 Nothing bounds a server's stretches in an emergency or near a hot region. The tree is built before a barrier and goes with
 particles, not cost, so no one cut levels both phases.

@@ -106,3 +106,8 @@ gain will be smaller, and we did not measure it.
 - OpenSSL copies each record twice more in each direction, within the cache. All of the network thread's copying is 3 ms a step.
 - Outside gravity the profile is flat. The largest are the digest, at 2.5% of the compute thread, and the drifts, at 1.8%.
 - Auditing 8% at every eighth step would send fewer surrounding cells for each bucket, but leave most steps unchecked.
+
+## On real machines
+
+95 alternating pairs of runs, on 35 pools of eight one-core machines, lost 3.7% of their steps an hour, with a standard error of 0.4% (4839dc7).
+Single pairs ran from −10 to 15%, which is why a dozen had never settled it.

@@ -54,3 +54,16 @@ relay tree, and was suspected for the time in which nobody had listened for it.
   first contact all the same. Now the sender asks through the door, and the receiver calls if it has room.
 - When a lab came back, the first of its servers to return was everyone's door, and met 599 peers.
 - A pool of up to 64 keeps no routes. There every server may as well talk to every other.
+
+## Detours that never ended
+
+On 80 real machines, one run was a fifth slower than the one after it, and we first suspected the change that it was testing. Its records
+showed a third of all bytes being passed on by other servers, from step 2 until the first failure, and none after it. Two earlier runs had 6 to 9%,
+which we had taken for the work of the doors.
+
+The first step is heavy, and makes some links seem broken, so their traffic takes a [detour](broken-links.md). A packet that comes by a
+detour sends the answers back that way, and a direct answer to a ping ends it. But each ping went both ways, and the answer by the detour came
+second, and set it up again. Only a new epoch cleared them, so every test with faults looked sound.
+
+A server now pings a detoured peer directly until it answers, and then ignores that peer's detours for as long as it would take to find the link
+broken again. In the next run under 1% of the bytes were passed on, from step 2. The drill checks that a healed link is direct again.
