@@ -50,7 +50,7 @@ void Pacer::worked(double cost, double busy_s) {
   const double kept = std::exp(-counted_s / kForceMemoryS);
   weighted_speed_ = kept * weighted_speed_ + (1 - kept) * cost / busy_s;
   weight_ = kept * weight_ + (1 - kept);
-  if (weight_ > 0.5) best_speed_ = std::max(best_speed_, force_speed());
+  best_speed_ = std::max(best_speed_, force_speed());
 }
 
 void Pacer::gauged(double share, Duration span) {

@@ -100,6 +100,15 @@ TEST(Pacer, AGaugeOfAHealthyOrPausedServerChangesNothing) {
   EXPECT_TRUE(pacer.overdue(3, 10));
 }
 
+TEST(Pacer, KnowsThatItHasSlowedAfterOnlyMomentsOfWork) {
+  Pacer pacer;
+  pacer.begin_epoch(1);
+  for (int step = 0; step < 6; ++step) pacer.worked(5e6, 0.005);
+  EXPECT_FALSE(pacer.has_slowed());
+  pacer.gauged(0.04, kGaugeSpan);
+  EXPECT_TRUE(pacer.has_slowed());
+}
+
 TEST(Stragglers, AreGatheredAndActedOnOnlyIfThatHelps) {
   const Instant start = Instant{} + 1h;
   const auto two_late_in_step_7 = [&] {
