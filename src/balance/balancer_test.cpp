@@ -95,7 +95,7 @@ TEST(Balancer, DomainsAreSoonWholeAfterANewEpochAroundALargeMove) {
       run(pool, steps);
       pool.servers()[77].present = false;
       open_epoch(pool);
-      for (int i = 0; i < 16; ++i) EXPECT_LT(pool.step().stretches, i < 13 ? 3.5 : 1.15) << steps << " then " << i;
+      for (int i = 0; i < 16; ++i) EXPECT_LT(pool.step().stretches, i < 12 ? 2.8 : 1.15) << steps << " then " << i;
     }
   }
 }

@@ -22,7 +22,7 @@ namespace http = boost::beast::http;
 
 constexpr size_t kPieceBytes = 256 << 10;
 
-std::shared_ptr<SSL_CTX> default_trust() {
+std::shared_ptr<SSL_CTX> load_default_trust() {
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_default_verify_paths(context.get());
@@ -31,6 +31,12 @@ std::shared_ptr<SSL_CTX> default_trust() {
     throw InputError("DRIFTWELL_CA names {}, which holds no certificate", file);
   }
   return context;
+}
+
+// Loading the system's authorities takes far longer than a request.
+SSL_CTX& default_trust() {
+  static const std::shared_ptr<SSL_CTX> context = load_default_trust();
+  return *context;
 }
 
 // Errors are left for the reading to find: a server that refuses a body answers without taking it.
@@ -101,7 +107,7 @@ HttpResponse HttpClient::request(const std::string& method, const std::string& t
   try {
     const auto socket = HttpSocket::connect(host_, port_, config_.connect_timeout.value_or(config_.timeout));
     socket->allow(config_.timeout);
-    if (secure_) socket->connect_tls(config_.tls ? *config_.tls : *default_trust(), host_, !config_.tls);
+    if (secure_) socket->connect_tls(config_.tls ? *config_.tls : default_trust(), host_, !config_.tls);
     http::request_serializer<http::empty_body> serializer(header);
     http::write_header(*socket, serializer);
     send_body(*socket, body, config_.timeout);
