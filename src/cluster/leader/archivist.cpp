@@ -18,12 +18,30 @@ constexpr int kMostKept = 1000;
 constexpr uint32_t kLongestPinSeconds = 24 * 3600;
 // Each recount sends the whole charter to every server, so long pins get few.
 constexpr uint32_t kRecountsInATerm = 16, kSoonestRecountSeconds = 5, kLatestRecountSeconds = 600;
-constexpr size_t kKeptStepsPerCensus = 2;
+// A census lists every server's slices of each step that it asks about: about 40,000 in all, with this many pairs.
+constexpr size_t kServerStepsPerCensus = 2400, kLeastStepsPerCensus = 2, kMostStepsPerCensus = 128;
+// Queries pin the steps that they name for less than this, and those are not worth a copy.
+constexpr uint32_t kLongPinSeconds = 120;
 // A packed particle takes 27 to 35 bytes. By default kept steps may take about as much room as the logs do.
 constexpr uint64_t kBytesPerCopy = 35;
 constexpr uint64_t kDefaultKeepBytesPerServer = uint64_t{1} << 30;
 // A census sends the leader some kilobytes for each server.
 constexpr Duration kCensusRestPerServer = 20ms;
+
+// Those that users asked for, in order.
+std::vector<Step> cherished_steps(const pb::Charter& charter) {
+  std::set<Step> steps;
+  for (const uint64_t step : charter.kept()) steps.insert({step});
+  for (const auto& pin : charter.pins()) {
+    if (pin.second > kLongPinSeconds) steps.insert({pin.first});
+  }
+  return {steps.begin(), steps.end()};
+}
+
+size_t steps_per_census(const pb::Charter& charter) {
+  return std::clamp(kServerStepsPerCensus / std::max(charter.members_size(), 1), kLeastStepsPerCensus,
+                    kMostStepsPerCensus);
+}
 
 }  // namespace
 
@@ -38,6 +56,8 @@ void Archivist::restart() {
   seen_end_ = {};
   floor_ = witness_.floor().value_or(history.empty() ? Step{} : Step{history.newest().step()});
   pinned_until_.clear();
+  reported_lost_.clear();
+  next_kept_ = context_.incarnation % kMostKept;  // Or leaders that do not last would all see to the same few.
   std::chrono::duration<double> age{};
   for (const pb::Commit* commit : history.since({witness_.charter()->anchor() + 1})) age += 1s * commit->interval_s();
   anchored_ = context_.now() - std::chrono::duration_cast<Duration>(age);
@@ -46,7 +66,7 @@ void Archivist::restart() {
 void Archivist::begin(Clerk& clerk, Epoch epoch) {
   clerk_ = &clerk;
   epoch_ = epoch;
-  unreviewed_ = clerk.charter().kept().size();
+  unreviewed_ = cherished_steps(clerk.charter()).size();
   next_census_ = context_.now() + context_.config.timing.suspicion;
 }
 
@@ -165,8 +185,9 @@ void Archivist::take_census() {
   std::vector<Step> steps;
   if (charter.has_anchor()) steps.push_back({charter.anchor()});
   if (charter.has_next_anchor()) steps.push_back({charter.next_anchor()});
-  for (size_t i = 0; i < std::min<size_t>(kKeptStepsPerCensus, charter.kept_size()); ++i) {
-    steps.push_back({charter.kept(static_cast<int>((next_kept_ + i) % charter.kept_size()))});
+  const std::vector<Step> cherished = cherished_steps(charter);
+  for (size_t i = 0; i < std::min(steps_per_census(charter), cherished.size()); ++i) {
+    steps.push_back(cherished[(next_kept_ + i) % cherished.size()]);
   }
   next_census_ = context_.now() + context_.config.timing.census_every;
   if (steps.empty()) return;
@@ -206,6 +227,7 @@ void Archivist::review(const std::vector<Step>& steps, const pb::Answers& answer
       // Its holders may return, but a new anchor must not wait for that.
       if (is_next) clerk_->amend().clear_next_anchor();
       if (is_anchor || is_next) anchored_ = context_.now() - 2 * context_.config.timing.anchor_every;
+      if (std::cmp_equal(roster.size(), charter.members_size())) report_loss(step);
       continue;
     }
     const size_t wanted = std::max(copies_of(charter.run()), is_anchor || is_next ? kAnchorCopies : 0);
@@ -215,8 +237,19 @@ void Archivist::review(const std::vector<Step>& steps, const pb::Answers& answer
     clerk_->amend().clear_next_anchor();
   }
   if (!errands_.empty()) return;
-  next_kept_ += kKeptStepsPerCensus;
-  unreviewed_ -= std::min(unreviewed_, kKeptStepsPerCensus);
+  next_kept_ += steps_per_census(charter);
+  unreviewed_ -= std::min(unreviewed_, steps_per_census(charter));
+}
+
+// The step stays listed and its other slices stay stored, since an operator may yet put a disk back.
+void Archivist::report_loss(Step step) {
+  const std::vector<Step> cherished = cherished_steps(clerk_->charter());
+  if (!std::binary_search(cherished.begin(), cherished.end(), step) || !reported_lost_.insert(step).second) return;
+  const std::string text = fmt::format("Kept step {} is lost: no server holds some of its slices", step.value);
+  const auto& alerts = clerk_->charter().alerts();
+  if (std::find(alerts.begin(), alerts.end(), text) != alerts.end()) return;
+  context_.event("kept step lost");
+  clerk_->alert(text);
 }
 
 bool Archivist::order_copies(const WholeVersion& whole, size_t wanted, const Roster& roster) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/leader/clerk.h"
 #include "cluster/leader/holdings.h"
@@ -37,6 +38,7 @@ class Archivist {
   void choose_anchor();
   void take_census();
   void review(const std::vector<Step>& steps, const pb::Answers& answers);
+  void report_loss(Step step);
   // Returns whether any copy is missing.
   bool order_copies(const WholeVersion& whole, size_t wanted, const Roster& roster);
 
@@ -56,6 +58,7 @@ class Archivist {
   std::vector<pb::Poll::Errand> errands_;
   size_t next_kept_ = 0;
   size_t unreviewed_ = 0;  // Kept steps that may have lost a holder when the last epoch ended.
+  std::set<Step> reported_lost_;
   Instant next_census_{};
   std::optional<Lifetime> census_;
 };
