@@ -10,7 +10,12 @@
 namespace driftwell::sim {
 namespace {
 
+// Ends a seed that loops. The address sanitizer makes the same work take about five times as long.
+#ifdef __SANITIZE_ADDRESS__
+constexpr rlim_t kCpuSecondsForASeed = 300;
+#else
 constexpr rlim_t kCpuSecondsForASeed = 60;
+#endif
 constexpr size_t kMostReportBytes = 1 << 16;
 constexpr uint64_t kSeedsBetweenReports = 5000;
 
