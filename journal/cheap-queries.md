@@ -84,3 +84,25 @@ Storing them with kept steps would need a further force pass in the protocol and
 runs the ordinary solver on each slice, with the targets as massless tracers, and the parts are added. That works for any
 stored step and costs nothing until someone asks. But it costs every server a force pass for each query, and the last digits
 depend on the split.
+
+## The leader's share
+
+On 600 real machines, 20 queries a second went well for 35 s. From then on a quarter of the lists of IDs and of the projections were refused, and
+many others took 1.7 s, which is the longest wait for a bucket in debt. Cutouts were never refused, and the 32 servers that we sampled had used
+only 3 to 6% of their cores.
+
+We first blamed the balancer's large moves, which make holders rebuild their slices, and nearly deepened every bucket. But only wide queries
+suffered, and all of those are admitted by the top of the tree. It also merges sixteen pictures for each projection. A bucket that lasts 35 s means
+a demand of about 14% against a share of 10%, so a deeper one would only have lasted longer.
+
+The balancer gives the leader of a large pool little to compute. So its share now grows by one part for every 200 members, up to three times the usual.
+It is still the gate for the whole pool, so a flood of wide queries can now cost the others more than before. That has not been measured.
+
+| 80 real machines, 30% of them slowed, 115 s | Before (ddb9f91) | After |
+|---|---|---|
+| Small queries refused, of about 2,200 | 128 | 0 |
+| Their 99th percentile | 1.07 s | 0.55 s |
+| Projections refused | 24 of 55 | 0 of 40 |
+| Steps an hour | 3,017 | 2,899 |
+
+That is one run of each, and by chance the second drew fewer projections, which flatters it. A second pair was lost to mistakes in our script.
