@@ -38,6 +38,6 @@ code had taken little over a second.
 ## Wrong guesses
 
 - That 64 machines could stand in for 600. They keep no routes, so they run other code. 80 machines do, and a rehearsal on them, at a
-  twentieth of the cost, found three of the seven causes.
+  tenth of the cost, found three of the seven causes.
 - That a pool of 600 is had by asking for it. Two requests ran out of time. Adding 160 to 200 machines at a time worked, and the first ones
   timed TLS while they waited.
