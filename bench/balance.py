@@ -25,7 +25,7 @@ from throttle import Throttle  # noqa: E402
 from timed import LONG_WAIT_S, core_list  # noqa: E402
 
 SETTLING_STEPS = 25
-DEAR_FACTOR = 30
+EXPENSIVE_FACTOR = 30
 
 
 class Trial:
@@ -112,8 +112,8 @@ class Bench:
         return f"{step_s / ideal_s:.2f} of ideal"
 
     def hot(self, mode):
-        ideal_s = self.even_s * (1 + (DEAR_FACTOR - 1) * self.force_share / self.servers)
-        with Trial(self, mode, "--dear-region", DEAR_FACTOR) as trial:
+        ideal_s = self.even_s * (1 + (EXPENSIVE_FACTOR - 1) * self.force_share / self.servers)
+        with Trial(self, mode, "--expensive-region", EXPENSIVE_FACTOR) as trial:
             step_s = trial.settled() if mode == "adaptive" else statistics.mean(trial.run(10))
         return f"{step_s / ideal_s:.2f} of ideal"
 

@@ -112,7 +112,7 @@ std::string drop(Trial& pool) {
   return pool.transient();
 }
 
-// The middle fifth of the curve grows three times dearer over 40 steps, and cheap again.
+// The middle fifth of the curve grows three times more expensive over 40 steps, and cheap again.
 std::string collapse(Trial& pool) {
   pool.run(kSettlingSteps);
   Steps steps;
@@ -175,9 +175,9 @@ std::string fan_out(Trial& pool) {
   const Steps steps = pool.run(kSettlingSteps);
   std::map<ServerId, std::set<ServerId>> partners;
   for (const SlicePlan& slice : pool.plan().slices) {
-    for (const ServerId follower : slice.followers) {
-      partners[slice.owner].insert(follower);
-      partners[follower].insert(slice.owner);
+    for (const ServerId backup : slice.backups) {
+      partners[slice.owner].insert(backup);
+      partners[backup].insert(slice.owner);
     }
   }
   size_t most_partners = 0;

@@ -7,14 +7,14 @@
 
 #include "cli/physics_options.h"
 #include "gravity/direct.h"
-#include "gravity/rehearsal.h"
+#include "gravity/simulated_pass.h"
 
 using namespace driftwell;
 
 namespace {
 
 // Equal shares of a sample, so the cuts fall anywhere: the worst case for shared buckets.
-Territory equal_shares(const Particles& particles, size_t servers) {
+Decomposition equal_shares(const Particles& particles, size_t servers) {
   std::vector<Key> sample;
   for (size_t i = 0; i < particles.size(); i += particles.size() / (1000 * servers) + 1) {
     sample.push_back(key_of(particles.get(i).position, particles.id[i]));
@@ -30,9 +30,9 @@ Territory equal_shares(const Particles& particles, size_t servers) {
 }
 
 template <class Figure>
-void print_figure(const char* name, const Rehearsal& rehearsal, const Figure& figure) {
+void print_figure(const char* name, const SimulatedPass& simulated_pass, const Figure& figure) {
   std::vector<double> values;
-  for (const Rehearsal::Server& server : rehearsal.servers()) values.push_back(figure(server));
+  for (const SimulatedPass::Server& server : simulated_pass.servers()) values.push_back(figure(server));
   std::sort(values.begin(), values.end());
   const double mean = std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
   fmt::print("{} {:.4g}", name, mean);
@@ -41,17 +41,18 @@ void print_figure(const char* name, const Rehearsal& rehearsal, const Figure& fi
   fmt::print("  ");
 }
 
-void print_pass(const Rehearsal& rehearsal) {
-  print_figure("busy ms", rehearsal, [](const auto& server) { return 1e3 * server.busy_s; });
-  print_figure("cost ms", rehearsal, [](const auto& server) { return 1e-6 * server.pass->cost_so_far(); });
-  if (rehearsal.servers().size() > 1) {
-    print_figure("done ms", rehearsal, [](const auto& server) { return 1e3 * server.finished_at_s; });
-    print_figure("peers", rehearsal, [](const auto& server) { return server.peers.size(); });
-    print_figure("letters", rehearsal, [](const auto& server) { return server.letters; });
-    print_figure("letter kB", rehearsal, [](const auto& server) { return 1e-3 * server.letter_bytes; });
-    print_figure("up kB", rehearsal, [](const auto& server) { return 1e-3 * server.up_bytes; });
-    print_figure("down kB", rehearsal, [](const auto& server) { return 1e-3 * server.down_bytes; });
-    fmt::print("root kB {}  relays ms {:.1f}", rehearsal.root_bytes() / 1000, 1e3 * rehearsal.relay_s());
+void print_pass(const SimulatedPass& simulated_pass) {
+  print_figure("busy ms", simulated_pass, [](const auto& server) { return 1e3 * server.busy_s; });
+  print_figure("cost ms", simulated_pass, [](const auto& server) { return 1e-6 * server.pass->cost_so_far(); });
+  if (simulated_pass.servers().size() > 1) {
+    print_figure("done ms", simulated_pass, [](const auto& server) { return 1e3 * server.finished_at_s; });
+    print_figure("peers", simulated_pass, [](const auto& server) { return server.peers.size(); });
+    print_figure("cell_messages", simulated_pass, [](const auto& server) { return server.cell_messages; });
+    print_figure("cell message kB", simulated_pass,
+                 [](const auto& server) { return 1e-3 * server.cell_message_bytes; });
+    print_figure("up kB", simulated_pass, [](const auto& server) { return 1e-3 * server.up_bytes; });
+    print_figure("down kB", simulated_pass, [](const auto& server) { return 1e-3 * server.down_bytes; });
+    fmt::print("root kB {}  relays ms {:.1f}", simulated_pass.root_bytes() / 1000, 1e3 * simulated_pass.relay_s());
   }
   fmt::print("\n");
 }
@@ -95,13 +96,13 @@ int main(int argc, char** argv) {
   const InitialConditions initial = input.resolve();
   Particles particles;
   initial.read([&](const Particles& chunk) { particles.append(chunk); });
-  Rehearsal rehearsal(initial.physics, particles, equal_shares(particles, servers));
+  SimulatedPass simulated_pass(initial.physics, particles, equal_shares(particles, servers));
   for (size_t i = 0; i < repeats; ++i) {
     const tbb::global_control limit(tbb::global_control::max_allowed_parallelism, threads);
-    rehearsal.run({.fan_out = fan_out, .delay_s = round_trip_ms / 2e3, .seconds_a_byte = ms_a_megabyte * 1e-9});
-    print_pass(rehearsal);
+    simulated_pass.run({.fan_out = fan_out, .delay_s = round_trip_ms / 2e3, .seconds_a_byte = ms_a_megabyte * 1e-9});
+    print_pass(simulated_pass);
   }
-  const std::vector<Force> forces = rehearsal.forces();
+  const std::vector<Force> forces = simulated_pass.forces();
   fmt::print("forces {:016x}\n",
              checksum({reinterpret_cast<const char*>(forces.data()), forces.size() * sizeof(Force)}));
   if (samples > 0) print_errors(initial.physics, particles, forces, samples);

@@ -51,10 +51,10 @@ void measure(double dt) {
   physics.grid = {.position_unit = 0x1p-24, .velocity_unit = 0x1p-24};
   const Particles all = random_particles(kParticles, 1, 24, 24);
   const Cuts cuts = ragged_cuts(all);
-  std::vector<Particles> followers(kSlices);
-  for (const Cuts::Stray stray : cuts.strays(all, SIZE_MAX)) followers[stray.range].push_back(all.get(stray.index));
+  std::vector<Particles> backups(kSlices);
+  for (const Cuts::Stray stray : cuts.strays(all, SIZE_MAX)) backups[stray.range].push_back(all.get(stray.index));
   std::vector<SliceStepper> owners;
-  for (const Particles& slice : followers) owners.emplace_back(physics, slice);
+  for (const Particles& slice : backups) owners.emplace_back(physics, slice);
   const auto pull = static_cast<float>(0.1 / force_units(physics).acceleration);
   const std::vector<Force> forces(kParticles, Force{{pull, -pull / 3, pull / 7}, -1});
 
@@ -78,10 +78,10 @@ void measure(double dt) {
       owners[i].forget(1);
       change_bytes += bytes[i].size();
     });
-    each_slice("apply_change", [&](size_t i) { apply_change(physics, bytes[i], followers[i]); });
-    each_slice("strays", [&](size_t i) { cuts.strays(followers[i], i); });
-    each_slice("tally", [&](size_t i) { tally(followers[i]); });
-    each_slice("pack", [&](size_t i) { packed_bytes += (bytes[i] = pack(followers[i])).size(); });
+    each_slice("apply_change", [&](size_t i) { apply_change(physics, bytes[i], backups[i]); });
+    each_slice("strays", [&](size_t i) { cuts.strays(backups[i], i); });
+    each_slice("tally", [&](size_t i) { tally(backups[i]); });
+    each_slice("pack", [&](size_t i) { packed_bytes += (bytes[i] = pack(backups[i])).size(); });
     each_slice("unpack", [&](size_t i) { unpack(bytes[i]); });
   }
   constexpr double kAll = kParticles * kSteps;

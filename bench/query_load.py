@@ -34,7 +34,7 @@ SMALL_CUTOUT = 100_000
 SORTED_ANSWER = 200_000  # A larger one comes in the order of the slices, so its hash cannot be checked.
 TIMEOUT_S = 15
 ATTEMPTS = 4
-MOST_SERVERS = 32  # A first contact can take seconds on a large network, which would count as the pool's latency.
+MAX_SERVERS = 32  # A first contact can take seconds on a large network, which would count as the pool's latency.
 
 
 class Client:
@@ -227,7 +227,7 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("urls", nargs="+", metavar="URL")
     parser.add_argument("--discover", action="store_true", help="use the servers that the first one's status lists")
-    parser.add_argument("--servers", type=int, default=MOST_SERVERS, help="the most to ask, chosen at random")
+    parser.add_argument("--servers", type=int, default=MAX_SERVERS, help="the most to ask, chosen at random")
     parser.add_argument("--rate", type=float, default=20, help="queries a second, in all")
     parser.add_argument("--clients", type=int, default=200)
     parser.add_argument("--seconds", type=float, default=60)

@@ -49,7 +49,7 @@ struct Holder {
     for (const SliceRecord& record : records) sent += record.payload->size();
     write.add([&] { store.write(records); });
     tidy.add([&] {
-      while (store.tidy(run.physics(), retention)) continue;
+      while (store.collect_garbage(run.physics(), retention)) continue;
     });
     most_stored = std::max(most_stored, store.bytes_stored());
     if (version.step.value % kLoadEvery != 0) return;
@@ -79,7 +79,7 @@ struct Holder {
   Store store;
   uint64_t sent = 0;
   uint64_t most_stored = 0;
-  Cost encode, write, tidy, load, roll;
+  Cost encode, write, collect_garbage, load, roll;
 };
 
 void compare(const std::filesystem::path& folder, size_t particles, size_t steps, uint64_t seed) {
@@ -92,7 +92,7 @@ void compare(const std::filesystem::path& folder, size_t particles, size_t steps
     const std::vector<SliceRecord> changed = run.step();
     std::vector<SliceRecord> bases;
     whole.encode.add([&] { bases = run.bases(); });
-    changes.take(run, run.version().step.value % changes.store.options().fold_steps == 0 ? bases : changed);
+    changes.take(run, run.version().step.value % changes.store.options().compaction_steps == 0 ? bases : changed);
     whole.take(run, bases);
   }
   changes.print("base and log", static_cast<double>(particles * steps), first_bytes);

@@ -1,7 +1,7 @@
 // The pool's public HTTP API, from whichever of its servers answers.
 
 const TOKEN_KEY = 'driftwell token';
-const PATIENCE_MS = 4000;
+const TIMEOUT_MS = 4000;
 const HOME_TURN = 4;
 
 export class ApiError extends Error {
@@ -52,7 +52,7 @@ export class Api {
   }
 
   // Gives {headers, body}, or throws an ApiError. The next request after a failure goes to another server.
-  async get(path, parameters = {}, timeoutMs = PATIENCE_MS) {
+  async get(path, parameters = {}, timeoutMs = TIMEOUT_MS) {
     const base = this.#bases[0];
     try {
       const response = await fetch(`${base}/v1/${path}?${new URLSearchParams(parameters)}`, {

@@ -3,13 +3,13 @@
 import {HAZE, LIGHT, colourIn, decode, smooth} from './paint.js';
 
 const HALO = 1;
-const MOST_PIXELS = 1400;  // Along a side. Every pixel costs the pool something.
+const MAX_PIXELS = 1400;  // Along a side. Every pixel costs the pool something.
 const HAZE_PIXEL = 4;      // In pixels of the light.
 const MARGIN = 1.3;        // Around the API's own framing, as room for tidal tails.
 const WHITE_SHARE = 0.6;   // Of the peak density.
 const WHITE_EASING = 0.35; // How far the exposure follows the peak from one picture to the next.
-export const PICTURE_PATIENCE_MS = 15000;
-const MOST_REMEMBERED = 256;
+export const PICTURE_TIMEOUT_MS = 15000;
+const MAX_REMEMBERED = 256;
 
 function layersOf(types) {
   const luminous = types.filter((type) => type !== HALO);
@@ -40,7 +40,7 @@ export class Photographer {
 
   // Gives the layers, the light first, each with its `bitmap`, its `look` and the density that is `white`.
   take(step, {axis, centre, width, types, size}) {
-    const scale = Math.min(devicePixelRatio, MOST_PIXELS / Math.max(...size));
+    const scale = Math.min(devicePixelRatio, MAX_PIXELS / Math.max(...size));
     return Promise.all(layersOf(types).map(async ({types, look, pixel}) => {
       const pixels = size.map((side) => Math.ceil(side * scale / pixel));
       const grid = smooth(await decode(await this.#project(step, {axis, centre, width, types, pixels})), look.grain);
@@ -59,9 +59,9 @@ export class Photographer {
   async #project(step, parameters) {
     const key = JSON.stringify([step, parameters]);
     const answer = this.#remembered.get(key) ??
-        await this.#api.get(`steps/${step}/projection`, {...parameters, palette: 'grey'}, PICTURE_PATIENCE_MS);
+        await this.#api.get(`steps/${step}/projection`, {...parameters, palette: 'grey'}, PICTURE_TIMEOUT_MS);
     this.#remembered.set(key, answer);
-    if (this.#remembered.size > MOST_REMEMBERED) this.#remembered.delete(this.#remembered.keys().next().value);
+    if (this.#remembered.size > MAX_REMEMBERED) this.#remembered.delete(this.#remembered.keys().next().value);
     return answer;
   }
 }

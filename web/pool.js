@@ -3,9 +3,9 @@
 import {element, find} from './dom.js';
 import {counted, duration, inWords, listed, percent} from './format.js';
 
-const MOST_ROWS = 24;
-const MOST_NAMED = 4;
-const MOST_IN_A_LINE = 28, FEWEST_IN_A_LINE = 12, PIXELS_BETWEEN = 6;  // Of tiles.
+const MAX_ROWS = 24;
+const MAX_NAMED = 4;
+const MAX_IN_A_LINE = 28, FEWEST_IN_A_LINE = 12, PIXELS_BETWEEN = 6;  // Of tiles.
 const TILE_KEY = 'A tile is a server, filled by its load. The line below marks the lab’s part of the Hilbert curve.';
 const byName = new Intl.Collator('en', {numeric: true}).compare;
 
@@ -65,7 +65,7 @@ function labRow(lab, servers) {
 
 // A lab takes one line if its tiles can still be told apart, and the lines share the height of two columns.
 function sizeTiles(pool, labs) {
-  const inLine = Math.min(Math.max(FEWEST_IN_A_LINE, ...labs.map(([, servers]) => servers.length)), MOST_IN_A_LINE);
+  const inLine = Math.min(Math.max(FEWEST_IN_A_LINE, ...labs.map(([, servers]) => servers.length)), MAX_IN_A_LINE);
   const lines = labs.reduce((total, [, servers]) => total + Math.ceil(servers.length / inLine), 0);
   pool.style.setProperty('--tile-width', `calc(99.9% / ${inLine} - 1px)`);
   const height = pool.clientHeight / (lines / 2 + 2) - PIXELS_BETWEEN;
@@ -84,7 +84,7 @@ function describe(server) {
 function listTroubles(servers) {
   return groupBy(servers.filter((server) => !isWell(server)), (server) => server.look).map(([look, some]) =>
     element('span', {className: `trouble ${look}`},
-            `${some.length} ${inPlainWords(look)}: ${listed(some.map((server) => server.name), MOST_NAMED)}. `));
+            `${some.length} ${inPlainWords(look)}: ${listed(some.map((server) => server.name), MAX_NAMED)}. `));
 }
 
 export class PoolPanel {
@@ -102,7 +102,7 @@ export class PoolPanel {
   update(status) {
     this.#servers = annotate(status);
     const labs = groupBy(this.#servers, (server) => server.lab);
-    if (this.#pool.classList.toggle('large', this.#servers.length > MOST_ROWS)) {
+    if (this.#pool.classList.toggle('large', this.#servers.length > MAX_ROWS)) {
       sizeTiles(this.#pool, labs);
       this.#pool.replaceChildren(heading(TILE_KEY), ...labs.map(([lab, servers]) => labRow(lab, servers)));
     } else {

@@ -4,7 +4,7 @@ import {ApiError} from './api.js';
 import {Camera, ZOOM_STEP} from './camera.js';
 import {element, find, isPressed, pixelsPerRem, setPressed, sleep} from './dom.js';
 import {roundLength, simulatedTime, surfaceDensities, whole} from './format.js';
-import {PICTURE_PATIENCE_MS, Photographer} from './photographer.js';
+import {PICTURE_TIMEOUT_MS, Photographer} from './photographer.js';
 import {Timeline} from './timeline.js';
 
 const TYPE_NAMES = ['Gas', 'Halo', 'Disc', 'Bulge', 'Stars', 'Boundary'];  // GADGET's.
@@ -130,7 +130,7 @@ export class Sky {
   }
 
   async #listTypes(step) {
-    const counts = (await this.#api.json(`steps/${step}/sums`, {}, PICTURE_PATIENCE_MS)).type_counts;
+    const counts = (await this.#api.json(`steps/${step}/sums`, {}, PICTURE_TIMEOUT_MS)).type_counts;
     find('#types').replaceChildren(...TYPE_NAMES.flatMap((name, type) => {
       const button = element('button', {value: type, title: `Type ${type}: ${whole(counts[type])} particles`}, name);
       setPressed(button, true);

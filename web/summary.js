@@ -4,7 +4,7 @@ import {element, find} from './dom.js';
 import {inWords, listed, whole} from './format.js';
 import {isUp} from './pool.js';
 
-const MOST_AWAITED_NAMES = 8;
+const MAX_AWAITED_NAMES = 8;
 
 function stateOf({run, step, waiting}) {
   if (run?.state === 'failed') return 'failed';
@@ -25,7 +25,7 @@ function noticeFor(state, {run, waiting, waiting_for: awaited}) {
   if (state === 'failed') return ['The run has failed', run.failure];
   if (state === 'idle') return ['The pool has no run yet', 'An operator can start one with “driftwell submit”.'];
   if (state !== 'waiting') return [];
-  return ['The run is waiting', waiting, awaited.length && `It waits for ${listed(awaited, MOST_AWAITED_NAMES)}.`];
+  return ['The run is waiting', waiting, awaited.length && `It waits for ${listed(awaited, MAX_AWAITED_NAMES)}.`];
 }
 
 export function showSummary(status) {

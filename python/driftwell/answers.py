@@ -7,7 +7,7 @@ import numpy as np
 
 from .units import DIMENSIONS, NUMBER, Units
 
-MOST_PRINTED = 6  # A larger array is printed as its type and shape.
+MAX_PRINTED = 6  # A larger array is printed as its type and shape.
 
 
 class Answer(dict):
@@ -42,7 +42,7 @@ class Answer(dict):
 
     def __repr__(self):
         def describe(name, value):
-            if np.size(value) <= MOST_PRINTED:
+            if np.size(value) <= MAX_PRINTED:
                 text = np.array2string(np.asarray(value), precision=5).replace("\n", "")
             else:
                 text = f"{value.dtype}{list(value.shape)}"

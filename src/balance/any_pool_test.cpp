@@ -83,16 +83,16 @@ TEST(AnyPool, EveryPlanIsLegal) {
   }
 }
 
-Crew crew_of(size_t size) {
-  Crew crew{.leader = 1};
-  for (ServerId id = 1; id <= size; ++id) crew.servers.push_back({id, "lab", std::to_string(id)});
-  return crew;
+WorkerSet worker_set_of(size_t size) {
+  WorkerSet worker_set{.leader = 1};
+  for (ServerId id = 1; id <= size; ++id) worker_set.servers.push_back({id, "lab", std::to_string(id)});
+  return worker_set;
 }
 
 TEST(AnyPool, CoincidentParticlesAreCutByTheirIds) {
   std::vector<Key> sample;
   for (uint64_t id = 0; id < 1000; ++id) sample.push_back({{7, 7, 7, id}});
-  const Plan plan = Balancer(BalanceMode::adaptive, 1).first_plan(crew_of(4), sample, 1000);
+  const Plan plan = Balancer(BalanceMode::adaptive, 1).first_plan(worker_set_of(4), sample, 1000);
   validate(plan);
   ASSERT_EQ(plan.slices.size(), 4U);
   EXPECT_EQ(plan.slices[2].from, (Key{{7, 7, 7, 512}}));
@@ -101,7 +101,7 @@ TEST(AnyPool, CoincidentParticlesAreCutByTheirIds) {
 TEST(AnyPool, AnySampleGivesAPlan) {
   for (const std::vector<Key>& sample : {std::vector<Key>{}, {Key{}}, {kLastKey, kLastKey}, {Key{}, kLastKey}}) {
     for (const uint64_t count : {0, 1, 1000000}) {
-      const Plan plan = Balancer(BalanceMode::adaptive, 1).first_plan(crew_of(5), sample, count);
+      const Plan plan = Balancer(BalanceMode::adaptive, 1).first_plan(worker_set_of(5), sample, count);
       validate(plan);
       EXPECT_FALSE(plan.slices.empty());
     }
@@ -116,7 +116,7 @@ TEST(AnyPool, FoundSlicesMayStartAnywhere) {
                                       {1, kLastKey, 1, {1}}};
   for (const BalanceMode mode : {BalanceMode::adaptive, BalanceMode::fixed, BalanceMode::scrambled}) {
     Balancer balancer(mode, 1);
-    Plan plan = balancer.recover(crew_of(3), found, {});
+    Plan plan = balancer.recover(worker_set_of(3), found, {});
     validate(plan);
     ASSERT_EQ(plan.slices.size(), found.size());
     for (size_t i = 0; i < found.size(); ++i) {
@@ -124,7 +124,7 @@ TEST(AnyPool, FoundSlicesMayStartAnywhere) {
       EXPECT_THAT(found[i].holders, testing::Contains(plan.slices[i].owner));
     }
     for (int step = 0; step < 20; ++step) {
-      const Plan next = balancer.revise(crew_of(3), plan);
+      const Plan next = balancer.revise(worker_set_of(3), plan);
       validate_transition(plan, next);
       plan = next;
     }
@@ -149,10 +149,11 @@ TEST(AnyPool, SenselessLoadsStillGiveLegalPlans) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
     std::mt19937_64 random(seed);
     Balancer balancer(pick(random, {BalanceMode::adaptive, BalanceMode::fixed, BalanceMode::scrambled}), seed);
-    Plan plan = balancer.first_plan(crew_of(5), {Key{{1ULL << 60}}, Key{{1ULL << 62}}, Key{{1ULL << 63}}}, 1000000);
+    Plan plan =
+        balancer.first_plan(worker_set_of(5), {Key{{1ULL << 60}}, Key{{1ULL << 62}}, Key{{1ULL << 63}}}, 1000000);
     for (int step = 0; step < 30; ++step) {
       balancer.observe(plan, senseless_loads(plan, random));
-      const Plan next = balancer.revise(crew_of(5), plan);
+      const Plan next = balancer.revise(worker_set_of(5), plan);
       validate_transition(plan, next);
       plan = next;
     }
@@ -160,7 +161,7 @@ TEST(AnyPool, SenselessLoadsStillGiveLegalPlans) {
 }
 
 TEST(AnyPool, WithoutARunThereIsStillATree) {
-  const Plan plan = Balancer(BalanceMode::adaptive, 1).revise(crew_of(1), {});
+  const Plan plan = Balancer(BalanceMode::adaptive, 1).revise(worker_set_of(1), {});
   EXPECT_EQ(plan, (Plan{{}, {{1, 0}}}));
 }
 

@@ -7,11 +7,11 @@
 #include <random>
 #include <utility>
 
-#include "balance/followers.h"
-#include "balance/foresight.h"
+#include "balance/backups.h"
 #include "balance/hot_spots.h"
 #include "balance/opening.h"
 #include "balance/relay_tree.h"
+#include "balance/sampled_partition.h"
 #include "balance/scramble.h"
 #include "balance/seats.h"
 #include "balance/shifts.h"
@@ -26,9 +26,9 @@ using namespace balance;
 namespace {
 
 constexpr size_t kPiecesInAll = 60000;  // About 0.6 MB for the leader to take in.
-constexpr size_t kLeastPieces = 4;
-constexpr size_t kMostPieces = 64;
-constexpr int kMostStepsAhead = 6;
+constexpr size_t kMinPieces = 4;
+constexpr size_t kMaxPieces = 64;
+constexpr int kMaxStepsAhead = 6;
 
 // In one step. On 64 real machines a merger had 0.003, and a collapse this much 60 steps before its densest moment.
 constexpr double kGreatUpheaval = 0.03;
@@ -56,40 +56,40 @@ struct Balancer::State {
   BalanceMode mode;
   std::mt19937_64 random;
   Speeds speeds;
-  Terrain terrain;
+  CostProfile cost_profile;
   HotSpots hot_spots;
   Seats seats;
   // Those of the last plans, newest first, with the fingerprints of their cuts. An epoch goes back to one of them.
   std::deque<std::pair<uint64_t, Seats>> past_seats;
   SliceIds ids;
   int steps_ahead = 0;               // Of the newest plan made, beyond the newest step observed.
-  bool split_due = false;            // In the fixed mode: the seats have not been sized for the present crew.
+  bool split_due = false;            // In the fixed mode: the seats have not been sized for the present worker set.
   int wary_steps = 0;                // For which previews are still wanted.
-  bool in_step = false;              // The terrain is that of the step before the next to be observed.
+  bool in_step = false;              // The cost profile is that of the step before the next to be observed.
   std::map<ServerId, double> meant;  // Each server's particles, in the newest plan.
 
   double count() const {
     double sum = 0;
-    for (const Cell& cell : terrain.cells()) sum += cell.count;
+    for (const Cell& cell : cost_profile.cells()) sum += cell.count;
     return sum;
   }
 
   bool knows_speeds() const { return mode == BalanceMode::adaptive && speeds.acquainted(); }
 
-  Draft new_draft(const Crew& crew) {
-    if (mode == BalanceMode::adaptive) return {crew, speeds.rate(crew)};
-    return {crew, std::vector<Rating>(crew.servers.size(), {kThreadSpeed, kThreadSpeed})};
+  Draft new_draft(const WorkerSet& worker_set) {
+    if (mode == BalanceMode::adaptive) return {worker_set, speeds.rate(worker_set)};
+    return {worker_set, std::vector<Rating>(worker_set.servers.size(), {kThreadSpeed, kThreadSpeed})};
   }
 
-  // The terrain, divided at every key that the next plan may need.
+  // The cost profile, divided at every key that the next plan may need.
   std::vector<Cell> cells_for(const Plan& plan) {
     std::vector<Key> cuts;
     for (const SlicePlan& slice : plan.slices) cuts.push_back(slice.from);
     const std::vector<Key> others =
-        mode == BalanceMode::scrambled ? arbitrary_cuts(terrain.cells(), random) : seats.starts();
+        mode == BalanceMode::scrambled ? arbitrary_cuts(cost_profile.cells(), random) : seats.starts();
     std::vector<Key> all;
     std::merge(cuts.begin(), cuts.end(), others.begin(), others.end(), std::back_inserter(all));
-    std::vector<Cell> cells = divided(terrain.cells(), all);
+    std::vector<Cell> cells = divided(cost_profile.cells(), all);
     if (mode == BalanceMode::fixed) {
       for (Cell& cell : cells) cell.work = cell.count * (kGravityWork + kOwnerWork);
     }
@@ -116,8 +116,8 @@ struct Balancer::State {
     const auto same_cuts = [cuts = fingerprint(opening.plan)](const auto& past) { return past.first == cuts; };
     const auto past = std::find_if(past_seats.begin(), past_seats.end(), same_cuts);
     const bool continues = past != past_seats.end();
-    if (!continues || !terrain.measured()) {
-      terrain = Terrain(opening.plan, opening.counts);
+    if (!continues || !cost_profile.measured()) {
+      cost_profile = CostProfile(opening.plan, opening.counts);
       hot_spots = {};
     }
     seats = continues ? past->second : Seats(opening.seating, draft);
@@ -131,7 +131,7 @@ struct Balancer::State {
       hot_spots.predict(draft, steps_ahead + 1);
       meet_emergencies(draft);
     }
-    complete_followers(draft, random);
+    complete_backups(draft, random);
     return finish(draft, previous);
   }
 
@@ -164,32 +164,33 @@ Balancer::Balancer(BalanceMode mode, uint64_t seed) : state_(new State{mode, std
 
 Balancer::~Balancer() = default;
 
-Plan Balancer::first_plan(const Crew& crew, const std::vector<Key>& sample, uint64_t count) {
-  state_->speeds.hear(crew);
-  Draft draft = state_->new_draft(crew);
+Plan Balancer::first_plan(const WorkerSet& worker_set, const std::vector<Key>& sample, uint64_t count) {
+  state_->speeds.hear(worker_set);
+  Draft draft = state_->new_draft(worker_set);
   return state_->open_epoch(draft, divide_sample(draft, sample, count, state_->ids), {});
 }
 
-Plan Balancer::recover(const Crew& crew, const std::vector<FoundSlice>& found, const Plan& previous) {
+Plan Balancer::recover(const WorkerSet& worker_set, const std::vector<FoundSlice>& found, const Plan& previous) {
   for (const FoundSlice& slice : found) state_->ids.note(slice.id);
   for (const SlicePlan& slice : previous.slices) state_->ids.note(slice.id);
-  state_->speeds.hear(crew);
-  Draft draft = state_->new_draft(crew);
+  state_->speeds.hear(worker_set);
+  Draft draft = state_->new_draft(worker_set);
   return state_->open_epoch(draft, adopt_found(draft, found, previous), previous);
 }
 
 void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
   state_->steps_ahead = std::max(state_->steps_ahead - 1, 0);
   // A run's first step is cold, and mostly spent on moving particles to their slices.
-  const bool warm = state_->terrain.measured();
-  const std::vector<Cell> before = state_->terrain.cells();
-  const std::vector<Account> accounts = state_->terrain.observe(plan, loads);
+  const bool warm = state_->cost_profile.measured();
+  const std::vector<Cell> before = state_->cost_profile.cells();
+  const std::vector<Account> accounts = state_->cost_profile.observe(plan, loads);
   const bool comparable = std::exchange(state_->in_step, !accounts.empty());
   if (accounts.empty()) return;
   if (warm) state_->speeds.observe(accounts);
   if (state_->mode != BalanceMode::adaptive) return;
-  state_->hot_spots.observe(state_->terrain.cells(), plan.parents.size());
-  if (comparable && upheaval(before, state_->terrain.cells(), plan) > kGreatUpheaval) state_->wary_steps = kWarySteps;
+  state_->hot_spots.observe(state_->cost_profile.cells(), plan.parents.size());
+  if (comparable && upheaval(before, state_->cost_profile.cells(), plan) > kGreatUpheaval)
+    state_->wary_steps = kWarySteps;
 }
 
 void Balancer::surprised() { state_->wary_steps = kWarySteps; }
@@ -198,22 +199,22 @@ double Balancer::preview_share() const {
   return state_->wary_steps > 0 ? share_to_preview(state_->count(), std::max<size_t>(state_->meant.size(), 1)) : 0;
 }
 
-Plan Balancer::revise_with_preview(const Crew& crew, const Plan& current, const std::vector<Key>& preview) {
+Plan Balancer::revise_with_preview(const WorkerSet& worker_set, const Plan& current, const std::vector<Key>& preview) {
   State& state = *state_;
-  state.steps_ahead = std::min(state.steps_ahead + 1, kMostStepsAhead);
+  state.steps_ahead = std::min(state.steps_ahead + 1, kMaxStepsAhead);
   state.wary_steps = std::max(state.wary_steps - 1, 0);
   for (const SlicePlan& slice : current.slices) state.ids.note(slice.id);
-  Draft draft = state.new_draft(crew);
+  Draft draft = state.new_draft(worker_set);
   // Every particle may well be an arrival.
   for (Worker& worker : draft.workers)
     worker.most_owned *= kMemoryBytesOwned / (kMemoryBytesOwned + kMemoryBytesArrived);
   const Opening foreseen = foresee(draft, current, preview, state.count(), state.ids);
-  draft.load(foreseen.plan, Terrain(foreseen.plan, foreseen.counts).cells());
+  draft.load(foreseen.plan, CostProfile(foreseen.plan, foreseen.counts).cells());
   state.seats = Seats(foreseen.seating, draft);
   state.seats.mark_as_guess();
   if (state.knows_speeds()) spare_relays(draft, current.parents);
   evacuate(draft);
-  improve_followers(draft, state.random);
+  improve_backups(draft, state.random);
   return state.finish(draft, current);
 }
 
@@ -230,30 +231,31 @@ bool Allowance::admits(uint64_t kept, uint64_t arrivals) const {
 
 void Balancer::slowed(ServerId server, double factor) { state_->speeds.slowed(server, factor); }
 
-Plan Balancer::revise(const Crew& crew, const Plan& current) {
+Plan Balancer::revise(const WorkerSet& worker_set, const Plan& current) {
   State& state = *state_;
-  state.steps_ahead = std::min(state.steps_ahead + 1, kMostStepsAhead);
-  Draft draft = state.new_draft(crew);
+  state.steps_ahead = std::min(state.steps_ahead + 1, kMaxStepsAhead);
+  Draft draft = state.new_draft(worker_set);
   if (current.slices.empty()) return {{}, relay_tree(draft, {}, current.parents)};
 
   for (const SlicePlan& slice : current.slices) state.ids.note(slice.id);
-  if (state.terrain.cells().empty()) state.terrain = Terrain(current, std::vector<double>(current.slices.size()));
+  if (state.cost_profile.cells().empty())
+    state.cost_profile = CostProfile(current, std::vector<double>(current.slices.size()));
   draft.load(current, state.cells_for(current));
   if (state.knows_speeds()) spare_relays(draft, current.parents);
   evacuate(draft);
   if (state.mode == BalanceMode::scrambled) {
     scramble(draft, state.ids, state.random);
-  } else if (state.terrain.measured()) {
+  } else if (state.cost_profile.measured()) {
     state.rebalance(draft);
   }
-  improve_followers(draft, state.random);
+  improve_backups(draft, state.random);
   return state.finish(draft, current);
 }
 
 double Balancer::speed(ServerId server) const { return state_->speeds.speed(server); }
 
 size_t profile_pieces(const Plan& plan) {
-  return std::clamp(kPiecesInAll / std::max<size_t>(plan.slices.size(), 1), kLeastPieces, kMostPieces);
+  return std::clamp(kPiecesInAll / std::max<size_t>(plan.slices.size(), 1), kMinPieces, kMaxPieces);
 }
 
 }  // namespace driftwell

@@ -22,7 +22,7 @@ struct ServerTraits {
 };
 
 // The servers that can take part now.
-struct Crew {
+struct WorkerSet {
   std::vector<ServerTraits> servers;
   ServerId leader = 0;
   uint32_t copies = 2;  // Of each slice. Fewer only if there are fewer machines, and never fewer than two.
@@ -41,12 +41,12 @@ struct ServerLoad {
   std::vector<SliceLoad> slices;
 };
 
-// A slice of the step that an epoch starts from, as the roll call found it.
+// A slice of the step that an epoch starts from, as the prepare round found it.
 struct FoundSlice {
   SliceId id = 0;
   Key from;
   uint64_t count = 0;
-  std::vector<ServerId> holders;  // At least one, all in the crew.
+  std::vector<ServerId> holders;  // At least one, all in the worker set.
 };
 
 // What a plan expects of one server.
@@ -64,36 +64,36 @@ enum class BalanceMode {
   scrambled,  // Arbitrary legal changes at every step; for tests.
 };
 
-// The crew must span at least two machines.
+// The worker set must span at least two machines.
 class Balancer {
  public:
   Balancer(BalanceMode mode, uint64_t seed);
   ~Balancer();
 
   // A plan for `count` particles that do not exist yet, of which `sample` is a fair sample, sorted.
-  Plan first_plan(const Crew& crew, const std::vector<Key>& sample, uint64_t count);
+  Plan first_plan(const WorkerSet& worker_set, const std::vector<Key>& sample, uint64_t count);
 
   // A plan that keeps exactly the `found` slices (sorted by `from`), each owned by one of its holders, and that copies
   // as little as it can. `previous` is the last plan known, which may be old or empty.
-  Plan recover(const Crew& crew, const std::vector<FoundSlice>& found, const Plan& previous);
+  Plan recover(const WorkerSet& worker_set, const std::vector<FoundSlice>& found, const Plan& previous);
 
   // The loads of a finished step, and the plan that it ran under. Servers without slices do not report. Call it once
   // for each step and `revise` once for each plan: the difference tells the balancer how far ahead to predict.
   void observe(const Plan& plan, const std::vector<ServerLoad>& loads);
   // News from the middle of a step: this server now runs at `factor` times the speed that it had. The next plan, from
-  // `revise` or `recover`, gives its slices to their followers if that is much slower.
+  // `revise` or `recover`, gives its slices to their backups if that is much slower.
   void slowed(ServerId server, double factor);
 
   // The plan for the step after the one that `current` is for. Loads lag: `current` has not been observed yet. The
-  // crew holds every server of `current` that has slices, and perhaps new ones. A plan without slices gives only a
-  // relay tree. A slice that is being handed over has one follower more than usual.
-  Plan revise(const Crew& crew, const Plan& current);
+  // worker set holds every server of `current` that has slices, and perhaps new ones. A plan without slices gives only
+  // a relay tree. A slice that is being handed over has one backup more than usual.
+  Plan revise(const WorkerSet& worker_set, const Plan& current);
 
   // If not 0, the particles move so fast that the plan after the newest should come from `revise_with_preview`, with
   // this share of them.
   double preview_share() const;
   // As `revise`. `preview` holds, sorted, the keys that a fair sample of the particles will have in that step.
-  Plan revise_with_preview(const Crew& crew, const Plan& current, const std::vector<Key>& preview);
+  Plan revise_with_preview(const WorkerSet& worker_set, const Plan& current, const std::vector<Key>& preview);
   // A step had to be given up, as it broke an allowance. The next plans want previews, in any mode.
   void surprised();
   // For the newest plan.

@@ -125,7 +125,7 @@ TEST(Balancer, TheLossOfAServerLeavesTheRelayTreeAlone) {
   EXPECT_LE(pool.step().new_parents, 64);  // Those of the old leader and of the new.
 }
 
-TEST(Balancer, TellsDearRegionsFromSlowServers) {
+TEST(Balancer, TellsExpensiveRegionsFromSlowServers) {
   PoolModel pool({.servers = 8, .labs = 3});
   pool.scale_cost(0, 0.25, 3);
   pool.servers()[5].speed = 0.5;
@@ -167,9 +167,9 @@ TEST(Balancer, NewsOfASlowServerIsActedOnInTheNextPlan) {
   PoolModel pool({.servers = 16, .labs = 4});
   run(pool, 30);
   pool.balancer().slowed(id_of(pool, 3), 0.05);
-  Crew crew{.leader = id_of(pool, 0)};
-  for (const ModelServer& server : pool.servers()) crew.servers.push_back(server.traits);
-  for (const SlicePlan& slice : pool.balancer().revise(crew, pool.plan()).slices)
+  WorkerSet worker_set{.leader = id_of(pool, 0)};
+  for (const ModelServer& server : pool.servers()) worker_set.servers.push_back(server.traits);
+  for (const SlicePlan& slice : pool.balancer().revise(worker_set, pool.plan()).slices)
     EXPECT_NE(slice.owner, id_of(pool, 3));
 }
 
@@ -288,16 +288,16 @@ TEST(Balancer, TheFixedSplitStandsStill) {
   EXPECT_EQ(pool.plan(), settled);
 }
 
-TEST(Balancer, FollowersAreScatteredOverOtherLabs) {
+TEST(Balancer, BackupsAreScatteredOverOtherLabs) {
   PoolModel pool({.servers = 100, .labs = 10, .particles_each = 2e5});
   run(pool, 10);
   auto labs = labs_of(pool);
-  std::map<ServerId, std::set<ServerId>> followers;
+  std::map<ServerId, std::set<ServerId>> backups;
   for (const SlicePlan& slice : pool.plan().slices) {
-    EXPECT_NE(labs[slice.owner], labs[slice.followers.front()]);
-    followers[slice.owner].insert(slice.followers.front());
+    EXPECT_NE(labs[slice.owner], labs[slice.backups.front()]);
+    backups[slice.owner].insert(slice.backups.front());
   }
-  for (const auto& entry : followers) EXPECT_GE(entry.second.size(), 5U);
+  for (const auto& entry : backups) EXPECT_GE(entry.second.size(), 5U);
 }
 
 TEST(Balancer, NoLabEverHoldsAllCopiesOfASlice) {
@@ -308,8 +308,8 @@ TEST(Balancer, NoLabEverHoldsAllCopiesOfASlice) {
     for (int step = 0; step < 200; ++step) {
       pool.step();
       for (const SlicePlan& slice : pool.plan().slices) {
-        const auto is_elsewhere = [&](ServerId follower) { return labs[follower] != labs[slice.owner]; };
-        EXPECT_TRUE(std::any_of(slice.followers.begin(), slice.followers.end(), is_elsewhere))
+        const auto is_elsewhere = [&](ServerId backup) { return labs[backup] != labs[slice.owner]; };
+        EXPECT_TRUE(std::any_of(slice.backups.begin(), slice.backups.end(), is_elsewhere))
             << "step " << step << " in mode " << static_cast<int>(mode);
       }
       ModelServer& server = pool.servers()[random() % pool.servers().size()];

@@ -10,11 +10,11 @@ namespace driftwell::balance {
 namespace {
 
 constexpr double kCopiedShare = 0.3;  // Of a server's particles, in one step.
-constexpr double kLeastRoom = 1.1;    // The limits of all servers together, over what they must hold.
+constexpr double kMinRoom = 1.1;      // The limits of all servers together, over what they must hold.
 
-std::map<std::string_view, uint32_t> numbered(const Crew& crew, std::string ServerTraits::*name) {
+std::map<std::string_view, uint32_t> numbered(const WorkerSet& worker_set, std::string ServerTraits::*name) {
   std::map<std::string_view, uint32_t> numbers;
-  for (const ServerTraits& server : crew.servers) numbers[server.*name];
+  for (const ServerTraits& server : worker_set.servers) numbers[server.*name];
   uint32_t next = 0;
   for (auto& entry : numbers) entry.second = next++;
   return numbers;
@@ -26,15 +26,15 @@ double particles_in(uint64_t limit_bytes, double bytes_each) {
 
 }  // namespace
 
-double Worker::duties() const { return kStepWork + followed * kFollowerWork; }
+double Worker::duties() const { return kStepWork + followed * kBackupWork; }
 
-Draft::Draft(const Crew& crew, const std::vector<Rating>& ratings) {
-  const auto lab_numbers = numbered(crew, &ServerTraits::lab);
-  const auto machine_numbers = numbered(crew, &ServerTraits::machine);
+Draft::Draft(const WorkerSet& worker_set, const std::vector<Rating>& ratings) {
+  const auto lab_numbers = numbered(worker_set, &ServerTraits::lab);
+  const auto machine_numbers = numbered(worker_set, &ServerTraits::machine);
   labs = static_cast<uint32_t>(lab_numbers.size());
-  copies = std::min(std::max(crew.copies, 2U), static_cast<uint32_t>(machine_numbers.size()));
-  for (size_t i = 0; i < crew.servers.size(); ++i) {
-    const ServerTraits& server = crew.servers[i];
+  copies = std::min(std::max(worker_set.copies, 2U), static_cast<uint32_t>(machine_numbers.size()));
+  for (size_t i = 0; i < worker_set.servers.size(); ++i) {
+    const ServerTraits& server = worker_set.servers[i];
     Worker worker{ratings[i], server.id, lab_numbers.at(server.lab), machine_numbers.at(server.machine)};
     worker.voter = server.voter;
     worker.draining = server.draining;
@@ -46,7 +46,7 @@ Draft::Draft(const Crew& crew, const std::vector<Rating>& ratings) {
     return std::tie(a.lab, a.machine, a.id) < std::tie(b.lab, b.machine, b.id);
   });
   for (WorkerIndex i = 0; i < workers.size(); ++i) indices_[workers[i].id] = i;
-  leader = find(crew.leader);
+  leader = find(worker_set.leader);
   DW_CHECK(leader != kNobody);
 
   // Somebody has to do the work: first the slow, and failing them those who wish to leave.
@@ -56,21 +56,22 @@ Draft::Draft(const Crew& crew, const std::vector<Rating>& ratings) {
   }
 }
 
-void Draft::load(const Plan& plan, const std::vector<Cell>& terrain) {
-  cells.reserve(terrain.size());
+void Draft::load(const Plan& plan, const std::vector<Cell>& cost_profile) {
+  cells.reserve(cost_profile.size());
   for (size_t i = 0; i < plan.slices.size(); ++i) {
     DraftSlice slice{.id = plan.slices[i].id, .begin = cells.size(), .owner = find(plan.slices[i].owner)};
     DW_CHECK(slice.owner != kNobody);
     const bool is_last = i + 1 == plan.slices.size();
-    while (cells.size() < terrain.size() && (is_last || terrain[cells.size()].from < plan.slices[i + 1].from)) {
-      cells.push_back({terrain[cells.size()], slice.owner});
+    while (cells.size() < cost_profile.size() &&
+           (is_last || cost_profile[cells.size()].from < plan.slices[i + 1].from)) {
+      cells.push_back({cost_profile[cells.size()], slice.owner});
     }
     slice.end = cells.size();
-    for (const ServerId id : plan.slices[i].followers) {
-      const WorkerIndex follower = find(id);
-      if (follower == kNobody || shares_machine(slice, follower)) continue;
-      slice.followers.push_back(follower);
-      introduce(slice.owner, follower);
+    for (const ServerId id : plan.slices[i].backups) {
+      const WorkerIndex backup = find(id);
+      if (backup == kNobody || shares_machine(slice, backup)) continue;
+      slice.backups.push_back(backup);
+      introduce(slice.owner, backup);
     }
     slices.push_back(std::move(slice));
   }
@@ -90,7 +91,7 @@ void Draft::load(const Plan& plan, const std::vector<Cell>& terrain) {
 void Draft::loosen_limits(double count) {
   double room = 0;
   for (const Worker& worker : workers) room += worker.may_own() ? worker.most_owned : 0;
-  const double factor = std::max(1.0, kLeastRoom * count / room);
+  const double factor = std::max(1.0, kMinRoom * count / room);
   for (Worker& worker : workers) {
     worker.most_owned *= factor;
     worker.most_held *= factor;
@@ -107,7 +108,7 @@ void Draft::recount() {
     }
     workers[slice.owner].owned += slice.count;
     workers[slice.owner].work += slice.work;
-    for (const WorkerIndex follower : slice.followers) workers[follower].followed += slice.count;
+    for (const WorkerIndex backup : slice.backups) workers[backup].followed += slice.count;
   }
 }
 
@@ -116,7 +117,7 @@ std::vector<SlicePlan> Draft::slice_plans() const {
   plans.reserve(slices.size());
   for (const DraftSlice& slice : slices) {
     plans.push_back({slice.id, cells[slice.begin].from, workers[slice.owner].id});
-    for (const WorkerIndex follower : slice.followers) plans.back().followers.push_back(workers[follower].id);
+    for (const WorkerIndex backup : slice.backups) plans.back().backups.push_back(workers[backup].id);
   }
   return plans;
 }
@@ -126,25 +127,25 @@ WorkerIndex Draft::find(ServerId server) const {
   return entry == indices_.end() ? kNobody : entry->second;
 }
 
-void Draft::swap_owner(DraftSlice& slice, WorkerIndex follower) {
-  for (size_t c = slice.begin; c < slice.end; ++c) move_cell(cells[c], follower);
-  workers[follower].followed -= slice.count;
+void Draft::swap_owner(DraftSlice& slice, WorkerIndex backup) {
+  for (size_t c = slice.begin; c < slice.end; ++c) move_cell(cells[c], backup);
+  workers[backup].followed -= slice.count;
   workers[slice.owner].followed += slice.count;
-  std::swap(*std::find(slice.followers.begin(), slice.followers.end(), follower), slice.owner);
+  std::swap(*std::find(slice.backups.begin(), slice.backups.end(), backup), slice.owner);
 }
 
-void Draft::add_follower(DraftSlice& slice, WorkerIndex follower) {
-  slice.followers.push_back(follower);
-  introduce(slice.owner, follower);
-  workers[follower].followed += slice.count;
+void Draft::add_backup(DraftSlice& slice, WorkerIndex backup) {
+  slice.backups.push_back(backup);
+  introduce(slice.owner, backup);
+  workers[backup].followed += slice.count;
   if (slice.fresh) return;
-  workers[follower].copied += slice.count;
+  workers[backup].copied += slice.count;
   workers[slice.owner].copied += slice.count;
 }
 
-void Draft::drop_follower(DraftSlice& slice, WorkerIndex follower) {
-  std::erase(slice.followers, follower);
-  workers[follower].followed -= slice.count;
+void Draft::drop_backup(DraftSlice& slice, WorkerIndex backup) {
+  std::erase(slice.backups, backup);
+  workers[backup].followed -= slice.count;
 }
 
 void Draft::move_cell(DraftCell& cell, WorkerIndex to) {
@@ -169,7 +170,7 @@ bool Draft::shares_machine(const DraftSlice& slice, WorkerIndex worker, WorkerIn
   const auto clashes = [&](WorkerIndex holder) {
     return holder != except && workers[holder].machine == workers[worker].machine;
   };
-  return clashes(slice.owner) || std::any_of(slice.followers.begin(), slice.followers.end(), clashes);
+  return clashes(slice.owner) || std::any_of(slice.backups.begin(), slice.backups.end(), clashes);
 }
 
 bool Draft::can_copy(const DraftSlice& slice, WorkerIndex to) const {

@@ -6,8 +6,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include "balance/cost_profile.h"
 #include "balance/speeds.h"
-#include "balance/terrain.h"
 
 namespace driftwell::balance {
 
@@ -28,7 +28,7 @@ struct Worker : Rating {
   double work = 0;  // Of the cells that it owns.
   double owned = 0;
   double followed = 0;
-  double copied = 0;  // Sent and received for new followers, in this step.
+  double copied = 0;  // Sent and received for new backups, in this step.
 
   std::vector<WorkerIndex> partners;  // Those that it followed, or that followed it, in the plan loaded or since.
 
@@ -54,9 +54,9 @@ struct DraftSlice {
   double count = 0;
   double work = 0;
   WorkerIndex owner = kNobody;
-  std::vector<WorkerIndex> followers;
-  WorkerIndex heir = kNobody;  // A follower beyond the usual number, who is to own it next.
-  bool fresh = false;          // It starts empty, so a follower needs no copy.
+  std::vector<WorkerIndex> backups;
+  WorkerIndex heir = kNobody;  // A backup beyond the usual number, who is to own it next.
+  bool fresh = false;          // It starts empty, so a backup needs no copy.
 };
 
 // Gives out IDs that no recent plan has used.
@@ -70,20 +70,20 @@ class SliceIds {
 };
 
 struct Draft {
-  // Without slices. `ratings` are in the order of the crew.
-  Draft(const Crew& crew, const std::vector<Rating>& ratings);
+  // Without slices. `ratings` are in the order of the worker set.
+  Draft(const WorkerSet& worker_set, const std::vector<Rating>& ratings);
 
-  // Takes the slices of `plan`, without any followers that have left. Each of its cuts must start one of `terrain`.
-  void load(const Plan& plan, const std::vector<Cell>& terrain);
+  // Takes the slices of `plan`, without any backups that have left. Each of its cuts must start one of `cost_profile`.
+  void load(const Plan& plan, const std::vector<Cell>& cost_profile);
   // Sums up the slices and the workers anew, from the cells.
   void recount();
   std::vector<SlicePlan> slice_plans() const;
 
   WorkerIndex find(ServerId server) const;
-  // Makes a follower the owner, and the owner a follower.
-  void swap_owner(DraftSlice& slice, WorkerIndex follower);
-  void add_follower(DraftSlice& slice, WorkerIndex follower);
-  void drop_follower(DraftSlice& slice, WorkerIndex follower);
+  // Makes a backup the owner, and the owner a backup.
+  void swap_owner(DraftSlice& slice, WorkerIndex backup);
+  void add_backup(DraftSlice& slice, WorkerIndex backup);
+  void drop_backup(DraftSlice& slice, WorkerIndex backup);
   void move_cell(DraftCell& cell, WorkerIndex to);
 
   bool are_partners(WorkerIndex a, WorkerIndex b) const;

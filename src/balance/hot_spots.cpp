@@ -13,12 +13,12 @@ namespace {
 // Work a particle, over the usual. Ordinary clustering makes up to 2, and stays with the seats.
 constexpr double kHotDensity = 5;
 constexpr double kStillHotDensity = 3.5;
-constexpr double kLeastHotWork = 0.5;  // Of one server's share.
+constexpr double kMinHotWork = 0.5;    // Of one server's share.
 constexpr double kBridgedGap = 0.125;  // Of a stretch's particles.
 constexpr int kSmoothedSteps = 6;
 
 // As shares of a step. Small deals would give more servers more peers, and gain little.
-constexpr double kLeastDeal = 0.06;
+constexpr double kMinDeal = 0.06;
 constexpr double kOverfill = 0.02;  // Lets the first takers use up the cells, so that small gaps stay unfilled.
 constexpr double kLateness = 0.04;  // Tolerated before a server gives hot cells away.
 
@@ -84,7 +84,7 @@ std::vector<HotSpots::Stretch> HotSpots::find_stretches(const std::vector<Cell>&
     found.back().density = works.back() / (place - found.back().begin.place);
   }
   std::erase_if(found, [&](const Stretch& stretch) {
-    return stretch.density * (stretch.end.place - stretch.begin.place) < kLeastHotWork * share;
+    return stretch.density * (stretch.end.place - stretch.begin.place) < kMinHotWork * share;
   });
   return found;
 }
@@ -143,7 +143,7 @@ void deal_hot_cells(Draft& draft) {
     }
     return room;
   });
-  const double level = (1 + kOverfill) * std::max(even_s, (draft.ideal_s() - total / speed) * (1 + kLeastDeal));
+  const double level = (1 + kOverfill) * std::max(even_s, (draft.ideal_s() - total / speed) * (1 + kMinDeal));
 
   std::vector<double> change(draft.workers.size());
   const std::vector<DraftCell*> released = release_excess(draft, level, change);

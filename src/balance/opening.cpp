@@ -103,7 +103,7 @@ Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, co
   std::unordered_map<ServerId, double> owned;
   for (size_t i = 0; i < found.size(); ++i) {
     SlicePlan slice{found[i].id, cuts[i], before[i], found[i].holders};
-    if (std::erase(slice.followers, slice.owner) == 0) slice.owner = 0;
+    if (std::erase(slice.backups, slice.owner) == 0) slice.owner = 0;
     owned[slice.owner] += static_cast<double>(found[i].count);
     opening.plan.slices.push_back(std::move(slice));
     opening.counts.push_back(static_cast<double>(found[i].count));
@@ -112,17 +112,17 @@ Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, co
   for (const bool choosing : {false, true}) {
     for (size_t i = 0; i < found.size(); ++i) {
       SlicePlan& slice = opening.plan.slices[i];
-      if (slice.owner != 0 || (slice.followers.size() > 1) != choosing) continue;
+      if (slice.owner != 0 || (slice.backups.size() > 1) != choosing) continue;
       const auto drawback = [&](ServerId holder) {
         const Worker& worker = draft.workers.at(draft.find(holder));
         const double count = owned[holder] + opening.counts[i];
         const ptrdiff_t nearby = before[i] == 0 ? held_nearby(found, i, holder) : 0;
         return std::tuple(!worker.may_own(), count > worker.most_owned, -nearby, count / worker.speed_now);
       };
-      DW_CHECK(!slice.followers.empty());
-      slice.owner = *std::min_element(slice.followers.begin(), slice.followers.end(),
+      DW_CHECK(!slice.backups.empty());
+      slice.owner = *std::min_element(slice.backups.begin(), slice.backups.end(),
                                       [&](ServerId a, ServerId b) { return drawback(a) < drawback(b); });
-      std::erase(slice.followers, slice.owner);
+      std::erase(slice.backups, slice.owner);
       owned[slice.owner] += opening.counts[i];
     }
   }

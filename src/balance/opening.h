@@ -1,4 +1,4 @@
-// The cuts and owners with which an epoch opens. Neither function completes the followers or makes a relay tree.
+// The cuts and owners with which an epoch opens. Neither function completes the backups or makes a relay tree.
 #pragma once
 
 #include <vector>

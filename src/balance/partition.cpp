@@ -17,9 +17,9 @@ constexpr double kNoTolerance = 1e6;
 
 constexpr double kHorizonSteps = 100;  // A move must be repaid in this time.
 constexpr double kStallPrice = 1.5;    // Of the wait for the server that moves most, since steps should also be even.
-constexpr double kLeastGain = 0.003;   // Of a step.
+constexpr double kMinGain = 0.003;     // Of a step.
 constexpr double kDoubtWeight = 0.15;
-constexpr double kLeastNoise = 0.02;
+constexpr double kMinNoise = 0.02;
 
 // Cuts creep: a step is lengthened by this much of the time that a server is busy, or by so many steps' gain.
 constexpr double kGentleMove = 0.25;
@@ -28,15 +28,15 @@ constexpr double kGainsAdvanced = 3;
 constexpr double kUrgentGain = 0.3;
 // or enough to have saved so many steps since the last one, and more than noise can feign.
 constexpr double kLastingLossSteps = 30;
-constexpr double kLeastLeapGain = 0.06;
+constexpr double kMinLeapGain = 0.06;
 // When more than so many servers have come or gone, they also leap if creeping would cost so many times as much.
 constexpr double kUpheavalServers = 2;
 constexpr double kLeapSaving = 1.5;
 // The particles follow a leap in strides, each of which takes this much of the time that a server is busy, or one
 // step's gain. In one step, real machines took five times as long as usual over it.
 constexpr double kStride = 0.5;
-constexpr double kMostStrides = 8;
-constexpr double kMostSent = 16e6;  // Particles, which keeps a message to half a gigabyte.
+constexpr double kMaxStrides = 8;
+constexpr double kMaxSent = 16e6;  // Particles, which keeps a message to half a gigabyte.
 
 // Shares of the work that a server could do. One that is idle grows by so much a step, at the cost of those with more.
 constexpr double kIdleShare = 0.7;
@@ -103,15 +103,15 @@ class Partitioner {
       for (size_t i = 0; i < claimants.size(); ++i) done += done_by(i, time_s);
       return done;
     });
-    sharpness_ = std::sqrt(2 * std::log(servers_ + setting.other_servers + 1)) / std::max(noise_, kLeastNoise);
+    sharpness_ = std::sqrt(2 * std::log(servers_ + setting.other_servers + 1)) / std::max(noise_, kMinNoise);
   }
 
   Partition next() const {
     // An error in the speeds looks like an imbalance, and mending that gains nothing.
-    const double least_gain_s = (kLeastGain + kDoubtWeight * sharpness_ * doubt_ / 2) * even_s_ + kNegligibleS;
+    const double least_gain_s = (kMinGain + kDoubtWeight * sharpness_ * doubt_ / 2) * even_s_ + kNegligibleS;
     const double present_s = step_s(present_);
     const bool upheaval = servers_come_or_gone() > kUpheavalServers;
-    const double leap_gain = std::clamp(kLastingLossSteps / (setting_.calm_steps + 1), kLeastLeapGain, kUrgentGain);
+    const double leap_gain = std::clamp(kLastingLossSteps / (setting_.calm_steps + 1), kMinLeapGain, kUrgentGain);
 
     const auto weigh = [&](Bounds bounds) {
       Option option{.move = move_to(bounds), .gain_s = present_s - step_s(bounds)};
@@ -232,7 +232,7 @@ class Partitioner {
     const Move& move = option.move;
     const double allowed_s = std::max(kGentleMove * even_s_, kGainsAdvanced * option.gain_s) + kNegligibleS;
     double share = option.leaps || move.relayed_s <= allowed_s ? 1 : allowed_s / move.relayed_s;
-    if (move.most_sent > kMostSent) share = std::min(share, kMostSent / move.most_crossing);
+    if (move.most_sent > kMaxSent) share = std::min(share, kMaxSent / move.most_crossing);
     if (share == 1) return goal;
     std::vector<double> places = places_of(sums_.work, present_);
     for (size_t i = 0; i < places.size(); ++i) places[i] += share * (sums_.work[goal[i]] - places[i]);
@@ -243,7 +243,7 @@ class Partitioner {
   int strides(const Option& option) const {
     if (!option.leaps || overfull_) return 1;
     const double stride_s = std::max(kStride * even_s_, option.gain_s) + kNegligibleS;
-    return static_cast<int>(std::clamp(std::ceil(option.move.longest_s / stride_s), 1.0, kMostStrides));
+    return static_cast<int>(std::clamp(std::ceil(option.move.longest_s / stride_s), 1.0, kMaxStrides));
   }
 
   // Leaves no server without a cell if there are enough to go round.

@@ -28,7 +28,7 @@ void validate_tree(const std::map<ServerId, ServerId>& parents) {
 }
 
 void validate_holders(const SlicePlan& slice, const Plan& plan) {
-  std::vector<ServerId> holders = slice.followers;
+  std::vector<ServerId> holders = slice.backups;
   holders.push_back(slice.owner);
   std::sort(holders.begin(), holders.end());
   if (std::adjacent_find(holders.begin(), holders.end()) != holders.end()) {
@@ -42,7 +42,7 @@ void validate_holders(const SlicePlan& slice, const Plan& plan) {
 }  // namespace
 
 bool holds(const SlicePlan& slice, ServerId server) {
-  return slice.owner == server || std::count(slice.followers.begin(), slice.followers.end(), server) > 0;
+  return slice.owner == server || std::count(slice.backups.begin(), slice.backups.end(), server) > 0;
 }
 
 void validate(const Plan& plan) {

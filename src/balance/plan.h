@@ -9,14 +9,14 @@
 
 namespace driftwell {
 
-// What the balancer aims for. When a server fails, each of its followers then gains an eighth.
+// What the balancer aims for. When a server fails, each of its backups then gains an eighth.
 constexpr size_t kSlicesPerServer = 8;
 
 struct SlicePlan {
   SliceId id = 0;
   Key from;  // The slice runs to the next one's `from`.
   ServerId owner = 0;
-  std::vector<ServerId> followers;  // The owner and the followers are all on different machines.
+  std::vector<ServerId> backups;  // The owner and the backups are all on different machines.
 
   bool operator==(const SlicePlan&) const = default;
 };
@@ -24,8 +24,8 @@ struct SlicePlan {
 // From one step's plan to the next:
 //  - Cuts may move anywhere. Particles follow by ordinary migration.
 //  - A slice with a new ID starts empty, and one that is no longer listed gives all of its particles away.
-//  - A slice's new owner must have been its owner or follower in the step before.
-//  - A new follower is sent the whole slice, which holds up that step's commit but not the next steps.
+//  - A slice's new owner must have been its owner or backup in the step before.
+//  - A new backup is sent the whole slice, which holds up that step's commit but not the next steps.
 //  - A server that owned a slice stays in the tree for at least one more step.
 struct Plan {
   std::vector<SlicePlan> slices;  // `from` rises strictly, from the zero key.

@@ -13,16 +13,11 @@ TEST(Plan, NonsenseIsRefused) {
   validate(kLegal);
   validate({});
   const std::function<void(Plan&)> flaws[] = {
-      [](Plan& plan) { plan.slices[0].from = Key{{1}}; },
-      [](Plan& plan) { plan.slices[1].from = Key{}; },
-      [](Plan& plan) { plan.slices[1].id = 1; },
-      [](Plan& plan) { plan.slices[0].followers = {10}; },
-      [](Plan& plan) { plan.slices[0].followers = {40}; },
-      [](Plan& plan) { plan.slices[0].owner = 0; },
-      [](Plan& plan) { plan.parents[20] = 0; },
-      [](Plan& plan) { plan.parents[10] = 30; },
-      [](Plan& plan) { plan.parents[20] = 30; },
-      [](Plan& plan) { plan.parents[30] = 40; },
+      [](Plan& plan) { plan.slices[0].from = Key{{1}}; }, [](Plan& plan) { plan.slices[1].from = Key{}; },
+      [](Plan& plan) { plan.slices[1].id = 1; },          [](Plan& plan) { plan.slices[0].backups = {10}; },
+      [](Plan& plan) { plan.slices[0].backups = {40}; },  [](Plan& plan) { plan.slices[0].owner = 0; },
+      [](Plan& plan) { plan.parents[20] = 0; },           [](Plan& plan) { plan.parents[10] = 30; },
+      [](Plan& plan) { plan.parents[20] = 30; },          [](Plan& plan) { plan.parents[30] = 40; },
       [](Plan& plan) { plan.parents[0] = 10; },
   };
   for (const auto& flaw : flaws) {

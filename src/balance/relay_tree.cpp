@@ -9,16 +9,16 @@ namespace {
 // The leader has this many children in any large pool, so its load does not grow with the pool.
 constexpr size_t kFanOut = 16;
 constexpr size_t kFlatFanOut = 24;  // So many are still not worth another level.
-constexpr size_t kMostFanOut = 32;
+constexpr size_t kMaxFanOut = 32;
 // The least, over that of the fastest in its subtree. A new relay means new links, so like machines all pass.
 constexpr double kRelaySpeed = 0.33;
 
 // A relay keeps this share of its time free for each server beneath it. That is a millisecond of a usual step, in which
 // it merges and forwards their reports, and the leader plans, while everyone waits.
 constexpr double kSpareShare = 1.0 / 800;
-constexpr double kMostSpare = 0.75;
+constexpr double kMaxSpare = 0.75;
 // A new leader is to shed its work bit by bit, and not look like an emergency.
-constexpr double kMostFeignedLateness = 1.2;
+constexpr double kMaxFeignedLateness = 1.2;
 
 using Members = std::span<const WorkerIndex>;
 
@@ -61,7 +61,7 @@ class TreeBuilder {
     size_t children = groups.size();
     for (const Members group : groups) {
       const WorkerIndex head = choose_head(group, level + 1);
-      if (!can_relay(head) && children + group.size() - 1 <= kMostFanOut) {
+      if (!can_relay(head) && children + group.size() - 1 <= kMaxFanOut) {
         children += group.size() - 1;
         continue;
       }
@@ -163,8 +163,8 @@ void spare_relays(Draft& draft, const Parents& tree) {
   }
   const double ideal_s = draft.ideal_s();
   for (Worker& worker : draft.workers) {
-    const double aim = 1 - std::min(kSpareShare * beneath[worker.id], kMostSpare);
-    const double usable = std::clamp(worker.finish_s() / (kMostFeignedLateness * ideal_s), aim, 1.0);
+    const double aim = 1 - std::min(kSpareShare * beneath[worker.id], kMaxSpare);
+    const double usable = std::clamp(worker.finish_s() / (kMaxFeignedLateness * ideal_s), aim, 1.0);
     worker.speed *= usable;
     worker.speed_now *= usable;
   }

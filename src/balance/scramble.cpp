@@ -5,7 +5,7 @@
 namespace driftwell::balance {
 namespace {
 
-constexpr size_t kMostSlicesEach = 4;
+constexpr size_t kMaxSlicesEach = 4;
 constexpr size_t kNarrowFanOut = 3;
 
 bool one_in(uint64_t odds, std::mt19937_64& random) { return random() % odds == 0; }
@@ -17,14 +17,14 @@ WorkerIndex any_owner(const Draft& draft, std::mt19937_64& random) {
 }
 
 void scramble_holders(Draft& draft, DraftSlice& slice, std::mt19937_64& random) {
-  if (slice.followers.empty()) return;
-  const WorkerIndex follower = slice.followers[random() % slice.followers.size()];
-  if (one_in(4, random) && draft.workers[follower].may_own()) draft.swap_owner(slice, follower);
-  if (one_in(6, random)) draft.drop_follower(slice, slice.followers.front());
+  if (slice.backups.empty()) return;
+  const WorkerIndex backup = slice.backups[random() % slice.backups.size()];
+  if (one_in(4, random) && draft.workers[backup].may_own()) draft.swap_owner(slice, backup);
+  if (one_in(6, random)) draft.drop_backup(slice, slice.backups.front());
   const WorkerIndex extra = any_owner(draft, random);
   if (one_in(6, random) && !draft.shares_machine(slice, extra)) {
-    draft.add_follower(slice, extra);
-    if (slice.followers.size() == draft.copies) slice.heir = extra;
+    draft.add_backup(slice, extra);
+    if (slice.backups.size() == draft.copies) slice.heir = extra;
   }
 }
 
@@ -48,7 +48,7 @@ std::vector<Key> arbitrary_cuts(const std::vector<Cell>& cells, std::mt19937_64&
 }
 
 void scramble(Draft& draft, SliceIds& ids, std::mt19937_64& random) {
-  const bool crowded = draft.slices.size() > kMostSlicesEach * draft.workers.size();
+  const bool crowded = draft.slices.size() > kMaxSlicesEach * draft.workers.size();
   std::vector<DraftSlice> slices;
   for (DraftSlice& slice : draft.slices) {
     scramble_holders(draft, slice, random);

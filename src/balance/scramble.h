@@ -7,8 +7,8 @@
 
 namespace driftwell::balance {
 
-// Swaps owners, moves cuts to anywhere (even into a bucket), makes and drops slices, and adds and drops followers.
-// Slices may be left short of followers.
+// Swaps owners, moves cuts to anywhere (even into a bucket), makes and drops slices, and adds and drops backups.
+// Slices may be left short of backups.
 void scramble(Draft& draft, SliceIds& ids, std::mt19937_64& random);
 
 // Some keys inside cells, sorted, at which `scramble` may then cut.

@@ -9,7 +9,7 @@ namespace driftwell::balance {
 namespace {
 
 // A pause of 10 s or a restart, at a step a second, with time to rejoin.
-constexpr int kPatienceSteps = 24;
+constexpr int kTimeoutSteps = 24;
 // One slice too many makes 1.125 and two make 1.25. Anything worse is not worth waiting out.
 constexpr double kBearableImbalance = 1.35;
 
@@ -101,14 +101,14 @@ WorkerIndex Seats::occupant(const Seat& seat, const Draft& draft) {
 
 // One slow step may be a false alarm, so a server that falters is waited for too, unless others cannot wait.
 bool Seats::is_kept(const Seat& seat, const Draft& draft) const {
-  if (seat.steps_absent > 0) return seat.steps_absent <= kPatienceSteps;
+  if (seat.steps_absent > 0) return seat.steps_absent <= kTimeoutSteps;
   const WorkerIndex worker = occupant(seat, draft);
   return bearable_ && worker != kNobody && draft.workers[worker].faltering();
 }
 
 bool Seats::update_members(const Draft& draft) {
   bearable_ = is_bearable(draft);
-  const int impatience = bearable_ ? 0 : kPatienceSteps;
+  const int impatience = bearable_ ? 0 : kTimeoutSteps;
   const std::vector<size_t> first_cells = bounds(draft);
   std::vector<bool> seated(draft.workers.size());
   std::vector<Seat> remaining;
@@ -116,7 +116,7 @@ bool Seats::update_members(const Draft& draft) {
   for (size_t i = 0; i < seats_.size(); ++i) {
     Seat& seat = seats_[i];
     const bool absent = draft.find(seat.server) == kNobody;
-    seat.steps_absent = absent ? std::clamp(seat.steps_absent, impatience, kPatienceSteps) + 1 : 0;
+    seat.steps_absent = absent ? std::clamp(seat.steps_absent, impatience, kTimeoutSteps) + 1 : 0;
     const WorkerIndex worker = occupant(seat, draft);
     const auto is_occupied = [](const DraftCell& cell) { return !cell.hot && cell.count > 0; };
     const DraftCell* cells = draft.cells.data();
@@ -182,7 +182,7 @@ std::vector<Claimant> Seats::claimants(const Draft& draft) {
 }
 
 bool Seats::resize(Draft& draft) {
-  // A large move is dear, and the next step will show how slow they really are.
+  // A large move is expensive, and the next step will show how slow they really are.
   const auto falters = [](const Worker& worker) { return worker.faltering(); };
   hesitated_ = !hesitated_ && !bearable_ && std::any_of(draft.workers.begin(), draft.workers.end(), falters);
   if (hesitated_) return false;

@@ -11,7 +11,7 @@ namespace driftwell::balance {
 class Seats {
  public:
   Seats() = default;
-  // Seats each owner in `plan` where its longest run of slices starts, even one that is no longer in the crew.
+  // Seats each owner in `plan` where its longest run of slices starts, even one that is no longer in the worker set.
   Seats(const Plan& plan, const Draft& draft);
   // The seats were cut without knowing costs or speeds, so a large move need not wait.
   void mark_as_guess();
@@ -38,7 +38,7 @@ class Seats {
   struct Seat {
     ServerId server = 0;
     Key from;
-    double duties = 1;  // Over those typical for its speed. Smoothed, since followers soon undo most of what swaps do.
+    double duties = 1;  // Over those typical for its speed. Smoothed, since backups soon undo most of what swaps do.
     int steps_absent = 0;
   };
 

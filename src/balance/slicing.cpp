@@ -7,7 +7,7 @@ namespace driftwell::balance {
 namespace {
 
 // Each slice costs a record on two disks in every step, which is not worth it for fewer than a few buckets.
-constexpr double kLeastCount = 16384;
+constexpr double kMinCount = 16384;
 
 // Sizes, over the usual. A slice stops growing well before it would be split, so splits are rare: they move particles
 // that would not have moved otherwise.
@@ -34,27 +34,27 @@ class Slicer {
  private:
   double usual_count(WorkerIndex owner) const {
     const double owned = std::max(draft_.workers[owner].owned, draft_.mean_owned / 2);
-    return std::max(owned / kSlicesPerServer, kLeastCount);
+    return std::max(owned / kSlicesPerServer, kMinCount);
   }
 
   bool may_tidy(WorkerIndex owner) const { return tidied_[owner] < kTidiedSize * usual_count(owner); }
 
   // One part for each run of cells with one owner. The largest that stays with the slice's owner keeps its identity.
   void break_up(DraftSlice slice) {
-    size_t keeper = SIZE_MAX;
+    size_t store_worker = SIZE_MAX;
     for (size_t c = slice.begin; c < slice.end;) {
       DraftSlice part{.begin = c, .owner = draft_.cells[c].owner, .fresh = true};
       for (; c < slice.end && draft_.cells[c].owner == part.owner; ++c) part.count += draft_.cells[c].count;
       part.end = c;
-      if (part.owner == slice.owner && (keeper == SIZE_MAX || part.count > parts_[keeper].count))
-        keeper = parts_.size();
+      if (part.owner == slice.owner && (store_worker == SIZE_MAX || part.count > parts_[store_worker].count))
+        store_worker = parts_.size();
       parts_.push_back(part);
     }
-    if (keeper == SIZE_MAX) return;
-    slice.begin = parts_[keeper].begin;
-    slice.end = parts_[keeper].end;
-    slice.count = parts_[keeper].count;
-    parts_[keeper] = std::move(slice);
+    if (store_worker == SIZE_MAX) return;
+    slice.begin = parts_[store_worker].begin;
+    slice.end = parts_[store_worker].end;
+    slice.count = parts_[store_worker].count;
+    parts_[store_worker] = std::move(slice);
   }
 
   // Joins each pair of neighbours with one owner for which `should_join` holds.
@@ -137,7 +137,7 @@ class Slicer {
 }  // namespace
 
 size_t slices_for(double count) {
-  return static_cast<size_t>(std::clamp<double>(count / kLeastCount, 1, kSlicesPerServer));
+  return static_cast<size_t>(std::clamp<double>(count / kMinCount, 1, kSlicesPerServer));
 }
 
 void reslice(Draft& draft, SliceIds& ids) { Slicer(draft, ids).run(); }

@@ -9,7 +9,7 @@ namespace driftwell::balance {
 size_t slices_for(double count);
 
 // Cells that have changed owner join a neighbouring slice of their new owner, or make new slices, which have no
-// followers yet. Each server also splits or merges a few slices that are far too large or too small.
+// backups yet. Each server also splits or merges a few slices that are far too large or too small.
 void reslice(Draft& draft, SliceIds& ids);
 
 }  // namespace driftwell::balance

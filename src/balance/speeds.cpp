@@ -21,7 +21,7 @@ constexpr double kFirstNoise = 0.1;             // Assumed until the pool has sh
 constexpr double kNoiseOverMedianError = 1.48;  // For a normal distribution.
 constexpr double kTrendOverNoise = 1.4;         // 3.7 standard deviations of the trend that noise alone makes.
 constexpr double kJumpOverNoise = 3;            // Two steps this far out on average are a new speed,
-constexpr double kLeastJump = 0.15;             // however steady the server has been.
+constexpr double kMinJump = 0.15;               // however steady the server has been.
 
 constexpr double kAlarmingSpeed = 0.3;   // One step at less than this share of the usual speed is acted on.
 constexpr double kHeededAccount = 0.6;   // A server's own account covers a fraction of one step, and is noisier.
@@ -29,8 +29,8 @@ constexpr double kDisturbedShare = 0.2;  // Of a step's work spent on moves, who
 
 // Below this share of a typical thread's speed a server adds little, and every round has to wait for its answers.
 constexpr double kBenchedSpeed = 0.25;
-constexpr double kMostBenched = 0.07;  // Of the pool's whole speed.
-constexpr double kTrialLoad = 0.5;     // A benched server is tried on work that holds nobody up if it is still slow.
+constexpr double kMaxBenched = 0.07;  // Of the pool's whole speed.
+constexpr double kTrialLoad = 0.5;    // A benched server is tried on work that holds nobody up if it is still slow.
 // With little work, a server's overheads make it look slow. So while it finishes this early, it is given more instead.
 constexpr double kEarlyFinish = 0.35;
 constexpr uint64_t kTrialSteps = 3;
@@ -59,7 +59,7 @@ double Speeds::noise_of(const Record& record) const { return std::max(pool_noise
 
 void Speeds::update(Record& record, double speed, bool disturbed) const {
   const double error = std::log(speed / record.speed);
-  const double jump = std::max(disturbed ? -std::log(kAlarmingSpeed) : kLeastJump, kJumpOverNoise * noise_of(record));
+  const double jump = std::max(disturbed ? -std::log(kAlarmingSpeed) : kMinJump, kJumpOverNoise * noise_of(record));
   const std::optional<double> outlier = std::exchange(record.outlier, std::nullopt);
   const bool odd = std::abs(error) > jump / 2;
   const double last_error = outlier ? std::log(*outlier / record.speed) : 0;
@@ -132,25 +132,25 @@ void Speeds::slowed(ServerId server, double factor) {
   entry->second.last_seen = step_;
 }
 
-double Speeds::typical_thread_speed(const Crew& crew) const {
+double Speeds::typical_thread_speed(const WorkerSet& worker_set) const {
   std::vector<double> thread_speeds;
-  for (const ServerTraits& server : crew.servers) {
+  for (const ServerTraits& server : worker_set.servers) {
     if (const double known = speed(server.id); known > 0) thread_speeds.push_back(known / threads_of(server));
   }
   return thread_speeds.empty() ? kThreadSpeed : median(thread_speeds);
 }
 
-void Speeds::hear(const Crew& crew) {
+void Speeds::hear(const WorkerSet& worker_set) {
   const auto has_account = [](const ServerTraits& server) {
     return std::isnormal(server.force_speed) && server.force_speed > 0;
   };
   std::vector<double> accounts;
-  for (const ServerTraits& server : crew.servers) {
+  for (const ServerTraits& server : worker_set.servers) {
     if (has_account(server)) accounts.push_back(server.force_speed / threads_of(server));
   }
   if (accounts.empty()) return;
-  const double typical_thread = typical_thread_speed(crew), scale = typical_thread / median(accounts);
-  for (const ServerTraits& server : crew.servers) {
+  const double typical_thread = typical_thread_speed(worker_set), scale = typical_thread / median(accounts);
+  for (const ServerTraits& server : worker_set.servers) {
     if (!has_account(server)) continue;
     const double told = scale * server.force_speed;
     if (const double known = speed(server.id); known == 0) {
@@ -171,11 +171,11 @@ double Speeds::speed(ServerId server) const {
 }
 
 // A slow server rests, is tried on a little work, and rests twice as long if it is still slow.
-void Speeds::review_bench(const Crew& crew, double typical_thread) {
-  const uint64_t period = std::clamp<uint64_t>(crew.servers.size() / kServersPerRestStep, 1, kLongestRest);
+void Speeds::review_bench(const WorkerSet& worker_set, double typical_thread) {
+  const uint64_t period = std::clamp<uint64_t>(worker_set.servers.size() / kServersPerRestStep, 1, kLongestRest);
   double allowance = 0;
-  for (const ServerTraits& server : crew.servers) allowance += kMostBenched * speed(server.id);
-  for (const ServerTraits& server : crew.servers) {
+  for (const ServerTraits& server : worker_set.servers) allowance += kMaxBenched * speed(server.id);
+  for (const ServerTraits& server : worker_set.servers) {
     const auto entry = records_.find(server.id);
     if (entry == records_.end() || entry->second.steps < 2) continue;
     Record& record = entry->second;
@@ -194,12 +194,12 @@ void Speeds::review_bench(const Crew& crew, double typical_thread) {
   }
 }
 
-std::vector<Rating> Speeds::rate(const Crew& crew) {
-  const double typical_thread = typical_thread_speed(crew);
-  review_bench(crew, typical_thread);
+std::vector<Rating> Speeds::rate(const WorkerSet& worker_set) {
+  const double typical_thread = typical_thread_speed(worker_set);
+  review_bench(worker_set, typical_thread);
 
   std::vector<Rating> ratings;
-  for (const ServerTraits& server : crew.servers) {
+  for (const ServerTraits& server : worker_set.servers) {
     const auto entry = records_.find(server.id);
     const Record guess{.speed = typical_thread * threads_of(server), .steps = 1};
     const Record& record = entry == records_.end() ? guess : entry->second;

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "balance/terrain.h"
+#include "balance/cost_profile.h"
 
 namespace driftwell::balance {
 
@@ -26,10 +26,10 @@ class Speeds {
   void observe(const std::vector<Account>& accounts);
   void slowed(ServerId server, double factor);
   // Takes the servers' own accounts of their speed, where nothing is known or they are much slower than was known.
-  void hear(const Crew& crew);
+  void hear(const WorkerSet& worker_set);
 
-  // One for each of the crew. A server that has not been measured is taken to have typical threads.
-  std::vector<Rating> rate(const Crew& crew);
+  // One for each of the worker set. A server that has not been measured is taken to have typical threads.
+  std::vector<Rating> rate(const WorkerSet& worker_set);
   // Whether enough steps have been seen to tell speeds from noise.
   bool acquainted() const;
   // 0 if not known.
@@ -52,8 +52,8 @@ class Speeds {
   // The spread of the logarithm of one step's speed.
   double noise_of(const Record& record) const;
   void update(Record& record, double speed, bool disturbed) const;
-  double typical_thread_speed(const Crew& crew) const;
-  void review_bench(const Crew& crew, double typical_thread);
+  double typical_thread_speed(const WorkerSet& worker_set) const;
+  void review_bench(const WorkerSet& worker_set, double typical_thread);
 
   std::map<ServerId, Record> records_;
   double pool_noise_ = 0;  // That of a typical server, which is known long before any one server's own.

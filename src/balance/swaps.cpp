@@ -11,24 +11,24 @@ namespace {
 constexpr double kRoomToInherit = 1.04;
 constexpr double kRoomToReturn = 1.1;
 constexpr double kNeedsRelief = 1.2;
-constexpr double kLeastGain = 0.05;
+constexpr double kMinGain = 0.05;
 
 constexpr double kMostlyHome = 0.8;  // Of a slice's particles.
 
-// What a follower gains in work by becoming the owner.
-double promotion_work(const DraftSlice& slice) { return slice.work - slice.count * kFollowerWork; }
+// What a backup gains in work by becoming the owner.
+double promotion_work(const DraftSlice& slice) { return slice.work - slice.count * kBackupWork; }
 
 bool fits(const Worker& worker, double count) { return worker.owned + count <= worker.most_owned; }
 
-// The follower that would finish first if it owned the slice. One that would run out of memory is a last resort.
+// The backup that would finish first if it owned the slice. One that would run out of memory is a last resort.
 WorkerIndex best_successor(const Draft& draft, const DraftSlice& slice) {
-  const auto drawback = [&](WorkerIndex follower) {
-    const Worker& worker = draft.workers[follower];
+  const auto drawback = [&](WorkerIndex backup) {
+    const Worker& worker = draft.workers[backup];
     return std::pair(!fits(worker, slice.count), worker.finish_s(promotion_work(slice)));
   };
   WorkerIndex best = kNobody;
-  for (const WorkerIndex follower : slice.followers) {
-    if (draft.workers[follower].may_own() && (best == kNobody || drawback(follower) < drawback(best))) best = follower;
+  for (const WorkerIndex backup : slice.backups) {
+    if (draft.workers[backup].may_own() && (best == kNobody || drawback(backup) < drawback(best))) best = backup;
   }
   return best;
 }
@@ -97,7 +97,7 @@ void relieve(Draft& draft) {
   while (!latest.empty() && latest.top().first > kNeedsRelief * ideal_s) {
     const WorkerIndex late = latest.top().second;
     latest.pop();
-    if (shed_one(draft, late, owned[late], kLeastGain * ideal_s + kNegligibleS)) {
+    if (shed_one(draft, late, owned[late], kMinGain * ideal_s + kNegligibleS)) {
       latest.emplace(finish_s(late), late);
     }
   }
@@ -107,7 +107,7 @@ void return_home(Draft& draft) {
   const double limit_s = kRoomToReturn * draft.ideal_s() + kNegligibleS;
   for (DraftSlice& slice : draft.slices) {
     const WorkerIndex home = rightful_owner(draft, slice);
-    if (std::find(slice.followers.begin(), slice.followers.end(), home) == slice.followers.end()) continue;
+    if (std::find(slice.backups.begin(), slice.backups.end(), home) == slice.backups.end()) continue;
     const Worker& worker = draft.workers[home];
     const double finish_s = worker.finish_s(promotion_work(slice));
     if (fits(worker, slice.count) && finish_s <= std::max(limit_s, draft.workers[slice.owner].finish_s())) {
@@ -128,7 +128,7 @@ void name_heirs(Draft& draft) {
     heir.owned += slice.count;
     for (size_t c = slice.begin; c < slice.end; ++c) draft.cells[c].home = kNobody;
     if (!draft.can_copy(slice, home)) continue;
-    draft.add_follower(slice, home);
+    draft.add_backup(slice, home);
     slice.heir = home;
   }
 }

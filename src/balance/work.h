@@ -8,9 +8,9 @@ namespace driftwell::balance {
 // step to step ends up in the measured speeds.
 inline constexpr double kGravityWork = 150;   // A particle's gravity, until it has been measured.
 inline constexpr double kOwnerWork = 45;      // The rest of a particle's step.
-inline constexpr double kFollowerWork = 25;   // Receiving and storing a particle's step.
-inline constexpr double kMigrantWork = 130;   // A departure or an arrival, and passing it on to the follower.
-inline constexpr double kCopyWork = 70;       // Sending or receiving a particle for a new follower.
+inline constexpr double kBackupWork = 25;     // Receiving and storing a particle's step.
+inline constexpr double kMigrantWork = 130;   // A departure or an arrival, and passing it on to the backup.
+inline constexpr double kCopyWork = 70;       // Sending or receiving a particle for a new backup.
 inline constexpr double kStepWork = 2e6;      // Taking part in a step at all.
 inline constexpr double kThreadSpeed = 1e9;   // Work a second, until one has been measured.
 inline constexpr double kNegligibleS = 2e-3;  // Nothing is moved to save less time than this.
@@ -21,7 +21,7 @@ inline constexpr double kMigrantWait = 80;  // On top of kMigrantWork, for a par
 inline constexpr double kMovedWork = 450;   // In all, for a departure or an arrival that a moved cut causes.
 
 inline constexpr double kMemoryBytesOwned = 200;  // For each particle.
-// More for one that has just come: packed, unpacked, and packed again for the followers. With all of 2 million
+// More for one that has just come: packed, unpacked, and packed again for the backups. With all of 2 million
 // particles arriving in every step, servers peaked at 1.0 to 1.1 GB.
 inline constexpr double kMemoryBytesArrived = 300;
 inline constexpr double kDiskBytesHeld = 800;  // Bases, logs and the steps still kept.

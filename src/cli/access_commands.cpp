@@ -4,7 +4,7 @@
 #include "formats/destination.h"
 #include "platform/files.h"
 #include "platform/trust/authority.h"
-#include "platform/trust/gate.h"
+#include "platform/trust/peer_authorizer.h"
 #include "platform/trust/tokens.h"
 
 namespace driftwell {
@@ -21,14 +21,14 @@ struct Options {
 
 void issue_token(const Options& options) {
   RemotePool pool(options.pool);
-  const pb::Charter charter = pool.charter();
+  const pb::ClusterConfig config = pool.config();
   if (options.name.empty()) {
-    for (const std::string& name : names_noted(charter, token_note_key(""))) fmt::print("{}\n", name);
+    for (const std::string& name : names_noted(config, token_note_key(""))) fmt::print("{}\n", name);
     return;
   }
   check_name(options.name);
   const NewToken token = make_token(options.name, options.for_operator ? Role::administrator : Role::researcher);
-  if (charter.notes().contains(token.note_key)) throw InputError("{} has a token: revoke it first", options.name);
+  if (config.notes().contains(token.note_key)) throw InputError("{} has a token: revoke it first", options.name);
   if (!options.out.empty()) write_secret(destination_for(options.out), token.secret + "\n");
   pool.set_note(token.note_key, token.note_value);
   if (options.out.empty()) fmt::print("{}\n", token.secret);
@@ -37,7 +37,7 @@ void issue_token(const Options& options) {
 void revoke_token(RemotePool& pool, const Options& options) {
   const std::string key = token_note_key(options.name);
   if (options.undo) throw InputError("a revoked token is gone: issue a new one");
-  if (!pool.charter().notes().contains(key)) throw InputError("there is no token named {}", options.name);
+  if (!pool.config().notes().contains(key)) throw InputError("there is no token named {}", options.name);
   if (options.name == pool.token_name()) throw InputError("a token cannot revoke itself: use another operator's");
   pool.set_note(key, std::nullopt);
 }
@@ -48,17 +48,17 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   const std::string key = (whole_lab ? kRevokedLab : kRevokedServer) + options.name;
   if (options.undo) return pool.set_note(key, std::nullopt);
 
-  const pb::Charter charter = pool.charter();
+  const pb::ClusterConfig config = pool.config();
   std::vector<std::string> names;
   std::vector<std::string> other_urls;
-  for (const pb::Enrolment& member : charter.members()) {
+  for (const pb::MemberEntry& member : config.members()) {
     const pb::Server& server = member.server();
     const bool revoked = (whole_lab ? server.lab() : server.name()) == options.name;
     revoked ? names.push_back(server.name()) : other_urls.push_back(server.url());
   }
   if (!names.empty() && names.size() >= other_urls.size()) {
     throw InputError("that would cut off {} of {} servers, and leave no majority: remove some of them first",
-                     names.size(), charter.members_size());
+                     names.size(), config.members_size());
   }
   pool.also_try(other_urls);
   pool.set_note(key, "");

@@ -7,7 +7,7 @@
 #include "cli/flags.h"
 #include "cli/physics_options.h"
 #include "cli/step_printer.h"
-#include "dynamics/lone_run.h"
+#include "dynamics/serial_run.h"
 #include "formats/snapshot_writer.h"
 #include "store/wire.h"
 
@@ -37,7 +37,7 @@ Particles load(const InitialConditions& initial) {
   return particles;
 }
 
-pb::Commit take_step(LoneRun& run, const Physics& physics, uint64_t step) {
+pb::Commit take_step(SerialRun& run, const Physics& physics, uint64_t step) {
   pb::Commit commit;
   Clock::time_point mark = Clock::now();
   const auto lap = [&](const char* phase) {
@@ -74,7 +74,7 @@ void evolve(const EvolveOptions& options) {
   if (writes)
     const SnapshotWriter trial(options.out, snapshot);  // A bad path is refused before the work, not after it.
 
-  LoneRun run(physics, load(initial));
+  SerialRun run(physics, load(initial));
   StepPrinter printer({options.json, initial.start_time, physics.dt, options.steps, started});
   pb::Commit first;
   *first.mutable_tally() = to_wire(tally(run.particles()));
@@ -109,7 +109,7 @@ void add_evolve_command(CLI::App& app) {
   command.add_option("--particles-per-file", options->particles_per_file, "Split it as name.0.hdf5, name.1.hdf5, ...")
       ->check(whole_number(1, INT64_MAX));
   command.add_option("--threads", options->threads, "Compute threads (default: one for each core)")
-      ->check(whole_number(1, kMostThreads));
+      ->check(whole_number(1, kMaxThreads));
   command.add_flag("--forces", options->forces, "Add Acceleration and Potential to the snapshot");
   command.add_flag("--json", options->json, "Print a line of JSON for each step");
   command.callback([options] {

@@ -6,7 +6,7 @@
 
 namespace driftwell {
 
-constexpr uint64_t kMostThreads = 4096;  // For --threads.
+constexpr uint64_t kMaxThreads = 4096;  // For --threads.
 
 // For an option that takes a count: refuses signs, fractions and all else that is not a whole number within bounds.
 CLI::Validator whole_number(uint64_t least, uint64_t most);

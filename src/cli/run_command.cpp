@@ -21,7 +21,7 @@ namespace {
 
 constexpr size_t kDefaultServers = 3;
 constexpr size_t kDefaultLabs = 3;
-constexpr size_t kMostServers = 4000;  // As many as there are ports for.
+constexpr size_t kMaxServers = 4000;  // As many as there are ports for.
 
 struct Options {
   PhysicsOptions physics;
@@ -80,21 +80,22 @@ void check_copies(const pb::Run& run, size_t servers) {
     throw InputError("{} servers cannot hold {} copies: lower --copies", servers, run.copies());
 }
 
-Testimony found(const RunFolder& folder, const LocalPool& pool, const InitialConditions& ic, const pb::Run& settings) {
+MetadataRecord found(const RunFolder& folder, const LocalPool& pool, const InitialConditions& ic,
+                     const pb::Run& settings) {
   folder.begin_founding();
   try {
-    Testimony testimony = found_pool(folder, pool.members(), ic, settings, [] {
+    MetadataRecord metadata_record = found_pool(folder, pool.members(), ic, settings, [] {
       if (interrupted) throw Error("interrupted while loading the initial conditions");
     });
     folder.finish_founding();
-    return testimony;
+    return metadata_record;
   } catch (...) {
     folder.discard();
     throw;
   }
 }
 
-Testimony resume(const RunFolder& folder, const LocalPool& pool, const RunOptions& options) {
+MetadataRecord resume(const RunFolder& folder, const LocalPool& pool, const RunOptions& options) {
   return enrol_again(folder, pool.members(), [&](pb::Run& run, const History& history) {
     options.apply(run);
     check_copies(run, pool.members().size());
@@ -136,12 +137,12 @@ void watch_to_the_end(RunWatch& watch, const Options& options) {
   if (!watch.finished()) spdlog::info("stopping: `driftwell run --dir {}` resumes", options.dir);
 }
 
-void serve(const Options& options, const RunFolder& folder, const LocalPool& pool, const Testimony& testimony,
-           std::optional<Proxy>& proxy) {
-  const pb::Run& run = testimony.charter.run();
+void serve(const Options& options, const RunFolder& folder, const LocalPool& pool,
+           const MetadataRecord& metadata_record, std::optional<Proxy>& proxy) {
+  const pb::Run& run = metadata_record.config.run();
   StepLog log(folder.steps_file());
-  for (const pb::Commit* commit : testimony.history.since(Step{0})) log.append(run, *commit);
-  const Step first{testimony.history.empty() ? 0 : testimony.history.newest().step()};
+  for (const pb::Commit* commit : metadata_record.history.since(Step{0})) log.append(run, *commit);
+  const Step first{metadata_record.history.empty() ? 0 : metadata_record.history.newest().step()};
 
   // Declared before the servers, so that it ends after them.
   const auto feed = std::make_shared<CommitFeed>(pool.urls(), folder.read_token(), run.id(), first);
@@ -155,7 +156,7 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
     });
   }
   StepPrinter::Options printing{options.json, run.start_time(), run.physics().dt(), options.run.steps, options.started};
-  if (const pb::Commit* one = testimony.history.find(Step{1}))
+  if (const pb::Commit* one = metadata_record.history.find(Step{1}))
     printing.first_energy = one->kinetic() + one->potential();
   RunWatch watch(folder, servers, *feed, log, printing);
   watch_to_the_end(watch, options);
@@ -177,11 +178,12 @@ void run(const Options& options) {
 
   const Descriptor lock = lock_folder(folder.root());
   catch_signals();
-  const Testimony testimony = is_new ? found(folder, pool, *ic, settings) : resume(folder, pool, options.run);
+  const MetadataRecord metadata_record =
+      is_new ? found(folder, pool, *ic, settings) : resume(folder, pool, options.run);
   ic.reset();
   announce(folder, pool, shape, proxy, options.print_link);
   try {
-    serve(options, folder, pool, testimony, proxy);
+    serve(options, folder, pool, metadata_record, proxy);
   } catch (const StartError&) {
     if (is_new) folder.discard();
     throw;
@@ -198,11 +200,11 @@ void add_run_command(CLI::App& app) {
   command.add_option("--dir", options->dir, "The run's folder")->required();
   options->run.add_to(command);
   command.add_option("--servers", options->servers, "Server processes (default 3, or as before)")
-      ->check(whole_number(2, kMostServers));
+      ->check(whole_number(2, kMaxServers));
   command.add_option("--labs", options->labs, "Labs to deal them into (default 3)")
-      ->check(whole_number(1, kMostServers));
+      ->check(whole_number(1, kMaxServers));
   command.add_option("--threads", options->threads, "Compute threads for each server (default: a share of the cores)")
-      ->check(whole_number(1, kMostThreads));
+      ->check(whole_number(1, kMaxThreads));
   command.add_option("--listen", options->listen, "HOST:PORT at which the pool answers, whichever servers are up");
   command.add_flag("--stay", options->stay, "Go on answering after the last step, until SIGINT or SIGTERM");
   command.add_option("--linger", options->linger_s, "Go on answering for this many seconds after the last step")

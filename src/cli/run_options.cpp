@@ -10,10 +10,10 @@
 namespace driftwell {
 namespace {
 
-constexpr uint64_t kMostSteps = uint64_t{1} << 53;  // A step's time is computed in double precision.
-constexpr uint32_t kMostCopies = 16;
+constexpr uint64_t kMaxSteps = uint64_t{1} << 53;  // A step's time is computed in double precision.
+constexpr uint32_t kMaxCopies = 16;
 constexpr double kDefaultAuditShare = 0.01;
-constexpr double kDearestRegion = 1000;
+constexpr double kMostExpensiveRegion = 1000;
 
 const std::map<std::string, BalanceMode> kBalanceModes{
     {"adaptive", BalanceMode::adaptive}, {"fixed", BalanceMode::fixed}, {"scrambled", BalanceMode::scrambled}};
@@ -28,23 +28,23 @@ double within(double value, double least, double most, const char* flag) {
 
 void RunOptions::add_to(CLI::App& command) {
   command.add_option("--steps", steps, "Stop when this step is committed (default: never)")
-      ->check(whole_number(0, kMostSteps));
+      ->check(whole_number(0, kMaxSteps));
   command.add_option("--name", name, "A name for the run, shown in its status");
   command.add_option("--copies", copies, "Machines that store each step (default 2)")
-      ->check(whole_number(2, kMostCopies));
+      ->check(whole_number(2, kMaxCopies));
   command.add_option("--keep-every", keep_every, "Keep every k-th step for queries and export")
-      ->check(whole_number(0, kMostSteps));
+      ->check(whole_number(0, kMaxSteps));
   command.add_option("--keep-bytes", keep_bytes, "The pool's disk budget for kept steps, such as 200GB")
       ->transform(size_in_bytes())
       ->type_name("SIZE");
   command.add_option("--snapshot-every", snapshot_every, "Write a GADGET HDF5 snapshot of every k-th step")
-      ->check(whole_number(0, kMostSteps));
+      ->check(whole_number(0, kMaxSteps));
   command.add_option(
       "--audit-share", audit_share,
       fmt::format("The share of the forces that another lab recomputes (default {})", kDefaultAuditShare));
   command.add_option("--balance", balance, "How work is shared: adaptive (default), fixed, or scrambled for tests")
       ->check(CLI::IsMember(kBalanceModes));
-  command.add_option("--dear-region", dear_region,
+  command.add_option("--expensive-region", expensive_region,
                      "A test aid: force work costs this many times more in a moving region");
 }
 
@@ -58,7 +58,8 @@ void RunOptions::apply(pb::Run& run) const {
   if (snapshot_every) (*run.mutable_labels())[kSnapshotEveryLabel] = std::to_string(*snapshot_every);
   if (audit_share) run.set_audit_share(within(*audit_share, 0, 1, "--audit-share"));
   if (balance) run.set_balance_mode(static_cast<uint32_t>(kBalanceModes.at(*balance)));
-  if (dear_region) run.set_dear_region(within(*dear_region, 1, kDearestRegion, "--dear-region"));
+  if (expensive_region)
+    run.set_expensive_region(within(*expensive_region, 1, kMostExpensiveRegion, "--expensive-region"));
 }
 
 pb::Run RunOptions::new_run() const {

@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint32_t kShortestCertificateS = 10;
 constexpr uint32_t kLongestCertificateS = 366 * 24 * 3600;
-constexpr double kLeastQueryShare = 0.01;  // Its slices must stay within reach of queries.
+constexpr double kMinQueryShare = 0.01;  // Its slices must stay within reach of queries.
 
 void check_ports(const Address& address) {
   if (address.port == 0 || address.port > UINT16_MAX - kHttpPortOffset) {
@@ -56,7 +56,7 @@ void ServerOptions::add_addresses(CLI::App& command) {
 
 void ServerOptions::add_limits(CLI::App& command) {
   command.add_option("--threads", given_.threads, "Compute threads (default: all cores)")
-      ->check(whole_number(1, kMostThreads));
+      ->check(whole_number(1, kMaxThreads));
   command.add_option("--memory", given_.memory_bytes, "Take no more work than fits in this, such as 16GiB")
       ->transform(size_in_bytes())
       ->type_name("SIZE");
@@ -104,8 +104,8 @@ ServerConfig ServerOptions::resolve() const {
   resolve_addresses(config);
   if (config.name.empty()) config.name = config.address.host;
   check_name(config.name);
-  if (config.query_share && !(*config.query_share >= kLeastQueryShare && *config.query_share <= 1)) {
-    throw InputError("--query-share must be from {} to 1, not {}", kLeastQueryShare, *config.query_share);
+  if (config.query_share && !(*config.query_share >= kMinQueryShare && *config.query_share <= 1)) {
+    throw InputError("--query-share must be from {} to 1, not {}", kMinQueryShare, *config.query_share);
   }
   return config;
 }

@@ -17,20 +17,20 @@ struct Options {
 // The same shape as /v1/status, as far as the folders can tell.
 Json status_of_folders(const RunFolder& folder) {
   const StoppedPool pool(folder, {.read_only = true});
-  const Testimony testimony = pool.testimony();
-  pool.check_not_rolled_back(testimony.history);
-  const pb::Charter& charter = testimony.charter;
-  const pb::Run& run = charter.run();
+  const MetadataRecord metadata_record = pool.metadata_record();
+  pool.check_not_rolled_back(metadata_record.history);
+  const pb::ClusterConfig& config = metadata_record.config;
+  const pb::Run& run = config.run();
 
   Json status{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}, {"leader", nullptr}};
-  if (!testimony.history.empty()) status.update(commit_json(run, testimony.history.newest()));
+  if (!metadata_record.history.empty()) status.update(commit_json(run, metadata_record.history.newest()));
   status["run"] = {{"name", run.name()},
                    {"state", run.state() == pb::Run::FAILED ? "failed" : "stopped"},
                    {"failure", run.failure()},
                    {"dt", run.physics().dt()}};
-  status["kept"] = charter.kept();
-  status["alerts"] = charter.alerts();
-  for (const pb::Enrolment& member : charter.members()) {
+  status["kept"] = config.kept();
+  status["alerts"] = config.alerts();
+  for (const pb::MemberEntry& member : config.members()) {
     const pb::Server& server = member.server();
     const bool present = std::any_of(pool.folders().begin(), pool.folders().end(),
                                      [&](const auto& held) { return held->dir.filename() == server.name(); });

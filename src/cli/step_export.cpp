@@ -80,25 +80,25 @@ void export_live(const ExportOptions& options, const HttpClient& client) {
 
 void export_stopped(const ExportOptions& options, const RunFolder& folder) {
   const StoppedPool pool(folder, {.read_only = true});
-  const Testimony testimony = pool.testimony();
-  const pb::Charter& charter = testimony.charter;
-  const pb::Commit& commit = choose_commit(options, pool, testimony.history);
+  const MetadataRecord metadata_record = pool.metadata_record();
+  const pb::ClusterConfig& config = metadata_record.config;
+  const pb::Commit& commit = choose_commit(options, pool, metadata_record.history);
   const Step step{commit.step()};
-  const Physics physics = from_wire(charter.run().physics());
+  const Physics physics = from_wire(config.run().physics());
 
-  for (const HeldVersion& held : pool.versions(charter.run().id(), step)) {
+  for (const HeldVersion& held : pool.versions(config.run().id(), step)) {
     if (held.tally != from_wire(commit.tally())) continue;
     try {
-      Export out(options, charter.run(), commit);
+      Export out(options, config.run(), commit);
       for (const SliceInfo& info : held.slices) out.add(pool.load(physics, info).particles);
       return out.finish();
     } catch (const DataError& error) {
       spdlog::warn("{}", error.what());
     }
   }
-  const std::string loss = pool.describe_loss(charter, step, commit.tally().count());
-  const bool promised = &commit == &testimony.history.newest() ||
-                        std::count(charter.kept().begin(), charter.kept().end(), step.value) > 0;
+  const std::string loss = pool.describe_loss(config, step, commit.tally().count());
+  const bool promised = &commit == &metadata_record.history.newest() ||
+                        std::count(config.kept().begin(), config.kept().end(), step.value) > 0;
   if (promised) throw DataError("{}", loss);
   throw InputError("step {} is no longer kept: {}", step.value, loss);
 }

@@ -60,10 +60,10 @@ void apply_settings(const std::string& file, CLI::App& command) try {
 }
 
 // The leader checks this too, but only after what may be a long upload.
-void check_room(const pb::Charter& charter, bool replace) {
-  if (!charter.has_run()) return;
-  const pb::Run::State state = charter.run().state();
-  if (replace && (state == pb::Run::STOPPED || state == pb::Run::FAILED || charter.run().has_last_step())) return;
+void check_room(const pb::ClusterConfig& config, bool replace) {
+  if (!config.has_run()) return;
+  const pb::Run::State state = config.run().state();
+  if (replace && (state == pb::Run::STOPPED || state == pb::Run::FAILED || config.run().has_last_step())) return;
   throw InputError("the pool holds a run: export what you need of it, stop it, and submit with --replace");
 }
 
@@ -95,15 +95,15 @@ void submit(const Options& options) {
   if (options.pool.empty()) throw InputError("--pool is required");
   if (options.branch && !options.physics.ic.empty()) throw InputError("give either --ic or --branch");
   RemotePool pool(options.pool);
-  const pb::Charter charter = pool.charter();
-  check_room(charter, options.replace);
+  const pb::ClusterConfig config = pool.config();
+  check_room(config, options.replace);
 
   const Prepared prepared = prepare(pool, options);
   pb::Command command;
   command.mutable_submit()->set_replace(options.replace);
   *command.mutable_submit()->mutable_run() = prepared.run;
   pool.command(command);
-  spdlog::info("submitted {} particles to {} servers", prepared.count, charter.members_size());
+  spdlog::info("submitted {} particles to {} servers", prepared.count, config.members_size());
 }
 
 }  // namespace

@@ -13,31 +13,31 @@ constexpr int kLongestDiskRest = 64;
 
 }  // namespace
 
-Member::Member(Environment environment, NodeConfig config)
-    : context_(environment, std::move(config)),
-      witness_(context_, [this](const std::exception_ptr& failure) { disk_failed(failure); }),
-      keeper_(context_, {[this] {
-                           if (session_) session_->stored();
-                         },
-                         [this](const std::exception_ptr& failure) { keeper_failed(failure); }}),
-      workshop_(context_.self, context_.store),
+Member::Member(Environment environment, NodeOptions options)
+    : context_(environment, std::move(options)),
+      metadata_(context_, [this](const std::exception_ptr& failure) { disk_failed(failure); }),
+      store_worker_(context_, {[this] {
+                                 if (session_) session_->stored();
+                               },
+                               [this](const std::exception_ptr& failure) { store_worker_failed(failure); }}),
+      local_domain_(context_.self, context_.store),
       polls_(context_, [this](const pb::Poll::Question& question, bool vouched,
                               Polls::Reply reply) { answer(question, vouched, std::move(reply)); }),
-      petitioner_(context_),
-      auditor_(context_, witness_),
+      leader_client_(context_),
+      auditor_(context_, metadata_),
       ticked_(context_.now()),
-      obstacle_{"this server is looking for the pool's leader"} {
+      blocked_reason_{"this server is looking for the pool's leader"} {
   context_.deliver = [this](ServerId from, Lane lane, const Packet& packet) { receive(from, lane, packet); };
-  for (const Lane lane : {Lane::control, Lane::step, Lane::store, Lane::chores}) {
+  for (const Lane lane : {Lane::control, Lane::step, Lane::store, Lane::background}) {
     context_.network.on_packet(lane,
                                [this, lane](ServerId from, const Packet& packet) { receive(from, lane, packet); });
   }
   context_.network.on_hangup([this](ServerId peer) {
     if (session_) session_->hangup(peer);
   });
-  context_.patience = context_.least_patience(witness_.charter()->members().size());
+  context_.suspicion_timeout = context_.least_suspicion_timeout(metadata_.config()->members().size());
   draft_view_.self = context_.self;
-  draft_view_.charter = witness_.charter();
+  draft_view_.config = metadata_.config();
   draft_view_.plan = std::make_shared<const Plan>();
   view_ = std::make_shared<const PoolView>(draft_view_);
   context_.clock.after({}, [this] { tick(); });
@@ -49,9 +49,9 @@ std::shared_ptr<const PoolView> Member::view() const {
 }
 
 void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
-  if (!command.has_trust_disks()) return petitioner_.submit(std::move(command), leader(), std::move(done));
+  if (!command.has_trust_disks()) return leader_client_.submit(std::move(command), leader(), std::move(done));
   pb::Reply reply;
-  if (leader() == 0 && awaits_word(obstacle_)) {
+  if (leader() == 0 && awaits_word(blocked_reason_)) {
     spdlog::warn("The operator vouches for the disks of the servers that are here");
     trust_disks_ = true;
     next_campaign_ = latest_campaign_ = {};
@@ -59,7 +59,7 @@ void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
     // Given early, the word would also cover servers that start later.
     reply.set_outcome(pb::Reply::REFUSED);
     reply.set_message(leader() != 0 ? "the pool has a leader, and needs nobody's word"
-                                    : "that is not what the run waits for: " + obstacle_.why);
+                                    : "that is not what the run waits for: " + blocked_reason_.why);
   }
   context_.clock.after({}, [reply, done = std::move(done)] { done(reply); });
 }
@@ -68,13 +68,13 @@ void Member::receive(ServerId from, Lane lane, const Packet& packet) {
   if (dismissed_) return;
   try {
     const auto frame = parse<pb::Frame>(packet.head);
-    if (frame.pool() != context_.config.pool) throw DataError("it belongs to another pool");
+    if (frame.pool() != context_.options.pool) throw DataError("it belongs to another pool");
     if (frame.founding() != 0 && context_.founding != 0 && frame.founding() != context_.founding) return shun_rival();
     context_.last_packets[from] = context_.now();
     if (frame.destination() != 0) {
       pass_on(from, lane, frame, packet.body);
-    } else if (frame.kind() == pb::Frame::NOTICE) {
-      if (packet.body) receive(frame.origin() != 0 ? frame.origin() : from, parse<pb::Notice>(*packet.body));
+    } else if (frame.kind() == pb::Frame::DATAGRAM) {
+      if (packet.body) receive(frame.origin() != 0 ? frame.origin() : from, parse<pb::Datagram>(*packet.body));
     } else if (Routes::takes(frame)) {
       context_.routes.receive(from, frame);
     } else if (session_ && Epoch{frame.epoch()} == session_->epoch()) {
@@ -111,72 +111,72 @@ void Member::pass_on(ServerId from, Lane lane, pb::Frame frame, SharedBytes body
   context_.network.send(hop, lane, {frame.SerializeAsString(), std::move(body)});
 }
 
-void Member::receive(ServerId from, pb::Notice notice) {
+void Member::receive(ServerId from, pb::Datagram datagram) {
   Leader* const leading = stepping_down_ ? nullptr : leader_.get();
-  switch (notice.kind_case()) {
-    case pb::Notice::kPoll:
-      return polls_.receive(from, notice.poll());
-    case pb::Notice::kAnswers:
-      return polls_.receive(from, std::move(*notice.mutable_answers()));
-    case pb::Notice::kHello:
-      return take(from, std::move(*notice.mutable_hello()));
-    case pb::Notice::kRedirect:
-      return take(from, notice.redirect());
-    case pb::Notice::kComplaint:
-      return leading ? leading->take(from, notice.complaint()) : void();
-    case pb::Notice::kClose:
-      return session_ && session_->epoch() == Epoch{notice.close()} ? session_->close_if_parent(from) : void();
-    case pb::Notice::kSuccession:
-      return succeed(from, {notice.succession()});
-    case pb::Notice::kDismissal:
-      return take(notice.dismissal());
-    case pb::Notice::kRequest:
-      if (notice.request().from().server() != from) throw DataError("a request under another name");
-      context_.meet(notice.request().from());
-      return leading ? leading->take(notice.request()) : void();
-    case pb::Notice::kResponse:
-      return petitioner_.receive(notice.response());
-    case pb::Notice::kCopy:
-      return unfit_.empty() ? keeper_.take_copy(from_wire(std::move(*notice.mutable_copy()))) : void();
-    case pb::Notice::kAudit:
-      if (notice.audit().stage() == pb::Audit::FIRST || notice.audit().stage() == pb::Audit::APPEAL) {
-        return leader() != 0 ? auditor_.check(std::move(*notice.mutable_audit()), leader()) : void();
+  switch (datagram.kind_case()) {
+    case pb::Datagram::kPoll:
+      return polls_.receive(from, datagram.poll());
+    case pb::Datagram::kAnswers:
+      return polls_.receive(from, std::move(*datagram.mutable_answers()));
+    case pb::Datagram::kJoinRequest:
+      return take(from, std::move(*datagram.mutable_join_request()));
+    case pb::Datagram::kRedirect:
+      return take(from, datagram.redirect());
+    case pb::Datagram::kFailureReport:
+      return leading ? leading->take(from, datagram.failure_report()) : void();
+    case pb::Datagram::kClose:
+      return session_ && session_->epoch() == Epoch{datagram.close()} ? session_->close_if_parent(from) : void();
+    case pb::Datagram::kLeadershipTransfer:
+      return succeed(from, {datagram.leadership_transfer()});
+    case pb::Datagram::kDecommission:
+      return take(datagram.decommission());
+    case pb::Datagram::kRequest:
+      if (datagram.request().from().server() != from) throw DataError("a request under another name");
+      context_.meet(datagram.request().from());
+      return leading ? leading->take(datagram.request()) : void();
+    case pb::Datagram::kResponse:
+      return leader_client_.receive(datagram.response());
+    case pb::Datagram::kCopy:
+      return unfit_.empty() ? store_worker_.take_copy(from_wire(std::move(*datagram.mutable_copy()))) : void();
+    case pb::Datagram::kAudit:
+      if (datagram.audit().stage() == pb::Audit::FIRST || datagram.audit().stage() == pb::Audit::APPEAL) {
+        return leader() != 0 ? auditor_.check(std::move(*datagram.mutable_audit()), leader()) : void();
       }
-      return leading ? leading->take(std::move(*notice.mutable_audit())) : void();
-    case pb::Notice::KIND_NOT_SET:
+      return leading ? leading->take(std::move(*datagram.mutable_audit())) : void();
+    case pb::Datagram::KIND_NOT_SET:
       return;  // From a newer version.
   }
 }
 
-void Member::take(const pb::Dismissal& dismissal) {
-  if (dismissal.incarnation() != context_.incarnation) return;
+void Member::take(const pb::Decommission& decommission) {
+  if (decommission.incarnation() != context_.incarnation) return;
   dismissed_ = true;
   step_down();
   if (session_) session_->close();
-  if (context_.config.on_dismissed) context_.config.on_dismissed(dismissal.refused(), dismissal.why());
+  if (context_.options.on_dismissed) context_.options.on_dismissed(decommission.refused(), decommission.why());
 }
 
 void Member::tick() {
-  const Timing& timing = context_.config.timing;
+  const Timing& timing = context_.options.timing;
   const Instant now = context_.now();
   const Duration interval = now - std::exchange(ticked_, now);
-  const bool was_paused = interval > timing.tick + context_.patience / 2;
+  const bool was_paused = interval > timing.tick + context_.suspicion_timeout / 2;
   context_.clock.after(timing.tick, [this] { tick(); });
   if (was_paused) spdlog::warn("This server stood still for {:.1f} s", seconds(interval));
 
-  petitioner_.tick(dismissed_ ? 0 : leader());
+  leader_client_.tick(dismissed_ ? 0 : leader());
   if (!dismissed_) {
     context_.routes.tick();
     polls_.tick();
-    witness_.tick(was_paused);
-    keeper_.tick(was_paused);
+    metadata_.tick(was_paused);
+    store_worker_.tick(was_paused);
     if (session_) session_->tick(was_paused);
     if (leader_ && !stepping_down_) leader_->tick(was_paused);
-    for (const Council& seat : seats_) {
+    for (const EtcdCluster& seat : seats_) {
       if (!session_ || !session_->open() || context_.consensus.sitting(seat.id)) continue;
-      pb::Complaint complaint;
-      complaint.set_voter_died(seat.id);
-      session_->complain(std::move(complaint));
+      pb::FailureReport failure_report;
+      failure_report.set_voter_died(seat.id);
+      session_->complain(std::move(failure_report));
     }
     if (!unfit_.empty() && now >= next_disk_test_) test_disk();
     seek_leader();
@@ -185,44 +185,45 @@ void Member::tick() {
 }
 
 void Member::start_session(Epoch epoch, ServerId leader) {
-  Session::Handlers handlers{[this] { accepted(); }, [this](const pb::Decree& decree) { settled(decree); },
+  Session::Handlers handlers{[this] { accepted(); }, [this](const pb::Append& append) { committed(append); },
                              [this](pb::Up report) {
                                if (leader_ && !stepping_down_) leader_->take(std::move(report));
                              },
                              [this](const std::exception_ptr& failure) { disk_failed(failure); }};
-  witness_.promise(epoch);
+  metadata_.promise(epoch);
   // Most were tried in vain while the last epoch failed, and lead over cold links. Routes avoid broken links anyway.
-  if (context_.is_large(witness_.charter()->members().size())) context_.detours.clear();
-  session_ = std::make_unique<Session>(Session::Parts{context_, witness_, keeper_, workshop_, auditor_}, epoch, leader,
-                                       std::move(handlers));
+  if (context_.is_large(metadata_.config()->members().size())) context_.detours.clear();
+  session_ = std::make_unique<Session>(Session::Parts{context_, metadata_, store_worker_, local_domain_, auditor_},
+                                       epoch, leader, std::move(handlers));
 }
 
 void Member::accepted() {
   trusted_ |= vouched_;
-  std::vector<Council> seats = seats_of(*witness_.charter(), context_.self, context_.incarnation);
+  std::vector<EtcdCluster> seats = seats_of(*metadata_.config(), context_.self, context_.incarnation);
   if (seats == seats_) return;
   seats_ = std::move(seats);
   context_.consensus.sit(seats_);
 }
 
-void Member::settled(const pb::Decree& decree) {
+void Member::committed(const pb::Append& append) {
   if (!draft_view_.caught_up) context_.event("caught up");
   trusted_ = draft_view_.caught_up = true;
   trust_disks_ = false;
-  const pb::Charter& charter = *(draft_view_.charter = witness_.charter());
+  const pb::ClusterConfig& config = *(draft_view_.config = metadata_.config());
   // This server may know of a later commit, from an epoch that ended before a majority had it.
-  draft_view_.history = witness_.history().before({decree.history_end()});
-  draft_view_.floor = {decree.floor()};
-  if (!draft_view_.history.empty()) sunset_.shown(charter.run().id(), draft_view_.history.end() - 1, context_.now());
-  if (decree.has_stored()) {
-    keeper_.retain(from_wire(charter.run().physics()),
-                   {from_wire(decree.stored()), draft_view_.floor, kept_steps(charter), charter.incoming_run()});
-    if (decree.stored().step() + 1 >= decree.history_end()) session_->clear_obstacle();
+  draft_view_.history = metadata_.history().before({append.history_end()});
+  draft_view_.floor = {append.floor()};
+  if (!draft_view_.history.empty())
+    retention_window_.shown(config.run().id(), draft_view_.history.end() - 1, context_.now());
+  if (append.has_stored()) {
+    store_worker_.retain(from_wire(config.run().physics()),
+                         {from_wire(append.stored()), draft_view_.floor, kept_steps(config), config.incoming_run()});
+    if (append.stored().step() + 1 >= append.history_end()) session_->clear_blocked_reason();
   }
   publish();
 }
 
-void Member::keeper_failed(const std::exception_ptr& failure) {
+void Member::store_worker_failed(const std::exception_ptr& failure) {
   try {
     std::rethrow_exception(failure);
   } catch (const DiskError&) {
@@ -241,19 +242,19 @@ void Member::disk_failed(const std::exception_ptr& failure) {
   }
   spdlog::error("This server gives up its work, as {}", unfit_);
   context_.event("disk failed");
-  const Duration unit = context_.config.timing.suspicion;
+  const Duration unit = context_.options.timing.suspicion;
   if (context_.now() - next_disk_test_ > 4 * kLongestDiskRest * unit) disk_rest_ = {};
   disk_rest_ = std::clamp(2 * disk_rest_, kFirstDiskRest * unit, kLongestDiskRest * unit);
   next_disk_test_ = context_.now() + disk_rest_;
   step_down();
-  keeper_.abandon();
+  store_worker_.abandon();
   if (session_) session_->close();
-  say_hello();
+  say_join_request();
 }
 
 void Member::test_disk() {
-  next_disk_test_ = context_.now() + kFirstDiskRest * context_.config.timing.suspicion;
-  keeper_.test_disk([this](const std::exception_ptr& failure) {
+  next_disk_test_ = context_.now() + kFirstDiskRest * context_.options.timing.suspicion;
+  store_worker_.test_disk([this](const std::exception_ptr& failure) {
     if (failure || unfit_.empty()) return;
     spdlog::info("The disk works again");
     context_.event("disk recovered");
@@ -264,30 +265,30 @@ void Member::test_disk() {
 void Member::publish() {
   published_ = context_.now();
   const bool open = session_ && session_->open();
-  if (!draft_view_.caught_up) draft_view_.charter = witness_.charter();
+  if (!draft_view_.caught_up) draft_view_.config = metadata_.config();
   draft_view_.leader = leader();
   if (open) {
     draft_view_.plan = session_->plan();
     if (session_->confirmed()) draft_view_.last_heard = std::max(draft_view_.last_heard, session_->last_heard());
   }
-  const Obstacle& obstacle = open ? session_->obstacle() : obstacle_;
-  draft_view_.waiting = unfit_.empty() ? obstacle.why : "this server has given up its work, as " + unfit_;
-  draft_view_.waiting_for = obstacle.servers;
+  const BlockedReason& blocked_reason = open ? session_->blocked_reason() : blocked_reason_;
+  draft_view_.waiting = unfit_.empty() ? blocked_reason.why : "this server has given up its work, as " + unfit_;
+  draft_view_.waiting_for = blocked_reason.servers;
 
   const auto view = std::make_shared<const PoolView>(draft_view_);
   {
     const std::lock_guard lock(view_mutex_);
     view_ = view;
   }
-  if (context_.config.on_view) context_.config.on_view(view);
+  if (context_.options.on_view) context_.options.on_view(view);
 }
 
 struct Node::Parts : Member {
   using Member::Member;
 };
 
-Node::Node(Environment environment, NodeConfig config)
-    : parts_(std::make_unique<Parts>(environment, std::move(config))) {}
+Node::Node(Environment environment, NodeOptions options)
+    : parts_(std::make_unique<Parts>(environment, std::move(options))) {}
 
 Node::~Node() = default;
 

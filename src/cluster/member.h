@@ -7,13 +7,13 @@
 
 #include "cluster/leader/leader.h"
 #include "cluster/server/auditor.h"
-#include "cluster/server/petitioner.h"
+#include "cluster/server/leader_client.h"
 
 namespace driftwell {
 
 class Member {
  public:
-  Member(Environment environment, NodeConfig config);
+  Member(Environment environment, NodeOptions options);
 
   std::shared_ptr<const PoolView> view() const;
   void command(pb::Command command, std::function<void(pb::Reply)> done);
@@ -23,20 +23,20 @@ class Member {
   void receive(ServerId from, Lane lane, const Packet& packet);
   void shun_rival();
   void pass_on(ServerId from, Lane lane, pb::Frame frame, SharedBytes body);
-  void receive(ServerId from, pb::Notice notice);
+  void receive(ServerId from, pb::Datagram datagram);
   void tick();
   void start_session(Epoch epoch, ServerId leader);
   void accepted();
-  void settled(const pb::Decree& decree);
-  void take(const pb::Dismissal& dismissal);
-  void keeper_failed(const std::exception_ptr& failure);
+  void committed(const pb::Append& append);
+  void take(const pb::Decommission& decommission);
+  void store_worker_failed(const std::exception_ptr& failure);
   void disk_failed(const std::exception_ptr& failure);
   void test_disk();
   void publish();
 
   // member_elections.cpp.
   ServerId leader() const;
-  pb::Standing standing() const;
+  pb::NodeStatus node_status() const;
   void answer(const pb::Poll::Question& question, bool vouched, Polls::Reply reply);
   bool consents(const pb::Poll::Question& question, bool vouched);
   void seek_leader();
@@ -49,22 +49,22 @@ class Member {
   void step_down();
 
   // member_greetings.cpp.
-  void say_hello();
+  void say_join_request();
   bool greets_leader() const;
   std::vector<const pb::Server*> whom_to_ask();
   Duration turn_to_greet() const;
-  void take(ServerId from, pb::Hello hello);
+  void take(ServerId from, pb::JoinRequest join_request);
   void redirect(ServerId to);
   void take(ServerId from, const pb::Redirect& redirect);
 
   Context context_;
-  Witness witness_;
-  Keeper keeper_;
-  Workshop workshop_;
+  MetadataLog metadata_;
+  StoreWorker store_worker_;
+  LocalDomain local_domain_;
   Polls polls_;
-  Petitioner petitioner_;
+  LeaderClient leader_client_;
   Auditor auditor_;
-  Sunset sunset_{context_.config.timing.retention};
+  RetentionWindow retention_window_{context_.options.timing.retention};
   std::unique_ptr<Session> session_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<Leader> leader_;
@@ -73,24 +73,24 @@ class Member {
   Instant ticked_;
   pb::Contact leader_contact_;
   Instant polled_{};      // By the session's leader.
-  bool vouched_ = false;  // The session's roll call began after this process did.
+  bool vouched_ = false;  // The session's prepare round began after this process did.
   bool trusted_ = false;  // Its journal has been brought up to date since it started.
   bool trust_disks_ = false;
   bool rival_reported_ = false;
   Instant retired_until_{};  // It gave up the lead, and lets others take it.
   bool dismissed_ = false;
-  std::vector<Council> seats_;
+  std::vector<EtcdCluster> seats_;
 
   // While there is no leader:
   std::optional<Instant> leaderless_since_;
-  Instant next_hello_{};
+  Instant next_join_request_{};
   Instant next_campaign_{};
   Instant latest_campaign_{};
   ServerId leader_hint_ = 0;
-  ServerId sponsor_ = 0;  // It passes this server's hellos on to the leader.
+  ServerId sponsor_ = 0;  // It passes this server's join requests on to the leader.
   Instant next_enquiry_{};
-  size_t hellos_ = context_.random() % 4096;
-  Obstacle obstacle_;
+  size_t join_requests_ = context_.random() % 4096;
+  BlockedReason blocked_reason_;
 
   // While the disk fails:
   std::string unfit_;

@@ -9,22 +9,22 @@
 namespace driftwell {
 namespace {
 
-// In units of the patience: how long after a roll call its first plan may take.
+// In units of the suspicion timeout: how long after a prepare round its first plan may take.
 constexpr int kOpeningTime = 3;
 // A candidate that keeps failing may be the only one who cannot win, so others defer to it this many turns at most.
-constexpr int kMostDeferrals = 8;
-// This many stand in quick succession, and the rest a whole patience apart. A candidate without a majority calls every
-// server: when 300 started one by one, 97 stood, and their handshakes kept the others from starting.
+constexpr int kMaxDeferrals = 8;
+// This many stand in quick succession, and the rest a whole suspicion timeout apart. A candidate without a majority
+// calls every server: when 300 started one by one, 97 stood, and their handshakes kept the others from starting.
 constexpr int64_t kQuickCandidates = 10;
 constexpr double kNotableShare = 0.7;  // Of a core. With less, the machine's owner may want to know.
 
 // Holds this server's answer back until it can state its present speed.
 Polls::Reply after_gauging(Context& context, Polls::Reply reply) {
   return [&context, reply = std::move(reply)](pb::Answers answers) {
-    context.workers.gauge(kGaugeSpan, [&context, reply, answers, began = context.now()](double share) mutable {
+    context.executor.cpu_probe(kCpuProbeSpan, [&context, reply, answers, began = context.now()](double share) mutable {
       if (share < kNotableShare) spdlog::info("This server gets only {:.0f}% of a core", 100 * share);
-      context.pacer.gauged(share, context.now() - began);
-      answers.mutable_servers(0)->set_force_speed(static_cast<float>(context.pacer.force_speed()));
+      context.straggler_detector.cpu_probed(share, context.now() - began);
+      answers.mutable_servers(0)->set_force_speed(static_cast<float>(context.straggler_detector.force_speed()));
       reply(std::move(answers));
     });
   };
@@ -34,24 +34,25 @@ Polls::Reply after_gauging(Context& context, Polls::Reply reply) {
 
 ServerId Member::leader() const {
   if (!session_ || session_->closed()) return 0;
-  return session_->open() || context_.now() - polled_ < kOpeningTime * context_.patience ? session_->leader() : 0;
+  return session_->open() || context_.now() - polled_ < kOpeningTime * context_.suspicion_timeout ? session_->leader()
+                                                                                                  : 0;
 }
 
-pb::Standing Member::standing() const {
-  pb::Standing standing;
-  *standing.mutable_server() = context_.config.self;
-  standing.set_incarnation(context_.incarnation);
-  standing.set_physics(known_answer());
-  standing.set_promised(witness_.promised().value);
-  standing.set_run(witness_.charter()->run().id());
-  standing.set_history_end(witness_.history().end().value);
-  standing.set_informed(witness_.informed());
-  standing.set_caught_up(trusted_);
-  standing.set_unfit(unfit_);
-  standing.set_force_speed(static_cast<float>(context_.pacer.force_speed()));
-  standing.set_seen_charter_epoch(context_.config.seen_charter.first);
-  standing.set_seen_charter_revision(context_.config.seen_charter.second);
-  return standing;
+pb::NodeStatus Member::node_status() const {
+  pb::NodeStatus node_status;
+  *node_status.mutable_server() = context_.options.self;
+  node_status.set_incarnation(context_.incarnation);
+  node_status.set_physics(known_answer());
+  node_status.set_promised(metadata_.promised().value);
+  node_status.set_run(metadata_.config()->run().id());
+  node_status.set_history_end(metadata_.history().end().value);
+  node_status.set_informed(metadata_.informed());
+  node_status.set_caught_up(trusted_);
+  node_status.set_unfit(unfit_);
+  node_status.set_force_speed(static_cast<float>(context_.straggler_detector.force_speed()));
+  node_status.set_seen_config_epoch(context_.options.seen_config.first);
+  node_status.set_seen_config_revision(context_.options.seen_config.second);
+  return node_status;
 }
 
 bool Member::consents(const pb::Poll::Question& question, bool vouched) {
@@ -60,25 +61,25 @@ bool Member::consents(const pb::Poll::Question& question, bool vouched) {
   const bool same_session =
       session_ && !session_->closed() && session_->epoch() == epoch && session_->leader() == origin;
   if (!unfit_.empty() || dismissed_) return false;
-  if (question.kind() == pb::Poll::CENSUS) return same_session;
+  if (question.kind() == pb::Poll::INVENTORY) return same_session;
 
-  if (question.kind() == pb::Poll::SOUNDING) {
+  if (question.kind() == pb::Poll::PRE_VOTE) {
     if (leader() != 0 && leader() != origin) return false;
     // A candidate that hears this server is as good as any. Those far back in the line defer to every candidate.
     if (origin != context_.self && (vouched || far_back())) {
-      context_.set_patience_ms(std::max(context_.patience_ms(), question.patience_ms()));
-      if (far_back()) next_enquiry_ = context_.now() + 2 * context_.patience;
-      next_campaign_ = std::min(context_.now() + context_.patience + turn_to_stand(), latest_campaign_);
+      context_.set_suspicion_timeout_ms(std::max(context_.suspicion_timeout_ms(), question.suspicion_timeout_ms()));
+      if (far_back()) next_enquiry_ = context_.now() + 2 * context_.suspicion_timeout;
+      next_campaign_ = std::min(context_.now() + context_.suspicion_timeout + turn_to_stand(), latest_campaign_);
       if (!question.waiting().empty()) {
-        obstacle_ = {question.waiting(), {question.waiting_for().begin(), question.waiting_for().end()}};
+        blocked_reason_ = {question.waiting(), {question.waiting_for().begin(), question.waiting_for().end()}};
       }
     }
     return true;
   }
 
   if (!same_session) {
-    const bool taken = session_ && session_->open() && session_->leader() != origin && !question.sounded();
-    if (taken || epoch <= witness_.promised()) return false;
+    const bool taken = session_ && session_->open() && session_->leader() != origin && !question.pre_voted();
+    if (taken || epoch <= metadata_.promised()) return false;
     if (origin != context_.self) {
       campaign_.reset();
       leader_.reset();
@@ -87,12 +88,12 @@ bool Member::consents(const pb::Poll::Question& question, bool vouched) {
     start_session(epoch, origin);
     leader_contact_ = question.origin();
     vouched_ = false;
-    context_.set_patience_ms(question.patience_ms());
+    context_.set_suspicion_timeout_ms(question.suspicion_timeout_ms());
   }
   vouched_ |= vouched;
   polled_ = context_.now();
   leader_hint_ = origin;
-  obstacle_ = {};
+  blocked_reason_ = {};
   return true;
 }
 
@@ -100,47 +101,47 @@ void Member::answer(const pb::Poll::Question& question, bool vouched, Polls::Rep
   // A campaign of this server's that has been given up must not bind it.
   const bool abandoned = question.origin().server() == context_.self && !campaign_ && !leader_;
   const bool willing = !abandoned && consents(question, vouched);
-  if (willing && question.errands_size() > 0) {
-    std::deque<pb::Poll::Errand> mine;
-    for (const pb::Poll::Errand& errand : question.errands()) {
-      if (errand.from() == context_.self && errand.version().run() == witness_.charter()->run().id())
-        mine.push_back(errand);
+  if (willing && question.copy_orders_size() > 0) {
+    std::deque<pb::Poll::CopyOrder> mine;
+    for (const pb::Poll::CopyOrder& copy_order : question.copy_orders()) {
+      if (copy_order.from() == context_.self && copy_order.version().run() == metadata_.config()->run().id())
+        mine.push_back(copy_order);
     }
-    keeper_.run_errands(from_wire(witness_.charter()->run().physics()), std::move(mine));
+    store_worker_.run_copy_orders(from_wire(metadata_.config()->run().physics()), std::move(mine));
   }
 
   pb::Answers answers;
-  pb::Standing& own = *answers.add_servers() = standing();
+  pb::NodeStatus& own = *answers.add_servers() = node_status();
   own.set_willing(willing);
   if (!willing && leader() != 0) *own.mutable_leader() = leader_contact_;
   if (willing) list_holdings(context_.store, question, own);
-  if (question.kind() == pb::Poll::CENSUS) return reply(std::move(answers));
+  if (question.kind() == pb::Poll::INVENTORY) return reply(std::move(answers));
 
-  const pb::Charter& charter = *witness_.charter();
-  if (edition(charter) > std::pair(question.charter_epoch(), question.charter_revision())) {
-    *answers.mutable_charter() = charter;
+  const pb::ClusterConfig& config = *metadata_.config();
+  if (config_version(config) > std::pair(question.config_epoch(), question.config_revision())) {
+    *answers.mutable_config() = config;
   }
   // A server that returns to a led pool sounds it again and again, and gets the commits that it lacks when it joins.
-  const bool turned_away = question.kind() == pb::Poll::SOUNDING && own.has_leader();
-  if (charter.run().id() == question.run() && !turned_away) {
-    for (const pb::Commit* commit : witness_.history().since(overlap_before({question.history_end()})))
+  const bool turned_away = question.kind() == pb::Poll::PRE_VOTE && own.has_leader();
+  if (config.run().id() == question.run() && !turned_away) {
+    for (const pb::Commit* commit : metadata_.history().since(overlap_before({question.history_end()})))
       *answers.add_commits() = *commit;
-    if (witness_.floor()) answers.set_floor(witness_.floor()->value);
+    if (metadata_.floor()) answers.set_floor(metadata_.floor()->value);
   }
-  if (!willing || question.kind() == pb::Poll::SOUNDING) return reply(std::move(answers));
-  if (question.gauges()) reply = after_gauging(context_, std::move(reply));
-  witness_.save([reply = std::move(reply), answers = std::move(answers)] { reply(answers); });
+  if (!willing || question.kind() == pb::Poll::PRE_VOTE) return reply(std::move(answers));
+  if (question.cpu_probes()) reply = after_gauging(context_, std::move(reply));
+  metadata_.save([reply = std::move(reply), answers = std::move(answers)] { reply(answers); });
 }
 
 // Voters stand first, as they can commit at once. The others follow in an order that scatters the labs.
 int64_t Member::place_in_line() const {
-  const pb::Charter& charter = *witness_.charter();
+  const pb::ClusterConfig& config = *metadata_.config();
   const auto priority = [&](ServerId id) {
-    return std::tuple(!is_voter(charter.council(), id), id == leader_hint_, id);
+    return std::tuple(!is_voter(config.etcd_cluster(), id), id == leader_hint_, id);
   };
   const auto mine = priority(context_.self);
-  const auto is_ahead = [&](const pb::Enrolment& member) { return priority(id_of(member.server())) < mine; };
-  return std::count_if(charter.members().begin(), charter.members().end(), is_ahead);
+  const auto is_ahead = [&](const pb::MemberEntry& member) { return priority(id_of(member.server())) < mine; };
+  return std::count_if(config.members().begin(), config.members().end(), is_ahead);
 }
 
 bool Member::far_back() const { return place_in_line() > kQuickCandidates; }
@@ -148,7 +149,7 @@ bool Member::far_back() const { return place_in_line() > kQuickCandidates; }
 Duration Member::turn_to_stand() const {
   const int64_t place = place_in_line();
   const int64_t quick = std::min(place, kQuickCandidates);
-  return quick * context_.patience / 6 + (place - quick) * context_.patience;
+  return quick * context_.suspicion_timeout / 6 + (place - quick) * context_.suspicion_timeout;
 }
 
 void Member::seek_leader() {
@@ -158,22 +159,22 @@ void Member::seek_leader() {
     return leaderless_since_.reset();
   }
   if (leader() != 0) {
-    // It has answered a roll call. If no plan follows, it was left out, and asks to be taken in.
+    // It has answered a prepare round. If no plan follows, it was left out, and asks to be taken in.
     leaderless_since_.reset();
-    if (now >= next_hello_ && now - polled_ > context_.patience + turn_to_greet()) say_hello();
+    if (now >= next_join_request_ && now - polled_ > context_.suspicion_timeout + turn_to_greet()) say_join_request();
     return;
   }
   if (!leaderless_since_) {
     leaderless_since_ = now;
     const Duration turn = turn_to_stand();
     next_campaign_ = std::max(next_campaign_, now + turn);
-    latest_campaign_ = now + kMostDeferrals * (context_.patience + turn);
-    // After a relay's death a roll call is on its way, and a crowd of hellos would only hold it up.
-    if (session_) next_hello_ = std::max(next_hello_, now + turn_to_greet());
-    if (obstacle_.why.empty()) obstacle_.why = "this server has lost the leader";
+    latest_campaign_ = now + kMaxDeferrals * (context_.suspicion_timeout + turn);
+    // After a relay's death a prepare round is on its way, and a crowd of join requests would only hold it up.
+    if (session_) next_join_request_ = std::max(next_join_request_, now + turn_to_greet());
+    if (blocked_reason_.why.empty()) blocked_reason_.why = "this server has lost the leader";
   }
-  if (now >= next_hello_) say_hello();
-  const bool eligible = unfit_.empty() && now >= retired_until_ && find_member(*witness_.charter(), context_.self);
+  if (now >= next_join_request_) say_join_request();
+  const bool eligible = unfit_.empty() && now >= retired_until_ && find_member(*metadata_.config(), context_.self);
   if (eligible && !campaign_ && now >= next_campaign_) stand(false);
 }
 
@@ -183,40 +184,45 @@ void Member::succeed(ServerId from, Epoch epoch) {
 }
 
 void Member::stand(bool as_successor) {
-  Campaign::Brief brief{
-      .successor = as_successor, .trust_disks = trust_disks_, .relays = draft_view_.plan, .obstacle = obstacle_};
-  if (leader_hint_ != context_.self) brief.doubtful.insert(leader_hint_);
-  for (const pb::Enrolment& member : witness_.charter()->members()) {
+  Campaign::Options campaign_options{.successor = as_successor,
+                                     .trust_disks = trust_disks_,
+                                     .relays = draft_view_.plan,
+                                     .blocked_reason = blocked_reason_};
+  if (leader_hint_ != context_.self) campaign_options.suspected.insert(leader_hint_);
+  for (const pb::MemberEntry& member : metadata_.config()->members()) {
     const ServerId id = id_of(member.server());
-    if (!brief.relays->parents.empty() && !brief.relays->parents.contains(id)) brief.doubtful.insert(id);
+    if (!campaign_options.relays->parents.empty() && !campaign_options.relays->parents.contains(id))
+      campaign_options.suspected.insert(id);
   }
-  campaign_ =
-      std::make_unique<Campaign>(context_, witness_, polls_, std::move(brief), [this](Campaign::Outcome outcome) {
+  campaign_ = std::make_unique<Campaign>(
+      context_, metadata_, polls_, std::move(campaign_options), [this](Campaign::Outcome outcome) {
         campaign_.reset();
         if (!outcome.won) return lost(std::move(outcome));
         const auto resign = [this](Campaign::Outcome defeat, bool retires) {
-          if (retires) retired_until_ = context_.now() + kMostDeferrals * context_.patience;
+          if (retires) retired_until_ = context_.now() + kMaxDeferrals * context_.suspicion_timeout;
           step_down();
           lost(std::move(defeat));
         };
-        leader_ = std::make_unique<Leader>(Leader::Parts{context_, witness_, polls_, sunset_, session_, resign},
-                                           std::move(outcome), draft_view_.plan);
+        leader_ =
+            std::make_unique<Leader>(Leader::Parts{context_, metadata_, polls_, retention_window_, session_, resign},
+                                     std::move(outcome), draft_view_.plan);
       });
 }
 
 void Member::lost(Campaign::Outcome outcome) {
   if (session_ && session_->leader() == context_.self) session_->close();
   next_campaign_ = context_.now() + context_.repeat_every() + turn_to_stand();
-  latest_campaign_ = context_.now() + kMostDeferrals * (context_.patience + turn_to_stand());
+  latest_campaign_ = context_.now() + kMaxDeferrals * (context_.suspicion_timeout + turn_to_stand());
   if (outcome.leader) {
     context_.meet(*outcome.leader);
     leader_hint_ = outcome.leader->server();
-    sponsor_ = outcome.follower;  // Its doors may all be without a leader too.
-    next_hello_ = {};
-  } else if (!outcome.obstacle.why.empty()) {
-    if (outcome.obstacle.why != obstacle_.why) spdlog::warn("The run waits: {}", outcome.obstacle.why);
-    obstacle_ = std::move(outcome.obstacle);
-    trust_disks_ &= awaits_word(obstacle_);  // Whoever makes up the majority again was not vouched for.
+    sponsor_ = outcome.backup;  // Its gateways may all be without a leader too.
+    next_join_request_ = {};
+  } else if (!outcome.blocked_reason.why.empty()) {
+    if (outcome.blocked_reason.why != blocked_reason_.why)
+      spdlog::warn("The run waits: {}", outcome.blocked_reason.why);
+    blocked_reason_ = std::move(outcome.blocked_reason);
+    trust_disks_ &= awaits_word(blocked_reason_);  // Whoever makes up the majority again was not vouched for.
   }
 }
 

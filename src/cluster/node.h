@@ -16,7 +16,7 @@ namespace driftwell {
 
 struct Environment {
   Clock& clock;
-  Workers& workers;
+  Executor& executor;
   Network& network;  // The node takes every lane but Lane::query.
   Consensus& consensus;
   Disk& disk;
@@ -27,24 +27,24 @@ struct Timing {
   Duration tick = std::chrono::milliseconds(50);
   Duration suspicion = std::chrono::milliseconds(900);  // The least; it grows while suspicions turn out wrong.
   Duration retention = std::chrono::seconds(45);
-  Duration anchor_every = std::chrono::minutes(10);
-  uint64_t anchor_every_steps = 2000;
-  Duration wait_for_holders = std::chrono::seconds(20);  // Before lost slices are recomputed from the anchor.
-  Duration census_every = std::chrono::seconds(30);
+  Duration checkpoint_every = std::chrono::minutes(10);
+  uint64_t checkpoint_every_steps = 2000;
+  Duration wait_for_holders = std::chrono::seconds(20);  // Before lost slices are recomputed from the checkpoint.
+  Duration inventory_every = std::chrono::seconds(30);
 };
 
-struct NodeConfig {
+struct NodeOptions {
   pb::Server self;
   uint64_t pool = 0;
   uint64_t seed = 0;              // Must differ at every start.
   std::vector<pb::Server> seeds;  // Whom to ask for the leader when the disk is empty: names and addresses.
-  // A charter that this server is known to have seen, from a note kept apart from its disk. An old disk brings an old
-  // membership with it, perhaps so small that the server would be a majority by itself.
-  Edition seen_charter;
+  // A cluster configuration that this server is known to have seen, from a note kept apart from its disk. An old disk
+  // brings an old membership with it, perhaps so small that the server would be a majority by itself.
+  ConfigVersion seen_config;
   Timing timing;
   size_t direct_up_to = 64;  // In a pool with more members, some packets go through others (routes.h).
   // Run by the leader on a server that wants to take part: why it is refused, or nothing. May be unset.
-  std::function<std::string(const pb::Server&, const pb::Charter&)> admit;
+  std::function<std::string(const pb::Server&, const pb::ClusterConfig&)> admit;
 
   // All of these run on the loop, and may be unset.
   std::function<void(std::shared_ptr<const PoolView>)> on_view;
@@ -58,7 +58,7 @@ struct NodeConfig {
 class Node {
  public:
   // Blocks, to read the disk. A server with an empty one asks the seeds, and is enrolled if it is new.
-  Node(Environment environment, NodeConfig config);
+  Node(Environment environment, NodeOptions options);
   ~Node();
 
   // Any thread.
@@ -73,14 +73,14 @@ class Node {
 };
 
 // What a stopped server's disk says. For tools that work on folders, and for founding a pool.
-struct Testimony {
+struct MetadataRecord {
   Epoch promised;
-  pb::Charter charter;
+  pb::ClusterConfig config;
   History history;  // Each of these was on two machines, and was agreed to by a majority.
 };
-std::optional<Testimony> read_testimony(Disk& disk);
-// To found a pool, or to re-enrol a stopped one, write the same testimony to each member's disk. The charter's epoch
-// must be later than any that was promised before.
-void write_testimony(Disk& disk, const Testimony& testimony);
+std::optional<MetadataRecord> read_metadata_record(Disk& disk);
+// To found a pool, or to re-enrol a stopped one, write the same metadata record to each member's disk. The cluster
+// configuration's epoch must be later than any that was promised before.
+void write_metadata_record(Disk& disk, const MetadataRecord& metadata_record);
 
 }  // namespace driftwell

@@ -13,12 +13,12 @@ constexpr uint64_t kStepsWithCosts = 512;
 
 }  // namespace
 
-std::set<Step> kept_steps(const pb::Charter& charter) {
+std::set<Step> kept_steps(const pb::ClusterConfig& config) {
   std::set<Step> steps;
-  if (charter.has_anchor()) steps.insert({charter.anchor()});
-  if (charter.has_next_anchor()) steps.insert({charter.next_anchor()});
-  for (const uint64_t step : charter.kept()) steps.insert({step});
-  for (const auto& pin : charter.pins()) steps.insert({pin.first});
+  if (config.has_checkpoint()) steps.insert({config.checkpoint()});
+  if (config.has_next_checkpoint()) steps.insert({config.next_checkpoint()});
+  for (const uint64_t step : config.kept()) steps.insert({step});
+  for (const auto& pin : config.pins()) steps.insert({pin.first});
   return steps;
 }
 
@@ -79,11 +79,11 @@ void History::push(std::shared_ptr<const pb::Commit> commit) {
   chunks_.push_back(std::make_shared<const Chunk>(std::move(last)));
 }
 
-void History::thin(const pb::Charter& charter, Step floor) {
+void History::thin(const pb::ClusterConfig& config, Step floor) {
   const uint64_t last = end().value;
-  const uint64_t whole_from = std::min({last - std::min(last, kRecentSteps), floor.value, charter.anchor()});
+  const uint64_t whole_from = std::min({last - std::min(last, kRecentSteps), floor.value, config.checkpoint()});
   const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
-  const std::set<Step> named = kept_steps(charter);
+  const std::set<Step> named = kept_steps(config);
 
   History thinned;
   for (const auto& chunk : chunks_) {

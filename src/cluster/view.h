@@ -19,16 +19,16 @@ namespace driftwell {
 // An epoch is a count above random bits, so that candidates who cannot hear each other still choose different ones.
 constexpr int kEpochRandomBits = 24;
 
-// Of two charters, the one with the later edition wins.
-using Edition = std::pair<uint64_t, uint64_t>;
-inline Edition edition(const pb::Charter& charter) { return {charter.epoch(), charter.revision()}; }
+// Of two cluster configurations, the one with the later configuration version wins.
+using ConfigVersion = std::pair<uint64_t, uint64_t>;
+inline ConfigVersion config_version(const pb::ClusterConfig& config) { return {config.epoch(), config.revision()}; }
 
-// How many machines must hold each slice of a step, and the least for an anchor, which must outlast two of them.
+// How many machines must hold each slice of a step, and the least for a checkpoint, which must outlast two of them.
 inline uint32_t copies_of(const pb::Run& run) { return std::max(run.copies(), 2U); }
-constexpr uint32_t kAnchorCopies = 3;
+constexpr uint32_t kCheckpointCopies = 3;
 
 // The steps that must stay stored, however old.
-std::set<Step> kept_steps(const pb::Charter& charter);
+std::set<Step> kept_steps(const pb::ClusterConfig& config);
 
 // The commits of one run: every recent one, and ever fewer of the older ones. Cheap to copy.
 class History {
@@ -46,8 +46,9 @@ class History {
   // Ignores a commit that is not newer than all the others, unless it is a later epoch's and has another digest. Then
   // the one before came from faulty hardware and never reached a majority, and goes with all that followed it.
   void add(pb::Commit commit);
-  // Bounds the size. Keeps the steps that the charter names, and all from its anchor or from `floor` on.
-  void thin(const pb::Charter& charter, Step floor);
+  // Bounds the size. Keeps the steps that the cluster configuration names, and all from its checkpoint or from `floor`
+  // on.
+  void thin(const pb::ClusterConfig& config, Step floor);
 
  private:
   using Chunk = std::vector<std::shared_ptr<const pb::Commit>>;
@@ -59,13 +60,13 @@ class History {
 // An unchanging snapshot.
 struct PoolView {
   ServerId self = 0;
-  std::shared_ptr<const pb::Charter> charter;  // Never null; empty if none is known yet.
+  std::shared_ptr<const pb::ClusterConfig> config;  // Never null; empty if none is known yet.
   // Whether this server has heard from a live majority since it started. Until then its disk may be old, so `history`
   // is empty, and it must not answer for the pool.
   bool caught_up = false;
-  History history;  // Of charter->run(). A majority has stored each of these commits.
-  // Steps from here on are still stored, and so are those that the charter names. A step stays at or above the floor
-  // for at least 45 s after the next one is committed.
+  History history;  // Of cluster configuration->run(). A majority has stored each of these commits.
+  // Steps from here on are still stored, and so are those that the cluster configuration names. A step stays at or
+  // above the floor for at least 45 s after the next one is committed.
   Step floor;
 
   ServerId leader = 0;                   // 0 while there is none.

@@ -11,8 +11,8 @@ namespace {
 // Positions. A finer unit than needed costs range, and bytes whenever particles are packed.
 constexpr double kRoom = INT64_MAX - Grid::kPositionCentre;  // Units from the centre to the nearer edge.
 constexpr double kRangeInSoftenings = 1e14;                  // The promise to outliers and escapers.
-constexpr double kLeastUnitsInSize = 0x1p15;  // What that promise leaves to a system one softening length wide.
-constexpr double kLeastUnitsInBend = 0x1p8;
+constexpr double kMinUnitsInSize = 0x1p15;  // What that promise leaves to a system one softening length wide.
+constexpr double kMinUnitsInBend = 0x1p8;
 constexpr double kLongestRunInSteps = 0x1p32;  // Over a century at a step a second.
 constexpr double kLongestUnstableRunInSteps = 0x1p14;
 constexpr double kPointMassBendInSoftenings = 0x1p10;
@@ -28,8 +28,8 @@ constexpr double kUnitsInWeakestKick = 0x1p14;  // Rounding then adds 2e-5 to a 
 constexpr uint64_t kFewParticles = 100'000;     // Below this, bytes cost nothing and single orbits matter,
 constexpr double kRefinementForFew = 0x1p16;    // so the unit is this much finer.
 constexpr double kHeadroomOverEscapeSpeed = 0x1p4;
-constexpr double kLeastHeadroomOverKick = 0x1p12;
-constexpr double kMostHeadroomOverKick = 0x1p40;
+constexpr double kMinHeadroomOverKick = 0x1p12;
+constexpr double kMaxHeadroomOverKick = 0x1p40;
 
 double power_of_two_above(double value) {
   int exponent = 0;
@@ -75,8 +75,8 @@ double farthest_travel(const InputExtent& extent, const Scales& scales, double g
 
 double choose_position_unit(const InputExtent& extent, const Scales& scales, double gm) {
   const double bend = scales.bend(gm);
-  double wanted = std::min(kRangeInSoftenings * scales.finest_softening / kRoom, scales.size / kLeastUnitsInSize);
-  if (bend > 0) wanted = std::min(wanted, bend / kLeastUnitsInBend);
+  double wanted = std::min(kRangeInSoftenings * scales.finest_softening / kRoom, scales.size / kMinUnitsInSize);
+  if (bend > 0) wanted = std::min(wanted, bend / kMinUnitsInBend);
 
   // A softening that no step could resolve, or that the system itself exceeds the promise for, is no measure of range.
   double promised = kRangeInSoftenings * scales.widest_softening;
@@ -104,7 +104,7 @@ double choose_velocity_unit(const InputExtent& extent, const Scales& scales, dou
   // it.
   const double ordinary_kick = scales.pull(gm, std::max(scales.size, scales.finest_softening)) * scales.step;
   const double hardest_kick = std::clamp(scales.pull(gm, scales.finest_softening) * scales.step,
-                                         ordinary_kick * kLeastHeadroomOverKick, ordinary_kick * kMostHeadroomOverKick);
+                                         ordinary_kick * kMinHeadroomOverKick, ordinary_kick * kMaxHeadroomOverKick);
   const double range = 2 * (extent.top_speed + hardest_kick) + escape_speed * kHeadroomOverEscapeSpeed;
   return power_of_two_above(range > 0 ? std::max(wanted, range / kVelocityRoom) : position_unit / scales.step);
 }

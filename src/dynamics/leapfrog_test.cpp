@@ -36,18 +36,18 @@ std::vector<Force> well(const Physics& physics, const Particles& particles) {
   return forces;
 }
 
-// A world in slices, each with a follower that sees only the changes. All particles start in the first.
+// A world in slices, each with a backup that sees only the changes. All particles start in the first.
 struct SlicedWorld {
   Physics physics;
   std::vector<SliceStepper> owners;
-  std::vector<Particles> followers;
+  std::vector<Particles> backups;
   std::map<size_t, std::vector<SharedBytes>> logs;
   Tally total;
   Diagnostics diagnostics;
 
-  SlicedWorld(const Physics& with, const Particles& particles, size_t slices) : physics(with), followers(slices) {
-    followers[0] = particles;
-    for (const Particles& slice : followers) owners.emplace_back(physics, slice);
+  SlicedWorld(const Physics& with, const Particles& particles, size_t slices) : physics(with), backups(slices) {
+    backups[0] = particles;
+    for (const Particles& slice : backups) owners.emplace_back(physics, slice);
   }
 
   void migrate(uint64_t seed) {
@@ -68,11 +68,11 @@ struct SlicedWorld {
     diagnostics = {};
     for (size_t i = 0; i < owners.size(); ++i) {
       const auto finished = owners[i].finish(well(physics, owners[i].particles()));
-      apply_change(physics, *finished.change, followers[i]);
+      apply_change(physics, *finished.change, backups[i]);
       logs[i].push_back(finished.change);
-      ASSERT_EQ(followers[i], owners[i].particles());
-      ASSERT_EQ(finished.box, bounds(followers[i]));
-      ASSERT_EQ(finished.tally, tally(followers[i]));
+      ASSERT_EQ(backups[i], owners[i].particles());
+      ASSERT_EQ(finished.box, bounds(backups[i]));
+      ASSERT_EQ(finished.tally, tally(backups[i]));
       total += finished.tally;
       diagnostics += Diagnostics::decode(finished.diagnostics.encode());
     }
@@ -121,7 +121,7 @@ TEST(Leapfrog, RunsBackwardToTheSameBits) {
   for (int step = 0; step < 100; ++step) forward.step(0);
   Physics reversed = forward.physics;
   reversed.dt = -reversed.dt;
-  SlicedWorld backward(reversed, forward.followers[0], 3);
+  SlicedWorld backward(reversed, forward.backups[0], 3);
   for (int step = 0; step < 100; ++step) backward.step(step);
   EXPECT_EQ(backward.total, tally(start));
 }
@@ -131,7 +131,7 @@ TEST(Leapfrog, ManyChangesAtOnceGiveWhatEachInTurnDoes) {
     SlicedWorld world(unit_physics(), random_particles(40000, 4), 3);
     world.step(1);
     world.logs.clear();
-    std::vector<Particles> slices = world.followers;
+    std::vector<Particles> slices = world.backups;
     for (uint64_t step = 0; step < 9; ++step) world.step(1 + step / steps_per_cut);
     for (size_t i = 0; i < slices.size(); ++i) {
       std::vector<ByteView> changes;
@@ -145,7 +145,7 @@ TEST(Leapfrog, ManyChangesAtOnceGiveWhatEachInTurnDoes) {
 TEST(Leapfrog, RewindsToTheSameOrder) {
   SlicedWorld world(unit_physics(), random_particles(20000, 3), 4);
   world.step(1);
-  const std::vector<Particles> then = world.followers;
+  const std::vector<Particles> then = world.backups;
   world.step(1);
   world.step(2);
   world.migrate(3);
@@ -159,11 +159,11 @@ TEST(Leapfrog, RewindsToTheSameOrder) {
 
 TEST(Leapfrog, ADissolvedSliceGivesUpEverything) {
   const Physics physics = unit_physics();
-  Particles follower = random_particles(500, 4);
-  SliceStepper owner(physics, follower);
+  Particles backup = random_particles(500, 4);
+  SliceStepper owner(physics, backup);
   EXPECT_EQ(owner.depart(Cuts({Key{}}), std::nullopt).at(0).size(), 500);
-  apply_change(physics, *owner.finish({}).change, follower);
-  EXPECT_TRUE(follower.empty());
+  apply_change(physics, *owner.finish({}).change, backup);
+  EXPECT_TRUE(backup.empty());
 }
 
 TEST(Leapfrog, PreviewsTheKeysOfTheNextStep) {

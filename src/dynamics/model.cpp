@@ -22,8 +22,8 @@ constexpr double kReferenceG = 43007.1;
 constexpr double kReferenceSphereMass = 100;
 
 // Every server looks at every block, and a slice should hold many.
-constexpr uint64_t kMostBlocks = 300'000;
-constexpr uint64_t kLeastBlockSize = 32;
+constexpr uint64_t kMaxBlocks = 300'000;
+constexpr uint64_t kMinBlockSize = 32;
 
 constexpr uint8_t kHalo = 1, kDisc = 2, kBulge = 3;  // GADGET's types.
 
@@ -76,7 +76,7 @@ class Parameters {
   std::vector<std::string> known_;
 };
 
-struct Recipe {
+struct DeltaChain {
   struct Part {
     Profile profile;
     Placement placement;
@@ -90,16 +90,16 @@ struct Recipe {
   double mass_scale = 1;
 };
 
-void add_galaxy(Recipe& recipe, const Galaxy& galaxy, const Placement& placement, uint64_t count) {
+void add_galaxy(DeltaChain& delta_chain, const Galaxy& galaxy, const Placement& placement, uint64_t count) {
   const uint64_t disc = count * 32 / 100;
   const uint64_t bulge = count * 8 / 100;
-  recipe.parts.push_back({galaxy.halo, placement, kHalo, count - disc - bulge});
-  recipe.parts.push_back({galaxy.disc, placement, kDisc, disc});
-  recipe.parts.push_back({galaxy.bulge, placement, kBulge, bulge});
+  delta_chain.parts.push_back({galaxy.halo, placement, kHalo, count - disc - bulge});
+  delta_chain.parts.push_back({galaxy.disc, placement, kDisc, disc});
+  delta_chain.parts.push_back({galaxy.bulge, placement, kBulge, bulge});
 }
 
 // Two tilted disc galaxies shortly before their first passage, with their centre of mass at rest at the origin.
-Recipe merger(Parameters& parameters, uint64_t count, double G) {
+DeltaChain merger(Parameters& parameters, uint64_t count, double G) {
   const double ratio = parameters.number("ratio", 2, 1, 1000);
   const double separation = parameters.number("separation", 39, 0, 1e6);
   const double impact = parameters.number("impact", 9, -1e6, 1e6);
@@ -110,13 +110,13 @@ Recipe merger(Parameters& parameters, uint64_t count, double G) {
                      portable::direction(tilt_radians / (2 * std::numbers::pi))};
   };
   const auto lesser = static_cast<uint64_t>(static_cast<double>(count) / (1 + ratio));
-  Recipe recipe{.size = 30};
-  add_galaxy(recipe, disc_galaxy(G, 1), placement(-1 / (1 + ratio), 0.3), count - lesser);
-  add_galaxy(recipe, disc_galaxy(G, 1 / ratio), placement(ratio / (1 + ratio), 1.1), lesser);
-  return recipe;
+  DeltaChain delta_chain{.size = 30};
+  add_galaxy(delta_chain, disc_galaxy(G, 1), placement(-1 / (1 + ratio), 0.3), count - lesser);
+  add_galaxy(delta_chain, disc_galaxy(G, 1 / ratio), placement(ratio / (1 + ratio), 1.1), lesser);
+  return delta_chain;
 }
 
-Recipe sphere(Parameters& parameters, uint64_t count, double G) {
+DeltaChain sphere(Parameters& parameters, uint64_t count, double G) {
   const bool cold = parameters.model() == "collapse";
   const double usual_radius = cold ? 20 : 10;
   const double mass = parameters.positive("mass", kReferenceSphereMass);
@@ -148,22 +148,22 @@ std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double>
   const uint64_t seed = parameters.whole("seed", 1, 0, 0x1p53 - 1);
   Physics& defaults = model->defaults_;
   defaults.G = parameters.positive("G", kReferenceG);
-  Recipe recipe = (parameters.model() == "merger" ? merger : sphere)(parameters, count, defaults.G);
+  DeltaChain delta_chain = (parameters.model() == "merger" ? merger : sphere)(parameters, count, defaults.G);
   parameters.refuse_unknown();
 
   const double spacing = portable::cbrt(kReferenceCount / static_cast<double>(count));
-  const double speed_scale = std::sqrt(defaults.G / kReferenceG * recipe.mass_scale / recipe.length_scale);
+  const double speed_scale = std::sqrt(defaults.G / kReferenceG * delta_chain.mass_scale / delta_chain.length_scale);
   // A step that suits the accelerations grows only as the root of the softening, which tells below 30,000 particles.
-  defaults.dt = kReferenceStep * std::min(spacing, 2 * std::sqrt(spacing)) * recipe.length_scale / speed_scale;
-  model->extent_.size = recipe.size;
-  const uint64_t block_size = std::max(kLeastBlockSize, count / kMostBlocks);
-  for (Recipe::Part& part : recipe.parts) {
+  defaults.dt = kReferenceStep * std::min(spacing, 2 * std::sqrt(spacing)) * delta_chain.length_scale / speed_scale;
+  model->extent_.size = delta_chain.size;
+  const uint64_t block_size = std::max(kMinBlockSize, count / kMaxBlocks);
+  for (DeltaChain::Part& part : delta_chain.parts) {
     if (part.count == 0) continue;
     const size_t blocks = (part.count + block_size - 1) / block_size;
     const Component::Population population{part.type, model->count() + 1, part.count, seed};
     model->components_.emplace_back(std::move(part.profile), part.placement, population, blocks).add_to(model->extent_);
     model->first_blocks_.push_back(model->blocks() + blocks);
-    defaults.softening[part.type] = kReferenceSoftening * spacing * recipe.length_scale;
+    defaults.softening[part.type] = kReferenceSoftening * spacing * delta_chain.length_scale;
   }
   return model;
 }

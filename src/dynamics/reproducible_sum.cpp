@@ -33,7 +33,7 @@ int top_place(std::span<const double> terms) {
 }  // namespace
 
 ReproducibleSum ReproducibleSum::of(std::span<const double> terms) {
-  DW_CHECK(terms.size() <= kMostTerms);
+  DW_CHECK(terms.size() <= kMaxTerms);
   return vectorized([terms] {
     ReproducibleSum sum;
     sum.top_ = top_place(terms);

@@ -13,7 +13,7 @@ namespace driftwell {
 // Each term counts to within 2^-84 of the largest.
 class ReproducibleSum {
  public:
-  static constexpr size_t kMostTerms = 1 << 20;  // In one call of `of`.
+  static constexpr size_t kMaxTerms = 1 << 20;  // In one call of `of`.
 
   // The terms must be below 2^800 in size.
   static ReproducibleSum of(std::span<const double> terms);

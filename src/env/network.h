@@ -9,7 +9,7 @@
 namespace driftwell {
 
 // In order of priority. A large packet on one lane does not hold up a lane before it.
-enum class Lane : uint8_t { control, step, query, store, chores };
+enum class Lane : uint8_t { control, step, query, store, background };
 constexpr size_t kLanes = 5;
 
 struct Packet {

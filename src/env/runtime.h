@@ -25,24 +25,24 @@ class Clock {
 
 // Each queue runs its jobs one at a time, in order. Different queues run side by side.
 enum class Queue {
-  compute,  // The step itself. Jobs may use all compute threads.
-  relay,    // Merging for the relay tree, which others wait for.
-  plan,     // The leader's planning.
-  store,    // Durable writes of slices.
-  witness,  // Small durable writes of promises and commits.
-  chores,   // Folding, scrubbing and copying, which nobody waits for.
+  compute,     // The step itself. Jobs may use all compute threads.
+  relay,       // Merging for the relay tree, which others wait for.
+  plan,        // The leader's planning.
+  store,       // Durable writes of slices.
+  metadata,    // Small durable writes of promises and commits.
+  background,  // Folding, scrubbing and copying, which nobody waits for.
 };
 constexpr size_t kQueues = 6;
 
-class Workers {
+class Executor {
  public:
-  virtual ~Workers() = default;
+  virtual ~Executor() = default;
 
   // Runs `job` off the loop, then `done` on it. Neither may throw. `job` is destroyed before the queue's next starts.
   virtual void submit(Queue queue, Task job, Task done) = 0;
   // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
   // that time the machine let this process run: 1 if it had at least one whole core.
-  virtual void gauge(Duration span, std::function<void(double share)> done) = 0;
+  virtual void cpu_probe(Duration span, std::function<void(double share)> done) = 0;
 };
 
 }  // namespace driftwell

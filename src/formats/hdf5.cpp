@@ -15,7 +15,7 @@ namespace {
 
 constexpr hsize_t kChunkRows = 1 << 14;
 constexpr size_t kMemoryFileIncrement = 1 << 20;
-constexpr hssize_t kMostAttributeValues = 1 << 16;
+constexpr hssize_t kMaxAttributeValues = 1 << 16;
 
 // Held during every use of the library. The library's own lock lets in one thread at a time anyway, but cannot be held
 // across a fork, and a child that inherits it from another thread waits for ever.
@@ -155,8 +155,8 @@ std::vector<T> read_attribute(const Handle& object, const std::string& name) {
   if (checked(H5Aexists(object.id(), name.c_str())) == 0) return {};
   const Handle attribute(H5Aopen(object.id(), name.c_str(), H5P_DEFAULT));
   const hssize_t count = checked(H5Sget_simple_extent_npoints(Handle(H5Aget_space(attribute.id())).id()));
-  std::vector<T> values(std::min(count, kMostAttributeValues));
-  if (count > kMostAttributeValues || (count > 0 && H5Aread(attribute.id(), native_type<T>(), values.data()) < 0)) {
+  std::vector<T> values(std::min(count, kMaxAttributeValues));
+  if (count > kMaxAttributeValues || (count > 0 && H5Aread(attribute.id(), native_type<T>(), values.data()) < 0)) {
     throw DataError("the attribute {} is not a short list of numbers", name);
   }
   return values;

@@ -15,7 +15,7 @@ namespace driftwell {
 namespace {
 
 // For opening the file or reading one batch, which take well under a second. A slow disk does not count against it.
-constexpr time_t kMostCpuSeconds = 20;
+constexpr time_t kMaxCpuSeconds = 20;
 
 struct Request {
   uint64_t first;
@@ -83,7 +83,7 @@ void for_each_column(Batch& batch, const Visit& visit) {
 
 // Does a piece of the child's work, and sends why it failed, or nothing. Returns whether it succeeded.
 bool attempt(const Channel& parent, const std::function<void()>& work) {
-  const itimerval limit{.it_value = {.tv_sec = kMostCpuSeconds}};
+  const itimerval limit{.it_value = {.tv_sec = kMaxCpuSeconds}};
   ::setitimer(ITIMER_PROF, &limit, nullptr);
   std::string failure;
   try {

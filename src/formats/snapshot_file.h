@@ -26,7 +26,7 @@ struct SnapshotHeader {
 
 // Particles of one type. Nothing in it has been checked but the lengths.
 struct Batch {
-  static constexpr size_t kMostParticles = size_t{1} << 18;
+  static constexpr size_t kMaxParticles = size_t{1} << 18;
 
   uint8_t type = 0;
   std::vector<uint64_t> id;

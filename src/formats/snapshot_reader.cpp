@@ -93,7 +93,7 @@ void SnapshotReader::read(const BatchSink& sink) const {
     for (batch.type = 0; batch.type < kTypes; ++batch.type) {
       const uint64_t count = file->header().counts[batch.type];
       for (uint64_t first = 0; first < count; first += batch.size()) {
-        batch.resize(std::min<uint64_t>(Batch::kMostParticles, count - first));
+        batch.resize(std::min<uint64_t>(Batch::kMaxParticles, count - first));
         blaming(path, [&] {
           file->read(first, batch);
           check_values(batch);

@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "gravity/exchange/cell_codec.h"
-#include "gravity/exchange/forecast.h"
+#include "gravity/exchange/cell_selector.h"
 #include "gravity/simd.h"
 
 namespace driftwell::fmm {
@@ -30,8 +30,8 @@ bool walk_all(const Walk& walk, const Cell& root) {
 
 class SampleWriter : public WalkObserver {
  public:
-  SampleWriter(const TopTree& top, std::span<const uint32_t> tips, std::span<const Force> forces)
-      : top_(top), tips_(tips), forces_(forces) {}
+  SampleWriter(const TopTree& top, std::span<const uint32_t> branch_nodes, std::span<const Force> forces)
+      : top_(top), branch_nodes_(branch_nodes), forces_(forces) {}
 
   Bytes write(const Rules& rules) {
     const Cell& root = top_.cell(TopTree::kRoot);
@@ -51,12 +51,12 @@ class SampleWriter : public WalkObserver {
  private:
   bool is_target(const Cell& cell) const {
     const TopTree::Node* node = top_.node_of(cell);
-    return node != nullptr && tips_within(*node, tips_) > 0;
+    return node != nullptr && branch_nodes_within(*node, branch_nodes_) > 0;
   }
 
   void put_sources(const Cell& cell, bool in_target_bucket) {
     const bool whole = in_target_bucket || is_target(cell);
-    if (cell.is_hollow() || (!whole && !opened_.contains(&cell))) return put_hollow(writer_, cell);
+    if (cell.is_stub() || (!whole && !opened_.contains(&cell))) return put_stub(writer_, cell);
     put_opened(writer_, cell);
     if (cell.is_leaf) return;
     for (int i = 0; i < 2; ++i) put_sources(cell.children[i], whole && !cell.is_upper);
@@ -82,7 +82,7 @@ class SampleWriter : public WalkObserver {
   }
 
   const TopTree& top_;
-  std::span<const uint32_t> tips_;
+  std::span<const uint32_t> branch_nodes_;
   std::span<const Force> forces_;
   CellSet opened_;
   std::vector<Force> found_;  // Of the targets, in the order of the tree.
@@ -113,7 +113,7 @@ class Auditor {
   void get_targets(const Cell& cell) {
     targets_.insert(&cell);
     if (!reader_.get_flag()) return get_owned(cell);
-    if (cell.is_leaf || cell.is_hollow()) throw DataError("a target of an audit has no children");
+    if (cell.is_leaf || cell.is_stub()) throw DataError("a target of an audit has no children");
     const_cast<Cell&>(cell).is_upper = true;
     const_cast<Cell&>(cell).heaviest = reader_.get_float();
     const size_t before = targets_.size();
@@ -124,7 +124,7 @@ class Auditor {
   }
 
   void get_owned(const Cell& cell) {
-    if (cell.is_hollow()) throw DataError("a target of an audit is hollow");
+    if (cell.is_stub()) throw DataError("a target of an audit is hollow");
     if (!cell.is_leaf) return get_owned(cell.children[0]), get_owned(cell.children[1]);
     for (int i = 0; i < cell.count; ++i) {
       if (reader_.get_flag()) const_cast<Leaf*>(cell.leaf)->slot[i] = slots_++;
@@ -142,9 +142,9 @@ class Auditor {
 
 }  // namespace
 
-Bytes make_audit_sample(const Rules& rules, const TopTree& top, std::span<const uint32_t> tips,
+Bytes make_audit_sample(const Rules& rules, const TopTree& top, std::span<const uint32_t> branch_nodes,
                         std::span<const Force> forces) {
-  return SampleWriter(top, tips, forces).write(rules);
+  return SampleWriter(top, branch_nodes, forces).write(rules);
 }
 
 }  // namespace driftwell::fmm

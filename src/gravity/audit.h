@@ -9,8 +9,8 @@
 
 namespace driftwell::fmm {
 
-// For these tips of the tree, in rising order, whose walk must have finished.
-Bytes make_audit_sample(const Rules& rules, const TopTree& top, std::span<const uint32_t> tips,
+// For these branch nodes of the tree, in rising order, whose walk must have finished.
+Bytes make_audit_sample(const Rules& rules, const TopTree& top, std::span<const uint32_t> branch_nodes,
                         std::span<const Force> forces);
 
 }  // namespace driftwell::fmm

@@ -37,10 +37,10 @@ ForceUnits force_units(const Physics& physics) {
 
 std::vector<Force> compute_forces(const Physics& physics, const Particles& particles) {
   limit_simd_from_environment();
-  const auto territory = std::make_shared<const Territory>(Territory{Cuts({Key{}}), {kOnlyServer}});
+  const auto decomposition = std::make_shared<const Decomposition>(Decomposition{Cuts({Key{}}), {kOnlyServer}});
   const fmm::Rules rules(physics);
   fmm::Workspace workspace;
-  fmm::Pass pass(rules, {kOnlyServer, territory, {{0, &particles}}}, workspace, {});
+  fmm::Pass pass(rules, {kOnlyServer, decomposition, {{0, &particles}}}, workspace, {});
   while (!pass.finished()) {
     if (auto up = pass.advance().up) pass.receive_down(ForceRelay(physics, {*up}).down({})[0]);
   }
@@ -67,11 +67,11 @@ Gravity::Gravity(const Physics& physics) : memory_(new Memory{fmm::Rules(physics
 
 Gravity::~Gravity() = default;
 
-void Gravity::set_dear_region(const DearRegion& region) { memory_->aids.dear_region = region; }
+void Gravity::set_expensive_region(const ExpensiveRegion& region) { memory_->aids.expensive_region = region; }
 
-std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const Territory> territory,
+std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
                                           std::vector<OwnedRange> owned) {
-  return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(self, std::move(territory), std::move(owned)),
+  return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(self, std::move(decomposition), std::move(owned)),
                                      memory_->workspace, memory_->aids);
 }
 

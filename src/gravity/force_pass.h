@@ -37,7 +37,7 @@ std::vector<Force> compute_forces(const Physics& physics, const Particles& parti
 uint64_t known_answer();
 
 // Who owns each range of the curve. A server may own any set of ranges, and a range may be empty.
-struct Territory {
+struct Decomposition {
   Cuts cuts;
   std::vector<ServerId> owners;
 };
@@ -50,23 +50,23 @@ struct OwnedRange {
 // One server's part. Calls never overlap. Bad bytes throw DataError.
 class ForcePass {
  public:
-  struct Letter {
+  struct CellMessage {
     ServerId to;
     Bytes bytes;
   };
   struct Output {
     std::optional<Bytes> up;  // This server's message for the next round.
-    std::vector<Letter> letters;
+    std::vector<CellMessage> cell_messages;
     bool more = false;  // There is work that needs no further message: call `advance` again.
   };
 
   virtual ~ForcePass() = default;
 
   virtual void receive_down(Bytes bytes) = 0;
-  // A letter may come at any time, even before the first `advance` and after the pass is finished.
-  virtual void receive_letter(ServerId from, Bytes bytes) = 0;
+  // A cell message may come at any time, even before the first `advance` and after the pass is finished.
+  virtual void receive_cell_message(ServerId from, Bytes bytes) = 0;
 
-  // Answers the letters first. Then works for some milliseconds, or until it has something to send.
+  // Answers the cell messages first. Then works for some milliseconds, or until it has something to send.
   virtual Output advance() = 0;
 
   // This server's forces are complete, and it takes part in no further round. Others may still need answers from it.
@@ -88,9 +88,10 @@ class ForcePass {
 // Repeats the work in a sample, and tells whether it gives the same bits. Bad bytes throw DataError.
 bool audit(const Physics& physics, ByteView sample);
 
-// A test aid for the balancer, which changes timing and costs but never a result: force work is `factor` times dearer
-// in a stretch of the curve that holds `share` of the particles, and that moves by its own width every 20 steps.
-struct DearRegion {
+// A test aid for the balancer, which changes timing and costs but never a result: force work is `factor` times more
+// expensive in a stretch of the curve that holds `share` of the particles, and that moves by its own width every 20
+// steps.
+struct ExpensiveRegion {
   double factor = 1;
   double share = 0;
   Step step;
@@ -103,10 +104,10 @@ class Gravity {
   ~Gravity();
 
   // Applies to the passes begun from now on.
-  void set_dear_region(const DearRegion& region);
+  void set_expensive_region(const ExpensiveRegion& region);
 
   // The pass before must have been destroyed.
-  std::unique_ptr<ForcePass> begin(ServerId self, std::shared_ptr<const Territory> territory,
+  std::unique_ptr<ForcePass> begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
                                    std::vector<OwnedRange> owned);
 
  private:

@@ -6,14 +6,14 @@
 #include <numeric>
 
 #include "gravity/pass.h"
-#include "gravity/rehearsal.h"
 #include "gravity/simd.h"
+#include "gravity/simulated_pass.h"
 #include "gravity/test_worlds.h"
 
 namespace driftwell::test_worlds {
 namespace {
 
-RehearsalOptions shuffled(uint64_t seed) {
+SimulatedPassOptions shuffled(uint64_t seed) {
   return {.fan_out = 1 + seed % 5, .jitter_s = 1, .timed = false, .seed = seed};
 }
 
@@ -35,11 +35,11 @@ TEST(ForcePass, GivesTheSameBitsForAnyCuts) {
       Physics physics = menagerie_physics();
       physics.kernel = kernel;
       const Particles particles = count == 0 ? Particles() : menagerie(count, seed);
-      Rehearsal rehearsal(physics, particles, random_territory(particles, ranges, servers, seed));
+      SimulatedPass simulated_pass(physics, particles, random_decomposition(particles, ranges, servers, seed));
       const std::vector<Force> expected = compute_forces(physics, particles);
       for (int pass = 0; pass < 2; ++pass) {
-        rehearsal.run(shuffled(seed + pass));
-        ASSERT_TRUE(same_bits(rehearsal.forces(), expected));
+        simulated_pass.run(shuffled(seed + pass));
+        ASSERT_TRUE(same_bits(simulated_pass.forces(), expected));
       }
     }
   }
@@ -123,9 +123,9 @@ TEST(ForcePass, MeetsEveryPairExactlyOnce) {
     CountingKernel kernel;
     const fmm::Rules rules(menagerie_physics());
     fmm::Workspace workspace{.observer = &kernel};
-    Rehearsal rehearsal(menagerie_physics(), particles, random_territory(particles, 1, 1, 0));
-    rehearsal.run({}, [&](ServerId self, auto territory, auto owned) {
-      return std::make_unique<fmm::Pass>(rules, fmm::Domain(self, territory, owned), workspace, fmm::TestAids{});
+    SimulatedPass simulated_pass(menagerie_physics(), particles, random_decomposition(particles, 1, 1, 0));
+    simulated_pass.run({}, [&](ServerId self, auto decomposition, auto owned) {
+      return std::make_unique<fmm::Pass>(rules, fmm::Domain(self, decomposition, owned), workspace, fmm::TestAids{});
     });
 
     std::map<const fmm::Cell*, uint64_t> known;
@@ -143,18 +143,18 @@ TEST(ForcePass, MeetsEveryPairExactlyOnce) {
 TEST(ForcePass, ProfilesCountEveryParticleWhereItLies) {
   for (const size_t count : {200, 100'000}) {
     const Particles particles = menagerie(count, 3);
-    const Territory territory = random_territory(particles, 9, 3, 3);
-    Rehearsal rehearsal(menagerie_physics(), particles, territory);
-    rehearsal.run(shuffled(3));
-    for (const Rehearsal::Server& server : rehearsal.servers()) {
+    const Decomposition decomposition = random_decomposition(particles, 9, 3, 3);
+    SimulatedPass simulated_pass(menagerie_physics(), particles, decomposition);
+    simulated_pass.run(shuffled(3));
+    for (const SimulatedPass::Server& server : simulated_pass.servers()) {
       for (size_t i = 0; i < server.ranges.size(); ++i) {
         const std::vector<Piece> pieces = server.pass->profile(i, 4);
         ASSERT_LE(pieces.size(), 4U);
-        EXPECT_EQ(pieces[0].from, territory.cuts.starts()[server.ranges[i]]);
+        EXPECT_EQ(pieces[0].from, decomposition.cuts.starts()[server.ranges[i]]);
         std::vector<Key> starts{Key{}};
         for (size_t j = 1; j < pieces.size(); ++j) starts.push_back(pieces[j].from);
         std::vector<uint64_t> counts(pieces.size());
-        for (const Cuts::Stray& stray : Cuts(starts).strays(rehearsal.part(server.ranges[i]), starts.size()))
+        for (const Cuts::Stray& stray : Cuts(starts).strays(simulated_pass.part(server.ranges[i]), starts.size()))
           ++counts[stray.range];
         for (size_t j = 0; j < pieces.size(); ++j) {
           EXPECT_EQ(pieces[j].count, counts[j]);
@@ -165,19 +165,19 @@ TEST(ForcePass, ProfilesCountEveryParticleWhereItLies) {
   }
 }
 
-TEST(ForcePass, ADearRegionChangesCostsAndNoForce) {
+TEST(ForcePass, AExpensiveRegionChangesCostsAndNoForce) {
   const Particles particles = World(4).halo(100'000, 1, 500).particles;
-  Rehearsal rehearsal(plain_physics(), particles, random_territory(particles, 1, 1, 0));
-  rehearsal.run({});
-  const std::vector<Force> expected = rehearsal.forces();
-  const double plain_cost = rehearsal.servers()[0].pass->cost_so_far();
+  SimulatedPass simulated_pass(plain_physics(), particles, random_decomposition(particles, 1, 1, 0));
+  simulated_pass.run({});
+  const std::vector<Force> expected = simulated_pass.forces();
+  const double plain_cost = simulated_pass.servers()[0].pass->cost_so_far();
   std::set<Key> middles;
   for (const uint64_t step : {0, 20, 130}) {
-    rehearsal.gravity(1).set_dear_region({.factor = 11, .share = 0.1, .step = {step}});
-    rehearsal.run({});
-    EXPECT_TRUE(same_bits(rehearsal.forces(), expected));
-    EXPECT_NEAR(rehearsal.servers()[0].pass->cost_so_far() / plain_cost, 2.2, 0.8);
-    middles.insert(rehearsal.servers()[0].pass->profile(0, 2)[1].from);
+    simulated_pass.gravity(1).set_expensive_region({.factor = 11, .share = 0.1, .step = {step}});
+    simulated_pass.run({});
+    EXPECT_TRUE(same_bits(simulated_pass.forces(), expected));
+    EXPECT_NEAR(simulated_pass.servers()[0].pass->cost_so_far() / plain_cost, 2.2, 0.8);
+    middles.insert(simulated_pass.servers()[0].pass->profile(0, 2)[1].from);
   }
   EXPECT_EQ(middles.size(), 3U);
 }
@@ -187,10 +187,10 @@ TEST(Audit, PassesHonestWorkAndCatchesFlippedBits) {
     const Particles particles = menagerie(count, 5);
     for (const bool broken : {false, true}) {
       setenv("DRIFTWELL_FLIP_FORCE_BITS", broken ? "1" : "0", 1);
-      Rehearsal rehearsal(menagerie_physics(), particles, random_territory(particles, 3, 3, 5));
+      SimulatedPass simulated_pass(menagerie_physics(), particles, random_decomposition(particles, 3, 3, 5));
       unsetenv("DRIFTWELL_FLIP_FORCE_BITS");
-      rehearsal.run(shuffled(5));
-      for (const Rehearsal::Server& server : rehearsal.servers()) {
+      simulated_pass.run(shuffled(5));
+      for (const SimulatedPass::Server& server : simulated_pass.servers()) {
         EXPECT_EQ(server.pass->audit_sample(0, 1), "");
         for (const double share : {0.3, 1.0}) {
           const Bytes sample = server.pass->audit_sample(share, 1);

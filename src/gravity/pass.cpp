@@ -13,7 +13,7 @@ namespace {
 // What one thread gets through in about 6 ms.
 constexpr size_t kParticlesBuiltInTurn = 200'000;
 constexpr size_t kParticlesWalkedInTurn = 45'000;
-constexpr size_t kLongerTurnsAlone = 32;  // With no letters to answer.
+constexpr size_t kLongerTurnsAlone = 32;  // With no cell messages to answer.
 
 }  // namespace
 
@@ -22,15 +22,15 @@ Pass::Pass(const Rules& rules, Domain domain, Workspace& workspace, const TestAi
   workspace_.reset();
 }
 
-void Pass::receive_letter(ServerId from, Bytes bytes) {
-  auto& inbox = kind_of(bytes) == Message::bucket_part ? parts_ : letters_;
+void Pass::receive_cell_message(ServerId from, Bytes bytes) {
+  auto& inbox = kind_of(bytes) == Message::bucket_part ? parts_ : cell_messages_;
   inbox.push_back({from, std::move(bytes)});
 }
 
 ForcePass::Output Pass::advance() {
   Output output = take_turn();
-  for (const Letter& letter : output.letters) {
-    if (!domain_.is_owner(letter.to)) throw DataError("a message names a server that owns no particles");
+  for (const CellMessage& cell_message : output.cell_messages) {
+    if (!domain_.is_owner(cell_message.to)) throw DataError("a message names a server that owns no particles");
   }
   return output;
 }
@@ -39,13 +39,13 @@ ForcePass::Output Pass::take_turn() {
   Output output;
   if (stage_ == Stage::unsorted) {
     buckets_.emplace(rules_, domain_, workspace_);
-    stage_ = Stage::awaiting_census;
+    stage_ = Stage::awaiting_count_round;
     return {encode_claims(buckets_->claims()), {}, true};
   }
-  if (stage_ == Stage::awaiting_census && down_) {
-    output.letters = buckets_->share(decode_shared_buckets(*std::exchange(down_, {})));
+  if (stage_ == Stage::awaiting_count_round && down_) {
+    output.cell_messages = buckets_->share(decode_shared_buckets(*std::exchange(down_, {})));
     stage_ = Stage::building;
-    output.more = !output.letters.empty();
+    output.more = !output.cell_messages.empty();
     if (output.more) return output;
   }
   if (stage_ <= Stage::building) {
@@ -53,7 +53,7 @@ ForcePass::Output Pass::take_turn() {
   } else if (stage_ == Stage::awaiting_top && down_) {
     plant_top_tree(*std::exchange(down_, {}));
 
-    if (remote_) remote_->send_requests(output.letters);
+    if (remote_) remote_->send_requests(output.cell_messages);
     output.more = !finished();
   } else if (remote_) {
     walk(output);
@@ -85,32 +85,34 @@ std::vector<Summary> Pass::own_summaries() const {
 }
 
 void Pass::plant_top_tree(ByteView summaries) {
-  std::vector<Summary> tips = own_summaries();
-  if (tips.empty()) return finish();
-  for (const Summary& summary : decode_summaries(summaries)) tips.push_back(summary);
-  sort_summaries(tips);
-  std::vector<uint32_t> own_tips;
-  for (uint32_t tip = 0; tip < tips.size(); ++tip) {
-    if (tips[tip].cell.keeper == 0) own_tips.push_back(tip);
+  std::vector<Summary> branch_nodes = own_summaries();
+  if (branch_nodes.empty()) return finish();
+  for (const Summary& summary : decode_summaries(summaries)) branch_nodes.push_back(summary);
+  sort_summaries(branch_nodes);
+  std::vector<uint32_t> own_branch_nodes;
+  for (uint32_t branch_node = 0; branch_node < branch_nodes.size(); ++branch_node) {
+    if (branch_nodes[branch_node].cell.owner == 0) own_branch_nodes.push_back(branch_node);
   }
-  top_.emplace(tips);
-  remote_.emplace(rules_, *top_, workspace_).foresee(own_tips);
+  top_.emplace(branch_nodes);
+  remote_.emplace(rules_, *top_, workspace_).foresee(own_branch_nodes);
   // The staged particles are all in leaves by now.
   static_assert(sizeof(Force) == sizeof(Staged));
   forces_ = workspace_.sort.staged.hold<Force>(domain_.size());
-  agenda_.emplace(rules_, *top_, std::move(own_tips), forces_, workspace_).make_dear(aids_.dear_region);
+  work_queue_.emplace(rules_, *top_, std::move(own_branch_nodes), forces_, workspace_)
+      .make_expensive(aids_.expensive_region);
   stage_ = Stage::walking;
 }
 
 void Pass::walk(Output& output) {
-  if (!letters_.empty()) {
-    remote_->receive(std::exchange(letters_, {}), output.letters);
-    agenda_->wake();
+  if (!cell_messages_.empty()) {
+    remote_->receive(std::exchange(cell_messages_, {}), output.cell_messages);
+    work_queue_->wake();
   }
-  if (output.letters.empty()) agenda_->work(turn(kParticlesWalkedInTurn), *remote_);  // Else a peer is waiting.
-  remote_->send_requests(output.letters);
-  output.more = agenda_->has_work();
-  if (stage_ == Stage::walking && agenda_->finished()) finish();
+  if (output.cell_messages.empty())
+    work_queue_->work(turn(kParticlesWalkedInTurn), *remote_);  // Else a peer is waiting.
+  remote_->send_requests(output.cell_messages);
+  output.more = work_queue_->has_work();
+  if (stage_ == Stage::walking && work_queue_->finished()) finish();
 }
 
 void Pass::finish() {
@@ -129,21 +131,23 @@ std::span<const Force> Pass::forces(size_t i) const {
 
 std::vector<Piece> Pass::profile(size_t i, size_t pieces) const {
   DW_CHECK(finished());
-  return profile_range(domain_, *buckets_, agenda_ ? agenda_->bucket_costs() : std::span<const double>(), i, pieces);
+  return profile_range(domain_, *buckets_, work_queue_ ? work_queue_->bucket_costs() : std::span<const double>(), i,
+                       pieces);
 }
 
 // Buckets that follow each other, since they share most of their sources.
 Bytes Pass::audit_sample(double share, uint64_t seed) const {
   DW_CHECK(finished());
-  if (!agenda_ || !(share > 0)) return {};
-  const std::span<const uint32_t> own = agenda_->own_tips();
+  if (!work_queue_ || !(share > 0)) return {};
+  const std::span<const uint32_t> own = work_queue_->own_branch_nodes();
   std::mt19937_64 random(seed);
   const double dither = static_cast<double>(random() >> 11) * 0x1p-53;
   const auto count = static_cast<size_t>(std::min(share, 1.0) * static_cast<double>(own.size()) + dither);
-  std::vector<uint32_t> tips;
-  for (size_t i = 0, first = random() % own.size(); i < count; ++i) tips.push_back(own[(first + i) % own.size()]);
-  std::sort(tips.begin(), tips.end());
-  return tips.empty() ? Bytes() : make_audit_sample(rules_, *top_, tips, forces_);
+  std::vector<uint32_t> branch_nodes;
+  for (size_t i = 0, first = random() % own.size(); i < count; ++i)
+    branch_nodes.push_back(own[(first + i) % own.size()]);
+  std::sort(branch_nodes.begin(), branch_nodes.end());
+  return branch_nodes.empty() ? Bytes() : make_audit_sample(rules_, *top_, branch_nodes, forces_);
 }
 
 }  // namespace driftwell::fmm

@@ -21,7 +21,7 @@ constexpr double kFinestAccuracy = 1e-6;  // Floats give no more.
 // In a small run time hardly matters, and a few particles make up a whole percentile, so it gets a wider margin.
 // With very few, single orbits matter.
 constexpr double kSmallRun = 200'000;
-constexpr double kLeastShareForSmallRuns = 0.3;
+constexpr double kMinShareForSmallRuns = 0.3;
 constexpr uint64_t kFewBodies = 256;
 
 }  // namespace
@@ -58,7 +58,7 @@ Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   Rules rules = *this;
   rules.precise |= count <= kFewBodies;
   const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
-  rules.tolerance *= static_cast<float>(std::clamp(smallness, kLeastShareForSmallRuns, 1.0));
+  rules.tolerance *= static_cast<float>(std::clamp(smallness, kMinShareForSmallRuns, 1.0));
   rules.compact = root.radius < 0x1p49F * kGridStep;
   if (mixed && !plummer) rules.wide_kernel_mass = kShareInWideKernel * root.mass;
   return rules;

@@ -15,7 +15,8 @@ constexpr double kSplineReach = 2.8;  // The spline is Newtonian from this many 
 constexpr int kPacketLevels = 4;  // Of the tree, from a target to its lanes.
 
 // A source is opened when the target's radius is below this many of its own, and else left to the target's children.
-// The larger figure is for targets that are leaves, whose particles are dearer to visit than a source's children.
+// The larger figure is for targets that are leaves, whose particles are more expensive to visit than a source's
+// children.
 constexpr float kOpeningRatio = 1;
 constexpr float kOpeningRatioForLeaves = 1.5F;
 

@@ -64,7 +64,7 @@ inline Particles menagerie(size_t count, uint64_t seed) {
 inline Physics menagerie_physics() { return {.softening = {0, kSoftening, 3 * kSoftening}}; }
 
 // Cuts at and near particles, with ranges dealt at random. Some are empty, and so may a server be.
-inline Territory random_territory(const Particles& particles, size_t ranges, size_t servers, uint64_t seed) {
+inline Decomposition random_decomposition(const Particles& particles, size_t ranges, size_t servers, uint64_t seed) {
   std::mt19937_64 random(seed);
   std::set<Key> starts{Key{}};
   while (starts.size() < ranges) {

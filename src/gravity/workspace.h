@@ -4,7 +4,7 @@
 #include <tbb/enumerable_thread_specific.h>
 
 #include "gravity/tree/kd_tree.h"
-#include "gravity/tree/parcels.h"
+#include "gravity/tree/key_runs.h"
 #include "gravity/walk/walk.h"
 
 namespace driftwell::fmm {

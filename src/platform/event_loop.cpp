@@ -20,7 +20,7 @@ namespace {
 
 // Against an ordinary thread, Linux gives one at niceness 5 a third of the weight, and one at 10 a ninth.
 constexpr int kComputeNiceness = 5;
-constexpr int kChoresNiceness = 10;
+constexpr int kBackgroundNiceness = 10;
 
 // Relative to the process, which its owner may have made nicer already. On Linux each thread has its own.
 void set_thread_niceness(int niceness) {
@@ -143,8 +143,8 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads)
   start(Queue::relay, "relay", 0);
   start(Queue::plan, "plan", 0);
   start(Queue::store, "store", 0);
-  start(Queue::witness, "witness", 0);
-  start(Queue::chores, "chores", kChoresNiceness);
+  start(Queue::metadata, "metadata", 0);
+  start(Queue::background, "background", kBackgroundNiceness);
   threads_[static_cast<size_t>(Queue::compute)]->submit([this] { pool_->watch_this_threads_arena(); });
 }
 
@@ -159,7 +159,7 @@ void ThreadWorkers::submit(Queue queue, Task job, Task done) {
 
 // The whole process's time counts, so that its own queries and stores are not taken for a slow machine.
 // The spinning ends by itself, as in a throttled process it can keep the loop from running.
-void ThreadWorkers::gauge(Duration span, std::function<void(double)> done) {
+void ThreadWorkers::cpu_probe(Duration span, std::function<void(double)> done) {
   threads_[static_cast<size_t>(Queue::compute)]->stay_awake(span);
   clock_.after(span, [this, began = clock_.now(), cpu_s = process_cpu_s(), done = std::move(done)] {
     const double share = (process_cpu_s() - cpu_s) / seconds(clock_.now() - began);

@@ -55,14 +55,14 @@ class JobThread {
 };
 
 // Long jobs run at a lower priority, so that heartbeats, relays and etcd never wait for them on a one-core machine.
-class ThreadWorkers final : public Workers {
+class ThreadWorkers final : public Executor {
  public:
   // No more than `threads` take part in any parallel loop of this process.
   ThreadWorkers(Clock& clock, unsigned threads);
   ~ThreadWorkers() override;
 
   void submit(Queue queue, Task job, Task done) override;
-  void gauge(Duration span, std::function<void(double)> done) override;
+  void cpu_probe(Duration span, std::function<void(double)> done) override;
 
  private:
   class ComputePool;

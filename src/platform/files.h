@@ -12,7 +12,9 @@ namespace driftwell {
 // What PosixDisk manages: slices, promises and commits.
 inline std::filesystem::path store_folder(const std::filesystem::path& server_dir) { return server_dir / "store"; }
 // etcd's data, which is never used again after a restart.
-inline std::filesystem::path councils_folder(const std::filesystem::path& server_dir) { return server_dir / "etcd"; }
+inline std::filesystem::path etcd_clusters_folder(const std::filesystem::path& server_dir) {
+  return server_dir / "etcd";
+}
 
 // Owns a file descriptor, or is negative.
 class Descriptor {

@@ -13,7 +13,7 @@ namespace driftwell {
 namespace {
 
 // Spent in full only if a seed's machine is silent. A seed that has not been started yet says so at once.
-constexpr Duration kSeedsPatience = std::chrono::seconds(5);
+constexpr Duration kSeedsTimeout = std::chrono::seconds(5);
 
 bool pool_exists(const std::vector<pb::Server>& seeds, const Credentials& credentials, NetworkConfig config) {
   EventLoop loop;
@@ -24,7 +24,7 @@ bool pool_exists(const std::vector<pb::Server>& seeds, const Credentials& creden
     exists |= is_member;
     if (exists || awaited.empty()) loop.stop();
   };
-  config.on_refused = [&](const std::string&) { hear(0, true); };  // It has a charter to judge by.
+  config.on_refused = [&](const std::string&) { hear(0, true); };  // It has a cluster configuration to judge by.
   TcpNetwork network(loop, credentials, std::move(config));
   network.on_hangup([&](ServerId seed) { hear(seed, false); });
   network.on_packet(Lane::control, [&](ServerId from, const Packet& packet) {
@@ -32,26 +32,26 @@ bool pool_exists(const std::vector<pb::Server>& seeds, const Credentials& creden
     if (frame.ParseFromString(packet.head)) hear(from, frame.founding() != 0);
   });
 
-  pb::Frame hail;
-  hail.set_kind(pb::Frame::HAIL);
-  hail.set_pool(credentials.pool());
+  pb::Frame keepalive;
+  keepalive.set_kind(pb::Frame::KEEPALIVE);
+  keepalive.set_pool(credentials.pool());
   for (const pb::Server& seed : seeds) {
     const ServerId id = *awaited.insert(server_id(seed.name())).first;
     network.set_address(id, seed.address());
-    network.send(id, Lane::control, {hail.SerializeAsString()});
+    network.send(id, Lane::control, {keepalive.SerializeAsString()});
   }
-  loop.after(kSeedsPatience, [&] { loop.stop(); });
+  loop.after(kSeedsTimeout, [&] { loop.stop(); });
   if (!awaited.empty()) loop.run();
   return exists;
 }
 
-Testimony first_testimony(const pb::Server& self, const Credentials& credentials) {
-  Testimony first{.promised = Epoch{1}};
-  first.charter.set_pool(credentials.pool());
-  first.charter.set_founding(ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>() | 1);
-  first.charter.set_epoch(first.promised.value);
-  *first.charter.add_members()->mutable_server() = self;
-  *first.charter.mutable_notes() = credentials.invitation().founding_notes();
+MetadataRecord first_metadata_record(const pb::Server& self, const Credentials& credentials) {
+  MetadataRecord first{.promised = Epoch{1}};
+  first.config.set_pool(credentials.pool());
+  first.config.set_founding(ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>() | 1);
+  first.config.set_epoch(first.promised.value);
+  *first.config.add_members()->mutable_server() = self;
+  *first.config.mutable_notes() = credentials.invitation().founding_notes();
   return first;
 }
 
@@ -60,10 +60,10 @@ Testimony first_testimony(const pb::Server& self, const Credentials& credentials
 void found_once(const pb::Server& self, const std::vector<pb::Server>& seeds, const Credentials& credentials,
                 NetworkConfig network, Disk& disk) {
   if (std::filesystem::exists(credentials.founded_file())) return;
-  if (read_testimony(disk) || pool_exists(seeds, credentials, std::move(network))) {
+  if (read_metadata_record(disk) || pool_exists(seeds, credentials, std::move(network))) {
     spdlog::warn("the pool exists already, so this server joins it in spite of --found");
   } else {
-    write_testimony(disk, first_testimony(self, credentials));
+    write_metadata_record(disk, first_metadata_record(self, credentials));
     spdlog::info("founded the pool");
   }
   write_secret(credentials.founded_file(), "");

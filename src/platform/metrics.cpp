@@ -47,16 +47,16 @@ uint64_t bytes_under(const fs::path& folder) {
 }
 
 void describe_pool(Sheet& sheet, const PoolView& view, Instant now) {
-  const pb::Charter& charter = *view.charter;
+  const pb::ClusterConfig& config = *view.config;
   sheet.gauge("driftwell_caught_up", "Whether this server has heard from a live majority.", view.caught_up);
   sheet.gauge("driftwell_is_leader", "Whether this server leads.", view.leader == view.self);
-  sheet.gauge("driftwell_members", "Enrolled servers.", charter.members_size());
-  sheet.gauge("driftwell_alerts", "Things that the operator must read in the status.", charter.alerts_size());
+  sheet.gauge("driftwell_members", "Enrolled servers.", config.members_size());
+  sheet.gauge("driftwell_alerts", "Things that the operator must read in the status.", config.alerts_size());
   sheet.gauge("driftwell_running", "Whether the run is meant to advance.",
-              charter.has_run() && charter.run().state() == pb::Run::RUNNING &&
-                  (!charter.run().has_last_step() || view.history.empty() ||
-                   view.history.newest().step() < charter.run().last_step()));
-  sheet.gauge("driftwell_failed", "Whether the run has failed.", charter.run().state() == pb::Run::FAILED);
+              config.has_run() && config.run().state() == pb::Run::RUNNING &&
+                  (!config.run().has_last_step() || view.history.empty() ||
+                   view.history.newest().step() < config.run().last_step()));
+  sheet.gauge("driftwell_failed", "Whether the run has failed.", config.run().state() == pb::Run::FAILED);
   sheet.gauge("driftwell_waiting", "Whether the run cannot advance.", !view.waiting.empty());
   if (!view.caught_up) return;
   sheet.gauge("driftwell_leader_silence_seconds", "Since a leader was last heard.", seconds(now - view.last_heard));
@@ -78,7 +78,7 @@ void describe_server(Sheet& sheet, const Readings& readings) {
   sheet.counter("driftwell_written_bytes_total", "Written to the disk.", readings.bytes_written);
   sheet.gauge("driftwell_stored_bytes", "Slices on the disk.", readings.bytes_stored);
   sheet.counter("driftwell_lost_copies_total", "Copies found damaged or missing.", readings.copies_lost);
-  sheet.gauge("driftwell_etcd_bytes", "etcd's files.", bytes_under(councils_folder(readings.server_dir)));
+  sheet.gauge("driftwell_etcd_bytes", "etcd's files.", bytes_under(etcd_clusters_folder(readings.server_dir)));
 
   std::error_code error;
   uint64_t free = fs::space(readings.server_dir, error).available;

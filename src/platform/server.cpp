@@ -17,8 +17,8 @@
 #include "platform/metrics.h"
 #include "platform/network/tcp_network.h"
 #include "platform/posix_disk.h"
-#include "platform/trust/custodian.h"
-#include "platform/trust/gate.h"
+#include "platform/trust/certificate_renewer.h"
+#include "platform/trust/peer_authorizer.h"
 #include "platform/trust/tokens.h"
 #include "query/service.h"
 
@@ -92,11 +92,11 @@ class Server {
       : config_(config),
         lock_(lock_folder(config.dir)),
         credentials_(open_credentials(config)),
-        custodian_(loop_, credentials_),
+        certificate_renewer_(loop_, credentials_),
         disk_(store_folder(config.dir), config.disk_bytes),
         store_(disk_, {}),
         workers_(loop_, config.threads),
-        consensus_(loop_, {councils_folder(config.dir), server_id(config.name), config.bind.host, config.bind.port,
+        consensus_(loop_, {etcd_clusters_folder(config.dir), server_id(config.name), config.bind.host, config.bind.port,
                            config.tls ? &credentials_ : nullptr}),
         network_(loop_, credentials_, network_config()),
         queries_(
@@ -105,7 +105,7 @@ class Server {
             query_config()) {}
 
   void run() {
-    node_.emplace(Environment{loop_, workers_, network_, consensus_, disk_, store_}, node_config());
+    node_.emplace(Environment{loop_, workers_, network_, consensus_, disk_, store_}, node_options());
     observe(node_->view());
     for (const Address& address : config_.http) http_.push_back(listen(address));
 
@@ -124,7 +124,7 @@ class Server {
             .advertised = config_.address.text(),
             .tls = config_.tls,
             .bytes_per_second = config_.bytes_per_second,
-            .judge = [this](const Identity& peer) { return gate_.judge(peer); },
+            .judge = [this](const Identity& peer) { return peer_authorizer_.judge(peer); },
             .on_refused = [this](const std::string& why) { heed_refusal(why); }};
   }
 
@@ -136,13 +136,15 @@ class Server {
     return query;
   }
 
-  NodeConfig node_config() {
-    NodeConfig node{.self = describe(config_, credentials_.identity()),
-                    .pool = credentials_.pool(),
-                    .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
+  NodeOptions node_options() {
+    NodeOptions node{.self = describe(config_, credentials_.identity()),
+                     .pool = credentials_.pool(),
+                     .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
     node.seeds = other_seeds(config_, credentials_);
-    node.seen_charter = custodian_.seen_charter();
-    node.admit = [this](const pb::Server& server, const pb::Charter& charter) { return gate_.admit(server, charter); };
+    node.seen_config = certificate_renewer_.seen_config();
+    node.admit = [this](const pb::Server& server, const pb::ClusterConfig& config) {
+      return peer_authorizer_.admit(server, config);
+    };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
     node.on_dismissed = [this](bool refused, const std::string& why) { exit(refused ? kRefusedStatus : 0, why); };
     node.on_event = [this](const char* event) { metrics_.count_event(event); };
@@ -150,9 +152,9 @@ class Server {
   }
 
   void observe(const std::shared_ptr<const PoolView>& view) {
-    gate_.update(*view);
+    peer_authorizer_.update(*view);
     queries_.update(view);
-    custodian_.update(*view);
+    certificate_renewer_.update(*view);
   }
 
   std::unique_ptr<HttpServer> listen(const Address& address) {
@@ -164,7 +166,7 @@ class Server {
     if (config_.https(address)) http.tls = [this] { return credentials_.https_context(); };
     http.authorise = [this](std::string_view token) {
       const auto view = node_->view();
-      std::optional<Caller> caller = check_token(*view->charter, token);
+      std::optional<Caller> caller = check_token(*view->config, token);
       if (!caller && !view->caught_up) throw HttpError(503, "this server has not caught up with the pool");
       return caller;
     };
@@ -190,7 +192,7 @@ class Server {
     return !view->caught_up || loop_.now() - view->last_heard > kLeaderless / 2;
   }
 
-  // One peer's refusal may come from an old charter. It counts only if the pool then stays out of reach.
+  // One peer's refusal may come from an old cluster configuration. It counts only if the pool then stays out of reach.
   void heed_refusal(const std::string& why) {
     loop_.after(kLeaderless, [this, why] {
       if (leaderless()) exit(kRefusedStatus, why);
@@ -226,8 +228,8 @@ class Server {
   Descriptor lock_;
   EventLoop loop_;
   Credentials credentials_;
-  Custodian custodian_;
-  Gate gate_;
+  CertificateRenewer certificate_renewer_;
+  PeerAuthorizer peer_authorizer_;
   Metrics metrics_;
   PosixDisk disk_;
   Store store_;

@@ -16,18 +16,18 @@ using namespace std::chrono_literals;
 
 constexpr double kBurstSeconds = 1.5;  // For each thread. Enough to rebuild all of a server's slices from their bases.
 constexpr double kReserve = 0.2;       // The part of the bucket that only small queries may use.
-constexpr double kDeepestDebt = 0.1;   // Of the bucket, so that one dear query does not shut everyone out for long.
+constexpr double kDeepestDebt = 0.1;  // Of the bucket, so that one expensive query does not shut everyone out for long.
 constexpr double kSmallRunFactor = 4;  // A small run leaves the CPU idle for much of each step.
 // The leader of a large pool merges every wide answer, and is given little to compute. Among 600 real machines, 20
 // queries a second took about 1.4 times the usual share of it.
 constexpr double kServersPerLeadersShare = 200;
-constexpr double kMostLeadersShares = 3;
+constexpr double kMaxLeadersShares = 3;
 constexpr double kUsageFadesSeconds = 10;
 // For each end. TLS and the kernel were seen to take about 0.3 ms a packet and 10 ms a MB on one-core machines.
 constexpr uint64_t kPacketNs = 200'000, kByteNs = 7;
 // When the bucket is low. A longer queue would only add to the wait, and to the probes of those who wait.
-constexpr size_t kMostWaitingPerUser = 3;
-constexpr size_t kMostWaiting = 16;
+constexpr size_t kMaxWaitingPerUser = 3;
+constexpr size_t kMaxWaiting = 16;
 constexpr auto kSmallAfter = 1s;             // A large query that has waited this long goes with the small ones.
 constexpr auto kLongestWaitInDebt = 1700ms;  // Long enough to pay off the deepest debt, unless others add to it.
 constexpr auto kRecheckEvery = 20ms;
@@ -43,7 +43,7 @@ double cpu_seconds_since_last_call() {
 double shares_in(const PoolView& view) {
   if (is_small(view)) return kSmallRunFactor;
   if (view.leader != view.self) return 1;
-  return std::min(1 + view.charter->members_size() / kServersPerLeadersShare, kMostLeadersShares);
+  return std::min(1 + view.config->members_size() / kServersPerLeadersShare, kMaxLeadersShares);
 }
 
 HttpError overloaded() { return {429, "queries have used up their share of the server; try again shortly"}; }
@@ -79,7 +79,7 @@ void Budget::begin_turn(const Waiter& waiter, Instant deadline) {
   refill();
   const auto of_this_user = [&](const Waiter& other) { return other.user == waiter.user; };
   const auto own = static_cast<size_t>(std::count_if(waiters_.begin(), waiters_.end(), of_this_user));
-  const bool crowded = own >= kMostWaitingPerUser || (own > 0 && waiters_.size() >= kMostWaiting);
+  const bool crowded = own >= kMaxWaitingPerUser || (own > 0 && waiters_.size() >= kMaxWaiting);
   const bool refusable = waiter.urgency == pb::QueryTask::SMALL || waiter.urgency == pb::QueryTask::LARGE;
   if (crowded && refusable && balance_ < kReserve * capacity_) throw overloaded();
 

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kDearBytes = size_t{1} << 30;  // More than the bucket holds.
+constexpr size_t kExpensiveBytes = size_t{1} << 30;  // More than the bucket holds.
 
 struct HandClock final : Clock {
   Instant now() const override { return time; }
@@ -25,11 +25,11 @@ class BudgetTest : public testing::Test {
   BudgetTest() { set_state(pb::Run::RUNNING); }
 
   void set_state(pb::Run::State state, int members = 0, bool leads = false) {
-    const auto charter = std::make_shared<pb::Charter>();
-    while (charter->members_size() < members) charter->add_members();
-    charter->mutable_run()->set_id(1);
-    charter->mutable_run()->set_state(state);
-    const auto view = std::make_shared<PoolView>(PoolView{.charter = charter});
+    const auto config = std::make_shared<pb::ClusterConfig>();
+    while (config->members_size() < members) config->add_members();
+    config->mutable_run()->set_id(1);
+    config->mutable_run()->set_state(state);
+    const auto view = std::make_shared<PoolView>(PoolView{.config = config});
     view->self = 1;
     view->leader = leads ? 1 : 2;
     watch_.update(view);
@@ -52,7 +52,7 @@ class BudgetTest : public testing::Test {
 
 TEST_F(BudgetTest, RefillsForSmallQueriesBeforeLargeOnes) {
   EXPECT_TRUE(admits(pb::QueryTask::LARGE));
-  budget_.charge_packet(kDearBytes);
+  budget_.charge_packet(kExpensiveBytes);
   EXPECT_FALSE(admits(pb::QueryTask::SMALL));
   EXPECT_TRUE(admits(pb::QueryTask::UNMETERED));
   EXPECT_TRUE(admits(pb::QueryTask::ADMITTED));
@@ -67,7 +67,7 @@ TEST_F(BudgetTest, OnlyTheLeaderOfALargePoolRefillsFaster) {
   EXPECT_TRUE(admits(pb::QueryTask::SMALL));  // Starts the bucket's clock.
   for (const auto& [members, leads] : {std::pair{600, true}, {600, false}, {8, true}}) {
     set_state(pb::Run::RUNNING, members, leads);
-    budget_.charge_packet(kDearBytes);
+    budget_.charge_packet(kExpensiveBytes);
     EXPECT_FALSE(admits(pb::QueryTask::SMALL));
     clock_.time = clock_.now() + 1s;
     EXPECT_EQ(admits(pb::QueryTask::SMALL), members == 600 && leads);
@@ -75,7 +75,7 @@ TEST_F(BudgetTest, OnlyTheLeaderOfALargePoolRefillsFaster) {
 }
 
 TEST_F(BudgetTest, HoldsNothingBackFromARunThatIsPaused) {
-  budget_.charge_packet(kDearBytes);
+  budget_.charge_packet(kExpensiveBytes);
   set_state(pb::Run::PAUSED);
   EXPECT_TRUE(admits(pb::QueryTask::LARGE));
 }

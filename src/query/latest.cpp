@@ -6,7 +6,7 @@ namespace driftwell {
 namespace {
 
 constexpr double kHoldSecondsPerParticle = 3e-6;  // About a hundred times the cost of bringing one up to date.
-constexpr double kLongestHoldSeconds = 6;         // With the lookahead on top, well within the promised 10 s.
+constexpr double kLongestHoldSeconds = 6;         // With the prefetcher on top, well within the promised 10 s.
 constexpr double kHoldAtRestSeconds = 0.25;
 constexpr uint64_t kPaceSteps = 8;
 
@@ -17,7 +17,7 @@ double seconds_to_last_step(const PoolView& view) {
   for (const pb::Commit* commit : view.history.since(Step{newest - std::min(newest, kPaceSteps)})) {
     pace = std::min(pace, commit->step() == 0 ? 0 : commit->interval_s());
   }
-  return pace * static_cast<double>(view.charter->run().last_step() - newest - 1);
+  return pace * static_cast<double>(view.config->run().last_step() - newest - 1);
 }
 
 }  // namespace
@@ -27,7 +27,7 @@ Duration hold_for(const PoolView& view) {
       is_small(view) ? 0 : std::min(particles_per_server(view) * kHoldSecondsPerParticle, kLongestHoldSeconds);
   if (is_at_rest(view)) {
     hold = std::max(hold, kHoldAtRestSeconds);
-  } else if (view.charter->run().has_last_step()) {
+  } else if (view.config->run().has_last_step()) {
     hold = std::min(hold, seconds_to_last_step(view) / 2);  // So that the last step is the latest as soon as it comes.
   }
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(hold));
@@ -37,7 +37,8 @@ Duration hold_from_wire(uint64_t hold_us) {
   return Duration(std::min(hold_us, static_cast<uint64_t>(kLongestHoldSeconds * std::micro::den)));
 }
 
-pb::Findings::Vote LatestVoter::vote(const pb::Version& proposed, const pb::Census::Proposal& proposal, Instant now) {
+pb::PartialResult::Vote LatestVoter::vote(const pb::Version& proposed, const pb::Inventory::Proposal& proposal,
+                                          Instant now) {
   const std::lock_guard lock(mutex_);
   if (proposed.run() != run_) {
     run_ = proposed.run();
@@ -53,7 +54,7 @@ pb::Findings::Vote LatestVoter::vote(const pb::Version& proposed, const pb::Cens
     held_until_ = std::max(held_until_, now + hold_from_wire(proposal.hold_us()));
     held_for_ = held ? 0 : proposal.proposer();
   }
-  pb::Findings::Vote vote;
+  pb::PartialResult::Vote vote;
   vote.set_step(step_);
   vote.set_held(held);
   return vote;

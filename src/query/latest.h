@@ -18,7 +18,7 @@ Duration hold_from_wire(uint64_t hold_us);
 // One server's vote. Any thread.
 class LatestVoter {
  public:
-  pb::Findings::Vote vote(const pb::Version& proposed, const pb::Census::Proposal& proposal, Instant now);
+  pb::PartialResult::Vote vote(const pb::Version& proposed, const pb::Inventory::Proposal& proposal, Instant now);
 
  private:
   std::mutex mutex_;

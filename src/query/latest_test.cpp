@@ -12,7 +12,7 @@ TEST(LatestVoter, HoldsAStepAgainstAllButItsProposer) {
   const auto vote = [&](uint64_t step, uint64_t proposer, Duration hold, Instant now) {
     pb::Version version;
     version.set_step(step);
-    pb::Census::Proposal proposal;
+    pb::Inventory::Proposal proposal;
     proposal.set_proposer(proposer);
     proposal.set_hold_us(hold.count());
     return voter.vote(version, proposal, now).step();

@@ -8,7 +8,7 @@
 #include "query/answers/run_answers.h"
 #include "query/answers/snapshots.h"
 #include "query/holder/holder.h"
-#include "query/pool/lookahead.h"
+#include "query/pool/prefetcher.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -57,15 +57,15 @@ struct QueryService::Parts {
         budget(watch, config.threads, config.cpu_share),
         peers(network, watch, budget, [this](ByteView request) { return serve_peer(request); }),
         holder(watch, store, budget, config.memory_bytes - config.memory_bytes / kAnswersShare),
-        gatherer(watch, peers, budget, [this](const auto&... arguments) { return work(arguments...); }),
-        locator(watch, peers, gatherer, [this](Instant until) { lookahead.notice(until); }),
-        lookahead(watch, locator, gatherer),
+        scatter_gather(watch, peers, budget, [this](const auto&... arguments) { return work(arguments...); }),
+        locator(watch, peers, scatter_gather, [this](Instant until) { prefetcher.notice(until); }),
+        prefetcher(watch, locator, scatter_gather),
         commands(clock, watch, peers, std::move(send_command)),
         snapshots(pool, config.snapshot_folder),
         room{config.scratch_folder},
         answers(watch, config.memory_bytes / kAnswersShare, kept_bytes) {}
 
-  pb::Findings work(const pb::QueryTask& task, const pb::Share& share, Instant deadline) {
+  pb::PartialResult work(const pb::QueryTask& task, const pb::Share& share, Instant deadline) {
     sweep_later();
     if (task.has_write_snapshot() || task.has_list_snapshots()) return snapshots.work(task, share);
     return holder.work(task, share, deadline);
@@ -77,7 +77,7 @@ struct QueryService::Parts {
     if (request.has_locate()) return locator.answer(request.locate()).SerializeAsString();
     if (request.has_command()) return commands.pass_on(request.command()).SerializeAsString();
     Bytes reply;
-    run_serially([&] { reply = gatherer.gather(request.errand()).SerializeAsString(); });
+    run_serially([&] { reply = scatter_gather.gather(request.sub_query()).SerializeAsString(); });
     return reply;
   }
 
@@ -120,7 +120,7 @@ struct QueryService::Parts {
       return response;
     };
     routes.push_back({"GET", pattern, role, serially});
-    routes.push_back({"POST", pattern, role, serially, kMostIdBytes});
+    routes.push_back({"POST", pattern, role, serially, kMaxIdBytes});
   }
 
   // Sweeps only while there is something to free, so that a server without queries spends nothing on them.
@@ -138,11 +138,11 @@ struct QueryService::Parts {
   Budget budget;
   Peers peers;
   Holder holder;
-  Gatherer gatherer;
+  ScatterGather scatter_gather;
   Locator locator;
-  Lookahead lookahead;
+  Prefetcher prefetcher;
   Commands commands;
-  const PoolAccess pool{watch, peers, budget, gatherer, locator, commands};
+  const PoolAccess pool{watch, peers, budget, scatter_gather, locator, commands};
   Snapshots snapshots;
   Room room;
   Memo<HttpResponse> answers;
@@ -158,7 +158,7 @@ QueryService::~QueryService() {
   stop();
   parts_->peers.drain();
   parts_->snapshots.join();
-  parts_->lookahead.join();
+  parts_->prefetcher.join();
 }
 
 void QueryService::update(std::shared_ptr<const PoolView> view) {

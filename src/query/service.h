@@ -34,7 +34,7 @@ class QueryService {
   // Only once the loop and the HTTP server have stopped.
   ~QueryService();
 
-  // To be given every view, as from NodeConfig::on_view. Cheap.
+  // To be given every view, as from NodeOptions::on_view. Cheap.
   void update(std::shared_ptr<const PoolView> view);
 
   // The API under /v1, and the web page.

@@ -24,10 +24,10 @@ namespace driftwell {
 class TestPool final : public Clock {
  public:
   TestPool(size_t servers, size_t fan_out, size_t particles) : run_(servers, particles, 1) {
-    charter_->mutable_run()->set_id(SampleRun::kRun);
-    *charter_->mutable_run()->mutable_physics() = to_wire(run_.physics());
+    config_->mutable_run()->set_id(SampleRun::kRun);
+    *config_->mutable_run()->mutable_physics() = to_wire(run_.physics());
     for (size_t i = 0; i < servers; ++i) {
-      charter_->add_members()->mutable_server()->set_name(std::to_string(i));
+      config_->add_members()->mutable_server()->set_name(std::to_string(i));
       plan_->parents[id(i)] = i == 0 ? 0 : id((i - 1) / fan_out);
       plan_->slices.push_back({.id = static_cast<SliceId>(i), .owner = id(i)});
       by_id_[id(i)] = &hosts_.emplace_back(*this, id(i));
@@ -58,7 +58,7 @@ class TestPool final : public Clock {
   void show(size_t first, size_t end) {
     for (size_t i = first; i < end; ++i) {
       hosts_[i].service.update(std::make_shared<PoolView>(PoolView{.self = id(i),
-                                                                   .charter = charter_,
+                                                                   .config = config_,
                                                                    .caught_up = true,
                                                                    .history = history_,
                                                                    .last_heard = now(),
@@ -69,8 +69,8 @@ class TestPool final : public Clock {
   // Stops the clock and the run, so that no server seems silent or busy however slow the machine is.
   void freeze() {
     frozen_at_ = now();
-    charter_ = std::make_shared<pb::Charter>(*charter_);
-    charter_->mutable_run()->set_state(pb::Run::PAUSED);
+    config_ = std::make_shared<pb::ClusterConfig>(*config_);
+    config_->mutable_run()->set_state(pb::Run::PAUSED);
     show(0, hosts_.size());
   }
 
@@ -146,7 +146,7 @@ class TestPool final : public Clock {
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> busy_{loop_.get_executor()};
   std::atomic<Instant> frozen_at_{};
   SampleRun run_;
-  std::shared_ptr<pb::Charter> charter_ = std::make_shared<pb::Charter>();
+  std::shared_ptr<pb::ClusterConfig> config_ = std::make_shared<pb::ClusterConfig>();
   std::shared_ptr<Plan> plan_ = std::make_shared<Plan>();
   History history_;
 

@@ -8,7 +8,7 @@ namespace driftwell {
 namespace {
 
 constexpr std::chrono::milliseconds kSightingEvery(250);
-constexpr size_t kMostSightings = 240;
+constexpr size_t kMaxSightings = 240;
 constexpr double kSmallShare = 1e5;
 
 HttpError stopping() { return {503, "this server is stopping; ask another"}; }
@@ -18,14 +18,14 @@ HttpError stopping() { return {503, "this server is stopping; ask another"}; }
 ViewWatch::ViewWatch(Clock& clock)
     : clock_(clock),
       view_(std::make_shared<const PoolView>(
-          PoolView{.charter = std::make_shared<pb::Charter>(), .plan = std::make_shared<Plan>()})) {}
+          PoolView{.config = std::make_shared<pb::ClusterConfig>(), .plan = std::make_shared<Plan>()})) {}
 
 void ViewWatch::update(ViewPtr view) {
   const std::lock_guard lock(mutex_);
-  if (view->charter->run().id() != view_->charter->run().id()) sightings_.clear();
+  if (view->config->run().id() != view_->config->run().id()) sightings_.clear();
   if (!view->history.empty() && (sightings_.empty() || view->last_heard >= sightings_.back().at + kSightingEvery)) {
     sightings_.push_back({view->last_heard, Step{view->history.newest().step()}});
-    if (sightings_.size() > kMostSightings) sightings_.pop_front();
+    if (sightings_.size() > kMaxSightings) sightings_.pop_front();
   }
   view_.swap(view);
   changed_.notify_all();
@@ -83,7 +83,7 @@ bool has_shown(const PoolView& view, Step step) {
 }
 
 bool is_stored(const PoolView& view, Step step) {
-  return step >= view.floor || kept_steps(*view.charter).contains(step);
+  return step >= view.floor || kept_steps(*view.config).contains(step);
 }
 
 double particles_per_server(const PoolView& view) {
@@ -95,7 +95,7 @@ double particles_per_server(const PoolView& view) {
 bool is_small(const PoolView& view) { return !view.history.empty() && particles_per_server(view) <= kSmallShare; }
 
 bool is_at_rest(const PoolView& view) {
-  const pb::Run& run = view.charter->run();
+  const pb::Run& run = view.config->run();
   if (run.id() == 0 || run.state() != pb::Run::RUNNING) return true;
   return run.has_last_step() && !view.history.empty() && view.history.newest().step() >= run.last_step();
 }

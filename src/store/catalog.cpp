@@ -92,8 +92,8 @@ void Catalog::erase_unless_needed(const Version& version) {
 }
 
 void Catalog::prune(const Retention& retention) {
-  const RunId run = retention.settled.run;
-  const Step floor = std::min(retention.floor, retention.settled.step);
+  const RunId run = retention.committed.run;
+  const Step floor = std::min(retention.floor, retention.committed.step);
   std::vector<Version> expired;
   for (auto at = versions_.begin(); at != versions_.end();) {
     const Version& version = at->first;
@@ -116,7 +116,7 @@ size_t Catalog::depth(const Entry& entry) const {
   return depth;
 }
 
-std::vector<StoredRecord> Catalog::recipe(const Entry& entry, const SliceInfo* start) const {
+std::vector<StoredRecord> Catalog::delta_chain(const Entry& entry, const SliceInfo* start) const {
   std::vector<StoredRecord> records;
   const Entry* at = &entry;
   const auto step_back = [&] {

@@ -54,7 +54,7 @@ class Catalog {
 
   // The records that rebuild an entry, in the order in which to apply them. The first is a base, unless it is quicker
   // to go on from `start`.
-  std::vector<StoredRecord> recipe(const Entry& entry, const SliceInfo* start) const;
+  std::vector<StoredRecord> delta_chain(const Entry& entry, const SliceInfo* start) const;
   // How many changes lie between an entry and its base.
   size_t depth(const Entry& entry) const;
 

@@ -9,13 +9,13 @@ namespace {
 constexpr size_t kSamplesPerBatch = 1024;  // Batches then differ in size by about 3%.
 constexpr ServerId kRelay = 0;             // Batch i is server i + 1.
 
-class Tournament {
+class OutOfCorePass {
  public:
-  Tournament(const Physics& physics, Disk& scratch, const RangeSorter& sorted)
+  OutOfCorePass(const Physics& physics, Disk& scratch, const RangeSorter& sorted)
       : physics_(physics), sorted_(sorted), messages_(scratch, "messages"), players_(sorted.ranges()) {
     std::vector<ServerId> owners(players_.size());
     std::iota(owners.begin(), owners.end(), 1);
-    territory_ = std::make_shared<const Territory>(Territory{sorted.cuts(), std::move(owners)});
+    decomposition_ = std::make_shared<const Decomposition>(Decomposition{sorted.cuts(), std::move(owners)});
   }
 
   void play(const SpilledForces::Sink& sink) {
@@ -62,13 +62,13 @@ class Tournament {
     for (const Message& message : messages) {
       Bytes bytes = messages_.get(message.place);
       message.from == kRelay ? pass.receive_down(std::move(bytes))
-                             : pass.receive_letter(message.from, std::move(bytes));
+                             : pass.receive_cell_message(message.from, std::move(bytes));
     }
     ForcePass::Output all{.more = true};
     while (all.more) {
       ForcePass::Output output = pass.advance();
       if (output.up) all.up = std::move(output.up);
-      std::move(output.letters.begin(), output.letters.end(), std::back_inserter(all.letters));
+      std::move(output.cell_messages.begin(), output.cell_messages.end(), std::back_inserter(all.cell_messages));
       all.more = output.more;
     }
     return all;
@@ -79,12 +79,13 @@ class Tournament {
     Player& player = players_[batch];
     const Particles particles = sorted_.get(batch);
     Gravity gravity(physics_);  // A new one, so that no hint makes this pass differ from those that it repeats.
-    const auto pass = gravity.begin(self, territory_, {{batch, &particles}});
+    const auto pass = gravity.begin(self, decomposition_, {{batch, &particles}});
     for (const std::vector<Message>& earlier : player.turns) advance(*pass, earlier);
 
     ForcePass::Output output = advance(*pass, player.turns.emplace_back(std::exchange(player.inbox, {})));
     if (output.up) player.up = std::move(output.up);
-    for (ForcePass::Letter& letter : output.letters) post(self, letter.to, std::move(letter.bytes));
+    for (ForcePass::CellMessage& cell_message : output.cell_messages)
+      post(self, cell_message.to, std::move(cell_message.bytes));
     if (pass->finished() && !std::exchange(player.finished, true)) sink(particles, pass->forces(0));
   }
 
@@ -92,7 +93,7 @@ class Tournament {
   const RangeSorter& sorted_;
   SpillFile messages_;
   std::vector<Player> players_;
-  std::shared_ptr<const Territory> territory_;
+  std::shared_ptr<const Decomposition> decomposition_;
 };
 
 }  // namespace
@@ -116,7 +117,7 @@ void SpilledForces::finish(const Sink& sink) {
   RangeSorter sorted(scratch_, cut_at_quantiles(sample_, batches_));
   for (const SpillFile::Place& chunk : chunks_) sorted.add(unpack(unsorted_->get(chunk)));
   unsorted_.reset();
-  Tournament(physics_, scratch_, sorted).play(sink);
+  OutOfCorePass(physics_, scratch_, sorted).play(sink);
 }
 
 }  // namespace driftwell

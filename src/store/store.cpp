@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "store/catalog.h"
-#include "store/fold_schedule.h"
-#include "store/recipe.h"
+#include "store/compaction_schedule.h"
+#include "store/delta_chain.h"
 #include "store/slice_file.h"
 
 namespace driftwell {
@@ -27,7 +27,7 @@ struct Store::Impl {
     bool writing = false;  // It may get more records, so it stays even if it has none.
   };
 
-  Impl(Disk& disk, Options options) : disk(disk), options(options), schedule(options.fold_steps) {}
+  Impl(Disk& disk, Options options) : disk(disk), options(options), schedule(options.compaction_steps) {}
 
   void index_disk();
   Batch select_new(const std::vector<SliceRecord>& records) const;
@@ -37,7 +37,7 @@ struct Store::Impl {
   void append(SliceFileWriter& file, const Batch& records);
   void close_file(uint64_t number, uint64_t size);
   bool remove_unused_files();
-  void condemn(const StoredRecord& record);
+  void mark_corrupt(const StoredRecord& record);
   std::vector<StoredRecord> next_to_scrub();
 
   Disk& disk;
@@ -50,7 +50,7 @@ struct Store::Impl {
   Catalog catalog;
   std::map<uint64_t, File> files;
   uint64_t next_file = 1;
-  FoldSchedule schedule;
+  CompactionSchedule schedule;
   std::optional<std::pair<Version, SliceId>> scrubbed;
   uint64_t losses = 0;
 };
@@ -172,7 +172,7 @@ bool Store::Impl::remove_unused_files() {
   return !unused.empty();
 }
 
-void Store::Impl::condemn(const StoredRecord& record) {
+void Store::Impl::mark_corrupt(const StoredRecord& record) {
   const std::lock_guard lock(mutex);
   if (catalog.drop(record)) ++losses;
 }
@@ -240,20 +240,20 @@ SliceState Store::load(const Physics& physics, SliceId slice, const Version& ver
     const Catalog::Entry* entry = impl_->catalog.find(slice, version);
     if (entry == nullptr)
       throw DataError("{} is {}", name_of(slice, version), careful ? "damaged or gone" : "not held");
-    const std::vector<StoredRecord> recipe = impl_->catalog.recipe(*entry, start ? &start->info : nullptr);
+    const std::vector<StoredRecord> delta_chain = impl_->catalog.delta_chain(*entry, start ? &start->info : nullptr);
     SliceState state{entry->info, start ? std::move(start->particles) : Particles()};
     lock.unlock();
     start.reset();
 
-    const StoredRecord* bad = follow_recipe(impl_->disk, physics, recipe, state.particles, careful);
+    const StoredRecord* bad = follow_delta_chain(impl_->disk, physics, delta_chain, state.particles, careful);
     if (bad == nullptr) return state;
-    if (careful) impl_->condemn(*bad);
+    if (careful) impl_->mark_corrupt(*bad);
   }
 }
 
-bool Store::tidy(const Physics& physics, const Retention& retention) {
+bool Store::collect_garbage(const Physics& physics, const Retention& retention) {
   DW_CHECK(!impl_->options.read_only);
-  if (retention.settled.run == 0) return false;
+  if (retention.committed.run == 0) return false;
   std::unique_lock lock(impl_->mutex);
   impl_->catalog.prune(retention);
   lock.unlock();
@@ -280,7 +280,7 @@ void Store::scrub(size_t bytes) {
     const std::vector<StoredRecord> records = impl_->next_to_scrub();
     if (records.empty()) return;
     for (const StoredRecord& record : records) {
-      if (!is_intact(impl_->disk, record.location)) impl_->condemn(record);
+      if (!is_intact(impl_->disk, record.location)) impl_->mark_corrupt(record);
       checked += Disk::kBlockBytes + Disk::padded(record.location.size);
     }
   }

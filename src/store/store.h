@@ -51,9 +51,9 @@ struct SliceState {
 
 // What must stay loadable. The rest may go, and so may all of any other run but step 0 of `incoming_run`.
 struct Retention {
-  Version settled;      // The newest version that is safe on all of its holders. Its overlong logs are folded.
-  Step floor;           // Every version of this and later steps. Never above `settled`.
-  std::set<Step> kept;  // Every version of these steps. They are folded once they are below the floor.
+  Version committed;    // The newest version that is safe on all of its holders. Its overlong logs are compacted.
+  Step floor;           // Every version of this and later steps. Never above `committed`.
+  std::set<Step> kept;  // Every version of these steps. They are compacted once they are below the floor.
   RunId incoming_run = 0;
 };
 
@@ -61,8 +61,8 @@ class Store {
  public:
   struct Options {
     bool read_only = false;
-    uint32_t fold_steps = 48;       // Owners send a new base this often. A log half as long again is folded.
-    uint64_t log_bytes = 64 << 20;  // A new log file after this many. Old ones go whole, so this much may be wasted.
+    uint32_t compaction_steps = 48;  // Owners send a new base this often. A log half as long again is compacted.
+    uint64_t log_bytes = 64 << 20;   // A new log file after this many. Old ones go whole, so this much may be wasted.
   };
 
   // Blocks. Indexes what is on the disk, and leaves out what is torn or cannot be rebuilt.
@@ -85,8 +85,8 @@ class Store {
                   std::optional<SliceState> start = std::nullopt);
 
   // Blocks, briefly. Does one piece of folding or deleting, and returns whether there is more to do now. Does
-  // nothing while `settled` names no run.
-  bool tidy(const Physics& physics, const Retention& retention);
+  // nothing while `committed` names no run.
+  bool collect_garbage(const Physics& physics, const Retention& retention);
   // Blocks. Checks about `bytes` more of what is stored, going round and round. Damaged copies are no longer listed.
   void scrub(size_t bytes);
   // How many times a listed copy has turned out to be damaged or missing.

@@ -12,12 +12,12 @@ namespace driftwell {
 namespace {
 
 constexpr RunId kRun = SampleRun::kRun;
-constexpr Store::Options kSmall{.fold_steps = 6, .log_bytes = 20'000};
+constexpr Store::Options kSmall{.compaction_steps = 6, .log_bytes = 20'000};
 
-void tidy_all(Store& store, const SampleRun& run, uint64_t steps_retained, std::set<Step> kept = {}) {
+void collect_all_garbage(Store& store, const SampleRun& run, uint64_t steps_retained, std::set<Step> kept = {}) {
   const Step floor = run.version().step - std::min(steps_retained, run.version().step.value);
   const Retention retention{run.version(), floor, std::move(kept)};
-  while (store.tidy(run.physics(), retention)) continue;
+  while (store.collect_garbage(run.physics(), retention)) continue;
 }
 
 // Loads all that is listed, and returns how many of the loads failed.
@@ -79,9 +79,9 @@ TEST_F(StoreTest, AnAbandonedBranchStaysUntilTheFloorPassesIt) {
   SampleRun abandoned = run;
   store.write(abandoned.step(Epoch{1}));
   advance(20, Epoch{2});
-  tidy_all(store, run, 19);
+  collect_all_garbage(store, run, 19);
   EXPECT_EQ(load(abandoned.version()), abandoned.particles(1));
-  tidy_all(store, run, 18);
+  collect_all_garbage(store, run, 18);
   EXPECT_FALSE(store.holds(1, abandoned.version()));
   EXPECT_EQ(load(run.version()), run.particles(1));
 }
@@ -123,7 +123,7 @@ TEST_F(StoreTest, LevelsOffAndKeepsWhatItIsTold) {
   std::array<uint64_t, 2> most_bytes{};
   for (int step = 1; step <= 600; ++step) {
     advance(1);
-    tidy_all(store, run, 10, {Step{17}});
+    collect_all_garbage(store, run, 10, {Step{17}});
     most_bytes[step > 300] = std::max(most_bytes[step > 300], disk.bytes_stored());
     ASSERT_LT(disk.list().size(), 16);
     ASSERT_LT(store.versions(kRun).size(), 24);
@@ -137,11 +137,11 @@ TEST_F(StoreTest, LevelsOffAndKeepsWhatItIsTold) {
 
 TEST_F(StoreTest, ForgetsOtherRunsButAnIncomingStepZero) {
   advance(2);
-  store.tidy(run.physics(), {});
+  store.collect_garbage(run.physics(), {});
   EXPECT_EQ(store.versions(kRun).size(), 3);
-  store.tidy(run.physics(), {.settled = {kRun + 1}, .incoming_run = kRun});
+  store.collect_garbage(run.physics(), {.committed = {kRun + 1}, .incoming_run = kRun});
   EXPECT_EQ(store.versions(kRun), std::vector<Version>{{kRun}});
-  store.tidy(run.physics(), {.settled = {kRun + 1}});
+  store.collect_garbage(run.physics(), {.committed = {kRun + 1}});
   EXPECT_TRUE(store.versions(kRun).empty());
 }
 
@@ -170,23 +170,23 @@ TEST_F(StoreTest, ADeleteDuringALoadIsNoLoss) {
   });
   for (int step = 0; step < 1500; ++step) {
     advance(1);
-    tidy_all(store, run, 2);
+    collect_all_garbage(store, run, 2);
   }
   done = true;
   reader.join();
   EXPECT_EQ(store.losses(), 0);
 }
 
-TEST(Store, FoldsOnlyTheLogsThatGetNoNewBaseInTime) {
+TEST(Store, CompactionsOnlyTheLogsThatGetNoNewBaseInTime) {
   SampleRun run(4, 120'000, 2);
   MemoryDisk disk;
-  Store store(disk, {.fold_steps = 8});
+  Store store(disk, {.compaction_steps = 8});
   store.write(run.bases());
   for (int step = 1; step <= 40; ++step) {
     const auto changes = run.step();
     store.write(step == 8 || step == 16 ? run.bases() : changes);
     const size_t files = disk.list().size();
-    tidy_all(store, run, 100);
+    collect_all_garbage(store, run, 100);
     EXPECT_EQ(disk.list().size() - files, step == 28 || step == 40 ? 4 : 0) << "at step " << step;
   }
 }
@@ -202,7 +202,7 @@ TEST(Store, APowerCutAtAnyOperationLosesNothingRetained) {
       Store store(disk, kSmall);
       for (store.write(run.bases());; store.write(run.step())) {
         written.push_back(run.version());
-        tidy_all(store, run, 3, {Step{4}});
+        collect_all_garbage(store, run, 3, {Step{4}});
       }
     } catch (const DiskError&) {
       disk.set_health(MemoryDisk::Health::good);
@@ -228,7 +228,7 @@ TEST(Store, DamageIsFoundAndNeverServed) {
     store.write(run.bases());
     for (int step = 0; step < 12; ++step) {
       store.write(run.step());
-      tidy_all(store, run, 100);
+      collect_all_garbage(store, run, 100);
     }
     seed % 8 == 0 ? disk.lose_file(seed) : disk.corrupt(seed);
     MemoryDisk same = disk;

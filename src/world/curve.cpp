@@ -132,10 +132,10 @@ constexpr size_t kFewestForWindow = 96;
 template <class PositionOf>
 Window window_for(const Cuts& cuts, size_t count, const PositionOf& position_of) {
   constexpr size_t kSamples = 256;
-  constexpr int kMostSideBits = 5;  // 128 KB of entries, which stay in cache.
+  constexpr int kMaxSideBits = 5;  // 128 KB of entries, which stay in cache.
   GridBox box;
   for (size_t i = 0; i < count; i += count / kSamples + 1) box += {position_of(i), position_of(i)};
-  return Window(cuts, box, std::min<int>(kMostSideBits, std::bit_width(count) / 3 + 1));
+  return Window(cuts, box, std::min<int>(kMaxSideBits, std::bit_width(count) / 3 + 1));
 }
 
 // Finds the range of each of `open`. Those that share an unsettled cell get a finer window of their own.

@@ -17,7 +17,7 @@ namespace {
 constexpr size_t kStreams = 8;
 constexpr size_t kBlockParticles = 64 * kStreams;
 // A block with more distinct masses than this stores them as a plain column.
-constexpr size_t kMostMasses = 16;
+constexpr size_t kMaxMasses = 16;
 
 using Words = std::array<uint64_t, kBlockParticles + kStreams>;
 
@@ -109,13 +109,13 @@ void get_column(ByteReader& in, T* values, size_t count) {
 
 // The number of distinct masses, those masses and a column of indices; or zero and a column of masses.
 void put_masses(Bytes& out, const double* masses, size_t count) {
-  std::array<int64_t, kMostMasses> known;
+  std::array<int64_t, kMaxMasses> known;
   std::array<int64_t, kBlockParticles> indices;
   const auto end = indices.begin() + count;
   std::fill(indices.begin(), end, -1);
   size_t distinct = 0;
   for (auto next = indices.begin(); (next = std::find(next, end, -1)) != end; ++distinct) {
-    if (distinct == kMostMasses) {
+    if (distinct == kMaxMasses) {
       out.push_back(0);
       return put_column(out, masses, count);
     }
@@ -130,8 +130,8 @@ void put_masses(Bytes& out, const double* masses, size_t count) {
 void get_masses(ByteReader& in, double* masses, size_t count) {
   const size_t distinct = in.get<uint8_t>();
   if (distinct == 0) return get_column(in, masses, count);
-  if (distinct > kMostMasses) throw DataError("a packed block lists too many masses");
-  std::array<double, kMostMasses> known;
+  if (distinct > kMaxMasses) throw DataError("a packed block lists too many masses");
+  std::array<double, kMaxMasses> known;
   for (size_t k = 0; k < distinct; ++k) known[k] = in.get<double>();
   std::array<uint64_t, kBlockParticles> indices;
   get_column(in, indices.data(), count);

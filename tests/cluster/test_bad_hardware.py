@@ -62,7 +62,7 @@ def test_a_barred_server_works_again_only_once_it_is_pardoned(tmp_path):
         wait_until(lambda: len(alerts()) == 2, "it to be caught again, as it was not mended")
 
         restart_d()
-        wait_until(lambda: labs.request_succeeds("d", "/v1/admin/charter"), "it to be taken in")
+        wait_until(lambda: labs.request_succeeds("d", "/v1/admin/config"), "it to be taken in")
         labs.advance(10)
         assert wait_until(labs.states, "a status")["d"] == "barred"
         labs.operate("pardon", "d")

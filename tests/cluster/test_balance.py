@@ -1,4 +1,4 @@
-"""Work leaves a slow server and comes back, and neither that nor a dear region changes a digest."""
+"""Work leaves a slow server and comes back, and neither that nor an expensive region changes a digest."""
 
 from support.program import wait_until
 from throttle import Throttle
@@ -24,8 +24,8 @@ def test_a_slow_server_is_relieved_and_then_put_back_to_work(start_pool, referen
     assert pool.digests == reference(IC, pool.step)
 
 
-def test_a_dear_region_changes_no_digest(start_pool, reference):
-    pool = start_pool("--ic", IC, "--servers", 4, "--steps", 12, "--dear-region", 30)
+def test_an_expensive_region_changes_no_digest(start_pool, reference):
+    pool = start_pool("--ic", IC, "--servers", 4, "--steps", 12, "--expensive-region", 30)
     assert pool.wait() == 0
     assert pool.digests == reference(IC, 12)
 
@@ -34,9 +34,9 @@ def test_a_leader_that_turns_very_slow_lets_another_lead(start_pool, reference):
     pool = start_pool("--ic", IC, "--servers", 16, "--labs", 4)
     pool.wait_for_step(6)
     slow = pool.server(pool.status()["leader"])
-    witness = next(server for server in pool.servers if server.name != slow.name)
+    observer = next(server for server in pool.servers if server.name != slow.name)
     with Throttle(slow.pid, 0.04):
-        wait_until(lambda: (pool.status(witness) or {}).get("leader") not in (None, "", slow.name), "another to lead")
+        wait_until(lambda: (pool.status(observer) or {}).get("leader") not in (None, "", slow.name), "another to lead")
         pool.wait_for_step(pool.step + 3)
     assert pool.stop() == 0
     assert pool.digests == reference(IC, pool.step)

@@ -89,7 +89,7 @@ def test_the_first_server_asks_the_seeds_after_losing_its_credentials_too(labs, 
     lose_everything(labs.servers["a"])
     labs.servers["a"].start()
     wait_until(lambda: "the pool exists already" in labs.log("a").read_text(), "it to find the pool")
-    wait_until(lambda: labs.request_succeeds("a", "/v1/admin/charter"), "it to be taken in")
+    wait_until(lambda: labs.request_succeeds("a", "/v1/admin/config"), "it to be taken in")
     wait_until(lambda: labs.states().get("a") == "working", "it to work again")
     assert labs.log("a").read_text().count("founded the pool") == 1
     labs.assert_digests(lambda steps: reference(IC, steps))
@@ -103,7 +103,7 @@ def test_a_second_founding_while_the_seeds_are_down_leaves_the_run_unharmed(labs
     first = labs.servers["a"]
     lose_everything(first)
     first.start()
-    wait_until(lambda: labs.request_succeeds("a", "/v1/admin/charter"), "the second pool to have a leader")
+    wait_until(lambda: labs.request_succeeds("a", "/v1/admin/config"), "the second pool to have a leader")
     for name in "bc":
         labs.servers[name].start()
     wait_until(lambda: "founded twice" in labs.log("a").read_text(), "it to tell of the mistake")
@@ -139,7 +139,7 @@ def test_after_an_outage_a_bare_majority_goes_on_only_at_the_operators_word(labs
     assert early.returncode == 2 and "no majority" in early.stderr
 
     start_and_await("b", "trust-disks")
-    assert not labs.request_succeeds("a", "/v1/admin/charter")
+    assert not labs.request_succeeds("a", "/v1/admin/config")
     labs.operate("trust-disks")
     labs.advance()
     labs.servers["c"].start()
@@ -208,7 +208,7 @@ def test_a_submission_that_another_has_overtaken_leaves_the_run_alone(labs, refe
 
     labs.operate("submit", "--ic", IC, "--steps", 2)
     wait_for_step(labs, 2)
-    physics = json.loads(labs.request("a", "/v1/admin/charter").body)["run"]["physics"]
+    physics = json.loads(labs.request("a", "/v1/admin/config").body)["run"]["physics"]
     assert [command(expect_run=run).status for run in (1, 2)] == [200, 200]
     answer = command(submit={"replace": True, "run": {"id": 1, "physics": physics, "initial": {"count": 4000}}})
     assert answer.status == 409 and b"displaced" in answer.body

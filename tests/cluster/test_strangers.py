@@ -17,7 +17,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
 from support.consortium import ETCD_PORTS, HTTP_PORT, PEER_PORT, Consortium
-from support.program import PATIENCE_S, ROOT, wait_until
+from support.program import TIMEOUT_S, ROOT, wait_until
 
 IC = "merger:n=3000,seed=9"
 WIRE_VERSION = int(re.search(r"kWireVersion = (\d+)", (ROOT / "src/platform/network/wire_version.h").read_text())[1])
@@ -43,7 +43,7 @@ def with_length(payload):
 
 def greeting(labs, name, wire_version):
     """What that server would open a link with: a Greeting of proto/trust.proto, packed by hand."""
-    pool = int(json.loads(labs.request("a", "/v1/admin/charter").body)["pool"])
+    pool = int(json.loads(labs.request("a", "/v1/admin/config").body)["pool"])
     return with_length(struct.pack("<BB", 1 << 3 | 2, len(name)) + name.encode()
                        + struct.pack("<BQBB", 4 << 3 | 1, pool, 6 << 3, wire_version))
 
@@ -61,7 +61,7 @@ def listening(host, port):
 def member_ports(labs):
     """Each server's port for other servers, and a voter's port for etcd."""
     hosts = [labs.host(name) for name in "abc"]
-    wait_until(lambda: sum(server["voter"] for server in labs.status().get("servers", [])) == 3, "a full council")
+    wait_until(lambda: sum(server["voter"] for server in labs.status().get("servers", [])) == 3, "a full etcd cluster")
     def voter_port():
         ports = [port for port in ETCD_PORTS if listening(hosts[1], port)]
         return len(ports) == 1 and ports[0]
@@ -74,7 +74,7 @@ def connect(address, identity=None):
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     if identity:
         context.load_cert_chain(*identity)
-    return context.wrap_socket(socket.create_connection(address, PATIENCE_S))
+    return context.wrap_socket(socket.create_connection(address, TIMEOUT_S))
 
 
 def is_answered(address, identity):
@@ -106,7 +106,7 @@ def resigned(labs, name, days_left):
 
 def wait_for_hangup(connection, drip=b""):
     """Keeps sending `drip` until the other side closes the connection. Fails if it never does."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     connection.settimeout(0.5)
     with connection, contextlib.suppress(ConnectionError, ssl.SSLError):
         while time.monotonic() < deadline:
@@ -148,10 +148,10 @@ def test_certificates_renew_themselves_on_every_port(tmp_path, reference):
         wait_until(lambda: datetime.datetime.utcnow() > first_ones_expire, "the first certificates to expire")
         wait_until(lambda: min(map(expiry, ports)) > first_ones_expire, "new certificates")
 
-        # Open links outlast their certificates, but a server that restarts needs new ones, and a new council.
+        # Open links outlast their certificates, but a server that restarts needs new ones, and a new etcd cluster.
         labs.servers["b"].kill()
         labs.servers["b"].start()
-        wait_until(lambda: labs.request_succeeds("b", "/v1/admin/charter"), "it to be taken in")
+        wait_until(lambda: labs.request_succeeds("b", "/v1/admin/config"), "it to be taken in")
         labs.servers["c"].kill()
         labs.advance(10)
         labs.assert_digests(lambda steps: reference(IC, steps))
@@ -193,7 +193,7 @@ def test_tokens(labs):
     assert labs.operate("token").stdout.split() == ["ada", "founder"]
     for name in "abc":
         wait_until(lambda: labs.request(name, "/v1/status", token=researcher).status == 200, "the token to spread")
-        for path, body in [("commands", b'{"set_state": "STOPPED"}'), ("slices", b"x"), ("charter", None),
+        for path, body in [("commands", b'{"set_state": "STOPPED"}'), ("slices", b"x"), ("config", None),
                            ("holdings", None), ("branch?run=1", b"{}")]:
             assert labs.request(name, f"/v1/admin/{path}", body, token=researcher).status == 403
             assert labs.request(name, f"/v1/admin/{path}", body, token="founder.00").status == 401

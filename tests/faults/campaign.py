@@ -95,7 +95,7 @@ def main():
     flags = ["--balance", options.balance, "--copies", options.copies]
     with staged_run(out, ic, options.seed, *flags, servers=options.servers, labs=options.labs) as stage:
         if options.from_file:
-            stage.expect(lambda: json.loads(stage.pool.request("/v1/steps").body)["kept"], "the first anchor")
+            stage.expect(lambda: json.loads(stage.pool.request("/v1/steps").body)["kept"], "the first checkpoint")
         for _ in range(options.rounds):
             for fault in stage.random.sample(faults, len(faults)):
                 inflict(stage, fault)

@@ -19,7 +19,7 @@ CUT_SETTLES_S = 2
 STEPS_IN_FLIGHT = 4
 REFUSALS = {404, 410, 429, 503}
 # An export reads every disk, so in a larger pool it is tried once. The checker's own reader still leaves out each.
-MOST_MACHINES_FOR_ALL_EXPORTS = 16
+MAX_MACHINES_FOR_ALL_EXPORTS = 16
 
 
 def describe(exchange):
@@ -146,7 +146,7 @@ def two_machines_hold(machines, step, particles, physics):
 
 
 def export_needs_no_one_machine(machines, step, particles):
-    for absent in machines if len(machines) <= MOST_MACHINES_FOR_ALL_EXPORTS else machines[:1]:
+    for absent in machines if len(machines) <= MAX_MACHINES_FOR_ALL_EXPORTS else machines[:1]:
         with tempfile.TemporaryDirectory() as name:
             run, out = Path(name) / "run", Path(name) / "out.hdf5"
             (run / "servers").mkdir(parents=True)

@@ -12,7 +12,7 @@ class Mutation : public testing::TestWithParam<std::string> {};
 
 TEST_P(Mutation, GivesAnErrorAndNeverACrash) {
   constexpr int kInputs = 3000;
-  const google::protobuf::LogSilencer no_complaints_of_bad_text;
+  const google::protobuf::LogSilencer no_failure_reports_of_bad_text;
   const Target target = targets().at(GetParam())();
   for (const Bytes& example : target.examples) ASSERT_TRUE(target.feed(example));
   sim::Chance chance(1);

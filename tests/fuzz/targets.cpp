@@ -36,20 +36,20 @@ Target diagnostics() {
 
 // Three servers share a force pass. Each message goes through `alter` on its way. Returns a sample for an audit.
 Bytes run_force_pass(const SampleRun& run, const std::function<Bytes(Bytes)>& alter) {
-  constexpr size_t kServers = 3, kMostTurns = 100;  // An altered message may leave the servers waiting for good.
+  constexpr size_t kServers = 3, kMaxTurns = 100;  // An altered message may leave the servers waiting for good.
   std::vector<Key> starts;
   for (const SliceRecord& record : run.bases()) starts.push_back(record.info.from);
-  const auto territory = std::make_shared<const Territory>(Territory{Cuts(starts), {1, 2, 3}});
+  const auto decomposition = std::make_shared<const Decomposition>(Decomposition{Cuts(starts), {1, 2, 3}});
   std::deque<Gravity> memories;
   std::vector<std::unique_ptr<ForcePass>> passes;
   for (SliceId i = 0; i < kServers; ++i) {
-    passes.push_back(memories.emplace_back(run.physics()).begin(i + 1, territory, {{i, &run.particles(i)}}));
+    passes.push_back(memories.emplace_back(run.physics()).begin(i + 1, decomposition, {{i, &run.particles(i)}}));
   }
   std::vector<Bytes> ups(kServers);
-  for (size_t turn = 0, reported = 0; turn < kMostTurns; ++turn) {
+  for (size_t turn = 0, reported = 0; turn < kMaxTurns; ++turn) {
     ForcePass::Output output = passes[turn % kServers]->advance();
-    for (ForcePass::Letter& letter : output.letters) {
-      passes.at(letter.to - 1)->receive_letter(turn % kServers + 1, alter(std::move(letter.bytes)));
+    for (ForcePass::CellMessage& cell_message : output.cell_messages) {
+      passes.at(cell_message.to - 1)->receive_cell_message(turn % kServers + 1, alter(std::move(cell_message.bytes)));
     }
     if (!output.up) continue;
     ups[turn % kServers] = alter(std::move(*output.up));
@@ -87,21 +87,21 @@ MemoryDisk sample_disk(SampleRun& run) {
   Store store(disk, {});
   store.write(run.bases());
   for (int step = 0; step < 2; ++step) store.write(run.step());
-  Testimony testimony{.promised = Epoch{3}};
-  testimony.charter.add_members()->mutable_server()->set_name("a");
-  testimony.history.add({});
-  write_testimony(disk, testimony);
+  MetadataRecord metadata_record{.promised = Epoch{3}};
+  metadata_record.config.add_members()->mutable_server()->set_name("a");
+  metadata_record.history.add({});
+  write_metadata_record(disk, metadata_record);
   return disk;
 }
 
 void read_everything(Disk& disk, const SampleRun& run) {
-  read_testimony(disk);
-  Store store(disk, {.fold_steps = 1});
+  read_metadata_record(disk);
+  Store store(disk, {.compaction_steps = 1});
   store.scrub(SIZE_MAX);
   for (const Version& version : store.versions(SampleRun::kRun)) {
     for (const SliceInfo& info : store.slices(version)) store.load(run.physics(), info.slice, version);
   }
-  while (store.tidy(run.physics(), {.settled = run.version(), .floor = run.version().step})) continue;
+  while (store.collect_garbage(run.physics(), {.committed = run.version(), .floor = run.version().step})) continue;
 }
 
 // The first byte says which file the rest replaces. With `kWithinFrame` it replaces only the head of the file's first

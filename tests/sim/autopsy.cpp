@@ -44,8 +44,8 @@ size_t Autopsy::copies(const Version& version, const Tally& whole) {
 HostSet Autopsy::witnesses(Step step) {
   HostSet found;
   for (Remains& each : remains_) {
-    const std::optional<Testimony> testimony = read_testimony(each.disk);
-    if (testimony && testimony->charter.run().id() == job_.run.id() && testimony->history.find(step))
+    const std::optional<MetadataRecord> metadata_record = read_metadata_record(each.disk);
+    if (metadata_record && metadata_record->config.run().id() == job_.run.id() && metadata_record->history.find(step))
       found.insert(each.host.id);
   }
   return found;

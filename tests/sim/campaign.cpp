@@ -16,7 +16,7 @@ constexpr rlim_t kCpuSecondsForASeed = 300;
 #else
 constexpr rlim_t kCpuSecondsForASeed = 60;
 #endif
-constexpr size_t kMostReportBytes = 1 << 16;
+constexpr size_t kMaxReportBytes = 1 << 16;
 constexpr uint64_t kSeedsBetweenReports = 5000;
 
 Bytes encode(const Outcome& outcome) {
@@ -56,7 +56,7 @@ struct Child {
 }
 
 Outcome collect(const Child& child, int status) {
-  Bytes report(kMostReportBytes, 0);
+  Bytes report(kMaxReportBytes, 0);
   report.resize(std::max<ssize_t>(0, pread(child.report, report.data(), report.size(), 0)));
   close(child.report);
   if (WIFSIGNALED(status)) return {fmt::format("the process ended: {}", strsignal(WTERMSIG(status)))};

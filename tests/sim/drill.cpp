@@ -7,7 +7,7 @@ namespace driftwell::sim {
 namespace {
 
 constexpr Duration kLongestDelay = 5s;  // Beyond two steps.
-constexpr size_t kMostPeers = 128;
+constexpr size_t kMaxPeers = 128;
 constexpr Duration kLongAbsence = 12s;
 constexpr Duration kTimeToRejoin = 25s;
 constexpr Duration kTimeToStart = 150s;
@@ -35,8 +35,8 @@ void Drill::run(const std::string& only) {
                             {"a relay's link is dead", &Drill::cut_link_to_relay},
                             {"a three-way split", &Drill::split_three_ways, true},
                             {"a hang as an epoch opens", &Drill::hang_as_epoch_opens},
-                            {"a disk lost in a roll call", &Drill::lose_disk_in_roll_call}};
-  if (world_.hosts.size() > NodeConfig().direct_up_to) {
+                            {"a disk lost in a prepare round", &Drill::lose_disk_in_prepare}};
+  if (world_.hosts.size() > NodeOptions().direct_up_to) {
     faults.push_back({"a lab fades away", &Drill::cut_off_other_lab_gradually});
     // This one still misses the bound now and then, so it must be asked for.
     if (!only.empty()) faults.push_back({"the leader's lab fades away", &Drill::cut_off_leaders_lab_gradually});
@@ -91,7 +91,7 @@ void Drill::suffer(const Fault& fault) {
 }
 
 void Drill::conclude(const std::string& name, const std::string& figures) {
-  if (peers_.value > kMostPeers) misses_ += fmt::format(" {}: {} had {} peers;", name, peers_.server, peers_.value);
+  if (peers_.value > kMaxPeers) misses_ += fmt::format(" {}: {} had {} peers;", name, peers_.server, peers_.value);
   if (report_) {
     fmt::print("{:28} {}; {} epochs; most peers {} ({}), the leader's {}; most packets a second {} ({})\n", name,
                figures, epochs_opened(timeline_) - epochs_before_, peers_.value, peers_.server, leaders_peers_,

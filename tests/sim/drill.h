@@ -41,7 +41,7 @@ class Drill {
   void cut_link_to_relay();
   void split_three_ways();
   void hang_as_epoch_opens();
-  void lose_disk_in_roll_call();
+  void lose_disk_in_prepare();
 
   void start_up();
   void suffer(const Fault& fault);
@@ -63,8 +63,8 @@ class Drill {
   void restart_later(Host& victim);
   void eavesdrop(const std::function<void(ServerId from, ServerId to, const Packet&)>& listener);
   void expect_idle_until_called(const Host& victim);
-  // Runs `task` once, when the victim's answer to a roll call arrives, with the poll that it answers.
-  void after_roll_call_of(Host& victim, std::function<void(ServerId asker, const Packet& poll)> task);
+  // Runs `task` once, when the victim's answer to a prepare round arrives, with the poll that it answers.
+  void after_prepare_of(Host& victim, std::function<void(ServerId asker, const Packet& poll)> task);
 
   World& world_;
   Timeline& timeline_;

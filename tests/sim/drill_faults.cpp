@@ -12,8 +12,9 @@ bool relays(const Plan& plan, ServerId server) {
   return std::any_of(plan.parents.begin(), plan.parents.end(), [&](auto& entry) { return entry.second == server; });
 }
 
-pb::Notice notice_in(const Packet& packet) {
-  return parse<pb::Frame>(packet.head).kind() == pb::Frame::NOTICE ? parse<pb::Notice>(*packet.body) : pb::Notice();
+pb::Datagram datagram_in(const Packet& packet) {
+  return parse<pb::Frame>(packet.head).kind() == pb::Frame::DATAGRAM ? parse<pb::Datagram>(*packet.body)
+                                                                     : pb::Datagram();
 }
 
 }  // namespace
@@ -137,7 +138,7 @@ void Drill::split_three_ways() {
 
 // Or to any other server, if the pool's leader is etcd's too.
 void Drill::cut_link_to_etcds_leader() {
-  const ServerId chief = world_.councils.chief(leaders_view()->charter->council().id());
+  const ServerId chief = world_.etcd_clusters.chief(leaders_view()->config->etcd_cluster().id());
   const ServerId voter = chief != leader().id ? chief : relay().id;
   struck_.insert(voter);
   cut_for_a_while({{leader().id}, {voter}}, {}, absence_);
@@ -146,12 +147,12 @@ void Drill::cut_link_to_etcds_leader() {
 
 // The two must take a detour, and give it up soon after the link is sound again.
 void Drill::cut_link_to_relay() {
-  constexpr Duration kShortestCut = 3s, kTimeToNotice = 2s, kWatched = 3s;
+  constexpr Duration kShortestCut = 3s, kTimeToDatagram = 2s, kWatched = 3s;
   const std::set<ServerId> ends{leader().id, relay().id};
   const Duration lasting = std::max(absence_, kShortestCut);
   cut_for_a_while({{*ends.begin()}, {*ends.rbegin()}}, {}, lasting);
   cut_for_a_while({{*ends.rbegin()}, {*ends.begin()}}, {}, lasting);
-  absence_ = lasting + kTimeToNotice + kWatched;
+  absence_ = lasting + kTimeToDatagram + kWatched;
   yet_to_strike_ = true;
   eavesdrop([this, ends, end = timeline_.now() + absence_, kWatched](ServerId, ServerId to, const Packet& packet) {
     const auto frame = parse<pb::Frame>(packet.head);
@@ -168,12 +169,12 @@ void Drill::eavesdrop(const std::function<void(ServerId from, ServerId to, const
   };
 }
 
-void Drill::after_roll_call_of(Host& victim, std::function<void(ServerId, const Packet&)> task) {
+void Drill::after_prepare_of(Host& victim, std::function<void(ServerId, const Packet&)> task) {
   yet_to_strike_ = true;
   eavesdrop([this, id = victim.id, task, asked = std::optional<Packet>()](ServerId from, ServerId to,
                                                                           const Packet& packet) mutable {
-    if (task && to == id && notice_in(packet).poll().question().kind() == pb::Poll::ROLL_CALL) asked = packet;
-    if (!task || from != id || !asked || notice_in(packet).answers().servers().empty()) return;
+    if (task && to == id && datagram_in(packet).poll().question().kind() == pb::Poll::PREPARE) asked = packet;
+    if (!task || from != id || !asked || datagram_in(packet).answers().servers().empty()) return;
     yet_to_strike_ = false;
     timeline_.after({}, [task = std::exchange(task, {}), to, poll = *asked] { task(to, poll); });
   });
@@ -182,31 +183,31 @@ void Drill::after_roll_call_of(Host& victim, std::function<void(ServerId, const 
 // The epoch opens because a server that holds nothing in common with the victim restarts.
 void Drill::hang_as_epoch_opens() {
   Host& victim = worker();
-  after_roll_call_of(victim, [this, &victim](ServerId, const Packet&) { pause(victim); });
+  after_prepare_of(victim, [this, &victim](ServerId, const Packet&) { pause(victim); });
   choose([&](const Plan& plan, ServerId server) {
     const auto is_shared = [&](const SlicePlan& slice) { return holds(slice, server) && holds(slice, victim.id); };
     return std::none_of(plan.slices.begin(), plan.slices.end(), is_shared);
   }).restart();
 }
 
-// From now until it gets a roll call of its own, the victim must follow no plan.
+// From now until it gets a prepare round of its own, the victim must follow no plan.
 void Drill::expect_idle_until_called(const Host& victim) {
   eavesdrop([&victim, called = false](ServerId from, ServerId to, const Packet& packet) mutable {
-    called = called || (to == victim.id && notice_in(packet).poll().question().kind() == pb::Poll::ROLL_CALL);
+    called = called || (to == victim.id && datagram_in(packet).poll().question().kind() == pb::Poll::PREPARE);
     require(called || (from != victim.id && to != victim.id) || !victim.up() || victim.view()->plan->parents.empty(),
             "{} follows a plan that was made for its earlier self", victim.name());
   });
 }
 
 // It forgets its promise and hears the same question again, so the plan that it gets was made for its earlier self.
-void Drill::lose_disk_in_roll_call() {
+void Drill::lose_disk_in_prepare() {
   Host& victim = worker();
   referee_.note_damage({victim.id}, false);
-  after_roll_call_of(victim, [this, &victim](ServerId asker, const Packet& poll) {
+  after_prepare_of(victim, [this, &victim](ServerId asker, const Packet& poll) {
     victim.cut_power();
     victim.disk = MemoryDisk();
     victim.start();
-    Fabric::Cut mute{{victim.id}, {}};  // Or its hello would end the epoch first.
+    Fabric::Cut mute{{victim.id}, {}};  // Or its join request would end the epoch first.
     for (const Host& each : world_.hosts) mute.to.insert(each.id);
     timeline_.after(500ms, [this, handle = world_.fabric.cut(mute)] { world_.fabric.mend(handle); });
     world_.fabric.arrive(asker, victim.id, Lane::control, poll);

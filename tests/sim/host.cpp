@@ -6,7 +6,7 @@ World::World(uint64_t seed, const Options& options)
     : timeline(seed, options.log),
       scenario(timeline.chance, options),
       fabric(timeline, scenario.between_labs),
-      councils(timeline, fabric) {
+      etcd_clusters(timeline, fabric) {
   if (scenario.slowest_first_contact) fabric.contacts.emplace(timeline, *scenario.slowest_first_contact);
   for (const pb::Server& server : scenario.servers) hosts.emplace_back(*this, server);
 }
@@ -16,30 +16,30 @@ World::~World() = default;
 Host::Process::Process(World& world, Host& host)
     : runtime(world.timeline, world.scenario.job_time, [&host] { host.check_fuse(); }),
       port(world.fabric, host.id, runtime),
-      seat(world.councils, host.id, runtime),
+      seat(world.etcd_clusters, host.id, runtime),
       store(host.disk, world.scenario.store) {}
 
 Host::Host(World& world, const pb::Server& description) : server(description), id(server_id(name())), world_(world) {
   world_.fabric.place(id, server.lab(), server.address());
 }
 
-NodeConfig Host::config() {
-  constexpr size_t kMostSeeds = 16;
+NodeOptions Host::config() {
+  constexpr size_t kMaxSeeds = 16;
   Timeline& timeline = world_.timeline;
-  NodeConfig config{.self = server, .pool = kPoolId, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
+  NodeOptions config{.self = server, .pool = kPoolId, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
   for (size_t i = 0; i < world_.scenario.pioneers; ++i) {
     const pb::Server& pioneer = world_.scenario.servers[i];
     if (pioneer.lab() == server.lab() && pioneer.name() != name()) config.seeds.push_back(pioneer);
   }
   for (const pb::Server& other : world_.scenario.servers) {
-    if (other.name() != name() && config.seeds.size() < kMostSeeds) config.seeds.push_back(other);
+    if (other.name() != name() && config.seeds.size() < kMaxSeeds) config.seeds.push_back(other);
   }
   config.on_view = [this](const std::shared_ptr<const PoolView>& view) {
-    if (view->caught_up) note_membership(*view->charter);
+    if (view->caught_up) note_membership(*view->config);
     world_.on_view(*this, *view);
   };
   if (world_.scenario.routed) config.direct_up_to = 0;
-  config.seen_charter = seen_charter_;
+  config.seen_config = seen_config_;
   config.on_event = [this, &timeline](const char* event) {
     timeline.count(name(), event);
     world_.on_event(*this, event);
@@ -53,11 +53,11 @@ NodeConfig Host::config() {
   return config;
 }
 
-void Host::note_membership(const pb::Charter& charter) {
-  if (std::exchange(noted_charter_, edition(charter)) == edition(charter)) return;
+void Host::note_membership(const pb::ClusterConfig& config) {
+  if (std::exchange(noted_config_, config_version(config)) == config_version(config)) return;
   std::vector<std::string> members;
-  for (const pb::Enrolment& member : charter.members()) members.push_back(member.server().name());
-  if (std::exchange(seen_members_, members) != members) seen_charter_ = edition(charter);
+  for (const pb::MemberEntry& member : config.members()) members.push_back(member.server().name());
+  if (std::exchange(seen_members_, members) != members) seen_config_ = config_version(config);
 }
 
 void Host::start() {

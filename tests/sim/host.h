@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "env/memory_disk.h"
-#include "tests/sim/councils.h"
+#include "tests/sim/etcd_clusters.h"
 #include "tests/sim/scenario.h"
 
 namespace driftwell::sim {
@@ -22,7 +22,7 @@ struct World {
   Timeline timeline;
   const Scenario scenario;
   Fabric fabric;
-  Councils councils;
+  EtcdClusters etcd_clusters;
   std::deque<Host> hosts;
 
   std::function<void(Host&)> on_start;
@@ -72,23 +72,24 @@ class Host {
 
     Runtime runtime;
     Fabric::Port port;
-    Councils::Seat seat;
+    EtcdClusters::Seat seat;
     Store store;
     std::unique_ptr<Node> node;
   };
 
-  NodeConfig config();
-  void note_membership(const pb::Charter& charter);
+  NodeOptions config();
+  void note_membership(const pb::ClusterConfig& config);
   void check_fuse();
 
   World& world_;
   std::unique_ptr<Process> process_;
   uint64_t starts_ = 0;
   bool fuse_lit_ = false;
-  // Kept with a server's credentials, apart from its disk: the last charter in which it saw the members change.
-  Edition seen_charter_;
+  // Kept with a server's credentials, apart from its disk: the last cluster configuration in which it saw the members
+  // change.
+  ConfigVersion seen_config_;
   std::vector<std::string> seen_members_;
-  Edition noted_charter_;
+  ConfigVersion noted_config_;
 };
 
 }  // namespace driftwell::sim

@@ -43,7 +43,7 @@ int main(int argc, char** argv) {
   // A campaign forks, so it can have no threads. They change no result.
   const tbb::global_control threads(tbb::global_control::max_allowed_parallelism,
                                     seed && options.calm ? campaign.jobs : 1);
-  const google::protobuf::LogSilencer no_complaints_of_bad_text;
+  const google::protobuf::LogSilencer no_failure_reports_of_bad_text;
   spdlog::set_pattern("           %v");
   spdlog::set_level(options.log ? spdlog::level::debug : spdlog::level::off);
 

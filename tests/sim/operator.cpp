@@ -13,12 +13,12 @@ void Operator::found_pool() {
   constexpr Duration kPioneersLead = 10s;
   const Scenario& scenario = world_.scenario;
   const size_t founders = scenario.founding == Scenario::Founding::one_by_one ? 1 : scenario.members;
-  Testimony testimony{.promised = Epoch{1}};
-  testimony.charter.set_pool(kPoolId);
-  testimony.charter.set_epoch(testimony.promised.value);
-  for (size_t i = 0; i < founders; ++i) *testimony.charter.add_members()->mutable_server() = scenario.servers[i];
-  if (scenario.founding == Scenario::Founding::with_run) *testimony.charter.mutable_run() = scenario.job.run;
-  for (size_t i = 0; i < founders; ++i) write_testimony(world_.hosts[i].disk, testimony);
+  MetadataRecord metadata_record{.promised = Epoch{1}};
+  metadata_record.config.set_pool(kPoolId);
+  metadata_record.config.set_epoch(metadata_record.promised.value);
+  for (size_t i = 0; i < founders; ++i) *metadata_record.config.add_members()->mutable_server() = scenario.servers[i];
+  if (scenario.founding == Scenario::Founding::with_run) *metadata_record.config.mutable_run() = scenario.job.run;
+  for (size_t i = 0; i < founders; ++i) write_metadata_record(world_.hosts[i].disk, metadata_record);
   for (const SliceRecord& record : slices_of(scenario.job)) {
     Store(world_.hosts[record.info.slice % scenario.members].disk, scenario.store).write({record});
   }
@@ -107,7 +107,7 @@ void Operator::upload_sequel() {
   std::erase_if(to_upload_, [&](const SliceRecord& record) {
     Host& host = world_.hosts[chance_.below(world_.hosts.size())];
     const auto view = host.view();
-    return view && view->caught_up && view->charter->incoming_run() == record.info.version.run && host.upload(record);
+    return view && view->caught_up && view->config->incoming_run() == record.info.version.run && host.upload(record);
   });
 }
 
@@ -163,9 +163,9 @@ void Operator::leave_note() {
   ask(command, [this, key = command.note().key()] { confirmed_notes_.insert(key); });
 }
 
-void Operator::check_notes(const pb::Charter& charter) const {
+void Operator::check_notes(const pb::ClusterConfig& config) const {
   for (const std::string& key : confirmed_notes_)
-    require(charter.notes().contains(key), "{} was confirmed, and is lost", key);
+    require(config.notes().contains(key), "{} was confirmed, and is lost", key);
 }
 
 void Operator::set_state(pb::Run::State state) {
@@ -203,7 +203,7 @@ void Operator::retire_removed() {
 }
 
 bool Operator::satisfied() {
-  const bool paused = referee_.charter().run().state() != pb::Run::RUNNING;
+  const bool paused = referee_.config().run().state() != pb::Run::RUNNING;
   if (replacing_ && &referee_.job() == &world_.scenario.job) return false;
   if (paused) set_state(pb::Run::RUNNING);
   retire_removed();

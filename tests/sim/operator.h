@@ -16,8 +16,8 @@ class Operator {
   void meddle();
   // Whether the pool has done all that was asked of it, and the run should be advancing. Asks again where it has not.
   bool satisfied();
-  // Each note that the pool confirmed must be in this charter.
-  void check_notes(const pb::Charter& charter) const;
+  // Each note that the pool confirmed must be in this cluster configuration.
+  void check_notes(const pb::ClusterConfig& config) const;
 
  private:
   std::vector<SliceRecord> slices_of(const Job& job);

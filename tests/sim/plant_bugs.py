@@ -22,7 +22,8 @@ BUGS = {
     "journal-not-synced": [("store/journal.cpp", "\n  file->sync();", "")],
     "commit-on-one-copy": [
         ("cluster/epoch/pipeline.cpp", "is_durable = [&](SliceId slice) {",
-         "is_durable = [&](SliceId slice) { if (team_.layout(step)->find(slice)->owner != team_.context.self) return true;"),
+         "is_durable = [&](SliceId slice) {"
+         " if (epoch_context_.layout(step)->find(slice)->owner != epoch_context_.context.self) return true;"),
     ],
     "copies-on-one-machine": [
         ("balance/draft.cpp", "workers[holder].machine == workers[worker].machine", "holder == worker"),
@@ -34,7 +35,7 @@ BUGS = {
         ("cluster/common/quorum.cpp", "return 2 * present > members.size();", "return present > 0;"),
         ("cluster/common/quorum.cpp", "return answered == members.size() ||", "return answered > 0 ||"),
     ],
-    "no-catch-up-rule": [("cluster/common/quorum.cpp", "if (!standing.caught_up())", "if (false)")],
+    "no-catch-up-rule": [("cluster/common/quorum.cpp", "if (!node_status.caught_up())", "if (false)")],
     "repeated-migration-batch": [
         ("cluster/epoch/pipeline.cpp", "void Pipeline::arrive() {",
          "void Pipeline::arrive() { if (auto& all = inboxes_[step_].batches; step_.value % 9 == 8 && !all.empty())"
@@ -42,7 +43,7 @@ BUGS = {
     ],
     "uncommitted-step-shown": [
         ("cluster/member.cpp", "void Member::accepted() {",
-         "void Member::accepted() { if (draft_view_.caught_up) { draft_view_.history = witness_.history(); publish(); }"),
+         "void Member::accepted() { if (draft_view_.caught_up) { draft_view_.history = metadata_.history(); publish(); }"),
     ],
     "pins-ignored": [("cluster/view.cpp", "steps.insert({pin.first});", "(void)pin;")],
     "plan-for-an-earlier-incarnation": [
@@ -72,7 +73,7 @@ def copy_tree():
 
 
 def failures_with(edits, seeds, jobs, flags):
-    """The simulator's complaints, by seed."""
+    """The simulator's error messages, by seed."""
     try:
         for name, old, new in edits:
             path = SCRATCH / "src" / name
@@ -99,7 +100,7 @@ def main():
     arguments = parser.parse_args()
 
     copy_tree()
-    print("| Bug | First seed to fail | Seeds that fail | Usual complaint |\n|---|---|---|---|")
+    print("| Bug | First seed to fail | Seeds that fail | Usual error |\n|---|---|---|---|")
     missed = False
     for name in arguments.names:
         flags = ["--drill"] if name in DRILLED else []

@@ -11,11 +11,11 @@ constexpr double kShareInspected = 0.1;  // Of the steps in quiet times. Rebuild
 constexpr double kFastestClock = 1.3, kSlowestClock = 0.7;
 
 // While the membership changes, the servers both before and after the change.
-std::array<HostSet, 2> memberships(const pb::Charter& charter) {
+std::array<HostSet, 2> memberships(const pb::ClusterConfig& config) {
   std::array<HostSet, 2> sets;
-  for (const pb::Enrolment& member : charter.members()) {
-    if (member.standing() != pb::Enrolment::JOINING) sets[0].insert(server_id(member.server().name()));
-    if (member.standing() != pb::Enrolment::LEAVING) sets[1].insert(server_id(member.server().name()));
+  for (const pb::MemberEntry& member : config.members()) {
+    if (member.state() != pb::MemberEntry::JOINING) sets[0].insert(server_id(member.server().name()));
+    if (member.state() != pb::MemberEntry::LEAVING) sets[1].insert(server_id(member.server().name()));
   }
   return sets;
 }
@@ -24,8 +24,8 @@ size_t overlap(const HostSet& some, const HostSet& others) {
   return std::count_if(some.begin(), some.end(), [&](ServerId id) { return others.contains(id); });
 }
 
-bool has_majority(const pb::Charter& charter, const HostSet& servers) {
-  const auto sets = memberships(charter);
+bool has_majority(const pb::ClusterConfig& config, const HostSet& servers) {
+  const auto sets = memberships(config);
   return std::all_of(sets.begin(), sets.end(),
                      [&](const HostSet& set) { return 2 * overlap(servers, set) > set.size(); });
 }
@@ -49,11 +49,11 @@ Referee::Referee(World& world, const Options& options)
 void Referee::stop_judging() {
   world_.on_event = [](Host&, std::string_view) {};
   world_.on_view = [this](Host&, const PoolView& view) {
-    if (edition(*view.charter) > edition(*charter_)) charter_ = view.charter;
+    if (config_version(*view.config) > config_version(*config_)) config_ = view.config;
     const std::optional<Job>& sequel = world_.scenario.sequel;
-    if (sequel && job_ != &*sequel && view.charter->run().id() == sequel->run.id()) begin_sequel();
+    if (sequel && job_ != &*sequel && view.config->run().id() == sequel->run.id()) begin_sequel();
     // One step at a time, as the newest may have any number.
-    if (view.charter->run().id() == job_->run.id() && view.history.find({shown()})) {
+    if (view.config->run().id() == job_->run.id() && view.history.find({shown()})) {
       first_shown_.push_back(world_.timeline.now());
     }
   };
@@ -67,21 +67,21 @@ Duration Referee::longest_gap(uint64_t step) const {
 }
 
 bool Referee::is_member(const Host& host) const {
-  const auto sets = memberships(*charter_);
+  const auto sets = memberships(*config_);
   return sets[0].contains(host.id) || sets[1].contains(host.id);
 }
 
-bool Referee::is_majority(const HostSet& servers) const { return has_majority(*charter_, servers); }
+bool Referee::is_majority(const HostSet& servers) const { return has_majority(*config_, servers); }
 
 void Referee::observe(Host& host, const PoolView& view) {
-  if (edition(*view.charter) > edition(*charter_)) charter_ = view.charter;
+  if (config_version(*view.config) > config_version(*config_)) config_ = view.config;
   Seen& seen = seen_.at(host.id);
   const uint64_t end = view.history.end().value;
   require(view.caught_up || end == 0, "{} shows steps before it has caught up", host.name());
   if (!view.caught_up) return;
 
   const std::optional<Job>& sequel = world_.scenario.sequel;
-  const Job& job = sequel && view.charter->run().id() == sequel->run.id() ? *sequel : world_.scenario.job;
+  const Job& job = sequel && view.config->run().id() == sequel->run.id() ? *sequel : world_.scenario.job;
   if (promises_apply_) check_order(host, seen, job, view);
   for (const pb::Commit* commit : view.history.since({seen.job == &job ? seen.end : 0}))
     check_commit(host, job, *commit);
@@ -112,8 +112,8 @@ void Referee::check_order(const Host& host, const Seen& seen, const Job& job, co
           end);
   require(place(&job, end) >= place(seen.owed_job, seen.owed),
           "{} answers with {} steps, but {} were shown before it started", host.name(), end, seen.owed);
-  require(view.charter->run().state() != pb::Run::FAILED, "the run failed: {}", view.charter->run().failure());
-  for (const pb::Enrolment& member : view.charter->members()) {
+  require(view.config->run().state() != pb::Run::FAILED, "the run failed: {}", view.config->run().failure());
+  for (const pb::MemberEntry& member : view.config->members()) {
     require(member.barred().empty(), "{} is barred, though honest: {}", member.server().name(), member.barred());
   }
 }
@@ -129,10 +129,11 @@ void Referee::check_floor(const Host& host, const Seen& seen, const PoolView& vi
           view.floor.value, old->second - 1);
 }
 
-// The floor never passes a k-th step that the charter does not keep. No run here is long enough to fill the budget.
+// The floor never passes a k-th step that the cluster configuration does not keep. No run here is long enough to fill
+// the budget.
 void Referee::check_every_kth_step(const Host& host, const PoolView& view) {
-  const uint64_t every = view.charter->run().keep_every();
-  const auto& kept = view.charter->kept();
+  const uint64_t every = view.config->run().keep_every();
+  const auto& kept = view.config->kept();
   for (uint64_t step = 0; every > 0 && step < view.floor.value; step += every) {
     require(std::binary_search(kept.begin(), kept.end(), step), "{} lets step {} go, but one in {} is to be kept",
             host.name(), step, every);
@@ -175,8 +176,8 @@ void Referee::check_first_showing(const PoolView& view) {
   require(copies + machines_of(damaged()).size() >= 2, "step {} is shown with {} durable copies", step.value, copies);
   HostSet witnesses = autopsy.witnesses(step);
   witnesses.merge(damaged());
-  require(has_majority(*view.charter, witnesses), "step {} is shown, but only {} of {} servers have stored its commit",
-          step.value, witnesses.size(), view.charter->members_size());
+  require(has_majority(*view.config, witnesses), "step {} is shown, but only {} of {} servers have stored its commit",
+          step.value, witnesses.size(), view.config->members_size());
   check_kept_steps(autopsy);
   if (copies >= 2) forget_repaired();
 }
@@ -224,7 +225,7 @@ bool Referee::may_damage(const HostSet& servers, bool in_secret) {
   all.insert(servers.begin(), servers.end());
 
   // Every majority must keep a whole journal.
-  for (const HostSet& members : memberships(*charter_)) {
+  for (const HostSet& members : memberships(*config_)) {
     if (2 * overlap(all, members) > members.size()) return false;
   }
   std::set<std::string> labs, labs_in_secret;
@@ -235,7 +236,7 @@ bool Referee::may_damage(const HostSet& servers, bool in_secret) {
   }
   if (!labs_in_secret.empty() && labs.size() > 1) return false;
 
-  // The members' other disks must hold the newest step, or else the anchors from which it can be computed again.
+  // The members' other disks must hold the newest step, or else the checkpoints from which it can be computed again.
   const bool one_machine = machines_of(all).size() == 1;
   for (const Host& host : world_.hosts) {
     if (!is_member(host) || !host.wanted) all.insert(host.id);
@@ -243,9 +244,9 @@ bool Referee::may_damage(const HostSet& servers, bool in_secret) {
   Autopsy rest(world_, *job_, all);
   const auto survives = [&](uint64_t step) { return rest.copies(Step{step}, expected(*job_, step).tally) > 0; };
   if (one_machine) return survives(shown() - 1);
-  if (charter_->run().id() != job_->run.id()) return false;
-  return charter_->has_anchor() && survives(charter_->anchor()) &&
-         (!charter_->has_next_anchor() || survives(charter_->next_anchor()));
+  if (config_->run().id() != job_->run.id()) return false;
+  return config_->has_checkpoint() && survives(config_->checkpoint()) &&
+         (!config_->has_next_checkpoint() || survives(config_->next_checkpoint()));
 }
 
 void Referee::note_damage(const HostSet& servers, bool in_secret) {

@@ -20,7 +20,7 @@ class Referee {
   // The longest that any step from `step` on came after the one before it.
   Duration longest_gap(uint64_t step) const;
   // The newest that any server has known.
-  const pb::Charter& charter() const { return *charter_; }
+  const pb::ClusterConfig& config() const { return *config_; }
   bool is_member(const Host& host) const;
   bool is_majority(const HostSet& servers) const;
 
@@ -77,7 +77,7 @@ class Referee {
   bool inspect_disks_;
   const Job* job_;
   std::map<const Job*, Reference> references_;
-  std::shared_ptr<const pb::Charter> charter_ = std::make_shared<pb::Charter>();
+  std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<pb::ClusterConfig>();
   std::vector<Instant> first_shown_;  // Of each step.
   std::map<ServerId, Seen> seen_;
   std::map<ServerId, Damage> damaged_;

@@ -25,7 +25,7 @@ void Runtime::submit(Queue queue, Task job, Task done) {
   if (queues_[index].size() == 1) start_next(index);
 }
 
-void Runtime::gauge(Duration span, std::function<void(double)> done) {
+void Runtime::cpu_probe(Duration span, std::function<void(double)> done) {
   after(span, [this, done = std::move(done)] { done(1.0 / slowness_[static_cast<size_t>(Queue::compute)]); });
 }
 

@@ -8,7 +8,7 @@
 
 namespace driftwell::sim {
 
-class Runtime final : public Clock, public Workers {
+class Runtime final : public Clock, public Executor {
  public:
   // A compute job takes up to `job_time`. `after_job` runs straight after each job, before its `done`.
   Runtime(Timeline& timeline, Duration job_time, Task after_job);
@@ -17,7 +17,7 @@ class Runtime final : public Clock, public Workers {
   Instant now() const override;
   void after(Duration delay, Task task) override;
   void submit(Queue queue, Task job, Task done) override;
-  void gauge(Duration span, std::function<void(double)> done) override;
+  void cpu_probe(Duration span, std::function<void(double)> done) override;
 
   void pause() { actor_.paused = true; }
   void resume() { timeline_.resume(actor_); }

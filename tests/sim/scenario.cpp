@@ -50,11 +50,11 @@ Scenario::Scenario(Chance& chance, const Options& options) {
 }
 
 void Scenario::choose_servers(Chance& chance, const Options& options) {
-  constexpr size_t kLabsOfALargePool = 40, kSpares = 2, kLabInADrill = 15, kLeastLabsInADrill = 5;
+  constexpr size_t kLabsOfALargePool = 40, kSpares = 2, kLabInADrill = 15, kMinLabsInADrill = 5;
   members = options.servers.value_or(chance.among({2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 8, 9, 12}));
   size_t labs =
       std::min(members, members > kLabsOfALargePool ? kLabsOfALargePool : chance.among<size_t>({1, 2, 3, 3, 3, 4, 5}));
-  if (options.drill) labs = std::clamp(members / kLabInADrill, kLeastLabsInADrill, kLabsOfALargePool);
+  if (options.drill) labs = std::clamp(members / kLabInADrill, kMinLabsInADrill, kLabsOfALargePool);
   const bool uneven = !options.calm && chance.happens(0.3), sharing = !options.calm && chance.happens(0.25);
   for (size_t i = 0; i < members + (options.calm ? 0 : kSpares); ++i) {
     pb::Server server;
@@ -86,10 +86,10 @@ void Scenario::choose_hardships(Chance& chance) {
   }
 
   timing.retention = chance.among<Duration>({1s, 3s, 45s});
-  timing.anchor_every_steps = chance.among({4, 12, 2000});
+  timing.checkpoint_every_steps = chance.among({4, 12, 2000});
   timing.wait_for_holders = chance.among<Duration>({2s, 5s});
-  timing.census_every = chance.among<Duration>({1s, 3s, 30s});
-  store.fold_steps = chance.among({2, 5, 12});
+  timing.inventory_every = chance.among<Duration>({1s, 3s, 30s});
+  store.compaction_steps = chance.among({2, 5, 12});
   store.log_bytes = chance.among({8 << 10, 64 << 10, 64 << 20});
 
   job_time = chance.among<Duration>({30ms, 80ms, 150ms});

@@ -33,8 +33,8 @@ struct Job {
 
 struct Scenario {
   enum class Founding {
-    with_run,     // Every disk starts with a charter that names all the servers and the run.
-    then_submit,  // The charter names the servers, and the run is submitted to the live pool.
+    with_run,     // Every disk starts with a cluster configuration that names all the servers and the run.
+    then_submit,  // The cluster configuration names the servers, and the run is submitted to the live pool.
     one_by_one,   // One server founds the pool, and the others ask to join.
   };
 
@@ -49,7 +49,7 @@ struct Scenario {
   std::optional<Job> sequel;  // It may be submitted in place of the first.
 
   Timing timing;
-  bool routed = false;  // However few they are, the servers stand in rows and pass packets on.
+  bool routed = false;  // However few they are, the servers stand in groups and pass packets on.
   Store::Options store;
   Duration job_time = 40ms;
   Duration between_labs = 1ms;

@@ -51,7 +51,7 @@ class Simulation {
       return;
     }
     require_progress(4, "after everything healed");
-    for (const Host* host : members()) operator_.check_notes(*host->view()->charter);
+    for (const Host* host : members()) operator_.check_notes(*host->view()->config);
     if (!referee_.all_repaired() || timeline().chance.happens(0.5)) return;
     const Duration ordinary_step = referee_.longest_gap(referee_.shown() - 3);
     const uint64_t before = referee_.shown();
@@ -97,7 +97,7 @@ class Simulation {
       lagging = operator_.satisfied() ? "" : " the operator's commands are not carried out;";
       for (const Host* host : members()) {
         const auto view = host->view();
-        if (view && view->charter->run().id() == job->run.id() && view->history.end().value >= goal &&
+        if (view && view->config->run().id() == job->run.id() && view->history.end().value >= goal &&
             referee_.is_member(*host))
           continue;
         lagging += view ? fmt::format(" {} has {} steps ({});", host->name(), view->history.end().value, view->waiting)
@@ -110,7 +110,7 @@ class Simulation {
 
   void garble() {
     referee_.stop_judging();
-    world_.councils.strict = false;
+    world_.etcd_clusters.strict = false;
     garble_packets(world_);
     for (int round = 0; round < 10; ++round) {
       timeline().run(1500ms);
@@ -119,7 +119,7 @@ class Simulation {
     }
   }
 
-  // The first steps are left out: they make the first copies and the first anchor.
+  // The first steps are left out: they make the first copies and the first checkpoint.
   void count_traffic() {
     constexpr uint64_t kWarmUp = 5, kCounted = 5;
     const auto run_until_shown = [&](uint64_t steps) {

@@ -21,7 +21,7 @@ void Timeline::drop(Actor& actor) {
 }
 
 bool Timeline::run(Duration limit, const std::function<bool()>& done) {
-  constexpr uint64_t kMostEventsAtOnce = 1'000'000;
+  constexpr uint64_t kMaxEventsAtOnce = 1'000'000;
   const Instant end = now_ + limit;
   uint64_t at_once = 0;
   while (!done()) {
@@ -33,7 +33,7 @@ bool Timeline::run(Duration limit, const std::function<bool()>& done) {
     Event event = std::move(heap_.back());
     heap_.pop_back();
     at_once = event.when == now_ ? at_once + 1 : 0;
-    require(at_once < kMostEventsAtOnce, "a server spins without letting time pass");
+    require(at_once < kMaxEventsAtOnce, "a server spins without letting time pass");
     now_ = event.when;
     remember(now_.count());
     if (event.actor && event.actor->paused) {

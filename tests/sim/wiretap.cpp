@@ -14,7 +14,7 @@ using google::protobuf::Message;
 std::unique_ptr<Message> parse_body(const Packet& packet) try {
   if (!packet.body) return nullptr;
   const auto frame = parse<pb::Frame>(packet.head);
-  if (frame.kind() == pb::Frame::NOTICE) return std::make_unique<pb::Notice>(parse<pb::Notice>(*packet.body));
+  if (frame.kind() == pb::Frame::DATAGRAM) return std::make_unique<pb::Datagram>(parse<pb::Datagram>(*packet.body));
   return std::make_unique<pb::Message>(parse<pb::Message>(frame.cover().empty() ? *packet.body : frame.cover()));
 } catch (const DataError&) {
   return nullptr;  // It was garbled on its way to a go-between.

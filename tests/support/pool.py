@@ -12,7 +12,7 @@ import urllib.request
 from collections import namedtuple
 from pathlib import Path
 
-from support.program import BINARY, PATIENCE_S, wait_until
+from support.program import BINARY, TIMEOUT_S, wait_until
 
 Answer = namedtuple("Answer", "status headers body")
 
@@ -78,7 +78,7 @@ class Server:
 
     def wait(self):
         """For a server that `start` ran: waits for it to end, and returns its exit status."""
-        return self._process.wait(PATIENCE_S)
+        return self._process.wait(TIMEOUT_S)
 
     def start(self, *flags, **options):
         """Runs the server again, with more flags if given. `options` go to Popen."""
@@ -135,11 +135,11 @@ class Pool:
     def server(self, name):
         return next(server for server in self.servers if server.name == name)
 
-    def wait_for_step(self, step, timeout_s=PATIENCE_S):
+    def wait_for_step(self, step, timeout_s=TIMEOUT_S):
         wait_until(lambda: self.step >= step or not self._reader.is_alive(), f"step {step} in {self.dir}", timeout_s)
         assert self.step >= step, f"the run ended at step {self.step}:\n{self.log.read_text()[-4000:]}"
 
-    def request(self, path, server=None, method="GET", body=None, token=None, timeout_s=PATIENCE_S):
+    def request(self, path, server=None, method="GET", body=None, token=None, timeout_s=TIMEOUT_S):
         """Asks a server, by default the first, and returns an Answer whatever its status."""
         url = (server or self.servers[0]).url + path
         return ask(url, self.token if token is None else token, body, timeout_s, method)
@@ -153,7 +153,7 @@ class Pool:
                     return json.loads(answer.body)
         return None
 
-    def wait(self, timeout_s=PATIENCE_S):
+    def wait(self, timeout_s=TIMEOUT_S):
         """Waits for the run to end, and returns its exit status."""
         self.process.wait(timeout_s)
         self._reader.join(timeout_s)

@@ -11,10 +11,10 @@ ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("DRIFTWELL") or ROOT / "build/bin/driftwell").resolve()
 
 # Long enough for a busy two-core machine. It only ends a test that hangs.
-PATIENCE_S = 240
+TIMEOUT_S = 240
 
 
-def wait_until(condition, what, timeout_s=PATIENCE_S):
+def wait_until(condition, what, timeout_s=TIMEOUT_S):
     """Polls until `condition()` is true, and returns its value."""
     deadline = time.monotonic() + timeout_s
     while not (value := condition()):
@@ -24,7 +24,7 @@ def wait_until(condition, what, timeout_s=PATIENCE_S):
     return value
 
 
-def driftwell(*arguments, check=True, env=None, timeout_s=PATIENCE_S, binary=BINARY):
+def driftwell(*arguments, check=True, env=None, timeout_s=TIMEOUT_S, binary=BINARY):
     """Runs a command to its end, and returns the CompletedProcess. `env` adds to the environment."""
     command = [str(binary), *map(str, arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, env={**os.environ, **(env or {})})

@@ -13,7 +13,7 @@ double uniform(std::mt19937_64& random, double low, double high);
 enum class Landscape {
   flat,
   rolling,   // Cost a particle wanders over a factor of two, on the scales of a slice and of several servers.
-  galaxies,  // It wanders less, but in two dense cores particles are twice as dear and migrate far more.
+  galaxies,  // It wanders less, but in two dense cores particles are twice as expensive and migrate far more.
 };
 
 struct CurveSettings {

@@ -11,13 +11,13 @@ namespace {
 // Nanoseconds of a fast core. On purpose, these are not the figures that the balancer assumes.
 constexpr double kOwnerNs = 80;
 constexpr double kEarlyNs = 60;  // The part of that and of gravity that drifts the particles and builds the tree.
-constexpr double kFollowerNs = 30;
+constexpr double kBackupNs = 30;
 constexpr double kMigrantNs = 220;
 constexpr double kCopyNs = 100;
 constexpr double kStepNs = 10;    // For each particle of an even share: the top of the tree, and answering peers.
 constexpr double kChildNs = 0.5;  // The same, for each child of a relay.
 // Each stretch that a server owns has a surface, across which cells are fetched and served. This is for one of an even
-// share, and for each of its particles. On real machines, shattered domains made the forces a third dearer.
+// share, and for each of its particles. On real machines, shattered domains made the forces a third more expensive.
 constexpr double kSurfaceNs = 25;
 constexpr double kStretchNs = 2;  // And it has peers of its own, however short it is.
 
@@ -41,11 +41,11 @@ PoolModel::PoolModel(const ModelSettings& settings)
   }
   const double count = settings.particles_each * static_cast<double>(settings.servers);
   curve_ = ModelCurve({count, settings.particles_each, settings.landscape, settings.hot_factor}, random_);
-  coming_.push_back(balancer_->first_plan(crew(), curve_.sample(), static_cast<uint64_t>(curve_.count())));
+  coming_.push_back(balancer_->first_plan(worker_set(), curve_.sample(), static_cast<uint64_t>(curve_.count())));
   check(coming_.back());
   plan_ = coming_.back();
   curve_.migrate(plan_);
-  meet_followers();
+  meet_backups();
   plan_two();
 }
 
@@ -54,18 +54,19 @@ ModelServer& PoolModel::add_server(size_t lab) {
   return servers_.emplace_back(ModelServer{{server_id(name), fmt::format("lab{:02}", lab), name}});
 }
 
-Crew PoolModel::crew() const {
-  Crew crew{.copies = settings_.copies};
+WorkerSet PoolModel::worker_set() const {
+  WorkerSet worker_set{.copies = settings_.copies};
   for (const ModelServer& server : servers_) {
-    if (server.present) crew.servers.emplace_back(server.traits).force_speed = plan_.slices.empty() ? 0 : server.speed;
+    if (server.present)
+      worker_set.servers.emplace_back(server.traits).force_speed = plan_.slices.empty() ? 0 : server.speed;
   }
-  crew.leader = crew.servers.front().id;
-  return crew;
+  worker_set.leader = worker_set.servers.front().id;
+  return worker_set;
 }
 
 void PoolModel::check(const Plan& plan) const {
   validate(plan);
-  const Crew present = crew();
+  const WorkerSet present = worker_set();
   std::map<ServerId, std::string_view> machines;
   std::set<std::string_view> all_machines;
   for (const ServerTraits& server : present.servers) {
@@ -75,14 +76,14 @@ void PoolModel::check(const Plan& plan) const {
   if (plan.parents.size() != machines.size() || plan.parents.at(present.leader) != 0) throw DataError("a wrong tree");
   for (const SlicePlan& slice : plan.slices) {
     std::set<std::string_view> used{machines[slice.owner]};
-    for (const ServerId follower : slice.followers) used.insert(machines[follower]);
-    if (used.size() <= slice.followers.size()) throw DataError("two holders share a machine");
+    for (const ServerId backup : slice.backups) used.insert(machines[backup]);
+    if (used.size() <= slice.backups.size()) throw DataError("two holders share a machine");
     if (used.size() < std::min<size_t>(settings_.copies, all_machines.size())) throw DataError("too few copies");
   }
 }
 
 void PoolModel::plan_next() {
-  const Crew present = crew();
+  const WorkerSet present = worker_set();
   const auto start = std::chrono::steady_clock::now();
   coming_.push_back(balancer_->revise(present, coming_.back()));
   last_.revise_s += seconds_since(start);
@@ -99,16 +100,16 @@ void PoolModel::plan_two() {
 
 void PoolModel::recover(bool new_leader) {
   std::set<ServerId> present;
-  for (const ServerTraits& server : crew().servers) present.insert(server.id);
+  for (const ServerTraits& server : worker_set().servers) present.insert(server.id);
   std::vector<FoundSlice> found;
   for (size_t i = 0; i < plan_.slices.size(); ++i) {
     const SlicePlan& slice = plan_.slices[i];
-    found.push_back({slice.id, slice.from, curve_.count_of(plan_, i), slice.followers});
+    found.push_back({slice.id, slice.from, curve_.count_of(plan_, i), slice.backups});
     found.back().holders.push_back(slice.owner);
     std::erase_if(found.back().holders, [&](ServerId holder) { return !present.contains(holder); });
   }
   if (new_leader) balancer_ = std::make_unique<Balancer>(settings_.mode, random_());
-  coming_ = {balancer_->recover(crew(), found, coming_.back())};
+  coming_ = {balancer_->recover(worker_set(), found, coming_.back())};
   check(coming_.back());
   for (size_t i = 0; i < found.size(); ++i) {
     const SlicePlan& slice = coming_.back().slices.at(i);
@@ -135,10 +136,10 @@ void PoolModel::charge_stretches(std::map<ServerId, Work>& work) {
   last_.stretches /= static_cast<double>(stretches.size());
 }
 
-void PoolModel::meet_followers() {
+void PoolModel::meet_backups() {
   for (const SlicePlan& slice : plan_.slices) {
-    for (const ServerId follower : slice.followers) {
-      last_.new_pairs += pairs_.insert(std::minmax(slice.owner, follower)).second ? 1 : 0;
+    for (const ServerId backup : slice.backups) {
+      last_.new_pairs += pairs_.insert(std::minmax(slice.owner, backup)).second ? 1 : 0;
     }
   }
 }
@@ -183,14 +184,14 @@ ModelStep PoolModel::step() {
       own_work += piece.cost;
     }
     own_work += count * kOwnerNs + static_cast<double>(load.migrants) * kMigrantNs;
-    total_work += own_work + count * kFollowerNs * (settings_.copies - 1);
+    total_work += own_work + count * kBackupNs * (settings_.copies - 1);
     work[slice.owner].early += count * kEarlyNs + migrants[slice.id] * settings_.moved_ns;
     work[slice.owner].late += own_work - count * kEarlyNs;
     load.migrants += static_cast<uint64_t>(migrants[slice.id]);
     const auto old = before.extract(slice.id);
-    for (const ServerId follower : slice.followers) {
-      const double copied = old && !holds(old.mapped(), follower) ? count : 0;
-      work[follower].late += count * kFollowerNs + copied * kCopyNs;
+    for (const ServerId backup : slice.backups) {
+      const double copied = old && !holds(old.mapped(), backup) ? count : 0;
+      work[backup].late += count * kBackupNs + copied * kCopyNs;
       work[slice.owner].late += copied * kCopyNs;
       last_.copied += copied / curve_.count();
     }
@@ -199,7 +200,7 @@ ModelStep PoolModel::step() {
   for (const auto& [id, dropped] : before) work[dropped.owner].early += migrants[id] * settings_.moved_ns;
   for (const auto& [server, parent] : plan_.parents) work[parent].late += kChildNs * even_share();
   charge_stretches(work);
-  meet_followers();
+  meet_backups();
   finish(work, total_work);
   return last_;
 }

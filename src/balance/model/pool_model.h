@@ -38,12 +38,12 @@ struct ModelStep {
   double time_s = 0;
   double ideal_s = 0;         // With no noise and no moves, and all work shared by speed.
   double moved = 0;           // Shares of all particles: those that changed slice because of the plan,
-  double copied = 0;          // and those sent to new followers.
+  double copied = 0;          // and those sent to new backups.
   double revise_s = 0;        // Real time taken to observe the step, and to make a plan.
   double slowest = 0;         // The longest that a server was busy, over the mean.
   double stretches = 0;       // Unbroken stretches of the curve that an owner has: the mean,
   double most_stretches = 0;  // and the most.
-  double new_pairs = 0;       // Owners and followers that have never been paired before, either way round.
+  double new_pairs = 0;       // Owners and backups that have never been paired before, either way round.
   double new_parents = 0;     // Servers whose relay has changed.
 };
 
@@ -76,13 +76,13 @@ class PoolModel {
   };
 
   double even_share() const { return curve_.count() / static_cast<double>(servers_.size()); }
-  Crew crew() const;
+  WorkerSet worker_set() const;
   void check(const Plan& plan) const;
   void plan_next();
   void plan_two();
   double count_of(size_t slice) const { return static_cast<double>(curve_.count_of(plan_, slice)); }
   void charge_stretches(std::map<ServerId, Work>& work);
-  void meet_followers();
+  void meet_backups();
   double draw_slowness(size_t index);
   void finish(const std::map<ServerId, Work>& work, double total_work);
 

@@ -19,12 +19,12 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMostAtOnce = 256;                          // Well within the usual limit on open files.
-constexpr auto kPatienceForAList = std::chrono::seconds(5);  // Dead servers are asked too.
+constexpr size_t kMaxAtOnce = 256;                          // Well within the usual limit on open files.
+constexpr auto kTimeoutForAList = std::chrono::seconds(5);  // Dead servers are asked too.
 
 // Runs `task` for many servers side by side, and passes over those for which it fails.
-void for_each_server(Roster& servers, const std::function<void(pb::Standing&)>& task) {
-  std::vector<pb::Standing*> all;
+void for_each_server(Participants& servers, const std::function<void(pb::NodeStatus&)>& task) {
+  std::vector<pb::NodeStatus*> all;
   for (auto& entry : servers) all.push_back(&entry.second);
   std::atomic<size_t> next = 0;
   const auto work = [&] {
@@ -36,41 +36,40 @@ void for_each_server(Roster& servers, const std::function<void(pb::Standing&)>& 
       }
     }
   };
-  std::vector<std::jthread> threads(std::min(all.size(), kMostAtOnce));
+  std::vector<std::jthread> threads(std::min(all.size(), kMaxAtOnce));
   for (std::jthread& thread : threads) thread = std::jthread(work);
 }
 
-Roster ask_for_holdings(RemotePool& pool, Step step) {
-  const pb::Charter charter = pool.charter();
-  Roster servers;
-  for (const pb::Enrolment& member : charter.members()) {
-    if (member.standing() != pb::Enrolment::LEAVING)
-      *servers[id_of(member.server())].mutable_server() = member.server();
+Participants ask_for_holdings(RemotePool& pool, Step step) {
+  const pb::ClusterConfig config = pool.config();
+  Participants servers;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (member.state() != pb::MemberEntry::LEAVING) *servers[id_of(member.server())].mutable_server() = member.server();
   }
   const std::string target = http_target(kHoldingsPath, {{"step", std::to_string(step.value)}});
-  for_each_server(servers, [&](pb::Standing& standing) {
-    const HttpClient client = pool.client(standing.server().url()).with_timeout(kPatienceForAList);
-    *standing.mutable_slices() = from_json<pb::Standing>(expect_success(client.get(target)).body).slices();
+  for_each_server(servers, [&](pb::NodeStatus& node_status) {
+    const HttpClient client = pool.client(node_status.server().url()).with_timeout(kTimeoutForAList);
+    *node_status.mutable_slices() = from_json<pb::NodeStatus>(expect_success(client.get(target)).body).slices();
   });
   return servers;
 }
 
 // Leaves in each standing only the slices that the server has stored for the new run.
-void store_again(RemotePool& pool, Roster& servers, const Version& version, RunId run) {
+void store_again(RemotePool& pool, Participants& servers, const Version& version, RunId run) {
   const std::string target = http_target(kBranchPath, {{"run", std::to_string(run)}});
-  for_each_server(servers, [&](pb::Standing& standing) {
-    const auto held = std::exchange(*standing.mutable_slices(), {});
-    const HttpClient client = pool.client(standing.server().url());
+  for_each_server(servers, [&](pb::NodeStatus& node_status) {
+    const auto held = std::exchange(*node_status.mutable_slices(), {});
+    const HttpClient client = pool.client(node_status.server().url());
     for (const pb::SliceInfo& slice : held) {
       if (from_wire(slice.version()) != version) continue;
       request_patiently(client, "POST", target, to_json(slice));
-      *standing.add_slices() = slice;
+      *node_status.add_slices() = slice;
     }
   });
 }
 
 // The version of the commit's step, if each of its slices is on two machines.
-std::optional<Version> version_held_twice(const pb::Run& run, const pb::Commit& commit, const Roster& servers) {
+std::optional<Version> version_held_twice(const pb::Run& run, const pb::Commit& commit, const Participants& servers) {
   History history;
   history.add(commit);
   const std::optional<WholeVersion> whole = newest_whole_version(run, history, servers);
@@ -102,7 +101,7 @@ std::optional<pb::Run> branch_in_place(RemotePool& pool, Step step, const Physic
       choices);
   if (!ic) return decline(step, "the new physics needs another grid");
 
-  Roster servers = ask_for_holdings(pool, step);
+  Participants servers = ask_for_holdings(pool, step);
   const std::optional<Version> version = version_held_twice(parent, commit, servers);
   if (!version) return decline(step, "not all of it was found on two machines");
 

@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kPatience = 30s;
+constexpr auto kTimeout = 30s;
 constexpr auto kPause = 200ms;
 constexpr auto kLongestSilence = 15s;  // A server gives up on the leader sooner.
 constexpr auto kLongestConnect = 2s;   // Enough for one lost packet. A seed that is gone costs every command this.
@@ -47,7 +47,7 @@ RemotePool::RemotePool(const std::string& pool) {
 HttpClient RemotePool::client(const std::string& url) const { return HttpClient({.url = url, .token = token_}); }
 
 HttpResponse RemotePool::request(const std::string& method, const std::string& target, ByteView body) {
-  const auto deadline = std::chrono::steady_clock::now() + kPatience;
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
   while (true) {
     std::string trouble;
     try {
@@ -81,6 +81,6 @@ void RemotePool::set_note(const std::string& key, const std::optional<Bytes>& va
   command(change);
 }
 
-pb::Charter RemotePool::charter() { return from_json<pb::Charter>(request("GET", kCharterPath).body); }
+pb::ClusterConfig RemotePool::config() { return from_json<pb::ClusterConfig>(request("GET", kConfigPath).body); }
 
 }  // namespace driftwell

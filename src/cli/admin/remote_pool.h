@@ -37,7 +37,7 @@ class RemotePool {
   // From now on the servers take and keep step 0 of this run, and of no other that is to come.
   void expect_run(RunId run);
   void set_note(const std::string& key, const std::optional<Bytes>& value);
-  pb::Charter charter();
+  pb::ClusterConfig config();
 
  private:
   std::vector<std::string> urls_;

@@ -14,14 +14,14 @@
 namespace driftwell {
 namespace {
 
-constexpr uint64_t kMostInSlice = 2'000'000;  // At most 130 MB, well within what a server accepts.
+constexpr uint64_t kMaxInSlice = 2'000'000;  // At most 130 MB, well within what a server accepts.
 
 class Uploader {
  public:
   Uploader(RemotePool& pool, size_t copies) : pool_(pool), copies_(copies) {
-    const pb::Charter charter = pool.charter();
-    for (const pb::Enrolment& member : charter.members()) {
-      if (member.standing() != pb::Enrolment::LEAVING) targets_.push_back({member.server()});
+    const pb::ClusterConfig config = pool.config();
+    for (const pb::MemberEntry& member : config.members()) {
+      if (member.state() != pb::MemberEntry::LEAVING) targets_.push_back({member.server()});
     }
     std::stable_sort(targets_.begin(), targets_.end(),
                      [](const Target& a, const Target& b) { return a.server.lab() < b.server.lab(); });
@@ -80,7 +80,7 @@ class Uploader {
 Tally upload(RemotePool& pool, const InitialConditions& ic, const pb::Run& run, const std::filesystem::path& scratch) {
   pool.expect_run(run.id());
   Uploader uploader(pool, run.copies());
-  const size_t slices = std::max<size_t>(kSlicesPerServer * uploader.servers(), ic.count / kMostInSlice + 1);
+  const size_t slices = std::max<size_t>(kSlicesPerServer * uploader.servers(), ic.count / kMaxInSlice + 1);
   PosixDisk disk(scratch);
   return slice_initial_conditions(
       ic, run.id(), slices, disk, [] {}, [&](const SliceRecord& base) { uploader.place(base, slices); });

@@ -10,8 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// By default there are three labs, and then each follower keeps to one of them.
-constexpr size_t kFollowers = 3;
+// By default there are three labs, and then each backup keeps to one of them.
+constexpr size_t kBackups = 3;
 constexpr double kLongPollSeconds = 1;
 constexpr auto kSilence = 2500ms;
 // The least time from one request to the next. Faster steps come several to a page.
@@ -26,8 +26,8 @@ CommitFeed::CommitFeed(const std::vector<std::string>& urls, const std::string& 
     : run_(run), next_(first), order_(urls.size()) {
   for (const std::string& url : urls) clients_.emplace_back(HttpClientConfig{url, token, nullptr, kSilence});
   std::iota(order_.begin(), order_.end(), 0);
-  const size_t count = std::min(kFollowers, urls.size());
-  for (size_t i = 0; i < count; ++i) followers_.emplace_back([this, i, count] { follow(i, count); });
+  const size_t count = std::min(kBackups, urls.size());
+  for (size_t i = 0; i < count; ++i) backups_.emplace_back([this, i, count] { follow(i, count); });
 }
 
 CommitFeed::~CommitFeed() {
@@ -35,7 +35,7 @@ CommitFeed::~CommitFeed() {
   stopping_ = true;
   lock.unlock();
   changed_.notify_all();
-  for (std::thread& follower : followers_) follower.join();
+  for (std::thread& backup : backups_) backup.join();
 }
 
 void CommitFeed::follow(size_t first_server, size_t stride) {
@@ -79,9 +79,9 @@ bool CommitFeed::absorb(size_t server, const pb::HistoryPage& page) {
   return same_run && !page.commits().empty();
 }
 
-pb::HistoryPage CommitFeed::next(std::chrono::milliseconds patience) {
+pb::HistoryPage CommitFeed::next(std::chrono::milliseconds timeout) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, patience, [&] { return !pending_.commits().empty(); });
+  changed_.wait_for(lock, timeout, [&] { return !pending_.commits().empty(); });
   pb::HistoryPage page = pending_;
   pending_.clear_commits();
   return page;

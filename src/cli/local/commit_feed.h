@@ -24,7 +24,7 @@ class CommitFeed {
   ~CommitFeed();
 
   // The commits since the last call, and the latest that is known of the run. Waits a little if there is no commit.
-  pb::HistoryPage next(std::chrono::milliseconds patience);
+  pb::HistoryPage next(std::chrono::milliseconds timeout);
 
   // Indices of the URLs, the best to ask first.
   std::vector<size_t> by_freshness() const;
@@ -46,7 +46,7 @@ class CommitFeed {
   std::vector<size_t> order_;
   Clock::time_point last_answer_ = Clock::now();
   Clock::time_point last_commit_;
-  std::vector<std::thread> followers_;
+  std::vector<std::thread> backups_;
 };
 
 }  // namespace driftwell

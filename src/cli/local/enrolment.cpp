@@ -30,9 +30,9 @@ std::vector<Recipient> open_recipients(StoppedPool& pool, const RunFolder& folde
 }
 
 // Labs may have changed, so every server gets new credentials.
-void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& members, pb::Charter& charter) {
+void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& members, pb::ClusterConfig& config) {
   const Authority authority(folder.keys());
-  charter.set_pool(authority.pool());
+  config.set_pool(authority.pool());
   fs::remove_all(folder.credentials());
   std::vector<Seed> seeds;
   std::set<std::string> labs;
@@ -43,59 +43,64 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
   for (const std::string& lab : labs) {
     write_invitation(folder.invitation(lab), authority.invite(lab, kInvitationLifetime, seeds));
   }
-  if (check_token(charter, folder.read_token())) return;
+  if (check_token(config, folder.read_token())) return;
   const NewToken token = make_token("run", Role::administrator);
-  (*charter.mutable_notes())[token.note_key] = token.note_value;
+  (*config.mutable_notes())[token.note_key] = token.note_value;
   write_secret(folder.token_file(), token.secret + "\n");
 }
 
-// Opens an epoch later than any before, with these members and no council.
-void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Server>& members, Testimony& testimony) {
-  pb::Charter& charter = testimony.charter;
-  issue_credentials(folder, members, charter);
-  testimony.promised = std::max(testimony.promised, Epoch{charter.epoch()}) + kNextEpoch;
-  charter.set_epoch(testimony.promised.value);
-  charter.clear_council();
-  charter.clear_next_council();
-  charter.clear_pins();
-  charter.clear_members();
-  for (const pb::Server& member : members) *charter.add_members()->mutable_server() = member;
-  for (const pb::Server& member : members) write_testimony(pool.open(folder.server_dir(member.name())).disk, testimony);
+// Opens an epoch later than any before, with these members and no etcd cluster.
+void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Server>& members,
+           MetadataRecord& metadata_record) {
+  pb::ClusterConfig& config = metadata_record.config;
+  issue_credentials(folder, members, config);
+  metadata_record.promised = std::max(metadata_record.promised, Epoch{config.epoch()}) + kNextEpoch;
+  config.set_epoch(metadata_record.promised.value);
+  config.clear_etcd_cluster();
+  config.clear_next_etcd_cluster();
+  config.clear_pins();
+  config.clear_members();
+  for (const pb::Server& member : members) *config.add_members()->mutable_server() = member;
+  for (const pb::Server& member : members)
+    write_metadata_record(pool.open(folder.server_dir(member.name())).disk, metadata_record);
 }
 
-bool is_whole(const StoppedPool& pool, const Testimony& testimony, Step step) {
-  const pb::Commit* commit = testimony.history.find(step);
-  const std::vector<HeldVersion> held = pool.versions(testimony.charter.run().id(), step);
+bool is_whole(const StoppedPool& pool, const MetadataRecord& metadata_record, Step step) {
+  const pb::Commit* commit = metadata_record.history.find(step);
+  const std::vector<HeldVersion> held = pool.versions(metadata_record.config.run().id(), step);
   return commit != nullptr && !held.empty() && held[0].tally == from_wire(commit->tally());
 }
 
-// With the anchor, or a model to make step 0 from, the pool can compute the newest commit again.
-void check_resumable(const StoppedPool& pool, const Testimony& testimony) {
-  const pb::Charter& charter = testimony.charter;
-  if (testimony.history.empty()) return;
-  const pb::Commit& newest = testimony.history.newest();
-  if (is_whole(pool, testimony, Step{newest.step()}) || is_whole(pool, testimony, Step{charter.anchor()})) return;
-  if (charter.anchor() == 0 && !charter.run().model().empty()) return;
-  throw DataError("cannot resume: {}, and there is no whole anchor to compute it from",
-                  pool.describe_loss(charter, Step{newest.step()}, newest.tally().count()));
+// With the checkpoint, or a model to make step 0 from, the pool can compute the newest commit again.
+void check_resumable(const StoppedPool& pool, const MetadataRecord& metadata_record) {
+  const pb::ClusterConfig& config = metadata_record.config;
+  if (metadata_record.history.empty()) return;
+  const pb::Commit& newest = metadata_record.history.newest();
+  if (is_whole(pool, metadata_record, Step{newest.step()}) ||
+      is_whole(pool, metadata_record, Step{config.checkpoint()}))
+    return;
+  if (config.checkpoint() == 0 && !config.run().model().empty()) return;
+  throw DataError("cannot resume: {}, and there is no whole checkpoint to compute it from",
+                  pool.describe_loss(config, Step{newest.step()}, newest.tally().count()));
 }
 
-void gather_needed_steps(const StoppedPool& pool, const Testimony& testimony, std::vector<Recipient>& recipients) {
-  const pb::Charter& charter = testimony.charter;
-  const uint32_t copies = copies_of(charter.run());
-  const Step newest{testimony.history.empty() ? 0 : testimony.history.newest().step()};
-  gather_step(pool, charter.run(), newest, copies, recipients);
-  gather_step(pool, charter.run(), Step{charter.anchor()}, std::max(copies, kAnchorCopies), recipients);
-  if (charter.has_next_anchor()) gather_step(pool, charter.run(), Step{charter.next_anchor()}, copies, recipients);
-  for (const uint64_t step : charter.kept()) gather_step(pool, charter.run(), Step{step}, copies, recipients);
+void gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata_record,
+                         std::vector<Recipient>& recipients) {
+  const pb::ClusterConfig& config = metadata_record.config;
+  const uint32_t copies = copies_of(config.run());
+  const Step newest{metadata_record.history.empty() ? 0 : metadata_record.history.newest().step()};
+  gather_step(pool, config.run(), newest, copies, recipients);
+  gather_step(pool, config.run(), Step{config.checkpoint()}, std::max(copies, kCheckpointCopies), recipients);
+  if (config.has_next_checkpoint()) gather_step(pool, config.run(), Step{config.next_checkpoint()}, copies, recipients);
+  for (const uint64_t step : config.kept()) gather_step(pool, config.run(), Step{step}, copies, recipients);
 }
 
 }  // namespace
 
-Testimony found_pool(const RunFolder& folder, const std::vector<pb::Server>& members, const InitialConditions& ic,
-                     const pb::Run& settings, const std::function<void()>& poll) {
-  Testimony testimony;
-  pb::Run& run = *testimony.charter.mutable_run() = describe_run(ic, settings);
+MetadataRecord found_pool(const RunFolder& folder, const std::vector<pb::Server>& members, const InitialConditions& ic,
+                          const pb::Run& settings, const std::function<void()>& poll) {
+  MetadataRecord metadata_record;
+  pb::Run& run = *metadata_record.config.mutable_run() = describe_run(ic, settings);
 
   StoppedPool pool(folder, {});
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);
@@ -103,12 +108,12 @@ Testimony found_pool(const RunFolder& folder, const std::vector<pb::Server>& mem
     PosixDisk scratch(folder.founding());
     *run.mutable_initial() = to_wire(store_initial_conditions(ic, run.id(), copies_of(run), scratch, recipients, poll));
   }
-  enrol(pool, folder, members, testimony);
-  return testimony;
+  enrol(pool, folder, members, metadata_record);
+  return metadata_record;
 }
 
-Testimony enrol_again(const RunFolder& folder, const std::vector<pb::Server>& members,
-                      const std::function<void(pb::Run&, const History&)>& revise) {
+MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server>& members,
+                           const std::function<void(pb::Run&, const History&)>& revise) {
   // A server that was started by hand may have outlived its run.
   std::vector<Descriptor> locks;
   std::vector<fs::path> surplus = folder.server_dirs();
@@ -117,19 +122,19 @@ Testimony enrol_again(const RunFolder& folder, const std::vector<pb::Server>& me
   for (const pb::Server& member : members) std::erase(surplus, folder.server_dir(member.name()));
 
   StoppedPool pool(folder, {});
-  Testimony testimony = pool.testimony();
-  pool.check_not_rolled_back(testimony.history);
-  check_resumable(pool, testimony);
-  revise(*testimony.charter.mutable_run(), testimony.history);
+  MetadataRecord metadata_record = pool.metadata_record();
+  pool.check_not_rolled_back(metadata_record.history);
+  check_resumable(pool, metadata_record);
+  revise(*metadata_record.config.mutable_run(), metadata_record.history);
 
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);
-  gather_needed_steps(pool, testimony, recipients);
-  enrol(pool, folder, members, testimony);
+  gather_needed_steps(pool, metadata_record, recipients);
+  enrol(pool, folder, members, metadata_record);
   for (const fs::path& dir : surplus) {
     std::error_code still_mounted;
     if (fs::exists(store_folder(dir)) || fs::is_empty(dir)) fs::remove_all(dir, still_mounted);
   }
-  return testimony;
+  return metadata_record;
 }
 
 }  // namespace driftwell

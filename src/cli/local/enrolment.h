@@ -1,4 +1,5 @@
-// Readies a run's folder for its servers to start: the slices, the charter and the token. No server may be running.
+// Readies a run's folder for its servers to start: the slices, the cluster configuration and the token. No server may
+// be running.
 #pragma once
 
 #include <functional>
@@ -13,12 +14,12 @@ namespace driftwell {
 // Each returns what all the members' disks then say.
 
 // `settings` has all of the run that does not come from the initial conditions. Calls `poll` often, which may throw.
-Testimony found_pool(const RunFolder& folder, const std::vector<pb::Server>& members, const InitialConditions& ic,
-                     const pb::Run& settings, const std::function<void()>& poll);
+MetadataRecord found_pool(const RunFolder& folder, const std::vector<pb::Server>& members, const InitialConditions& ic,
+                          const pb::Run& settings, const std::function<void()>& poll);
 
 // `revise` may change the settings of the stopped run, given its commits, or throw. Nothing is changed before it
 // returns. The folders of servers that are no longer members are removed, last of all.
-Testimony enrol_again(const RunFolder& folder, const std::vector<pb::Server>& members,
-                      const std::function<void(pb::Run&, const History&)>& revise);
+MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server>& members,
+                           const std::function<void(pb::Run&, const History&)>& revise);
 
 }  // namespace driftwell

@@ -21,7 +21,7 @@ using namespace std::chrono_literals;
 // All that a server has acknowledged is on its disk, so a kill after this time loses nothing.
 constexpr auto kGrace = 2s;
 // A killed process lingers until its writes are done and its memory is freed.
-constexpr auto kPatience = 20s;
+constexpr auto kTimeout = 20s;
 constexpr int kCannotExecute = 127;
 
 pid_t spawn(const std::vector<std::string>& command, const std::filesystem::path& log) {
@@ -119,7 +119,7 @@ void ServerProcesses::stop() {
   };
   wait_until(kGrace, all_gone);
   for (const pid_t pid : running()) signal_server(pid, SIGKILL);
-  wait_until(kPatience, all_gone);
+  wait_until(kTimeout, all_gone);
   servers_.clear();
   children_.clear();
 }

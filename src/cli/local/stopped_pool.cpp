@@ -36,23 +36,23 @@ ServerFolder& StoppedPool::open(const std::filesystem::path& dir) {
   return *folders_.emplace_back(std::make_unique<ServerFolder>(dir, options_));
 }
 
-Testimony StoppedPool::testimony() const {
-  std::vector<Testimony> all;
+MetadataRecord StoppedPool::metadata_record() const {
+  std::vector<MetadataRecord> all;
   for (const auto& folder : folders_) {
     try {
-      if (auto testimony = read_testimony(folder->disk)) all.push_back(std::move(*testimony));
+      if (auto metadata_record = read_metadata_record(folder->disk)) all.push_back(std::move(*metadata_record));
     } catch (const Error& error) {
       spdlog::warn("the record of commits in {} is unreadable: {}", folder->dir.string(), error.what());
     }
   }
-  Testimony best;
-  for (const Testimony& one : all) {
+  MetadataRecord best;
+  for (const MetadataRecord& one : all) {
     best.promised = std::max(best.promised, one.promised);
-    if (edition(one.charter) > edition(best.charter)) best.charter = one.charter;
+    if (config_version(one.config) > config_version(best.config)) best.config = one.config;
   }
-  if (!best.charter.has_run()) throw DataError("no server's folder in {} knows of a run", run_.root().string());
-  for (const Testimony& one : all) {
-    if (one.charter.run().id() == best.charter.run().id() && newest_step(one.history) > newest_step(best.history)) {
+  if (!best.config.has_run()) throw DataError("no server's folder in {} knows of a run", run_.root().string());
+  for (const MetadataRecord& one : all) {
+    if (one.config.run().id() == best.config.run().id() && newest_step(one.history) > newest_step(best.history)) {
       best.history = one.history;
     }
   }
@@ -102,12 +102,12 @@ SliceState StoppedPool::load(const Physics& physics, const SliceInfo& info) cons
   throw DataError("no sound copy of slice {} of step {} is left", info.slice, info.version.step.value);
 }
 
-std::string StoppedPool::describe_loss(const pb::Charter& charter, Step step, uint64_t count) const {
-  const std::vector<HeldVersion> held = versions(charter.run().id(), step);
+std::string StoppedPool::describe_loss(const pb::ClusterConfig& config, Step step, uint64_t count) const {
+  const std::vector<HeldVersion> held = versions(config.run().id(), step);
   std::vector<std::string> absent;
-  for (const pb::Enrolment& member : charter.members()) {
+  for (const pb::MemberEntry& member : config.members()) {
     const auto is_theirs = [&](const auto& folder) {
-      return folder->dir.filename() == member.server().name() && !folder->store.versions(charter.run().id()).empty();
+      return folder->dir.filename() == member.server().name() && !folder->store.versions(config.run().id()).empty();
     };
     if (std::none_of(folders_.begin(), folders_.end(), is_theirs)) absent.push_back(member.server().name());
   }

@@ -35,8 +35,9 @@ class StoppedPool {
   // Makes the folder if it is not among them. Throws DiskError.
   ServerFolder& open(const std::filesystem::path& dir);
 
-  // The latest charter, the highest promise and the longest history of any folder. Throws DataError if none has any.
-  Testimony testimony() const;
+  // The latest cluster configuration, the highest promise and the longest history of any folder. Throws DataError if
+  // none has any.
+  MetadataRecord metadata_record() const;
   // Throws DataError if the run's own log shows a later commit than `history` does.
   void check_not_rolled_back(const History& history) const;
 
@@ -45,7 +46,7 @@ class StoppedPool {
   // From the first sound copy. Throws DataError if there is none.
   SliceState load(const Physics& physics, const SliceInfo& info) const;
   // Says how much of the step is missing, and whose folders are.
-  std::string describe_loss(const pb::Charter& charter, Step step, uint64_t count) const;
+  std::string describe_loss(const pb::ClusterConfig& config, Step step, uint64_t count) const;
 
  private:
   RunFolder run_;

@@ -7,26 +7,26 @@ namespace {
 
 // Among 64 virtual machines one fell silent for over a second about twice a minute. Each such hiccup costs a new epoch
 // unless it is waited out, and they come more often the more servers there are.
-constexpr int64_t kServersPerUnitOfPatience = 300;
+constexpr int64_t kServersPerUnitOfSuspicionTimeout = 300;
 // A recovery should take at most 5 s, and needs half of that once the failure is known.
-constexpr size_t kServersForFullPatience = 450;
+constexpr size_t kServersForFullSuspicionTimeout = 450;
 
-constexpr Duration kInTouchFor = std::chrono::seconds(10);  // Longer than from one hail to the next (routes.cpp).
+constexpr Duration kInTouchFor = std::chrono::seconds(10);  // Longer than from one keepalive to the next (routes.cpp).
 
 }  // namespace
 
-Context::Context(Environment environment, NodeConfig node_config)
+Context::Context(Environment environment, NodeOptions node_options)
     : Environment(environment),
-      config(std::move(node_config)),
-      self(id_of(config.self)),
-      random(config.seed),
+      options(std::move(node_options)),
+      self(id_of(options.self)),
+      random(options.seed),
       incarnation(random() | 1),
-      patience(config.timing.suspicion),
-      routes(self, config.direct_up_to, clock,
+      suspicion_timeout(options.timing.suspicion),
+      routes(self, options.direct_up_to, clock,
              [this](ServerId to, pb::Frame frame) { send(to, Lane::control, std::move(frame)); }) {}
 
 void Context::event(const char* name) const {
-  if (config.on_event) config.on_event(name);
+  if (options.on_event) options.on_event(name);
 }
 
 pb::Contact contact_of(const pb::Server& server) {
@@ -36,23 +36,23 @@ pb::Contact contact_of(const pb::Server& server) {
   return contact;
 }
 
-pb::Contact contact_of(const pb::Standing& standing) {
-  pb::Contact contact = contact_of(standing.server());
-  contact.set_incarnation(standing.incarnation());
+pb::Contact contact_of(const pb::NodeStatus& node_status) {
+  pb::Contact contact = contact_of(node_status.server());
+  contact.set_incarnation(node_status.incarnation());
   return contact;
 }
 
-pb::Contact Context::contact() const { return contact_of(config.self); }
+pb::Contact Context::contact() const { return contact_of(options.self); }
 
 void Context::meet(const pb::Contact& contact) {
   if (contact.server() != self && !contact.address().empty()) network.set_address(contact.server(), contact.address());
 }
 
-void Context::sight(const pb::Standing& standing) {
-  const pb::Contact contact = contact_of(standing.server());
+void Context::sight(const pb::NodeStatus& node_status) {
+  const pb::Contact contact = contact_of(node_status.server());
   meet(contact);
-  Sighting& sighting = sightings[contact.server()];
-  sighting = {contact, standing.incarnation(), now(), sighting.sponsor};
+  LastSeen& last_seen = last_seens[contact.server()];
+  last_seen = {contact, node_status.incarnation(), now(), last_seen.sponsor};
 }
 
 bool Context::in_touch(ServerId server) const {
@@ -61,7 +61,7 @@ bool Context::in_touch(ServerId server) const {
 }
 
 void Context::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body) {
-  frame.set_pool(config.pool);
+  frame.set_pool(options.pool);
   frame.set_founding(founding);
   frame.set_incarnation(incarnation);
   Packet packet{frame.SerializeAsString(), std::move(body)};
@@ -72,23 +72,23 @@ void Context::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body) {
   }
 }
 
-void Context::notify(ServerId to, const pb::Notice& notice, Lane lane) {
-  send(to, lane, {}, share(notice.SerializeAsString()));
+void Context::notify(ServerId to, const pb::Datagram& datagram, Lane lane) {
+  send(to, lane, {}, share(datagram.SerializeAsString()));
 }
 
-void Context::notify_by_route(ServerId to, const pb::Notice& notice) {
-  notify_through(routes.next_hop(to), to, notice);
+void Context::notify_by_route(ServerId to, const pb::Datagram& datagram) {
+  notify_through(routes.next_hop(to), to, datagram);
 }
 
-void Context::notify_through(ServerId hop, ServerId to, const pb::Notice& notice) {
+void Context::notify_through(ServerId hop, ServerId to, const pb::Datagram& datagram) {
   pb::Frame frame;
   if (hop != to) frame.set_destination(to);
-  send(hop, Lane::control, std::move(frame), share(notice.SerializeAsString()));
+  send(hop, Lane::control, std::move(frame), share(datagram.SerializeAsString()));
 }
 
 void Context::attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done) {
   const auto failure = std::make_shared<std::exception_ptr>();
-  workers.submit(
+  executor.submit(
       queue,
       [failure, job = std::move(job)] {
         try {
@@ -100,18 +100,20 @@ void Context::attempt(Queue queue, Task job, std::function<void(const std::excep
       [failure, done = std::move(done)] { done(*failure); });
 }
 
-Duration Context::least_patience(size_t pool_size) const {
-  const Duration unit = config.timing.suspicion;
-  return unit + unit * static_cast<int64_t>(std::min(pool_size, kServersForFullPatience)) / kServersPerUnitOfPatience;
+Duration Context::least_suspicion_timeout(size_t pool_size) const {
+  const Duration unit = options.timing.suspicion;
+  return unit + unit * static_cast<int64_t>(std::min(pool_size, kServersForFullSuspicionTimeout)) /
+                    kServersPerUnitOfSuspicionTimeout;
 }
 
-void Context::set_patience_ms(uint32_t milliseconds) {
-  const Duration least = config.timing.suspicion;
-  patience = std::clamp<Duration>(std::chrono::milliseconds(milliseconds), least, kMostPatience * least);
+void Context::set_suspicion_timeout_ms(uint32_t milliseconds) {
+  const Duration least = options.timing.suspicion;
+  suspicion_timeout =
+      std::clamp<Duration>(std::chrono::milliseconds(milliseconds), least, kMaxSuspicionTimeout * least);
 }
 
-uint32_t Context::patience_ms() const {
-  return static_cast<uint32_t>(std::chrono::duration_cast<std::chrono::milliseconds>(patience).count());
+uint32_t Context::suspicion_timeout_ms() const {
+  return static_cast<uint32_t>(std::chrono::duration_cast<std::chrono::milliseconds>(suspicion_timeout).count());
 }
 
 }  // namespace driftwell

@@ -35,13 +35,13 @@ class Lifetime {
 };
 
 // Why the run cannot advance, and who could help.
-struct Obstacle {
+struct BlockedReason {
   std::string why;
   std::vector<std::string> servers;
 };
 
 // What a server last said of itself, and when.
-struct Sighting {
+struct LastSeen {
   pb::Contact contact;
   uint64_t incarnation = 0;
   Instant at{};
@@ -49,60 +49,60 @@ struct Sighting {
 };
 
 struct Context : Environment {
-  Context(Environment environment, NodeConfig node_config);
+  Context(Environment environment, NodeOptions node_options);
 
   Instant now() const { return clock.now(); }
   void event(const char* name) const;
   pb::Contact contact() const;
   void meet(const pb::Contact& contact);
-  void sight(const pb::Standing& standing);
+  void sight(const pb::NodeStatus& node_status);
   // Whether a packet has lately come straight from that server, so that a call to it is no first contact.
   bool in_touch(ServerId server) const;
-  bool is_large(size_t pool_size) const { return pool_size > config.direct_up_to; }
+  bool is_large(size_t pool_size) const { return pool_size > options.direct_up_to; }
 
   // Sends a packet, with this pool and incarnation in its frame. One to this server itself arrives later, like any.
   void send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
-  void notify(ServerId to, const pb::Notice& notice, Lane lane = Lane::control);
+  void notify(ServerId to, const pb::Datagram& datagram, Lane lane = Lane::control);
   // The same, but through go-betweens where that saves a first contact.
-  void notify_by_route(ServerId to, const pb::Notice& notice);
-  void notify_through(ServerId hop, ServerId to, const pb::Notice& notice);
+  void notify_by_route(ServerId to, const pb::Datagram& datagram);
+  void notify_through(ServerId hop, ServerId to, const pb::Datagram& datagram);
 
   // Runs `job` on a queue, then `done` on the loop with the Error that it threw, or with null.
   void attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done);
 
-  Duration least_patience(size_t pool_size) const;
-  // Adopts the patience that a leader asks for.
-  void set_patience_ms(uint32_t milliseconds);
-  uint32_t patience_ms() const;
-  // How often a question is repeated, so that several tries fit into the patience.
-  Duration repeat_every() const { return config.timing.suspicion / 5; }
+  Duration least_suspicion_timeout(size_t pool_size) const;
+  // Adopts the suspicion timeout that a leader asks for.
+  void set_suspicion_timeout_ms(uint32_t milliseconds);
+  uint32_t suspicion_timeout_ms() const;
+  // How often a question is repeated, so that several tries fit into the suspicion timeout.
+  Duration repeat_every() const { return options.timing.suspicion / 5; }
 
-  const NodeConfig config;
+  const NodeOptions options;
   const ServerId self;
   std::mt19937_64 random;
   const uint64_t incarnation;
-  uint64_t founding = 0;  // Of the charter; the witness keeps it.
-  Duration patience;      // How long a silent server is waited for.
-  Pacer pacer;
+  uint64_t founding = 0;       // Of the cluster configuration; the metadata log keeps it.
+  Duration suspicion_timeout;  // How long a silent server is waited for.
+  StragglerDetector straggler_detector;
   Routes routes;
   std::map<ServerId, ServerId> detours;  // Peers whose usual route has failed, and through whom they can be reached.
-  std::map<ServerId, Sighting> sightings;
+  std::map<ServerId, LastSeen> last_seens;
   std::unordered_map<ServerId, Instant> last_packets;
   std::function<void(ServerId, Lane, Packet)> deliver;
 };
 
-// Stepping runs at most this far ahead of what is settled. A commit trails its step by one or two, and the next plan
+// Stepping runs at most this far ahead of what is committed. A commit trails its step by one or two, and the next plan
 // goes out a step early, so this leaves one step of slack.
 constexpr uint64_t kRunAheadSteps = 4;
 
 // Where to start when telling a server of the commits that it lacks: its last few may have been replaced.
 inline Step overlap_before(Step end) { return end - std::min(end.value, kRunAheadSteps); }
 
-// The patience never grows past this many times Timing::suspicion.
-constexpr int kMostPatience = 16;
+// The suspicion timeout never grows past this many times Timing::suspicion.
+constexpr int kMaxSuspicionTimeout = 16;
 
 inline ServerId id_of(const pb::Server& server) { return server_id(server.name()); }
 pb::Contact contact_of(const pb::Server& server);
-pb::Contact contact_of(const pb::Standing& standing);
+pb::Contact contact_of(const pb::NodeStatus& node_status);
 
 }  // namespace driftwell

@@ -18,8 +18,8 @@ std::vector<ServerId> branches_with(const Plan& plan, ServerId self, const std::
 
 }  // namespace
 
-Layout::Layout(std::shared_ptr<const Plan> whole, ServerId self, const std::set<ServerId>& givers)
-    : plan(std::move(whole)), gives(givers.contains(self)), has_givers(!givers.empty()) {
+Layout::Layout(std::shared_ptr<const Plan> whole, ServerId self, const std::set<ServerId>& drained_owners)
+    : plan(std::move(whole)), gives(drained_owners.contains(self)), has_drained_owners(!drained_owners.empty()) {
   if (!plan->parents.contains(self)) throw DataError("a plan came to a server that it leaves out");
   parent = plan->parents.at(self);
   for (const auto& [server, its_parent] : plan->parents) {
@@ -41,15 +41,15 @@ Layout::Layout(std::shared_ptr<const Plan> whole, ServerId self, const std::set<
 
   std::set<ServerId> workers(owners.begin(), owners.end());
   working_ = branches_with(*plan, self, workers);
-  workers.insert(givers.begin(), givers.end());
+  workers.insert(drained_owners.begin(), drained_owners.end());
   migrating_ = branches_with(*plan, self, workers);
   if (!starts.empty()) {
-    territory = std::make_shared<const Territory>(Territory{Cuts(std::move(starts)), std::move(owners)});
+    decomposition = std::make_shared<const Decomposition>(Decomposition{Cuts(std::move(starts)), std::move(owners)});
   }
 }
 
 const std::vector<ServerId>& Layout::senders(pb::Up::Phase phase) const {
-  if (phase == pb::Up::MANIFEST) return migrating_;
+  if (phase == pb::Up::MIGRATION_COUNTS) return migrating_;
   return phase == pb::Up::FORCE || phase == pb::Up::LOADS ? working_ : everyone_;
 }
 
@@ -66,14 +66,14 @@ bool Layout::borders_on(ServerId other) const {
                      [&](size_t range) { return (range > 0 && is_others(range - 1)) || is_others(range + 1); });
 }
 
-std::set<ServerId> givers_between(const Plan& before, const Plan& after) {
+std::set<ServerId> drained_owners_between(const Plan& before, const Plan& after) {
   std::set<SliceId> lasting;
   for (const SlicePlan& slice : after.slices) lasting.insert(slice.id);
-  std::set<ServerId> givers;
+  std::set<ServerId> drained_owners;
   for (const SlicePlan& slice : before.slices) {
-    if (!lasting.contains(slice.id)) givers.insert(slice.owner);
+    if (!lasting.contains(slice.id)) drained_owners.insert(slice.owner);
   }
-  return givers;
+  return drained_owners;
 }
 
 }  // namespace driftwell

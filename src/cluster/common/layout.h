@@ -13,8 +13,8 @@
 namespace driftwell {
 
 struct Layout {
-  // `givers` own nothing in this plan, but still have the particles of dissolved slices to send.
-  Layout(std::shared_ptr<const Plan> plan, ServerId self, const std::set<ServerId>& givers);
+  // `drained_owners` own nothing in this plan, but still have the particles of dissolved slices to send.
+  Layout(std::shared_ptr<const Plan> plan, ServerId self, const std::set<ServerId>& drained_owners);
 
   // Who sends this server an Up of this phase: some of its children, and perhaps itself. Sorted.
   const std::vector<ServerId>& senders(pb::Up::Phase phase) const;
@@ -24,13 +24,13 @@ struct Layout {
   bool borders_on(ServerId other) const;
 
   std::shared_ptr<const Plan> plan;
-  std::shared_ptr<const Territory> territory;  // Null if there are no slices.
-  ServerId parent = 0;                         // 0 for the leader.
+  std::shared_ptr<const Decomposition> decomposition;  // Null if there are no slices.
+  ServerId parent = 0;                                 // 0 for the leader.
   std::vector<ServerId> children;
   std::vector<size_t> owned;  // Indices of the plan's slices, which are also its ranges.
   std::vector<SliceId> held;  // Owned or followed.
   bool gives = false;
-  bool has_givers = false;
+  bool has_drained_owners = false;
 
  private:
   std::map<SliceId, size_t> index_;
@@ -42,6 +42,6 @@ struct Layout {
 using SharedLayout = std::shared_ptr<const Layout>;
 
 // The servers that own a slice of `before` that `after` does not have.
-std::set<ServerId> givers_between(const Plan& before, const Plan& after);
+std::set<ServerId> drained_owners_between(const Plan& before, const Plan& after);
 
 }  // namespace driftwell

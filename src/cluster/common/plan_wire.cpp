@@ -68,9 +68,9 @@ void add_slice_changes(const Plan& from, const Plan& to, pb::PlanDelta& delta) {
     pb::PlanDelta::Slice& change = *delta.add_slices();
     change.set_id(slice.id);
     if (!old || old->from != slice.from) change.set_from(key_to_wire(slice.from));
-    if (!old || old->owner != slice.owner || old->followers != slice.followers) {
+    if (!old || old->owner != slice.owner || old->backups != slice.backups) {
       change.add_holders(slice.owner);
-      change.mutable_holders()->Add(slice.followers.begin(), slice.followers.end());
+      change.mutable_holders()->Add(slice.backups.begin(), slice.backups.end());
     }
   }
   for (const SlicePlan& slice : from.slices) {
@@ -91,7 +91,7 @@ void apply_slice_changes(const pb::PlanDelta& delta, std::vector<SlicePlan>& sli
     if (change.has_from()) slice.from = key_from_wire(change.from());
     if (!change.holders().empty()) {
       slice.owner = change.holders(0);
-      slice.followers.assign(change.holders().begin() + 1, change.holders().end());
+      slice.backups.assign(change.holders().begin() + 1, change.holders().end());
     }
   }
   for (const SliceId id : delta.dropped_slices()) {

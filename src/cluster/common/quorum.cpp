@@ -9,11 +9,11 @@ namespace driftwell {
 namespace {
 
 template <class Rule>
-bool before_and_after(const pb::Charter& charter, Rule rule) {
-  for (const auto left_out : {pb::Enrolment::JOINING, pb::Enrolment::LEAVING}) {
+bool before_and_after(const pb::ClusterConfig& config, Rule rule) {
+  for (const auto left_out : {pb::MemberEntry::JOINING, pb::MemberEntry::LEAVING}) {
     std::vector<ServerId> members;
-    for (const pb::Enrolment& member : charter.members()) {
-      if (member.standing() != left_out) members.push_back(id_of(member.server()));
+    for (const pb::MemberEntry& member : config.members()) {
+      if (member.state() != left_out) members.push_back(id_of(member.server()));
     }
     if (members.empty() || !rule(members)) return false;
   }
@@ -22,29 +22,30 @@ bool before_and_after(const pb::Charter& charter, Rule rule) {
 
 }  // namespace
 
-const pb::Enrolment* find_member(const pb::Charter& charter, ServerId server) {
-  for (const pb::Enrolment& member : charter.members()) {
+const pb::MemberEntry* find_member(const pb::ClusterConfig& config, ServerId server) {
+  for (const pb::MemberEntry& member : config.members()) {
     if (id_of(member.server()) == server) return &member;
   }
   return nullptr;
 }
 
-pb::Enrolment* find_member(pb::Charter& charter, ServerId server) {
-  return const_cast<pb::Enrolment*>(find_member(std::as_const(charter), server));
+pb::MemberEntry* find_member(pb::ClusterConfig& config, ServerId server) {
+  return const_cast<pb::MemberEntry*>(find_member(std::as_const(config), server));
 }
 
-bool is_majority(const pb::Charter& charter, const std::set<ServerId>& servers) {
-  return before_and_after(charter, [&](const std::vector<ServerId>& members) {
+bool is_majority(const pb::ClusterConfig& config, const std::set<ServerId>& servers) {
+  return before_and_after(config, [&](const std::vector<ServerId>& members) {
     const size_t present = std::count_if(members.begin(), members.end(), [&](auto id) { return servers.contains(id); });
     return 2 * present > members.size();
   });
 }
 
-bool knows_everything(const pb::Charter& charter, const Roster& present) {
-  for (const auto& [id, standing] : present) {
-    if (edition(charter) < Edition(standing.seen_charter_epoch(), standing.seen_charter_revision())) return false;
+bool knows_everything(const pb::ClusterConfig& config, const Participants& present) {
+  for (const auto& [id, node_status] : present) {
+    if (config_version(config) < ConfigVersion(node_status.seen_config_epoch(), node_status.seen_config_revision()))
+      return false;
   }
-  return before_and_after(charter, [&](const std::vector<ServerId>& members) {
+  return before_and_after(config, [&](const std::vector<ServerId>& members) {
     size_t answered = 0;
     size_t informed = 0;
     size_t most_doubted = 0;
@@ -52,11 +53,11 @@ bool knows_everything(const pb::Charter& charter, const Roster& present) {
     for (const ServerId id : members) {
       const auto found = present.find(id);
       if (found == present.end()) continue;
-      const pb::Standing& standing = found->second;
+      const pb::NodeStatus& node_status = found->second;
       ++answered;
-      if (!standing.informed()) continue;
+      if (!node_status.informed()) continue;
       ++informed;
-      if (!standing.caught_up()) most_doubted = std::max(most_doubted, ++doubted_by_lab[standing.server().lab()]);
+      if (!node_status.caught_up()) most_doubted = std::max(most_doubted, ++doubted_by_lab[node_status.server().lab()]);
     }
     const size_t majority = members.size() / 2 + 1;
     // With everyone here there is nobody left to wait for.

@@ -9,17 +9,17 @@
 
 namespace driftwell {
 
-using Roster = std::map<ServerId, pb::Standing>;
+using Participants = std::map<ServerId, pb::NodeStatus>;
 
-const pb::Enrolment* find_member(const pb::Charter& charter, ServerId server);
-pb::Enrolment* find_member(pb::Charter& charter, ServerId server);
+const pb::MemberEntry* find_member(const pb::ClusterConfig& config, ServerId server);
+pb::MemberEntry* find_member(pb::ClusterConfig& config, ServerId server);
 
-bool is_majority(const pb::Charter& charter, const std::set<ServerId>& servers);
+bool is_majority(const pb::ClusterConfig& config, const std::set<ServerId>& servers);
 
 // Whether these servers must know of everything that a majority ever stored, even if all the disks of one lab have
 // been replaced by old copies. A server that has caught up is above that suspicion. They do not if one of them has seen
-// a later charter.
-bool knows_everything(const pb::Charter& charter, const Roster& present);
+// a later cluster configuration.
+bool knows_everything(const pb::ClusterConfig& config, const Participants& present);
 
 template <class Value>
 std::set<ServerId> ids_of(const std::map<ServerId, Value>& servers) {

@@ -25,7 +25,7 @@ class RoutedPool : public Clock {
   void after(Duration, Task) override {}
 
   void enrol(const std::string& lab) {
-    pb::Server& server = *charter_.add_members()->mutable_server();
+    pb::Server& server = *config_.add_members()->mutable_server();
     server.set_name(fmt::format("s{}", ids.size()));
     server.set_lab(lab);
     const ServerId id = server_id(server.name());
@@ -38,7 +38,7 @@ class RoutedPool : public Clock {
   }
 
   void arrange() {
-    for (auto& entry : routes) entry.second.arrange(charter_, plan);
+    for (auto& entry : routes) entry.second.arrange(config_, plan);
   }
 
   void run(
@@ -94,7 +94,7 @@ class RoutedPool : public Clock {
 
  private:
   Instant now_ = 1h;
-  pb::Charter charter_;
+  pb::ClusterConfig config_;
   std::deque<std::tuple<ServerId, ServerId, pb::Frame>> packets_;
 };
 
@@ -139,18 +139,18 @@ TEST(Routes, BrokenLinksAreAvoided) {
   EXPECT_EQ(pool.longest_path(), 3U);
 }
 
-TEST(Routes, ADoorKnowsWhomOfItsRowItCannotReach) {
+TEST(Routes, AGatewayKnowsWhomOfItsGroupItCannotReach) {
   RoutedPool pool(std::vector<size_t>(20, 10));
-  const Routes& door = pool.routes.at(pool.ids[70]);
-  EXPECT_FALSE(door.is_reliable(pool.ids[155]));
+  const Routes& gateway = pool.routes.at(pool.ids[70]);
+  EXPECT_FALSE(gateway.is_reliable(pool.ids[155]));
   pool.run(10s);
-  EXPECT_TRUE(door.is_reliable(pool.ids[155]));
+  EXPECT_TRUE(gateway.is_reliable(pool.ids[155]));
   pool.broken = {std::minmax(pool.ids[70], pool.ids[71]), std::minmax(pool.ids[70], pool.ids[120])};
   pool.run(12s);
-  EXPECT_EQ(door.lost_mates(3s), std::vector{pool.ids[71]});
+  EXPECT_EQ(gateway.lost_group_peers(3s), std::vector{pool.ids[71]});
   pool.broken.clear();
   pool.run(2s);
-  EXPECT_TRUE(door.lost_mates(3s).empty());
+  EXPECT_TRUE(gateway.lost_group_peers(3s).empty());
 }
 
 TEST(Routes, BulkGetsItsOwnLinksButNoServerDrawsACrowd) {

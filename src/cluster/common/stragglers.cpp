@@ -9,16 +9,16 @@ namespace {
 
 // Starting again costs about two steps, so it does not pay for a server that is less slow than this,
 constexpr double kOverdueSteps = 2.5;
-// nor when steps are so short that a roll call takes longer than many of them.
-constexpr double kLeastDelayS = 1;
+// nor when steps are so short that a prepare round takes longer than many of them.
+constexpr double kMinDelayS = 1;
 
 constexpr double kForceMemoryS = 0.25;
 constexpr double kLongestStretchS = 0.1;  // A longer one counts no more, so that a lone stall is not taken for a speed.
-constexpr double kLeastStretchCost = 1e6;  // With less, the overheads are all that is measured.
+constexpr double kMinStretchCost = 1e6;   // With less, the overheads are all that is measured.
 // Of its best. Half a core, shared with a leader's other duties, still gives more.
 constexpr double kSlowedSpeed = 0.2;
-// A gauge that ends later than this has met a pause. At a tenth of its speed, a busy loop has been 0.7 s late.
-constexpr Duration kLongestGauge = std::chrono::milliseconds(1500);
+// A CPU probe that ends later than this has met a pause. At a tenth of its speed, a busy loop has been 0.7 s late.
+constexpr Duration kLongestCpuProbe = std::chrono::milliseconds(1500);
 
 // Servers that turn slow together are overdue at about the same time, and one new epoch should do for them all.
 constexpr Duration kGathering = std::chrono::milliseconds(200);
@@ -27,7 +27,7 @@ constexpr size_t kRarity = 3;
 
 }  // namespace
 
-void Pacer::begin_epoch(RunId run) {
+void StragglerDetector::begin_epoch(RunId run) {
   if (std::exchange(run_, run) != run) {
     steps_ = 0;
     best_speed_ = 0;
@@ -35,7 +35,7 @@ void Pacer::begin_epoch(RunId run) {
   opening_ = true;
 }
 
-void Pacer::end_step(Instant now, double cost) {
+void StragglerDetector::end_step(Instant now, double cost) {
   const Instant began = std::exchange(ended_, now);
   judged_ = false;
   paused_s_ = 0;
@@ -44,8 +44,8 @@ void Pacer::end_step(Instant now, double cost) {
   cost_ = cost;
 }
 
-void Pacer::worked(double cost, double busy_s) {
-  if (cost < kLeastStretchCost || busy_s <= 0) return;
+void StragglerDetector::worked(double cost, double busy_s) {
+  if (cost < kMinStretchCost || busy_s <= 0) return;
   const double counted_s = std::min(busy_s, kLongestStretchS);
   const double kept = std::exp(-counted_s / kForceMemoryS);
   weighted_speed_ = kept * weighted_speed_ + (1 - kept) * cost / busy_s;
@@ -53,26 +53,26 @@ void Pacer::worked(double cost, double busy_s) {
   best_speed_ = std::max(best_speed_, force_speed());
 }
 
-void Pacer::gauged(double share, Duration span) {
-  if (span > kLongestGauge || best_speed_ <= 0 || share <= 0) return;
+void StragglerDetector::cpu_probed(double share, Duration span) {
+  if (span > kLongestCpuProbe || best_speed_ <= 0 || share <= 0) return;
   weighted_speed_ = std::min(weighted_speed_, weight_ * share * best_speed_);
   if (has_slowed()) steps_ = 0;  // The leader is about to hear of it, and another epoch would add nothing.
 }
 
-bool Pacer::has_slowed() const { return force_speed() < kSlowedSpeed * best_speed_; }
+bool StragglerDetector::has_slowed() const { return force_speed() < kSlowedSpeed * best_speed_; }
 
-void Pacer::tick(Instant now, bool was_paused) {
+void StragglerDetector::tick(Instant now, bool was_paused) {
   const Instant before = std::exchange(ticked_, now);
   if (was_paused) paused_s_ += seconds(now - before);
 }
 
-bool Pacer::overdue(double busy_s, double cost_so_far) {
+bool StragglerDetector::overdue(double busy_s, double cost_so_far) {
   if (judged_ || opening_ || steps_ < step_s_.size() || cost_ <= 0) return false;
   // Not the longest, which may be the step in which this server began to slow.
   std::array sorted = step_s_;
   std::sort(sorted.begin(), sorted.end());
   const double due_s = sorted[sorted.size() / 2] * std::max(1.0, cost_so_far / cost_);
-  judged_ = busy_s - paused_s_ > std::max(kOverdueSteps * due_s, due_s + kLeastDelayS);
+  judged_ = busy_s - paused_s_ > std::max(kOverdueSteps * due_s, due_s + kMinDelayS);
   if (judged_) steps_ = 0;  // It speaks again only after more steps, so the run advances whatever happens.
   return judged_;
 }
@@ -83,10 +83,10 @@ void Stragglers::add(ServerId server, Step step, Instant now) {
   step_ = std::max(step_, step);
 }
 
-std::set<ServerId> Stragglers::take(Instant now, Step finished, size_t crew_size) {
+std::set<ServerId> Stragglers::take(Instant now, Step finished, size_t worker_set_size) {
   if (now - first_heard_ < kGathering) return {};
   const std::set<ServerId> servers = std::exchange(servers_, {});
-  const bool worthwhile = step_ > finished && servers.size() <= std::max<size_t>(crew_size / kRarity, 1);
+  const bool worthwhile = step_ > finished && servers.size() <= std::max<size_t>(worker_set_size / kRarity, 1);
   return worthwhile ? servers : std::set<ServerId>{};
 }
 

@@ -1,6 +1,6 @@
 // Catches a server that turns very slow in the middle of a step. The balancer would hear of it only when the step
 // ends, with the next one planned already, so the pool would crawl through two. It is quicker to give the step up and
-// open a new epoch, in which the server's followers compute its slices.
+// open a new epoch, in which the server's backups compute its slices.
 #pragma once
 
 #include <array>
@@ -12,10 +12,11 @@
 namespace driftwell {
 
 // How long a server measures its share of a core. Operating systems ration a core in periods of up to 0.1 s.
-constexpr Duration kGaugeSpan = std::chrono::milliseconds(120);
+constexpr Duration kCpuProbeSpan = std::chrono::milliseconds(120);
 
-// Each server watches itself, since only it can tell its own slowness from waiting for others, or from dearer work.
-class Pacer {
+// Each server watches itself, since only it can tell its own slowness from waiting for others, or from more expensive
+// work.
+class StragglerDetector {
  public:
   // The pace carries over from the last epoch, as servers often turn slow one after another. Opening is not a step.
   void begin_epoch(RunId run);
@@ -24,10 +25,10 @@ class Pacer {
   // A stretch of force work has ended.
   void worked(double cost, double busy_s);
   // The process has just run for this share of `span`. That shows a slowdown which began while it had nothing to do.
-  void gauged(double share, Duration span);
-  // Cost a second in the last moments of force work, or less if a gauge since then rules that out, or 0 before any. A
-  // roll call gathers these, so that one new epoch does for all who turned slow together, and so that a new leader
-  // knows whom the last one had benched.
+  void cpu_probed(double share, Duration span);
+  // Cost a second in the last moments of force work, or less if a CPU probe since then rules that out, or 0 before any.
+  // A prepare round gathers these, so that one new epoch does for all who turned slow together, and so that a new
+  // leader knows whom the last one had benched.
   double force_speed() const { return weight_ > 0 ? weighted_speed_ / weight_ : 0; }
   // Whether that is far below the best that this server has shown in this run.
   bool has_slowed() const;
@@ -59,7 +60,7 @@ class Stragglers {
  public:
   void add(ServerId server, Step step, Instant now);
   // Those for whom the step should be given up now, if any. `finished` is the last step that all have computed.
-  std::set<ServerId> take(Instant now, Step finished, size_t crew_size);
+  std::set<ServerId> take(Instant now, Step finished, size_t worker_set_size);
 
  private:
   std::set<ServerId> servers_;

@@ -7,106 +7,106 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Pacer after_steps(int steps, Duration each) {
-  Pacer pacer;
-  for (int step = 0; step < steps; ++step) pacer.end_step(Instant{} + step * each, 100);
-  return pacer;
+StragglerDetector after_steps(int steps, Duration each) {
+  StragglerDetector straggler_detector;
+  for (int step = 0; step < steps; ++step) straggler_detector.end_step(Instant{} + step * each, 100);
+  return straggler_detector;
 }
 
-TEST(Pacer, SpeaksOnceWhenAStepTakesFarTooLong) {
-  Pacer pacer = after_steps(5, 1s);
-  EXPECT_FALSE(pacer.overdue(2, 10));
-  EXPECT_TRUE(pacer.overdue(3, 10));
-  EXPECT_FALSE(pacer.overdue(4, 10));
+TEST(StragglerDetector, SpeaksOnceWhenAStepTakesFarTooLong) {
+  StragglerDetector straggler_detector = after_steps(5, 1s);
+  EXPECT_FALSE(straggler_detector.overdue(2, 10));
+  EXPECT_TRUE(straggler_detector.overdue(3, 10));
+  EXPECT_FALSE(straggler_detector.overdue(4, 10));
 }
 
-TEST(Pacer, DearWorkIsNotSlowness) { EXPECT_FALSE(after_steps(5, 1s).overdue(10, 900)); }
+TEST(StragglerDetector, ExpensiveWorkIsNotSlowness) { EXPECT_FALSE(after_steps(5, 1s).overdue(10, 900)); }
 
-TEST(Pacer, IgnoresShortStepsAndTheFirstOfARun) {
+TEST(StragglerDetector, IgnoresShortStepsAndTheFirstOfARun) {
   EXPECT_FALSE(after_steps(5, 10ms).overdue(0.5, 10));
   EXPECT_FALSE(after_steps(3, 1s).overdue(100, 10));
 }
 
-TEST(Pacer, KeepsThePaceIntoTheNextEpochButSpeaksOnlyOnce) {
-  Pacer pacer = after_steps(5, 1s);
+TEST(StragglerDetector, KeepsThePaceIntoTheNextEpochButSpeaksOnlyOnce) {
+  StragglerDetector straggler_detector = after_steps(5, 1s);
   for (const bool speaks : {true, false}) {
-    pacer.begin_epoch(0);
-    EXPECT_FALSE(pacer.overdue(100, 0));
-    pacer.end_step(Instant{} + 1min, 0);
-    EXPECT_EQ(pacer.overdue(3, 10), speaks);
+    straggler_detector.begin_epoch(0);
+    EXPECT_FALSE(straggler_detector.overdue(100, 0));
+    straggler_detector.end_step(Instant{} + 1min, 0);
+    EXPECT_EQ(straggler_detector.overdue(3, 10), speaks);
   }
 }
 
-TEST(Pacer, APauseIsNotSlownessButDoesNotExcuseIt) {
-  Pacer pacer = after_steps(5, 1s);
-  pacer.tick(Instant{} + 4s, false);
-  pacer.tick(Instant{} + 13s, true);
-  EXPECT_FALSE(pacer.overdue(10, 10));
-  EXPECT_TRUE(pacer.overdue(12, 10));
+TEST(StragglerDetector, APauseIsNotSlownessButDoesNotExcuseIt) {
+  StragglerDetector straggler_detector = after_steps(5, 1s);
+  straggler_detector.tick(Instant{} + 4s, false);
+  straggler_detector.tick(Instant{} + 13s, true);
+  EXPECT_FALSE(straggler_detector.overdue(10, 10));
+  EXPECT_TRUE(straggler_detector.overdue(12, 10));
 }
 
-TEST(Pacer, ALargeMoveIsNotSlowness) {
-  Pacer pacer = after_steps(5, 1s);
-  pacer.forgive();
-  EXPECT_FALSE(pacer.overdue(10, 10));
+TEST(StragglerDetector, ALargeMoveIsNotSlowness) {
+  StragglerDetector straggler_detector = after_steps(5, 1s);
+  straggler_detector.forgive();
+  EXPECT_FALSE(straggler_detector.overdue(10, 10));
 }
 
-TEST(Pacer, TheStepInWhichItBeganToSlowIsNotItsPace) {
-  Pacer pacer = after_steps(5, 1s);
-  pacer.end_step(Instant{} + 8s, 100);
-  EXPECT_TRUE(pacer.overdue(3, 10));
+TEST(StragglerDetector, TheStepInWhichItBeganToSlowIsNotItsPace) {
+  StragglerDetector straggler_detector = after_steps(5, 1s);
+  straggler_detector.end_step(Instant{} + 8s, 100);
+  EXPECT_TRUE(straggler_detector.overdue(3, 10));
 }
 
-TEST(Pacer, ForceSpeedFollowsALastingChangeButNotAStall) {
-  Pacer pacer;
-  EXPECT_EQ(pacer.force_speed(), 0);
-  for (int turn = 0; turn < 200; ++turn) pacer.worked(6e6, 0.006);
-  EXPECT_NEAR(pacer.force_speed(), 1e9, 1e6);
-  pacer.worked(6e6, 10);
-  EXPECT_GT(pacer.force_speed(), 0.6e9);
-  for (int turn = 0; turn < 12; ++turn) pacer.worked(6e6, 0.06);
-  EXPECT_LT(pacer.force_speed(), 0.15e9);
+TEST(StragglerDetector, ForceSpeedFollowsALastingChangeButNotAStall) {
+  StragglerDetector straggler_detector;
+  EXPECT_EQ(straggler_detector.force_speed(), 0);
+  for (int turn = 0; turn < 200; ++turn) straggler_detector.worked(6e6, 0.006);
+  EXPECT_NEAR(straggler_detector.force_speed(), 1e9, 1e6);
+  straggler_detector.worked(6e6, 10);
+  EXPECT_GT(straggler_detector.force_speed(), 0.6e9);
+  for (int turn = 0; turn < 12; ++turn) straggler_detector.worked(6e6, 0.06);
+  EXPECT_LT(straggler_detector.force_speed(), 0.15e9);
 }
 
-Pacer at_full_speed() {
-  Pacer pacer = after_steps(5, 1s);
-  for (int turn = 0; turn < 200; ++turn) pacer.worked(6e6, 0.006);
-  return pacer;
+StragglerDetector at_full_speed() {
+  StragglerDetector straggler_detector = after_steps(5, 1s);
+  for (int turn = 0; turn < 200; ++turn) straggler_detector.worked(6e6, 0.006);
+  return straggler_detector;
 }
 
-TEST(Pacer, AGaugeShowsASlowdownWithoutAnyWorkAndServesAsItsAlarm) {
-  Pacer pacer = at_full_speed();
-  pacer.gauged(0.1, kGaugeSpan);
-  EXPECT_NEAR(pacer.force_speed(), 0.1e9, 1e6);
-  EXPECT_FALSE(pacer.overdue(10, 10));
-  for (int turn = 0; turn < 200; ++turn) pacer.worked(6e6, 0.006);
-  EXPECT_GT(pacer.force_speed(), 0.99e9);
+TEST(StragglerDetector, ACpuProbeShowsASlowdownWithoutAnyWorkAndServesAsItsAlarm) {
+  StragglerDetector straggler_detector = at_full_speed();
+  straggler_detector.cpu_probed(0.1, kCpuProbeSpan);
+  EXPECT_NEAR(straggler_detector.force_speed(), 0.1e9, 1e6);
+  EXPECT_FALSE(straggler_detector.overdue(10, 10));
+  for (int turn = 0; turn < 200; ++turn) straggler_detector.worked(6e6, 0.006);
+  EXPECT_GT(straggler_detector.force_speed(), 0.99e9);
 }
 
-TEST(Pacer, AGaugeNeitherCountsASlowdownTwiceNorHidesOne) {
-  Pacer pacer = at_full_speed();
-  for (int turn = 0; turn < 100; ++turn) pacer.worked(6e6, 0.06);
+TEST(StragglerDetector, ACpuProbeNeitherCountsASlowdownTwiceNorHidesOne) {
+  StragglerDetector straggler_detector = at_full_speed();
+  for (int turn = 0; turn < 100; ++turn) straggler_detector.worked(6e6, 0.06);
   for (const double share : {0.1, 1.0}) {
-    pacer.gauged(share, kGaugeSpan);
-    EXPECT_NEAR(pacer.force_speed(), 0.1e9, 1e6);
+    straggler_detector.cpu_probed(share, kCpuProbeSpan);
+    EXPECT_NEAR(straggler_detector.force_speed(), 0.1e9, 1e6);
   }
 }
 
-TEST(Pacer, AGaugeOfAHealthyOrPausedServerChangesNothing) {
-  Pacer pacer = at_full_speed();
-  pacer.gauged(1, kGaugeSpan);
-  pacer.gauged(0.01, 10s);
-  EXPECT_NEAR(pacer.force_speed(), 1e9, 1e6);
-  EXPECT_TRUE(pacer.overdue(3, 10));
+TEST(StragglerDetector, ACpuProbeOfAHealthyOrPausedServerChangesNothing) {
+  StragglerDetector straggler_detector = at_full_speed();
+  straggler_detector.cpu_probed(1, kCpuProbeSpan);
+  straggler_detector.cpu_probed(0.01, 10s);
+  EXPECT_NEAR(straggler_detector.force_speed(), 1e9, 1e6);
+  EXPECT_TRUE(straggler_detector.overdue(3, 10));
 }
 
-TEST(Pacer, KnowsThatItHasSlowedAfterOnlyMomentsOfWork) {
-  Pacer pacer;
-  pacer.begin_epoch(1);
-  for (int step = 0; step < 6; ++step) pacer.worked(5e6, 0.005);
-  EXPECT_FALSE(pacer.has_slowed());
-  pacer.gauged(0.04, kGaugeSpan);
-  EXPECT_TRUE(pacer.has_slowed());
+TEST(StragglerDetector, KnowsThatItHasSlowedAfterOnlyMomentsOfWork) {
+  StragglerDetector straggler_detector;
+  straggler_detector.begin_epoch(1);
+  for (int step = 0; step < 6; ++step) straggler_detector.worked(5e6, 0.005);
+  EXPECT_FALSE(straggler_detector.has_slowed());
+  straggler_detector.cpu_probed(0.04, kCpuProbeSpan);
+  EXPECT_TRUE(straggler_detector.has_slowed());
 }
 
 TEST(Stragglers, AreGatheredAndActedOnOnlyIfThatHelps) {

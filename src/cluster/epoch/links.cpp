@@ -9,12 +9,12 @@ namespace {
 
 // A dead server is found by its neighbours in the relay tree. Between others only a broken route is left to find, and
 // first contact can be slow, so both get more time.
-constexpr int kDistantPatience = 3;
-constexpr int kStrangerPatience = 6;
-constexpr int kRoutesTried = 3;  // Within the patience.
+constexpr int kDistantSuspicionTimeout = 3;
+constexpr int kStrangerSuspicionTimeout = 6;
+constexpr int kRoutesTried = 3;  // Within the suspicion timeout.
 // More than this is worth a ping, to free the memory.
 constexpr size_t kBulkyBytes = 1 << 20;
-constexpr uint64_t kMostEarlyMessages = 4096;
+constexpr uint64_t kMaxEarlyMessages = 4096;
 
 }  // namespace
 
@@ -25,7 +25,7 @@ bool Links::Peer::awaited() const {
 size_t Links::Peer::unacknowledged_bytes() const {
   size_t bytes = 0;
   for (const Stream& stream : streams) {
-    for (const Parcel& parcel : stream.unacknowledged) bytes += parcel.body->size();
+    for (const PendingMessage& pending_message : stream.unacknowledged) bytes += pending_message.body->size();
   }
   return bytes;
 }
@@ -67,9 +67,9 @@ ServerId Links::transmit(ServerId to, Lane lane, pb::Frame frame, SharedBytes bo
   return hop;
 }
 
-ServerId Links::transmit(ServerId to, Lane lane, pb::Frame frame, const Parcel& parcel) {
-  frame.set_cover(parcel.cover);
-  return transmit(to, lane, std::move(frame), parcel.body);
+ServerId Links::transmit(ServerId to, Lane lane, pb::Frame frame, const PendingMessage& pending_message) {
+  frame.set_cover(pending_message.cover);
+  return transmit(to, lane, std::move(frame), pending_message.body);
 }
 
 void Links::try_another_route(ServerId server) {
@@ -93,14 +93,15 @@ void Links::follow_detour(ServerId server, ServerId go_between) {
 
 void Links::send(std::span<const ServerId> to, Lane lane, const pb::Message& message, SharedBytes payload) {
   if (to.empty()) return;
-  const Parcel parcel = payload ? Parcel{message.SerializeAsString(), std::move(payload)}
-                                : Parcel{.body = share(message.SerializeAsString())};
-  const size_t bytes = parcel.cover.size() + parcel.body->size();
+  const PendingMessage pending_message = payload ? PendingMessage{message.SerializeAsString(), std::move(payload)}
+                                                 : PendingMessage{.body = share(message.SerializeAsString())};
+  const size_t bytes = pending_message.cover.size() + pending_message.body->size();
   for (const ServerId server : to) {
     Peer& peer = await(server);
     Stream& stream = peer.streams[static_cast<size_t>(lane)];
-    traffic_.peers.insert(transmit(server, lane, with_counts(frame(pb::Frame::MESSAGE, stream.sent()), peer), parcel));
-    stream.unacknowledged.push_back(parcel);
+    traffic_.peers.insert(
+        transmit(server, lane, with_counts(frame(pb::Frame::MESSAGE, stream.sent()), peer), pending_message));
+    stream.unacknowledged.push_back(pending_message);
     context_.routes.note(server, bytes);
     traffic_.bytes[message.kind_case()] += bytes;
     if (!context_.routes.shares_lab(server)) traffic_.bytes_to_other_labs += bytes;
@@ -133,7 +134,7 @@ void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const Share
   } else if (head.kind() == pb::Frame::ACK) {
     if (head.origin() == 0) {
       if (context_.detours.erase(from) > 0) context_.event("detour ended");
-      peer.sound_until = context_.now() + context_.patience / kRoutesTried;
+      peer.sound_until = context_.now() + context_.suspicion_timeout / kRoutesTried;
       context_.routes.confirm(from);
     }
     take_counts(peer, head);
@@ -149,9 +150,9 @@ void Links::receive(ServerId from, Lane lane, const pb::Frame& head, const Share
   }
 }
 
-void Links::take_message(ServerId from, Stream& stream, uint64_t number, Parcel parcel) {
-  if (number < stream.received || number - stream.received > kMostEarlyMessages) return;
-  stream.early.emplace(number, std::move(parcel));
+void Links::take_message(ServerId from, Stream& stream, uint64_t number, PendingMessage pending_message) {
+  if (number < stream.received || number - stream.received > kMaxEarlyMessages) return;
+  stream.early.emplace(number, std::move(pending_message));
   while (auto next = stream.early.extract(stream.received)) {
     ++stream.received;
     ++traffic_.messages;
@@ -203,7 +204,7 @@ void Links::ping(ServerId server, Peer& peer) {
   const Instant now = peer.pinged = context_.now();
   if (peer.route_tried <= peer.silent_since) {
     peer.route_tried = now;
-  } else if (now - peer.route_tried > context_.patience / kRoutesTried) {
+  } else if (now - peer.route_tried > context_.suspicion_timeout / kRoutesTried) {
     peer.route_tried = now;
     try_another_route(server);
   }
@@ -230,20 +231,25 @@ void Links::tick() {
     }
     if (!peer.awaited()) continue;
     const bool is_stranger = peer.incarnation == 0 && !peer.familiar;
-    const int patience = is_stranger ? kStrangerPatience : peer.watched && peer.familiar ? 1 : kDistantPatience;
-    if (now - peer.silent_since > context_.patience * patience) silent.emplace_back(server, patience > 1);
+    const int suspicion_timeout = is_stranger                     ? kStrangerSuspicionTimeout
+                                  : peer.watched && peer.familiar ? 1
+                                                                  : kDistantSuspicionTimeout;
+    if (now - peer.silent_since > context_.suspicion_timeout * suspicion_timeout)
+      silent.emplace_back(server, suspicion_timeout > 1);
     if (now - peer.pinged < context_.repeat_every()) continue;
     // Once pinged, a peer is pinged until it owes nothing from before, so that a loss is soon repaired.
     const auto is_behind = [](const Stream& stream) { return stream.acknowledged < stream.sent_at_ping; };
     const bool untried = peer.incarnation == 0 || context_.detours.contains(server);
-    if (peer.watched || now - peer.silent_since > context_.patience * (untried ? 1 : 6) / 4 ||
+    if (peer.watched || now - peer.silent_since > context_.suspicion_timeout * (untried ? 1 : 6) / 4 ||
         std::any_of(peer.streams.begin(), peer.streams.end(), is_behind) || peer.unacknowledged_bytes() > kBulkyBytes) {
       ping(server, peer);
     }
   }
-  if (now - awake_since_ > context_.patience * 3 / 2) {  // Time for one more hail, after whatever went before.
-    for (const ServerId mate : context_.routes.lost_mates(kDistantPatience * context_.patience))
-      silent.emplace_back(mate, true);
+  if (now - awake_since_ >
+      context_.suspicion_timeout * 3 / 2) {  // Time for one more keepalive, after whatever went before.
+    for (const ServerId group_peer :
+         context_.routes.lost_group_peers(kDistantSuspicionTimeout * context_.suspicion_timeout))
+      silent.emplace_back(group_peer, true);
   }
   for (const auto& [server, for_long] : silent) handlers_.silent(server, for_long);
 }

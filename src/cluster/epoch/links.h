@@ -51,18 +51,18 @@ class Links {
 
  private:
   // See pb::Frame.cover.
-  struct Parcel {
+  struct PendingMessage {
     Bytes cover;
     SharedBytes body;
   };
   struct Stream {
     uint64_t acknowledged = 0;
-    std::deque<Parcel> unacknowledged;
+    std::deque<PendingMessage> unacknowledged;
     uint64_t sent_at_ping = 0;
     uint64_t probes = 0;
     uint64_t probes_at_resend = 0;
     uint64_t received = 0;
-    std::map<uint64_t, Parcel> early;
+    std::map<uint64_t, PendingMessage> early;
 
     uint64_t sent() const { return acknowledged + unacknowledged.size(); }
   };
@@ -88,11 +88,11 @@ class Links {
   pb::Frame with_counts(pb::Frame frame, const Peer& peer) const;
   // Returns whom it went to first.
   ServerId transmit(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
-  ServerId transmit(ServerId to, Lane lane, pb::Frame frame, const Parcel& parcel);
+  ServerId transmit(ServerId to, Lane lane, pb::Frame frame, const PendingMessage& pending_message);
   void try_another_route(ServerId server);
   void ping_directly(ServerId server, Peer& peer);
   void ping(ServerId server, Peer& peer);
-  void take_message(ServerId from, Stream& stream, uint64_t number, Parcel parcel);
+  void take_message(ServerId from, Stream& stream, uint64_t number, PendingMessage pending_message);
   void take_counts(Peer& peer, const pb::Frame& head);
   void resend(ServerId to, Peer& peer, const pb::Frame& request);
 

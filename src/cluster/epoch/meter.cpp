@@ -2,14 +2,14 @@
 
 namespace driftwell {
 
-Meter::Meter(Team& team)
-    : team_(team),
-      mark_(team.context.now()),
-      sent_(team.context.network.bytes_sent()),
-      written_(team.context.disk.bytes_written()) {}
+Meter::Meter(EpochContext& epoch_context)
+    : epoch_context_(epoch_context),
+      mark_(epoch_context.context.now()),
+      sent_(epoch_context.context.network.bytes_sent()),
+      written_(epoch_context.context.disk.bytes_written()) {}
 
 void Meter::charge(const char* phase) {
-  const Instant now = team_.context.now();
+  const Instant now = epoch_context_.context.now();
   (*costs_.mutable_seconds())[phase] += seconds(now - std::exchange(mark_, now));
 }
 
@@ -20,15 +20,15 @@ void Meter::charge_work(const char* phase) {
 
 pb::Costs Meter::take(bool is_leader) {
   pb::Costs costs = std::exchange(costs_, {});
-  Links::Traffic traffic = team_.links.take_traffic();
-  const uint64_t sent = team_.context.network.bytes_sent();
-  const uint64_t written = team_.context.disk.bytes_written();
+  Links::Traffic traffic = epoch_context_.links.take_traffic();
+  const uint64_t sent = epoch_context_.context.network.bytes_sent();
+  const uint64_t written = epoch_context_.context.disk.bytes_written();
 
   auto& bytes = *costs.mutable_bytes();
   bytes["sent"] = sent - std::exchange(sent_, sent);
   bytes["written"] = written - std::exchange(written_, written);
   bytes["migrants"] = traffic.bytes[pb::Message::kMigrants];
-  bytes["remote_mass"] = traffic.bytes[pb::Message::kLetter];
+  bytes["remote_mass"] = traffic.bytes[pb::Message::kCellMessage];
   bytes["relayed"] = traffic.bytes[pb::Message::kUp] + traffic.bytes[pb::Message::kDown];
   bytes["between_labs"] = traffic.bytes_to_other_labs;
   bytes["forwarded"] = traffic.forwarded_bytes;

@@ -15,34 +15,36 @@ constexpr size_t kBytesOfALargeMove = 24 << 20;
 
 }  // namespace
 
-Pipeline::Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Auditor& auditor, Step first,
-                   const pb::Go::Start& start, SendUp send_up)
-    : team_(team),
-      workshop_(workshop),
-      keeper_(keeper),
+Pipeline::Pipeline(EpochContext& epoch_context, LocalDomain& local_domain, StoreWorker& store_worker, Auditor& auditor,
+                   Step first, const pb::StepPlan::Start& start, SendUp send_up)
+    : epoch_context_(epoch_context),
+      local_domain_(local_domain),
+      store_worker_(store_worker),
       auditor_(auditor),
       send_up_(std::move(send_up)),
-      meter_(team),
-      ferry_(team),
-      courier_(team),
+      meter_(epoch_context),
+      migrant_sender_(epoch_context),
+      delta_replicator_(epoch_context),
       step_(first),
-      settled_(team.start.step) {
-  team.context.pacer.begin_epoch(team.start.run);
-  if (first != team.start.step) {
+      committed_(epoch_context.start.step) {
+  epoch_context.context.straggler_detector.begin_epoch(epoch_context.start.run);
+  if (first != epoch_context.start.step) {
     compute(
-        "load", [&workshop, run = team.run] { workshop.join(run); }, [] {});
+        "load", [&local_domain, run = epoch_context.run] { local_domain.join(run); }, [] {});
     return;
   }
   std::multimap<SliceId, ServerId> fills;
-  for (const auto& fill : start.fills()) fills.emplace(fill.slice(), fill.follower());
-  const auto produce = std::make_shared<Produce>();
+  for (const auto& fill : start.fills()) fills.emplace(fill.slice(), fill.backup());
+  const auto step_output = std::make_shared<StepOutput>();
   compute(
       "load",
-      [&workshop, produce, fills, run = team.run, assignment = assignment(),
-       generate = team.start.epoch == team.epoch] { *produce = workshop.open(run, assignment, generate, fills); },
-      [this, produce] {
-        if (produce->preview) report_loads(*produce);
-        end_step(std::move(*produce));
+      [&local_domain, step_output, fills, run = epoch_context.run, assignment = assignment(),
+       generate = epoch_context.start.epoch == epoch_context.epoch] {
+        *step_output = local_domain.open(run, assignment, generate, fills);
+      },
+      [this, step_output] {
+        if (step_output->preview) report_loads(*step_output);
+        end_step(std::move(*step_output));
       });
 }
 
@@ -51,17 +53,17 @@ void Pipeline::receive(pb::Migrants migrants) {
   proceed();
 }
 
-void Pipeline::receive(ServerId from, pb::Letter letter) {
-  inboxes_[{letter.step()}].letters.emplace_back(from, std::move(*letter.mutable_force()));
+void Pipeline::receive(ServerId from, pb::CellMessage cell_message) {
+  inboxes_[{cell_message.step()}].cell_messages.emplace_back(from, std::move(*cell_message.mutable_force()));
   proceed();
 }
 
 void Pipeline::receive(pb::Down down) {
   Inbox& inbox = inboxes_[{down.step()}];
   if (down.round() == 0) {
-    const auto mine = down.batches().find(team_.context.self);
+    const auto mine = down.batches().find(epoch_context_.context.self);
     inbox.expected_batches = mine == down.batches().end() ? 0 : mine->second;
-    ferry_.release();
+    migrant_sender_.release();
   } else {
     inbox.downs.push_back(std::move(*down.mutable_force()));
   }
@@ -69,35 +71,35 @@ void Pipeline::receive(pb::Down down) {
 }
 
 std::vector<SliceId> Pipeline::takeovers(Step step) const {
-  const SharedLayout before = step == step_ ? previous_layout_ : team_.layout(step - 1);
-  const SharedLayout layout = team_.layout(step);
+  const SharedLayout before = step == step_ ? previous_layout_ : epoch_context_.layout(step - 1);
+  const SharedLayout layout = epoch_context_.layout(step);
   std::vector<SliceId> slices;
   for (const size_t range : layout->owned) {
     const SlicePlan* was = before ? before->find(layout->plan->slices[range].id) : nullptr;
-    if (was && was->owner != team_.context.self) slices.push_back(was->id);
+    if (was && was->owner != epoch_context_.context.self) slices.push_back(was->id);
   }
   return slices;
 }
 
 // Rebuilds the slices that this server is about to take over, so that only their last change is left to apply then.
 void Pipeline::plan_arrived(Step step) {
-  Context& context = team_.context;
+  Context& context = epoch_context_.context;
   for (const SliceId slice : takeovers(step)) {
     context.event("slice handed over");
     Step newest = step - 1;
-    while (newest > settled_ && !context.store.holds(slice, team_.version(newest))) newest = newest - 1;
-    if (step == step_ || !context.store.holds(slice, team_.version(newest))) continue;
+    while (newest > committed_ && !context.store.holds(slice, epoch_context_.version(newest))) newest = newest - 1;
+    if (step == step_ || !context.store.holds(slice, epoch_context_.version(newest))) continue;
 
     const auto state = std::make_shared<SliceState>();
     context.attempt(
         Queue::plan,
-        [&store = context.store, state, slice, physics = team_.physics, version = team_.version(newest)] {
-          *state = store.load(physics, slice, version);
-        },
+        [&store = context.store, state, slice, physics = epoch_context_.physics,
+         version = epoch_context_.version(newest)] { *state = store.load(physics, slice, version); },
         lifetime_.guard([this, state, step](const std::exception_ptr& failure) {
           if (failure || step_ > step || (step_ == step && stage_ != Stage::planning)) return;
-          team_.context.workers.submit(
-              Queue::compute, [&workshop = workshop_, state] { workshop.prepare(std::move(*state)); }, [] {});
+          epoch_context_.context.executor.submit(
+              Queue::compute, [&local_domain = local_domain_, state] { local_domain.prepare(std::move(*state)); },
+              [] {});
         }));
   }
   proceed();
@@ -106,8 +108,10 @@ void Pipeline::plan_arrived(Step step) {
 void Pipeline::stored() {
   while (!unstored_.empty()) {
     const Step step = unstored_.begin()->first;
-    const std::vector<SliceId>& held = team_.layout(step)->held;
-    const auto is_durable = [&](SliceId slice) { return team_.context.store.holds(slice, team_.version(step)); };
+    const std::vector<SliceId>& held = epoch_context_.layout(step)->held;
+    const auto is_durable = [&](SliceId slice) {
+      return epoch_context_.context.store.holds(slice, epoch_context_.version(step));
+    };
     if (!std::all_of(held.begin(), held.end(), is_durable)) break;
     send_up_(std::move(unstored_.extract(step).mapped()));
   }
@@ -118,11 +122,12 @@ void Pipeline::proceed() {
   if (computing_) return;
   if (pass_) {
     const Inbox& inbox = inboxes_[pass_->step];
-    if (!inbox.letters.empty() || !inbox.downs.empty() || pass_->more) return advance_pass();
+    if (!inbox.cell_messages.empty() || !inbox.downs.empty() || pass_->more) return advance_pass();
   }
   if (stage_ == Stage::planning) begin_step();
   if (computing_) return;
-  // Everyone waits for the last server's migrants, so its sample comes after them, while the manifest goes round.
+  // Everyone waits for the last server's migrants, so its sample comes after them, while the count of migrants goes
+  // round.
   if (pass_ && pass_->auditor) return draw_sample();
   if (stage_ == Stage::migrating) {
     const Inbox& inbox = inboxes_[step_];
@@ -130,13 +135,13 @@ void Pipeline::proceed() {
   } else if (stage_ == Stage::pulling && pass_->finished) {
     return finish();
   }
-  courier_.idle();
+  delta_replicator_.idle();
   if (stage_ != Stage::pulling) auditor_.idle();
 }
 
 bool Pipeline::overdue(bool was_paused) {
-  team_.context.pacer.tick(team_.context.now(), was_paused);
-  return computing_ && team_.context.pacer.overdue(meter_.busy_s() + meter_.uncharged_s(), cost_);
+  epoch_context_.context.straggler_detector.tick(epoch_context_.context.now(), was_paused);
+  return computing_ && epoch_context_.context.straggler_detector.overdue(meter_.busy_s() + meter_.uncharged_s(), cost_);
 }
 
 const char* Pipeline::awaited() const {
@@ -148,29 +153,30 @@ const char* Pipeline::awaited() const {
 void Pipeline::compute(const char* phase, Task job, Task done) {
   meter_.charge(awaited());
   computing_ = true;
-  courier_.busy();
+  delta_replicator_.busy();
   auditor_.busy();
-  const auto guarded = [&workshop = workshop_, job = std::move(job)] {
+  const auto guarded = [&local_domain = local_domain_, job = std::move(job)] {
     try {
       job();
     } catch (const Error&) {
-      workshop.clear();
+      local_domain.clear();
       throw;
     }
   };
-  team_.context.attempt(Queue::compute, guarded,
-                        lifetime_.guard([this, phase, done = std::move(done)](const std::exception_ptr& failure) {
-                          if (failure) return team_.fail(failure);  // And computes no more.
-                          meter_.charge_work(phase);
-                          done();
-                          computing_ = false;
-                          stored();
-                        }));
+  epoch_context_.context.attempt(
+      Queue::compute, guarded,
+      lifetime_.guard([this, phase, done = std::move(done)](const std::exception_ptr& failure) {
+        if (failure) return epoch_context_.fail(failure);  // And computes no more.
+        meter_.charge_work(phase);
+        done();
+        computing_ = false;
+        stored();
+      }));
 }
 
 Assignment Pipeline::assignment() const {
-  return {team_.version(step_), team_.layout(step_), team_.version(step_ - 1), previous_layout_,
-          team_.preview_shares.at(step_)};
+  return {epoch_context_.version(step_), epoch_context_.layout(step_), epoch_context_.version(step_ - 1),
+          previous_layout_, epoch_context_.preview_shares.at(step_)};
 }
 
 pb::Up Pipeline::report(pb::Up::Phase phase, Step step) const {
@@ -181,52 +187,52 @@ pb::Up Pipeline::report(pb::Up::Phase phase, Step step) const {
 }
 
 void Pipeline::begin_step() {
-  const SharedLayout layout = team_.layout(step_);
+  const SharedLayout layout = epoch_context_.layout(step_);
   if (!layout) return;
   for (const SliceId slice : takeovers(step_)) {
-    if (!team_.context.store.holds(slice, team_.version(step_ - 1))) return;
+    if (!epoch_context_.context.store.holds(slice, epoch_context_.version(step_ - 1))) return;
   }
   if (!layout->owned.empty() || layout->gives) return depart();
   compute(
-      "drift", [&workshop = workshop_] { workshop.stand_by(); }, [this] { end_step({}); });
+      "drift", [&local_domain = local_domain_] { local_domain.stand_by(); }, [this] { end_step({}); });
 }
 
 void Pipeline::depart() {
   const auto departures = std::make_shared<Departures>();
   compute(
       "drift",
-      [&workshop = workshop_, departures, assignment = assignment(), settled = settled_] {
-        *departures = workshop.depart(assignment, settled);
+      [&local_domain = local_domain_, departures, assignment = assignment(), committed = committed_] {
+        *departures = local_domain.depart(assignment, committed);
       },
       [this, departures] { announce(std::move(*departures)); });
 }
 
 void Pipeline::announce(Departures departures) {
   stage_ = Stage::migrating;
-  pb::Up manifest = report(pb::Up::MANIFEST, step_);
-  (*manifest.mutable_kept())[team_.context.self] = departures.kept;
+  pb::Up migration_counts = report(pb::Up::MIGRATION_COUNTS, step_);
+  (*migration_counts.mutable_kept())[epoch_context_.context.self] = departures.kept;
   for (const auto& [to, batch] : departures.batches) {
-    (*manifest.mutable_batches())[to] = 1;
-    (*manifest.mutable_arrivals())[to] = batch.count();
+    (*migration_counts.mutable_batches())[to] = 1;
+    (*migration_counts.mutable_arrivals())[to] = batch.count();
   }
-  send_up_(std::move(manifest));
-  ferry_.depart(*team_.layout(step_), std::move(departures), previewed_);
+  send_up_(std::move(migration_counts));
+  migrant_sender_.depart(*epoch_context_.layout(step_), std::move(departures), previewed_);
 }
 
 void Pipeline::arrive() {
-  // The manifest has come back, so everyone has finished the pass before.
+  // The count of migrants has come back, so everyone has finished the pass before.
   pass_.reset();
   inboxes_.erase(inboxes_.begin(), inboxes_.find(step_));
-  size_t moved_bytes = ferry_.take_bytes_sent();
+  size_t moved_bytes = migrant_sender_.take_bytes_sent();
   for (const pb::Migrants& batch : inboxes_[step_].batches) moved_bytes += batch.ByteSizeLong();
-  if (moved_bytes > kBytesOfALargeMove) team_.context.pacer.forgive();
+  if (moved_bytes > kBytesOfALargeMove) epoch_context_.context.straggler_detector.forgive();
   compute(
       "migrate",
-      [&workshop = workshop_, assignment = assignment(), batches = std::move(inboxes_[step_].batches)] {
-        workshop.arrive(assignment, batches);
+      [&local_domain = local_domain_, assignment = assignment(), batches = std::move(inboxes_[step_].batches)] {
+        local_domain.arrive(assignment, batches);
       },
       [this] {
-        if (team_.layout(step_)->owned.empty()) return end_step({});
+        if (epoch_context_.layout(step_)->owned.empty()) return end_step({});
         stage_ = Stage::pulling;
         pass_ = Pass{step_};
       });
@@ -243,14 +249,15 @@ void Pipeline::advance_pass() {
   const double busy_before_s = meter_.busy_s();
   Inbox& inbox = inboxes_[pass_->step];
   turn->inbox.downs.swap(inbox.downs);
-  turn->inbox.letters.swap(inbox.letters);
+  turn->inbox.cell_messages.swap(inbox.cell_messages);
 
   compute(
       pass_->rounds < kRoundsOfTheTree ? "tree" : "forces",
-      [&workshop = workshop_, turn] {
-        ForcePass& pass = workshop.pass();
+      [&local_domain = local_domain_, turn] {
+        ForcePass& pass = local_domain.pass();
         for (Bytes& down : turn->inbox.downs) pass.receive_down(std::move(down));
-        for (auto& letter : turn->inbox.letters) pass.receive_letter(letter.first, std::move(letter.second));
+        for (auto& cell_message : turn->inbox.cell_messages)
+          pass.receive_cell_message(cell_message.first, std::move(cell_message.second));
         turn->output = pass.advance();
         turn->finished = pass.finished();
         turn->cost = pass.cost_so_far();
@@ -260,42 +267,48 @@ void Pipeline::advance_pass() {
         pass_->more = turn->output.more;
         pass_->finished = turn->finished;
         if (pass_->step == step_) {
-          team_.context.pacer.worked(turn->cost - std::exchange(cost_, turn->cost), meter_.busy_s() - busy_before_s);
+          epoch_context_.context.straggler_detector.worked(turn->cost - std::exchange(cost_, turn->cost),
+                                                           meter_.busy_s() - busy_before_s);
         }
         if (turn->output.up) {
           pb::Up up = report(pb::Up::FORCE, pass_->step);
           up.set_round(++pass_->rounds);
           up.set_force(std::move(*turn->output.up));
           send_up_(std::move(up));
-          if (pass_->rounds == kRoundsOfTheTree) courier_.send();  // The top of the tree is a while in coming.
+          if (pass_->rounds == kRoundsOfTheTree) delta_replicator_.send();  // The top of the tree is a while in coming.
         }
-        for (ForcePass::Letter& letter : turn->output.letters) {
+        for (ForcePass::CellMessage& cell_message : turn->output.cell_messages) {
           pb::Message message;
-          message.mutable_letter()->set_step(pass_->step.value);
-          message.mutable_letter()->set_force(std::move(letter.bytes));
-          team_.links.send(letter.to, Lane::step, message);
+          message.mutable_cell_message()->set_step(pass_->step.value);
+          message.mutable_cell_message()->set_force(std::move(cell_message.bytes));
+          epoch_context_.links.send(cell_message.to, Lane::step, message);
         }
       });
 }
 
-void Pipeline::report_loads(const Produce& produce) {
+void Pipeline::report_loads(const StepOutput& step_output) {
   pb::Up loads = report(pb::Up::LOADS, step_);
-  loads.add_loads(to_wire(ServerLoad{team_.context.self, meter_.busy_s(), produce.loads}).SerializeAsString());
-  if (produce.preview) loads.add_previews(*produce.preview);
+  loads.add_loads(
+      to_wire(ServerLoad{epoch_context_.context.self, meter_.busy_s(), step_output.loads}).SerializeAsString());
+  if (step_output.preview) loads.add_previews(*step_output.preview);
   send_up_(std::move(loads));
 }
 
 void Pipeline::finish() {
-  const auto produce = std::make_shared<Produce>();
+  const auto step_output = std::make_shared<StepOutput>();
   compute(
-      "kick", [&workshop = workshop_, produce, assignment = assignment()] { *produce = workshop.finish(assignment); },
-      [this, produce] {
-        report_loads(*produce);
-        // A follower is in another lab, and the link to it is warm.
-        const Layout& layout = *team_.layout(step_);
-        const SlicePlan& slice = layout.plan->slices[layout.owned[team_.context.random() % layout.owned.size()]];
-        if (team_.run.audit_share() > 0 && !slice.followers.empty()) pass_->auditor = slice.followers[0];
-        end_step(std::move(*produce));
+      "kick",
+      [&local_domain = local_domain_, step_output, assignment = assignment()] {
+        *step_output = local_domain.finish(assignment);
+      },
+      [this, step_output] {
+        report_loads(*step_output);
+        // A backup is in another lab, and the link to it is warm.
+        const Layout& layout = *epoch_context_.layout(step_);
+        const SlicePlan& slice =
+            layout.plan->slices[layout.owned[epoch_context_.context.random() % layout.owned.size()]];
+        if (epoch_context_.run.audit_share() > 0 && !slice.backups.empty()) pass_->auditor = slice.backups[0];
+        end_step(std::move(*step_output));
       });
 }
 
@@ -303,34 +316,34 @@ void Pipeline::draw_sample() {
   const auto sample = std::make_shared<Bytes>();
   compute(
       "audit",
-      [&workshop = workshop_, sample, share = team_.run.audit_share(), seed = team_.context.random()] {
-        *sample = workshop.pass().audit_sample(share, seed);
-      },
+      [&local_domain = local_domain_, sample, share = epoch_context_.run.audit_share(),
+       seed = epoch_context_.context.random()] { *sample = local_domain.pass().audit_sample(share, seed); },
       [this, sample, auditor = *std::exchange(pass_->auditor, std::nullopt)] {
-        if (!sample->empty()) auditor_.send_sample(auditor, team_.version(pass_->step), std::move(*sample));
+        if (!sample->empty()) auditor_.send_sample(auditor, epoch_context_.version(pass_->step), std::move(*sample));
       });
 }
 
-void Pipeline::end_step(Produce produce) {
-  for (Delivery& delivery : produce.deliveries) {
-    if (std::erase(delivery.holders, team_.context.self) > 0) keeper_.store(delivery.record);
-    if (!delivery.holders.empty()) courier_.keep(std::move(delivery));
+void Pipeline::end_step(StepOutput step_output) {
+  for (Delivery& delivery : step_output.deliveries) {
+    if (std::erase(delivery.holders, epoch_context_.context.self) > 0) store_worker_.store(delivery.record);
+    if (!delivery.holders.empty()) delta_replicator_.keep(std::move(delivery));
   }
   // What an epoch opens with is not put off, and a server without slices has nothing to hurry for.
-  if (step_ == team_.start.step || team_.layout(step_)->owned.empty()) courier_.send();
+  if (step_ == epoch_context_.start.step || epoch_context_.layout(step_)->owned.empty()) delta_replicator_.send();
 
-  previous_layout_ = team_.layout(step_);
-  previewed_ = produce.preview.has_value();
+  previous_layout_ = epoch_context_.layout(step_);
+  previewed_ = step_output.preview.has_value();
   pb::Up& up = unstored_[step_] = report(pb::Up::STORED, step_);
-  *up.mutable_tally() = to_wire(produce.tally);
-  if (produce.diagnostics) up.set_diagnostics(produce.diagnostics->encode());
+  *up.mutable_tally() = to_wire(step_output.tally);
+  if (step_output.diagnostics) up.set_diagnostics(step_output.diagnostics->encode());
   *up.mutable_costs() = meter_.take(previous_layout_->parent == 0);
   if (previous_layout_->owned.empty()) up.mutable_costs()->clear_seconds();
-  up.mutable_costs()->set_most_particles(produce.tally.count);
+  up.mutable_costs()->set_most_particles(step_output.tally.count);
   up.set_workers(previous_layout_->owned.empty() ? 0 : 1);
-  for (const SliceLoad& load : produce.loads) up.mutable_costs()->set_migrants(up.costs().migrants() + load.migrants);
+  for (const SliceLoad& load : step_output.loads)
+    up.mutable_costs()->set_migrants(up.costs().migrants() + load.migrants);
 
-  team_.context.pacer.end_step(team_.context.now(), std::exchange(cost_, 0));
+  epoch_context_.context.straggler_detector.end_step(epoch_context_.context.now(), std::exchange(cost_, 0));
   step_ = step_ + 1;
   stage_ = Stage::planning;
 }

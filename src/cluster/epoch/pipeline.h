@@ -1,16 +1,16 @@
-// Takes one server through the steps of one epoch: it waits for what each stage needs, has the workshop compute it,
+// Takes one server through the steps of one epoch: it waits for what each stage needs, has the local domain compute it,
 // and sends on what comes out.
 #pragma once
 
 #include <map>
 #include <vector>
 
-#include "cluster/epoch/courier.h"
-#include "cluster/epoch/ferry.h"
+#include "cluster/epoch/delta_replicator.h"
 #include "cluster/epoch/meter.h"
+#include "cluster/epoch/migrant_sender.h"
 #include "cluster/server/auditor.h"
-#include "cluster/server/keeper.h"
-#include "cluster/server/workshop.h"
+#include "cluster/server/local_domain.h"
+#include "cluster/server/store_worker.h"
 
 namespace driftwell {
 
@@ -18,17 +18,17 @@ class Pipeline {
  public:
   // Takes a report to this server's own post in the relay tree.
   using SendUp = std::function<void(pb::Up)>;
-  // The team has its first layout, which is for `first`.
-  Pipeline(Team& team, Workshop& workshop, Keeper& keeper, Auditor& auditor, Step first, const pb::Go::Start& start,
-           SendUp send_up);
+  // The epoch context has its first layout, which is for `first`.
+  Pipeline(EpochContext& epoch_context, LocalDomain& local_domain, StoreWorker& store_worker, Auditor& auditor,
+           Step first, const pb::StepPlan::Start& start, SendUp send_up);
 
   void receive(pb::Migrants migrants);
-  void receive(ServerId from, pb::Letter letter);
+  void receive(ServerId from, pb::CellMessage cell_message);
   void receive(pb::Down down);
   void plan_arrived(Step step);
   // More is durable in this server's store.
   void stored();
-  void settle(Step step) { settled_ = step; }
+  void mark_committed(Step step) { committed_ = step; }
 
   // Whether this server has turned so slow that the leader should know. Call it at every tick.
   bool overdue(bool was_paused);
@@ -47,7 +47,7 @@ class Pipeline {
     std::vector<pb::Migrants> batches;
     std::optional<size_t> expected_batches;
     std::vector<Bytes> downs;
-    std::vector<std::pair<ServerId, Bytes>> letters;
+    std::vector<std::pair<ServerId, Bytes>> cell_messages;
   };
 
   // Starts the next job, if there is one and none is running.
@@ -62,25 +62,25 @@ class Pipeline {
   void advance_pass();
   void finish();
   void draw_sample();
-  void report_loads(const Produce& produce);
-  void end_step(Produce produce);
+  void report_loads(const StepOutput& step_output);
+  void end_step(StepOutput step_output);
   pb::Up report(pb::Up::Phase phase, Step step) const;
   const char* awaited() const;
 
-  Team& team_;
-  Workshop& workshop_;
-  Keeper& keeper_;
+  EpochContext& epoch_context_;
+  LocalDomain& local_domain_;
+  StoreWorker& store_worker_;
   Auditor& auditor_;
   SendUp send_up_;
   Meter meter_;
-  Ferry ferry_;
-  Courier courier_;
+  MigrantSender migrant_sender_;
+  DeltaReplicator delta_replicator_;
   double cost_ = 0;  // Of this step's forces, so far.
 
   Step step_;
   Stage stage_ = Stage::planning;
   bool computing_ = false;
-  Step settled_;
+  Step committed_;
   SharedLayout previous_layout_;
   std::map<Step, Inbox> inboxes_;
   bool previewed_ = false;  // This step's plan was made from a preview.

@@ -8,7 +8,7 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMostOpenRounds = 1024;
+constexpr size_t kMaxOpenRounds = 1024;
 
 void add_costs(pb::Costs& sum, const pb::Costs& part) {
   for (const auto& entry : part.seconds()) (*sum.mutable_seconds())[entry.first] += entry.second;
@@ -39,10 +39,11 @@ void merge_report(pb::Up& into, pb::Up from) {
   into.set_workers(into.workers() + from.workers());
 }
 
-Relay::Relay(Team& team, Handlers handlers) : team_(team), handlers_(std::move(handlers)) {}
+Relay::Relay(EpochContext& epoch_context, Handlers handlers)
+    : epoch_context_(epoch_context), handlers_(std::move(handlers)) {}
 
 void Relay::receive(ServerId from, pb::Up up) {
-  if (gathering_.size() >= kMostOpenRounds || !pb::Up::Phase_IsValid(up.phase())) throw DataError("a stray report");
+  if (gathering_.size() >= kMaxOpenRounds || !pb::Up::Phase_IsValid(up.phase())) throw DataError("a stray report");
   const Round round{Step{up.step()}, up.phase(), up.round()};
   gathering_[round][from] = std::move(up);
   try_to_merge(round);
@@ -57,7 +58,7 @@ void Relay::plan_arrived(Step step) {
 }
 
 void Relay::try_to_merge(const Round& round) {
-  const SharedLayout layout = team_.layout(std::get<Step>(round));
+  const SharedLayout layout = epoch_context_.layout(std::get<Step>(round));
   const auto gathered = gathering_.find(round);
   if (!layout || gathered == gathering_.end()) return;
   const auto phase = std::get<pb::Up::Phase>(round);
@@ -79,10 +80,10 @@ void Relay::try_to_merge(const Round& round) {
 
 void Relay::receive(pb::Down down) {
   const Step step{down.step()};
-  const SharedLayout layout = team_.layout(step);
+  const SharedLayout layout = epoch_context_.layout(step);
   if (!layout) throw DataError("an answer came for no step");
   if (down.round() == 0) {
-    for (const ServerId branch : layout->senders(pb::Up::MANIFEST)) send_down(branch, down);
+    for (const ServerId branch : layout->senders(pb::Up::MIGRATION_COUNTS)) send_down(branch, down);
     return;
   }
   const Round round{step, pb::Up::FORCE, down.round()};
@@ -107,7 +108,7 @@ void Relay::merge_forces(const Round& round, const SharedLayout& layout, Reports
   merging->up = reports.begin()->second;
 
   work(
-      [merging, layout, physics = team_.physics] {
+      [merging, layout, physics = epoch_context_.physics] {
         merging->merged = std::make_shared<ForceRelay>(physics, std::move(merging->branches));
         if (layout->parent != 0) merging->up.set_force(merging->merged->up());
       },
@@ -139,21 +140,21 @@ void Relay::send_up(const Layout& layout, pb::Up up) {
   const Lane lane = up.phase() == pb::Up::LOADS && up.previews().empty() ? Lane::store : Lane::step;
   pb::Message message;
   *message.mutable_up() = std::move(up);
-  team_.links.send(layout.parent, lane, message);
+  epoch_context_.links.send(layout.parent, lane, message);
 }
 
 void Relay::send_down(ServerId to, pb::Down down) {
-  if (to == team_.context.self) return handlers_.down(std::move(down));
+  if (to == epoch_context_.context.self) return handlers_.down(std::move(down));
   pb::Message message;
   *message.mutable_down() = std::move(down);
-  team_.links.send(to, Lane::step, message);
+  epoch_context_.links.send(to, Lane::step, message);
 }
 
 void Relay::work(Task job, Task done) {
-  team_.context.attempt(Queue::relay, std::move(job),
-                        lifetime_.guard([this, done = std::move(done)](const std::exception_ptr& failure) {
-                          failure ? team_.fail(failure) : done();
-                        }));
+  epoch_context_.context.attempt(Queue::relay, std::move(job),
+                                 lifetime_.guard([this, done = std::move(done)](const std::exception_ptr& failure) {
+                                   failure ? epoch_context_.fail(failure) : done();
+                                 }));
 }
 
 }  // namespace driftwell

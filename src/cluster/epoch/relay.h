@@ -5,7 +5,7 @@
 #include <memory>
 #include <tuple>
 
-#include "cluster/epoch/team.h"
+#include "cluster/epoch/epoch_context.h"
 
 namespace driftwell {
 
@@ -16,9 +16,9 @@ class Relay {
  public:
   struct Handlers {
     std::function<void(pb::Down)> down;  // For this server's own pipeline.
-    std::function<void(pb::Up)> top;     // At the root: a whole pool's MANIFEST, LOADS, STORED or WITNESSED.
+    std::function<void(pb::Up)> top;     // At the root: a whole pool's MIGRATION_COUNTS, LOADS, STORED or ACKED.
   };
-  Relay(Team& team, Handlers handlers);
+  Relay(EpochContext& epoch_context, Handlers handlers);
 
   // These throw DataError. A report may come before the plan of its step.
   void receive(ServerId from, pb::Up up);
@@ -38,7 +38,7 @@ class Relay {
   // Runs `job` on the relay queue, then `done` unless it failed.
   void work(Task job, Task done);
 
-  Team& team_;
+  EpochContext& epoch_context_;
   Handlers handlers_;
   std::map<Round, Reports> gathering_;
   std::map<Round, std::shared_ptr<const ForceRelay>> awaiting_parent_;

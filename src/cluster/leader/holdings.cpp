@@ -17,14 +17,14 @@ std::optional<Tally> expected_tally(const pb::Run& run, const History& history, 
 
 }  // namespace
 
-std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Roster& servers) {
+std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Participants& servers) {
   struct Pile {
     std::map<SliceId, FoundSlice> slices;
     Tally tally;
   };
   std::map<Version, Pile> piles;
-  for (const auto& [server, standing] : servers) {
-    for (const pb::SliceInfo& wire : standing.slices()) {
+  for (const auto& [server, node_status] : servers) {
+    for (const pb::SliceInfo& wire : node_status.slices()) {
       const SliceInfo info = from_wire(wire);
       if (info.version.run != run.id()) continue;
       Pile& pile = piles[info.version];
@@ -46,13 +46,14 @@ std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& h
   return whole;
 }
 
-std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const History& history, const Roster& servers) {
+std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const History& history,
+                                                 const Participants& servers) {
   auto whole = whole_versions(run, history, servers);
   if (whole.empty()) return std::nullopt;
   return std::move(whole.rbegin()->second);
 }
 
-void list_holdings(const Store& store, const pb::Poll::Question& question, pb::Standing& standing) {
+void list_holdings(const Store& store, const pb::Poll::Question& question, pb::NodeStatus& node_status) {
   if (question.steps().empty()) return;
   const std::set<uint64_t> steps(question.steps().begin(), question.steps().end());
   std::vector<Version> versions = store.versions(question.run());
@@ -62,7 +63,7 @@ void list_holdings(const Store& store, const pb::Poll::Question& question, pb::S
   const size_t recent = question.deep() ? 2 * kRunAheadSteps : 0;
   for (size_t i = 0; i < versions.size(); ++i) {
     if (i >= recent && !steps.contains(versions[i].step.value)) continue;
-    for (const SliceInfo& info : store.slices(versions[i])) *standing.add_slices() = to_wire(info);
+    for (const SliceInfo& info : store.slices(versions[i])) *node_status.add_slices() = to_wire(info);
   }
 }
 

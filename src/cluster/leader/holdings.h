@@ -19,12 +19,13 @@ struct WholeVersion {
 };
 
 // The latest version of each step that these servers hold whole. Throws DataError.
-std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Roster& servers);
+std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Participants& servers);
 
 // The newest of those.
-std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const History& history, const Roster& servers);
+std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const History& history,
+                                                 const Participants& servers);
 
 // What this server holds of the steps that a poll asks about.
-void list_holdings(const Store& store, const pb::Poll::Question& question, pb::Standing& standing);
+void list_holdings(const Store& store, const pb::Poll::Question& question, pb::NodeStatus& node_status);
 
 }  // namespace driftwell

@@ -16,10 +16,10 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
     : parts_(std::move(parts)),
       context_(parts_.context),
       planner_(std::make_shared<Planner>(context_.random())),
-      archivist_(context_, parts_.witness, parts_.polls, parts_.sunset),
+      retention_policy_(context_, parts_.metadata, parts_.polls, parts_.retention_window),
       suspicions_(context_),
-      dark_labs_(context_.config.self.lab()),
-      next_gauge_(context_.now() + kGaugeRest * context_.patience),
+      lab_quarantine_(context_.options.self.lab()),
+      next_cpu_probe_(context_.now() + kCpuProbeRest * context_.suspicion_timeout),
       last_plan_(std::move(last_plan)),
       stall_limit_(kFirstStallLimit) {
   spdlog::info("This server leads the pool now");
@@ -28,21 +28,23 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
 }
 
 // Leaves out the benched and the departing, as far as the rest can do as much without them.
-Roster Leader::choose_crew(Roster present, Outset& outset) {
+Participants Leader::choose_worker_set(Participants present, RecoveryPoint& recovery_point) {
   const Duration waited = context_.now() - lacking_since_.value_or(context_.now());
-  const auto outset_for = [&](const Roster& roster) {
-    return choose_outset(charter(), parts_.witness.history(), roster, *last_plan_, waited,
-                         context_.config.timing.wait_for_holders);
+  const auto recovery_point_for = [&](const Participants& participants) {
+    return choose_recovery_point(config(), parts_.metadata.history(), participants, *last_plan_, waited,
+                                 context_.options.timing.wait_for_holders);
   };
-  const auto start_of = [](const Outset& o) { return o.found ? std::optional(o.found->version.step) : std::nullopt; };
-  outset = outset_for(present);
+  const auto start_of = [](const RecoveryPoint& o) {
+    return o.found ? std::optional(o.found->version.step) : std::nullopt;
+  };
+  recovery_point = recovery_point_for(present);
   for (const ServerId id : ids_of(present)) {
     const bool unwanted = id != context_.self && (benched(id) || departing_.contains(id));
     if (!unwanted || !can_spare(present, id)) continue;
     auto spared = present.extract(id);
-    Outset without = outset_for(present);
-    if (without.steps == outset.steps && start_of(without) == start_of(outset)) {
-      outset = std::move(without);
+    RecoveryPoint without = recovery_point_for(present);
+    if (without.steps == recovery_point.steps && start_of(without) == start_of(recovery_point)) {
+      recovery_point = std::move(without);
     } else {
       present.insert(std::move(spared));
     }
@@ -55,117 +57,125 @@ void Leader::open(Campaign::Outcome won) {
   if (const bool retires = won.yielded; !won.won) return resign(std::move(won), retires);
   epoch_ = won.epoch;
   ending_ = false;
-  for (const auto& [id, standing] : won.present) {
-    suspicions_.sighted(id, standing.incarnation());
-    knocking_.erase(id);
+  for (const auto& [id, node_status] : won.present) {
+    suspicions_.sighted(id, node_status.incarnation());
+    pending_joins_.erase(id);
     unfit_.erase(id);
     const auto departure = departing_.find(id);
-    if (departure != departing_.end() && departure->second.incarnation != standing.incarnation() &&
+    if (departure != departing_.end() && departure->second.incarnation != node_status.incarnation() &&
         !departure->second.for_good) {
       departing_.erase(departure);
     }
   }
 
   review_labs(won.present);
-  auto office = std::make_unique<Office>();
-  office->roster = choose_crew(std::move(won.present), office->outset);
-  for (auto& entry : office->roster) {
+  auto leader_epoch = std::make_unique<LeaderEpoch>();
+  leader_epoch->participants = choose_worker_set(std::move(won.present), leader_epoch->recovery_point);
+  for (auto& entry : leader_epoch->participants) {
     entry.second.clear_slices();
-    dark_labs_.keep(entry.first);
+    lab_quarantine_.keep(entry.first);
   }
-  office->seen = ids_of(office->roster);
-  office->opened = context_.now();
-  office_ = std::move(office);
+  leader_epoch->seen = ids_of(leader_epoch->participants);
+  leader_epoch->opened = context_.now();
+  leader_epoch_ = std::move(leader_epoch);
 
-  const Outset& outset = office_->outset;
-  const bool lacking = outset.replays || outset.replays_after;
+  const RecoveryPoint& recovery_point = leader_epoch_->recovery_point;
+  const bool lacking = recovery_point.replays || recovery_point.replays_after;
   lacking_since_ = lacking ? std::optional(lacking_since_.value_or(context_.now())) : std::nullopt;
-  spdlog::info("Epoch {:x} opens with {} of {} servers{}", epoch_.value, office_->roster.size(),
-               std::max<size_t>(charter().members_size(), office_->roster.size()),
-               outset.obstacle.why.empty() ? "" : ": " + outset.obstacle.why);
+  spdlog::info("Epoch {:x} opens with {} of {} servers{}", epoch_.value, leader_epoch_->participants.size(),
+               std::max<size_t>(config().members_size(), leader_epoch_->participants.size()),
+               recovery_point.blocked_reason.why.empty() ? "" : ": " + recovery_point.blocked_reason.why);
   context_.event("epoch opened");
-  if (!outset.obstacle.why.empty()) context_.event(outset.replays ? "replay begun" : "waited for a slice");
+  if (!recovery_point.blocked_reason.why.empty())
+    context_.event(recovery_point.replays ? "replay begun" : "waited for a slice");
 
   const auto planned = std::make_shared<Planned>();
   context_.attempt(
       Queue::plan,
-      [planned, planner = planner_, outset, run = charter().run(), crew = crew(), previous = last_plan_] {
-        *planned = outset.steps ? planner->open(run, crew, outset.found, *previous) : Planner::idle(crew, *previous);
+      [planned, planner = planner_, recovery_point, run = config().run(), worker_set = worker_set(),
+       previous = last_plan_] {
+        *planned = recovery_point.steps ? planner->open(run, worker_set, recovery_point.found, *previous)
+                                        : Planner::idle(worker_set, *previous);
       },
-      office_->lifetime.guard([this, planned](const std::exception_ptr& failure) {
+      leader_epoch_->lifetime.guard([this, planned](const std::exception_ptr& failure) {
         if (!ending_) failure ? parts_.session->fail(failure) : announce(std::move(*planned));
       }));
 }
 
 void Leader::announce(Planned planned) {
-  Office& office = *office_;
+  LeaderEpoch& leader_epoch = *leader_epoch_;
   Session& session = *parts_.session;
-  const Outset& outset = office.outset;
-  const Version start = outset.found ? outset.found->version : Version{charter().run().id(), {}, epoch_};
+  const RecoveryPoint& recovery_point = leader_epoch.recovery_point;
+  const Version start = recovery_point.found ? recovery_point.found->version : Version{config().run().id(), {}, epoch_};
 
   pb::Message message;
-  pb::Go& go = *message.mutable_go() = std::move(planned.go);
-  go.set_step(start.step.value);
-  go.set_patience_ms(context_.patience_ms());
-  for (const auto& entry : office.roster) *go.add_contacts() = contact_of(entry.second);
-  pb::Go::Start& wire = *go.mutable_start();
-  if (outset.steps) *wire.mutable_run() = charter().run();
+  pb::StepPlan& step_plan = *message.mutable_step_plan() = std::move(planned.step_plan);
+  step_plan.set_step(start.step.value);
+  step_plan.set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
+  for (const auto& entry : leader_epoch.participants) *step_plan.add_contacts() = contact_of(entry.second);
+  pb::StepPlan::Start& wire = *step_plan.mutable_start();
+  if (recovery_point.steps) *wire.mutable_run() = config().run();
   *wire.mutable_version() = to_wire(start);
-  wire.set_waiting(outset.obstacle.why);
-  wire.mutable_waiting_for()->Add(outset.obstacle.servers.begin(), outset.obstacle.servers.end());
+  wire.set_waiting(recovery_point.blocked_reason.why);
+  wire.mutable_waiting_for()->Add(recovery_point.blocked_reason.servers.begin(),
+                                  recovery_point.blocked_reason.servers.end());
   session.announce(std::move(message));
 
-  office.clerk = std::make_unique<Clerk>(
-      context_, parts_.witness, session, office.roster, start.step, planned.plan,
-      Clerk::Handlers{[this] { return archivist_.floor(*office_->clerk); }, [this] { settled(); }});
-  office.registrar = std::make_unique<Registrar>(
-      context_, *office.clerk, office.roster, epoch_, [this](ServerId id) { return unfit_to_vote(id); },
+  leader_epoch.replicator = std::make_unique<LogReplicator>(
+      context_, parts_.metadata, session, leader_epoch.participants, start.step, planned.plan,
+      LogReplicator::Handlers{[this] { return retention_policy_.floor(*leader_epoch_->replicator); },
+                              [this] { committed(); }});
+  leader_epoch.committer = std::make_unique<EtcdCommitter>(
+      context_, *leader_epoch.replicator, leader_epoch.participants, epoch_,
+      [this](ServerId id) { return unfit_to_vote(id); },
       [this] {
         context_.event("leader fenced");
         resign({}, false);
       });
-  if (outset.replays) office.clerk->alert(outset.obstacle.why);
-  if (outset.steps) {
-    archivist_.begin(*office.clerk, epoch_);
-    office.conductor = std::make_unique<Conductor>(
-        Conductor::Parts{context_, parts_.witness, session, *office.clerk, *office.registrar, office.roster, planner_,
-                         [this](const Plan& current) { return next_crew(current); },
-                         std::bind_front(&Leader::overflow, this)},
+  if (recovery_point.replays) leader_epoch.replicator->alert(recovery_point.blocked_reason.why);
+  if (recovery_point.steps) {
+    retention_policy_.begin(*leader_epoch.replicator, epoch_);
+    leader_epoch.coordinator = std::make_unique<StepCoordinator>(
+        StepCoordinator::Parts{context_, parts_.metadata, session, *leader_epoch.replicator, *leader_epoch.committer,
+                               leader_epoch.participants, planner_,
+                               [this](const Plan& current) { return next_worker_set(current); },
+                               std::bind_front(&Leader::overflow, this)},
         start, std::move(planned));
   }
   for (const auto& entry : std::map(requests_)) carry_out(entry.second);
 }
 
-void Leader::reopen(const std::string& why, ServerId doubtful) {
-  if (doubtful != 0) doubtful_.insert(doubtful);
+void Leader::reopen(const std::string& why, ServerId suspected) {
+  if (suspected != 0) suspected_.insert(suspected);
   if (std::exchange(ending_, true)) return;
   spdlog::info("Epoch {:x} ends: {}", epoch_.value, why);
   context_.event("epoch reopened");
-  for (const auto& [culprit, links] : office_->broken_links.culprits(context_.self)) {
+  for (const auto& [culprit, links] : leader_epoch_->broken_links.culprits(context_.self)) {
     if (!participant(culprit)) continue;
     spdlog::warn("{} is out of touch with {} of its peers", participant(culprit)->server().name(), links);
     suspicions_.suspect(culprit, participant(culprit)->incarnation(), links);
-    doubtful_.insert(culprit);
+    suspected_.insert(culprit);
   }
-  // Parts of the office may be further up the stack.
+  // Parts of the leader's epoch state may be further up the stack.
   context_.clock.after({}, lifetime_.guard([this] {
-    if (!office_) return;
-    if (office_->conductor) {
-      last_plan_ = office_->conductor->latest().plan;
-      very_slow_ = office_->conductor->latest().very_slow;
+    if (!leader_epoch_) return;
+    if (leader_epoch_->coordinator) {
+      last_plan_ = leader_epoch_->coordinator->latest().plan;
+      very_slow_ = leader_epoch_->coordinator->latest().very_slow;
     }
-    Campaign::Brief brief{
-        .incumbent = true, .gauges = office_->held_up, .above = highest_promise_, .relays = last_plan_};
-    brief.doubtful = std::exchange(doubtful_, {});
-    for (const pb::Enrolment& member : charter().members()) {
+    Campaign::Options campaign_options{
+        .incumbent = true, .cpu_probes = leader_epoch_->held_up, .above = highest_promise_, .relays = last_plan_};
+    campaign_options.suspected = std::exchange(suspected_, {});
+    for (const pb::MemberEntry& member : config().members()) {
       const ServerId id = id_of(member.server());
-      if (!office_->roster.contains(id) && !knocking_.contains(id)) brief.doubtful.insert(id);
+      if (!leader_epoch_->participants.contains(id) && !pending_joins_.contains(id))
+        campaign_options.suspected.insert(id);
     }
-    brief.newcomers = ids_of(office_->roster);
-    brief.newcomers.merge(std::exchange(knocking_, {}));
-    archivist_.end();
-    office_.reset();
-    campaign_ = std::make_unique<Campaign>(context_, parts_.witness, parts_.polls, std::move(brief),
+    campaign_options.newcomers = ids_of(leader_epoch_->participants);
+    campaign_options.newcomers.merge(std::exchange(pending_joins_, {}));
+    retention_policy_.end();
+    leader_epoch_.reset();
+    campaign_ = std::make_unique<Campaign>(context_, parts_.metadata, parts_.polls, std::move(campaign_options),
                                            [this](Campaign::Outcome outcome) { open(std::move(outcome)); });
   }));
 }
@@ -175,84 +185,89 @@ void Leader::resign(Campaign::Outcome lost, bool retires) {
   parts_.resign(std::move(lost), retires);
 }
 
-void Leader::take(ServerId from, const pb::Complaint& complaint) {
-  if (ending_ || Epoch{complaint.epoch()} != epoch_ || !participant(from)) return;
+void Leader::take(ServerId from, const pb::FailureReport& failure_report) {
+  if (ending_ || Epoch{failure_report.epoch()} != epoch_ || !participant(from)) return;
   const auto name = [&](ServerId id) { return participant(id)->server().name(); };
-  if (complaint.has_voter_died()) {
-    if (office_->registrar) office_->registrar->voter_died(from, complaint.voter_died());
-  } else if (complaint.has_off_grid()) {
-    if (office_->conductor) office_->conductor->doom({complaint.step()}, complaint.off_grid());
-  } else if (complaint.has_overdue()) {
-    office_->stragglers.add(from, {complaint.step()}, context_.now());
-  } else if (complaint.has_stuck()) {
-    reopen(fmt::format("{} says that {}", name(from), complaint.stuck()));
-  } else if (participant(complaint.silent())) {
-    out_of_touch_.insert({from, complaint.silent()});
-    if (complaint.long_silence()) return office_->broken_links.add(from, complaint.silent(), context_.now());
+  if (failure_report.has_voter_died()) {
+    if (leader_epoch_->committer) leader_epoch_->committer->voter_died(from, failure_report.voter_died());
+  } else if (failure_report.has_off_grid()) {
+    if (leader_epoch_->coordinator)
+      leader_epoch_->coordinator->fail_at({failure_report.step()}, failure_report.off_grid());
+  } else if (failure_report.has_overdue()) {
+    leader_epoch_->stragglers.add(from, {failure_report.step()}, context_.now());
+  } else if (failure_report.has_stuck()) {
+    reopen(fmt::format("{} says that {}", name(from), failure_report.stuck()));
+  } else if (participant(failure_report.silent())) {
+    out_of_touch_.insert({from, failure_report.silent()});
+    if (failure_report.long_silence())
+      return leader_epoch_->broken_links.add(from, failure_report.silent(), context_.now());
     // One of the two must go if the link between them stays broken, and it cannot be the leader.
-    const ServerId suspect = complaint.silent() == context_.self ? from : complaint.silent();
+    const ServerId suspect = failure_report.silent() == context_.self ? from : failure_report.silent();
     suspicions_.suspect(suspect, participant(suspect)->incarnation(), 0);
-    reopen(fmt::format("{} hears nothing from {}", name(from), name(complaint.silent())), suspect);
+    reopen(fmt::format("{} hears nothing from {}", name(from), name(failure_report.silent())), suspect);
   }
 }
 
 void Leader::take(pb::Up report) {
-  if (ending_ || !office_->clerk) return;
-  if (report.phase() == pb::Up::WITNESSED) {
-    office_->clerk->witnessed(report.round());
-  } else if (office_->conductor) {
-    office_->conductor->take(std::move(report));
+  if (ending_ || !leader_epoch_->replicator) return;
+  if (report.phase() == pb::Up::ACKED) {
+    leader_epoch_->replicator->acked(report.round());
+  } else if (leader_epoch_->coordinator) {
+    leader_epoch_->coordinator->take(std::move(report));
   }
 }
 
-void Leader::settled() {
-  archivist_.settled();
-  if (office_->conductor) office_->conductor->proceed();
+void Leader::committed() {
+  retention_policy_.committed();
+  if (leader_epoch_->coordinator) leader_epoch_->coordinator->proceed();
   dismiss_departed();
   review_epoch();
 }
 
 bool Leader::stepping() const {
-  const Conductor* conductor = office_->conductor.get();
-  return conductor && conductor->wants_more_steps() && !conductor->replaying() && !conductor->held() &&
-         !office_->winding_down;
+  const StepCoordinator* coordinator = leader_epoch_->coordinator.get();
+  return coordinator && coordinator->wants_more_steps() && !coordinator->replaying() && !coordinator->held() &&
+         !leader_epoch_->winding_down;
 }
 
 // Opens a new epoch for changes that no next step will carry.
 void Leader::review_epoch() {
-  Office& office = *office_;
-  Conductor* conductor = office.conductor.get();
-  if (ending_ || !office.clerk || !office.clerk->settled_plan()) return;
-  if (office.clerk->idle() && office.clerk->charter().run().id() != office.clerk->opening_run()) {
+  LeaderEpoch& leader_epoch = *leader_epoch_;
+  StepCoordinator* coordinator = leader_epoch.coordinator.get();
+  if (ending_ || !leader_epoch.replicator || !leader_epoch.replicator->committed_plan()) return;
+  if (leader_epoch.replicator->idle() &&
+      leader_epoch.replicator->config().run().id() != leader_epoch.replicator->opening_run()) {
     return reopen("there is a new run");
   }
-  if (office.outset.replays_after && context_.now() - *lacking_since_ > *office.outset.replays_after) {
+  if (leader_epoch.recovery_point.replays_after &&
+      context_.now() - *lacking_since_ > *leader_epoch.recovery_point.replays_after) {
     return reopen("the holders of lost slices have not returned");
   }
   if (stepping()) return;
 
-  const Plan& plan = conductor ? *conductor->latest().plan : *office.clerk->settled_plan();
-  const bool settling_in = context_.now() - office.opened < context_.repeat_every();  // Lets newcomers gather.
-  office.winding_down |= !settling_in && (!knocking_.empty() || plan.parents.size() != office.roster.size());
+  const Plan& plan = coordinator ? *coordinator->latest().plan : *leader_epoch.replicator->committed_plan();
+  const bool settling_in = context_.now() - leader_epoch.opened < context_.repeat_every();  // Lets newcomers gather.
+  leader_epoch.winding_down |=
+      !settling_in && (!pending_joins_.empty() || plan.parents.size() != leader_epoch.participants.size());
   for (const auto& entry : departing_) {
     const ServerId id = entry.first;
-    office.winding_down |=
-        !settling_in && id != context_.self && plan.parents.contains(id) && can_spare(office.roster, id);
+    leader_epoch.winding_down |=
+        !settling_in && id != context_.self && plan.parents.contains(id) && can_spare(leader_epoch.participants, id);
   }
-  if (!office.winding_down) return;
-  if (conductor) conductor->hold();
-  const bool failed = office.clerk->charter().run().state() == pb::Run::FAILED;
-  if (office.clerk->idle() && (!conductor || conductor->quiet() || failed)) reopen("servers come or go");
+  if (!leader_epoch.winding_down) return;
+  if (coordinator) coordinator->hold();
+  const bool failed = leader_epoch.replicator->config().run().state() == pb::Run::FAILED;
+  if (leader_epoch.replicator->idle() && (!coordinator || coordinator->quiet() || failed)) reopen("servers come or go");
 }
 
 void Leader::review_stragglers() {
-  const std::set<ServerId> slow =
-      office_->stragglers.take(context_.now(), office_->conductor->observed(), office_->roster.size());
+  const std::set<ServerId> slow = leader_epoch_->stragglers.take(context_.now(), leader_epoch_->coordinator->observed(),
+                                                                 leader_epoch_->participants.size());
   const auto adaptive = static_cast<uint32_t>(BalanceMode::adaptive);
-  if (slow.empty() || !stepping() || charter().run().balance_mode() != adaptive) return;
+  if (slow.empty() || !stepping() || config().run().balance_mode() != adaptive) return;
   context_.event("step taken from a straggler");
-  office_->held_up = true;
-  context_.workers.submit(
+  leader_epoch_->held_up = true;
+  context_.executor.submit(
       Queue::plan, [planner = planner_, slow] { planner->slowed(slow); }, [] {});
   const auto first = participant(*slow.begin());
   reopen(fmt::format("{} turned very slow", slow.size() == 1 && first ? first->server().name() : "some servers"));
@@ -260,35 +275,36 @@ void Leader::review_stragglers() {
 
 void Leader::overflow(ServerId server, uint64_t count) {
   context_.event("step given up for lack of memory");
-  context_.workers.submit(
+  context_.executor.submit(
       Queue::plan, [planner = planner_] { planner->surprised(); }, [] {});
-  const pb::Standing* standing = participant(server);
+  const pb::NodeStatus* node_status = participant(server);
   reopen(fmt::format("{} would get {} particles, which is more than it has memory for",
-                     standing ? standing->server().name() : "a server", count));
+                     node_status ? node_status->server().name() : "a server", count));
 }
 
 void Leader::tick(bool was_paused) {
-  suspicions_.tick(charter().members().size());
-  dark_labs_.tick(context_.now());
-  if (ending_ || !office_->clerk) return;
-  if (const auto& since = office_->broken_links.since(); since && context_.now() - *since > context_.patience / 2) {
+  suspicions_.tick(config().members().size());
+  lab_quarantine_.tick(context_.now());
+  if (ending_ || !leader_epoch_->replicator) return;
+  if (const auto& since = leader_epoch_->broken_links.since();
+      since && context_.now() - *since > context_.suspicion_timeout / 2) {
     return reopen("some links are broken");
   }
-  office_->registrar->tick();
-  archivist_.tick();
+  leader_epoch_->committer->tick();
+  retention_policy_.tick();
   welcome();
   dismiss_departed();
   review_epoch();
 
-  Conductor* conductor = office_->conductor.get();
-  if (!conductor || ending_) return;
+  StepCoordinator* coordinator = leader_epoch_->coordinator.get();
+  if (!coordinator || ending_) return;
   review_own_speed();
-  conductor->proceed();
+  coordinator->proceed();
   review_stragglers();
-  if (!conductor->replaying()) lacking_since_.reset();
-  if (was_paused) office_->opened = context_.now();
-  const Instant progress = std::max(conductor->last_progress(), office_->opened);
-  if (!conductor->quiet() && conductor->wants_more_steps() && context_.now() - progress > stall_limit_) {
+  if (!coordinator->replaying()) lacking_since_.reset();
+  if (was_paused) leader_epoch_->opened = context_.now();
+  const Instant progress = std::max(coordinator->last_progress(), leader_epoch_->opened);
+  if (!coordinator->quiet() && coordinator->wants_more_steps() && context_.now() - progress > stall_limit_) {
     stall_limit_ *= 2;
     context_.event("stall");
     reopen("no step has been stored for a long time");

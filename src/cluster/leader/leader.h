@@ -1,5 +1,5 @@
 // The leader: it opens an epoch whenever the last one cannot go on, takes servers in and lets them go, and carries out
-// commands. All that it knows can be rebuilt by a roll call.
+// commands. All that it knows can be rebuilt by a prepare round.
 #pragma once
 
 #include <map>
@@ -7,11 +7,11 @@
 #include <set>
 
 #include "cluster/common/stragglers.h"
-#include "cluster/leader/archivist.h"
 #include "cluster/leader/campaign.h"
-#include "cluster/leader/conductor.h"
-#include "cluster/leader/dark_labs.h"
-#include "cluster/leader/outset.h"
+#include "cluster/leader/lab_quarantine.h"
+#include "cluster/leader/recovery_point.h"
+#include "cluster/leader/retention_policy.h"
+#include "cluster/leader/step_coordinator.h"
 #include "cluster/leader/suspicions.h"
 
 namespace driftwell {
@@ -20,17 +20,17 @@ class Leader {
  public:
   struct Parts {
     Context& context;
-    Witness& witness;
+    MetadataLog& metadata;
     Polls& polls;
-    Sunset& sunset;
+    RetentionWindow& retention_window;
     const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
     // The leader is destroyed after this, but not at once. `retires`: it must let others lead for a while.
     std::function<void(Campaign::Outcome lost, bool retires)> resign;
   };
   Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan);
 
-  void take(ServerId from, const pb::Hello& hello);
-  void take(ServerId from, const pb::Complaint& complaint);
+  void take(ServerId from, const pb::JoinRequest& join_request);
+  void take(ServerId from, const pb::FailureReport& failure_report);
   void take(const pb::Request& request);
   void take(pb::Up report);
   // A dispute about some forces, or the verdict on it.
@@ -38,23 +38,24 @@ class Leader {
   void tick(bool was_paused);
 
  private:
-  // In units of the patience. A new leader waits as long, so that the run advances even if all voters are slow.
-  static constexpr int kGaugeRest = 4;
+  // In units of the suspicion timeout. A new leader waits as long, so that the run advances even if all voters are
+  // slow.
+  static constexpr int kCpuProbeRest = 4;
 
-  // What lasts for one epoch. The conductor is absent while there is nothing to compute.
-  struct Office {
-    Roster roster;
+  // What lasts for one epoch. The step coordinator is absent while there is nothing to compute.
+  struct LeaderEpoch {
+    Participants participants;
     std::set<ServerId> seen;  // Everyone who has had a part in this epoch.
-    // Those who have left the roster, with the last step that needs them. Its tree still counts on them.
-    std::map<ServerId, std::pair<pb::Standing, Step>> released;
-    Outset outset;
-    std::unique_ptr<Clerk> clerk;
-    std::unique_ptr<Registrar> registrar;
-    std::unique_ptr<Conductor> conductor;
+    // Those who have left the set of participants, with the last step that needs them. Its tree still counts on them.
+    std::map<ServerId, std::pair<pb::NodeStatus, Step>> released;
+    RecoveryPoint recovery_point;
+    std::unique_ptr<LogReplicator> replicator;
+    std::unique_ptr<EtcdCommitter> committer;
+    std::unique_ptr<StepCoordinator> coordinator;
     Stragglers stragglers;
     BrokenLinks broken_links;
     Instant opened{};
-    bool winding_down = false;  // A new epoch follows once the steps under way are settled.
+    bool winding_down = false;  // A new epoch follows once the steps under way are committed.
     bool welcoming = false;
     bool held_up = false;  // By a straggler, which is why it ends.
     Lifetime lifetime;
@@ -66,27 +67,27 @@ class Leader {
 
   // leader.cpp: epochs.
   void open(Campaign::Outcome won);
-  Roster choose_crew(Roster present, Outset& outset);
+  Participants choose_worker_set(Participants present, RecoveryPoint& recovery_point);
   void announce(Planned planned);
-  void reopen(const std::string& why, ServerId doubtful = 0);
+  void reopen(const std::string& why, ServerId suspected = 0);
   void resign(Campaign::Outcome lost, bool retires);
-  void settled();
+  void committed();
   void review_epoch();
   void review_stragglers();
   void overflow(ServerId server, uint64_t count);
   bool stepping() const;
 
-  // leader_crew.cpp: servers coming and going.
-  const pb::Charter& charter() const;
+  // leader_worker_set.cpp: servers coming and going.
+  const pb::ClusterConfig& config() const;
   bool shunned(ServerId server) const;
   bool benched(ServerId server) const;
-  void review_labs(const Roster& present);
+  void review_labs(const Participants& present);
   void review_own_speed();
   bool unfit_to_vote(ServerId server) const;
-  const pb::Standing* participant(ServerId server) const;
-  Crew crew() const;
-  Crew next_crew(const Plan& current);
-  bool can_spare(const Roster& roster, ServerId server) const;
+  const pb::NodeStatus* participant(ServerId server) const;
+  WorkerSet worker_set() const;
+  WorkerSet next_worker_set(const Plan& current);
+  bool can_spare(const Participants& participants, ServerId server) const;
   void welcome();
   void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
   void dismiss_departed();
@@ -107,21 +108,21 @@ class Leader {
   Parts parts_;
   Context& context_;
   std::shared_ptr<Planner> planner_;
-  Archivist archivist_;
+  RetentionPolicy retention_policy_;
   Suspicions suspicions_;
-  DarkLabs dark_labs_;
+  LabQuarantine lab_quarantine_;
   std::set<ServerId> out_of_touch_;  // These two are of the epoch that is ending.
   std::set<ServerId> very_slow_;
-  Instant next_gauge_;
+  Instant next_cpu_probe_;
   std::unique_ptr<Campaign> campaign_;
-  std::unique_ptr<Office> office_;
-  bool ending_ = false;  // The epoch is over, and its office is about to go.
+  std::unique_ptr<LeaderEpoch> leader_epoch_;
+  bool ending_ = false;  // The epoch is over, and its leader's epoch state is about to go.
 
   std::shared_ptr<const Plan> last_plan_;
   Epoch epoch_;
   Epoch highest_promise_;
-  std::set<ServerId> doubtful_;
-  std::set<ServerId> knocking_;
+  std::set<ServerId> suspected_;
+  std::set<ServerId> pending_joins_;
   std::map<ServerId, std::string> unfit_;
   std::map<ServerId, Departure> departing_;
   std::map<ServerId, Departure> dismissed_;

@@ -1,4 +1,4 @@
-// The leader's answers to operators and researchers. A change is confirmed only once it is settled, and is made again
+// The leader's answers to operators and researchers. A change is confirmed only once it is committed, and is made again
 // if its epoch ends before that.
 #include <fmt/format.h>
 
@@ -11,9 +11,9 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMostRequests = 256;
+constexpr size_t kMaxRequests = 256;
 constexpr size_t kResponsesKept = 256;
-constexpr size_t kMostCharterBytes = 4 << 20;
+constexpr size_t kMaxConfigBytes = 4 << 20;
 
 // Why the run is senseless, or nothing.
 std::string flaw(const pb::Run& run) {
@@ -43,7 +43,7 @@ void describe_work(const Planned& planned, std::map<ServerId, pb::ServerStatus>&
     if (std::exchange(last_owner, slice.owner) != slice.owner) owner.add_ranges()->set_from(before / total);
     before += static_cast<double>(count_of(slice.id));
     owner.mutable_ranges()->rbegin()->set_to(before / total);
-    for (const ServerId follower : slice.followers) servers[follower].set_followed(servers[follower].followed() + 1);
+    for (const ServerId backup : slice.backups) servers[backup].set_followed(servers[backup].followed() + 1);
   }
   for (const auto& entry : planned.plan->parents) servers[entry.second].set_relay(true);
   for (const auto& [id, workload] : planned.workloads) {
@@ -59,29 +59,31 @@ void Leader::take(const pb::Request& request) {
   if (const auto old = std::find_if(responses_.begin(), responses_.end(), is_answer); old != responses_.end()) {
     return respond(request, old->reply());
   }
-  const bool in_office = !ending_ && office_->clerk;
+  const bool in_leader_epoch = !ending_ && leader_epoch_->replicator;
   if (request.command().has_status()) {
-    if (in_office && office_->clerk->settled_plan() && has_time_for_status()) respond(request, status());
-  } else if (requests_.size() < kMostRequests && requests_.try_emplace(request.id(), request).second && in_office) {
+    if (in_leader_epoch && leader_epoch_->replicator->committed_plan() && has_time_for_status())
+      respond(request, status());
+  } else if (requests_.size() < kMaxRequests && requests_.try_emplace(request.id(), request).second &&
+             in_leader_epoch) {
     carry_out(request);
   }
 }
 
 // Each status describes every server. When 600 servers asked at once, the leader fell silent and was replaced.
 bool Leader::has_time_for_status() {
-  constexpr int kMostInASecond = 128;
+  constexpr int kMaxInASecond = 128;
   if (context_.now() - statuses_since_ >= std::chrono::seconds(1)) {
     statuses_since_ = context_.now();
     statuses_ = 0;
   }
-  return ++statuses_ <= kMostInASecond;
+  return ++statuses_ <= kMaxInASecond;
 }
 
 void Leader::carry_out(const pb::Request& request) {
   const std::string why_not = amend(request.command());
   if (why_not.empty()) {
     if (!request.command().has_drain() && !request.command().has_remove()) {
-      office_->clerk->when_settled([this, request] { confirm(request); });
+      leader_epoch_->replicator->when_committed([this, request] { confirm(request); });
     }
     return;
   }
@@ -99,37 +101,37 @@ void Leader::confirm(const pb::Request& request) {
 }
 
 void Leader::respond(const pb::Request& request, pb::Reply reply) {
-  pb::Notice notice;
-  notice.mutable_response()->set_id(request.id());
-  *notice.mutable_response()->mutable_reply() = std::move(reply);
+  pb::Datagram datagram;
+  datagram.mutable_response()->set_id(request.id());
+  *datagram.mutable_response()->mutable_reply() = std::move(reply);
   const ServerId asker = request.from().server();
-  request.command().has_status() ? context_.notify_by_route(asker, notice) : context_.notify(asker, notice);
+  request.command().has_status() ? context_.notify_by_route(asker, datagram) : context_.notify(asker, datagram);
   if (requests_.erase(request.id()) == 0) return;
-  responses_.push_back(notice.response());
+  responses_.push_back(datagram.response());
   if (responses_.size() > kResponsesKept) responses_.pop_front();
 }
 
 // Returns why not, or nothing.
 std::string Leader::amend(const pb::Command& command) {
-  Clerk& clerk = *office_->clerk;
+  LogReplicator& replicator = *leader_epoch_->replicator;
   const bool needs_run = command.has_pin() || command.has_set_state() || command.has_set_last_step();
-  if (needs_run && !charter().has_run()) return "the pool has no run";
+  if (needs_run && !config().has_run()) return "the pool has no run";
   switch (command.kind_case()) {
     case pb::Command::kPin:
-      return archivist_.pin(clerk, {command.pin().step()}, command.pin().seconds());
+      return retention_policy_.pin(replicator, {command.pin().step()}, command.pin().seconds());
     case pb::Command::kExpectRun:
-      clerk.amend().set_incoming_run(command.expect_run());
+      replicator.amend().set_incoming_run(command.expect_run());
       return "";
     case pb::Command::kSubmit:
       return submit(command.submit());
     case pb::Command::kSetState:
       if (command.set_state() > pb::Run::STOPPED) return "a run can only be resumed, paused or stopped";
-      office_->winding_down |= charter().run().state() == pb::Run::FAILED;  // The failed step is still under way.
-      clerk.amend().mutable_run()->set_state(command.set_state());
-      clerk.amend().mutable_run()->clear_failure();
+      leader_epoch_->winding_down |= config().run().state() == pb::Run::FAILED;  // The failed step is still under way.
+      replicator.amend().mutable_run()->set_state(command.set_state());
+      replicator.amend().mutable_run()->clear_failure();
       return "";
     case pb::Command::kSetLastStep:
-      clerk.amend().mutable_run()->set_last_step(command.set_last_step());
+      replicator.amend().mutable_run()->set_last_step(command.set_last_step());
       return "";
     case pb::Command::kDrain:
       return send_away(command.drain(), false);
@@ -137,17 +139,17 @@ std::string Leader::amend(const pb::Command& command) {
       return send_away(command.remove(), true);
     case pb::Command::kNote:
       if (!command.note().has_value()) {
-        clerk.amend().mutable_notes()->erase(command.note().key());
-      } else if (charter().ByteSizeLong() + command.ByteSizeLong() > kMostCharterBytes) {
-        return "the charter is full";
+        replicator.amend().mutable_notes()->erase(command.note().key());
+      } else if (config().ByteSizeLong() + command.ByteSizeLong() > kMaxConfigBytes) {
+        return "the cluster configuration is full";
       } else {
-        (*clerk.amend().mutable_notes())[command.note().key()] = command.note().value();
+        (*replicator.amend().mutable_notes())[command.note().key()] = command.note().value();
       }
       return "";
     case pb::Command::kPardon:
-      if (!find_member(charter(), server_id(command.pardon())))
+      if (!find_member(config(), server_id(command.pardon())))
         return fmt::format("no server is named {}", command.pardon());
-      find_member(clerk.amend(), server_id(command.pardon()))->clear_barred();
+      find_member(replicator.amend(), server_id(command.pardon()))->clear_barred();
       return "";
     default:
       return "the leader does not know this command";
@@ -155,37 +157,37 @@ std::string Leader::amend(const pb::Command& command) {
 }
 
 std::string Leader::submit(const pb::Command::Submit& submit) {
-  const pb::Run& old = charter().run();
+  const pb::Run& old = config().run();
   if (std::string why = flaw(submit.run()); !why.empty()) return why;
   if (old.id() == submit.run().id()) return "";
   if (old.id() != 0) {
-    const bool ended = old.has_last_step() && parts_.witness.history().end() > Step{old.last_step()};
+    const bool ended = old.has_last_step() && parts_.metadata.history().end() > Step{old.last_step()};
     if (!ended && old.state() != pb::Run::STOPPED && old.state() != pb::Run::FAILED)
       return "a run is under way; stop it first";
     if (!submit.replace()) return "the pool still holds a run; export what you need, then ask to replace it";
     // The stores keep the slices of one incoming run only, so the old run would be given up for nothing.
-    if (submit.run().has_initial() && charter().incoming_run() != submit.run().id())
+    if (submit.run().has_initial() && config().incoming_run() != submit.run().id())
       return "another submission has displaced this one's particles; submit again";
   }
-  pb::Charter& charter = office_->clerk->amend();
-  *charter.mutable_run() = submit.run();
-  charter.clear_incoming_run();
-  charter.clear_anchor();
-  charter.clear_next_anchor();
-  charter.clear_kept();
-  charter.clear_pins();
+  pb::ClusterConfig& config = leader_epoch_->replicator->amend();
+  *config.mutable_run() = submit.run();
+  config.clear_incoming_run();
+  config.clear_checkpoint();
+  config.clear_next_checkpoint();
+  config.clear_kept();
+  config.clear_pins();
   return "";
 }
 
 std::string Leader::send_away(const std::string& name, bool for_good) {
   const ServerId id = server_id(name);
-  const auto present = office_->roster.find(id);
-  if (present == office_->roster.end()) {
-    if (!find_member(charter(), id) && !departing_.contains(id)) return fmt::format("no server is named {}", name);
+  const auto present = leader_epoch_->participants.find(id);
+  if (present == leader_epoch_->participants.end()) {
+    if (!find_member(config(), id) && !departing_.contains(id)) return fmt::format("no server is named {}", name);
     departing_[id].for_good |= for_good;
     return "";
   }
-  Roster staying = office_->roster;
+  Participants staying = leader_epoch_->participants;
   for (const auto& entry : departing_) staying.erase(entry.first);
   if (!can_spare(staying, id)) {
     departing_.erase(id);  // It may have been granted in an epoch that had more servers.
@@ -198,20 +200,20 @@ std::string Leader::send_away(const std::string& name, bool for_good) {
 
 pb::Reply Leader::status() const {
   std::map<ServerId, pb::ServerStatus> servers;
-  if (office_->conductor) describe_work(office_->conductor->latest(), servers);
+  if (leader_epoch_->coordinator) describe_work(leader_epoch_->coordinator->latest(), servers);
 
   pb::Reply reply;
-  if (const std::optional<Step> shown = office_->clerk->newest_shown()) reply.set_step(shown->value);
-  for (const pb::Enrolment& member : charter().members()) {
+  if (const std::optional<Step> shown = leader_epoch_->replicator->newest_shown()) reply.set_step(shown->value);
+  for (const pb::MemberEntry& member : config().members()) {
     const ServerId id = id_of(member.server());
     pb::ServerStatus& status = *reply.add_servers() = servers[id];
     status.set_name(member.server().name());
-    status.set_voter(is_voter(charter().council(), id));
+    status.set_voter(is_voter(config().etcd_cluster(), id));
     status.set_why(unfit_.contains(id) ? unfit_.at(id) : member.barred());
-    if (!office_->roster.contains(id)) {
-      status.set_state(knocking_.contains(id) ? pb::ServerStatus::CATCHING_UP : pb::ServerStatus::DOWN);
+    if (!leader_epoch_->participants.contains(id)) {
+      status.set_state(pending_joins_.contains(id) ? pb::ServerStatus::CATCHING_UP : pb::ServerStatus::DOWN);
       if (benched(id)) status.set_why("its links keep failing, so it is left out for a while");
-    } else if (!office_->clerk->settled_plan()->parents.contains(id)) {
+    } else if (!leader_epoch_->replicator->committed_plan()->parents.contains(id)) {
       status.set_state(pb::ServerStatus::CATCHING_UP);
     } else if (!member.barred().empty()) {
       status.set_state(pb::ServerStatus::BARRED);

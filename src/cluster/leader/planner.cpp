@@ -24,19 +24,19 @@ std::vector<Key> sample_of(const Model& model, const Grid& grid, size_t servers)
   return sample;
 }
 
-// In a small crew every server is needed, however slow.
-std::set<ServerId> very_slow_in(const Crew& crew, const Balancer& balancer) {
-  constexpr size_t kLeastCrew = 16;
+// In a small worker set every server is needed, however slow.
+std::set<ServerId> very_slow_in(const WorkerSet& worker_set, const Balancer& balancer) {
+  constexpr size_t kMinWorkerSet = 16;
   constexpr double kVerySlow = 0.3;  // Of the median thread's speed.
   std::vector<std::pair<double, ServerId>> speeds;
-  for (const ServerTraits& server : crew.servers) {
+  for (const ServerTraits& server : worker_set.servers) {
     if (const double speed = balancer.speed(server.id); speed > 0)
       speeds.emplace_back(speed / server.threads, server.id);
   }
   std::sort(speeds.begin(), speeds.end());
   std::set<ServerId> slow;
   for (const auto& [speed, server] : speeds) {
-    if (speeds.size() >= kLeastCrew && speed < kVerySlow * speeds[speeds.size() / 2].first) slow.insert(server);
+    if (speeds.size() >= kMinWorkerSet && speed < kVerySlow * speeds[speeds.size() / 2].first) slow.insert(server);
   }
   return slow;
 }
@@ -54,22 +54,22 @@ std::vector<Key> merged(const std::vector<Bytes>& previews) {
 Planned whole_plan(Plan plan) {
   validate(plan);
   Planned planned{std::make_shared<const Plan>(std::move(plan))};
-  *planned.go.mutable_plan() = plan_delta({}, *planned.plan);
-  planned.go.mutable_start();
+  *planned.step_plan.mutable_plan() = plan_delta({}, *planned.plan);
+  planned.step_plan.mutable_start();
   return planned;
 }
 
 }  // namespace
 
-Planned Planner::idle(const Crew& crew, const Plan& previous) {
+Planned Planner::idle(const WorkerSet& worker_set, const Plan& previous) {
   std::map<ServerId, std::vector<ServerId>> children;
-  for (const ServerTraits& server : crew.servers) {
+  for (const ServerTraits& server : worker_set.servers) {
     const auto old = previous.parents.find(server.id);
-    if (old != previous.parents.end() && server.id != crew.leader) children[old->second].push_back(server.id);
+    if (old != previous.parents.end() && server.id != worker_set.leader) children[old->second].push_back(server.id);
   }
-  std::vector<ServerId> order{crew.leader};
+  std::vector<ServerId> order{worker_set.leader};
   Plan plan;
-  plan.parents[crew.leader] = 0;
+  plan.parents[worker_set.leader] = 0;
   std::map<ServerId, size_t> fan_outs;
   const auto hang = [&](ServerId server, ServerId parent) {
     if (!plan.parents.emplace(server, parent).second) return;
@@ -80,14 +80,14 @@ Planned Planner::idle(const Crew& crew, const Plan& previous) {
     for (const ServerId child : children[order[i]]) hang(child, order[i]);
   }
   size_t with_room = 0;
-  for (const ServerTraits& server : crew.servers) {
+  for (const ServerTraits& server : worker_set.servers) {
     while (fan_outs[order[with_room]] >= kIdleFanOut) ++with_room;
     hang(server.id, order[with_room]);
   }
   return whole_plan(std::move(plan));
 }
 
-Planned Planner::open(const pb::Run& run, const Crew& crew, const std::optional<WholeVersion>& found,
+Planned Planner::open(const pb::Run& run, const WorkerSet& worker_set, const std::optional<WholeVersion>& found,
                       const Plan& previous) {
   if (std::exchange(run_, run.id()) != run.id()) {
     const auto last_mode = static_cast<uint32_t>(BalanceMode::scrambled);
@@ -95,12 +95,12 @@ Planned Planner::open(const pb::Run& run, const Crew& crew, const std::optional<
   }
   if (!found) {
     const auto model = Model::parse(run.model());
-    const std::vector<Key> sample = sample_of(*model, from_wire(run.physics()).grid, crew.servers.size());
-    return asking_for_preview(whole_plan(balancer_->first_plan(crew, sample, model->count())));
+    const std::vector<Key> sample = sample_of(*model, from_wire(run.physics()).grid, worker_set.servers.size());
+    return asking_for_preview(whole_plan(balancer_->first_plan(worker_set, sample, model->count())));
   }
 
-  Planned planned = whole_plan(balancer_->recover(crew, found->slices, previous));
-  planned.very_slow = very_slow_in(crew, *balancer_);
+  Planned planned = whole_plan(balancer_->recover(worker_set, found->slices, previous));
+  planned.very_slow = very_slow_in(worker_set, *balancer_);
   std::map<SliceId, const FoundSlice*> by_id;
   for (const FoundSlice& slice : found->slices) {
     by_id[slice.id] = &slice;
@@ -108,19 +108,19 @@ Planned Planner::open(const pb::Run& run, const Crew& crew, const std::optional<
   }
   for (const SlicePlan& slice : planned.plan->slices) {
     const std::vector<ServerId>& holders = by_id.at(slice.id)->holders;
-    for (const ServerId follower : slice.followers) {
-      if (std::find(holders.begin(), holders.end(), follower) != holders.end()) continue;
-      pb::Go::Start::Fill& fill = *planned.go.mutable_start()->add_fills();
+    for (const ServerId backup : slice.backups) {
+      if (std::find(holders.begin(), holders.end(), backup) != holders.end()) continue;
+      pb::StepPlan::Start::Fill& fill = *planned.step_plan.mutable_start()->add_fills();
       fill.set_slice(slice.id);
-      fill.set_follower(follower);
+      fill.set_backup(backup);
     }
   }
   return asking_for_preview(std::move(planned));
 }
 
 Planned Planner::asking_for_preview(Planned planned) const {
-  planned.go.set_preview_share(balancer_->preview_share());
-  planned.wants_preview = planned.go.preview_share() > 0;
+  planned.step_plan.set_preview_share(balancer_->preview_share());
+  planned.wants_preview = planned.step_plan.preview_share() > 0;
   return planned;
 }
 
@@ -128,7 +128,7 @@ void Planner::slowed(const std::set<ServerId>& servers) {
   for (const ServerId server : servers) balancer_->slowed(server, kStragglerSpeed);
 }
 
-Planned Planner::next(const Crew& crew, std::shared_ptr<const Plan> current,
+Planned Planner::next(const WorkerSet& worker_set, std::shared_ptr<const Plan> current,
                       const std::vector<Observation>& observations, const std::vector<Bytes>& previews) {
   Planned planned;
   for (const Observation& observation : observations) {
@@ -146,20 +146,21 @@ Planned Planner::next(const Crew& crew, std::shared_ptr<const Plan> current,
 
   Plan plan;
   if (previews.empty()) {
-    plan = balancer_->revise(crew, *current);
-    for (const ServerTraits& server : crew.servers) planned.allowances[server.id] = balancer_->allowance(server);
+    plan = balancer_->revise(worker_set, *current);
+    for (const ServerTraits& server : worker_set.servers) planned.allowances[server.id] = balancer_->allowance(server);
   } else {
-    plan = balancer_->revise_with_preview(crew, *current, merged(previews));
+    plan = balancer_->revise_with_preview(worker_set, *current, merged(previews));
   }
   planned = asking_for_preview(std::move(planned));
-  planned.very_slow = very_slow_in(crew, *balancer_);
+  planned.very_slow = very_slow_in(worker_set, *balancer_);
   if (plan == *current) {
     planned.plan = std::move(current);
     return planned;
   }
   validate_transition(*current, plan);
-  *planned.go.mutable_plan() = plan_delta(*current, plan);
-  for (const ServerId giver : givers_between(*current, plan)) planned.go.add_givers(giver);
+  *planned.step_plan.mutable_plan() = plan_delta(*current, plan);
+  for (const ServerId drained_owner : drained_owners_between(*current, plan))
+    planned.step_plan.add_drained_owners(drained_owner);
   planned.plan = std::make_shared<const Plan>(std::move(plan));
   return planned;
 }

@@ -22,12 +22,12 @@ struct Workload {
 
 struct Planned {
   std::shared_ptr<const Plan> plan;
-  pb::Go go;  // With its plan, givers and fills.
+  pb::StepPlan step_plan;  // With its plan, drained owners and fills.
   std::map<ServerId, Workload> workloads;
   std::map<SliceId, uint64_t> counts;
   std::set<ServerId> very_slow;
   std::map<ServerId, Allowance> allowances;  // None if it was made from a preview, as no plan can do better.
-  bool wants_preview = false;                // For the next plan. It outlasts `go`, which is given away when sent.
+  bool wants_preview = false;                // For the next plan. It outlasts step_plan, which is given away when sent.
 };
 
 // The LOADS report of a step, and the plan that it ran under.
@@ -41,12 +41,13 @@ class Planner {
   explicit Planner(uint64_t seed) : seed_(seed) {}
 
   // A relay tree with as much of the previous one as is left, and no slices.
-  static Planned idle(const Crew& crew, const Plan& previous);
+  static Planned idle(const WorkerSet& worker_set, const Plan& previous);
   // Starts from `found`, or without it from the run's model.
-  Planned open(const pb::Run& run, const Crew& crew, const std::optional<WholeVersion>& found, const Plan& previous);
+  Planned open(const pb::Run& run, const WorkerSet& worker_set, const std::optional<WholeVersion>& found,
+               const Plan& previous);
   // `previews` are those of all servers, if the current plan wanted them.
-  Planned next(const Crew& crew, std::shared_ptr<const Plan> current, const std::vector<Observation>& observations,
-               const std::vector<Bytes>& previews);
+  Planned next(const WorkerSet& worker_set, std::shared_ptr<const Plan> current,
+               const std::vector<Observation>& observations, const std::vector<Bytes>& previews);
   // These servers have turned very slow, so the next plan should do without them.
   void slowed(const std::set<ServerId>& servers);
   // A step broke its allowances.

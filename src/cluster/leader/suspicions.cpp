@@ -8,7 +8,7 @@ namespace {
 // All in units of Timing::suspicion.
 constexpr int kLongestBench = 32;
 constexpr int kStrikesLast = 128;  // After the bench.
-constexpr int kPatienceHalfLife = 16;
+constexpr int kSuspicionTimeoutHalfLife = 16;
 constexpr int kGrowthRest = 8;
 
 constexpr size_t kServersPerBench = 12;
@@ -57,18 +57,18 @@ void Suspicions::sighted(ServerId server, uint64_t incarnation) {
   if (record.incarnation != incarnation) return void(records_.erase(found));
   if (!std::exchange(record.open, false)) return;
 
-  const Duration unit = context_.config.timing.suspicion;
+  const Duration unit = context_.options.timing.suspicion;
   const Duration absence = context_.now() - record.suspected;
-  if (record.broken_links == 0 && absence <= 2 * context_.patience) {
+  if (record.broken_links == 0 && absence <= 2 * context_.suspicion_timeout) {
     context_.event("suspicion proved wrong");
-    // Many servers that seem silent mean overload, which patience cures. The same one again means a bad link.
+    // Many servers that seem silent mean overload, which suspicion timeout cures. The same one again means a bad link.
     if (record.strikes == 0 || context_.now() >= next_growth_) {
-      context_.patience = std::min(context_.patience * 4 / 3, kMostPatience * unit);
+      context_.suspicion_timeout = std::min(context_.suspicion_timeout * 4 / 3, kMaxSuspicionTimeout * unit);
       next_growth_ = context_.now() + kGrowthRest * unit;
     }
   }
   // One that stayed away was hung or cut off, and its links are not to blame.
-  record.strikes += record.broken_links > 0 && absence <= 3 * context_.patience ? 2 : 1;
+  record.strikes += record.broken_links > 0 && absence <= 3 * context_.suspicion_timeout ? 2 : 1;
   if (record.strikes < 2) return;
   context_.event("server benched");
   // Each new try may hold up the whole pool again, and the larger that is, the less it misses one server.
@@ -83,12 +83,13 @@ bool Suspicions::benched(ServerId server) const {
 
 void Suspicions::tick(size_t pool_size) {
   pool_size_ = pool_size;
-  const Duration unit = context_.config.timing.suspicion;
+  const Duration unit = context_.options.timing.suspicion;
   const Instant now = context_.now();
   if (now - decayed_ < unit) return;
   decayed_ = now;
-  const Duration least = context_.least_patience(pool_size);
-  context_.patience = std::max(least, context_.patience - (context_.patience - least) * 2 / (3 * kPatienceHalfLife));
+  const Duration least = context_.least_suspicion_timeout(pool_size);
+  context_.suspicion_timeout = std::max(
+      least, context_.suspicion_timeout - (context_.suspicion_timeout - least) * 2 / (3 * kSuspicionTimeoutHalfLife));
   std::erase_if(records_, [&](const auto& entry) {
     return now - std::max(entry.second.suspected, entry.second.benched_until) > kStrikesLast * unit;
   });

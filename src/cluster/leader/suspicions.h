@@ -10,7 +10,7 @@
 
 namespace driftwell {
 
-// Links that stayed silent for long. Both ends of each complain, so the complaints are gathered before anyone is
+// Links that stayed silent for long. Both ends of each complain, so the failure reports are gathered before anyone is
 // blamed.
 class BrokenLinks {
  public:

@@ -5,13 +5,13 @@
 #include <deque>
 #include <map>
 
-#include "cluster/server/witness.h"
+#include "cluster/server/metadata_log.h"
 
 namespace driftwell {
 
 class Auditor {
  public:
-  Auditor(Context& context, const Witness& witness) : context_(context), witness_(witness) {}
+  Auditor(Context& context, const MetadataLog& metadata) : context_(context), metadata_(metadata) {}
 
   void send_sample(ServerId auditor, const Version& version, Bytes sample);
   // A sample at the stage FIRST or APPEAL.
@@ -32,10 +32,10 @@ class Auditor {
   void repeat(pb::Audit request, ServerId leader);
 
   Context& context_;
-  const Witness& witness_;
+  const MetadataLog& metadata_;
   bool busy_ = false;
   std::deque<Request> put_off_;
-  size_t waiting_ = 0;  // For the chores' thread.
+  size_t waiting_ = 0;  // For the background work' thread.
   std::map<ServerId, Step> last_sound_;
 };
 

@@ -25,7 +25,7 @@ class DiskWatch {
 
   // Null unless the write under way has taken far longer than any recent one.
   std::exception_ptr failure() const {
-    const Duration limit = kTolerance * std::max(context_.patience, slowest_);
+    const Duration limit = kTolerance * std::max(context_.suspicion_timeout, slowest_);
     if (!began_ || context_.now() - *began_ < limit) return nullptr;
     return std::make_exception_ptr(DiskError("a write has not ended in {:.0f} s", seconds(limit)));
   }

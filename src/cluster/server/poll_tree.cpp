@@ -8,7 +8,7 @@
 namespace driftwell {
 namespace {
 
-using Row = std::vector<ServerId>;
+using Group = std::vector<ServerId>;
 using Children = std::map<ServerId, std::vector<ServerId>>;
 
 void flatten(const Children& children, ServerId parent, const PollTargets& targets, Forest& forest) {
@@ -20,25 +20,25 @@ void flatten(const Children& children, ServerId parent, const PollTargets& targe
     forest.emplace_back();
     *forest[at].mutable_contact() = target.contact;
     forest[at].set_incarnation(target.incarnation);
-    forest[at].set_doubtful(target.doubtful);
+    forest[at].set_suspected(target.suspected);
     flatten(children, child, targets, forest);
     forest[at].set_descendants(static_cast<uint32_t>(forest.size() - at - 1));
   }
 }
 
-class RowTree {
+class GroupTree {
  public:
-  RowTree(const PollTargets& targets, ServerId origin) : targets_(targets), origin_(origin), relays_{origin} {}
+  GroupTree(const PollTargets& targets, ServerId origin) : targets_(targets), origin_(origin), relays_{origin} {}
 
-  void hang_own_row(const Row& own) {
-    for (const ServerId mate : own) hang(mate, origin_);
+  void hang_own_group(const Group& own) {
+    for (const ServerId group_peer : own) hang(group_peer, origin_);
   }
 
-  // Where the server's door into the origin's row cannot ask it, one of its own row does.
-  void hang_row(const Row& row, const Row& own) {
-    for (size_t place = 0; place < row.size(); ++place) hang(row[place], own[place % own.size()]);
-    for (const ServerId server : row) {
-      for (const ServerId mate : row) hang(server, mate);
+  // Where the server's gateway into the origin's group cannot ask it, one of its own group does.
+  void hang_group(const Group& group, const Group& own) {
+    for (size_t place = 0; place < group.size(); ++place) hang(group[place], own[place % own.size()]);
+    for (const ServerId server : group) {
+      for (const ServerId group_peer : group) hang(server, group_peer);
     }
   }
 
@@ -46,12 +46,12 @@ class RowTree {
     for (const auto& [id, target] : targets_) hang(id, target.sponsor);
     std::vector<ServerId> askers(relays_.begin(), relays_.end());
     size_t hung = 0;
-    for (const bool doubtful : {false, true}) {
+    for (const bool suspected : {false, true}) {
       for (const auto& [id, target] : targets_) {
-        if (target.doubtful != doubtful || hung == kPollFanOut * askers.size()) continue;
+        if (target.suspected != suspected || hung == kPollFanOut * askers.size()) continue;
         if (!hang(id, askers[hung / kPollFanOut])) continue;
         ++hung;
-        if (!doubtful) askers.push_back(id);
+        if (!suspected) askers.push_back(id);
       }
     }
   }
@@ -70,7 +70,7 @@ class RowTree {
       return false;
     }
     children_[parent].push_back(server);
-    if (!target->second.doubtful) relays_.insert(server);
+    if (!target->second.suspected) relays_.insert(server);
     return true;
   }
 
@@ -83,13 +83,13 @@ class RowTree {
 
 }  // namespace
 
-Forest along_relays(const PollTargets& targets, bool doubtful, const Plan& relays, ServerId origin) {
-  const auto can_relay = [&](ServerId id) { return targets.contains(id) && !targets.at(id).doubtful; };
+Forest along_relays(const PollTargets& targets, bool suspected, const Plan& relays, ServerId origin) {
+  const auto can_relay = [&](ServerId id) { return targets.contains(id) && !targets.at(id).suspected; };
   Children children;
   std::vector<ServerId> strangers;
   for (const auto& [id, target] : targets) {
-    if (target.doubtful != doubtful || id == origin) continue;
-    if (doubtful || !relays.parents.contains(id)) {
+    if (target.suspected != suspected || id == origin) continue;
+    if (suspected || !relays.parents.contains(id)) {
       children[strangers.size() < kPollFanOut ? origin : strangers[strangers.size() / kPollFanOut - 1]].push_back(id);
       strangers.push_back(id);
       continue;
@@ -103,11 +103,11 @@ Forest along_relays(const PollTargets& targets, bool doubtful, const Plan& relay
   return forest;
 }
 
-Forest along_rows(const PollTargets& targets, const std::vector<Row>& rows, ServerId origin) {
-  RowTree tree(targets, origin);
-  if (const Row own = row_with(rows, origin); !own.empty()) {
-    tree.hang_own_row(own);
-    for (const Row& row : rows) tree.hang_row(row, own);
+Forest along_groups(const PollTargets& targets, const std::vector<Group>& groups, ServerId origin) {
+  GroupTree tree(targets, origin);
+  if (const Group own = group_with(groups, origin); !own.empty()) {
+    tree.hang_own_group(own);
+    for (const Group& group : groups) tree.hang_group(group, own);
   }
   tree.hang_rest();
   return tree.forest();

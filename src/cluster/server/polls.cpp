@@ -2,18 +2,19 @@
 
 #include <algorithm>
 
-#include "cluster/server/witness.h"
+#include "cluster/server/metadata_log.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
-constexpr size_t kMostAskings = 256;
-constexpr int kAskingLife = 6;  // In units of the patience: the longest that a poll takes, even if a branch hangs.
+constexpr size_t kMaxAskings = 256;
+constexpr int kAskingLife =
+    6;  // In units of the suspicion timeout: the longest that a poll takes, even if a branch hangs.
 
 void merge(pb::Answers& into, pb::Answers from) {
-  for (pb::Standing& server : *from.mutable_servers()) *into.add_servers() = std::move(server);
-  if (edition(from.charter()) > edition(into.charter())) into.mutable_charter()->Swap(from.mutable_charter());
+  for (pb::NodeStatus& server : *from.mutable_servers()) *into.add_servers() = std::move(server);
+  if (config_version(from.config()) > config_version(into.config())) into.mutable_config()->Swap(from.mutable_config());
   const auto end = [](const pb::Answers& a) {
     return a.commits().empty() ? std::pair<uint64_t, uint64_t>()
                                : std::pair(a.commits().rbegin()->step() + 1, a.commits().rbegin()->epoch());
@@ -25,7 +26,7 @@ void merge(pb::Answers& into, pb::Answers from) {
 
 // Here a bad answer can still be ignored. Whoever weighs the merged answers need not expect one.
 void check_slices(const pb::Answers& answers) {
-  for (const pb::Standing& server : answers.servers()) {
+  for (const pb::NodeStatus& server : answers.servers()) {
     for (const pb::SliceInfo& slice : server.slices()) from_wire(slice);
   }
 }
@@ -39,23 +40,23 @@ void Polls::ask(const pb::Poll::Question& question, const PollTargets& targets, 
   const uint64_t id = begin(question, targets, std::move(done));
   Asking& asking = askings_.at(id);
   asking.enough = std::move(enough);
-  for (const bool doubtful : {false, true}) {
-    branch_out(id, asking, along_relays(targets, doubtful, relays, context_.self), doubtful);
+  for (const bool suspected : {false, true}) {
+    branch_out(id, asking, along_relays(targets, suspected, relays, context_.self), suspected);
   }
 }
 
-void Polls::ask_along_rows(pb::Poll::Question question, const PollTargets& targets, const pb::Charter& charter,
-                           Reply done) {
-  question.set_along_rows(true);
+void Polls::ask_along_groups(pb::Poll::Question question, const PollTargets& targets, const pb::ClusterConfig& config,
+                             Reply done) {
+  question.set_along_groups(true);
   const uint64_t id = begin(question, targets, std::move(done));
-  branch_out(id, askings_.at(id), along_rows(targets, rows_of(charter), context_.self), false);
+  branch_out(id, askings_.at(id), along_groups(targets, groups_of(config), context_.self), false);
 }
 
 uint64_t Polls::begin(const pb::Poll::Question& question, const PollTargets& targets, Reply done) {
   const uint64_t id = context_.random();
   Asking& asking = askings_[id];
   asking.question = question;
-  asking.expires = context_.now() + kAskingLife * context_.patience;
+  asking.expires = context_.now() + kAskingLife * context_.suspicion_timeout;
   asking.done = std::move(done);
   asking.own_answer_due = targets.contains(context_.self);
   context_.clock.after({}, [this, id] { answer_for_self(id, true); });
@@ -63,8 +64,8 @@ uint64_t Polls::begin(const pb::Poll::Question& question, const PollTargets& tar
 }
 
 bool Polls::Asking::complete() const {
-  const auto is_doubtful = [](const auto& entry) { return entry.second.doubtful; };
-  return !own_answer_due && std::all_of(branches.begin(), branches.end(), is_doubtful) &&
+  const auto is_suspected = [](const auto& entry) { return entry.second.suspected; };
+  return !own_answer_due && std::all_of(branches.begin(), branches.end(), is_suspected) &&
          (branches.empty() || !enough || enough(answers));
 }
 
@@ -80,13 +81,13 @@ void Polls::answer_for_self(uint64_t id, bool vouched) {
   });
 }
 
-void Polls::branch_out(uint64_t id, Asking& asking, std::span<const pb::Poll::Target> forest, bool doubtful) {
+void Polls::branch_out(uint64_t id, Asking& asking, std::span<const pb::Poll::Target> forest, bool suspected) {
   while (!forest.empty()) {
     const size_t size = std::min<size_t>(forest[0].descendants() + size_t{1}, forest.size());
     context_.meet(forest[0].contact());
     Branch& branch = asking.branches[forest[0].contact().server()];
     branch = {.targets = {forest.begin(), forest.begin() + size},
-              .doubtful = doubtful || (asking.question.hasty() && forest[0].doubtful()),
+              .suspected = suspected || (asking.question.fast() && forest[0].suspected()),
               .heard = context_.now()};
     repeat(id, asking, branch);
     forest = forest.subspan(size);
@@ -94,8 +95,8 @@ void Polls::branch_out(uint64_t id, Asking& asking, std::span<const pb::Poll::Ta
 }
 
 void Polls::repeat(uint64_t id, const Asking& asking, Branch& branch) {
-  pb::Notice notice;
-  pb::Poll& poll = *notice.mutable_poll();
+  pb::Datagram datagram;
+  pb::Poll& poll = *datagram.mutable_poll();
   poll.set_id(id);
   if (!branch.has_question) {
     *poll.mutable_question() = asking.question;
@@ -103,7 +104,7 @@ void Polls::repeat(uint64_t id, const Asking& asking, Branch& branch) {
     poll.mutable_targets()->Add(branch.targets.begin(), branch.targets.end());
   }
   branch.asked = context_.now();
-  context_.notify(branch.targets[0].contact().server(), notice);
+  context_.notify(branch.targets[0].contact().server(), datagram);
 }
 
 void Polls::receive(ServerId from, const pb::Poll& poll) {
@@ -120,14 +121,14 @@ void Polls::receive(ServerId from, const pb::Poll& poll) {
   if (poll.targets().empty() || poll.targets(0).contact().server() != context_.self) {
     throw DataError("a poll came to the wrong server");
   }
-  if (askings_.size() >= kMostAskings) return;
+  if (askings_.size() >= kMaxAskings) return;
 
   context_.meet(poll.question().origin());
   Asking& asking = askings_[id];
   asking.question = poll.question();
   asking.asker = from;
   asking.own_answer_due = true;
-  asking.expires = context_.now() + kAskingLife * patience(asking);
+  asking.expires = context_.now() + kAskingLife * suspicion_timeout(asking);
   answer(from, id, pb::Answers::WORKING);
   branch_out(id, asking, Forest(poll.targets().begin() + 1, poll.targets().end()), false);
   answer_for_self(id, poll.targets(0).incarnation() == context_.incarnation);
@@ -153,13 +154,14 @@ void Polls::receive(ServerId from, pb::Answers answers) {
 }
 
 // Going around a relay that is only slow means calling all of its branches, which makes everyone slower still. Only
-// more patience ends that circle.
+// more suspicion timeout ends that circle.
 void Polls::note_late_answer(ServerId from, uint64_t id) {
   const auto found = given_up_.find(from);
   if (found == given_up_.end() || found->second != id) return;
   given_up_.erase(found);
   if (++late_answers_ < kPollFanOut) return;
-  context_.patience = std::min(2 * context_.patience, kMostPatience * context_.config.timing.suspicion);
+  context_.suspicion_timeout =
+      std::min(2 * context_.suspicion_timeout, kMaxSuspicionTimeout * context_.options.timing.suspicion);
   late_answers_ = 0;
   given_up_.clear();
 }
@@ -174,27 +176,28 @@ void Polls::conclude(uint64_t id) {
 }
 
 void Polls::answer(ServerId to, uint64_t id, pb::Answers::State state, const pb::Answers& answers) {
-  pb::Notice notice;
-  *notice.mutable_answers() = answers;
-  notice.mutable_answers()->set_id(id);
-  notice.mutable_answers()->set_state(state);
-  context_.notify(to, notice);
+  pb::Datagram datagram;
+  *datagram.mutable_answers() = answers;
+  datagram.mutable_answers()->set_id(id);
+  datagram.mutable_answers()->set_state(state);
+  context_.notify(to, datagram);
 }
 
-Duration Polls::patience(const Asking& asking) const {
-  const Duration least = context_.config.timing.suspicion;
-  return std::clamp<Duration>(std::chrono::milliseconds(asking.question.patience_ms()), least, kMostPatience * least);
+Duration Polls::suspicion_timeout(const Asking& asking) const {
+  const Duration least = context_.options.timing.suspicion;
+  return std::clamp<Duration>(std::chrono::milliseconds(asking.question.suspicion_timeout_ms()), least,
+                              kMaxSuspicionTimeout * least);
 }
 
 bool Polls::chase(uint64_t id, Asking& asking) {
   const Instant now = context_.now();
   std::vector<Branch> silent;
   std::erase_if(asking.branches, [&](const auto& entry) {
-    const bool in_haste = asking.question.hasty() && context_.routes.is_warm(entry.first);
-    const Duration allowed = in_haste ? context_.config.timing.suspicion : patience(asking);
+    const bool in_haste = asking.question.fast() && context_.routes.is_warm(entry.first);
+    const Duration allowed = in_haste ? context_.options.timing.suspicion : suspicion_timeout(asking);
     if (now - entry.second.heard <= allowed * 2 / 3) return false;
     silent.push_back(entry.second);
-    if (asking.asker == 0 && !in_haste && asking.question.kind() == pb::Poll::SOUNDING) given_up_[entry.first] = id;
+    if (asking.asker == 0 && !in_haste && asking.question.kind() == pb::Poll::PRE_VOTE) given_up_[entry.first] = id;
     return true;
   });
   for (auto& entry : asking.branches) {
@@ -203,11 +206,11 @@ bool Polls::chase(uint64_t id, Asking& asking) {
   for (const Branch& branch : silent) {
     if (branch.targets.size() == 1) continue;
     context_.event("poll routed around a silent relay");
-    if (asking.question.along_rows()) {
+    if (asking.question.along_groups()) {
       asking.answers.add_silent_relays(branch.targets[0].contact().server());
       continue;
     }
-    branch_out(id, asking, std::span(branch.targets).subspan(1), branch.doubtful);
+    branch_out(id, asking, std::span(branch.targets).subspan(1), branch.suspected);
   }
   return !silent.empty();
 }

@@ -6,13 +6,16 @@
 namespace driftwell::fmm {
 
 Buckets::Buckets(const Rules& rules, const Domain& domain, Workspace& workspace)
-    : rules_(rules), domain_(domain), workspace_(workspace), sorted_(sort_into_parcels(rules, domain, workspace.sort)) {
-  buckets_.reserve(sorted_.parcels.size());
-  for (const Parcel& parcel : sorted_.parcels) buckets_.push_back({parcel});
+    : rules_(rules),
+      domain_(domain),
+      workspace_(workspace),
+      sorted_(sort_into_key_runs(rules, domain, workspace.sort)) {
+  buckets_.reserve(sorted_.key_runs.size());
+  for (const KeyRun& key_run : sorted_.key_runs) buckets_.push_back({key_run});
 }
 
-std::vector<ForcePass::Letter> Buckets::share(std::span<const SharedBucket> shared) {
-  std::vector<ForcePass::Letter> letters;
+std::vector<ForcePass::CellMessage> Buckets::share(std::span<const SharedBucket> shared) {
+  std::vector<ForcePass::CellMessage> cell_messages;
   std::vector<Bucket> joined;
   joined.reserve(buckets_.size());
   auto next = buckets_.begin();
@@ -21,17 +24,17 @@ std::vector<ForcePass::Letter> Buckets::share(std::span<const SharedBucket> shar
       joined.push_back(std::move(*next));
     const auto first = next;
     while (next != buckets_.end() && whole.name.contains(next->own.name) && !next->own.is_bucket) ++next;
-    if (next == first) throw DataError("the census names a shared bucket that this server has no part of");
+    if (next == first) throw DataError("the count round names a shared bucket that this server has no part of");
 
     Bucket& bucket = joined.emplace_back(Bucket{{whole.name, first->own.begin, (next - 1)->own.end}, {}, whole.owners});
     std::erase(bucket.awaited, domain_.self());
     const Bytes part = bucket.awaited.empty() ? Bytes() : encode_part(bucket);
-    for (const ServerId owner : bucket.awaited) letters.push_back({owner, part});
+    for (const ServerId owner : bucket.awaited) cell_messages.push_back({owner, part});
   }
   std::move(next, buckets_.end(), std::back_inserter(joined));
   buckets_ = std::move(joined);
   shared_ = true;
-  return letters;
+  return cell_messages;
 }
 
 Bytes Buckets::encode_part(const Bucket& bucket) const {
@@ -53,11 +56,11 @@ void Buckets::receive_part(ServerId from, ByteView bytes) {
   const Particles part = unpack(reader.rest());
   const auto bucket =
       std::partition_point(buckets_.begin(), buckets_.end(), [&](const Bucket& b) { return b.own.name < name; });
-  if (bucket == buckets_.end() || bucket->own.name != name || part.size() + bucket->guests.size() > kBucketSize ||
+  if (bucket == buckets_.end() || bucket->own.name != name || part.size() + bucket->ghosts.size() > kBucketSize ||
       std::erase(bucket->awaited, from) == 0) {
     throw DataError("a part of a bucket came that was not awaited");
   }
-  for (size_t i = 0; i < part.size(); ++i) bucket->guests.push_back(part.get(i));
+  for (size_t i = 0; i < part.size(); ++i) bucket->ghosts.push_back(part.get(i));
 }
 
 bool Buckets::build(size_t particles) {
@@ -67,7 +70,7 @@ bool Buckets::build(size_t particles) {
   for (; next != buckets_.end() && taken < particles; ++next) {
     if (next->summary || !(shared_ || next->own.is_bucket) || !next->awaited.empty()) continue;
     batch.push_back(&*next);
-    taken += slots(*next).size() + next->guests.size();
+    taken += slots(*next).size() + next->ghosts.size();
   }
   deal(batch.size(), [&](size_t i) { build_one(*batch[i]); });
   built_ += batch.size();
@@ -102,19 +105,19 @@ void Buckets::load_originals(const Bucket& bucket, BucketParticles& particles) c
     const Domain::Place place = domain_.locate(slot);
     load(place.position(), place.particles.mass[place.index]);
   }
-  for (const Particle& guest : bucket.guests) load(guest.position, guest.mass);
+  for (const Particle& ghost : bucket.ghosts) load(ghost.position, ghost.mass);
 }
 
 void Buckets::build_one(Bucket& bucket) const {
   Workspace::PerThread& memory = workspace_.threads.local();
   BucketParticles& particles = memory.bucket;
   const std::span<const uint32_t> own = slots(bucket);
-  const size_t count = own.size() + bucket.guests.size();
+  const size_t count = own.size() + bucket.ghosts.size();
   particles.resize(count);
   bucket.own.is_staged ? load_staged(bucket, particles) : load_originals(bucket, particles);
   std::fill(std::copy(own.begin(), own.end(), particles.slot.begin()), particles.slot.end(), kNoSlot);
   const auto particle = [&](size_t i) {
-    if (i >= own.size()) return Particle(bucket.guests[i - own.size()]);
+    if (i >= own.size()) return Particle(bucket.ghosts[i - own.size()]);
     const Domain::Place place = domain_.locate(own[i]);
     return Particle{place.particles.id[place.index], place.particles.type[place.index]};
   };
@@ -123,9 +126,9 @@ void Buckets::build_one(Bucket& bucket) const {
 
   const KdTree tree = build_kd_tree(rules_, particles, memory.kd, memory.tree);
   const Cell& root = tree.root;
-  const Outline outline =
-      Outline::around(separation(root.centre, tree.box.low), separation(root.centre, tree.box.high), root.radius);
-  bucket.summary = {bucket.own.name, count, outline, root};
+  const QuantizedBox quantized_box =
+      QuantizedBox::around(separation(root.centre, tree.box.low), separation(root.centre, tree.box.high), root.radius);
+  bucket.summary = {bucket.own.name, count, quantized_box, root};
 }
 
 }  // namespace driftwell::fmm

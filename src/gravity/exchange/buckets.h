@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "gravity/exchange/census.h"
+#include "gravity/exchange/count_round.h"
 #include "gravity/exchange/top_tree.h"
 #include "gravity/workspace.h"
 
@@ -13,8 +13,8 @@ namespace driftwell::fmm {
 class Buckets {
  public:
   struct Bucket {
-    Parcel own;
-    std::vector<Particle> guests;
+    KeyRun own;
+    std::vector<Particle> ghosts;
     std::vector<ServerId> awaited;   // The owners whose particles have not come yet.
     std::optional<Summary> summary;  // Once built.
   };
@@ -22,10 +22,10 @@ class Buckets {
   // Sorts the particles.
   Buckets(const Rules& rules, const Domain& domain, Workspace& workspace);
 
-  std::vector<Claim> claims() const { return make_claims(domain_, sorted_.parcels); }
+  std::vector<Claim> claims() const { return make_claims(domain_, sorted_.key_runs); }
 
-  // Takes the result of the census, and returns this server's parts of shared buckets for their other owners.
-  std::vector<ForcePass::Letter> share(std::span<const SharedBucket> shared);
+  // Takes the result of the count round, and returns this server's parts of shared buckets for their other owners.
+  std::vector<ForcePass::CellMessage> share(std::span<const SharedBucket> shared);
   // After `share`.
   void receive_part(ServerId from, ByteView bytes);
 
@@ -49,7 +49,7 @@ class Buckets {
   const Domain& domain_;
   Workspace& workspace_;
   SortedParticles sorted_;
-  std::vector<Bucket> buckets_;  // One for each parcel, until the census joins some.
+  std::vector<Bucket> buckets_;  // One for each key run, until the count round joins some.
   size_t built_ = 0;
   bool shared_ = false;
 };

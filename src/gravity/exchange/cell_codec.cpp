@@ -6,7 +6,7 @@
 namespace driftwell::fmm {
 namespace {
 
-enum class Form : uint8_t { inner, leaf, hollow, foreign };
+enum class Form : uint8_t { inner, leaf, stub, foreign };
 constexpr int kFormBits = 2;
 constexpr int kClassBits = 3;
 constexpr int kLaneBits = 4;
@@ -115,15 +115,15 @@ void put_opened(BitWriter& writer, const Cell& cell) {
   cell.is_leaf ? vectorized([&] { put_particles(writer, cell); }) : writer.put_float(cell.radius, kSizeBits);
 }
 
-void put_hollow(BitWriter& writer, const Cell& cell) {
-  put_form(writer, Form::hollow);
+void put_stub(BitWriter& writer, const Cell& cell) {
+  put_form(writer, Form::stub);
   put_moments(writer, cell);
 }
 
 void put_foreign(BitWriter& writer, const Cell& cell, const Prefix& name) {
   put_form(writer, Form::foreign);
   put_moments(writer, cell);
-  writer.put_server(cell.keeper);
+  writer.put_server(cell.owner);
   writer.put_name(name);
 }
 
@@ -140,7 +140,7 @@ void SubtreeReader::get(Cell* place, int depth) {
   }
   Cell& cell = *new (place) Cell(get_moments(reader));
   cell.by_name = form == Form::foreign;
-  cell.keeper = cell.by_name ? reader.get_server() : writer;
+  cell.owner = cell.by_name ? reader.get_server() : writer;
   cell.handle = cell.by_name ? names.push_back(reader.get_name()) - names.begin() : next_handle++;
 }
 

@@ -10,14 +10,14 @@
 namespace driftwell::fmm {
 
 // One cell as a source, with nothing below it.
-constexpr size_t kLeastMomentBytes = 20;
+constexpr size_t kMinMomentBytes = 20;
 void put_moments(BitWriter& writer, const Cell& cell);
 Cell get_moments(BitReader& reader);
 
 // A subtree is one of these. An opened cell that is no leaf must be followed by the subtrees of its children.
 void put_opened(BitWriter& writer, const Cell& cell);
-void put_hollow(BitWriter& writer, const Cell& cell);  // The writer keeps what is below, under its next handle.
-void put_foreign(BitWriter& writer, const Cell& cell, const Prefix& name);  // The cell's keeper does.
+void put_stub(BitWriter& writer, const Cell& cell);  // The writer keeps what is below, under its next handle.
+void put_foreign(BitWriter& writer, const Cell& cell, const Prefix& name);  // The cell's owner does.
 
 struct SubtreeReader {
   BitReader& reader;

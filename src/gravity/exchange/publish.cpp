@@ -6,8 +6,8 @@ namespace {
 // See journal/top-of-the-tree.md for these.
 constexpr uint64_t kSummariesPerServer = 32;
 constexpr float kRadiiOfOpeners = 4;  // A cell is opened by lanes of servers up to about this far away.
-constexpr size_t kMostOpeners = 16;
-constexpr size_t kMostLandmarks = 256;
+constexpr size_t kMaxOpeners = 16;
+constexpr size_t kMaxLandmarks = 256;
 constexpr size_t kHarmlessPeers = 64;  // In a pool no larger, finer nodes are not worth their bytes.
 
 class Publisher {
@@ -16,7 +16,7 @@ class Publisher {
   Publisher(const Domain& domain, const TopTree& tree) : domain_(domain), tree_(tree) {
     const std::vector<Key> borders = domain.borders();
     if (borders.size() <= kHarmlessPeers) return;
-    servers_per_landmark_ = (borders.size() + kMostLandmarks - 1) / kMostLandmarks;
+    servers_per_landmark_ = (borders.size() + kMaxLandmarks - 1) / kMaxLandmarks;
     for (size_t i = 0; i < borders.size(); i += servers_per_landmark_) landmarks_.push_back(position_of(borders[i]));
   }
 
@@ -36,7 +36,7 @@ class Publisher {
     const auto is_near = [&](const GridVector& landmark) {
       return norm(separation(cell.centre, landmark)) < kRadiiOfOpeners * cell.radius;
     };
-    return std::count_if(landmarks_.begin(), landmarks_.end(), is_near) * servers_per_landmark_ > kMostOpeners;
+    return std::count_if(landmarks_.begin(), landmarks_.end(), is_near) * servers_per_landmark_ > kMaxOpeners;
   }
 
   const Domain& domain_;

@@ -2,8 +2,8 @@
 #include <set>
 #include <variant>
 
-#include "gravity/exchange/census.h"
-#include "gravity/exchange/forecast.h"
+#include "gravity/exchange/cell_selector.h"
+#include "gravity/exchange/count_round.h"
 #include "gravity/threads.h"
 
 namespace driftwell {
@@ -19,9 +19,9 @@ std::vector<Item> joined(const std::vector<std::vector<Item>>& branches) {
   return all;
 }
 
-class CensusRound {
+class CountRoundRound {
  public:
-  explicit CensusRound(const std::vector<Bytes>& branches) {
+  explicit CountRoundRound(const std::vector<Bytes>& branches) {
     for (const Bytes& branch : branches) branches_.push_back(decode_claims(branch));
   }
 
@@ -49,34 +49,34 @@ class CensusRound {
 };
 
 // The rest of the world, as coarsely as one branch's walks allow.
-class Surroundings {
+class CoarseEssentialTree {
  public:
-  Surroundings(const Rules& rules, const TopTree& tree, std::vector<uint32_t> tips, uint64_t count)
+  CoarseEssentialTree(const Rules& rules, const TopTree& tree, std::vector<uint32_t> branch_nodes, uint64_t count)
       : tree_(tree),
-        tips_(std::move(tips)),
-        targets_(describe_targets(rules, tree, tips_, count / kRegionsPerBranch)),
-        forecast_(rules, targets_) {
-    add(TopTree::kRoot, forecast_.everyone());
+        branch_nodes_(std::move(branch_nodes)),
+        targets_(describe_targets(rules, tree, branch_nodes_, count / kRegionsPerBranch)),
+        cell_selector_(rules, targets_) {
+    add(TopTree::kRoot, cell_selector_.everyone());
   }
 
   std::span<const Summary> summaries() const { return summaries_; }
 
  private:
-  void add(uint32_t index, Forecast::Openers parents) {
+  void add(uint32_t index, CellSelector::Openers parents) {
     const TopTree::Node& node = tree_.node(index);
-    const size_t own = tips_within(node, tips_);
-    if (own == node.end_tip - node.first_tip) return;
+    const size_t own = branch_nodes_within(node, branch_nodes_);
+    if (own == node.end_branch_node - node.first_branch_node) return;
     if (node.children == 0) return summaries_.push_back(tree_.summary(index));
-    const Forecast::Openers openers = forecast_.openers(tree_.cell(index), parents);
+    const CellSelector::Openers openers = cell_selector_.openers(tree_.cell(index), parents);
     if (own == 0 && openers.empty()) return summaries_.push_back(tree_.summary(index));
     add(node.children, openers);
     add(node.children + 1, openers);
   }
 
   const TopTree& tree_;
-  std::vector<uint32_t> tips_;
+  std::vector<uint32_t> branch_nodes_;
   std::vector<Target> targets_;
-  Forecast forecast_;
+  CellSelector cell_selector_;
   std::vector<Summary> summaries_;
 };
 
@@ -103,14 +103,14 @@ class SummaryRound {
     sort_summaries(all);
     const TopTree tree(all);
     deal(branches_.size(), [&](size_t i) {
-      std::vector<uint32_t> tips;
+      std::vector<uint32_t> branch_nodes;
       uint64_t count = 0;
       for (const Summary& summary : branches_[i]) {
-        tips.push_back(tree.node_of(*tree.find(summary.name))->first_tip);
+        branch_nodes.push_back(tree.node_of(*tree.find(summary.name))->first_branch_node);
         count += summary.count;
       }
-      if (!tips.empty())
-        answers[i] = encode_summaries(Surroundings(rules_, tree, std::move(tips), count).summaries(), 0);
+      if (!branch_nodes.empty())
+        answers[i] = encode_summaries(CoarseEssentialTree(rules_, tree, std::move(branch_nodes), count).summaries(), 0);
     });
     return answers;
   }
@@ -124,12 +124,12 @@ class SummaryRound {
 }  // namespace fmm
 
 struct ForceRelay::Merged {
-  std::variant<fmm::CensusRound, fmm::SummaryRound> round;
+  std::variant<fmm::CountRoundRound, fmm::SummaryRound> round;
 };
 
 ForceRelay::ForceRelay(const Physics& physics, std::vector<Bytes> branches) {
   if (branches.empty() || fmm::kind_of(branches[0]) == fmm::Message::claims) {
-    merged_ = std::make_unique<Merged>(Merged{fmm::CensusRound(branches)});
+    merged_ = std::make_unique<Merged>(Merged{fmm::CountRoundRound(branches)});
   } else {
     merged_ = std::make_unique<Merged>(Merged{fmm::SummaryRound(physics, branches)});
   }

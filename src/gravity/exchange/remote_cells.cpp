@@ -10,51 +10,50 @@ namespace driftwell::fmm {
 namespace {
 
 constexpr int kLevelBits = 4;
-constexpr int kMostLevels = (1 << kLevelBits) - 1;
-constexpr size_t kMostParts = 32;
+constexpr int kMaxLevels = (1 << kLevelBits) - 1;
+constexpr size_t kMaxParts = 32;
 
-// Calls `visit(cell, openers)` for each tip of the tree that another server keeps, and that someone would open.
+// Calls `visit(cell, openers)` for each branch node of the tree that another server keeps, and that someone would open.
 template <class Visit>
-void for_opened_tips(const TopTree& top, uint32_t index, Forecast& forecast, Forecast::Openers parents,
-                     const Visit& visit) {
-  const Forecast::Openers openers = forecast.openers(top.cell(index), parents);
+void for_opened_branch_nodes(const TopTree& top, uint32_t index, CellSelector& cell_selector,
+                             CellSelector::Openers parents, const Visit& visit) {
+  const CellSelector::Openers openers = cell_selector.openers(top.cell(index), parents);
   if (openers.empty()) return;
   const uint32_t children = top.node(index).children;
   if (children == 0) return visit(top.cell(index), openers);
-  for_opened_tips(top, children, forecast, openers, visit);
-  for_opened_tips(top, children + 1, forecast, openers, visit);
+  for_opened_branch_nodes(top, children, cell_selector, openers, visit);
+  for_opened_branch_nodes(top, children + 1, cell_selector, openers, visit);
 }
 
-void attach(const Cell& hollow, const Cell& whole) {
-  if (whole.is_hollow() || whole.is_leaf != hollow.is_leaf || whole.centre != hollow.centre ||
-      whole.radius != hollow.radius) {
+void attach(const Cell& stub, const Cell& whole) {
+  if (whole.is_stub() || whole.is_leaf != stub.is_leaf || whole.centre != stub.centre || whole.radius != stub.radius) {
     throw DataError("a reply does not hold the cell that was asked for");
   }
 
-  Cell& cell = const_cast<Cell&>(hollow);  // No walk runs meanwhile.
+  Cell& cell = const_cast<Cell&>(stub);  // No walk runs meanwhile.
   cell.count = whole.count;
   whole.is_leaf ? void(cell.leaf = whole.leaf) : void(cell.children = whole.children);
 }
 
-// One part of a reply: subtrees, as deep as they are asked for or forecast.
+// One part of a reply: subtrees, as deep as they are asked for or cell selection.
 class PartWriter {
  public:
   PartWriter(const Rules& rules, const TopTree& top, std::span<const Target> targets)
-      : top_(top), forecast_(rules, targets) {}
+      : top_(top), cell_selector_(rules, targets) {}
 
-  void add(const Cell& cell, int levels) { add(cell, levels, forecast_.everyone()); }
+  void add(const Cell& cell, int levels) { add(cell, levels, cell_selector_.everyone()); }
 
   BitWriter writer;
   std::vector<const Cell*> lent;
 
  private:
-  void add(const Cell& cell, int levels, Forecast::Openers parents) {
-    if (cell.keeper != 0) return put_foreign(writer, cell, top_.node_of(cell)->name);
-    if (!cell.is_hollow()) cell.is_leaf ? prefetch(std::span(cell.leaf, 1)) : prefetch(std::span(cell.children, 2));
-    const Forecast::Openers openers = forecast_.openers(cell, parents);
+  void add(const Cell& cell, int levels, CellSelector::Openers parents) {
+    if (cell.owner != 0) return put_foreign(writer, cell, top_.node_of(cell)->name);
+    if (!cell.is_stub()) cell.is_leaf ? prefetch(std::span(cell.leaf, 1)) : prefetch(std::span(cell.children, 2));
+    const CellSelector::Openers openers = cell_selector_.openers(cell, parents);
     if (levels <= 0 && openers.empty()) {
       lent.push_back(&cell);
-      return put_hollow(writer, cell);
+      return put_stub(writer, cell);
     }
     put_opened(writer, cell);
     if (cell.is_leaf) return;
@@ -63,11 +62,11 @@ class PartWriter {
   }
 
   const TopTree& top_;
-  Forecast forecast_;
+  CellSelector cell_selector_;
 };
 
 // A reply comes in parts, so that several threads can write it and read it.
-size_t part_count(size_t cells) { return std::min(cells, kMostParts); }
+size_t part_count(size_t cells) { return std::min(cells, kMaxParts); }
 
 std::span<const Cell* const> cells_of_part(std::span<const Cell* const> cells, size_t part) {
   const size_t parts = part_count(cells.size()), begin = part * cells.size() / parts;
@@ -79,32 +78,32 @@ std::span<const Cell* const> cells_of_part(std::span<const Cell* const> cells, s
 RemoteCells::RemoteCells(const Rules& rules, const TopTree& top, Workspace& workspace)
     : rules_(rules), top_(top), workspace_(workspace) {}
 
-void RemoteCells::foresee(std::span<const uint32_t> own_tips) {
-  if (own_tips.size() == top_.node(TopTree::kRoot).end_tip) return;
-  const std::vector<Target> targets = describe_targets(rules_, top_, own_tips, 0);
-  Forecast forecast(rules_, targets);
+void RemoteCells::foresee(std::span<const uint32_t> own_branch_nodes) {
+  if (own_branch_nodes.size() == top_.node(TopTree::kRoot).end_branch_node) return;
+  const std::vector<Target> targets = describe_targets(rules_, top_, own_branch_nodes, 0);
+  CellSelector cell_selector(rules_, targets);
   std::map<ServerId, std::vector<bool>> is_near;
-  for_opened_tips(top_, TopTree::kRoot, forecast, forecast.everyone(),
-                  [&](const Cell& cell, Forecast::Openers openers) {
-                    if (cell.keeper == 0) return;
-                    want(cell, 1);
-                    forecast.mark(openers, is_near.try_emplace(cell.keeper, targets.size()).first->second);
-                  });
-  for (const auto& [keeper, near] : is_near) {
+  for_opened_branch_nodes(top_, TopTree::kRoot, cell_selector, cell_selector.everyone(),
+                          [&](const Cell& cell, CellSelector::Openers openers) {
+                            if (cell.owner == 0) return;
+                            want(cell, 1);
+                            cell_selector.mark(openers, is_near.try_emplace(cell.owner, targets.size()).first->second);
+                          });
+  for (const auto& [owner, near] : is_near) {
     for (size_t i = 0; i < targets.size(); ++i) {
-      if (near[i]) peers_[keeper].next.targets.push_back(targets[i]);
+      if (near[i]) peers_[owner].next.targets.push_back(targets[i]);
     }
   }
 }
 
 void RemoteCells::want(const Cell& cell, int levels) {
   if (!asked_.insert(&cell).second) return;
-  Request& request = peers_[cell.keeper].next;
+  Request& request = peers_[cell.owner].next;
   request.cells.push_back(&cell);
-  request.levels = std::clamp(levels, request.levels, kMostLevels);
+  request.levels = std::clamp(levels, request.levels, kMaxLevels);
 }
 
-void RemoteCells::send_requests(std::vector<Letter>& out) {
+void RemoteCells::send_requests(std::vector<CellMessage>& out) {
   for (auto& [server, peer] : peers_) {
     if (peer.next.cells.empty() || !peer.awaited.empty()) continue;
     out.push_back({server, encode(peer.next)});
@@ -137,7 +136,7 @@ const Cell& RemoteCells::read_kept_cell(const Peer& peer, BitReader& reader) con
   } else if (const uint64_t handle = reader.get_number(); handle < peer.lent.size()) {
     cell = peer.lent[handle];
   }
-  if (cell == nullptr || cell->keeper != 0) throw DataError("a cell was asked for that is not kept here");
+  if (cell == nullptr || cell->owner != 0) throw DataError("a cell was asked for that is not kept here");
   return *cell;
 }
 
@@ -187,33 +186,34 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
   deal(parts.size(), [&](size_t i) {
     BitReader reader(parts[i]);
     SubtreeReader subtrees{reader, workspace_.threads.local().tree, from, first_handles[i], names_};
-    for (const Cell* hollow : cells_of_part(cells, i)) {
+    for (const Cell* stub : cells_of_part(cells, i)) {
       Cell whole;
       subtrees.get(&whole);
-      attach(*hollow, whole);
+      attach(*stub, whole);
     }
   });
 }
 
-void RemoteCells::receive(std::span<const Received> letters, std::vector<Letter>& out) {
+void RemoteCells::receive(std::span<const Received> cell_messages, std::vector<CellMessage>& out) {
   // A peer has at most one request and one reply under way, and the two touch different things.
   std::set<std::pair<ServerId, Message>> seen;
-  for (const Received& letter : letters) {
-    if (!seen.emplace(letter.from, kind_of(letter.bytes)).second) throw DataError("a peer wrote out of turn");
-    peers_[letter.from];
+  for (const Received& cell_message : cell_messages) {
+    if (!seen.emplace(cell_message.from, kind_of(cell_message.bytes)).second)
+      throw DataError("a peer wrote out of turn");
+    peers_[cell_message.from];
   }
-  std::vector<Bytes> answers(letters.size());
-  deal(letters.size(), [&](size_t i) {
-    const Received& letter = letters[i];
-    Peer& peer = peers_.at(letter.from);
-    if (kind_of(letter.bytes) == Message::request) {
-      answers[i] = answer(peer, letter.bytes);
+  std::vector<Bytes> answers(cell_messages.size());
+  deal(cell_messages.size(), [&](size_t i) {
+    const Received& cell_message = cell_messages[i];
+    Peer& peer = peers_.at(cell_message.from);
+    if (kind_of(cell_message.bytes) == Message::request) {
+      answers[i] = answer(peer, cell_message.bytes);
     } else {
-      fill_in(letter.from, peer, letter.bytes);
+      fill_in(cell_message.from, peer, cell_message.bytes);
     }
   });
-  for (size_t i = 0; i < letters.size(); ++i) {
-    if (!answers[i].empty()) out.push_back({letters[i].from, std::move(answers[i])});
+  for (size_t i = 0; i < cell_messages.size(); ++i) {
+    if (!answers[i].empty()) out.push_back({cell_messages[i].from, std::move(answers[i])});
   }
 }
 

@@ -1,8 +1,8 @@
 // Fetches the cells that a server's walk needs from the servers that keep them, and serves its own to others.
 //
-// The first request to each peer describes the targets near it, and the peer sends all that it forecasts they will
-// open. What the walk still finds hollow is asked for in small follow-ups. One request to a peer is open at a time.
-// A node of the top tree is asked for by its name, and a lower cell by the handle under which its keeper sent it.
+// The first request to each peer describes the targets near it, and the peer sends all that it cell selections they
+// will open. What the walk still finds hollow is asked for in small follow-ups. One request to a peer is open at a
+// time. A node of the top tree is asked for by its name, and a lower cell by the handle under which its owner sent it.
 #pragma once
 
 #include <tbb/concurrent_vector.h>
@@ -11,14 +11,14 @@
 #include <unordered_set>
 #include <vector>
 
-#include "gravity/exchange/forecast.h"
+#include "gravity/exchange/cell_selector.h"
 #include "gravity/workspace.h"
 
 namespace driftwell::fmm {
 
 class RemoteCells {
  public:
-  using Letter = ForcePass::Letter;
+  using CellMessage = ForcePass::CellMessage;
   struct Received {
     ServerId from;
     Bytes bytes;
@@ -26,14 +26,14 @@ class RemoteCells {
 
   RemoteCells(const Rules& rules, const TopTree& top, Workspace& workspace);
 
-  // Asks for what the walk for these tips of the top tree is likely to need.
-  void foresee(std::span<const uint32_t> own_tips);
+  // Asks for what the walk for these branch nodes of the top tree is likely to need.
+  void foresee(std::span<const uint32_t> own_branch_nodes);
   // Asks for a hollow cell, and this many levels below it.
   void want(const Cell& cell, int levels);
 
   // Answers requests, and fills in the cells that replies bring.
-  void receive(std::span<const Received> letters, std::vector<Letter>& out);
-  void send_requests(std::vector<Letter>& out);
+  void receive(std::span<const Received> cell_messages, std::vector<CellMessage>& out);
+  void send_requests(std::vector<CellMessage>& out);
 
  private:
   struct Request {

@@ -10,34 +10,35 @@
 namespace driftwell::fmm {
 namespace {
 
-constexpr size_t kTipsWorthATask = 256;
+constexpr size_t kBranchNodesWorthATask = 256;
 
 // Rounds up, and gives the limit for what is not a number.
 int8_t outward(float units) { return units < 126 && units > -126 ? static_cast<int8_t>(std::ceil(units)) : 127; }
 
 }  // namespace
 
-Outline Outline::around(const Float3& low, const Float3& high, float radius) {
-  Outline outline;
+QuantizedBox QuantizedBox::around(const Float3& low, const Float3& high, float radius) {
+  QuantizedBox quantized_box;
   for (int axis = 0; radius > 0 && axis < 3; ++axis) {
-    outline.low[axis] = static_cast<int8_t>(-outward(-low[axis] / unit(radius)));
-    outline.high[axis] = outward(high[axis] / unit(radius));
+    quantized_box.low[axis] = static_cast<int8_t>(-outward(-low[axis] / unit(radius)));
+    quantized_box.high[axis] = outward(high[axis] / unit(radius));
   }
-  return outline;
+  return quantized_box;
 }
 
-void Outline::put(BitWriter& writer) const {
+void QuantizedBox::put(BitWriter& writer) const {
   for (int axis = 0; axis < 3; ++axis) {
     for (const int8_t side : {low[axis], high[axis]}) writer.put(static_cast<uint8_t>(side), 8);
   }
 }
 
-Outline Outline::get(BitReader& reader) {
-  Outline outline;
+QuantizedBox QuantizedBox::get(BitReader& reader) {
+  QuantizedBox quantized_box;
   for (int axis = 0; axis < 3; ++axis) {
-    for (int8_t* side : {&outline.low[axis], &outline.high[axis]}) *side = static_cast<int8_t>(reader.get(8));
+    for (int8_t* side : {&quantized_box.low[axis], &quantized_box.high[axis]})
+      *side = static_cast<int8_t>(reader.get(8));
   }
-  return outline;
+  return quantized_box;
 }
 
 Bytes encode_summaries(std::span<const Summary> summaries, ServerId sender) {
@@ -47,25 +48,25 @@ Bytes encode_summaries(std::span<const Summary> summaries, ServerId sender) {
   for (const Summary& summary : summaries) {
     writer.put_name(summary.name);
     writer.put_number(summary.count);
-    summary.outline.put(writer);
+    summary.quantized_box.put(writer);
     put_moments(writer, summary.cell);
     writer.put_flag(summary.cell.heaviest != heaviest);
     if (summary.cell.heaviest != heaviest) writer.put_float(heaviest = summary.cell.heaviest);
-    writer.put_server(summary.cell.keeper != 0 ? summary.cell.keeper : sender);
+    writer.put_server(summary.cell.owner != 0 ? summary.cell.owner : sender);
   }
   return writer.take();
 }
 
 std::vector<Summary> decode_summaries(ByteView bytes) {
   BitReader reader = open_message(bytes, Message::summaries);
-  std::vector<Summary> summaries(reader.get_count(kLeastMomentBytes));
+  std::vector<Summary> summaries(reader.get_count(kMinMomentBytes));
   float heaviest = 0;
   for (Summary& summary : summaries) {
-    summary = {reader.get_name(), reader.get_number(), Outline::get(reader), get_moments(reader)};
+    summary = {reader.get_name(), reader.get_number(), QuantizedBox::get(reader), get_moments(reader)};
     if (reader.get_flag()) heaviest = reader.get_float();
     summary.cell.heaviest = heaviest;
-    summary.cell.keeper = reader.get_server();
-    if (summary.cell.keeper == 0) throw DataError("a part of the tree has no keeper");
+    summary.cell.owner = reader.get_server();
+    if (summary.cell.owner == 0) throw DataError("a part of the tree has no owner");
   }
   check_disjoint(summaries);
   return summaries;
@@ -85,33 +86,35 @@ void sort_summaries(std::vector<Summary>& summaries) {
   summaries = std::move(sorted);
 }
 
-TopTree::TopTree(std::span<const Summary> tips)
-    : nodes_(2 * tips.size() - 1), cells_(nodes_.size()), tips_(tips.size()) {
-  build(kRoot, tips, 0, 1, 0);
+TopTree::TopTree(std::span<const Summary> branch_nodes)
+    : nodes_(2 * branch_nodes.size() - 1), cells_(nodes_.size()), branch_nodes_(branch_nodes.size()) {
+  build(kRoot, branch_nodes, 0, 1, 0);
 }
 
-void TopTree::build(uint32_t index, std::span<const Summary> tips, uint32_t first_tip, uint32_t children,
-                    uint32_t depth) {
+void TopTree::build(uint32_t index, std::span<const Summary> branch_nodes, uint32_t first_branch_node,
+                    uint32_t children, uint32_t depth) {
   Node& node = nodes_[index];
-  node = {common_prefix(tips),
-          tips[0].count,
-          tips[0].outline,
-          first_tip,
-          static_cast<uint32_t>(first_tip + tips.size()),
+  node = {common_prefix(branch_nodes),
+          branch_nodes[0].count,
+          branch_nodes[0].quantized_box,
+          first_branch_node,
+          static_cast<uint32_t>(first_branch_node + branch_nodes.size()),
           0,
           depth};
-  if (tips.size() == 1) {
-    cells_[index] = tips[0].cell;
-    tips_[first_tip] = index;
+  if (branch_nodes.size() == 1) {
+    cells_[index] = branch_nodes[0].cell;
+    branch_nodes_[first_branch_node] = index;
     return;
   }
   node.children = children;
-  const uint32_t lower = count_in_lower(tips, node.name);
-  const auto build_lower = [&] { build(children, tips.first(lower), first_tip, children + 2, depth + 1); };
-  const auto build_upper = [&] {
-    build(children + 1, tips.subspan(lower), first_tip + lower, children + 2 * lower, depth + 1);
+  const uint32_t lower = count_in_lower(branch_nodes, node.name);
+  const auto build_lower = [&] {
+    build(children, branch_nodes.first(lower), first_branch_node, children + 2, depth + 1);
   };
-  if (tips.size() >= kTipsWorthATask) {
+  const auto build_upper = [&] {
+    build(children + 1, branch_nodes.subspan(lower), first_branch_node + lower, children + 2 * lower, depth + 1);
+  };
+  if (branch_nodes.size() >= kBranchNodesWorthATask) {
     tbb::parallel_invoke(build_lower, build_upper);
   } else {
     build_lower();
@@ -120,7 +123,7 @@ void TopTree::build(uint32_t index, std::span<const Summary> tips, uint32_t firs
   join(index);
 }
 
-// The radius is the lesser of two bounds: from the children's spheres, and from the corners of their outlines.
+// The radius is the lesser of two bounds: from the children's spheres, and from the corners of their quantized boxs.
 void TopTree::join(uint32_t index) {
   Node& node = nodes_[index];
   Cell& cell = make_parent(&cells_[node.children], &cells_[index]);
@@ -132,11 +135,11 @@ void TopTree::join(uint32_t index) {
   for (const uint32_t child : {node.children, node.children + 1}) {
     node.count += nodes_[child].count;
     const Float3 offset = separation(cell.centre, cells_[child].centre);
-    const float unit = Outline::unit(cells_[child].radius);
+    const float unit = QuantizedBox::unit(cells_[child].radius);
     Float3 corner;
     for (int axis = 0; axis < 3; ++axis) {
-      const float from = offset[axis] + unit * nodes_[child].outline.low[axis];
-      const float to = offset[axis] + unit * nodes_[child].outline.high[axis];
+      const float from = offset[axis] + unit * nodes_[child].quantized_box.low[axis];
+      const float to = offset[axis] + unit * nodes_[child].quantized_box.high[axis];
       low[axis] = std::min(low[axis], from);
       high[axis] = std::max(high[axis], to);
       corner[axis] = std::max(-from, to);
@@ -144,15 +147,15 @@ void TopTree::join(uint32_t index) {
     radius = std::max(radius, std::min(norm(offset) + cells_[child].radius, norm(corner)));
   }
   set_radius(cell, radius);
-  node.outline = Outline::around(low, high, cell.radius);
+  node.quantized_box = QuantizedBox::around(low, high, cell.radius);
 }
 
 Summary TopTree::summary(uint32_t index) const {
   const Node& node = nodes_[index];
-  Summary summary{node.name, node.count, node.outline, cells_[index]};
+  Summary summary{node.name, node.count, node.quantized_box, cells_[index]};
   // Whoever has a particle in a node knows its children.
   while (nodes_[index].children != 0) index = nodes_[index].children;
-  summary.cell.keeper = cells_[index].keeper;
+  summary.cell.owner = cells_[index].owner;
   return summary;
 }
 

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kCacheLine = 64;
 constexpr size_t kHugePage = 2 << 20;
-constexpr size_t kMostDoublings = 7;  // Blocks grow from one page to 4 MiB.
+constexpr size_t kMaxDoublings = 7;  // Blocks grow from one page to 4 MiB.
 
 }  // namespace
 
@@ -30,7 +30,7 @@ std::byte* Arena::take_page() {
   const std::lock_guard lock(mutex_);
   if (rest_.empty()) {
     if (blocks_used_ == blocks_.size()) blocks_.emplace_back();
-    rest_ = blocks_[blocks_used_].hold<std::byte>(kPageBytes << std::min(blocks_used_, kMostDoublings));
+    rest_ = blocks_[blocks_used_].hold<std::byte>(kPageBytes << std::min(blocks_used_, kMaxDoublings));
     ++blocks_used_;
   }
   std::byte* page = rest_.data();

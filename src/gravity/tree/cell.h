@@ -67,10 +67,10 @@ struct Cell {
   bool is_upper = false;  // Larger than a bucket.
 
   bool by_name = false;  // These say whom to ask for what lies below, and how: see RemoteCells.
-  ServerId keeper = 0;
+  ServerId owner = 0;
   uint32_t handle = 0;
 
-  bool is_hollow() const { return is_leaf ? leaf == nullptr : children == nullptr; }
+  bool is_stub() const { return is_leaf ? leaf == nullptr : children == nullptr; }
 };
 
 // Where cells and leaves are made. Apart, so that a walk over cells touches few cache lines.

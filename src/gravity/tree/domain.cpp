@@ -4,8 +4,8 @@
 
 namespace driftwell::fmm {
 
-Domain::Domain(ServerId self, std::shared_ptr<const Territory> territory, std::vector<OwnedRange> owned)
-    : self_(self), territory_(std::move(territory)), owned_(std::move(owned)), first_slots_{0} {
+Domain::Domain(ServerId self, std::shared_ptr<const Decomposition> decomposition, std::vector<OwnedRange> owned)
+    : self_(self), decomposition_(std::move(decomposition)), owned_(std::move(owned)), first_slots_{0} {
   for (const OwnedRange& range : owned_) {
     DW_CHECK(range.particles->size() < UINT32_MAX - size());
     first_slots_.push_back(size() + range.particles->size());
@@ -13,13 +13,14 @@ Domain::Domain(ServerId self, std::shared_ptr<const Territory> territory, std::v
 }
 
 bool Domain::is_owner(ServerId server) const {
-  return std::find(territory_->owners.begin(), territory_->owners.end(), server) != territory_->owners.end();
+  return std::find(decomposition_->owners.begin(), decomposition_->owners.end(), server) !=
+         decomposition_->owners.end();
 }
 
 std::vector<Key> Domain::borders() const {
   std::vector<Key> borders;
-  for (size_t range = 1; range < territory_->owners.size(); ++range) {
-    if (territory_->owners[range] != territory_->owners[range - 1]) borders.push_back(cuts().starts()[range]);
+  for (size_t range = 1; range < decomposition_->owners.size(); ++range) {
+    if (decomposition_->owners[range] != decomposition_->owners[range - 1]) borders.push_back(cuts().starts()[range]);
   }
   return borders;
 }
@@ -28,7 +29,7 @@ bool Domain::contains(const Prefix& node) const {
   const std::vector<Key>& starts = cuts().starts();
   const Key last = node.last();
   for (size_t range = cuts().range_of(node.first); range < starts.size() && starts[range] <= last; ++range) {
-    if (territory_->owners[range] != self_) return false;
+    if (decomposition_->owners[range] != self_) return false;
   }
   return true;
 }

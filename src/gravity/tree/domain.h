@@ -11,10 +11,10 @@ namespace driftwell::fmm {
 
 class Domain {
  public:
-  Domain(ServerId self, std::shared_ptr<const Territory> territory, std::vector<OwnedRange> owned);
+  Domain(ServerId self, std::shared_ptr<const Decomposition> decomposition, std::vector<OwnedRange> owned);
 
   ServerId self() const { return self_; }
-  const Cuts& cuts() const { return territory_->cuts; }
+  const Cuts& cuts() const { return decomposition_->cuts; }
   bool is_owner(ServerId server) const;
   const std::vector<OwnedRange>& ranges() const { return owned_; }
 
@@ -44,7 +44,7 @@ class Domain {
 
  private:
   ServerId self_;
-  std::shared_ptr<const Territory> territory_;
+  std::shared_ptr<const Decomposition> decomposition_;
   std::vector<OwnedRange> owned_;
   std::vector<uint32_t> first_slots_;
 };

@@ -18,7 +18,7 @@ namespace {
 
 // Splits are chosen on 32-bit copies of the coordinates, which lose low bits in a very large cell.
 constexpr int kCoordinateBits = 30;
-constexpr int32_t kLeastResolution = 1 << 20;
+constexpr int32_t kMinResolution = 1 << 20;
 
 // A cell this many kernel sizes wide is split at a gap, if it has one of half its width. That keeps outliers from
 // sharing a leaf, and with it a tolerance and a float frame, with particles that have near neighbours.
@@ -26,8 +26,8 @@ constexpr float kWidthForGaps = 0x1p10F;
 
 // In a part larger than this, guessing a pivot from the counts so far is quicker than halving the range. Guesses can
 // creep where the keys are very uneven, so there are only a few.
-constexpr int kLeastForGuessing = 128;
-constexpr int kMostGuesses = 8;
+constexpr int kMinForGuessing = 128;
+constexpr int kMaxGuesses = 8;
 
 class Builder {
  public:
@@ -114,7 +114,7 @@ class Builder {
     if (part.count <= kLanes && part.width <= width_for_gaps) return plan_leaf(cell, part);
     Interval range;
     int axis = longest_axis(part, range);
-    if (part.shift > 0 && range.high - range.low < kLeastResolution) {
+    if (part.shift > 0 && range.high - range.low < kMinResolution) {
       frame(part, [&](int i) { return part.index()[i]; });
       axis = longest_axis(part, range);
     }
@@ -138,7 +138,7 @@ class Builder {
     const int unit = part.count > kLanes * kLanes ? kLanes * kLanes : kLanes;
     const int wanted = ((part.count - 1) / unit + 1) / 2 * unit;
     // Every pivot with that many keys below it gives the same split.
-    int guesses = part.count > kLeastForGuessing ? kMostGuesses : 0, below_low = 0, below_high = part.count;
+    int guesses = part.count > kMinForGuessing ? kMaxGuesses : 0, below_low = 0, below_high = part.count;
     for (int32_t low = range.low, high = range.high + 1;;) {
       if (high - low <= 1) return split_ties(part, keys, low, wanted);
       int32_t pivot = low + (high - low) / 2;

@@ -16,7 +16,7 @@ class Packet {
   Packet(const Walk& walk, const Cell& target)
       : rules_(walk.rules),
         target_(target),
-        scale_(std::max(target.radius, kLeastScale)),
+        scale_(std::max(target.radius, kMinScale)),
         lane_limit_(target.count > kLanes * kLanes ? kLanes * kLanes : kLanes) {
     gather(walk, target, 0);
     for (int lane = 0; lane < kLanes; ++lane) {
@@ -37,12 +37,13 @@ class Packet {
   float scale() const { return scale_; }
 
   // Moves the inherited expansion to each lane, and sets its tolerance.
-  HWY_NOINLINE void inherit(const Expansion& expansion, const Sources& sources, int count, Bequest& bequest) {
+  HWY_NOINLINE void inherit(const Expansion& expansion, const Sources& sources, int count,
+                            DeferredList& deferred_list) {
     for (int lane = 0; lane < count_; lane += kWidth) {
       const Floats3 offset = load(offset_, lane);
       Terms terms = shifted(expansion, offset);
       rescale(terms, scale_ / expansion.scale);
-      DW_UNROLL for (int k = 0; k < kTerms; ++k) store(terms[k], &bequest.terms[k][lane]);
+      DW_UNROLL for (int k = 0; k < kTerms; ++k) store(terms[k], &deferred_list.terms[k][lane]);
 
       store(tolerance_for(lane, {terms[1], terms[2], terms[3]}, sources, count), &tolerance_[lane]);
     }
@@ -65,7 +66,7 @@ class Packet {
       const Floats small_below = load(&radius_[lane]) * all(kSmallSource);
       const Floats tolerance = load(&tolerance_[lane]) * all(scale_) * all(scale_);
       const Floats octupole = load(&error_factor_[lane]) * unit * unit;
-      const Floats least_mass = load(&heaviest_[lane]) * all(kLeastMassForCore);
+      const Floats least_mass = load(&heaviest_[lane]) * all(kMinMassForCore);
       const Floats finest = load(&finest_[lane]), widest = load(&widest_[lane]);
       for (int i = begin; i < end; ++i) {
         const Cell& cell = *sources.cell[i];
@@ -129,20 +130,20 @@ class Packet {
   }
 
   // Adds the accepted sources to the lanes' expansions.
-  HWY_NOINLINE void expand(const Sources& sources, Bequest& bequest) const {
+  HWY_NOINLINE void expand(const Sources& sources, DeferredList& deferred_list) const {
     for (int lane = 0; lane < count_; lane += kWidth) {
       const Receivers receivers{lane, load(offset_, lane), load(&widest_[lane]), scale_};
       Terms terms;
-      DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = load(&bequest.terms[k][lane]);
+      DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = load(&deferred_list.terms[k][lane]);
       if (sources.far_list.size > 0) NewtonianM2L(rules_, receivers, sources).add(sources.far_list, terms);
       if (sources.near_list.size > 0) add_softened_m2l(rules_, receivers, sources, sources.near_list, terms);
       // A zero's sign would tell whether other lanes had sources.
-      DW_UNROLL for (int k = 0; k < kTerms; ++k) store(terms[k] + all(0), &bequest.terms[k][lane]);
+      DW_UNROLL for (int k = 0; k < kTerms; ++k) store(terms[k] + all(0), &deferred_list.terms[k][lane]);
     }
   }
 
  private:
-  static constexpr float kLeastScale = 0x1p8F * kGridStep;
+  static constexpr float kMinScale = 0x1p8F * kGridStep;
   // Many small sources on one side of a lane err the same way, so each counts as heavier than it is.
   static constexpr float kSmallSource = 0.5F, kSmallSourceWeight = 8;
   // A lane of one softening class opens a source of several, whatever their sizes, once it is this small for the

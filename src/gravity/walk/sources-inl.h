@@ -134,7 +134,7 @@ HWY_INLINE void append_nonzero(List& list, Ints places, Ints masks) {
 
 // The softened core of a source counts only if it outweighs the target's heaviest particle this many times. Otherwise
 // it might be mostly that particle, whose potential would then drown in its own.
-constexpr float kLeastMassForCore = 4;
+constexpr float kMinMassForCore = 4;
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -37,42 +37,42 @@ class Walker {
   }
 
  private:
-  struct Inheritance {
+  struct ParentState {
     const Expansion& expansion;
     float tolerance;
     int sources;  // They are at the start of the queue.
   };
 
-  void visit(const Cell& target, const Inheritance& inheritance, size_t depth) {
+  void visit(const Cell& target, const ParentState& parent_state, size_t depth) {
     sources_.clear_lists();
-    sources_.locate(0, inheritance.sources, target.centre);
-    target.is_leaf ? visit_leaf(target, inheritance) : visit_packet(target, inheritance, depth);
+    sources_.locate(0, parent_state.sources, target.centre);
+    target.is_leaf ? visit_leaf(target, parent_state) : visit_packet(target, parent_state, depth);
   }
 
-  void visit_packet(const Cell& target, const Inheritance& inheritance, size_t depth) {
-    if (depth == memory_.bequests.size()) memory_.bequests.emplace_back();
-    Bequest& bequest = memory_.bequests[depth];
+  void visit_packet(const Cell& target, const ParentState& parent_state, size_t depth) {
+    if (depth == memory_.deferred_lists.size()) memory_.deferred_lists.emplace_back();
+    DeferredList& deferred_list = memory_.deferred_lists[depth];
     Packet packet(walk_, target);
-    packet.inherit(inheritance.expansion, sources_, inheritance.sources, bequest);
-    std::fill_n(sources_.lanes, inheritance.sources, (1 << packet.count()) - 1);
-    int end = inheritance.sources;
+    packet.inherit(parent_state.expansion, sources_, parent_state.sources, deferred_list);
+    std::fill_n(sources_.lanes, parent_state.sources, (1 << packet.count()) - 1);
+    int end = parent_state.sources;
     for (int begin = 0; begin < end;) {
       walk_.rules.mixed ? packet.judge<true>(sources_, begin, end) : packet.judge<false>(sources_, begin, end);
       packet.sort(sources_, begin, end);
       begin = end;
       end = open(target, end);
     }
-    if (!missing_.empty()) return stall(target, inheritance);
+    if (!missing_.empty()) return stall(target, parent_state);
 
     if (walk_.observer != nullptr) report(packet);
     result_.cost += kTestCost * end + kFarM2LCost * sources_.far_list.size + kNearM2LCost * sources_.near_list.size;
-    packet.expand(sources_, bequest);
-    const int passed = bequeath(bequest);
+    packet.expand(sources_, deferred_list);
+    const int passed = bequeath(deferred_list);
     for (int lane = 0; lane < packet.count(); ++lane) {
       Expansion expansion;
       expansion.scale = packet.scale();
-      DW_UNROLL for (int k = 0; k < kTerms; ++k) expansion.terms[k] = bequest.terms[k][lane];
-      const Inheritance share{expansion, packet.tolerance(lane), claim(bequest, passed, lane)};
+      DW_UNROLL for (int k = 0; k < kTerms; ++k) expansion.terms[k] = deferred_list.terms[k][lane];
+      const ParentState share{expansion, packet.tolerance(lane), claim(deferred_list, passed, lane)};
       if (target.is_upper) {
         result_.spawned.push_back(job_for(packet.cell(lane), share));
       } else {
@@ -81,11 +81,11 @@ class Walker {
     }
   }
 
-  void visit_leaf(const Cell& target, const Inheritance& inheritance) {
+  void visit_leaf(const Cell& target, const ParentState& parent_state) {
     for (const uint32_t slot : target.leaf->slot)
       __builtin_prefetch(walk_.forces.data() + (slot < walk_.forces.size() ? slot : 0), 1);
-    LeafTarget leaf(walk_.rules, target, inheritance.tolerance);
-    int end = inheritance.sources;
+    LeafTarget leaf(walk_.rules, target, parent_state.tolerance);
+    int end = parent_state.sources;
     for (int begin = 0; begin < end;) {
       walk_.rules.mixed ? leaf.judge<true>(sources_, begin, end) : leaf.judge<false>(sources_, begin, end);
       begin = end;
@@ -94,12 +94,12 @@ class Walker {
     if (walk_.observer != nullptr) report(target);
     leaf.pick_pairs(sources_, missing_);
     if (missing_.empty()) {
-      if (!walk_.forces.empty()) leaf.finish(sources_, inheritance.expansion, walk_.forces);
+      if (!walk_.forces.empty()) leaf.finish(sources_, parent_state.expansion, walk_.forces);
       result_.cost +=
           kLeafCost + kTestCost * end + kFarM2PCost * sources_.far_list.size + kNearM2PCost * sources_.near_list.size +
           cost_of_pairs(walk_.rules, target) * sources_.passed_list.size + kExactPairsCost * sources_.open_list.size;
     } else {
-      stall(target, inheritance);
+      stall(target, parent_state);
     }
     sources_.open_list.size = 0;
   }
@@ -111,39 +111,39 @@ class Walker {
   }
 
   // Moves the passed sources out of the queue, which the lanes are about to use. Returns their number.
-  int bequeath(Bequest& bequest) const {
+  int bequeath(DeferredList& deferred_list) const {
     const int count = sources_.passed_list.size;
-    if (bequest.cell.size() < static_cast<size_t>(count + kLanes)) {
-      bequest.cell.resize(2 * count + kLanes);
-      bequest.lanes.resize(2 * count + kLanes);
+    if (deferred_list.cell.size() < static_cast<size_t>(count + kLanes)) {
+      deferred_list.cell.resize(2 * count + kLanes);
+      deferred_list.lanes.resize(2 * count + kLanes);
     }
     for (int i = 0; i < count; ++i) {
-      bequest.cell[i] = sources_.cell[sources_.passed_list.items[i]];
-      bequest.lanes[i] = sources_.small[sources_.passed_list.items[i]];
+      deferred_list.cell[i] = sources_.cell[sources_.passed_list.items[i]];
+      deferred_list.lanes[i] = sources_.small[sources_.passed_list.items[i]];
     }
-    store(all_ints(0), &bequest.lanes[count]);
+    store(all_ints(0), &deferred_list.lanes[count]);
     return count;
   }
 
-  // Puts one lane's part of a bequest at the start of the queue. Returns its size.
-  HWY_INLINE int claim(const Bequest& bequest, int count, int lane) const {
+  // Puts one lane's part of a deferred list at the start of the queue. Returns its size.
+  HWY_INLINE int claim(const DeferredList& deferred_list, int count, int lane) const {
     List places{sources_.far_list.items, 0};
-    const int32_t* lanes = bequest.lanes.data();
+    const int32_t* lanes = deferred_list.lanes.data();
     for (int i = 0; i < count; i += kWidth)
       append_nonzero(places, counting_from(i), load(lanes + i) & all_ints(1 << lane));
-    const Cell* const* from = bequest.cell.data();
+    const Cell* const* from = deferred_list.cell.data();
     const Cell** to = sources_.cell;
     for (int i = 0; i < places.size; ++i) to[i] = from[places.items[i]];
     return places.size;
   }
 
-  Job job_for(const Cell& target, const Inheritance& inheritance) const {
+  Job job_for(const Cell& target, const ParentState& parent_state) const {
     return {
-        &target, {sources_.cell, sources_.cell + inheritance.sources}, inheritance.expansion, inheritance.tolerance};
+        &target, {sources_.cell, sources_.cell + parent_state.sources}, parent_state.expansion, parent_state.tolerance};
   }
 
-  void stall(const Cell& target, const Inheritance& inheritance) {
-    result_.stalled.push_back({job_for(target, inheritance), std::exchange(missing_, {})});
+  void stall(const Cell& target, const ParentState& parent_state) {
+    result_.stalled.push_back({job_for(target, parent_state), std::exchange(missing_, {})});
   }
 
   void report(const Packet& packet) const {

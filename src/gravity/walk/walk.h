@@ -62,7 +62,7 @@ struct SourceColumns {
 };
 
 // What a packet leaves for its lanes.
-struct Bequest {
+struct DeferredList {
   alignas(64) std::array<Lanes<float>, kTerms> terms;
   std::vector<const Cell*> cell;
   std::vector<int32_t> lanes;
@@ -71,7 +71,7 @@ struct Bequest {
 // One thread's working memory.
 struct WalkMemory {
   SourceColumns sources;
-  std::deque<Bequest> bequests;  // By depth.
+  std::deque<DeferredList> deferred_lists;  // By depth.
 };
 
 Job root_job(const Cell& root);

@@ -64,8 +64,10 @@ bool fenced(const etcd::TransactionAnswer& answer, const std::string& epoch) {
 // A voter's process, and a thread that waits for its answers.
 class EtcdConsensus::Seat {
  public:
-  Seat(const EtcdConfig& config, const Council& council)
-      : process_(config, council), channel_(make_channel(process_.client_target(), kConnectTimeout)), thread_([this] {
+  Seat(const EtcdConfig& config, const EtcdCluster& etcd_cluster)
+      : process_(config, etcd_cluster),
+        channel_(make_channel(process_.client_target(), kConnectTimeout)),
+        thread_([this] {
           void* tag = nullptr;
           bool ok = false;
           while (queue_.Next(&tag, &ok)) (*std::unique_ptr<Task>(static_cast<Task*>(tag)))();
@@ -120,67 +122,68 @@ EtcdConsensus::EtcdConsensus(Clock& clock, EtcdConfig config) : clock_(clock), c
 
 EtcdConsensus::~EtcdConsensus() = default;
 
-void EtcdConsensus::sit(const std::vector<Council>& councils) {
+void EtcdConsensus::sit(const std::vector<EtcdCluster>& etcd_clusters) {
   std::erase_if(seats_, [&](const auto& seat) {
-    return std::none_of(councils.begin(), councils.end(), [&](const Council& kept) { return kept.id == seat.first; });
+    return std::none_of(etcd_clusters.begin(), etcd_clusters.end(),
+                        [&](const EtcdCluster& kept) { return kept.id == seat.first; });
   });
-  for (const Council& council : councils) {
-    if (!joined_.insert(council.id).second) continue;
-    seats_[council.id] = nullptr;
+  for (const EtcdCluster& etcd_cluster : etcd_clusters) {
+    if (!joined_.insert(etcd_cluster.id).second) continue;
+    seats_[etcd_cluster.id] = nullptr;
     try {
-      clock_.after(head_start_to_give(config_, council), [this, council] { take_seat(council); });
+      clock_.after(head_start_to_give(config_, etcd_cluster), [this, etcd_cluster] { take_seat(etcd_cluster); });
     } catch (const Error& error) {
-      give_up(council, error);
+      give_up(etcd_cluster, error);
     }
   }
 }
 
-void EtcdConsensus::take_seat(const Council& council) {
-  const auto seat = seats_.find(council.id);
+void EtcdConsensus::take_seat(const EtcdCluster& etcd_cluster) {
+  const auto seat = seats_.find(etcd_cluster.id);
   try {
-    if (seat != seats_.end()) seat->second = std::make_unique<Seat>(config_, council);
+    if (seat != seats_.end()) seat->second = std::make_unique<Seat>(config_, etcd_cluster);
   } catch (const Error& error) {
-    give_up(council, error);
+    give_up(etcd_cluster, error);
   }
 }
 
-void EtcdConsensus::give_up(const Council& council, const Error& error) {
+void EtcdConsensus::give_up(const EtcdCluster& etcd_cluster, const Error& error) {
   spdlog::error("cannot vote: {}", error.what());
-  seats_.erase(council.id);
+  seats_.erase(etcd_cluster.id);
 }
 
-bool EtcdConsensus::sitting(uint64_t council) const {
-  const auto seat = seats_.find(council);
+bool EtcdConsensus::sitting(uint64_t etcd_cluster) const {
+  const auto seat = seats_.find(etcd_cluster);
   return seat != seats_.end() && (!seat->second || seat->second->running());
 }
 
 template <class Answer, class Request>
-void EtcdConsensus::call(uint64_t council, const char* method, const Request& request,
+void EtcdConsensus::call(uint64_t etcd_cluster, const char* method, const Request& request,
                          std::function<void(std::optional<Answer>)> done) {
   const auto on_loop = [this, done = std::move(done)](std::optional<Answer> answer) {
     clock_.after(Duration::zero(), [done, answer = std::move(answer)] { done(answer); });
   };
-  if (!sitting(council) || !seats_.at(council)) return on_loop(std::nullopt);
-  seats_.at(council)->call<Answer>(method, request, on_loop);
+  if (!sitting(etcd_cluster) || !seats_.at(etcd_cluster)) return on_loop(std::nullopt);
+  seats_.at(etcd_cluster)->call<Answer>(method, request, on_loop);
 }
 
-void EtcdConsensus::read(uint64_t council, std::function<void(Outcome, Bytes value)> done) {
+void EtcdConsensus::read(uint64_t etcd_cluster, std::function<void(Outcome, Bytes value)> done) {
   etcd::Range range;
   range.set_key(kKey);
-  call<etcd::RangeAnswer>(council, "/etcdserverpb.KV/Range", range, [done = std::move(done)](const auto& answer) {
+  call<etcd::RangeAnswer>(etcd_cluster, "/etcdserverpb.KV/Range", range, [done = std::move(done)](const auto& answer) {
     if (!answer) return done(Outcome::unavailable, {});
     const Bytes stored = value_of(*answer);
     done(Outcome::done, stored.substr(std::min(kStampBytes, stored.size())));
   });
 }
 
-void EtcdConsensus::write(uint64_t council, Epoch epoch, Bytes value, std::function<void(Outcome)> done) {
+void EtcdConsensus::write(uint64_t etcd_cluster, Epoch epoch, Bytes value, std::function<void(Outcome)> done) {
   const std::string digits = fmt::format("{:016x}", epoch.value);
   const auto transaction = write_unless_later(fmt::format("{}{:016x}", digits, ++writes_), value);
   const auto conclude = [digits, done = std::move(done)](const auto& answer) {
     done(!answer ? Outcome::unavailable : fenced(*answer, digits) ? Outcome::fenced : Outcome::done);
   };
-  call<etcd::TransactionAnswer>(council, "/etcdserverpb.KV/Txn", transaction, conclude);
+  call<etcd::TransactionAnswer>(etcd_cluster, "/etcdserverpb.KV/Txn", transaction, conclude);
 }
 
 }  // namespace driftwell

@@ -1,4 +1,4 @@
-// The commit register on real etcd. This server runs one etcd process for each council that it sits in.
+// The commit register on real etcd. This server runs one etcd process for each etcd cluster that it sits in.
 #pragma once
 
 #include <map>
@@ -13,23 +13,23 @@ namespace driftwell {
 
 class EtcdConsensus final : public Consensus {
  public:
-  // Deletes what earlier councils left in the folder. Destroy it only once the loop has stopped.
+  // Deletes what earlier etcd clusters left in the folder. Destroy it only once the loop has stopped.
   EtcdConsensus(Clock& clock, EtcdConfig config);
   ~EtcdConsensus() override;
 
-  void sit(const std::vector<Council>& councils) override;
-  bool sitting(uint64_t council) const override;
-  void read(uint64_t council, std::function<void(Outcome, Bytes value)> done) override;
-  void write(uint64_t council, Epoch epoch, Bytes value, std::function<void(Outcome)> done) override;
+  void sit(const std::vector<EtcdCluster>& etcd_clusters) override;
+  bool sitting(uint64_t etcd_cluster) const override;
+  void read(uint64_t etcd_cluster, std::function<void(Outcome, Bytes value)> done) override;
+  void write(uint64_t etcd_cluster, Epoch epoch, Bytes value, std::function<void(Outcome)> done) override;
 
  private:
   class Seat;
 
-  void take_seat(const Council& council);
-  void give_up(const Council& council, const Error& error);
+  void take_seat(const EtcdCluster& etcd_cluster);
+  void give_up(const EtcdCluster& etcd_cluster, const Error& error);
 
   template <class Answer, class Request>
-  void call(uint64_t council, const char* method, const Request& request,
+  void call(uint64_t etcd_cluster, const char* method, const Request& request,
             std::function<void(std::optional<Answer>)> done);
 
   Clock& clock_;

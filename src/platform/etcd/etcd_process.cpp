@@ -20,17 +20,17 @@ namespace fs = std::filesystem;
 // etcd takes only "host:port", even for a socket, which it then makes in its working folder.
 constexpr const char* kSocket = "client:0";
 
-Address voter_address(const Address& server, const Council& council) {
-  return server.plus(kEtcdPortOffset + static_cast<int>(council.slot));
+Address voter_address(const Address& server, const EtcdCluster& etcd_cluster) {
+  return server.plus(kEtcdPortOffset + static_cast<int>(etcd_cluster.slot));
 }
 
-std::vector<std::string> etcd_arguments(const EtcdConfig& config, const Council& council) {
+std::vector<std::string> etcd_arguments(const EtcdConfig& config, const EtcdCluster& etcd_cluster) {
   const auto url = [&](const Address& server) {
-    return (config.credentials ? "https://" : "http://") + voter_address(server, council).text();
+    return (config.credentials ? "https://" : "http://") + voter_address(server, etcd_cluster).text();
   };
   std::vector<std::string> arguments = {
       find_etcd(), fmt::format("--name={:08x}", config.self), "--data-dir=data",
-      fmt::format("--initial-cluster-token={:016x}", council.id),
+      fmt::format("--initial-cluster-token={:016x}", etcd_cluster.id),
       "--listen-peer-urls=" + url({config.bind_host, config.first_port}),
       fmt::format("--listen-client-urls=unix://{}", kSocket), fmt::format("--advertise-client-urls=unix://{}", kSocket),
       "--enable-grpc-gateway=false",
@@ -43,7 +43,7 @@ std::vector<std::string> etcd_arguments(const EtcdConfig& config, const Council&
       "--log-outputs=stderr", "--log-level=panic"};
 
   std::vector<std::string> members;
-  for (const Council::Voter& voter : council.voters) {
+  for (const EtcdCluster::Voter& voter : etcd_cluster.voters) {
     const std::string voter_url = url(Address::parse(voter.address));
     members.push_back(fmt::format("{:08x}={}", voter.server, voter_url));
     if (voter.server == config.self) arguments.push_back("--initial-advertise-peer-urls=" + voter_url);
@@ -98,25 +98,25 @@ fs::path find_etcd() {
 
 // A new etcd opens its port, asks the others in the order of their URLs whether it has been a member before, and only
 // then answers anyone. Started together, they would wait a second for each other in turn.
-Duration head_start_to_give(const EtcdConfig& config, const Council& council) {
+Duration head_start_to_give(const EtcdConfig& config, const EtcdCluster& etcd_cluster) {
   constexpr Duration kHeadStart = std::chrono::milliseconds(250);  // To be refused by four others, 40 ms away.
-  const auto url = [&](const Council::Voter& voter) {
-    return voter_address(Address::parse(voter.address), council).text();
+  const auto url = [&](const EtcdCluster::Voter& voter) {
+    return voter_address(Address::parse(voter.address), etcd_cluster).text();
   };
-  const auto first = std::min_element(council.voters.begin(), council.voters.end(),
+  const auto first = std::min_element(etcd_cluster.voters.begin(), etcd_cluster.voters.end(),
                                       [&](const auto& a, const auto& b) { return url(a) < url(b); });
-  return first == council.voters.end() || first->server == config.self ? Duration::zero() : kHeadStart;
+  return first == etcd_cluster.voters.end() || first->server == config.self ? Duration::zero() : kHeadStart;
 }
 
-EtcdProcess::EtcdProcess(const EtcdConfig& config, const Council& council)
-    : folder_(config.folder / fmt::format("{:016x}", council.id)) {
+EtcdProcess::EtcdProcess(const EtcdConfig& config, const EtcdCluster& etcd_cluster)
+    : folder_(config.folder / fmt::format("{:016x}", etcd_cluster.id)) {
   std::error_code error;
   fs::create_directories(folder_, error);
   fs::permissions(folder_, fs::perms::owner_all, error);
   directory_ = Descriptor(::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory_) throw DiskError("cannot make {}: {}", folder_.string(), error.message());
 
-  std::vector<std::string> arguments = etcd_arguments(config, council);
+  std::vector<std::string> arguments = etcd_arguments(config, etcd_cluster);
   // Nothing is inherited: etcd would obey any ETCD_* variable, and any proxy.
   std::vector<std::string> environment = {"GOMAXPROCS=1"};
   pid_ = spawn(pointers(arguments).data(), pointers(environment).data(), directory_.get());

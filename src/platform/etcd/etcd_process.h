@@ -1,4 +1,4 @@
-// One voter of one council: an etcd process on a fresh folder, which goes when the process does.
+// One voter of one etcd cluster: an etcd process on a fresh folder, which goes when the process does.
 #pragma once
 
 #include <sys/types.h>
@@ -13,7 +13,7 @@
 namespace driftwell {
 
 struct EtcdConfig {
-  std::filesystem::path folder;  // Holds one folder for each council.
+  std::filesystem::path folder;  // Holds one folder for each etcd cluster.
   ServerId self = 0;
   std::string bind_host = "127.0.0.1";       // A number.
   uint16_t first_port = 0;                   // The server's own, as bound.
@@ -23,13 +23,13 @@ struct EtcdConfig {
 // The etcd beside this program, or else on the PATH. Throws Error if there is none.
 std::filesystem::path find_etcd();
 
-// How long this voter should wait before it starts, for the council to form soonest.
-Duration head_start_to_give(const EtcdConfig& config, const Council& council);
+// How long this voter should wait before it starts, for the etcd cluster to form soonest.
+Duration head_start_to_give(const EtcdConfig& config, const EtcdCluster& etcd_cluster);
 
 class EtcdProcess {
  public:
   // The process is in this one's group, and dies with the calling thread. Throws Error.
-  EtcdProcess(const EtcdConfig& config, const Council& council);
+  EtcdProcess(const EtcdConfig& config, const EtcdCluster& etcd_cluster);
   ~EtcdProcess();
 
   // Logs its end, the first time that it is seen.

@@ -34,12 +34,12 @@ HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
   return done(reply.message());
 }
 
-HttpResponse show_charter(const Node& node) {
+HttpResponse show_config(const Node& node) {
   const auto view = node.view();
   if (!view->caught_up) throw HttpError(503, "this server has not caught up with the pool");
-  pb::Charter charter = *view->charter;
-  for (auto& note : *charter.mutable_notes()) note.second.clear();
-  return {.body = to_json(charter)};
+  pb::ClusterConfig config = *view->config;
+  for (auto& note : *config.mutable_notes()) note.second.clear();
+  return {.body = to_json(config)};
 }
 
 SliceRecord decode_upload(ByteView body) try {
@@ -57,7 +57,7 @@ SliceRecord decode_upload(ByteView body) try {
 
 // The store would sweep any other away. The announcement may still be on its way here.
 void require_incoming(const Node& node, const Version& version) {
-  const RunId incoming = node.view()->charter->incoming_run();
+  const RunId incoming = node.view()->config->incoming_run();
   if (incoming == 0 || version != Version{.run = incoming}) throw HttpError(503, "that run is not expected");
 }
 
@@ -79,11 +79,11 @@ HttpResponse show_holdings(const Node& node, const Store& store, const HttpReque
   const auto view = node.view();
   const uint64_t newest = view->history.empty() ? 0 : view->history.newest().step();
   pb::Poll::Question question;
-  question.set_run(view->charter->run().id());
+  question.set_run(view->config->run().id());
   question.add_steps(only_parameter(request, "step").value_or(newest));
-  pb::Standing standing;
-  list_holdings(store, question, standing);
-  return {.body = to_json(standing)};
+  pb::NodeStatus node_status;
+  list_holdings(store, question, node_status);
+  return {.body = to_json(node_status)};
 }
 
 HttpResponse branch_slice(const Node& node, Store& store, const HttpRequest& request) {
@@ -93,7 +93,7 @@ HttpResponse branch_slice(const Node& node, Store& store, const HttpRequest& req
   const Version version = from_wire(asked.version());
   const Version first{.run = *new_run};
   require_incoming(node, first);
-  const pb::Run run = node.view()->charter->run();
+  const pb::Run run = node.view()->config->run();
   if (version.run != run.id() || !store.holds(asked.slice(), version)) throw HttpError(404, "that slice is not here");
 
   SliceState slice = store.load(from_wire(run.physics()), asked.slice(), version);
@@ -115,7 +115,7 @@ std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store) {
   return {
       {"POST", kCommandPath, Role::administrator,
        [&clock, &node](const HttpRequest& request) { return run_command(clock, node, request); }, kMaxCommandBytes},
-      {"GET", kCharterPath, Role::administrator, [&node](const HttpRequest&) { return show_charter(node); }},
+      {"GET", kConfigPath, Role::administrator, [&node](const HttpRequest&) { return show_config(node); }},
       {"POST", kSlicePath, Role::administrator,
        [&node, &store](const HttpRequest& request) { return take_slice(node, store, request); }, kMaxUploadBytes},
       {"GET", kHoldingsPath, Role::administrator,

@@ -10,8 +10,8 @@ namespace driftwell {
 
 // POST a pb::Command as JSON. The answer is {"message": ...}; a refusal is 409, and no leader is 503.
 constexpr const char* kCommandPath = "/v1/admin/commands";
-// GET the pb::Charter as JSON, with the keys of its notes but not their values.
-constexpr const char* kCharterPath = "/v1/admin/charter";
+// GET the pb::Cluster configuration as JSON, with the keys of its notes but not their values.
+constexpr const char* kConfigPath = "/v1/admin/config";
 // POST one slice of step 0 of the incoming run, as made by `encode_upload`. It is durable when the answer comes.
 constexpr const char* kSlicePath = "/v1/admin/slices";
 // GET, as a pb::Standing in JSON, the slices that this server holds of the run's `step`.

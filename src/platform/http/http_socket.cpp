@@ -20,7 +20,7 @@ namespace {
 namespace errors = boost::asio::error;
 using boost::system::system_error;
 
-constexpr size_t kMostBytesAtOnce = 1 << 20;
+constexpr size_t kMaxBytesAtOnce = 1 << 20;
 constexpr std::chrono::seconds kLinger(1);
 
 HttpSocket::ErrorCode os_error(int number) { return {number, boost::system::system_category()}; }
@@ -138,7 +138,7 @@ size_t HttpSocket::checked(size_t size, const ErrorCode& error) {
 }
 
 size_t HttpSocket::receive(boost::asio::mutable_buffer buffer, ErrorCode& error) {
-  const auto size = static_cast<int>(std::min(buffer.size(), kMostBytesAtOnce));
+  const auto size = static_cast<int>(std::min(buffer.size(), kMaxBytesAtOnce));
   if (std::chrono::steady_clock::now() > deadline_) {  // A peer that never pauses must run out of time too.
     error = errors::timed_out;
     return 0;
@@ -149,7 +149,7 @@ size_t HttpSocket::receive(boost::asio::mutable_buffer buffer, ErrorCode& error)
 }
 
 size_t HttpSocket::send(boost::asio::const_buffer buffer, ErrorCode& error) {
-  const auto size = static_cast<int>(std::min(buffer.size(), kMostBytesAtOnce));
+  const auto size = static_cast<int>(std::min(buffer.size(), kMaxBytesAtOnce));
   error = {};
   if (size == 0) return 0;
   if (tls_ != nullptr) return drive_tls([&] { return SSL_write(tls_, buffer.data(), size); }, error);

@@ -46,7 +46,7 @@ class Outbox {
   bool empty() const;
 
   // Takes at most kFrameBytes, from no lane after `last`. Large bodies are not copied.
-  Frame next_frame(Lane last = Lane::chores);
+  Frame next_frame(Lane last = Lane::background);
   // Starts half-sent packets afresh, for a new connection.
   void rewind();
   // Returns how many were dropped.

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxGreetingBytes = 4096;
 
 // An urgent packet cannot pass what the kernel holds already, which would otherwise grow to 4 MiB.
-constexpr int kMostUnsentBytes = 4 * kFrameBytes;
+constexpr int kMaxUnsentBytes = 4 * kFrameBytes;
 
 FramePart part_of(Bytes bytes) {
   const SharedBytes owner = share(std::move(bytes));
@@ -25,7 +25,7 @@ size_t size_of(const Frame& frame) {
 }
 
 // Asio would hand the kernel 64 KiB at a time.
-size_t all_at_once(const error_code& error, size_t) { return error ? 0 : kMostUnsentBytes; }
+size_t all_at_once(const error_code& error, size_t) { return error ? 0 : kMaxUnsentBytes; }
 
 }  // namespace
 
@@ -53,7 +53,7 @@ void Link::begin(TlsSession::Side side) {
   connected_ = true;
   const int on = 1;
   ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentBytes, sizeof kMostUnsentBytes);
+  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof kMaxUnsentBytes);
   if (tls_) session_.emplace(*tls_, side);
   shake_hands();
   await_bytes();

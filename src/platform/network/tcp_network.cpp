@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "platform/network/switchboard.h"
+#include "platform/network/connection_pool.h"
 
 namespace driftwell {
 namespace {
@@ -17,15 +17,15 @@ constexpr int64_t kBookkeepingBytes = 256;  // So that empty packets count too.
 }  // namespace
 
 struct TcpNetwork::Impl {
-  using Errand = std::function<void(Switchboard&)>;
+  using CopyOrder = std::function<void(ConnectionPool&)>;
 
   Impl(Clock& clock, const Credentials& credentials, NetworkConfig settings)
       : clock(clock), self(server_id(credentials.identity().name)), config(std::move(settings)) {
-    Switchboard::Events events{
+    ConnectionPool::Events events{
         .packet = [this](ServerId from, Lane lane, Packet packet) { deliver(from, lane, std::move(packet)); },
         .hangup = [this](ServerId peer) { notify(hangup_handler, peer); },
         .refused = [this](const std::string& why) { notify(config.on_refused, why); }};
-    switchboard.emplace(clock, credentials, config, context, std::move(events), counters);
+    connection_pool.emplace(clock, credentials, config, context, std::move(events), counters);
     thread = std::thread([this] { run(); });
   }
 
@@ -34,23 +34,23 @@ struct TcpNetwork::Impl {
     thread.join();
   }
 
-  void post(Errand errand) {
+  void post(CopyOrder copy_order) {
     {
       const std::lock_guard lock(mutex);
-      errands.push_back(std::move(errand));
-      if (errands.size() > 1) return;  // The thread has been woken already.
+      copy_orders.push_back(std::move(copy_order));
+      if (copy_orders.size() > 1) return;  // The thread has been woken already.
     }
-    boost::asio::post(*context, [this] { run_errands(); });
+    boost::asio::post(*context, [this] { run_copy_orders(); });
   }
 
-  void run_errands() {
-    std::vector<Errand> batch;
+  void run_copy_orders() {
+    std::vector<CopyOrder> batch;
     {
       const std::lock_guard lock(mutex);
-      batch.swap(errands);
+      batch.swap(copy_orders);
     }
-    for (const Errand& errand : batch) errand(*switchboard);
-    switchboard->flush();
+    for (const CopyOrder& copy_order : batch) copy_order(*connection_pool);
+    connection_pool->flush();
   }
 
   void run() {
@@ -60,9 +60,9 @@ struct TcpNetwork::Impl {
   }
 
   void schedule_tick() {
-    ticker.expires_after(Switchboard::kTick);
+    ticker.expires_after(ConnectionPool::kTick);
     ticker.async_wait([this](const boost::system::error_code&) {
-      switchboard->tick();
+      connection_pool->tick();
       schedule_tick();
     });
   }
@@ -98,7 +98,7 @@ struct TcpNetwork::Impl {
   const ServerId self;
   const NetworkConfig config;
   const std::shared_ptr<boost::asio::io_context> context = std::make_shared<boost::asio::io_context>(1);
-  Switchboard::Counters counters;
+  ConnectionPool::Counters counters;
   std::atomic<int64_t> unhandled_bytes = 0;
 
   std::mutex handlers_mutex;
@@ -106,10 +106,10 @@ struct TcpNetwork::Impl {
   std::function<void(ServerId)> hangup_handler;
 
   std::mutex mutex;
-  std::vector<Errand> errands;
+  std::vector<CopyOrder> copy_orders;
 
   // These belong to the network's thread.
-  std::optional<Switchboard> switchboard;
+  std::optional<ConnectionPool> connection_pool;
   boost::asio::steady_timer ticker{*context};
   std::thread thread;
 };
@@ -120,13 +120,13 @@ TcpNetwork::TcpNetwork(Clock& clock, const Credentials& credentials, NetworkConf
 TcpNetwork::~TcpNetwork() = default;
 
 void TcpNetwork::set_address(ServerId server, const std::string& address) {
-  impl_->post([server, address](Switchboard& switchboard) { switchboard.set_address(server, address); });
+  impl_->post([server, address](ConnectionPool& connection_pool) { connection_pool.set_address(server, address); });
 }
 
 void TcpNetwork::send(ServerId to, Lane lane, Packet packet) {
   if (to == impl_->self) return impl_->deliver(to, lane, std::move(packet));
-  impl_->post([to, lane, packet = std::move(packet)](Switchboard& switchboard) mutable {
-    switchboard.enqueue(to, lane, std::move(packet));
+  impl_->post([to, lane, packet = std::move(packet)](ConnectionPool& connection_pool) mutable {
+    connection_pool.enqueue(to, lane, std::move(packet));
   });
 }
 
@@ -141,7 +141,7 @@ void TcpNetwork::on_hangup(std::function<void(ServerId peer)> handler) {
 }
 
 uint64_t TcpNetwork::bytes_sent() const { return impl_->counters.bytes_sent; }
-uint16_t TcpNetwork::port() const { return impl_->switchboard->port(); }
+uint16_t TcpNetwork::port() const { return impl_->connection_pool->port(); }
 size_t TcpNetwork::open_links() const { return impl_->counters.open_links; }
 uint64_t TcpNetwork::packets_dropped() const { return impl_->counters.packets_dropped; }
 

@@ -1,4 +1,5 @@
-// The edition of all that servers send each other. Two servers that differ in it refuse each other, and say so.
+// The configuration version of all that servers send each other. Two servers that differ in it refuse each other, and
+// say so.
 #pragma once
 
 #include <cstdint>

@@ -25,7 +25,7 @@ class Authority {
   explicit Authority(std::filesystem::path folder);
   static bool exists(const std::filesystem::path& folder);
 
-  // For Charter.pool.
+  // For Cluster configuration.pool.
   uint64_t pool() const;
   // What HTTPS clients should trust.
   std::filesystem::path certificate_file() const;

@@ -39,7 +39,7 @@ class Credentials {
   std::filesystem::path pool_file() const { return folder_ / "pool.pem"; }
   std::filesystem::path revocations_file() const { return folder_ / "revoked.pem"; }
   // These lie here so that they outlive the data.
-  std::filesystem::path edition_file() const { return folder_ / "charter-edition"; }
+  std::filesystem::path config_version_file() const { return folder_ / "charter-edition"; }
   std::filesystem::path founded_file() const { return folder_ / "founded"; }
 
   // These have the newest certificate.

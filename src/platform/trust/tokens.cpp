@@ -21,11 +21,11 @@ NewToken make_token(const std::string& name, Role role) {
   return {secret, token_note_key(name), (role == Role::administrator ? kOperator : kResearcher) + sha256(secret)};
 }
 
-std::optional<Caller> check_token(const pb::Charter& charter, std::string_view secret) {
+std::optional<Caller> check_token(const pb::ClusterConfig& config, std::string_view secret) {
   const std::string name(secret.substr(0, secret.rfind('.')));
-  const auto note = charter.notes().find(token_note_key(name));
+  const auto note = config.notes().find(token_note_key(name));
   const Bytes hash = sha256(secret);
-  if (note == charter.notes().end() || note->second.size() != 1 + hash.size() ||
+  if (note == config.notes().end() || note->second.size() != 1 + hash.size() ||
       CRYPTO_memcmp(note->second.data() + 1, hash.data(), hash.size()) != 0) {
     return std::nullopt;
   }

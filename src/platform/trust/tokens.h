@@ -1,4 +1,4 @@
-// Bearer tokens for HTTP. The pool stores only their hashes, in Charter.notes.
+// Bearer tokens for HTTP. The pool stores only their hashes, in Cluster configuration.notes.
 #pragma once
 
 #include <optional>
@@ -14,10 +14,10 @@ struct NewToken {
   std::string note_key;
   Bytes note_value;
 };
-// Putting the note in the charter makes the token valid, in place of any other of that name.
+// Putting the note in the cluster configuration makes the token valid, in place of any other of that name.
 NewToken make_token(const std::string& name, Role role);
 std::string token_note_key(const std::string& name);
 
-std::optional<Caller> check_token(const pb::Charter& charter, std::string_view secret);
+std::optional<Caller> check_token(const pb::ClusterConfig& config, std::string_view secret);
 
 }  // namespace driftwell

@@ -9,7 +9,7 @@
 
 namespace driftwell {
 
-constexpr uint64_t kMostBins = 2048;  // Along one axis.
+constexpr uint64_t kMaxBins = 2048;  // Along one axis.
 
 // Throws a 400 if the range is senseless.
 pb::Binning::Axis make_axis(pb::Quantity quantity, uint64_t bins, double low, double high, bool logarithmic = false);

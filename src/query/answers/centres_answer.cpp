@@ -17,7 +17,7 @@ constexpr uint64_t kSample = 32768;
 constexpr size_t kClumpParticles = 32;
 constexpr double kDominatedShare = 0.04;  // A centre is the densest of this share of the clumps around it.
 constexpr size_t kFewestDominated = 8;
-constexpr int kMostShrinks = 12;
+constexpr int kMaxShrinks = 12;
 constexpr double kShrink = 0.7;
 constexpr uint64_t kFewestInSphere = 200;
 
@@ -99,7 +99,7 @@ Clump refine(StepReader& reader, pb::Selection selection, Clump best, double lea
     add_moment(binning, static_cast<pb::Quantity>(quantity));
   }
   double radius = 3 * best.radius;
-  for (int shrinks = 0; shrinks < kMostShrinks && radius >= least_radius; ++shrinks, radius *= kShrink) {
+  for (int shrinks = 0; shrinks < kMaxShrinks && radius >= least_radius; ++shrinks, radius *= kShrink) {
     binning.mutable_centre()->Assign(best.centre.begin(), best.centre.end());
     *selection.mutable_sphere() = binning.centre();
     selection.add_sphere(radius);

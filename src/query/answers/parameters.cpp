@@ -109,7 +109,7 @@ std::vector<uint64_t> Parameters::ids() {
   if (ids.empty() && request_.method == "POST") throw HttpError(400, "the body must list at least one ID");
   std::sort(ids.begin(), ids.end());
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
-  if (ids.size() > kMostIds) throw HttpError(413, "ask for at most {} IDs at a time", kMostIds);
+  if (ids.size() > kMaxIds) throw HttpError(413, "ask for at most {} IDs at a time", kMaxIds);
   return ids;
 }
 

@@ -11,8 +11,8 @@
 
 namespace driftwell {
 
-constexpr size_t kMostIds = 100'000;
-constexpr size_t kMostIdBytes = 24 * kMostIds;  // As text, in a request's body.
+constexpr size_t kMaxIds = 100'000;
+constexpr size_t kMaxIdBytes = 24 * kMaxIds;  // As text, in a request's body.
 
 class Parameters {
  public:

@@ -10,8 +10,8 @@
 namespace driftwell {
 namespace {
 
-constexpr uint64_t kMostInMemory = 200'000;
-constexpr uint64_t kMostParticles = 50'000'000;  // Keeps a .npz under 4 GiB.
+constexpr uint64_t kMaxInMemory = 200'000;
+constexpr uint64_t kMaxParticles = 50'000'000;  // Keeps a .npz under 4 GiB.
 constexpr uint64_t kScratchBytesPerParticle = 120;
 constexpr uint64_t kScratchShare = 8;  // An answer may take one part in so many of the free disk.
 constexpr const char* kHdf5 = "application/x-hdf5";
@@ -65,7 +65,7 @@ bool has(const std::vector<Column>& fields, std::string_view name) {
 }
 
 // The selected particles: in memory and sorted by ID if they are few, and otherwise packed in a file.
-struct Haul {
+struct ResultSet {
   void for_each(const std::function<void(const Batch&)>& visit) const {
     if (!file) return visit({physics, few, forces});
     uint64_t offset = 0;
@@ -85,7 +85,7 @@ struct Haul {
 void check_room(const std::filesystem::path& folder, uint64_t count) {
   std::filesystem::create_directories(folder);
   const uint64_t fitting = std::filesystem::space(folder).available / kScratchShare / kScratchBytesPerParticle;
-  const uint64_t most = std::min(fitting, kMostParticles);
+  const uint64_t most = std::min(fitting, kMaxParticles);
   if (count <= most) return;
   throw HttpError(413,
                   "that is {} particles, and this server can give {} at a time; choose a smaller region, add "
@@ -93,78 +93,80 @@ void check_room(const std::filesystem::path& folder, uint64_t count) {
                   count, most, 0.9 * static_cast<double>(most) / static_cast<double>(count));
 }
 
-std::shared_ptr<const Haul> fetch(StepReader& reader, Room& room, const pb::Selection& selection,
-                                  const std::vector<Column>& fields) {
+std::shared_ptr<const ResultSet> fetch(StepReader& reader, Room& room, const pb::Selection& selection,
+                                       const std::vector<Column>& fields) {
   pb::Pick pick;
   pick.set_without_positions(!has(fields, "coordinates") && !has(fields, "potential"));
   pick.set_without_velocities(!has(fields, "velocities"));
-  const auto haul = std::make_shared<Haul>();
-  haul->physics = reader.physics();
-  haul->ticket = room.small.take(reader.user());
+  const auto result_set = std::make_shared<ResultSet>();
+  result_set->physics = reader.physics();
+  result_set->ticket = room.small.take(reader.user());
   const auto on_total = [&](uint64_t total) {
-    haul->count = total;
-    if (total <= kMostInMemory) return haul->few.reserve(total);
+    result_set->count = total;
+    if (total <= kMaxInMemory) return result_set->few.reserve(total);
     if (has(fields, "potential")) {
       throw HttpError(413,
                       "that is {} particles, and potentials come for {} at a time; choose fewer, or use `driftwell "
                       "export --forces`",
-                      total, kMostInMemory);
+                      total, kMaxInMemory);
     }
     check_room(room.scratch_folder, total);
-    haul->ticket = room.bulk.take(reader.user());
-    haul->file = OpenFile::make_nameless(room.scratch_folder);
+    result_set->ticket = room.bulk.take(reader.user());
+    result_set->file = OpenFile::make_nameless(room.scratch_folder);
     reader.set_urgency(pb::QueryTask::BULK);
   };
   reader.pick(selection, pick, on_total, [&](const Bytes& packed) {
-    if (!haul->file) return haul->few.append(unpack(packed));
-    haul->file->append(packed);
-    haul->part_bytes.push_back(packed.size());
+    if (!result_set->file) return result_set->few.append(unpack(packed));
+    result_set->file->append(packed);
+    result_set->part_bytes.push_back(packed.size());
   });
-  haul->few = sorted_by_id(haul->few);
+  result_set->few = sorted_by_id(result_set->few);
   if (has(fields, "potential")) {  // Steps are stored without it, and it costs every server about a force pass.
-    haul->ticket = room.bulk.take(reader.user());
+    result_set->ticket = room.bulk.take(reader.user());
     reader.set_urgency(pb::QueryTask::BULK);
-    haul->forces = tree_potentials(haul->physics, reader.field_at(haul->few, pb::FieldAt::TREE_POTENTIAL));
-    if (haul->forces.size() != haul->few.size()) throw DataError("some potentials are missing");
+    result_set->forces =
+        tree_potentials(result_set->physics, reader.field_at(result_set->few, pb::FieldAt::TREE_POTENTIAL));
+    if (result_set->forces.size() != result_set->few.size()) throw DataError("some potentials are missing");
   }
-  return haul;
+  return result_set;
 }
 
-HttpResponse as_hdf5(const StepReader& reader, const Room& room, const Haul& haul, const std::vector<Column>& fields) {
+HttpResponse as_hdf5(const StepReader& reader, const Room& room, const ResultSet& result_set,
+                     const std::vector<Column>& fields) {
   SnapshotOptions options = snapshot_options(reader);
   options.fields = {.coordinates = has(fields, "coordinates"),
                     .velocities = has(fields, "velocities"),
                     .masses = has(fields, "masses"),
                     .ids = has(fields, "ids"),
                     .potential = has(fields, "potential"),
-                    .residuals = haul.count == reader.commit().tally().count()};
-  if (!haul.file) {
+                    .residuals = result_set.count == reader.commit().tally().count()};
+  if (!result_set.file) {
     SnapshotWriter writer(options);
-    writer.append(haul.few, haul.forces);
+    writer.append(result_set.few, result_set.forces);
     return {.content_type = kHdf5, .body = writer.finish()};
   }
   const std::filesystem::path path = unused_name(room.scratch_folder);
   SnapshotWriter writer(path, options);
-  haul.for_each([&](const Batch& part) { writer.append(part.particles); });
+  result_set.for_each([&](const Batch& part) { writer.append(part.particles); });
   writer.finish();
   auto file = std::make_shared<const OpenFile>(path);
   std::filesystem::remove(path);
-  return stream_file(std::move(file), kHdf5, haul.ticket);
+  return stream_file(std::move(file), kHdf5, result_set.ticket);
 }
 
-std::vector<Array> as_columns(const std::shared_ptr<const Haul>& haul, const std::vector<Column>& fields) {
+std::vector<Array> as_columns(const std::shared_ptr<const ResultSet>& result_set, const std::vector<Column>& fields) {
   std::vector<Array> columns;
   for (const Column& field : fields) {
-    columns.push_back({field.name, field.element, {haul->count}, [=](const BodySink& sink) {
-                         haul->for_each([&](const Batch& part) { sink(field.extract(part)); });
+    columns.push_back({field.name, field.element, {result_set->count}, [=](const BodySink& sink) {
+                         result_set->for_each([&](const Batch& part) { sink(field.extract(part)); });
                        }});
     if (field.components > 1) columns.back().shape.push_back(field.components);
   }
   return columns;
 }
 
-HttpResponse as_records(const std::shared_ptr<const Haul>& haul, const std::vector<Column>& fields) {
-  const Bytes header = npy_record_header(as_columns(haul, fields), haul->count);
+HttpResponse as_records(const std::shared_ptr<const ResultSet>& result_set, const std::vector<Column>& fields) {
+  const Bytes header = npy_record_header(as_columns(result_set, fields), result_set->count);
   size_t record_bytes = 0;
   for (const Column& field : fields) record_bytes += field.components * size_of(field.element);
   const auto interleave = [=](const Batch& part) {
@@ -183,9 +185,9 @@ HttpResponse as_records(const std::shared_ptr<const Haul>& haul, const std::vect
           .stream =
               [=](const BodySink& sink) {
                 sink(header);
-                haul->for_each([&](const Batch& part) { sink(interleave(part)); });
+                result_set->for_each([&](const Batch& part) { sink(interleave(part)); });
               },
-          .stream_bytes = header.size() + haul->count * record_bytes};
+          .stream_bytes = header.size() + result_set->count * record_bytes};
 }
 
 void send_frame(const BodySink& sink, ByteView frame) {
@@ -200,13 +202,13 @@ void send_frame(const BodySink& sink, ByteView frame) {
 Answerer ask_particles(Parameters& parameters) {
   return [selection = parameters.selection(), fields = read_fields(parameters),
           format = parameters.choice("format", {"hdf5", "npz", "npy", "json"})](StepReader& reader, Room& room) {
-    const auto haul = fetch(reader, room, selection, fields);
-    HttpResponse response = format == "hdf5" ? as_hdf5(reader, room, *haul, fields)
+    const auto result_set = fetch(reader, room, selection, fields);
+    HttpResponse response = format == "hdf5" ? as_hdf5(reader, room, *result_set, fields)
                             : format == "npy"
-                                ? as_records(haul, fields)
-                                : stream_arrays(with_provenance(reader, as_columns(haul, fields)), format);
-    response.headers["Driftwell-Count"] = std::to_string(haul->count);
-    return haul->file ? response : collect_body(std::move(response));
+                                ? as_records(result_set, fields)
+                                : stream_arrays(with_provenance(reader, as_columns(result_set, fields)), format);
+    response.headers["Driftwell-Count"] = std::to_string(result_set->count);
+    return result_set->file ? response : collect_body(std::move(response));
   };
 }
 

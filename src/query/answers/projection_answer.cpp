@@ -15,7 +15,7 @@ using Vector = std::array<double, 3>;
 
 constexpr uint64_t kFramingSample = 4096;
 constexpr double kFramedShare = 0.8;  // Of the particles, in a picture whose width is not given.
-constexpr uint64_t kMostJsonPixels = 1 << 20;
+constexpr uint64_t kMaxJsonPixels = 1 << 20;
 
 struct Camera {
   Vector right;
@@ -56,7 +56,7 @@ Camera read_camera(Parameters& parameters) {
   const Vector sight = read_axis(parameters);
   camera.right = unit_cross(sight[0] == 0 && sight[1] == 0 ? Vector{0, 1, 0} : Vector{0, 0, 1}, sight);
   camera.up = unit_cross(sight, camera.right);
-  const std::vector<uint64_t> pixels = parameters.wholes("pixels", 1, kMostBins);
+  const std::vector<uint64_t> pixels = parameters.wholes("pixels", 1, kMaxBins);
   if (pixels.size() > 2) throw HttpError(400, "write pixels=N, or pixels=COLUMNS,ROWS");
   camera.columns = pixels.empty() ? 512 : pixels.front();
   camera.rows = pixels.empty() ? 512 : pixels.back();
@@ -126,7 +126,7 @@ Answerer ask_projection(Parameters& parameters) {
   const Camera asked = read_camera(parameters);
   const bool by_count = parameters.choice("weight", {"mass", "count"}) == "count";
   const std::string format = parameters.choice("format", {"png", "npz", "npy", "json"});
-  if (format == "json" && asked.columns * asked.rows > kMostJsonPixels) {
+  if (format == "json" && asked.columns * asked.rows > kMaxJsonPixels) {
     throw HttpError(413, "that is too many pixels for JSON; use format=npz");
   }
   const auto low = parameters.positive("vmin"), high = parameters.positive("vmax");

@@ -11,7 +11,7 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMostSmallCells = 1 << 16;
+constexpr size_t kMaxSmallCells = 1 << 16;
 
 const std::map<std::string, pb::Quantity> kQuantities{
     {"x", pb::QUANTITY_X},   {"y", pb::QUANTITY_Y},   {"z", pb::QUANTITY_Z},   {"vx", pb::QUANTITY_VX},
@@ -88,7 +88,7 @@ Answerer ask_profile(Parameters& parameters) {
   const std::vector<double> given = parameters.numbers("rmin", "NUMBER");
   const double inner = given.empty() ? (logarithmic ? *outer / 100 : 0) : given[0];
   if (inner < 0) throw HttpError(400, "rmin is negative");
-  const uint64_t bins = parameters.whole("bins", 1, kMostCellsWithMoments).value_or(32);
+  const uint64_t bins = parameters.whole("bins", 1, kMaxCellsWithMoments).value_or(32);
   *binning.add_axes() = make_axis(pb::QUANTITY_R, bins, inner, *outer, logarithmic);
   if (parameters.choice("kinematics", {"false", "true"}) == "true") {
     add_moment(binning, pb::QUANTITY_VR);
@@ -122,11 +122,11 @@ Answerer ask_histogram(Parameters& parameters) {
     const std::vector<double> range = parameters.numbers(side + "range", "low,high");
     if (!wanted || range.empty())
       throw HttpError(400, "give a quantity and its range, as in {0}=vr&{0}range=-300,300", side);
-    shape.push_back(parameters.whole(side + "bins", 1, kMostBins).value_or(64));
+    shape.push_back(parameters.whole(side + "bins", 1, kMaxBins).value_or(64));
     *binning.add_axes() = make_axis(kQuantities.at(parameters.choice(side, names)), shape.back(), range[0], range[1],
                                     parameters.choice(side + "scale", {"linear", "log"}) == "log");
   }
-  const bool large = shape.size() == 2 && shape[0] * shape[1] > kMostSmallCells;
+  const bool large = shape.size() == 2 && shape[0] * shape[1] > kMaxSmallCells;
   if (large) binning.set_mass_words(1);
   const std::string format = parameters.choice("format", {"json", "npz", "npy", "png"});
   if (format == "png" && shape.size() != 2) throw HttpError(400, "a picture needs both x and y");

@@ -20,7 +20,7 @@ constexpr uint64_t kPaceSteps = 20;
 constexpr uint64_t kCommitsAPage = 5000;
 constexpr double kLongestWaitSeconds = 60;
 constexpr uint64_t kLongestPinSeconds = 3600;
-constexpr int kMostPins = 32;  // Each may cost every server a copy of its slices.
+constexpr int kMaxPins = 32;  // Each may cost every server a copy of its slices.
 
 std::string lower(const std::string& name) { return boost::algorithm::to_lower_copy(name); }
 
@@ -44,7 +44,7 @@ Json describe(const pb::Run& run) {
       {"units", {{"length_cm", units.length_cm}, {"mass_g", units.mass_g}, {"velocity_cm_s", units.velocity_cm_s}}}};
 }
 
-Json describe(const pb::Enrolment& member, const pb::ServerStatus& status) {
+Json describe(const pb::MemberEntry& member, const pb::ServerStatus& status) {
   Json ranges = Json::array();
   for (const auto& range : status.ranges()) ranges.push_back({range.from(), range.to()});
   const pb::Server& server = member.server();
@@ -53,7 +53,7 @@ Json describe(const pb::Enrolment& member, const pb::ServerStatus& status) {
           {"url", server.url()},
           {"state", status.name().empty() ? "unknown" : lower(pb::ServerStatus::State_Name(status.state()))},
           {"why", status.why()},
-          {"standing", lower(pb::Enrolment::Standing_Name(member.standing()))},
+          {"standing", lower(pb::MemberEntry::State_Name(member.state()))},
           {"software", server.software()},
           {"threads", server.threads()},
           {"voter", status.voter()},
@@ -66,14 +66,14 @@ Json describe(const pb::Enrolment& member, const pb::ServerStatus& status) {
           {"ranges", ranges}};
 }
 
-// What this server's own plan and charter say of the others, for when there is no leader to ask.
+// What this server's own plan and cluster configuration say of the others, for when there is no leader to ask.
 std::map<ServerId, pb::ServerStatus> guess_statuses(const PoolView& view) {
   std::map<ServerId, pb::ServerStatus> statuses;
-  for (const auto& voter : view.charter->council().voters()) statuses[voter.server()].set_voter(true);
+  for (const auto& voter : view.config->etcd_cluster().voters()) statuses[voter.server()].set_voter(true);
   for (const auto& [server, parent] : view.plan->parents) statuses[parent].set_relay(true);
   for (const SlicePlan& slice : view.plan->slices) {
     statuses[slice.owner].set_owned(statuses[slice.owner].owned() + 1);
-    for (const ServerId server : slice.followers) statuses[server].set_followed(statuses[server].followed() + 1);
+    for (const ServerId server : slice.backups) statuses[server].set_followed(statuses[server].followed() + 1);
   }
   return statuses;
 }
@@ -83,14 +83,14 @@ Json describe_servers(const PoolView& view, const pb::Reply& reply) {
   if (reply.outcome() != pb::Reply::DONE) statuses = guess_statuses(view);
   for (const pb::ServerStatus& status : reply.servers()) statuses[server_id(status.name())] = status;
   Json servers = Json::array();
-  for (const pb::Enrolment& member : view.charter->members()) {
+  for (const pb::MemberEntry& member : view.config->members()) {
     servers.push_back(describe(member, statuses[server_id(member.server().name())]));
   }
   return servers;
 }
 
 Json name_of(const PoolView& view, ServerId server) {
-  const pb::Enrolment* found = find_member(*view.charter, server);
+  const pb::MemberEntry* found = find_member(*view.config, server);
   return found == nullptr ? Json() : Json(found->server().name());
 }
 
@@ -124,19 +124,19 @@ HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
   pool.watch.trusted_view();
   const auto reply = pool.commands.status(kStatusLasts);
   const ViewPtr view = pool.watch.trusted_view();
-  const pb::Charter& charter = *view->charter;
+  const pb::ClusterConfig& config = *view->config;
   Json json{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}};
-  if (!view->history.empty()) json.update(commit_json(charter.run(), view->history.newest()));
+  if (!view->history.empty()) json.update(commit_json(config.run(), view->history.newest()));
   json.update({{"leader", name_of(*view, view->leader)},
                {"server", name_of(*view, view->self)},
                {"query_cpu_s", pool.budget.spent()},
-               {"run", describe(charter.run())},
+               {"run", describe(config.run())},
                {"steps_per_hour", steps_per_hour(view->history)},
                {"waiting", view->waiting},
                {"waiting_for", view->waiting_for},
                {"oldest", view->floor.value},
-               {"kept", charter.kept()},
-               {"alerts", charter.alerts()},
+               {"kept", config.kept()},
+               {"alerts", config.alerts()},
                {"servers", describe_servers(*view, *reply)}});
   HttpResponse response = json_response(json);
   // The header promises that the step will last, which a server that has long been cut off cannot know.
@@ -158,13 +158,13 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request) 
   const std::chrono::duration<double> longest(wait.empty() ? 0 : std::clamp(wait[0], 0.0, kLongestWaitSeconds));
   const ViewPtr view = pool.watch.wait(std::chrono::duration_cast<Duration>(longest), [&](const PoolView& now) {
     return has_shown(now, Step{from}) || is_at_rest(now) != is_at_rest(*before) ||
-           snapshots_pending(now) != snapshots_pending(*before) || now.charter->run().state() == pb::Run::FAILED;
+           snapshots_pending(now) != snapshots_pending(*before) || now.config->run().state() == pb::Run::FAILED;
   });
   std::vector<const pb::Commit*> commits = view->history.since(Step{from});
   if (points) commits = thin_out(commits, *points);
   commits.resize(std::min<size_t>(commits.size(), kCommitsAPage));
 
-  const pb::Run& run = view->charter->run();
+  const pb::Run& run = view->config->run();
   if (format == "json") {
     Json described = Json::array();
     for (const pb::Commit* commit : commits) described.push_back(commit_json(run, *commit));
@@ -181,14 +181,14 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request) 
 HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request) {
   Parameters(request).finish();
   const ViewPtr view = pool.watch.trusted_view();
-  const pb::Charter& charter = *view->charter;
+  const pb::ClusterConfig& config = *view->config;
   Json kept = Json::array();
-  for (const Step step : kept_steps(charter)) {
+  for (const Step step : kept_steps(config)) {
     if (view->history.find(step) == nullptr) continue;
     kept.push_back({{"step", step.value},
-                    {"time", time_of(charter.run(), step)},
-                    {"scheduled", std::binary_search(charter.kept().begin(), charter.kept().end(), step.value)},
-                    {"pinned", charter.pins().contains(step.value)}});
+                    {"time", time_of(config.run(), step)},
+                    {"scheduled", std::binary_search(config.kept().begin(), config.kept().end(), step.value)},
+                    {"pinned", config.pins().contains(step.value)}});
   }
   return json_response({{"oldest", view->floor.value},
                         {"newest", view->history.empty() ? Json() : Json(view->history.newest().step())},
@@ -209,8 +209,8 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   const auto is_other_long_pin = [&](const auto& pin) {
     return pin.first != reader.step().value && pin.second > kBriefPin.count();
   };
-  if (std::count_if(view->charter->pins().begin(), view->charter->pins().end(), is_other_long_pin) >= kMostPins) {
-    throw HttpError(429, "{} steps are pinned already; use one of those, which /v1/steps lists", kMostPins);
+  if (std::count_if(view->config->pins().begin(), view->config->pins().end(), is_other_long_pin) >= kMaxPins) {
+    throw HttpError(429, "{} steps are pinned already; use one of those, which /v1/steps lists", kMaxPins);
   }
   pool.commands.pin(reader.step(), duration);
   return about_step({{"pinned_s", duration.count()}}, reader);

@@ -25,7 +25,7 @@ constexpr auto kWritingTime = 10min;
 constexpr auto kListingTime = 5s;
 constexpr auto kAfterFailure = 2s;
 constexpr int kRounds = 4;
-constexpr uint64_t kMostPinnedAhead = 16;
+constexpr uint64_t kMaxPinnedAhead = 16;
 constexpr uint64_t kBytesPerParticle = 80;
 constexpr uint64_t kDiskShare = 4;  // A file may take one part in so many of the free disk; the run needs the rest.
 
@@ -36,11 +36,11 @@ uint64_t every(const pb::Run& run) {
 
 std::string note_prefix(const pb::Run& run) { return fmt::format("{:016x} ", run.id()); }
 
-Step next_due(const pb::Charter& charter) {
-  const auto note = charter.notes().find(kNextNote);
-  const std::string prefix = note_prefix(charter.run());
-  if (note == charter.notes().end() || !note->second.starts_with(prefix)) return Step{0};
-  const uint64_t next = std::strtoull(note->second.c_str() + prefix.size(), nullptr, 10), period = every(charter.run());
+Step next_due(const pb::ClusterConfig& config) {
+  const auto note = config.notes().find(kNextNote);
+  const std::string prefix = note_prefix(config.run());
+  if (note == config.notes().end() || !note->second.starts_with(prefix)) return Step{0};
+  const uint64_t next = std::strtoull(note->second.c_str() + prefix.size(), nullptr, 10), period = every(config.run());
   return Step{(next + period - 1) / period * period};
 }
 
@@ -50,20 +50,20 @@ bool is_snapshot_name(const std::string& name) {
   return name.starts_with(kPrefix) && name.ends_with(kSuffix) && name.find('/') == std::string::npos;
 }
 
-pb::Errand make_errand(RunId run, Step step, Duration timeout) {
-  pb::Errand errand;
-  *errand.mutable_task()->mutable_version() = to_wire(Version{run, step});
-  errand.mutable_task()->set_user(kUser);
-  errand.set_patience(4 * Peers::Calls::kUsualPatience);
-  errand.set_timeout_us(timeout.count());
-  return errand;
+pb::SubQuery make_sub_query(RunId run, Step step, Duration timeout) {
+  pb::SubQuery sub_query;
+  *sub_query.mutable_task()->mutable_version() = to_wire(Version{run, step});
+  sub_query.mutable_task()->set_user(kUser);
+  sub_query.set_timeout(4 * Peers::Calls::kUsualTimeout);
+  sub_query.set_timeout_us(timeout.count());
+  return sub_query;
 }
 
 }  // namespace
 
 bool snapshots_pending(const PoolView& view) {
-  return every(view.charter->run()) > 0 && !view.history.empty() &&
-         next_due(*view.charter).value <= view.history.newest().step();
+  return every(view.config->run()) > 0 && !view.history.empty() &&
+         next_due(*view.config).value <= view.history.newest().step();
 }
 
 Snapshots::Snapshots(const PoolAccess& pool, fs::path folder) : pool_(pool), folder_(std::move(folder)) {}
@@ -93,14 +93,14 @@ void Snapshots::lead() {
 }
 
 void Snapshots::write_due(const PoolView& view) {
-  const Step due = next_due(*view.charter);
-  const uint64_t period = every(view.charter->run());
+  const Step due = next_due(*view.config);
+  const uint64_t period = every(view.config->run());
   try {
     // Those that came due while the last was being written must not expire while this one is.
-    for (uint64_t ahead = 1; ahead <= kMostPinnedAhead && due.value + ahead * period <= view.history.newest().step();
+    for (uint64_t ahead = 1; ahead <= kMaxPinnedAhead && due.value + ahead * period <= view.history.newest().step();
          ++ahead) {
       const Step later = due + ahead * period;
-      if (!view.charter->pins().contains(later.value)) pool_.commands.pin(later, kWritingTime);
+      if (!view.config->pins().contains(later.value)) pool_.commands.pin(later, kWritingTime);
     }
     write_step(due);
     spdlog::info("wrote the snapshot of step {}", due.value);
@@ -111,10 +111,10 @@ void Snapshots::write_due(const PoolView& view) {
   failures_in_a_row_ = 0;
   pb::Command command;
   command.mutable_note()->set_key(kNextNote);
-  command.mutable_note()->set_value(note_prefix(view.charter->run()) + std::to_string(due.value + 1));
+  command.mutable_note()->set_value(note_prefix(view.config->run()) + std::to_string(due.value + 1));
   if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
   pool_.watch.wait(kAfterFailure,
-                   [&](const PoolView& now) { return !is_own_duty(now) || next_due(*now.charter) != due; });
+                   [&](const PoolView& now) { return !is_own_duty(now) || next_due(*now.config) != due; });
 }
 
 // A file whose writer fails goes to any other server, which fetches the slices from whoever holds them.
@@ -128,18 +128,18 @@ void Snapshots::write_step(Step step) {
 
   std::set<ServerId> failed;
   for (int round = 0; round < kRounds; ++round) {
-    pb::Errand errand = make_errand(reader.run().id(), step, kWritingTime);
-    *errand.mutable_task()->mutable_version() = reader.map().version();
-    pb::SnapshotFiles& task = *errand.mutable_task()->mutable_write_snapshot();
+    pb::SubQuery sub_query = make_sub_query(reader.run().id(), step, kWritingTime);
+    *sub_query.mutable_task()->mutable_version() = reader.map().version();
+    pb::SnapshotFiles& task = *sub_query.mutable_task()->mutable_write_snapshot();
     task.mutable_type_counts()->Assign(type_counts.begin(), type_counts.end());
     task.set_files(files.size());
     task.mutable_file_of_server()->insert(writers.begin(), writers.end());
-    for (const auto& [server, file] : writers) (*errand.add_shares() = files[file]).set_server(server);
+    for (const auto& [server, file] : writers) (*sub_query.add_shares() = files[file]).set_server(server);
 
-    const pb::Findings findings = pool_.gatherer.gather(errand);
-    if (findings.failures().empty()) return;
+    const pb::PartialResult partial_result = pool_.scatter_gather.gather(sub_query);
+    if (partial_result.failures().empty()) return;
     std::vector<uint32_t> unwritten;
-    for (const auto& failure : findings.failures()) {
+    for (const auto& failure : partial_result.failures()) {
       failed.insert(failure.share().server());
       unwritten.push_back(writers.at(failure.share().server()));
     }
@@ -155,20 +155,20 @@ void Snapshots::write_step(Step step) {
   throw Error("some files of step {} could not be written", step.value);
 }
 
-pb::Findings Snapshots::work(const pb::QueryTask& task, const pb::Share& share) {
-  pb::Findings findings;
+pb::PartialResult Snapshots::work(const pb::QueryTask& task, const pb::Share& share) {
+  pb::PartialResult partial_result;
   const ViewPtr view = pool_.watch.view();
-  const fs::path folder = folder_of(view->charter->run());
+  const fs::path folder = folder_of(view->config->run());
   if (task.has_list_snapshots()) {
     std::error_code missing;
     for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
       if (!is_snapshot_name(entry.path().filename())) continue;
-      pb::Findings::File& file = *findings.add_files();
+      pb::PartialResult::File& file = *partial_result.add_files();
       file.set_server(view->self);
       file.set_name(entry.path().filename());
       file.set_bytes(entry.file_size());
     }
-    return findings;
+    return partial_result;
   }
 
   const pb::SnapshotFiles& files = task.write_snapshot();
@@ -191,7 +191,7 @@ pb::Findings Snapshots::work(const pb::QueryTask& task, const pb::Share& share) 
   };
   reader.pick({}, {}, check_room, [&](const Bytes& packed) { writer.append(unpack(packed)); });
   writer.finish();
-  return findings;
+  return partial_result;
 }
 
 fs::path Snapshots::folder_of(const pb::Run& run) const { return folder_ / fmt::format("run-{:016x}", run.id()); }
@@ -199,29 +199,30 @@ fs::path Snapshots::folder_of(const pb::Run& run) const { return folder_ / fmt::
 HttpResponse Snapshots::answer_list(const HttpRequest& request) {
   Parameters(request).finish();
   const ViewPtr view = pool_.watch.trusted_view();
-  pb::Errand errand = make_errand(view->charter->run().id(), Step{}, kListingTime);
-  errand.mutable_task()->set_list_snapshots(true);
-  for (const auto& member : view->charter->members())
-    errand.add_shares()->set_server(server_id(member.server().name()));
-  const pb::Findings findings = pool_.gatherer.gather(errand);
+  pb::SubQuery sub_query = make_sub_query(view->config->run().id(), Step{}, kListingTime);
+  sub_query.mutable_task()->set_list_snapshots(true);
+  for (const auto& member : view->config->members())
+    sub_query.add_shares()->set_server(server_id(member.server().name()));
+  const pb::PartialResult partial_result = pool_.scatter_gather.gather(sub_query);
 
   std::map<std::string, Json> files;  // Servers that share a folder all list the same.
-  for (const pb::Findings::File& file : findings.files()) {
-    const pb::Enrolment* member = find_member(*view->charter, file.server());
+  for (const pb::PartialResult::File& file : partial_result.files()) {
+    const pb::MemberEntry* member = find_member(*view->config, file.server());
     if (member == nullptr) continue;
     files[file.name()] = {{"name", file.name()},
                           {"bytes", file.bytes()},
                           {"url", member->server().url() + "/v1/snapshots/" + file.name()}};
   }
-  Json json{
-      {"pending", snapshots_pending(*view)}, {"silent_servers", findings.failures_size()}, {"files", Json::array()}};
+  Json json{{"pending", snapshots_pending(*view)},
+            {"silent_servers", partial_result.failures_size()},
+            {"files", Json::array()}};
   for (auto& [name, file] : files) json["files"].push_back(std::move(file));
   return json_response(json);
 }
 
 HttpResponse Snapshots::answer_file(const HttpRequest& request) const {
   const std::string& name = request.captures.at("name");
-  const fs::path path = folder_of(pool_.watch.trusted_view()->charter->run()) / name;
+  const fs::path path = folder_of(pool_.watch.trusted_view()->config->run()) / name;
   if (!is_snapshot_name(name) || !fs::is_regular_file(path)) {
     throw HttpError(404, "this server has no such file; /v1/snapshots says where each is");
   }

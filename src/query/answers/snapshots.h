@@ -26,7 +26,7 @@ class Snapshots {
   // Starts the leader's part when it is first needed. Cheap.
   void notice(const PoolView& view);
   // This server's share of writing or listing.
-  pb::Findings work(const pb::QueryTask& task, const pb::Share& share);
+  pb::PartialResult work(const pb::QueryTask& task, const pb::Share& share);
 
   HttpResponse answer_list(const HttpRequest& request);
   HttpResponse answer_file(const HttpRequest& request) const;

@@ -8,9 +8,9 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMostTrackSteps = 256;
-constexpr size_t kMostTrackPoints = 1'000'000;
-constexpr size_t kMostProbes = 10'000;
+constexpr size_t kMaxTrackSteps = 256;
+constexpr size_t kMaxTrackPoints = 1'000'000;
+constexpr size_t kMaxProbes = 10'000;
 constexpr std::chrono::minutes kDirectSumPin(10);
 
 pb::Selection by_ids(const Particles& particles) {
@@ -24,7 +24,7 @@ std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view) {
   const uint64_t first = parameters.whole("from", 0, UINT64_MAX).value_or(0);
   const uint64_t last = parameters.whole("to", 0, UINT64_MAX).value_or(UINT64_MAX);
   if (steps.empty() && !view.history.empty()) {
-    steps.assign(view.charter->kept().begin(), view.charter->kept().end());
+    steps.assign(view.config->kept().begin(), view.config->kept().end());
     steps.push_back(view.history.newest().step());
   }
   std::erase_if(steps, [&](uint64_t step) { return step < first || step > last; });
@@ -81,9 +81,9 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
   if (selection.ids().empty() || !selection.sphere().empty() || !selection.box().empty()) {
     throw HttpError(400, "choose the particles with ids=1,2,3 or a POST body, and not by a region");
   }
-  if (steps.size() > kMostTrackSteps || steps.size() * selection.ids_size() > kMostTrackPoints) {
+  if (steps.size() > kMaxTrackSteps || steps.size() * selection.ids_size() > kMaxTrackPoints) {
     throw HttpError(413, "ask for at most {} steps, and {} steps times IDs; narrow them with from and to",
-                    kMostTrackSteps, kMostTrackPoints);
+                    kMaxTrackSteps, kMaxTrackPoints);
   }
 
   const Slots::Ticket ticket = room.bulk.take(request.caller.name);
@@ -112,8 +112,8 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
 
 Answerer ask_force_check(Parameters& parameters) {
   const pb::Selection selection = parameters.selection();
-  const auto count = parameters.whole("count", 1, kMostProbes);
-  if (static_cast<size_t>(selection.ids_size()) > kMostProbes) throw HttpError(413, "give at most {} IDs", kMostProbes);
+  const auto count = parameters.whole("count", 1, kMaxProbes);
+  if (static_cast<size_t>(selection.ids_size()) > kMaxProbes) throw HttpError(413, "give at most {} IDs", kMaxProbes);
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     const Slots::Ticket ticket = room.bulk.take(reader.user());
     StepReader next = successor_of(reader);
@@ -121,7 +121,7 @@ Answerer ask_force_check(Parameters& parameters) {
     reader.set_urgency(pb::QueryTask::UNMETERED);
     next.set_urgency(pb::QueryTask::UNMETERED);
     const Particles before =
-        draw_sample(reader, selection, count.value_or(selection.ids().empty() ? 1000 : kMostProbes));
+        draw_sample(reader, selection, count.value_or(selection.ids().empty() ? 1000 : kMaxProbes));
     if (before.empty()) throw HttpError(404, "no particle is selected");
     const Particles after = next.pick_all(by_ids(before));
     if (after.id != before.id) throw VersionChanged();

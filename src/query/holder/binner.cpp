@@ -66,7 +66,7 @@ BinLayout::BinLayout(const pb::Binning& binning, const Grid& grid)
   bool sound = mass_words_ <= 2 && moments_ <= pb::Quantity_ARRAYSIZE;
   for (const auto& axis : binning.axes()) {
     cells_ *= axis.bins();
-    sound = sound && is_sound(axis) && cells_ <= (moments_ > 0 ? kMostCellsWithMoments : kMostCells);
+    sound = sound && is_sound(axis) && cells_ <= (moments_ > 0 ? kMaxCellsWithMoments : kMaxCells);
   }
   for (const auto& moment : binning.moments()) {
     sound = sound && pb::Quantity_IsValid(moment.first()) && pb::Quantity_IsValid(moment.second());

@@ -9,8 +9,8 @@
 
 namespace driftwell {
 
-constexpr size_t kMostCells = 2048 * 2048;
-constexpr size_t kMostCellsWithMoments = 1024;
+constexpr size_t kMaxCells = 2048 * 2048;
+constexpr size_t kMaxCellsWithMoments = 1024;
 
 // A bin for each type.
 pb::Binning::Axis type_axis();

@@ -28,12 +28,12 @@ Holder::Holder(const ViewWatch& watch, Store& store, Budget& budget, uint64_t me
       slices_(watch, store, memory_bytes - memory_bytes / kReductionsShare),
       reductions_(watch, memory_bytes / kReductionsShare, [](const auto& kept) { return kept.SpaceUsedLong(); }) {}
 
-pb::Findings Holder::work(const pb::QueryTask& task, const pb::Share& share, Instant deadline) {
+pb::PartialResult Holder::work(const pb::QueryTask& task, const pb::Share& share, Instant deadline) {
   const ViewPtr view = watch_.view();
-  if (view->charter->run().id() != task.version().run()) throw DataError("this server knows another run");
-  if (task.has_census()) return answer_census(*view, task);
+  if (view->config->run().id() != task.version().run()) throw DataError("this server knows another run");
+  if (task.has_inventory()) return answer_inventory(*view, task);
 
-  const Job job{task, share, deadline, from_wire(view->charter->run().physics())};
+  const Job job{task, share, deadline, from_wire(view->config->run().physics())};
   if (task.has_prepare()) return prepare(job);
   if (task.has_pick()) return pick(job);
   if (task.has_binning()) return *reductions_.get(key_of(task, share), kReductionsLast, [&] { return bin(job); });
@@ -47,19 +47,19 @@ bool Holder::sweep() {
 }
 
 // Even an old disk's slices are of use, since they are checked against the commit. Its vote is not.
-pb::Findings Holder::answer_census(const PoolView& view, const pb::QueryTask& task) {
-  pb::Findings findings;
-  if (task.census().has_proposal() && view.caught_up) {
-    *findings.add_votes() = voter_.vote(task.version(), task.census().proposal(), watch_.now());
+pb::PartialResult Holder::answer_inventory(const PoolView& view, const pb::QueryTask& task) {
+  pb::PartialResult partial_result;
+  if (task.inventory().has_proposal() && view.caught_up) {
+    *partial_result.add_votes() = voter_.vote(task.version(), task.inventory().proposal(), watch_.now());
   }
-  if (!task.census().holdings()) return findings;
-  pb::Findings::Holdings& holdings = *findings.add_holdings();
+  if (!task.inventory().holdings()) return partial_result;
+  pb::PartialResult::Holdings& holdings = *partial_result.add_holdings();
   holdings.set_server(view.self);
   for (const Version& version : store_.versions(task.version().run())) {
     if (version.step.value != task.version().step()) continue;
     for (const SliceInfo& info : store_.slices(version)) *holdings.add_slices() = to_wire(info);
   }
-  return findings;
+  return partial_result;
 }
 
 uint64_t Holder::for_slices(const Job& job, const std::function<void(SliceId, const CachedSlice&)>& visit) {
@@ -76,7 +76,7 @@ uint64_t Holder::for_slices(const Job& job, const std::function<void(SliceId, co
 }
 
 // A slice that has just come to this server shows no demand, so all are taken if most are in demand.
-pb::Findings Holder::prepare(const Job& job) {
+pb::PartialResult Holder::prepare(const Job& job) {
   std::vector<SliceId> wanted(job.share.slices().begin(), job.share.slices().end());
   const auto is_idle = [&](SliceId id) { return !slices_.is_in_demand(id); };
   if (2 * std::count_if(wanted.begin(), wanted.end(), is_idle) >= std::ssize(wanted)) std::erase_if(wanted, is_idle);
@@ -87,15 +87,15 @@ pb::Findings Holder::prepare(const Job& job) {
   return {};
 }
 
-pb::Findings Holder::pick(const Job& job) {
+pb::PartialResult Holder::pick(const Job& job) {
   const Selector selector(job.task.selection(), job.physics.grid);
   const pb::Pick& pick = job.task.pick();
-  pb::Findings findings;
-  findings.add_scanned(for_slices(job, [&](SliceId id, const CachedSlice& slice) {
+  pb::PartialResult partial_result;
+  partial_result.add_scanned(for_slices(job, [&](SliceId id, const CachedSlice& slice) {
     std::vector<uint32_t> indices;
     selector.scan(slice, [&](IndexSpan block) { indices.insert(indices.end(), block.begin(), block.end()); });
     if (indices.empty()) return;
-    pb::Findings::Picked& picked = *findings.add_picked();
+    pb::PartialResult::Picked& picked = *partial_result.add_picked();
     picked.set_slice(id);
     picked.set_count(indices.size());
     if (indices.size() > pick.most_per_slice()) return;
@@ -104,35 +104,35 @@ pb::Findings Holder::pick(const Job& job) {
     if (pick.without_velocities()) blank(particles.velocity);
     picked.set_particles(pack(particles));
   }));
-  return findings;
+  return partial_result;
 }
 
-pb::Findings Holder::bin(const Job& job) {
+pb::PartialResult Holder::bin(const Job& job) {
   const Selector selector(job.task.selection(), job.physics.grid);
   std::optional<Binner> binner;  // Large, so not made while waiting for the first turn.
-  pb::Findings findings;
-  findings.add_scanned(for_slices(job, [&](SliceId, const CachedSlice& slice) {
+  pb::PartialResult partial_result;
+  partial_result.add_scanned(for_slices(job, [&](SliceId, const CachedSlice& slice) {
     if (!binner) binner.emplace(job.task.binning(), job.physics.grid);
     selector.scan(slice, [&](IndexSpan block) { binner->add(slice.particles(), block); });
   }));
-  if (binner) findings.add_sums(binner->sums().encode());
-  return findings;
+  if (binner) partial_result.add_sums(binner->sums().encode());
+  return partial_result;
 }
 
-pb::Findings Holder::find_field(const Job& job) {
+pb::PartialResult Holder::find_field(const Job& job) {
   const Particles targets = unpack(job.task.field_at().targets());
   const auto carry_on = [&] {
     if (watch_.stopped() || watch_.now() > job.deadline) throw Error("the direct sum ran out of time");
   };
   Sums sums;
-  pb::Findings findings;
-  findings.add_scanned(for_slices(job, [&](SliceId, const CachedSlice& slice) {
+  pb::PartialResult partial_result;
+  partial_result.add_scanned(for_slices(job, [&](SliceId, const CachedSlice& slice) {
     if (job.task.field_at().method() == pb::FieldAt::TREE_POTENTIAL)
       return add_tree_potential(job.physics, slice, targets, sums);
     add_direct_field(job.physics, slice, targets, sums, carry_on);
   }));
-  findings.add_sums(sums.encode());
-  return findings;
+  partial_result.add_sums(sums.encode());
+  return partial_result;
 }
 
 }  // namespace driftwell

@@ -14,7 +14,7 @@ class Holder {
   Holder(const ViewWatch& watch, Store& store, Budget& budget, uint64_t memory_bytes);
 
   // Blocks. Does all of the share or throws.
-  pb::Findings work(const pb::QueryTask& task, const pb::Share& share, Instant deadline);
+  pb::PartialResult work(const pb::QueryTask& task, const pb::Share& share, Instant deadline);
 
   // Frees what has not been used lately, and returns whether anything is left.
   bool sweep();
@@ -27,11 +27,11 @@ class Holder {
     Physics physics;
   };
 
-  pb::Findings answer_census(const PoolView& view, const pb::QueryTask& task);
-  pb::Findings prepare(const Job& job);
-  pb::Findings pick(const Job& job);
-  pb::Findings bin(const Job& job);
-  pb::Findings find_field(const Job& job);
+  pb::PartialResult answer_inventory(const PoolView& view, const pb::QueryTask& task);
+  pb::PartialResult prepare(const Job& job);
+  pb::PartialResult pick(const Job& job);
+  pb::PartialResult bin(const Job& job);
+  pb::PartialResult find_field(const Job& job);
   // Takes a turn for each slice, so that a small query never waits for all of a large one. Returns their particles.
   uint64_t for_slices(const Job& job, const std::function<void(SliceId, const CachedSlice&)>& visit);
 
@@ -39,7 +39,7 @@ class Holder {
   Store& store_;
   Budget& budget_;
   SliceCache slices_;
-  Memo<pb::Findings> reductions_;
+  Memo<pb::PartialResult> reductions_;
   LatestVoter voter_;
 };
 

@@ -8,7 +8,7 @@ namespace {
 constexpr std::chrono::seconds kKeptUnused(30);
 constexpr std::chrono::seconds kInDemandFor(8);
 constexpr uint64_t kBytesPerParticle = 80;  // The columns, and the aids to searching.
-constexpr int kMostVersions = 4;            // Of one slice.
+constexpr int kMaxVersions = 4;             // Of one slice.
 constexpr size_t kCheapToCopy = 20000;      // Particles.
 
 }  // namespace
@@ -117,7 +117,7 @@ void SliceCache::make_room(SliceId newcomer) {
                                         [&](const auto& named) { return named.first.first == newcomer; });
     auto victim = entries_.end();
     for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
-      const bool excess = versions > kMostVersions ? entry->first.first == newcomer : bytes > most_bytes_;
+      const bool excess = versions > kMaxVersions ? entry->first.first == newcomer : bytes > most_bytes_;
       if (!excess || entry->second.readers > 0) continue;
       if (victim == entries_.end() || entry->second.used < victim->second.used) victim = entry;
     }

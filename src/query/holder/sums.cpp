@@ -7,21 +7,21 @@
 namespace driftwell {
 namespace {
 
-constexpr uint64_t kMostWords = 1 << 23;
-constexpr uint64_t kMostMoments = 1 << 16;
+constexpr uint64_t kMaxWords = 1 << 23;
+constexpr uint64_t kMaxMoments = 1 << 16;
 
 // Most pixels of a picture hold a few particles of one mass, so most words are small multiples of one unit. Each word
 // that is not zero gets a tag: the number of zeros before it, over a code. A longer run of zeros than the tag can hold
 // follows it in four bytes.
 constexpr unsigned kCodeBits = 4;
 constexpr uint32_t kLongGap = 0xff >> kCodeBits;
-constexpr unsigned kLeastRawBytes = 2;                 // Codes 0 to 6: the word follows, in 2 to 8 bytes.
+constexpr unsigned kMinRawBytes = 2;                   // Codes 0 to 6: the word follows, in 2 to 8 bytes.
 constexpr unsigned kNewUnit = 7;                       // A unit follows, and no word.
-constexpr unsigned kMostInTag = 6;                     // Codes 8 to 13: that many units, from 1 to 6.
+constexpr unsigned kMaxInTag = 6;                      // Codes 8 to 13: that many units, from 1 to 6.
 constexpr unsigned kInOneByte = 14, kInTwoBytes = 15;  // The number of units follows.
-constexpr uint64_t kMostUnits = 0xffff;
-constexpr unsigned kMissesPerSearch = 8;  // Looking for a unit is dear, and in vain where several masses mix.
-constexpr size_t kMostEntryBytes = 2 * (1 + sizeof(uint64_t)) + sizeof(uint32_t);
+constexpr uint64_t kMaxUnits = 0xffff;
+constexpr unsigned kMissesPerSearch = 8;  // Looking for a unit is expensive, and in vain where several masses mix.
+constexpr size_t kMaxEntryBytes = 2 * (1 + sizeof(uint64_t)) + sizeof(uint32_t);
 
 class WordEncoder {
  public:
@@ -33,23 +33,23 @@ class WordEncoder {
     if (units == 0 && ++misses_ % kMissesPerSearch == 0) units = try_new_unit(word);
     previous_ = word;
     if (units == 0) {
-      const unsigned bytes = std::max<unsigned>((std::bit_width(word) + 7) / 8, kLeastRawBytes);
-      return put_entry(gap, bytes - kLeastRawBytes, word, bytes);
+      const unsigned bytes = std::max<unsigned>((std::bit_width(word) + 7) / 8, kMinRawBytes);
+      return put_entry(gap, bytes - kMinRawBytes, word, bytes);
     }
-    const unsigned bytes = (units > kMostInTag ? 1 : 0) + (units > 0xff ? 1 : 0);
-    put_entry(gap, kNewUnit + std::min<uint64_t>(units, kMostInTag) + bytes, units, bytes);
+    const unsigned bytes = (units > kMaxInTag ? 1 : 0) + (units > 0xff ? 1 : 0);
+    put_entry(gap, kNewUnit + std::min<uint64_t>(units, kMaxInTag) + bytes, units, bytes);
   }
 
  private:
   // 0 unless it is a small multiple.
   uint64_t units_in(uint64_t word) const {
-    const auto units = static_cast<uint64_t>(std::min(static_cast<double>(word) * per_unit_ + 0.5, double{kMostUnits}));
+    const auto units = static_cast<uint64_t>(std::min(static_cast<double>(word) * per_unit_ + 0.5, double{kMaxUnits}));
     return units * unit_ == word ? units : 0;
   }
 
   uint64_t try_new_unit(uint64_t word) {
     const uint64_t common = std::gcd(word, previous_);
-    if (word / common > kMostUnits) return 0;
+    if (word / common > kMaxUnits) return 0;
     unit_ = common;
     per_unit_ = 1 / static_cast<double>(common);
     put_entry(0, kNewUnit, common, sizeof common);
@@ -73,7 +73,7 @@ class WordEncoder {
 
 Bytes encode_words(const std::vector<uint64_t>& words) {
   const auto zeros = static_cast<size_t>(std::count(words.begin(), words.end(), 0));
-  const auto space = std::make_unique_for_overwrite<char[]>((words.size() - zeros) * kMostEntryBytes);
+  const auto space = std::make_unique_for_overwrite<char[]>((words.size() - zeros) * kMaxEntryBytes);
   WordEncoder encoder(space.get());
   for (size_t index = 0, after_last = 0; index < words.size(); ++index) {
     if (words[index] == 0) continue;
@@ -100,7 +100,7 @@ void add_words(ByteView bytes, std::vector<uint64_t>& words) {
     if (code == kNewUnit) {
       unit = in.get<uint64_t>();
     } else if (code < kNewUnit) {
-      words[index++] += take_value(in, code + kLeastRawBytes);
+      words[index++] += take_value(in, code + kMinRawBytes);
     } else {
       words[index++] += unit * (code < kInOneByte ? code - kNewUnit : take_value(in, code == kInTwoBytes ? 2 : 1));
     }
@@ -122,7 +122,7 @@ void Sums::add(ByteView encoded) {
   ByteReader in(encoded);
   const auto word_count = in.get<uint64_t>();
   const auto moment_count = in.get<uint64_t>();
-  if (word_count > kMostWords || moment_count > kMostMoments) throw DataError("too many sums");
+  if (word_count > kMaxWords || moment_count > kMaxMoments) throw DataError("too many sums");
   words.resize(std::max(words.size(), word_count));
   moments.resize(std::max(moments.size(), moment_count));
   for (size_t i = 0; i < moment_count; ++i) moments[i] += ReproducibleSum::decode(in);

@@ -66,7 +66,7 @@ std::shared_ptr<const pb::Reply> Commands::status(Duration max_age) {
 }
 
 void Commands::pin(Step step, std::chrono::seconds duration) {
-  const RunId run = watch_.view()->charter->run().id();
+  const RunId run = watch_.view()->config->run().id();
   const Instant asked = watch_.now();
   pb::Command command;
   command.mutable_pin()->set_step(step.value);
@@ -92,7 +92,7 @@ void Commands::keep_askable(Step step) {
   if (is_young(step)) return;
   {
     const std::lock_guard lock(mutex_);
-    const auto pinned = pinned_until_.find({watch_.view()->charter->run().id(), step});
+    const auto pinned = pinned_until_.find({watch_.view()->config->run().id(), step});
     if (pinned != pinned_until_.end() && pinned->second > watch_.now() + kPromised) return;
   }
   replies_.sweep(kSafeAge);

@@ -16,11 +16,11 @@ using namespace std::chrono_literals;
 constexpr size_t kMapBytes = 16 << 20;
 constexpr Duration kMapLasts = 20s;
 constexpr Duration kMapIsFresh = 300ms;
-constexpr Duration kCensusTime = 4s;
+constexpr Duration kInventoryTime = 4s;
 constexpr Duration kAskingTime = 10s;
 constexpr Duration kTimeToBeShown = 2s;
 constexpr int kProposals = 4;
-constexpr unsigned kLongPatience = 2 * Peers::Calls::kUsualPatience;
+constexpr unsigned kLongTimeout = 2 * Peers::Calls::kUsualTimeout;
 
 std::string key_of(RunId run, Step step) { return fmt::format("{}/{}", run, step.value); }
 
@@ -30,24 +30,25 @@ HttpError incomplete(Step step) {
 
 }  // namespace
 
-Locator::Locator(const ViewWatch& watch, Peers& peers, Gatherer& gatherer, std::function<void(Instant)> on_given)
+Locator::Locator(const ViewWatch& watch, Peers& peers, ScatterGather& scatter_gather,
+                 std::function<void(Instant)> on_given)
     : watch_(watch),
       peers_(peers),
-      gatherer_(gatherer),
+      scatter_gather_(scatter_gather),
       on_given_(std::move(on_given)),
       proposer_(uint64_t{std::random_device()()} << 1 | 1),
       maps_(watch, kMapBytes, [](const pb::StepMap& map) { return map.SpaceUsedLong(); }) {}
 
 StepMapPtr Locator::locate(Step step, bool fresh) {
   pb::Locate request;
-  request.set_run(watch_.trusted_view()->charter->run().id());
+  request.set_run(watch_.trusted_view()->config->run().id());
   request.set_step(step.value);
   request.set_fresh(fresh);
   return maps_.get(key_of(request.run(), step), fresh ? kMapIsFresh : kMapLasts, [&] {
     if (auto located = ask_above(request)) return std::move(*located->mutable_map());
-    Census census = take_census({.step = step, .holdings = true});
-    if (!census.map) throw incomplete(step);
-    return std::move(*census.map);
+    Inventory inventory = take_inventory({.step = step, .holdings = true});
+    if (!inventory.map) throw incomplete(step);
+    return std::move(*inventory.map);
   });
 }
 
@@ -65,13 +66,13 @@ void Locator::propose_next(const pb::StepMap& map, Instant expiry) {
 
 Step Locator::step_to_propose(const PoolView& view) {
   const std::lock_guard lock(mutex_);
-  const bool prepared = watch_.now() < next_expiry_ && next_.run() == view.charter->run().id() && !is_at_rest(view);
+  const bool prepared = watch_.now() < next_expiry_ && next_.run() == view.config->run().id() && !is_at_rest(view);
   return Step{prepared ? next_.step() : view.history.newest().step()};
 }
 
 Locator::Latest Locator::current_latest() {
   const Instant arrival = watch_.now();
-  const RunId run = watch_.trusted_view()->charter->run().id();
+  const RunId run = watch_.trusted_view()->config->run().id();
   std::unique_lock lock(mutex_);
   const uint64_t earlier_failures = failures_;
   const auto is_valid = [&] { return latest_.map && latest_.map->version().run() == run && arrival <= latest_.until; };
@@ -99,7 +100,7 @@ Locator::Latest Locator::current_latest() {
 
 Locator::Latest Locator::renew() {
   pb::Locate request;
-  request.set_run(watch_.trusted_view()->charter->run().id());
+  request.set_run(watch_.trusted_view()->config->run().id());
   const Instant asked = watch_.now();
   auto located = ask_above(request);
   if (!located) return choose_latest();
@@ -108,21 +109,22 @@ Locator::Latest Locator::renew() {
 
 Locator::Latest Locator::choose_latest() {
   const ViewPtr view = view_with(watch_, Step{0});
-  Question question{.step = step_to_propose(*view), .proposal = pb::Census::Proposal()};
+  Question question{.step = step_to_propose(*view), .proposal = pb::Inventory::Proposal()};
   question.proposal->set_proposer(proposer_);
   question.proposal->set_hold_us(hold_for(*view).count());
   for (int attempt = 0; attempt < kProposals; ++attempt) {
     const Instant asked = watch_.now();
-    const StepMapPtr known = maps_.find(key_of(view->charter->run().id(), question.step));
+    const StepMapPtr known = maps_.find(key_of(view->config->run().id(), question.step));
     question.holdings = !known;
-    Census census = take_census(question);
-    if (census.accepted) {
-      if (!known && !census.map) throw incomplete(question.step);
-      return {known ? known : remember(std::move(*census.map)), asked + Duration(question.proposal->hold_us()), true};
+    Inventory inventory = take_inventory(question);
+    if (inventory.accepted) {
+      if (!known && !inventory.map) throw incomplete(question.step);
+      return {known ? known : remember(std::move(*inventory.map)), asked + Duration(question.proposal->hold_us()),
+              true};
     }
-    if (!census.objection) break;
+    if (!inventory.objection) break;
     // Another's hold is not prolonged, or two proposers could keep one step the latest for ever.
-    question.step = *census.objection;
+    question.step = *inventory.objection;
     question.proposal->set_hold_us(0);
   }
   throw HttpError(503, "this server cannot reach a majority of the pool, so it cannot tell which step is the latest");
@@ -142,50 +144,50 @@ std::optional<pb::Located> Locator::ask_above(const pb::Locate& locate) {
   return located;
 }
 
-pb::Findings Locator::ask_members(const PoolView& view, const Question& question, bool everyone) {
-  pb::Errand errand;
-  pb::QueryTask& task = *errand.mutable_task();
-  *task.mutable_version() = to_wire(Version{view.charter->run().id(), question.step});
-  task.mutable_census()->set_holdings(question.holdings);
-  if (question.proposal) *task.mutable_census()->mutable_proposal() = *question.proposal;
-  errand.set_patience(everyone ? kLongPatience : Peers::Calls::kUsualPatience);
-  errand.set_timeout_us(kCensusTime.count());
-  for (const pb::Enrolment& member : view.charter->members()) {
+pb::PartialResult Locator::ask_members(const PoolView& view, const Question& question, bool everyone) {
+  pb::SubQuery sub_query;
+  pb::QueryTask& task = *sub_query.mutable_task();
+  *task.mutable_version() = to_wire(Version{view.config->run().id(), question.step});
+  task.mutable_inventory()->set_holdings(question.holdings);
+  if (question.proposal) *task.mutable_inventory()->mutable_proposal() = *question.proposal;
+  sub_query.set_timeout(everyone ? kLongTimeout : Peers::Calls::kUsualTimeout);
+  sub_query.set_timeout_us(kInventoryTime.count());
+  for (const pb::MemberEntry& member : view.config->members()) {
     const ServerId server = server_id(member.server().name());
     const bool likely = view.plan->parents.contains(server) && !peers_.is_suspect(server);
-    if (everyone || likely) errand.add_shares()->set_server(server);
+    if (everyone || likely) sub_query.add_shares()->set_server(server);
   }
-  return gatherer_.gather(errand);
+  return scatter_gather_.gather(sub_query);
 }
 
-// Asks those that are likely to answer first, so that a dead server does not hold up every census.
-Locator::Census Locator::take_census(const Question& question) {
+// Asks those that are likely to answer first, so that a dead server does not hold up every inventory.
+Locator::Inventory Locator::take_inventory(const Question& question) {
   const ViewPtr view = view_with(watch_, question.step);
   const pb::Commit* commit = view->history.find(question.step);
   if (commit == nullptr) throw incomplete(question.step);
-  Census census;
+  Inventory inventory;
   for (const bool everyone : {false, true}) {
-    const pb::Findings findings = ask_members(*view, question, everyone);
-    if (question.holdings) census.map = map_step(*view, *commit, findings);
+    const pb::PartialResult partial_result = ask_members(*view, question, everyone);
+    if (question.holdings) inventory.map = map_step(*view, *commit, partial_result);
     int accepting = 0;
     std::optional<std::pair<bool, Step>> objection;  // A step that is held goes before a later one that is not.
-    for (const pb::Findings::Vote& vote : findings.votes()) {
+    for (const pb::PartialResult::Vote& vote : partial_result.votes()) {
       if (vote.step() == question.step.value) {
         ++accepting;
       } else {
         objection = std::max(objection, std::optional(std::pair(vote.held(), Step{vote.step()})));
       }
     }
-    const int half = view->charter->members_size() / 2;
-    census.accepted = accepting > half;
-    if (!census.accepted && objection && findings.votes_size() > half) return {.objection = objection->second};
-    if ((census.map || !question.holdings) && (census.accepted || !question.proposal)) break;
+    const int half = view->config->members_size() / 2;
+    inventory.accepted = accepting > half;
+    if (!inventory.accepted && objection && partial_result.votes_size() > half) return {.objection = objection->second};
+    if ((inventory.map || !question.holdings) && (inventory.accepted || !question.proposal)) break;
   }
-  return census;
+  return inventory;
 }
 
 pb::Located Locator::answer(const pb::Locate& request) {
-  if (watch_.trusted_view()->charter->run().id() != request.run()) throw Error("this server knows another run");
+  if (watch_.trusted_view()->config->run().id() != request.run()) throw Error("this server knows another run");
   pb::Located located;
   try {
     const Latest found = request.has_step() ? Latest{locate(Step{request.step()}, request.fresh())} : latest();

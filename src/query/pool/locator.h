@@ -1,12 +1,12 @@
 // Finds where a committed step's slices are, and which step is the latest. A server asks its parent in the relay tree
-// and remembers the answer. Whoever has no ancestor within reach takes a census, so no leader is needed.
+// and remembers the answer. Whoever has no ancestor within reach takes an inventory, so no leader is needed.
 #pragma once
 
 #include <condition_variable>
 #include <mutex>
 
 #include "query/memo.h"
-#include "query/pool/gatherer.h"
+#include "query/pool/scatter_gather.h"
 
 namespace driftwell {
 
@@ -16,7 +16,7 @@ using StepMapPtr = std::shared_ptr<const pb::StepMap>;
 class Locator {
  public:
   // `on_given` is told whenever someone gets a latest step that this server chose, and until when that lasts.
-  Locator(const ViewWatch& watch, Peers& peers, Gatherer& gatherer, std::function<void(Instant)> on_given);
+  Locator(const ViewWatch& watch, Peers& peers, ScatterGather& scatter_gather, std::function<void(Instant)> on_given);
 
   // `fresh` is for when a map has proved wrong.
   StepMapPtr locate(Step step, bool fresh = false);
@@ -40,9 +40,9 @@ class Locator {
   struct Question {
     Step step;
     bool holdings = false;
-    std::optional<pb::Census::Proposal> proposal;
+    std::optional<pb::Inventory::Proposal> proposal;
   };
-  struct Census {
+  struct Inventory {
     std::optional<pb::StepMap> map;
     bool accepted = false;
     std::optional<Step> objection;  // What to propose instead.
@@ -52,13 +52,13 @@ class Locator {
   Latest choose_latest();
   Step step_to_propose(const PoolView& view);
   std::optional<pb::Located> ask_above(const pb::Locate& request);
-  Census take_census(const Question& question);
-  pb::Findings ask_members(const PoolView& view, const Question& question, bool everyone);
+  Inventory take_inventory(const Question& question);
+  pb::PartialResult ask_members(const PoolView& view, const Question& question, bool everyone);
   StepMapPtr remember(pb::StepMap map);
 
   const ViewWatch& watch_;
   Peers& peers_;
-  Gatherer& gatherer_;
+  ScatterGather& scatter_gather_;
   const std::function<void(Instant)> on_given_;
   const uint64_t proposer_;
   Memo<pb::StepMap> maps_;

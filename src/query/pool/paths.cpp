@@ -5,11 +5,11 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMostCloseKnit = 65;  // 64 peers each.
+constexpr size_t kMaxCloseKnit = 65;  // 64 peers each.
 constexpr size_t kDeepestTree = 16;
 // Limits on recent peers, of which the tree alone makes at most 48. A server that is merely late with its packets takes
 // everyone for silent, and without a limit would go around them to the whole pool.
-constexpr size_t kMostPeersForBulk = 56, kMostPeersForDetours = 80;
+constexpr size_t kMaxPeersForBulk = 56, kMaxPeersForDetours = 80;
 
 ServerId parent_of(const Plan& plan, ServerId server) {
   const auto link = plan.parents.find(server);
@@ -30,7 +30,7 @@ std::vector<ServerId> path_between(const Plan& plan, ServerId from, ServerId to)
 
 }  // namespace
 
-bool is_close_knit(const PoolView& view) { return static_cast<size_t>(view.charter->members_size()) <= kMostCloseKnit; }
+bool is_close_knit(const PoolView& view) { return static_cast<size_t>(view.config->members_size()) <= kMaxCloseKnit; }
 
 std::vector<ServerId> ancestors(const Plan& plan, ServerId server) {
   std::vector<ServerId> line;
@@ -39,7 +39,7 @@ std::vector<ServerId> ancestors(const Plan& plan, ServerId server) {
 }
 
 SharedBytes ask_ancestors(Peers& peers, const PoolView& view, const pb::PeerRequest& request, Instant deadline) {
-  Peers::Calls calls(peers, Peers::Calls::kUsualPatience, deadline);
+  Peers::Calls calls(peers, Peers::Calls::kUsualTimeout, deadline);
   for (const ServerId ancestor : ancestors(*view.plan, view.self)) {
     if (peers.is_suspect(ancestor)) continue;
     calls.start(ancestor, request.SerializeAsString());
@@ -63,11 +63,11 @@ ServerId Paths::toward(ServerId to) {
   if (across && is_usable(path[1]) && peers_.warm_up(path[1])) return path[1];
 
   const ServerId hop = *std::find_if(path.begin(), path.end() - 1, [&](ServerId one) { return is_usable(one); });
-  return is_neighbour(hop) || peers_.make_room_for(hop, kMostPeersForDetours) ? hop : 0;
+  return is_neighbour(hop) || peers_.make_room_for(hop, kMaxPeersForDetours) ? hop : 0;
 }
 
 ServerId Paths::for_bulk(ServerId to) {
-  return to == view_->self || peers_.make_room_for(to, kMostPeersForBulk) ? to : toward(to);
+  return to == view_->self || peers_.make_room_for(to, kMaxPeersForBulk) ? to : toward(to);
 }
 
 bool Paths::is_usable(ServerId hop) const { return !avoided_.contains(hop) && !peers_.is_suspect(hop); }

@@ -19,19 +19,19 @@ std::vector<ServerId> ancestors(const Plan& plan, ServerId server);
 // Puts the request to this server's nearest ancestor that answers. Blocks. Null if none does.
 SharedBytes ask_ancestors(Peers& peers, const PoolView& view, const pb::PeerRequest& request, Instant deadline);
 
-// The ways out of this server for one errand. One thread.
+// The ways out of this server for one sub-query. One thread.
 class Paths {
  public:
   Paths(Peers& peers, ViewPtr view) : peers_(peers), view_(std::move(view)) {}
 
-  // The server has failed this errand, so the ways go around it.
+  // The server has failed this sub-query, so the ways go around it.
   void avoid(ServerId server) { avoided_.insert(server); }
 
   // The nearest ancestor that is not known to be silent, or 0.
   ServerId upward() const;
   // The next server on the way to `to`. It is 0 if there is no way but through yet another stranger.
   ServerId toward(ServerId to);
-  // The same for a long transfer, which can wait for a first contact, and which would be dear to relay.
+  // The same for a long transfer, which can wait for a first contact, and which would be expensive to relay.
   ServerId for_bulk(ServerId to);
 
  private:

@@ -9,9 +9,10 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMostServed = 256;
+constexpr size_t kMaxServed = 256;
 constexpr std::chrono::seconds kSuspicionLasts(10);
-// Probes are dear, so most calls should be over before the first, and a server that has answered one is left in peace.
+// Probes are expensive, so most calls should be over before the first, and a server that has answered one is left in
+// peace.
 constexpr std::chrono::milliseconds kFirstProbe(150), kProbeAgain(100), kProbeAfterAnswer(400);
 // Links close after 40 s without a packet, and a network may forget a pair of hosts after 30 s.
 constexpr std::chrono::seconds kRecentFor(40), kWarmFor(20), kGreetAgain(2);
@@ -103,7 +104,7 @@ void Peers::receive(ServerId from, const Packet& packet) {
 
 void Peers::serve(ServerId from, uint64_t id, SharedBytes request) {
   if (serving_.contains({from, id})) return;
-  if (draining_ || serving_.size() >= kMostServed) return send(from, Kind::refusal, id);
+  if (draining_ || serving_.size() >= kMaxServed) return send(from, Kind::refusal, id);
   const auto work = [this, from, id, request = std::move(request)] {
     pthread_setname_np(pthread_self(), "query");
     SharedBytes reply;
@@ -125,8 +126,8 @@ void Peers::serve(ServerId from, uint64_t id, SharedBytes request) {
   }
 }
 
-Peers::Calls::Calls(Peers& peers, unsigned patience, Instant deadline)
-    : peers_(peers), patience_(patience), deadline_(deadline) {}
+Peers::Calls::Calls(Peers& peers, unsigned timeout, Instant deadline)
+    : peers_(peers), timeout_(timeout), deadline_(deadline) {}
 
 Peers::Calls::~Calls() {
   const std::lock_guard lock(peers_.mutex_);
@@ -146,7 +147,7 @@ std::optional<Peers::Calls::Outcome> Peers::Calls::take_finished() {
   const Instant now = peers_.watch_.now();
   for (const uint64_t id : ids_) {
     const Call& call = peers_.calls_.at(id);
-    const bool silent = !call.over && call.unanswered_probes > patience_;
+    const bool silent = !call.over && call.unanswered_probes > timeout_;
     if (!call.over && !silent && now < deadline_) continue;
     if (silent) peers_.suspected_at_[call.server] = now;
     Outcome outcome{id, call.reply, silent};
@@ -165,7 +166,7 @@ Instant Peers::Calls::send_probes() {
     Call& call = peers_.calls_.at(id);
     if (now >= call.next_probe) {
       call.next_probe = now + kProbeAgain;
-      if (++call.unanswered_probes > patience_) return now;
+      if (++call.unanswered_probes > timeout_) return now;
       peers_.send(call.server, Kind::probe, id);
     }
     due = std::min(due, call.next_probe);

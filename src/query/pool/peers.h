@@ -72,7 +72,7 @@ class Peers {
 // One thread's calls, which are under way together. Those left at its end are abandoned.
 class Peers::Calls {
  public:
-  static constexpr unsigned kUsualPatience = 4;
+  static constexpr unsigned kUsualTimeout = 4;
 
   struct Outcome {
     uint64_t id = 0;
@@ -80,9 +80,9 @@ class Peers::Calls {
     bool silent = false;  // and then whether that is because the server does not answer at all.
   };
 
-  // A server that leaves `patience` probes in a row unanswered is silent. Probes are counted, not seconds, so that a
+  // A server that leaves `timeout` probes in a row unanswered is silent. Probes are counted, not seconds, so that a
   // pause of this server blames no other.
-  Calls(Peers& peers, unsigned patience, Instant deadline);
+  Calls(Peers& peers, unsigned timeout, Instant deadline);
   Calls(const Calls&) = delete;
   ~Calls();
 
@@ -95,7 +95,7 @@ class Peers::Calls {
   Instant send_probes();
 
   Peers& peers_;
-  const unsigned patience_;
+  const unsigned timeout_;
   const Instant deadline_;
   std::set<uint64_t> ids_;
   std::condition_variable wake_;

@@ -14,9 +14,9 @@ struct Copies {
 };
 using Slices = std::map<SliceId, Copies>;
 
-std::map<Version, Slices> by_version(const pb::Findings& census, RunId run, Step step) {
+std::map<Version, Slices> by_version(const pb::PartialResult& inventory, RunId run, Step step) {
   std::map<Version, Slices> versions;
-  for (const auto& holdings : census.holdings()) {
+  for (const auto& holdings : inventory.holdings()) {
     for (const pb::SliceInfo& wire : holdings.slices()) {
       const SliceInfo info = from_wire(wire);
       if (info.version.run != run || info.version.step != step || info.tally.count == 0) continue;
@@ -52,8 +52,9 @@ void describe(Copies& copies, ServerId owner, const Grid& grid, pb::StepMap::Sli
 
 }  // namespace
 
-std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& commit, const pb::Findings& census) {
-  std::map<Version, Slices> versions = by_version(census, view.charter->run().id(), Step{commit.step()});
+std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& commit,
+                                    const pb::PartialResult& inventory) {
+  std::map<Version, Slices> versions = by_version(inventory, view.config->run().id(), Step{commit.step()});
   auto best = versions.end();
   size_t best_copies = 1;
   for (auto version = versions.begin(); version != versions.end(); ++version) {
@@ -66,7 +67,7 @@ std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& comm
 
   std::unordered_map<SliceId, ServerId> owners;
   for (const SlicePlan& slice : view.plan->slices) owners[slice.id] = slice.owner;
-  const Grid grid = from_wire(view.charter->run().physics()).grid;
+  const Grid grid = from_wire(view.config->run().physics()).grid;
   pb::StepMap map;
   *map.mutable_version() = to_wire(best->first);
   for (auto& [id, copies] : best->second) describe(copies, owners[id], grid, *map.add_slices());

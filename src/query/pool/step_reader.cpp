@@ -13,10 +13,10 @@ namespace driftwell {
 namespace {
 
 using namespace std::chrono_literals;
-using Failure = pb::Findings::Failure;
+using Failure = pb::PartialResult::Failure;
 
-constexpr int kRounds = 3;  // One holder, the other, and then whoever a new census finds.
-constexpr int kMostRelieved = 2, kServersPerRelieved = 8;
+constexpr int kRounds = 3;  // One holder, the other, and then whoever a new inventory finds.
+constexpr int kMaxRelieved = 2, kServersPerRelieved = 8;
 constexpr int kAttemptsAtLeader = 3;
 constexpr Duration kShowingTakes = 300ms;         // Far longer than a commit takes to come down the relay tree.
 constexpr uint64_t kParticlesAtOnce = 1'000'000;  // About 30 MB, packed.
@@ -30,7 +30,7 @@ Duration time_allowed(pb::QueryTask::Urgency urgency) {
 // The other holders can relieve a hot spot, but must first rebuild its slices. That pays only if the busy servers are
 // a small part of the pool, or the slices are small. Otherwise all would spend their shares on it, and answer nobody.
 int most_to_relieve(const PoolView& view) {
-  return is_small(view) ? kMostRelieved : std::min(kMostRelieved, view.charter->members_size() / kServersPerRelieved);
+  return is_small(view) ? kMaxRelieved : std::min(kMaxRelieved, view.config->members_size() / kServersPerRelieved);
 }
 
 Step parse_step(const std::string& name) {
@@ -74,7 +74,7 @@ Step latest_step(const PoolAccess& pool) {
 
 StepReader::StepReader(const PoolAccess& pool, const std::string& name, std::string user)
     : pool_(pool), user_(std::move(user)), by_number_(name != "latest") {
-  if (pool_.watch.trusted_view()->charter->run().id() == 0) throw HttpError(404, "the pool has no run yet");
+  if (pool_.watch.trusted_view()->config->run().id() == 0) throw HttpError(404, "the pool has no run yet");
   const Step step = name == "latest" ? latest_step(pool_) : name == "newest" ? newest_step(pool_) : parse_step(name);
   view_ = by_number_ ? await_step(pool_, step) : view_with(pool_.watch, step);
   const pb::Commit* commit = view_->history.find(step);
@@ -118,18 +118,18 @@ void StepReader::refresh_map() {
   map_ = fresh;
 }
 
-pb::Errand StepReader::make_errand(const pb::QueryTask& task, const Slices& slices, const Failures& failures,
-                                   int round) const {
-  pb::Errand errand;
-  pb::QueryTask& full = *errand.mutable_task() = task;
+pb::SubQuery StepReader::make_sub_query(const pb::QueryTask& task, const Slices& slices, const Failures& failures,
+                                        int round) const {
+  pb::SubQuery sub_query;
+  pb::QueryTask& full = *sub_query.mutable_task() = task;
   *full.mutable_version() = map_->version();
   full.set_user(user_);
   full.set_urgency(urgency_);
   full.set_lasting(by_number_);
   // Probes queue behind large replies.
   const unsigned slack = urgency_ == pb::QueryTask::BULK || urgency_ == pb::QueryTask::UNMETERED ? 6 : 1;
-  errand.set_patience((Peers::Calls::kUsualPatience << round) * slack);
-  errand.set_timeout_us(time_allowed(urgency_).count());
+  sub_query.set_timeout((Peers::Calls::kUsualTimeout << round) * slack);
+  sub_query.set_timeout_us(time_allowed(urgency_).count());
 
   const ViewPtr now = pool_.watch.view();
   const auto doubt = [&](ServerId server) {
@@ -143,33 +143,33 @@ pb::Errand StepReader::make_errand(const pb::QueryTask& task, const Slices& slic
     const ServerId holder =
         *std::min_element(holders.begin(), holders.end(), [&](ServerId a, ServerId b) { return doubt(a) < doubt(b); });
     pb::Share*& share = shares[holder];
-    if (share == nullptr) share = errand.add_shares();
+    if (share == nullptr) share = sub_query.add_shares();
     share->set_server(holder);
     share->add_slices(id);
   }
-  return errand;
+  return sub_query;
 }
 
-void StepReader::run_on(const pb::QueryTask& task, Slices slices, const std::function<void(pb::Findings&)>& take) {
+void StepReader::run_on(const pb::QueryTask& task, Slices slices, const std::function<void(pb::PartialResult&)>& take) {
   uint64_t unscanned = 0;
   for (const SliceId id : slices) unscanned += slice(id).count();
   Failures failures;
   for (int round = 0; round < kRounds && !slices.empty(); ++round) {
     pool_.commands.keep_askable(step());
     if (round == kRounds - 1) refresh_map();
-    const pb::Errand errand = make_errand(task, slices, failures, round);
-    pb::Findings findings = pool_.gatherer.gather(errand);
+    const pb::SubQuery sub_query = make_sub_query(task, slices, failures, round);
+    pb::PartialResult partial_result = pool_.scatter_gather.gather(sub_query);
     slices.clear();
     int busy = 0;
-    for (const Failure& failure : findings.failures()) {
+    for (const Failure& failure : partial_result.failures()) {
       ++failures[failure.share().server()];
       busy += failure.cause() == Failure::BUSY ? 1 : 0;
       slices.insert(slices.end(), failure.share().slices().begin(), failure.share().slices().end());
     }
     if (busy > (round == 0 ? most_to_relieve(*view_) : 0))
       throw HttpError(429, "the servers that hold these particles are busy; try again shortly");
-    unscanned -= std::accumulate(findings.scanned().begin(), findings.scanned().end(), uint64_t{0});
-    take(findings);
+    unscanned -= std::accumulate(partial_result.scanned().begin(), partial_result.scanned().end(), uint64_t{0});
+    take(partial_result);
   }
   if (!slices.empty() || unscanned != 0) {
     throw HttpError(503, "no holder of {} of the slices of step {} answers", slices.size(), step().value);
@@ -177,8 +177,8 @@ void StepReader::run_on(const pb::QueryTask& task, Slices slices, const std::fun
 }
 
 Sums StepReader::reduce(const pb::QueryTask& task, Sums sums) {
-  run_on(task, touched_by(task.selection()), [&](const pb::Findings& findings) {
-    for (const Bytes& encoded : findings.sums()) sums.add(encoded);
+  run_on(task, touched_by(task.selection()), [&](const pb::PartialResult& partial_result) {
+    for (const Bytes& encoded : partial_result.sums()) sums.add(encoded);
   });
   return sums;
 }
@@ -217,9 +217,9 @@ void StepReader::pick(const pb::Selection& selection, pb::Pick pick, const std::
   pick.set_most_per_slice(selection.ids().empty() ? std::max(kFewestPerSlice, kParticlesAtOnce / (touched.size() + 1))
                                                   : UINT64_MAX);
   *task.mutable_pick() = pick;
-  std::map<SliceId, pb::Findings::Picked> parts;
-  const auto take = [&](pb::Findings& findings) {
-    for (auto& picked : *findings.mutable_picked()) parts[picked.slice()] = std::move(picked);
+  std::map<SliceId, pb::PartialResult::Picked> parts;
+  const auto take = [&](pb::PartialResult& partial_result) {
+    for (auto& picked : *partial_result.mutable_picked()) parts[picked.slice()] = std::move(picked);
   };
   run_on(task, touched, take);
   uint64_t total = 0;

@@ -23,7 +23,7 @@ struct PoolAccess {
   const ViewWatch& watch;
   Peers& peers;
   Budget& budget;
-  Gatherer& gatherer;
+  ScatterGather& scatter_gather;
   Locator& locator;
   Commands& commands;
 };
@@ -43,7 +43,7 @@ class StepReader {
 
   Step step() const { return Step{commit_.step()}; }
   double time() const { return time_of(run(), step()); }
-  const pb::Run& run() const { return view_->charter->run(); }
+  const pb::Run& run() const { return view_->config->run(); }
   const pb::Commit& commit() const { return commit_; }
   const Physics& physics() const { return physics_; }
   Units units() const { return units_of(run()); }
@@ -75,8 +75,9 @@ class StepReader {
   Slices touched_by(const pb::Selection& selection) const;
   const pb::StepMap::Slice& slice(SliceId id) const;
   Sums reduce(const pb::QueryTask& task, Sums sums);
-  void run_on(const pb::QueryTask& task, Slices slices, const std::function<void(pb::Findings&)>& take);
-  pb::Errand make_errand(const pb::QueryTask& task, const Slices& slices, const Failures& failures, int round) const;
+  void run_on(const pb::QueryTask& task, Slices slices, const std::function<void(pb::PartialResult&)>& take);
+  pb::SubQuery make_sub_query(const pb::QueryTask& task, const Slices& slices, const Failures& failures,
+                              int round) const;
   void refresh_map();
 
   PoolAccess pool_;

@@ -17,7 +17,7 @@ def signal_etcd(machines, number):
 
 
 def strike_etcd(stage, choose_machines, number):
-    """A voter may be between two councils, and a fault that hits nothing proves nothing."""
+    """A voter may be between two etcd clusters, and a fault that hits nothing proves nothing."""
     victims = stage.expect(lambda: signal_etcd(choose_machines(), number), "an etcd to strike")
     stage.note("victims", names=victims)
     return victims
@@ -38,7 +38,7 @@ def pause_leaders_etcd(stage):
 
 
 def lose_voters_in_turn(stage):
-    """A voter that stays away is replaced, so the pool outlives a majority of its first council."""
+    """A voter that stays away is replaced, so the pool outlives a majority of its first etcd cluster."""
     gone = []
     for _ in range(2):
         gone.append(stage.random.choice(stage.voters()))

@@ -66,7 +66,7 @@ def lose_both_holders_for_a_while(stage):
 
 
 def destroy_both_holders(stage):
-    """Two labs each lose a disk at once. The third still has the anchor, from which the lost slices are recomputed."""
+    """Two labs each lose a disk at once. The third still has the checkpoint, from which the lost slices are recomputed."""
     victims = one_from_each_lab(stage)[:2]
     stage.note("victims", names=victims)
     for harm in (Machine.pause, Machine.kill, Machine.erase, Machine.start):

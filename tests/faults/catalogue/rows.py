@@ -10,19 +10,19 @@ from faults.machines import Machine
 
 
 def lose_go_betweens(stage):
-    """Most of a lab hangs, so the few that are left are the only doors into its row."""
+    """Most of a lab hangs, so the few that are left are the only gateways into its row."""
     survive(stage, stage.random.sample(lab := stage.lab_of(stage.anyone()), len(lab) - 2), Machine.pause, Machine.wake)
 
 
 def cut_lab_from_lab(stage):
-    """Every door between two rows is shut, while both still reach all the others."""
+    """Every gateway between two rows is shut, while both still reach all the others."""
     one = stage.lab_of(stage.anyone())
     other = stage.lab_of(stage.random.choice(stage.others(one)))
     survive_blocked(stage, [*itertools.product(one, other), *itertools.product(other, one)])
 
 
 def cut_lab_within(stage):
-    """Its doors are open, but can pass nothing on."""
+    """Its gateways are open, but can pass nothing on."""
     survive_blocked(stage, list(itertools.permutations(stage.lab_of(stage.anyone()), 2)))
 
 
@@ -33,8 +33,8 @@ def cut_scattered_links(stage):
 
 def cut_off_bare_minority(stage):
     """It has the leader, all of etcd and servers of every row. The others lack slices, so all may wait."""
-    council = [stage.leader(), *stage.voters()]
-    minority = council + stage.random.sample(stage.others(council), (len(stage.machines) - 1) // 2 - len(council))
+    etcd_cluster = [stage.leader(), *stage.voters()]
+    minority = etcd_cluster + stage.random.sample(stage.others(etcd_cluster), (len(stage.machines) - 1) // 2 - len(etcd_cluster))
     stage.links.partition(minority, stage.others(minority))
     with stage.without_majority(minority):
         time.sleep(3 * CUT_OFF_S)

@@ -1,0 +1,311 @@
+// The leader's handling of servers that come and go.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/leader/leader.h"
+#include "cluster/server/store_worker.h"
+
+namespace driftwell {
+
+const pb::ClusterConfig& Leader::config() const {
+  return leader_epoch_ && leader_epoch_->replicator ? leader_epoch_->replicator->config() : *parts_.metadata.config();
+}
+
+bool Leader::shunned(ServerId server) const {
+  const auto& members = config().members();
+  const auto is_barred = [&](const pb::MemberEntry& m) { return !m.barred().empty() && id_of(m.server()) == server; };
+  return departing_.contains(server) || std::any_of(members.begin(), members.end(), is_barred);
+}
+
+// Voters are the first to stand for election, and every round of a step waits for the leader.
+bool Leader::unfit_to_vote(ServerId server) const {
+  return shunned(server) ||
+         (leader_epoch_->coordinator && leader_epoch_->coordinator->latest().very_slow.contains(server));
+}
+
+// Its own account must agree with the balancer's, to which a leader's other duties look like slowness. By now it may
+// have no work left to judge itself by, so it CPU probes its share of a core.
+void Leader::review_own_speed() {
+  if (!stepping() || context_.now() < next_cpu_probe_ ||
+      !leader_epoch_->coordinator->latest().very_slow.contains(context_.self)) {
+    return;
+  }
+  next_cpu_probe_ = context_.now() + kCpuProbeRest * context_.suspicion_timeout;
+  context_.executor.cpu_probe(kCpuProbeSpan,
+                              leader_epoch_->lifetime.guard([this, began = context_.now()](double share) {
+                                context_.straggler_detector.cpu_probed(share, context_.now() - began);
+                                if (ending_ || !context_.straggler_detector.has_slowed()) return;
+                                spdlog::warn("This server has turned very slow, and lets another lead");
+                                context_.event("slow leader stepped down");
+                                resign({}, true);
+                              }));
+}
+
+bool Leader::benched(ServerId server) const { return suspicions_.benched(server) || lab_quarantine_.contains(server); }
+
+void Leader::review_labs(const Participants& present) {
+  LabQuarantine::Losses losses{.out_of_touch = std::exchange(out_of_touch_, {})};
+  if (!context_.is_large(config().members().size())) return;
+  for (const auto& entry : last_plan_->parents) {
+    // The very slow are often late for a prepare round.
+    if (!present.contains(entry.first) && !very_slow_.contains(entry.first)) losses.missing.insert(entry.first);
+  }
+  if (const auto lab = lab_quarantine_.review(config(), *last_plan_, losses, context_.now())) {
+    spdlog::warn("Lab {} seems to be cut off, and is left out until all of it is heard again", *lab);
+    context_.event("lab went dark");
+    for (const ServerId id : losses.out_of_touch) suspicions_.pardon(id);
+  }
+}
+
+// Null unless the epoch depends on this server.
+const pb::NodeStatus* Leader::participant(ServerId server) const {
+  if (const auto found = leader_epoch_->participants.find(server); found != leader_epoch_->participants.end())
+    return &found->second;
+  const auto released = leader_epoch_->released.find(server);
+  if (released == leader_epoch_->released.end()) return nullptr;
+  const std::optional<Version>& committed = leader_epoch_->replicator->committed_version();
+  return committed && committed->step > released->second.second ? nullptr : &released->second.first;
+}
+
+WorkerSet Leader::worker_set() const {
+  WorkerSet worker_set{.leader = context_.self, .copies = copies_of(config().run())};
+  std::set<std::string> machines;
+  std::set<ServerId> barred;
+  for (const pb::MemberEntry& member : config().members()) {
+    if (!member.barred().empty()) barred.insert(id_of(member.server()));
+  }
+  const std::map<ServerId, uint64_t> memory = usable_memory(leader_epoch_->participants);
+  for (const auto& [id, node_status] : leader_epoch_->participants) {
+    const pb::Server& server = node_status.server();
+    worker_set.servers.push_back({id, server.lab(), server.machine(), std::max(server.threads(), 1U), memory.at(id),
+                                  server.disk_bytes(), is_voter(config().etcd_cluster(), id),
+                                  departing_.contains(id) || barred.contains(id), node_status.force_speed()});
+    if (!worker_set.servers.back().draining) machines.insert(server.machine());
+  }
+  // Otherwise a departing server would be kept for ever, for the sake of a third copy.
+  worker_set.copies = std::clamp<uint32_t>(machines.size(), 2, worker_set.copies);
+  return worker_set;
+}
+
+// Whether the rest are a majority, and on two machines if there is a run.
+bool Leader::can_spare(const Participants& participants, ServerId server) const {
+  std::set<ServerId> rest;
+  std::set<std::string> machines;
+  for (const auto& [id, node_status] : participants) {
+    if (id == server) continue;
+    rest.insert(id);
+    machines.insert(node_status.server().machine());
+  }
+  return is_majority(config(), rest) && (machines.size() >= 2 || !config().has_run());
+}
+
+// A departing server leaves the worker set once it has held nothing for a step, and has no vote.
+WorkerSet Leader::next_worker_set(const Plan& current) {
+  for (const auto& entry : departing_) {
+    const ServerId id = entry.first;
+    const auto is_held = [&](const SlicePlan& slice) { return holds(slice, id); };
+    const bool relieved = std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
+                          !is_voter(config().etcd_cluster(), id) && !is_voter(config().next_etcd_cluster(), id);
+    if (relieved && id != context_.self && leader_epoch_->participants.contains(id) &&
+        can_spare(leader_epoch_->participants, id) && leader_epoch_->replicator->has_caught_up(id)) {
+      leader_epoch_->released[id] = {std::move(leader_epoch_->participants.extract(id).mapped()),
+                                     leader_epoch_->coordinator->planned()};
+    }
+  }
+  return worker_set();
+}
+
+void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
+  const pb::NodeStatus& node_status = join_request.node_status();
+  if (const std::string why = refusal(context_, config(), node_status); !why.empty()) {
+    context_.event("server refused");
+    return dismiss(from, node_status.incarnation(), true, why);
+  }
+  if (const auto gone = dismissed_.find(from); gone != dismissed_.end()) {
+    if (gone->second.incarnation == node_status.incarnation()) return dismiss(from, gone->second);  // It has not heard.
+    dismissed_.erase(gone);
+  }
+  highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
+  suspicions_.sighted(from, node_status.incarnation());
+  lab_quarantine_.heard(from, context_.now());
+
+  pb::Datagram datagram;
+  *datagram.mutable_redirect()->mutable_leader() = context_.contact();
+  datagram.mutable_redirect()->set_epoch(epoch_.value);
+  const pb::ClusterConfig& told = *parts_.metadata.config();
+  if (!node_status.unfit().empty() && !ending_ && leader_epoch_->replicator && leader_epoch_->replicator->idle() &&
+      stepping()) {
+    if (const auto& version = leader_epoch_->replicator->committed_version()) {
+      *datagram.mutable_redirect()->mutable_retention() =
+          to_wire(Retention{*version, parts_.metadata.floor().value_or(Step{}), kept_steps(told), told.incoming_run()});
+    }
+  }
+  if (join_request.sponsor() == 0 || datagram.redirect().has_retention()) context_.notify(from, datagram);
+
+  if (node_status.unfit().empty()) {
+    unfit_.erase(from);
+  } else if (std::exchange(unfit_[from], node_status.unfit()).empty()) {
+    spdlog::warn("{} gives up its work: {}", node_status.server().name(), node_status.unfit());
+  }
+  const auto departure = departing_.find(from);
+  if (departure != departing_.end() && departure->second.incarnation != node_status.incarnation()) {
+    departure->second.incarnation = node_status.incarnation();
+    if (!departure->second.for_good) departing_.erase(departure);
+  }
+
+  if (!ending_ && participant(from)) {
+    const bool restarted = participant(from)->incarnation() != node_status.incarnation();
+    const Epoch promised{node_status.promised()};
+    if (restarted || promised > epoch_ ||
+        (promised == epoch_ && join_request.orphaned() && !leader_epoch_->broken_links.since())) {
+      reopen(fmt::format("{} has dropped out", node_status.server().name()));
+    }
+  } else if (node_status.unfit().empty() && !benched(from) && !departing_.contains(from)) {
+    pending_joins_.insert(from);
+  }
+}
+
+// Takes servers into the running epoch, with a prepare round of their own. The next plan gives them a place.
+void Leader::welcome() {
+  LeaderEpoch& leader_epoch = *leader_epoch_;
+  std::erase_if(pending_joins_, [&](ServerId id) { return leader_epoch.participants.contains(id); });
+  if (leader_epoch.welcoming || pending_joins_.empty() || !stepping()) return;
+  for (const ServerId id : pending_joins_)
+    leader_epoch.winding_down |= leader_epoch.seen.contains(id);  // Its links are used up.
+  if (leader_epoch.winding_down) return;
+
+  leader_epoch.welcoming = true;
+  const pb::Poll::Question question = question_from(context_, parts_.metadata, pb::Poll::PREPARE, epoch_);
+  const auto done = leader_epoch.lifetime.guard(
+      [this, asked = pending_joins_](const pb::Answers& answers) { take_in(asked, answers); });
+  PollTargets targets;
+  for (const ServerId id : pending_joins_) {
+    const LastSeen& last_seen = context_.last_seens.at(id);
+    targets[id] = {.contact = last_seen.contact, .sponsor = last_seen.sponsor};
+  }
+  if (!context_.is_large(config().members().size() + pending_joins_.size())) {
+    return parts_.polls.ask(question, targets, {}, nullptr, done);
+  }
+  // These only pass the question on. They have answered it before.
+  std::vector<ServerId> helpers = group_with(groups_of(config()), context_.self);
+  for (const auto& entry : targets) helpers.push_back(entry.second.sponsor);
+  for (const ServerId id : helpers) {
+    if (id != context_.self && leader_epoch.participants.contains(id))
+      targets[id].contact = contact_of(leader_epoch.participants.at(id));
+  }
+  parts_.polls.ask_along_groups(question, targets, config(), done);
+}
+
+void Leader::take_in(const std::set<ServerId>& asked, const pb::Answers& answers) {
+  LeaderEpoch& leader_epoch = *leader_epoch_;
+  leader_epoch.welcoming = false;
+  for (const ServerId id : asked) pending_joins_.erase(id);
+  for (const pb::NodeStatus& node_status : answers.servers()) {
+    // It has promised this epoch or a later one before, so only a new epoch can take it.
+    if (node_status.willing() || Epoch{node_status.promised()} < epoch_) continue;
+    highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
+    pending_joins_.insert(id_of(node_status.server()));
+    leader_epoch.winding_down = true;
+  }
+  for (auto& [id, node_status] : willing_servers(context_, config(), answers)) {
+    if (!asked.contains(id) || !leader_epoch.seen.insert(id).second) continue;
+    spdlog::info("{} joins the running epoch", node_status.server().name());
+    context_.event("server joined without a pause");
+    leader_epoch.participants[id] = std::move(node_status);
+  }
+}
+
+void Leader::dismiss_departed() {
+  LeaderEpoch& leader_epoch = *leader_epoch_;
+  const Plan* plan = leader_epoch.replicator->committed_plan();
+  // Its copies are not needed once a step has been stored without it.
+  if (ending_ || !plan ||
+      (config().has_run() && leader_epoch.coordinator && !leader_epoch.replicator->committed_version()))
+    return;
+  if (departing_.contains(context_.self)) return hand_over();
+
+  std::erase_if(departing_, [&](const auto& entry) {
+    const ServerId id = entry.first;
+    const Departure& departure = entry.second;
+    if (participant(id) || plan->parents.contains(id)) return false;
+    if (departure.for_good && find_member(*parts_.metadata.config(), id)) {
+      leader_epoch.replicator->strike(id);
+      return false;
+    }
+    if (!leader_epoch.replicator->idle() && departure.for_good) return false;
+    context_.event("server dismissed");
+    dismiss(id, dismissed_[id] = departure);
+    return true;
+  });
+  for (const auto& entry : std::map(requests_)) {
+    if (entry.second.command().has_drain() || entry.second.command().has_remove()) confirm(entry.second);
+  }
+}
+
+// A departing leader gives its slices away like any server. Then it lets the steps under way settle, and steps down.
+void Leader::hand_over() {
+  LeaderEpoch& leader_epoch = *leader_epoch_;
+  if (StepCoordinator* coordinator = leader_epoch.coordinator.get()) {
+    const std::vector<SlicePlan>& slices = coordinator->latest().plan->slices;
+    const auto is_mine = [&](const SlicePlan& slice) { return holds(slice, context_.self); };
+    if (stepping() && std::any_of(slices.begin(), slices.end(), is_mine)) return;
+    coordinator->hold();
+    if (!coordinator->quiet()) return;
+  }
+  if (!leader_epoch.replicator->idle()) return;
+  context_.event("leader handed over");
+  resign({}, true);
+}
+
+void Leader::dismiss(ServerId server, const Departure& departure) {
+  dismiss(server, departure.incarnation, false, departure.for_good ? "it was removed" : "its work is handed over");
+}
+
+void Leader::dismiss(ServerId server, uint64_t incarnation, bool refused, const std::string& why) {
+  pb::Datagram datagram;
+  datagram.mutable_decommission()->set_incarnation(incarnation);
+  datagram.mutable_decommission()->set_refused(refused);
+  datagram.mutable_decommission()->set_why(why);
+  context_.notify(server, datagram);
+}
+
+void Leader::take(pb::Audit audit) {
+  if (ending_ || !leader_epoch_->coordinator) return;
+  const Participants& participants = leader_epoch_->participants;
+  if (!participants.contains(audit.subject()) || !participants.contains(audit.auditor())) return;
+  if (shunned(audit.subject()) || shunned(audit.auditor())) return;
+  const auto server = [&](ServerId id) -> const pb::Server& { return participants.at(id).server(); };
+
+  if (audit.stage() == pb::Audit::DISPUTED) {
+    const auto merit = [&](ServerId id) {
+      if (id == audit.subject() || id == audit.auditor() || shunned(id)) return 0;
+      return 1 + (server(id).lab() != server(audit.subject()).lab()) +
+             (server(id).lab() != server(audit.auditor()).lab());
+    };
+    const auto less_fit = [&](const auto& a, const auto& b) { return merit(a.first) < merit(b.first); };
+    const ServerId third = std::max_element(participants.begin(), participants.end(), less_fit)->first;
+    if (merit(third) == 0) {
+      return leader_epoch_->replicator->alert(
+          fmt::format("{} and {} disagree on forces of step {}, and no third server can decide",
+                      server(audit.subject()).name(), server(audit.auditor()).name(), audit.step()));
+    }
+    pb::Datagram datagram;
+    *datagram.mutable_audit() = std::move(audit);
+    datagram.mutable_audit()->set_stage(pb::Audit::APPEAL);
+    return context_.notify(third, datagram, Lane::background);
+  }
+
+  const bool subject_wrong = audit.stage() == pb::Audit::REJECTED;
+  const ServerId faulty = subject_wrong ? audit.subject() : audit.auditor();
+  pb::MemberEntry* member = find_member(leader_epoch_->replicator->amend(), faulty);
+  if (!member) return;
+  context_.event("server barred");
+  member->set_barred(fmt::format("it computed wrong forces for step {}", audit.step()));
+  leader_epoch_->replicator->alert(fmt::format(
+      "{} is put out of work: {}, as two other servers agree. Steps {} to {} are in doubt", server(faulty).name(),
+      member->barred(), subject_wrong && audit.has_last_sound() ? audit.last_sound() + 1 : 1,
+      leader_epoch_->coordinator->planned().value + 1));
+}
+
+}  // namespace driftwell

@@ -1,0 +1,93 @@
+// The leader's pen for one epoch. It keeps the draft of the cluster configuration, and sends it and the commits to
+// every server's journal, one append at a time. An append is committed once all the servers of its tree, always a
+// majority, have it.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/common/quorum.h"
+#include "cluster/epoch/session.h"
+
+namespace driftwell {
+
+// A step that is on all of its holders.
+struct StoredStep {
+  Version version;
+  std::shared_ptr<const Plan> plan;
+  std::optional<pb::Commit> commit;  // Absent if it had been committed before.
+};
+
+class LogReplicator {
+ public:
+  struct Handlers {
+    std::function<Step()> floor;  // May amend the cluster configuration.
+    Task committed;
+  };
+  // The first append travels on `plan`, the plan of `step`.
+  LogReplicator(Context& context, const MetadataLog& metadata, Session& session, const Participants& participants,
+                Step step, std::shared_ptr<const Plan> plan, Handlers handlers);
+
+  const pb::ClusterConfig& config() const { return draft_; }
+  pb::ClusterConfig& amend();
+  void alert(const std::string& text);
+  // Runs `done` once all amendments so far are committed, or never if the epoch ends first.
+  void when_committed(Task done);
+  // Strikes an absent server from the membership.
+  void strike(ServerId server);
+
+  void record(StoredStep step);
+  void acked(uint64_t number);
+
+  // Of the last committed append.
+  const std::optional<Version>& committed_version() const { return committed_version_; }
+  std::optional<Step> newest_shown() const;
+  const Plan* committed_plan() const { return committed_plan_.get(); }
+  bool has_caught_up(ServerId server) const { return enrolled_.contains(server); }
+  // Whether the next append will go to this server.
+  bool reaches(ServerId server) const { return tree_plan_->parents.contains(server); }
+  bool idle() const { return !in_flight_ && !due_; }
+  // The run that the epoch opened with.
+  RunId opening_run() const { return run_; }
+
+ private:
+  void schedule();
+  void issue();
+  void update_membership(const std::set<ServerId>& tree);
+  Step catch_up_newcomers(const std::set<ServerId>& tree);
+
+  Context& context_;
+  const MetadataLog& metadata_;
+  Session& session_;
+  const Participants& participants_;
+  Handlers handlers_;
+
+  pb::ClusterConfig draft_;
+  const RunId run_;
+  bool amended_ = true;
+  bool due_ = false;
+  std::set<ServerId> striking_;
+  std::vector<Task> waiters_;
+  std::vector<pb::Commit> commits_;
+  Step tree_step_;
+  std::shared_ptr<const Plan> tree_plan_;
+  std::optional<Version> stored_;
+  std::set<ServerId> caught_up_;  // Have been sent the cluster configuration and the commits that they lacked.
+  std::set<ServerId> enrolled_;   // Are in the draft as they describe themselves.
+
+  struct InFlight {
+    std::optional<Version> stored;
+    std::shared_ptr<const Plan> plan;
+    std::vector<Task> waiters;
+    Step history_end;
+  };
+  uint64_t number_ = 0;
+  std::optional<InFlight> in_flight_;
+  std::optional<Version> committed_version_;
+  std::shared_ptr<const Plan> committed_plan_;
+  Step committed_end_;
+  Lifetime lifetime_;
+};
+
+}  // namespace driftwell

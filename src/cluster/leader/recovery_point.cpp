@@ -1,0 +1,139 @@
+#include "cluster/leader/recovery_point.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "dynamics/model.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+// Half of the usual peak. Between this and what the balancer allows for, its limits are overstepped.
+constexpr double kMinBytesOwned = 120;
+
+// Setting up a model takes a while, so it is the last resort.
+uint64_t count_of(const pb::Run& run, const History& history) {
+  if (!history.empty()) return from_wire(history.newest().tally()).count;
+  return run.model().empty() ? from_wire(run.initial()).count : Model::parse(run.model())->count();
+}
+
+// Why the run cannot fit in the memory of those present, or nothing.
+std::string lack_of_memory(const pb::Run& run, const History& history, const Participants& present) {
+  constexpr double kMiB = 1 << 20;
+  double bytes = 0;
+  for (const auto& entry : usable_memory(present)) {
+    if (entry.second == 0) return {};
+    bytes += static_cast<double>(entry.second);
+  }
+  const uint64_t count = count_of(run, history);
+  const double needed = kMinBytesOwned * static_cast<double>(count);
+  if (needed <= bytes) return {};
+  return fmt::format("{} particles need at least {:.0f} MiB of memory, and the servers that are here have {:.0f} MiB",
+                     count, needed / kMiB, bytes / kMiB);
+}
+
+// The absent holders of the slices that nobody present has, or if the plan does not tell, everyone who is absent.
+std::vector<std::string> missed_servers(const pb::ClusterConfig& config, Step step, const Participants& present,
+                                        const Plan& previous) {
+  std::set<SliceId> held;
+  for (const auto& entry : present) {
+    for (const pb::SliceInfo& info : entry.second.slices()) {
+      if (info.version().step() == step.value) held.insert(info.slice());
+    }
+  }
+  std::set<ServerId> holders;
+  for (const SlicePlan& slice : previous.slices) {
+    if (held.contains(slice.id)) continue;
+    holders.insert(slice.owner);
+    holders.insert(slice.backups.begin(), slice.backups.end());
+  }
+  std::vector<std::string> missed;
+  std::vector<std::string> absent;
+  for (const pb::MemberEntry& member : config.members()) {
+    const ServerId id = id_of(member.server());
+    if (present.contains(id)) continue;
+    absent.push_back(member.server().name());
+    if (holders.contains(id)) missed.push_back(member.server().name());
+  }
+  return missed.empty() ? absent : missed;
+}
+
+// What the steps after `from` took the first time, or `most`. The last of them is not worth an epoch of waiting.
+Duration time_to_recompute(const History& history, Step from, Duration most) {
+  double sum_s = 0;
+  for (Step step = from + 1; step + 1 < history.end(); step = step + 1) {
+    const pb::Commit* commit = history.find(step);
+    if (!commit || !((sum_s += std::abs(commit->interval_s())) < seconds(most))) return most;
+  }
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(sum_s));
+}
+
+}  // namespace
+
+std::map<ServerId, uint64_t> usable_memory(const Participants& servers) {
+  const auto threads_of = [](const pb::Server& server) -> uint64_t { return std::max(server.threads(), 1U); };
+  std::map<std::string, uint64_t> threads;
+  for (const auto& entry : servers) threads[entry.second.server().machine()] += threads_of(entry.second.server());
+
+  std::map<ServerId, uint64_t> usable;
+  for (const auto& [id, node_status] : servers) {
+    const pb::Server& server = node_status.server();
+    const uint64_t share = server.machine_memory_bytes() * threads_of(server) / threads[server.machine()];
+    usable[id] = share == 0 ? server.memory_bytes() : std::min(share, server.memory_bytes());
+  }
+  return usable;
+}
+
+RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const History& history,
+                                    const Participants& present, const Plan& previous, Duration waited,
+                                    Duration longest_wait) {
+  RecoveryPoint recovery_point;
+  const pb::Run& run = config.run();
+  if (run.id() == 0) return recovery_point;
+
+  const Step newest = history.empty() ? Step{} : Step{history.newest().step()};
+  std::set<std::string> machines;
+  for (const auto& entry : present) machines.insert(entry.second.server().machine());
+  if (machines.size() < 2) {
+    recovery_point.blocked_reason = {"a step must be stored on two machines, and only one is here",
+                                     missed_servers(config, newest, present, {})};
+    return recovery_point;
+  }
+
+  if (std::string lack = lack_of_memory(run, history, present); !lack.empty()) {
+    recovery_point.blocked_reason = {std::move(lack), missed_servers(config, newest, present, {})};
+    return recovery_point;
+  }
+
+  recovery_point.found = newest_whole_version(run, history, present);
+  const Step from = recovery_point.found ? recovery_point.found->version.step : Step{};
+  const bool possible = recovery_point.found || !run.model().empty();
+  if (possible && from == newest) {
+    recovery_point.steps = true;
+    return recovery_point;
+  }
+
+  std::vector<std::string> missed = missed_servers(config, newest, present, previous);
+  const std::string lack = fmt::format("no server that is here holds some slices of step {}", newest.value);
+  const Duration wait = time_to_recompute(history, from, longest_wait);
+  if (!possible) {
+    recovery_point.blocked_reason = {
+        fmt::format("{}, nor all of any earlier step: {}", lack,
+                    missed.empty() ? "the run is lost" : "it is lost unless their holders return"),
+        std::move(missed)};
+  } else if (waited >= wait || missed.empty()) {
+    recovery_point.steps = recovery_point.replays = true;
+    recovery_point.blocked_reason = {fmt::format("{}, so it is being recomputed from step {}", lack, from.value),
+                                     std::move(missed)};
+  } else {
+    recovery_point.replays_after = wait;
+    recovery_point.blocked_reason = {
+        fmt::format("{}; unless their holders return soon, it is recomputed from step {}", lack, from.value),
+        std::move(missed)};
+  }
+  return recovery_point;
+}
+
+}  // namespace driftwell

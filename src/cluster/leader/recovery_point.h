@@ -1,0 +1,27 @@
+// Decides what an epoch starts from, given who answered its prepare round.
+#pragma once
+
+#include "cluster/common/context.h"
+#include "cluster/leader/holdings.h"
+
+namespace driftwell {
+
+struct RecoveryPoint {
+  bool steps = false;                     // Otherwise the epoch only holds the pool together.
+  std::optional<WholeVersion> found;      // Without it, step 0 is made from the run's model.
+  bool replays = false;                   // It starts before the newest commit, and must recompute up to there.
+  std::optional<Duration> replays_after;  // It waits for holders to return, but only for so long in all.
+  BlockedReason blocked_reason;
+};
+
+// What each may use, or 0 if that is not known. Those without a limit of their own share their machine's memory with
+// the other servers there, in proportion to their threads.
+std::map<ServerId, uint64_t> usable_memory(const Participants& servers);
+
+// `previous` is the last plan known. The holders of lost slices get as long to return as recomputing would take, but at
+// most `longest_wait`, of which `waited` has passed.
+RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const History& history,
+                                    const Participants& present, const Plan& previous, Duration waited,
+                                    Duration longest_wait);
+
+}  // namespace driftwell

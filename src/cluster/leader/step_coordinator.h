@@ -1,0 +1,83 @@
+// Drives one epoch's steps from the leader: it gives each its plan, and checks each once it is stored.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/leader/etcd_committer.h"
+#include "cluster/leader/planner.h"
+
+namespace driftwell {
+
+class StepCoordinator {
+ public:
+  struct Parts {
+    Context& context;
+    const MetadataLog& metadata;
+    Session& session;
+    LogReplicator& replicator;
+    EtcdCommitter& committer;
+    const Participants& participants;
+    std::shared_ptr<Planner> planner;
+    // The servers for the plan after `current`.
+    std::function<WorkerSet(const Plan& current)> worker_set;
+    // The step under way cannot go on, as this server would get too many particles.
+    std::function<void(ServerId, uint64_t count)> overflow;
+  };
+  // The opening plan has been announced.
+  StepCoordinator(Parts parts, Version start, Planned opening);
+
+  // A whole pool's MIGRATION_COUNTS, LOADS or STORED. Throws DataError.
+  void take(pb::Up report);
+  // Plans the next step if it is due. Call it whenever anything changes.
+  void proceed();
+
+  // Begins no more steps.
+  void hold() { held_ = true; }
+  bool held() const { return held_; }
+  // Step `step` cannot be computed, so the run ends with the one before.
+  void fail_at(Step step, const std::string& why);
+
+  bool wants_more_steps() const;
+  // Every step that was begun is committed.
+  bool quiet() const;
+  // It is computing steps that had been committed before.
+  bool replaying() const { return checked_ < parts_.metadata.history().end() && replay_; }
+  Step planned() const { return planned_; }
+  // Every server has computed the steps up to this one.
+  Step observed() const { return observed_; }
+  const Planned& latest() const { return latest_; }
+  Instant last_progress() const { return last_progress_; }
+
+ private:
+  void announce(Planned planned);
+  void answer_migration_counts(pb::Up migration_counts);
+  void check_stored();
+  // Returns whether the step is sound, and fills in `commit` if it is a new one.
+  bool verify(Step step, const pb::Up& report, std::optional<pb::Commit>& commit);
+  void fail_run(const std::string& why);
+
+  Parts parts_;
+  const Version start_;
+  const bool replay_;
+  const Physics physics_;
+  Planned latest_;
+  Step planned_;
+  bool planning_ = false;
+  bool held_ = false;
+  std::optional<std::pair<Step, std::string>> fail_at_;
+
+  std::map<Step, std::shared_ptr<const Plan>> plans_;         // Until the step is checked.
+  std::map<Step, std::map<ServerId, Allowance>> allowances_;  // Until the step's count of migrants comes.
+  std::vector<Bytes> previews_;                               // Of the step after the newest planned.
+  std::map<Step, pb::Up> loads_;
+  std::map<Step, pb::Up> stored_;
+  std::vector<Observation> observations_;
+  Step observed_;  // The loads of all steps up to this one have come.
+  Step checked_;   // The next step to check.
+  std::optional<Tally> last_tally_;
+  Instant last_progress_;
+  Lifetime lifetime_;
+};
+
+}  // namespace driftwell

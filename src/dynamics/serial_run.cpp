@@ -1,0 +1,64 @@
+#include "dynamics/serial_run.h"
+
+#include <tbb/parallel_sort.h>
+
+#include "world/chunks.h"
+
+namespace driftwell {
+namespace {
+
+constexpr ServerId kSelf = 1;
+
+// Building the tree gathers neighbours, which is quicker when they are near in memory too, once the particles
+// outgrow the caches (journal/evolve.md).
+Particles along_curve(Particles particles) {
+  std::vector<std::pair<Key, size_t>> order(particles.size());
+  for_chunks(particles.size(), [&](Chunk chunk) {
+    for (size_t i = chunk.begin; i < chunk.end; ++i) {
+      const auto& position = particles.position;
+      order[i] = {key_of({position[0][i], position[1][i], position[2][i]}, particles.id[i]), i};
+    }
+  });
+  tbb::parallel_sort(order.begin(), order.end());
+  const auto reorder = [&](auto& column) {
+    std::remove_reference_t<decltype(column)> sorted(column.size());
+    for_chunks(column.size(), [&](Chunk chunk) {
+      for (size_t i = chunk.begin; i < chunk.end; ++i) sorted[i] = column[order[i].second];
+    });
+    column = std::move(sorted);
+  };
+  Particles::for_columns(reorder, particles);
+  return particles;
+}
+
+}  // namespace
+
+SerialRun::SerialRun(const Physics& physics, Particles particles)
+    : physics_(physics),
+      decomposition_(std::make_shared<Decomposition>(Decomposition{Cuts({Key{}}), {kSelf}})),
+      stepper_(physics, along_curve(std::move(particles))),
+      gravity_(physics) {}
+
+void SerialRun::drift() {
+  pass_.reset();
+  stepper_.depart(decomposition_->cuts, 0);
+}
+
+std::span<const Force> SerialRun::compute_forces() {
+  pass_.reset();
+  pass_ = gravity_.begin(kSelf, decomposition_, {{0, &particles()}});
+  while (!pass_->finished()) {
+    if (std::optional<Bytes> up = pass_->advance().up) {
+      pass_->receive_down(ForceRelay(physics_, {std::move(*up)}).down(std::nullopt).front());
+    }
+  }
+  return pass_->forces(0);
+}
+
+SliceStepper::Finished SerialRun::kick_and_drift() {
+  SliceStepper::Finished finished = stepper_.finish(pass_->forces(0));
+  stepper_.forget(0);
+  return finished;
+}
+
+}  // namespace driftwell

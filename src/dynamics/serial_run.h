@@ -1,0 +1,32 @@
+// A whole simulation in one process: the same steps as a pool takes, with one slice and nobody to talk to.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "dynamics/leapfrog.h"
+
+namespace driftwell {
+
+class SerialRun {
+ public:
+  SerialRun(const Physics& physics, Particles particles);
+
+  // In no particular order.
+  const Particles& particles() const { return stepper_.particles(); }
+
+  // A step is these three in turn. They are apart so that the caller can time them. Both drifts throw OffGridError.
+  void drift();
+  // At the present positions. Lasts until the next call of anything but `kick_and_drift`.
+  std::span<const Force> compute_forces();
+  SliceStepper::Finished kick_and_drift();
+
+ private:
+  Physics physics_;
+  std::shared_ptr<const Decomposition> decomposition_;
+  SliceStepper stepper_;
+  Gravity gravity_;
+  std::unique_ptr<ForcePass> pass_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,79 @@
+// Foretells which cells a server's walk will open, from a rough description of its targets. A wrong cell selection
+// costs bytes or one more request, and never changes a force.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "gravity/exchange/top_tree.h"
+#include "gravity/rules.h"
+
+namespace driftwell::fmm {
+
+struct Target {
+  enum class Kind : uint8_t {
+    lane,    // Just this cell, as a lane of a packet above the buckets.
+    bucket,  // That, and all the lanes and particles inside it.
+    region,  // The same for a node of many buckets.
+  };
+
+  Kind kind;
+  GridVector centre;
+  float radius;
+  QuantizedBox quantized_box;
+  float tolerance;
+
+  void put(BitWriter& writer) const;
+  static Target get(BitReader& reader);
+};
+
+// Describes the walk for some of the branch nodes of a tree, given in rising order. Nodes of at most `region_size`
+// particles that hold only such branch nodes are not described in more detail.
+std::vector<Target> describe_targets(const Rules& rules, const TopTree& tree, std::span<const uint32_t> branch_nodes,
+                                     uint64_t region_size);
+
+// How many of these branch nodes, in rising order, a node holds.
+size_t branch_nodes_within(const TopTree::Node& node, std::span<const uint32_t> branch_nodes);
+
+// Follows a descent of the tree of sources, depth first, and keeps the targets that would open each cell on the way.
+// Targets are tested in blocks of neighbours, one to a SIMD lane.
+class CellSelector {
+ public:
+  struct Openers {
+    size_t begin;
+    size_t end;
+
+    bool empty() const { return begin == end; }
+  };
+
+  CellSelector(const Rules& rules, std::span<const Target> targets);
+
+  Openers everyone() const { return {0, blocks_.size()}; }
+  // Those of `parents` that open this cell. Ends the life of all Openers that came after `parents`.
+  Openers openers(const Cell& cell, Openers parents);
+  // Sets the flags of these targets.
+  void mark(Openers openers, std::vector<bool>& flags) const;
+
+ private:
+  struct Block {
+    std::array<Lanes<double>, 3> centre;  // From `origin_`.
+    std::array<Lanes<float>, 3> low, high;
+    Lanes<float> radius, tolerance, error_factor;
+    Lanes<float> largest_lane;  // Inside it. Negative if only the target itself counts.
+    Lanes<float> opening_ratio, angle;
+  };
+  struct Live {
+    uint32_t block;
+    uint32_t lanes;
+  };
+
+  std::array<double, 3> from_origin(const GridVector& position) const;
+  uint32_t lanes_that_open(const Block& block, const Cell& cell, const std::array<double, 3>& centre) const;
+
+  const Rules& rules_;
+  GridVector origin_{};
+  std::vector<Block> blocks_;
+  std::vector<Live> stack_;
+};
+
+}  // namespace driftwell::fmm

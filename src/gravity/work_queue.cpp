@@ -1,0 +1,119 @@
+#include "gravity/work_queue.h"
+
+#include "gravity/threads.h"
+
+namespace driftwell::fmm {
+namespace {
+
+constexpr size_t kUpperJobWeight = 400;  // A packet above the buckets takes as long as this many particles.
+constexpr double kExpensiveRegionStart = 0.3;
+constexpr double kStepsToMoveByWidth = 20;
+
+}  // namespace
+
+WorkQueue::WorkQueue(const Rules& rules, const TopTree& top, std::vector<uint32_t> own_branch_nodes,
+                     std::span<Force> forces, Workspace& workspace)
+    : top_(top),
+      workspace_(workspace),
+      own_branch_nodes_(std::move(own_branch_nodes)),
+      walk_{rules.for_tree(top.cell(TopTree::kRoot), top.count()), forces,
+            [this](const Cell& cell) { return branch_nodes_within(*top_.node_of(cell), own_branch_nodes_) > 0; },
+            workspace.observer},
+      costs_(own_branch_nodes_.size()),
+      cost_factor_(own_branch_nodes_.size(), 1) {
+  add(root_job(top.cell(TopTree::kRoot)));
+}
+
+void WorkQueue::make_expensive(const ExpensiveRegion& region) {
+  if (region.factor <= 1 || region.share <= 0) return;
+  const auto total = static_cast<double>(top_.count());
+  const double turns =
+      kExpensiveRegionStart + region.share * static_cast<double>(region.step.value) / kStepsToMoveByWidth;
+  const double start = (turns - std::floor(turns)) * total, width = std::min(region.share, 1.0) * total;
+  double rank = 0;
+  for (uint32_t branch_node = 0, bucket = 0; bucket < own_branch_nodes_.size(); ++branch_node) {
+    const auto count = static_cast<double>(top_.branch_node(branch_node).count);
+    if (branch_node == own_branch_nodes_[bucket]) {
+      for (const double from : {start - total, start}) {  // The region wraps round the end of the curve.
+        const double overlap = std::min(rank + count, from + width) - std::max(rank, from);
+        cost_factor_[bucket] += (region.factor - 1) * std::max(overlap, 0.0) / count;
+      }
+      ++bucket;
+    }
+    rank += count;
+  }
+}
+
+void WorkQueue::add(Job job) {
+  if (job.target->is_upper) return upper_.push_back({std::move(job)});
+  const uint32_t branch_node = top_.node_of(*job.target)->first_branch_node;
+  const uint32_t bucket =
+      std::lower_bound(own_branch_nodes_.begin(), own_branch_nodes_.end(), branch_node) - own_branch_nodes_.begin();
+  ready_.push_back({std::move(job), bucket});
+}
+
+void WorkQueue::work(size_t particles, RemoteCells& remote) {
+  for (size_t done = 0; done < particles && has_work();) {
+    const std::vector<Task> batch = take_batch(particles - done);
+    std::vector<JobResult> results(batch.size());
+    deal(batch.size(), [&](size_t i) { results[i] = run(batch[i]); });
+    for (size_t i = 0; i < batch.size(); ++i) {
+      done += weight(batch[i]);
+      file(batch[i], std::move(results[i]), remote);
+    }
+  }
+}
+
+size_t WorkQueue::weight(const Task& task) const {
+  const Cell& target = *task.job.target;
+  return target.is_upper ? kUpperJobWeight : static_cast<size_t>(target.count * cost_factor_[task.bucket]);
+}
+
+std::vector<WorkQueue::Task> WorkQueue::take_batch(size_t particles) {
+  std::vector<Task>& from = upper_.empty() ? ready_ : upper_;
+  if (upper_.empty()) {
+    // Along the curve, neighbours find each other's sources in the cache.
+    std::stable_sort(ready_.begin() + in_order_, ready_.end(),
+                     [](const Task& a, const Task& b) { return a.bucket > b.bucket; });
+  }
+  std::vector<Task> batch;
+  for (size_t taken = 0; !from.empty() && (taken < particles || batch.size() < thread_count()); from.pop_back()) {
+    taken += weight(from.back());
+    batch.push_back(std::move(from.back()));
+  }
+  if (&from == &ready_) in_order_ = ready_.size();
+  return batch;
+}
+
+JobResult WorkQueue::run(const Task& task) const {
+  WalkMemory& memory = workspace_.threads.local().walk;
+  if (!task.job.target->is_upper) {
+    for (long repeats = std::lround(cost_factor_[task.bucket]); repeats > 1; --repeats)
+      run_job(walk_, task.job, memory);
+  }
+  return run_job(walk_, task.job, memory);
+}
+
+void WorkQueue::file(const Task& task, JobResult result, RemoteCells& remote) {
+  if (!task.job.target->is_upper) costs_[task.bucket] += result.cost * cost_factor_[task.bucket];
+  for (Job& job : result.spawned) add(std::move(job));
+  for (StalledJob& stalled : result.stalled) {
+    // A first miss is a near miss. Each further one shows the cell selection to be more wrong.
+    for (const Cell* cell : stalled.missing) remote.want(*cell, 2 * (task.stalls + 1));
+    stalled_.push_back({std::move(stalled.job), task.bucket, task.stalls + 1, std::move(stalled.missing)});
+  }
+}
+
+void WorkQueue::wake() {
+  const auto waits = [](Task& task) {
+    while (!task.missing.empty() && !task.missing.back()->is_stub()) task.missing.pop_back();
+    return !task.missing.empty();
+  };
+  const auto woken = std::partition(stalled_.begin(), stalled_.end(), waits);
+  for (auto task = woken; task != stalled_.end(); ++task) {
+    (task->job.target->is_upper ? upper_ : ready_).push_back(std::move(*task));
+  }
+  stalled_.erase(woken, stalled_.end());
+}
+
+}  // namespace driftwell::fmm

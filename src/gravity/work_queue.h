@@ -1,0 +1,59 @@
+// The jobs of one server's walk. Those above the buckets go first, since they show what is missing. Those that waited
+// for remote cells come next, since they may need more. The interior of the domain fills the time in between.
+#pragma once
+
+#include <numeric>
+#include <vector>
+
+#include "gravity/exchange/remote_cells.h"
+
+namespace driftwell::fmm {
+
+class WorkQueue {
+ public:
+  // `own_branch_nodes` are this server's buckets among the branch nodes of the tree, in rising order.
+  WorkQueue(const Rules& rules, const TopTree& top, std::vector<uint32_t> own_branch_nodes, std::span<Force> forces,
+            Workspace& workspace);
+  WorkQueue(const WorkQueue&) = delete;
+
+  void make_expensive(const ExpensiveRegion& region);
+
+  // Runs jobs of about this many particles in all, and asks for what they miss.
+  void work(size_t particles, RemoteCells& remote);
+  // Looks for stalled jobs whose cells have come.
+  void wake();
+
+  bool has_work() const { return !upper_.empty() || !ready_.empty(); }
+  bool finished() const { return !has_work() && stalled_.empty(); }
+  double cost_so_far() const { return std::reduce(costs_.begin(), costs_.end()); }
+
+  std::span<const uint32_t> own_branch_nodes() const { return own_branch_nodes_; }
+  std::span<const double> bucket_costs() const { return costs_; }
+
+ private:
+  struct Task {
+    Job job;
+    uint32_t bucket = 0;  // Unless the job is above the buckets.
+    int stalls = 0;
+    std::vector<const Cell*> missing;
+  };
+
+  size_t weight(const Task& task) const;
+  std::vector<Task> take_batch(size_t particles);
+  JobResult run(const Task& task) const;
+  void file(const Task& task, JobResult result, RemoteCells& remote);
+  void add(Job job);
+
+  const TopTree& top_;
+  Workspace& workspace_;
+  std::vector<uint32_t> own_branch_nodes_;
+  Walk walk_;
+  std::vector<Task> upper_;
+  std::vector<Task> ready_;  // The last goes first.
+  size_t in_order_ = 0;      // How many of those have been sorted.
+  std::vector<Task> stalled_;
+  std::vector<double> costs_;
+  std::vector<double> cost_factor_;
+};
+
+}  // namespace driftwell::fmm

@@ -1,0 +1,187 @@
+#include "platform/network/connection_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include "platform/network/wire_version.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kBeat = 1s;
+// A link with no packets for this long beats only this often: after a prepare round the leader has one to every server.
+constexpr Duration kQuiet = 10s;
+constexpr Duration kStale = 2s;  // Of silence when beats are due, before another link is dialled,
+constexpr Duration kDead = 20s;  // and of any silence, before this one is closed.
+constexpr Duration kIdle = 40s;  // With nothing but beats. Peers change with the plan, and hosts limit connections.
+constexpr Duration kRecent = 1min;
+constexpr Duration kWantedFor = 2s;  // After a packet or a broken link, a peer is dialled for this long.
+
+constexpr Duration kKeepForUnreachable = 10s;
+constexpr Duration kKeepForGone = 500ms;  // A refusal may be older than the peer's restart.
+
+}  // namespace
+
+ConnectionPool::ConnectionPool(const Clock& clock, const Credentials& credentials, const NetworkConfig& config,
+                               const std::shared_ptr<boost::asio::io_context>& context, Events events,
+                               Counters& counters)
+    : clock_(clock),
+      credentials_(credentials),
+      config_(config),
+      events_(std::move(events)),
+      counters_(counters),
+      resolver_(clock, context),
+      acceptor_(*context),
+      last_tick_(clock.now()) {
+  greeting_.set_name(credentials.identity().name);
+  greeting_.set_lab(credentials.identity().lab);
+  greeting_.set_address(config.advertised);
+  greeting_.set_pool(credentials.pool());
+  greeting_.set_wire_version(kWireVersion);
+  listen();
+}
+
+ConnectionPool::~ConnectionPool() {
+  for (const auto& entry : links_) entry.second->close();
+}
+
+void ConnectionPool::set_address(ServerId server, const std::string& address) {
+  if (std::exchange(addresses_[server], address) != address && peers_.contains(server)) stop_dialling(peer_of(server));
+}
+
+void ConnectionPool::enqueue(ServerId to, Lane lane, Packet packet) {
+  Peer& peer = peer_of(to);
+  peer.wanted_until = clock_.now() + kWantedFor;
+  if (!peer.outbox.push(lane, std::move(packet), clock_.now())) ++counters_.packets_dropped;
+  unflushed_.insert(to);
+}
+
+void ConnectionPool::flush() {
+  for (const ServerId id : std::exchange(unflushed_, {})) {
+    Peer& peer = peer_of(id);
+    if (!peer.link && !peer.patient) tend(peer);
+    pump(peer);
+  }
+}
+
+void ConnectionPool::tick() {
+  const Instant now = clock_.now();
+  const Duration elapsed = now - std::exchange(last_tick_, now);
+  if (elapsed > kBeat) awake_since_ = now;
+  const auto rate = static_cast<double>(config_.bytes_per_second);
+  allowance_bytes_ = std::min(allowance_bytes_ + rate * seconds(elapsed), rate * seconds(2 * kTick));
+
+  for (auto next = links_.begin(); next != links_.end();) tend(*(next++)->second);
+  if (now >= next_review_) {
+    next_review_ = now + kBeat;
+    for (auto next = links_.begin(); next != links_.end();) review(*(next++)->second);
+  }
+  for (auto entry = peers_.begin(); entry != peers_.end();) {
+    Peer& peer = entry->second;
+    tend(peer);
+    const bool unused = !peer.link && peer.outbox.empty() && now > peer.wanted_until + kIdle;
+    entry = unused ? peers_.erase(entry) : std::next(entry);
+  }
+  // Under a limit on bandwidth, peers take turns.
+  auto entry = peers_.upper_bound(first_served_);
+  for (size_t left = peers_.size(); left > 0; --left, ++entry) {
+    if (entry == peers_.end()) entry = peers_.begin();
+    if (allowance_bytes_ > 0) first_served_ = entry->first;
+    pump(entry->second);
+  }
+  counters_.open_links = links_.size();
+  if (!accepting_) accept_next();
+}
+
+ConnectionPool::Peer& ConnectionPool::peer_of(ServerId id) {
+  Peer& peer = peers_[id];
+  peer.id = id;
+  return peer;
+}
+
+bool ConnectionPool::quiet(const Link& link) const { return clock_.now() - link.last_packet > kQuiet; }
+
+bool ConnectionPool::fresh(const Link* link) const {
+  if (!link) return false;
+  const Duration silence = clock_.now() - std::max({link->last_read(), link->roused, awake_since_});
+  return silence < (quiet(*link) ? kQuiet + kStale : kStale);
+}
+
+void ConnectionPool::pump(Peer& peer) {
+  if (!fresh(peer.link) || !peer.link->writable()) return;
+  const bool held_back = config_.bytes_per_second > 0 && allowance_bytes_ <= 0;
+  Frame frame = peer.outbox.next_frame(held_back ? Lane::control : Lane::background);
+  if (frame.empty()) return;
+  if (quiet(*peer.link)) peer.link->roused = clock_.now();
+  peer.link->last_packet = clock_.now();
+  const size_t bytes = peer.link->write(std::move(frame));
+  counters_.bytes_sent += bytes;
+  if (config_.bytes_per_second > 0) allowance_bytes_ -= static_cast<double>(bytes);
+}
+
+void ConnectionPool::tend(Link& link) {
+  const Instant now = clock_.now();
+  if (now - std::max(link.last_read(), awake_since_) > kDead) return retire(link);
+  if (!link.identity) return;
+  if (now - link.last_packet > kIdle) return retire(link);
+  const bool due = now - link.last_write() >= (quiet(link) ? kQuiet : kBeat);
+  if (due && link.writable()) counters_.bytes_sent += link.write(beat_frame());
+}
+
+void ConnectionPool::review(Link& link) {
+  if (!link.identity || !config_.judge) return;
+  if (const std::string why = config_.judge(*link.identity); !why.empty()) {
+    spdlog::warn("cut off {}: {}", link.identity->name, why);
+    retire(link);
+  }
+}
+
+void ConnectionPool::tend(Peer& peer) {
+  const Instant now = clock_.now();
+  if (fresh(peer.link)) return stop_dialling(peer);
+  counters_.packets_dropped += peer.outbox.drop_older_than(now - (peer.gone ? kKeepForGone : kKeepForUnreachable));
+  const bool wanted = now < peer.wanted_until || !peer.outbox.empty();
+  if (!wanted) return stop_dialling(peer);
+  if (now >= peer.next_dial && addresses_.contains(peer.id)) keep_dialling(peer);
+}
+
+void ConnectionPool::on_packet(Link& link, Lane lane, Packet packet) {
+  link.last_packet = clock_.now();
+  events_.packet(link.peer, lane, std::move(packet));
+}
+
+void ConnectionPool::on_writable(Link& link) {
+  if (link.identity) pump(peer_of(link.peer));
+}
+
+void ConnectionPool::on_broken(Link& link, Link::Fault fault, const std::string& why) {
+  const ServerId id = link.peer;
+  const bool was_open = link.identity.has_value();
+  if (was_open && fault == Link::Fault::nonsense) spdlog::warn("cut off {}: {}", link.identity->name, why);
+  const bool was_used = clock_.now() - link.last_packet < kRecent;
+  retire(link);
+  if (id == 0) return;
+  Peer& peer = peer_of(id);
+  if (!was_open) return dial_failed(peer, fault, why);
+  spdlog::debug("the link to {:08x} broke: {}", id, why);
+  // Dialling at once tells whether its process is gone, or only the connection.
+  if (was_used) peer.wanted_until = clock_.now() + kWantedFor;
+  tend(peer);
+}
+
+void ConnectionPool::retire(Link& link) {
+  link.close();
+  const auto keep_alive = links_.extract(&link);
+  if (link.peer == 0) return;
+  Peer& peer = peer_of(link.peer);
+  peer.forget_attempt(link);
+  if (peer.link != &link) return;
+  peer.link = nullptr;
+  peer.outbox.rewind();
+  for (const auto& [other, owned] : links_) {
+    if (other->peer == peer.id && other->identity && fresh(other)) peer.link = other;
+  }
+}
+
+}  // namespace driftwell

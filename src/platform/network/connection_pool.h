@@ -1,0 +1,120 @@
+// Keeps a working link to each peer that is being sent to, and feeds it from that peer's outbox. All of it runs on the
+// network's thread.
+//
+// TCP alone is too slow to recover: after a partition of 30 s, a connection may wait nearly as long again before it
+// retransmits. So both ends of a link beat, and when one falls silent a new one is dialled beside it. The old link is
+// kept for a while, so that nothing is lost if the peer was only slow.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "platform/network/link.h"
+#include "platform/network/tcp_network.h"
+
+namespace driftwell {
+
+class ConnectionPool final : Link::Owner {
+ public:
+  static constexpr Duration kTick = std::chrono::milliseconds(100);
+
+  struct Events {
+    std::function<void(ServerId from, Lane, Packet)> packet;
+    std::function<void(ServerId peer)> hangup;
+    std::function<void(const std::string& why)> refused;
+  };
+  // May be read from any thread.
+  struct Counters {
+    std::atomic<uint64_t> bytes_sent = 0;
+    std::atomic<uint64_t> packets_dropped = 0;
+    std::atomic<size_t> open_links = 0;
+  };
+
+  // Listens at once, or throws Error.
+  ConnectionPool(const Clock& clock, const Credentials& credentials, const NetworkConfig& config,
+                 const std::shared_ptr<boost::asio::io_context>& context, Events events, Counters& counters);
+  ~ConnectionPool() override;
+
+  uint16_t port() const { return port_; }
+
+  void set_address(ServerId server, const std::string& address);
+  void enqueue(ServerId to, Lane lane, Packet packet);
+  // Starts to send what was enqueued.
+  void flush();
+  void tick();
+
+ private:
+  struct Peer {
+    ServerId id = 0;
+    Outbox outbox;
+    Link* link = nullptr;  // The one that is sent on.
+    // The patient one allows for a slow first contact. The hasty one is for the moment when a partition heals.
+    Link* patient = nullptr;
+    Link* hasty = nullptr;
+    Instant wanted_until{};
+    Instant next_hangup{};
+    Instant next_dial{};
+    bool was_reached = false;
+    int hangups = 0;      // In a row, on calls that it had not greeted yet.
+    bool gone = false;    // Its port is closed, or who answers there will not do.
+    std::string trouble;  // As last logged.
+
+    void forget_attempt(const Link& attempt) {
+      if (patient == &attempt) patient = nullptr;
+      if (hasty == &attempt) hasty = nullptr;
+    }
+  };
+
+  void on_greeting(Link& link, const pb::Greeting& greeting) override;
+  void on_packet(Link& link, Lane lane, Packet packet) override;
+  void on_writable(Link& link) override;
+  void on_broken(Link& link, Link::Fault fault, const std::string& why) override;
+
+  void listen();
+  void accept_next();
+  Link& add_link(Link::Socket socket);
+  Identity identify(const Link& link, const pb::Greeting& greeting) const;
+  void turn_away(Link& link, const std::string& name, const std::string& why);
+  void adopt(Peer& peer, Link& link);
+  void retire(Link& link);
+
+  Peer& peer_of(ServerId id);
+  bool quiet(const Link& link) const;
+  bool fresh(const Link* link) const;
+  void pump(Peer& peer);
+  void tend(Link& link);
+  void review(Link& link);
+  void tend(Peer& peer);
+  void keep_dialling(Peer& peer);
+  Link* dial(Peer& peer);
+  void stop_dialling(Peer& peer);
+  void dial_failed(Peer& peer, Link::Fault fault, const std::string& why);
+  void rebuff(Peer& peer, const std::string& why);
+  void report(Peer& peer, const std::string& trouble);
+
+  const Clock& clock_;
+  const Credentials& credentials_;
+  const NetworkConfig& config_;
+  Events events_;
+  Counters& counters_;
+  pb::Greeting greeting_;
+  Resolver resolver_;
+  boost::asio::ip::tcp::acceptor acceptor_;
+  uint16_t port_ = 0;
+  bool accepting_ = false;
+
+  std::unordered_map<ServerId, std::string> addresses_;
+  std::map<ServerId, Peer> peers_;  // Those that are talked to.
+  std::map<Link*, std::shared_ptr<Link>> links_;
+  std::set<ServerId> unflushed_;
+  Instant last_tick_;
+  Instant awake_since_{};  // Silence means nothing while this process itself is paused.
+  Instant next_review_{};
+  Instant next_warning_{};
+  double allowance_bytes_ = 0;
+  ServerId first_served_ = 0;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,208 @@
+// How the connection pool comes by its links: dialling, answering, and finding out who is at the other end.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/ip/v6_only.hpp>
+
+#include "platform/network/connection_pool.h"
+#include "platform/network/wire_version.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+using boost::asio::ip::tcp;
+
+constexpr Duration kPatientCall = 10s;
+constexpr Duration kHastyConnect = 600ms;  // Twice the round trip to the far side of the world.
+constexpr Duration kLateAnswer = 2s;       // A peer that has taken a call is most likely only busy.
+constexpr Duration kAskAgainAfter = 1s;
+constexpr Duration kWarnEvery = 15s;
+
+// A process that is ending closes its port last, and until then hangs up on those who call again.
+constexpr int kHangupsOfTheDying = 5;
+
+// Calls that are not welcome yet. All of a pool's servers may call at once, but a flood must not use up the
+// descriptors.
+constexpr ptrdiff_t kMaxStrangers = 2048;
+
+}  // namespace
+
+void ConnectionPool::listen() {
+  const Address& address = config_.listen;
+  try {
+    tcp::endpoint local(boost::asio::ip::make_address(address.host), address.port);
+    boost::system::error_code no_ipv6;
+    if (address.wildcard()) acceptor_.open(tcp::v6(), no_ipv6);
+    if (acceptor_.is_open()) {
+      acceptor_.set_option(boost::asio::ip::v6_only(false));
+      local = {tcp::v6(), address.port};
+    } else {
+      acceptor_.open(local.protocol());
+    }
+    acceptor_.set_option(tcp::acceptor::reuse_address(true));
+    acceptor_.bind(local);
+    acceptor_.listen();
+    port_ = acceptor_.local_endpoint().port();
+  } catch (const boost::system::system_error& error) {
+    throw Error("cannot listen for other servers on {}: {}", address.text(), error.code().message());
+  }
+  accept_next();
+}
+
+void ConnectionPool::accept_next() {
+  accepting_ = true;
+  acceptor_.async_accept([this](const boost::system::error_code& error, Link::Socket socket) {
+    accepting_ = false;
+    if (error) return;  // Probably out of descriptors. The next tick tries again.
+    const auto stranger = [](const auto& entry) { return entry.first->peer == 0; };
+    if (std::count_if(links_.begin(), links_.end(), stranger) >= kMaxStrangers) {
+      const auto age = [&](const auto& entry) { return stranger(entry) ? entry.first->last_read() : Instant::max(); };
+      const auto older = [&](const auto& a, const auto& b) { return age(a) < age(b); };
+      retire(*std::min_element(links_.begin(), links_.end(), older)->first);
+    }
+    add_link(std::move(socket)).answer();
+    accept_next();
+  });
+}
+
+Link& ConnectionPool::add_link(Link::Socket socket) {
+  const auto link = std::make_shared<Link>(static_cast<Link::Owner&>(*this), clock_, std::move(socket),
+                                           config_.tls ? credentials_.link_context() : nullptr);
+  return *(links_[link.get()] = link);
+}
+
+void ConnectionPool::keep_dialling(Peer& peer) {
+  const auto age = [this](const Link* attempt) { return clock_.now() - std::max(attempt->last_read(), awake_since_); };
+  if (peer.hasty && age(peer.hasty) > (peer.hasty->connected() ? kPatientCall : kHastyConnect)) retire(*peer.hasty);
+  if (peer.patient && age(peer.patient) > kPatientCall) {
+    retire(*peer.patient);
+    peer.gone = false;
+    report(peer, "no answer");
+  }
+  if (!peer.patient) peer.patient = dial(peer);
+  if (!peer.patient || peer.hasty || !peer.was_reached) return;
+  if (age(peer.patient) > (peer.patient->connected() ? kLateAnswer : kHastyConnect)) peer.hasty = dial(peer);
+}
+
+// Returns null while the peer's address is being looked up.
+Link* ConnectionPool::dial(Peer& peer) {
+  Endpoints endpoints;
+  try {
+    endpoints = resolver_.find(Address::parse(addresses_[peer.id]), [this, id = peer.id](bool found) {
+      found ? tend(peer_of(id)) : report(peer_of(id), "the name does not resolve");
+    });
+  } catch (const InputError& error) {
+    report(peer, error.what());
+  }
+  if (endpoints.empty()) return nullptr;
+  Link& link = add_link(Link::Socket(acceptor_.get_executor()));
+  link.peer = peer.id;
+  link.dial(endpoints, greeting_);
+  return &link;
+}
+
+void ConnectionPool::stop_dialling(Peer& peer) {
+  for (Link* attempt : {std::exchange(peer.patient, nullptr), std::exchange(peer.hasty, nullptr)}) {
+    // The peer may already be sending on a call that it has answered, so such a call is left to finish.
+    if (attempt && !attempt->greeting_sent()) retire(*attempt);
+  }
+}
+
+Identity ConnectionPool::identify(const Link& link, const pb::Greeting& greeting) const {
+  if (greeting.pool() != credentials_.pool()) throw DataError("it belongs to another pool");
+  if (!config_.tls) return {.name = greeting.name(), .lab = greeting.lab()};
+  return link.certified();
+}
+
+void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
+  Identity identity;
+  try {
+    identity = identify(link, greeting);
+    check_name(identity.name);
+    if (!greeting.address().empty()) Address::parse(greeting.address());
+  } catch (const Error& error) {
+    return turn_away(link, "a stranger", error.what());
+  }
+  const ServerId id = server_id(identity.name);
+  if (link.dialled() && id != link.peer) return turn_away(link, identity.name, identity.name + " answers there");
+  if (identity.name == greeting_.name()) return turn_away(link, identity.name, "another server has that name");
+  if (greeting.wire_version() != kWireVersion) {
+    return turn_away(link, identity.name,
+                     fmt::format("{} speaks version {} of the servers' protocol and {} version {}: upgrade the older",
+                                 identity.name, greeting.wire_version(), greeting_.name(), kWireVersion));
+  }
+  if (const std::string why = config_.judge ? config_.judge(identity) : ""; !why.empty()) {
+    return turn_away(link, identity.name, why);
+  }
+  if (link.dialled() && !greeting.refusal().empty()) {
+    events_.refused(fmt::format("{} refuses this server: {}", identity.name, greeting.refusal()));
+    return turn_away(link, identity.name, "it refuses this server: " + greeting.refusal());
+  }
+
+  if (!link.dialled()) link.greet(greeting_);
+  if (!greeting.address().empty()) addresses_.try_emplace(id, greeting.address());
+  link.peer = id;
+  link.identity = std::move(identity);
+  link.last_packet = clock_.now();
+  adopt(peer_of(id), link);
+}
+
+void ConnectionPool::turn_away(Link& link, const std::string& name, const std::string& why) {
+  if (link.dialled()) {
+    Peer& peer = peer_of(link.peer);
+    retire(link);
+    return rebuff(peer, why);
+  }
+  if (clock_.now() >= next_warning_) {
+    spdlog::warn("refused {}: {}", name, why);
+    next_warning_ = clock_.now() + kWarnEvery;
+  }
+  // The caller hangs up once it has read the reason, or else the link times out.
+  pb::Greeting refusal = greeting_;
+  refusal.set_refusal(why);
+  link.greet(refusal);
+}
+
+void ConnectionPool::adopt(Peer& peer, Link& link) {
+  peer.forget_attempt(link);
+  peer.was_reached = true;
+  peer.hangups = 0;
+  peer.gone = false;
+  peer.next_hangup = {};
+  peer.trouble.clear();
+  // A peer that calls again has lost the old link, unless both dialled at once, in which case either will do.
+  if (peer.link != &link) peer.outbox.rewind();
+  peer.link = &link;
+  stop_dialling(peer);
+  pump(peer);
+}
+
+void ConnectionPool::dial_failed(Peer& peer, Link::Fault fault, const std::string& why) {
+  if (fresh(peer.link)) return;
+  if (fault == Link::Fault::nonsense) return rebuff(peer, why);
+  peer.hangups = fault == Link::Fault::hung_up ? peer.hangups + 1 : 0;
+  if (peer.hangups > kHangupsOfTheDying) {
+    return rebuff(peer, "it hangs up without a greeting, as when only one of the two uses TLS");
+  }
+  peer.gone = fault == Link::Fault::nobody_listens;
+  peer.next_dial = clock_.now() + kTick / 2;  // At the next tick, however many packets are sent meanwhile.
+  report(peer, peer.gone ? "nothing listens there" : why);
+  if (!peer.gone || clock_.now() < peer.next_hangup) return;
+  peer.next_hangup = clock_.now() + kAskAgainAfter;
+  events_.hangup(peer.id);
+}
+
+void ConnectionPool::rebuff(Peer& peer, const std::string& why) {
+  report(peer, why);
+  peer.gone = true;
+  peer.next_dial = clock_.now() + kAskAgainAfter;
+  stop_dialling(peer);
+}
+
+void ConnectionPool::report(Peer& peer, const std::string& trouble) {
+  if (std::exchange(peer.trouble, trouble) != trouble)
+    spdlog::info("cannot reach {}: {}", addresses_[peer.id], trouble);
+}
+
+}  // namespace driftwell

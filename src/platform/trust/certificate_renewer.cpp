@@ -1,0 +1,91 @@
+#include "platform/trust/certificate_renewer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "platform/files.h"
+#include "platform/trust/peer_authorizer.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Far more often than needed, so that a few failures or a jump of the clock do no harm.
+constexpr Duration kRenewEvery = 6h;
+constexpr int kMinRenewalsInALifetime = 4;
+constexpr Duration kSeedsEvery = 1min;
+constexpr size_t kSeeds = 8;
+
+// From as many labs as possible.
+std::vector<Seed> choose_seeds(const pb::ClusterConfig& config, const std::string& self) {
+  std::multimap<size_t, const pb::Server*> by_rank_in_lab;
+  std::map<std::string, size_t> seen;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (member.server().name() != self) by_rank_in_lab.emplace(seen[member.server().lab()]++, &member.server());
+  }
+  std::vector<Seed> seeds;
+  for (auto entry = by_rank_in_lab.begin(); entry != by_rank_in_lab.end() && seeds.size() < kSeeds; ++entry) {
+    seeds.emplace_back().set_name(entry->second->name());
+    seeds.back().set_address(entry->second->address());
+  }
+  return seeds;
+}
+
+}  // namespace
+
+CertificateRenewer::CertificateRenewer(Clock& clock, Credentials& credentials)
+    : clock_(clock), credentials_(credentials), next_seeds_(clock.now()) {
+  schedule_renewal();
+}
+
+void CertificateRenewer::schedule_renewal() {
+  clock_.after(std::min(kRenewEvery, Duration(credentials_.lifetime()) / kMinRenewalsInALifetime), [this] {
+    in_background([this] { credentials_.renew(); });
+    schedule_renewal();
+  });
+}
+
+void CertificateRenewer::update(const PoolView& view) {
+  if (!view.caught_up) return;
+  if (clock_.now() >= next_seeds_) {
+    const std::vector<Seed> seeds = choose_seeds(*view.config, credentials_.identity().name);
+    if (!seeds.empty()) {
+      next_seeds_ = clock_.now() + kSeedsEvery;
+      in_background([this, seeds] { credentials_.remember_seeds(seeds); });
+    }
+  }
+  if (std::exchange(config_, view.config) == view.config) return;
+  note_membership(*config_);
+  const std::array revoked{names_noted(*config_, kRevokedServer), names_noted(*config_, kRevokedLab)};
+  if (std::exchange(revoked_, revoked) == revoked) return;
+  in_background([this, revoked] { credentials_.write_revocations(revoked[0], revoked[1]); });
+}
+
+ConfigVersion CertificateRenewer::seen_config() const {
+  ConfigVersion seen;
+  std::ifstream(credentials_.config_version_file()) >> seen.first >> seen.second;
+  return seen;
+}
+
+void CertificateRenewer::note_membership(const pb::ClusterConfig& config) {
+  std::vector<std::string> members;
+  for (const pb::MemberEntry& member : config.members()) members.push_back(member.server().name());
+  if (std::exchange(members_, members) == members) return;
+  in_background([this, seen = config_version(config)] {
+    write_secret(credentials_.config_version_file(), fmt::format("{} {}\n", seen.first, seen.second));
+  });
+}
+
+void CertificateRenewer::in_background(Task job) {
+  thread_.submit([job = std::move(job)] {
+    try {
+      job();
+    } catch (const Error& error) {
+      spdlog::warn("cannot update the credentials: {}", error.what());
+    }
+  });
+}
+
+}  // namespace driftwell

@@ -1,0 +1,36 @@
+// Keeps a server's credentials folder up to date in the background: it renews the certificate, passes revocations on
+// to etcd, and notes some members to ask if the data folder is ever lost, and which membership it has seen in case
+// the folder is ever old.
+#pragma once
+
+#include "cluster/view.h"
+#include "platform/event_loop.h"
+#include "platform/trust/credentials.h"
+
+namespace driftwell {
+
+// Used on the loop.
+class CertificateRenewer {
+ public:
+  CertificateRenewer(Clock& clock, Credentials& credentials);
+
+  ConfigVersion seen_config() const;
+
+  // Cheap unless the cluster configuration has changed.
+  void update(const PoolView& view);
+
+ private:
+  void schedule_renewal();
+  void note_membership(const pb::ClusterConfig& config);
+  void in_background(Task job);
+
+  Clock& clock_;
+  Credentials& credentials_;
+  std::shared_ptr<const pb::ClusterConfig> config_;
+  std::optional<std::array<std::vector<std::string>, 2>> revoked_;  // Servers and labs, as last written.
+  std::vector<std::string> members_;                                // As of the configuration version last noted.
+  Instant next_seeds_;
+  JobThread thread_{"renewer"};
+};
+
+}  // namespace driftwell

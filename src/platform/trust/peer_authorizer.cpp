@@ -1,0 +1,73 @@
+#include "platform/trust/peer_authorizer.h"
+
+#include <algorithm>
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMaxProven = 1 << 16;
+
+// `member` is the enrolled server with the same ID, if any. Once its invitation has expired, a lab can neither add a
+// server nor give one a new key.
+std::string objection(const Identity& peer, const pb::Server* member, const pb::ClusterConfig& config, bool current) {
+  if (config.notes().contains(kRevokedServer + peer.name)) return fmt::format("{} has been revoked", peer.name);
+  if (config.notes().contains(kRevokedLab + peer.lab)) return fmt::format("the lab {} has been revoked", peer.lab);
+  if (member && member->name() != peer.name) {
+    return fmt::format("its name has the same hash as {}: choose another", member->name());
+  }
+  if (member && member->lab() != peer.lab) return fmt::format("{} is enrolled in the lab {}", peer.name, member->lab());
+  // An old cluster configuration may lack the very servers that could bring it up to date.
+  if (!current) return "";
+  const bool known = member && member->credential() == peer.fingerprint;
+  if (!known && std::chrono::system_clock::now() > peer.join_by) return "its invitation has expired";
+  return "";
+}
+
+}  // namespace
+
+std::vector<std::string> names_noted(const pb::ClusterConfig& config, std::string_view prefix) {
+  std::vector<std::string> names;
+  for (const auto& note : config.notes()) {
+    if (note.first.starts_with(prefix)) names.push_back(note.first.substr(prefix.size()));
+  }
+  std::sort(names.begin(), names.end());
+  return names;
+}
+
+void PeerAuthorizer::update(const PoolView& view) {
+  const std::lock_guard lock(mutex_);
+  current_ = view.caught_up && view.leader != 0;
+  if (std::exchange(config_, view.config) == view.config) return;
+  members_.clear();
+  for (const pb::MemberEntry& member : config_->members())
+    members_[server_id(member.server().name())] = &member.server();
+}
+
+std::string PeerAuthorizer::judge(const Identity& peer) {
+  const std::lock_guard lock(mutex_);
+  const ServerId id = server_id(peer.name);
+  const auto member = members_.find(id);
+  std::string why = objection(peer, member == members_.end() ? nullptr : member->second, *config_, current_);
+  if (proven_.size() >= kMaxProven) proven_.clear();  // Open links are judged again within moments.
+  if (why.empty()) proven_[id] = peer;
+  return why;
+}
+
+std::string PeerAuthorizer::admit(const pb::Server& server, const pb::ClusterConfig& config) const {
+  const std::lock_guard lock(mutex_);
+  const ServerId id = server_id(server.name());
+  // With no link to go by, a false claim gains nothing: every member holds it against the certificate later.
+  Identity identity{.name = server.name(), .lab = server.lab(), .fingerprint = server.credential()};
+  if (const auto proven = proven_.find(id); proven != proven_.end()) {
+    if (proven->second.name != server.name() || proven->second.lab != server.lab()) {
+      return fmt::format("its certificate is for {} of the lab {}", proven->second.name, proven->second.lab);
+    }
+    identity.join_by = proven->second.join_by;
+  }
+  const auto member =
+      std::find_if(config.members().begin(), config.members().end(),
+                   [id](const pb::MemberEntry& entry) { return server_id(entry.server().name()) == id; });
+  return objection(identity, member == config.members().end() ? nullptr : &member->server(), config, true);
+}
+
+}  // namespace driftwell

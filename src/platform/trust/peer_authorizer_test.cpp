@@ -1,0 +1,107 @@
+#include "platform/trust/peer_authorizer.h"
+
+#include <gmock/gmock.h>
+
+#include "platform/files.h"
+#include "platform/test_bed.h"
+#include "platform/trust/tokens.h"
+
+namespace driftwell {
+namespace {
+
+using testing::HasSubstr;
+constexpr auto kExpired = std::chrono::seconds(-5);
+
+class PeerAuthorizerTest : public testing::Test {
+ protected:
+  static pb::Server claim(const Identity& identity) {
+    pb::Server server;
+    server.set_name(identity.name);
+    server.set_lab(identity.lab);
+    server.set_credential(identity.fingerprint);
+    return server;
+  }
+  void enrol(const Identity& identity) { *config_.add_members()->mutable_server() = claim(identity); }
+  std::string judge(const Identity& identity, bool caught_up = true) {
+    peer_authorizer_.update(
+        {.config = std::make_shared<pb::ClusterConfig>(config_), .caught_up = caught_up, .leader = 1});
+    return peer_authorizer_.judge(identity);
+  }
+
+  TestBed pool_;
+  pb::ClusterConfig config_;
+  PeerAuthorizer peer_authorizer_;
+};
+
+TEST_F(PeerAuthorizerTest, ALabCannotPassAsAnothersServer) {
+  enrol(pool_.enrol("a", "north")->identity());
+  EXPECT_THAT(judge(pool_.enrol("a", "south")->identity()), HasSubstr("enrolled in the lab north"));
+
+  const Identity newcomer = pool_.enrol("b", "south")->identity();
+  ASSERT_EQ(judge(newcomer), "");
+  pb::Server lie = claim(newcomer);
+  EXPECT_EQ(peer_authorizer_.admit(lie, config_), "");
+  lie.set_lab("north");
+  EXPECT_THAT(peer_authorizer_.admit(lie, config_), HasSubstr("of the lab south"));
+}
+
+TEST_F(PeerAuthorizerTest, AnExpiredInvitationKeepsMembersButAdmitsNoNewServerOrKey) {
+  const Identity member = pool_.enrol("a", "north", kExpired)->identity();
+  EXPECT_THAT(judge(member), HasSubstr("expired"));
+  EXPECT_EQ(judge(member, /*caught_up=*/false), "");
+  EXPECT_THAT(peer_authorizer_.admit(claim(member), config_), HasSubstr("expired"));
+
+  enrol(member);
+  EXPECT_EQ(judge(member), "");
+  EXPECT_EQ(judge(pool_.enrol("a", "north", kExpired)->identity()), "");  // A restart, with a new certificate.
+  std::filesystem::remove_all(pool_.folder / "north");
+  EXPECT_THAT(judge(pool_.enrol("a", "north", kExpired)->identity()), HasSubstr("expired"));
+  EXPECT_EQ(judge(pool_.enrol("a", "north")->identity()), "");
+}
+
+TEST_F(PeerAuthorizerTest, RevocationNamesAServerOrALab) {
+  (*config_.mutable_notes())[std::string(kRevokedServer) + "a"];
+  (*config_.mutable_notes())[std::string(kRevokedLab) + "south"];
+  EXPECT_THAT(judge(pool_.enrol("a", "north")->identity()), HasSubstr("revoked"));
+  EXPECT_THAT(judge(pool_.enrol("b", "south")->identity()), HasSubstr("revoked"));
+  EXPECT_EQ(judge(pool_.enrol("c", "north")->identity()), "");
+}
+
+TEST_F(PeerAuthorizerTest, OnlyAFreshChainThroughALabOfThisPoolProvesAnything) {
+  const pb::Invitation invitation = pool_.authority.invite("north", std::chrono::hours(1), {});
+  const Signer lab{invitation.lab_certificate(), invitation.lab_key()};
+  const std::string& pool = invitation.pool_certificate();
+  const auto now = std::chrono::system_clock::now();
+  const auto later = now + std::chrono::hours(1);
+  const std::string key = make_key();
+
+  EXPECT_EQ(verify_chain(pool, make_server_chain(lab, key, "a", {}, later)).lab, "north");
+  EXPECT_THROW(verify_chain(pool, make_server_chain(lab, key, "a", {}, now - std::chrono::hours(1))), DataError);
+  EXPECT_THROW(verify_chain(pool, lab.certificate), DataError);
+  EXPECT_THROW(verify_chain(pool, read_file(TestBed().enrol("a")->chain_file())), DataError);
+  const Signer forged{make_lab_certificate(lab, key, "south", later), key};
+  EXPECT_THROW(verify_chain(pool, make_server_chain(forged, key, "a", {}, later) + lab.certificate), DataError);
+}
+
+TEST_F(PeerAuthorizerTest, RenewalKeepsTheKey) {
+  const auto credentials = pool_.enrol("a");
+  const std::string before = read_file(credentials->chain_file());
+  credentials->renew();
+  EXPECT_NE(read_file(credentials->chain_file()), before);
+  EXPECT_EQ(
+      verify_chain(credentials->invitation().pool_certificate(), read_file(credentials->chain_file())).fingerprint,
+      credentials->identity().fingerprint);
+}
+
+TEST_F(PeerAuthorizerTest, ATokenIsValidOnlyWhileItsNoteStands) {
+  const NewToken token = make_token("ada.lovelace", Role::researcher);
+  EXPECT_FALSE(check_token(config_, token.secret));
+  (*config_.mutable_notes())[token.note_key] = token.note_value;
+  EXPECT_EQ(check_token(config_, token.secret)->role, Role::researcher);
+  EXPECT_FALSE(check_token(config_, token.secret + "0"));
+  EXPECT_FALSE(check_token(config_, make_token("ada.lovelace", Role::administrator).secret));
+  EXPECT_FALSE(check_token(config_, ""));
+}
+
+}  // namespace
+}  // namespace driftwell

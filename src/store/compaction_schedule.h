@@ -1,0 +1,34 @@
+// Chooses which slices a holder must rebuild from its own log, to give them a new base. Owners send new bases in good
+// time, so this is left with the kept steps, and with slices that missed their turn by changing hands.
+#pragma once
+
+#include <vector>
+
+#include "store/catalog.h"
+
+namespace driftwell {
+
+// Bases smaller than this share a file and a sync. A sync costs about as much as writing this many bytes.
+constexpr uint64_t kSharedFileBytes = 1 << 20;
+
+// How often an owner sends a slice as a new base, if `arrivals` of its `count` particles are new in each step. A change
+// holds every arrival whole, so a slice that churns needs a shorter log to take the same room. The result divides
+// `compaction_steps`, so that no turn is missed when the rate changes.
+uint32_t steps_between_bases(uint32_t compaction_steps, uint64_t count, uint64_t arrivals);
+
+class CompactionSchedule {
+ public:
+  explicit CompactionSchedule(uint32_t compaction_steps) : compaction_steps_(compaction_steps) {}
+
+  // One large slice, or several small ones, or none if no fold is due.
+  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention);
+
+ private:
+  std::vector<SliceInfo> next_kept(const Catalog& catalog, const Retention& retention);
+  std::vector<SliceInfo> next_committed(const Catalog& catalog, const Version& committed) const;
+
+  uint64_t compaction_steps_;
+  Step last_kept_compaction_;  // The committed step at that time.
+};
+
+}  // namespace driftwell

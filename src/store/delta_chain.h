@@ -1,0 +1,15 @@
+// Rebuilds a slice's particles from the records that the catalog names for it.
+#pragma once
+
+#include <span>
+
+#include "store/catalog.h"
+
+namespace driftwell {
+
+// Applies the records in turn, and returns null if all is well. Only if `careful` are they taken one at a time, with
+// the digest checked after each, so only then is the record that it returns sure to be the bad one.
+const StoredRecord* follow_delta_chain(Disk& disk, const Physics& physics, std::span<const StoredRecord> delta_chain,
+                                       Particles& particles, bool careful);
+
+}  // namespace driftwell
