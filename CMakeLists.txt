@@ -18,7 +18,7 @@ enable_testing()
 # Each folder may use only those listed before it.
 driftwell_module(base USES fmt::fmt spdlog::spdlog PkgConfig::xxhash TBB::tbb)
 driftwell_module(world USES base PkgConfig::hwy)
-driftwell_module(gravity USES world Boost::headers)
+driftwell_module(gravity USES world absl::flat_hash_set)
 driftwell_module(dynamics USES gravity)
 driftwell_module(balance USES world)
 # No input or output above this line.
@@ -28,7 +28,7 @@ driftwell_module(store USES env dynamics driftwell_proto)
 driftwell_module(cluster USES store balance)
 driftwell_module(query USES cluster formats nlohmann_json::nlohmann_json PNG::PNG ZLIB::ZLIB Boost::headers)
 driftwell_embed(query web src/query/openapi.json)
-driftwell_module(platform USES query PkgConfig::grpc OpenSSL::SSL ${ipsec_mb} Boost::url prometheus-cpp::core)
+driftwell_module(platform USES query PkgConfig::grpc OpenSSL::SSL ${ipsec_mb} CURL::libcurl prometheus-cpp::core)
 driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 
 # These rely on the compiler to vectorise their loops (world/vectorized.h). None of the flags changes a result.

@@ -18,6 +18,7 @@ demo: all
 
 test:
 	@tools/install-packages.sh build test dist
+	@tools/install-packages.sh optional || echo "Going on without them. The tests that need them will be skipped."
 	cmake --preset release --log-level=WARNING
 	cmake --build build --parallel $(JOBS)
 	@tools/test.sh build $(JOBS) format names tidy unit system

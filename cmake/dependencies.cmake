@@ -8,7 +8,12 @@ find_package(Protobuf REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(PNG REQUIRED)
 find_package(ZLIB REQUIRED)
-find_package(Boost 1.81 REQUIRED COMPONENTS url)
+find_package(CURL REQUIRED)
+find_package(absl REQUIRED)
+find_package(Boost 1.74 REQUIRED)
+# Debian's Boost packages replace each other's headers and keep old file dates, so Ninja would not notice a change of
+# version. With the version on the command line, everything that uses Boost is compiled again.
+target_compile_definitions(Boost::headers INTERFACE DRIFTWELL_BOOST_VERSION=${Boost_VERSION_MINOR})
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
 find_package(GTest REQUIRED)

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Usage: install-packages.sh GROUP...
 # Installs the packages of those groups of packages.txt that this machine lacks. Does nothing if it lacks none.
+# It never removes a package: if apt would have to, it installs nothing and fails.
 set -eu
 
 wanted=$(awk -v groups=" $* " '
@@ -14,8 +15,8 @@ fi
 
 installed=$(dpkg-query --show --showformat '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p')
 missing=
-for package in $wanted; do
-  echo "$installed" | grep -qxF "$package" || missing="$missing $package"
+for choices in $wanted; do
+  echo "$installed" | grep -qxF "$(echo "$choices" | tr '|' '\n')" || missing="$missing ${choices%%|*}"
 done
 [ -n "$missing" ] || exit 0
 
@@ -28,7 +29,7 @@ apt_get() {
 }
 
 if [ "$(id -u)" != 0 ] && ! command -v sudo >/dev/null; then
-  echo "Packages are missing. As root, run: apt-get install --no-install-recommends$missing" >&2
+  echo "Packages are missing. As root, run: apt-get install --no-remove --no-install-recommends$missing" >&2
   exit 1
 fi
 
@@ -36,7 +37,11 @@ echo "Installing$missing"
 # One unreachable third-party source makes the update fail, though Debian's own lists have arrived.
 apt_get update || echo "Some package lists could not be updated; trying with those at hand." >&2
 # shellcheck disable=SC2086 # One word for each package.
-apt_get install --no-install-recommends $missing >/dev/null
+if ! apt_get install --no-remove --no-install-recommends $missing >/dev/null; then
+  echo "The packages were not installed, and nothing was removed. To see what is in the way, run:" >&2
+  echo "  apt-get --simulate install --no-install-recommends$missing" >&2
+  exit 1
+fi
 
 # Driftwell starts etcd itself, and does not want the system service that Debian's package has just switched on.
 case "$missing " in

@@ -24,7 +24,7 @@ bool ask_local_servers(const RunFolder& folder, const std::function<void(const H
   const std::string token = folder.read_token();
   for (const LocalServer& server : folder.read_servers()) {
     try {
-      expect_success(HttpClient({server.url, token, nullptr, kProbeTimeout}).get("/v1/status"));
+      expect_success(HttpClient({server.url, token, kProbeTimeout}).get("/v1/status"));
       ask(HttpClient({server.url, token}), live);
       return true;
     } catch (const ConnectionError& error) {

@@ -1,6 +1,6 @@
 #include "gravity/audit.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <absl/container/flat_hash_set.h>
 
 #include "gravity/exchange/cell_codec.h"
 #include "gravity/exchange/cell_selector.h"
@@ -9,7 +9,7 @@
 namespace driftwell::fmm {
 namespace {
 
-using CellSet = boost::unordered_flat_set<const Cell*>;
+using CellSet = absl::flat_hash_set<const Cell*>;
 
 uint64_t checksum_of(std::span<const Force> forces) {
   static_assert(sizeof(Force) == 4 * sizeof(float));

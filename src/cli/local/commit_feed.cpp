@@ -24,7 +24,7 @@ constexpr auto kQuiet = 500ms;
 
 CommitFeed::CommitFeed(const std::vector<std::string>& urls, const std::string& token, RunId run, Step first)
     : run_(run), next_(first), order_(urls.size()) {
-  for (const std::string& url : urls) clients_.emplace_back(HttpClientConfig{url, token, nullptr, kSilence});
+  for (const std::string& url : urls) clients_.emplace_back(HttpClientConfig{url, token, kSilence});
   std::iota(order_.begin(), order_.end(), 0);
   const size_t count = std::min(kBackups, urls.size());
   for (size_t i = 0; i < count; ++i) backups_.emplace_back([this, i, count] { follow(i, count); });

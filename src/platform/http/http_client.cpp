@@ -1,120 +1,166 @@
 #include "platform/http/http_client.h"
 
-#include <openssl/ssl.h>
+#include <curl/curl.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/asio/write.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http.hpp>
-#include <boost/url/encode.hpp>
-#include <boost/url/parse.hpp>
-#include <boost/url/rfc/unreserved_chars.hpp>
-#include <charconv>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
-
-#include "platform/http/http_socket.h"
 
 namespace driftwell {
 namespace {
 
-namespace http = boost::beast::http;
+using SteadyClock = std::chrono::steady_clock;
+using CurlText = std::unique_ptr<char, decltype(&curl_free)>;
 
-constexpr size_t kPieceBytes = 256 << 10;
+constexpr long kBufferBytes = 256 << 10;
 
-std::shared_ptr<SSL_CTX> load_default_trust() {
-  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
-  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
-  SSL_CTX_set_default_verify_paths(context.get());
-  const char* file = std::getenv("DRIFTWELL_CA");
-  if (file != nullptr && SSL_CTX_load_verify_file(context.get(), file) != 1) {
-    throw InputError("DRIFTWELL_CA names {}, which holds no certificate", file);
-  }
-  return context;
+CURL* new_handle() {
+  static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
+  CURL* const handle = started == CURLE_OK ? curl_easy_init() : nullptr;
+  if (handle == nullptr) throw Error("libcurl cannot start");
+  return handle;
 }
 
-// Loading the system's authorities takes far longer than a request.
-SSL_CTX& default_trust() {
-  static const std::shared_ptr<SSL_CTX> context = load_default_trust();
-  return *context;
-}
-
-// Errors are left for the reading to find: a server that refuses a body answers without taking it.
-void send_body(HttpSocket& socket, ByteView body, std::chrono::milliseconds timeout) {
-  for (HttpSocket::ErrorCode error; !body.empty() && !error;) {
-    socket.allow(timeout);
-    body.remove_prefix(boost::asio::write(socket, boost::asio::buffer(body, kPieceBytes), error));
+// One request and its answer.
+class Transfer {
+ public:
+  Transfer(const HttpClientConfig& config, const BodySink& sink) : config_(config), sink_(sink) {
+    set(CURLOPT_NOSIGNAL, 1L);
+    set(CURLOPT_PROXY, "");
+    set(CURLOPT_PATH_AS_IS, 1L);
+    set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+    set(CURLOPT_BUFFERSIZE, kBufferBytes);
+    set(CURLOPT_UPLOAD_BUFFERSIZE, kBufferBytes);
+    set(CURLOPT_CONNECTTIMEOUT_MS, long{config.connect_timeout.value_or(config.timeout).count()});
+    set(CURLOPT_ERRORBUFFER, error_text_);
+    set(CURLOPT_WRITEFUNCTION, &Transfer::on_body);
+    set(CURLOPT_WRITEDATA, this);
+    set(CURLOPT_XFERINFOFUNCTION, &Transfer::on_progress);
+    set(CURLOPT_XFERINFODATA, this);
+    set(CURLOPT_NOPROGRESS, 0L);
+    // This replaces the system's bundle, which is slow to load. The system's folder of authorities still counts.
+    if (const char* const file = std::getenv("DRIFTWELL_CA")) set(CURLOPT_CAINFO, file);
   }
-}
 
-HttpResponse read_response(HttpSocket& socket, const BodySink& sink, std::chrono::milliseconds timeout) {
-  boost::beast::flat_buffer buffer;
-  buffer.reserve(kPieceBytes);
-  http::response_parser<http::buffer_body> parser;
-  parser.body_limit(UINT64_MAX);
-  socket.allow(timeout);
-  http::read_header(socket, buffer, parser);
+  void add_header(const std::string& line) { headers_.reset(curl_slist_append(headers_.release(), line.c_str())); }
 
-  HttpResponse response{.status = static_cast<int>(parser.get().result_int()),
-                        .content_type = parser.get()[http::field::content_type]};
-  for (const auto& field : parser.get()) {
-    response.headers[boost::algorithm::to_lower_copy(std::string(field.name_string()))] = field.value();
-  }
-  Bytes piece(kPieceBytes, '\0');
-  while (!parser.is_done()) {
-    parser.get().body().data = piece.data();
-    parser.get().body().size = piece.size();
-    socket.allow(timeout);
-    HttpSocket::ErrorCode error;
-    http::read(socket, buffer, parser, error);
-    if (error && error != http::error::need_buffer) throw boost::system::system_error(error);
-    const ByteView got(piece.data(), piece.size() - parser.get().body().size);
-    if (sink && response.status == 200) {
-      sink(got);
-    } else {
-      response.body += got;
+  HttpResponse perform(const std::string& method, const std::string& url, ByteView body) {
+    set(CURLOPT_URL, url.c_str());
+    set(CURLOPT_CUSTOMREQUEST, method.c_str());
+    if (method == "HEAD") {
+      set(CURLOPT_NOBODY, 1L);
+    } else if (method != "GET") {
+      set(CURLOPT_POSTFIELDS, body.empty() ? "" : body.data());
+      set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
+      add_header("Content-Type:");  // libcurl would call the body a form.
     }
+    set(CURLOPT_HTTPHEADER, headers_.get());
+
+    const CURLcode result = curl_easy_perform(handle_.get());
+    if (sink_error_) std::rethrow_exception(sink_error_);
+    if (result == CURLE_SSL_CACERT_BADFILE) throw InputError("DRIFTWELL_CA must name a file that holds a certificate");
+    if (result != CURLE_OK) throw ConnectionError("no whole answer from {}: {}", config_.url, explain(result));
+    return response();
   }
-  return response;
+
+ private:
+  template <class Value>
+  void set(CURLoption option, Value value) {
+    curl_easy_setopt(handle_.get(), option, value);
+  }
+
+  int status() const {
+    long code = 0;
+    curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &code);
+    return static_cast<int>(code);
+  }
+
+  const char* explain(CURLcode result) const {
+    if (result == CURLE_ABORTED_BY_CALLBACK) return "it was silent for too long";
+    return error_text_[0] != '\0' ? error_text_ : curl_easy_strerror(result);
+  }
+
+  HttpResponse response() {
+    HttpResponse response{.status = status(), .body = std::move(body_)};
+    curl_header* header = nullptr;
+    while ((header = curl_easy_nextheader(handle_.get(), CURLH_HEADER, -1, header)) != nullptr) {
+      response.headers[boost::algorithm::to_lower_copy(std::string(header->name))] = header->value;
+    }
+    response.content_type = response.headers["content-type"];
+    return response;
+  }
+
+  // An exception must not pass through libcurl, so it is kept until the transfer has ended.
+  static size_t on_body(char* data, size_t, size_t size, void* context) {
+    Transfer& self = *static_cast<Transfer*>(context);
+    try {
+      if (self.sink_ && self.status() == 200) {
+        self.sink_({data, size});
+      } else {
+        self.body_.append(data, size);
+      }
+    } catch (...) {
+      self.sink_error_ = std::current_exception();
+      return CURL_WRITEFUNC_ERROR;
+    }
+    self.last_progress_ = SteadyClock::now();
+    return size;
+  }
+
+  // libcurl calls this at least once a second. Any result but 0 ends the transfer.
+  static int on_progress(void* context, curl_off_t, curl_off_t, curl_off_t, curl_off_t bytes_sent) {
+    Transfer& self = *static_cast<Transfer*>(context);
+    if (std::exchange(self.bytes_sent_, bytes_sent) != bytes_sent) self.last_progress_ = SteadyClock::now();
+    return SteadyClock::now() - self.last_progress_ > self.config_.timeout ? 1 : 0;
+  }
+
+  const HttpClientConfig& config_;
+  const BodySink& sink_;
+  char error_text_[CURL_ERROR_SIZE] = {};
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{new_handle(), curl_easy_cleanup};
+  Bytes body_;
+  std::exception_ptr sink_error_;
+  curl_off_t bytes_sent_ = 0;
+  SteadyClock::time_point last_progress_ = SteadyClock::now();
+};
+
+std::string escape(const std::string& text) {
+  return CurlText(curl_easy_escape(nullptr, text.c_str(), static_cast<int>(text.size())), curl_free).get();
 }
 
 }  // namespace
 
-HttpClient::HttpClient(HttpClientConfig config) : config_(std::move(config)) {
-  const auto url = boost::urls::parse_uri(config_.url);
-  if (!url || (url->scheme() != "http" && url->scheme() != "https") || url->host_address().empty()) {
-    throw InputError("'{}' is not a URL of the form http://host:port or https://host:port", config_.url);
+ServerUrl ServerUrl::parse(const std::string& text) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> url(curl_url(), curl_url_cleanup);
+  const CURLUcode result = curl_url_set(url.get(), CURLUPART_URL, text.c_str(), 0);
+  if (result == CURLUE_BAD_PORT_NUMBER) throw InputError("'{}' has no valid port", text);
+  const auto part = [&](CURLUPart which) {
+    char* value = nullptr;
+    curl_url_get(url.get(), which, &value, CURLU_DEFAULT_PORT);
+    const CurlText owned(value, curl_free);
+    return std::string(owned ? owned.get() : "");
+  };
+  const std::string scheme = part(CURLUPART_SCHEME);
+  if (result != CURLUE_OK || (scheme != "http" && scheme != "https")) {
+    throw InputError("'{}' is not a URL of the form http://host:port or https://host:port", text);
   }
-  secure_ = url->scheme() == "https";
-  host_ = url->host_address();
-  port_ = secure_ ? "443" : "80";
-  if (url->has_port()) port_ = url->port();
-  uint16_t number = 0;
-  if (std::from_chars(port_.data(), port_.data() + port_.size(), number).ec != std::errc()) {
-    throw InputError("'{}' has no valid port", config_.url);
-  }
+  return {scheme == "https", Address::parse(part(CURLUPART_HOST) + ":" + part(CURLUPART_PORT))};
+}
+
+HttpClient::HttpClient(HttpClientConfig config) : config_(std::move(config)), server_(ServerUrl::parse(config_.url)) {}
+
+HttpClient HttpClient::with_timeout(std::chrono::milliseconds timeout) const {
+  HttpClient copy = *this;
+  copy.config_.timeout = timeout;
+  return copy;
 }
 
 HttpResponse HttpClient::request(const std::string& method, const std::string& target, ByteView body,
                                  const BodySink& sink) const {
-  http::request<http::empty_body> header;
-  header.method_string(method);
-  header.target(target);
-  header.set(http::field::host, host_);
-  if (!config_.token.empty()) header.set(http::field::authorization, "Bearer " + config_.token);
-  if (method != "GET") header.content_length(body.size());
-  header.keep_alive(false);
-  try {
-    const auto socket = HttpSocket::connect(host_, port_, config_.connect_timeout.value_or(config_.timeout));
-    socket->allow(config_.timeout);
-    if (secure_) socket->connect_tls(config_.tls ? *config_.tls : default_trust(), host_, !config_.tls);
-    http::request_serializer<http::empty_body> serializer(header);
-    http::write_header(*socket, serializer);
-    send_body(*socket, body, config_.timeout);
-    return read_response(*socket, sink, config_.timeout);
-  } catch (const boost::system::system_error& error) {
-    throw ConnectionError("no whole answer from {}: {}", config_.url, error.code().message());
-  }
+  Transfer transfer(config_, sink);
+  if (!config_.token.empty()) transfer.add_header("Authorization: Bearer " + config_.token);
+  return transfer.perform(method, server_.text() + target, body);
 }
 
 HttpResponse expect_success(HttpResponse response) {
@@ -126,7 +172,6 @@ HttpResponse expect_success(HttpResponse response) {
 }
 
 std::string http_target(const std::string& path, const StringMap& parameters) {
-  const auto escape = [](const std::string& text) { return boost::urls::encode(text, boost::urls::unreserved_chars); };
   std::string target = path;
   char separator = '?';
   for (const auto& [name, value] : parameters) {

@@ -1,13 +1,14 @@
-// A small blocking HTTP and HTTPS client for the command line. Each request has a connection of its own.
+// A blocking HTTP and HTTPS client for the command line, on libcurl. Each request has a connection of its own.
+//
+// It follows no redirect and uses no proxy, so a request and its credentials go to the given URL and nowhere else.
+// HTTPS trusts the system's certificate authorities, and those in the file that DRIFTWELL_CA names.
 #pragma once
 
-#include <openssl/types.h>
-
 #include <chrono>
-#include <memory>
 #include <optional>
 #include <string>
 
+#include "platform/address.h"
 #include "query/http.h"
 
 namespace driftwell {
@@ -17,12 +18,19 @@ struct ConnectionError : Error {
   using Error::Error;
 };
 
+// The part of a URL that names a server.
+struct ServerUrl {
+  bool secure = false;  // Whether it is https.
+  Address address;
+
+  // Throws InputError unless `text` has the form http://host:port or https://host:port. The port may be left out.
+  static ServerUrl parse(const std::string& text);
+  std::string text() const { return (secure ? "https://" : "http://") + address.text(); }
+};
+
 struct HttpClientConfig {
-  std::string url;  // http://host:port or https://host:port
+  std::string url;
   std::string token;
-  // Decides whom to trust, by its own verify settings. If unset: the system's authorities and those in the file named
-  // by DRIFTWELL_CA, with the host's name checked.
-  std::shared_ptr<SSL_CTX> tls;
   std::chrono::milliseconds timeout = std::chrono::seconds(60);  // The longest silence.
   std::optional<std::chrono::milliseconds> connect_timeout;      // If unset, `timeout`.
 };
@@ -30,15 +38,13 @@ struct HttpClientConfig {
 // Methods may be called from several threads, and throw ConnectionError.
 class HttpClient {
  public:
-  // Throws InputError if the URL is senseless.
+  // Throws InputError if the URL is malformed.
   explicit HttpClient(HttpClientConfig config);
 
-  HttpClient with_timeout(std::chrono::milliseconds timeout) const {
-    return HttpClient({config_.url, config_.token, config_.tls, timeout, config_.connect_timeout});
-  }
+  HttpClient with_timeout(std::chrono::milliseconds timeout) const;
 
   // `target` is a path with its query string. Returns any status, with header names in lower case. With a `sink`, the
-  // body of a 200 goes there as it arrives.
+  // body of a 200 goes there as it arrives, and what the sink throws is passed on.
   HttpResponse request(const std::string& method, const std::string& target, ByteView body = {},
                        const BodySink& sink = nullptr) const;
   HttpResponse get(const std::string& target, const BodySink& sink = nullptr) const {
@@ -47,9 +53,7 @@ class HttpClient {
 
  private:
   HttpClientConfig config_;
-  std::string host_;
-  std::string port_;
-  bool secure_ = false;
+  ServerUrl server_;
 };
 
 // Returns a 2xx response. Throws HttpError, with the server's message, for any other.

@@ -5,9 +5,9 @@
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
-#include <boost/url/parse.hpp>
 
 #include "env/runtime.h"
+#include "platform/http/request_target.h"
 
 namespace driftwell {
 namespace {
@@ -23,21 +23,6 @@ constexpr auto kPieceTime = 30s;        // For each piece of a body, either way.
 constexpr size_t kPieceBytes = 256 << 10;
 constexpr uint32_t kMaxHeaderBytes = 60 << 10;  // Room for a few thousand IDs in the URL.
 constexpr auto kReauthoriseEvery = 1s;
-
-HttpRequest parse_target(const Parser::value_type& message) {
-  const auto url = boost::urls::parse_origin_form(message.target());
-  if (!url) throw HttpError(400, "the URL is malformed; escape special characters with %");
-  HttpRequest request{.method = std::string(message.method_string()), .path = url->path()};
-  boost::urls::encoding_opts options;
-  options.space_as_plus = false;  // A plus is far more often that of 1e+5.
-  for (const auto& parameter : url->encoded_params()) {
-    const std::string name = parameter.key.decode(options);
-    if (!name.empty() && !request.parameters.emplace(name, parameter.value.decode(options)).second) {
-      throw HttpError(400, "the parameter '{}' is given twice", name);
-    }
-  }
-  return request;
-}
 
 // The page turns to other servers when its own dies, so browsers may call from any origin. That gives a hostile site
 // nothing: the only credential is the token, which a browser never sends by itself.
@@ -91,7 +76,8 @@ class Session {
       return {.headers = kPreflight};
     }
     try {
-      HttpRequest request = parse_target(parser.get());
+      HttpRequest request = parse_target(std::string(parser.get().target()));
+      request.method = std::string(parser.get().method_string());
       token_ = bearer_token(parser.get());
       route_ = &find_route(request);
       request.caller = authorise(route_->role);
@@ -107,7 +93,8 @@ class Session {
   static std::string bearer_token(const Parser::value_type& message) {
     constexpr std::string_view kScheme = "Bearer ";
     const auto value = message[http::field::authorization];
-    return boost::beast::iequals(value.substr(0, kScheme.size()), kScheme) ? value.substr(kScheme.size()) : "";
+    if (!boost::beast::iequals(value.substr(0, kScheme.size()), kScheme.data())) return "";
+    return std::string(value.substr(kScheme.size()));
   }
 
   Caller authorise(Role needed) const {
