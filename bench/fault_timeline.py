@@ -60,7 +60,7 @@ def main():
 
     shown = [json.loads(line)["at"] for line in lines_of(arguments.steps)]
     gaps = [(after, after - before) for before, after in itertools.pairwise(shown)]
-    rows = (line.split("\t") for line in lines_of(arguments.queries))
+    rows = (line.split("\t")[:5] for line in lines_of(arguments.queries))
     queries = [(float(at), status, float(latency)) for at, kind, status, _, latency in rows if kind in SMALL_KINDS]
     events = [(float(at), name) for at, name in (line.split(maxsplit=1) for line in lines_of(arguments.events))]
     print_table(events, gaps, queries)
