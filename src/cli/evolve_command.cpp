@@ -105,7 +105,8 @@ void add_evolve_command(CLI::App& app) {
       ->check(whole_number(0, INT64_MAX));
   command.add_option("--out", options->out, "The GADGET HDF5 file to write, or /dev/null")
       ->type_name("FILE")
-      ->required();
+      ->required()
+      ->check(hdf5_file_name());
   command.add_option("--particles-per-file", options->particles_per_file, "Split it as name.0.hdf5, name.1.hdf5, ...")
       ->check(whole_number(1, INT64_MAX));
   command.add_option("--threads", options->threads, "Compute threads (default: one for each core)")

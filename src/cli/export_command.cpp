@@ -24,7 +24,7 @@ void add_export_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("export", "Write a committed step as a GADGET HDF5 snapshot");
   command.add_option("--from", options->from, "A run's folder, or a pool's URL with its token in DRIFTWELL_TOKEN")
       ->required();
-  command.add_option("--out", options->out, "The file to write")->required();
+  command.add_option("--out", options->out, "The GADGET HDF5 file to write")->required()->check(hdf5_file_name());
   command.add_option("--step", options->step, "The step (default: the newest)")->check(whole_number(0, INT64_MAX));
   command.add_flag("--forces", options->forces, "Add accelerations and potentials");
   command.add_option("--force-batch", options->force_batch, "Particles in memory at a time, for --forces")

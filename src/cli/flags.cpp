@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <filesystem>
+#include <set>
 
 namespace driftwell {
 
@@ -31,6 +33,16 @@ CLI::Validator size_in_bytes() {
     return size(text);
   };
   return {convert, ""};
+}
+
+CLI::Validator hdf5_file_name() {
+  const auto check = [](std::string& text) {
+    const std::set<std::string> allowed{"", ".hdf5", ".h5", ".hdf", ".he5"};
+    const std::string extension = std::filesystem::path(text).extension().string();
+    if (allowed.contains(CLI::detail::to_lower(extension))) return std::string();
+    return fmt::format("Driftwell writes only GADGET HDF5, so the name must end in .hdf5 or .h5, not in {}", extension);
+  };
+  return {check, ""};
 }
 
 }  // namespace driftwell

@@ -14,5 +14,7 @@ CLI::Validator whole_number(uint64_t least, uint64_t most);
 CLI::Validator duration_in_seconds();
 // Turns a size such as 500GB or 16GiB into bytes.
 CLI::Validator size_in_bytes();
+// For a snapshot that will be written: refuses a file name whose extension promises a format other than HDF5.
+CLI::Validator hdf5_file_name();
 
 }  // namespace driftwell

@@ -15,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr double kSecondsInGigayear = 3.15576e16;  // Of Julian years.
+
 void sync(const fs::path& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   const int error = descriptor >= 0 && ::fsync(descriptor) == 0 ? 0 : errno;
@@ -22,11 +24,22 @@ void sync(const fs::path& path) {
   if (error != 0) throw DataError("{}", std::generic_category().message(error));
 }
 
+// Each analysis tool looks for the units in a different place, so they are written in all of those places.
 void write_units(const hdf5::Handle& file, const hdf5::Handle& header, const Units& units) {
-  hdf5::write_scalar(header, "UnitLength_in_cm", units.length_cm);
-  hdf5::write_scalar(header, "UnitMass_in_g", units.mass_g);
-  hdf5::write_scalar(header, "UnitVelocity_in_cm_per_s", units.velocity_cm_s);
-  // yt assumes GADGET's usual units, and reads those three only from files that bear this mark of AREPO's dialect.
+  const hdf5::Handle group = hdf5::create_group(file, "Units");
+  for (const hdf5::Handle* place : {&header, &group}) {
+    hdf5::write_scalar(*place, "UnitLength_in_cm", units.length_cm);
+    hdf5::write_scalar(*place, "UnitMass_in_g", units.mass_g);
+    hdf5::write_scalar(*place, "UnitVelocity_in_cm_per_s", units.velocity_cm_s);
+  }
+  hdf5::write_scalar(group, "UnitTime_in_s", units.time_s());
+  // These are SWIFT's names, and it stores each as an array of one value.
+  hdf5::write_attribute<double>(group, "Unit length in cgs (U_L)", {units.length_cm});
+  hdf5::write_attribute<double>(group, "Unit mass in cgs (U_M)", {units.mass_g});
+  hdf5::write_attribute<double>(group, "Unit time in cgs (U_t)", {units.time_s()});
+  hdf5::write_attribute<double>(group, "Unit current in cgs (U_I)", {1.0});
+  hdf5::write_attribute<double>(group, "Unit temperature in cgs (U_T)", {1.0});
+  // yt assumes GADGET's usual units, and reads the header's only from files that bear this mark of AREPO's dialect.
   if (units != Units{}) hdf5::write_scalar<int32_t>(hdf5::create_group(file, "Config"), "VORONOI", 1);
 }
 
@@ -44,6 +57,7 @@ void write_header(const hdf5::Handle& file, const SnapshotHeader& contents) {
   hdf5::write_attribute(header, "MassTable", std::vector<double>(kTypes));
   hdf5::write_scalar(header, "NumFilesPerSnapshot", static_cast<int32_t>(contents.files));
   hdf5::write_scalar(header, "Time", contents.time);
+  hdf5::write_scalar(header, "Time_GYR", contents.time * contents.units->time_s() / kSecondsInGigayear);
   for (const char* name : {"Redshift", "BoxSize", "Omega0", "OmegaLambda"}) hdf5::write_scalar(header, name, 0.0);
   hdf5::write_scalar(header, "HubbleParam", 1.0);
   for (const char* name : {"Flag_Sfr", "Flag_Cooling", "Flag_StellarAge", "Flag_Metals", "Flag_Feedback"}) {

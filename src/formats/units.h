@@ -11,6 +11,8 @@ struct Units {
   double mass_g = 1.989e43;
   double velocity_cm_s = 1e5;
 
+  double time_s() const { return length_cm / velocity_cm_s; }
+
   // The text that a run keeps under the label `kLabel`. Empty or senseless text decodes to the default.
   static constexpr const char* kLabel = "units";
   std::string encode() const;

@@ -95,3 +95,13 @@ def test_units_pass_from_input_to_output(evolve):
     first = evolve("plummer:n=10", 0, "--unit-length", 100)
     with h5py.File(evolve(first.path, 0).path) as file:
         assert file["Header"].attrs["UnitLength_in_cm"] == 100
+
+
+@pytest.mark.parametrize("flags, length_cm", [([], 3.085678e21), (["--unit-length", 3.085678e18], 3.085678e18)])
+def test_the_units_group_and_the_time_in_gigayears(flags, length_cm, evolve):
+    with h5py.File(evolve("plummer:n=10", 4, "--dt", 0.25, *flags).path) as file:
+        units = file["Units"].attrs
+        assert units["UnitLength_in_cm"] == units["Unit length in cgs (U_L)"][0] == length_cm
+        assert units["UnitMass_in_g"] == units["Unit mass in cgs (U_M)"][0] == 1.989e43
+        assert units["UnitTime_in_s"] == units["Unit time in cgs (U_t)"][0] == length_cm / 1e5
+        assert file["Header"].attrs["Time_GYR"] == pytest.approx(0.977792 * length_cm / 3.085678e21, rel=1e-6)

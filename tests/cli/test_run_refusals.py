@@ -78,3 +78,12 @@ def test_an_output_never_replaces_a_link_or_a_pipe(driftwell, tmp_path):
         target.write_text("")
         driftwell(*command, "--out", link)
         assert pipe.is_fifo() and link.is_symlink() and target.stat().st_size > 0
+
+
+def test_hdf5_is_never_written_under_the_name_of_another_format(driftwell, start_pool, tmp_path):
+    pool = start_pool("--ic", "plummer:n=10", "--steps", 1, "--servers", 2)
+    assert pool.wait() == 0
+    for command in ("export", "--from", pool.dir), ("evolve", "--ic", "plummer:n=10", "--steps", 1):
+        for name in "x.tipsy", "x.std", "x.dat", "x.hdf5.gz":
+            assert_refused(driftwell(*command, "--out", tmp_path / name, check=False), "only GADGET HDF5")
+            assert not (tmp_path / name).exists()

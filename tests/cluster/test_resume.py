@@ -22,7 +22,7 @@ def contents(path):
 
 
 def digest_of(driftwell, snapshot):
-    done = driftwell("evolve", "--ic", snapshot, "--steps", 0, "--out", snapshot.with_suffix(".again"), "--json")
+    done = driftwell("evolve", "--ic", snapshot, "--steps", 0, "--out", snapshot.with_suffix(".again.hdf5"), "--json")
     return json_lines(done.stdout)[0]["digest"]
 
 
