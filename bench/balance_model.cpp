@@ -1,18 +1,20 @@
-// Runs the balancer against the paper pool of balance/model/pool_model.h, and prints a table.
+// Runs the balancer against the paper pool of support/pool_model.h, and prints a table.
 // These are figures from a model. They show what the plans are worth, and nothing about real machines.
 //
-//   balance_model [SERVERS [SEED [CASE]]]
+//   balance_model [SERVERS [SEED [CASE [LAG]]]]
 //
-// With the name of a case, it runs only that one, and prints every step.
+// With the name of a case, it runs only that one, and prints every step. The case `summary` prints one line for each
+// case instead. LAG is the number of steps from a measurement to the first plan that can use it.
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <functional>
 #include <set>
 #include <string>
 
-#include "balance/model/pool_model.h"
+#include "support/pool_model.h"
 
 namespace driftwell::balance {
 namespace {
@@ -57,6 +59,7 @@ class Trial : public PoolModel {
   Trial(const ModelSettings& settings, bool traced) : PoolModel(settings), traced_(traced) {
     ModelSettings even = settings;
     even.speed_spread = even.hot_factor = 1;
+    even.working_day_speeds = false;
     even.mode = BalanceMode::fixed;
     even.landscape = Landscape::flat;
     PoolModel pool(even);
@@ -71,6 +74,7 @@ class Trial : public PoolModel {
     for (int i = 0; i < count; ++i) {
       ModelStep& step = steps.emplace_back(PoolModel::step());
       step.time_s /= step.ideal_s * even_;
+      all_.push_back(step);
       if (!traced_) continue;
       fmt::print(
           "{:4} {:5.2f} of ideal; slowest {:.2f} of the mean; {:5.2f}% moved, {:5.2f}% copied; {:.2f} stretches, "
@@ -88,7 +92,15 @@ class Trial : public PoolModel {
                        summary(run(kMeasuredSteps)));
   }
 
+  // Lets the pool settle, and leaves those steps out of `all`.
+  void settle() {
+    run(kSettlingSteps);
+    all_.clear();
+  }
+  const Steps& all() const { return all_; }
+
  private:
+  Steps all_;
   bool traced_;
   double even_ = 0;
   int number_ = 0;
@@ -97,7 +109,7 @@ class Trial : public PoolModel {
 std::string start(Trial& pool) { return pool.transient(); }
 
 std::string throttle(Trial& pool) {
-  pool.run(kSettlingSteps);
+  pool.settle();
   std::mt19937_64 random(pool.servers().size());
   std::vector<ModelServer*> servers;
   for (ModelServer& server : pool.servers()) servers.push_back(&server);
@@ -106,15 +118,60 @@ std::string throttle(Trial& pool) {
   return pool.transient();
 }
 
+std::string third_slows(Trial& pool) {
+  pool.settle();
+  std::mt19937_64 random(pool.plan().slices.size());
+  std::vector<ModelServer*> servers;
+  for (ModelServer& server : pool.servers()) servers.push_back(&server);
+  std::shuffle(servers.begin() + 1, servers.end(), random);
+  for (size_t i = 1; i <= servers.size() / 3; ++i) servers[i]->speed *= 0.5;
+  return pool.transient();
+}
+
+// Ten minutes of the working day of docs/performance.md, at 1.3 s a step. About every 35 s a random server pauses, is
+// killed, loses power, or has its CPU slowed. The fifth kind of fault, a slow disk, changes nothing in this model. The
+// time that it takes to notice a failure is not the balancer's, and is left out.
+std::string working_day(Trial& pool) {
+  constexpr double kStepS = 1.3;
+  struct Fault {
+    double end_s;
+    double speed;  // Before it.
+  };
+  pool.settle();
+  std::mt19937_64 random(std::bit_cast<uint64_t>(pool.servers()[1].speed));
+  std::map<size_t, Fault> faults;
+  double next_s = 0;
+  for (double now_s = 0; now_s < 600; now_s += kStepS) {
+    std::erase_if(faults, [&](const auto& fault) {
+      if (fault.second.end_s > now_s) return false;
+      pool.servers()[fault.first].present = true;
+      pool.servers()[fault.first].speed = fault.second.speed;
+      return true;
+    });
+    const size_t victim = 1 + random() % (pool.servers().size() - 1);
+    if (now_s >= next_s && !faults.contains(victim)) {
+      ModelServer& server = pool.servers()[victim];
+      const uint64_t kind = random() % 5;
+      next_s = now_s + uniform(random, 17.5, 52.5);
+      faults[victim] = {now_s + (kind == 0 ? uniform(random, 1, 60) : uniform(random, 20, 150)), server.speed};
+      if (kind == 3) server.speed *= uniform(random, 0.1, 0.5);
+      server.present = kind >= 3;
+      if (!server.present) pool.recover();
+    }
+    pool.run(1);
+  }
+  return summary(pool.all());
+}
+
 std::string drop(Trial& pool) {
-  pool.run(kSettlingSteps);
+  pool.settle();
   pool.servers()[pool.servers().size() / 2].speed *= 0.1;
   return pool.transient();
 }
 
 // The middle fifth of the curve grows three times more expensive over 40 steps, and cheap again.
 std::string collapse(Trial& pool) {
-  pool.run(kSettlingSteps);
+  pool.settle();
   Steps steps;
   for (int i = 0; i < 100; ++i) {
     if (i < 80) pool.scale_cost(0.4, 0.6, std::pow(3, (i < 40 ? 1 : -1) / 40.0));
@@ -126,7 +183,7 @@ std::string collapse(Trial& pool) {
 // Some servers are away for 15 steps in every 60. The time that it takes to notice is not the balancer's, and is left
 // out.
 std::string outages(Trial& pool, bool whole_lab) {
-  pool.run(kSettlingSteps);
+  pool.settle();
   Steps steps;
   for (size_t outage = 0; outage < 4; ++outage) {
     const ServerTraits chosen = pool.servers()[1 + outage * 37 % (pool.servers().size() - 1)].traits;
@@ -142,7 +199,7 @@ std::string outages(Trial& pool, bool whole_lab) {
 }
 
 std::string loss(Trial& pool) {
-  pool.run(kSettlingSteps);
+  pool.settle();
   const std::string lab = pool.servers()[1].traits.lab;
   for (ModelServer& server : pool.servers()) server.present = server.traits.lab != lab;
   pool.recover();
@@ -151,7 +208,7 @@ std::string loss(Trial& pool) {
 
 // Its successor knows nothing of speeds.
 std::string leader_lost(Trial& pool) {
-  pool.run(kSettlingSteps);
+  pool.settle();
   pool.servers().front().present = false;
   pool.recover(true);
   return pool.transient();
@@ -166,7 +223,7 @@ std::string interrupted(Trial& pool, bool leader) {
 }
 
 std::string growth(Trial& pool) {
-  pool.run(kSettlingSteps);
+  pool.settle();
   for (size_t i = pool.servers().size() / 8 + 1; i > 0; --i) pool.add_server(i % 3);
   return pool.transient();
 }
@@ -201,6 +258,7 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   ModelSettings real = quiet;
   real.speed_spread = 1.8;
   real.moved_ns = 600;
+  real.load_ns = 170;
   real.jitter = 0.08;
   real.wander = 0.05;
   real.landscape = Landscape::galaxies;
@@ -212,7 +270,13 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   stalling.stalls = 0.003;
   ModelSettings hot = real;
   hot.hot_factor = 30;
-  return {{"start", real, start},
+  ModelSettings mixed = real;
+  mixed.speed_spread = 1.2;
+  mixed.working_day_speeds = true;
+  return {{"day", mixed, working_day},
+          {"mixed", mixed, start},
+          {"third", real, third_slows},
+          {"start", real, start},
           {"quiet", unequal, start},
           {"shared", shared, start},
           {"stalls", stalling, start},
@@ -239,11 +303,14 @@ int main(int argc, char** argv) {
   ModelSettings settings;
   if (argc > 1) settings.servers = std::max<size_t>(std::stoul(argv[1]), 2);
   if (argc > 2) settings.seed = std::stoul(argv[2]);
-  settings.labs = std::clamp<size_t>(settings.servers / 8, 3, 40);
-  const bool traced = argc > 3;
+  settings.labs = std::clamp<size_t>(settings.servers / 2, 3, 40);
+  if (argc > 4) settings.lag = std::stoi(argv[4]);
+  const bool brief = argc > 3 && std::string(argv[3]) == "summary";
+  const bool traced = argc > 3 && !brief;
   for (const Case& each : cases(settings)) {
     if (traced && each.name != argv[3]) continue;
     Trial pool(each.settings, traced);
-    fmt::print("{:<13} {}\n", each.name, each.measure(pool));
+    const std::string report = each.measure(pool);
+    fmt::print("{:<13} {}\n", each.name, brief ? summary(pool.all()) : report);
   }
 }

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "balance/keys.h"
-#include "balance/model/pool_model.h"
+#include "support/pool_model.h"
 
 namespace driftwell::balance {
 namespace {

@@ -19,6 +19,12 @@ struct ServerTraits {
   bool voter = false;
   bool draining = false;   // Takes part, but must be relieved of all slices and relaying, soon.
   double force_speed = 0;  // By its own account as the epoch opened, or 0. Only its ratio to the others' counts.
+  // The most bytes that it should be asked to store in a step, for its own slices and its backups together, or 0 for no
+  // limit. It gives up its backups first, and then its own slices.
+  double store_limit_bytes = 0;
+  // The CPU time a step, summed over its threads, that it spends on other duties such as queries. Count only time that
+  // is not part of ServerLoad::busy_s. The plan leaves that much time free.
+  double other_cpu_s = 0;
 };
 
 // The servers that can take part now.

@@ -5,7 +5,7 @@
 #include <functional>
 #include <set>
 
-#include "balance/model/pool_model.h"
+#include "support/pool_model.h"
 
 namespace driftwell::balance {
 namespace {

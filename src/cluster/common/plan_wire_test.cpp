@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "balance/model/pool_model.h"
+#include "support/pool_model.h"
 
 namespace driftwell {
 namespace {

@@ -1,4 +1,4 @@
-#include "balance/model/model_curve.h"
+#include "support/model_curve.h"
 
 #include <algorithm>
 #include <cmath>

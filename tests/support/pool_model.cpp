@@ -1,9 +1,10 @@
-#include "balance/model/pool_model.h"
+#include "support/pool_model.h"
 
 #include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <numbers>
+#include <utility>
 
 namespace driftwell::balance {
 namespace {
@@ -39,6 +40,7 @@ PoolModel::PoolModel(const ModelSettings& settings)
   for (size_t i = 0; i < settings.servers; ++i) {
     add_server(i % settings.labs).speed = std::pow(settings.speed_spread, uniform(random_, -1, 0));
   }
+  if (settings.working_day_speeds) mix_speeds();
   const double count = settings.particles_each * static_cast<double>(settings.servers);
   curve_ = ModelCurve({count, settings.particles_each, settings.landscape, settings.hot_factor}, random_);
   coming_.push_back(balancer_->first_plan(worker_set(), curve_.sample(), static_cast<uint64_t>(curve_.count())));
@@ -46,7 +48,18 @@ PoolModel::PoolModel(const ModelSettings& settings)
   plan_ = coming_.back();
   curve_.migrate(plan_);
   meet_backups();
-  plan_two();
+  plan_ahead();
+}
+
+// The first server stays fast, because it leads, and a real pool replaces a very slow leader.
+void PoolModel::mix_speeds() {
+  std::vector<double> speeds;
+  for (size_t i = 0; i < servers_.size(); ++i) {
+    const size_t percent = 100 * i / servers_.size();
+    speeds.push_back(percent < 50 ? 1 : percent < 80 ? 0.5 : percent < 95 ? 0.4 : 0.1);
+  }
+  std::shuffle(speeds.begin() + 1, speeds.end(), random_);
+  for (size_t i = 0; i < servers_.size(); ++i) servers_[i].speed *= speeds[i];
 }
 
 ModelServer& PoolModel::add_server(size_t lab) {
@@ -92,9 +105,8 @@ void PoolModel::plan_next() {
 }
 
 // The opening plan is for the step that has been taken already.
-void PoolModel::plan_two() {
-  plan_next();
-  plan_next();
+void PoolModel::plan_ahead() {
+  for (int i = 0; i < settings_.lag; ++i) plan_next();
   coming_.pop_front();
 }
 
@@ -115,7 +127,7 @@ void PoolModel::recover(bool new_leader) {
     const SlicePlan& slice = coming_.back().slices.at(i);
     if (slice.id != found[i].id || !holds(plan_.slices[i], slice.owner)) throw DataError("a slice was not kept");
   }
-  plan_two();
+  plan_ahead();
 }
 
 void PoolModel::resume() {
@@ -174,6 +186,7 @@ ModelStep PoolModel::step() {
   for (const auto& [id, count] : migrants) last_.moved += count / 2 / curve_.count();
   double total_work = 0;
   loads_.clear();
+  const auto just_copied = std::exchange(just_copied_, {});
   for (size_t i = 0; i < plan_.slices.size(); ++i) {
     const SlicePlan& slice = plan_.slices[i];
     SliceLoad load = curve_.load_of(plan_, i);
@@ -189,8 +202,13 @@ ModelStep PoolModel::step() {
     work[slice.owner].late += own_work - count * kEarlyNs;
     load.migrants += static_cast<uint64_t>(migrants[slice.id]);
     const auto old = before.extract(slice.id);
+    if (old && old.mapped().owner != slice.owner) {
+      last_.promoted += count / curve_.count();
+      work[slice.owner].late += count * settings_.load_ns * (just_copied.contains({slice.id, slice.owner}) ? 0.1 : 1);
+    }
     for (const ServerId backup : slice.backups) {
       const double copied = old && !holds(old.mapped(), backup) ? count : 0;
+      if (copied > 0) just_copied_.emplace(slice.id, backup);
       work[backup].late += count * kBackupNs + copied * kCopyNs;
       work[slice.owner].late += copied * kCopyNs;
       last_.copied += copied / curve_.count();
@@ -224,7 +242,7 @@ void PoolModel::finish(const std::map<ServerId, Work>& work, double total_work) 
     const double early_s = own_work->second.early * slowness;
     const double late_s = (own_work->second.late + (load == loads_.end() ? 0 : step_work)) * slowness;
     longest_early_s = std::max(longest_early_s, early_s);
-    longest_late_s = std::max(longest_late_s, late_s);
+    longest_late_s = std::max(longest_late_s, late_s + server.traits.other_cpu_s);
     if (load != loads_.end()) loads.push_back({server.traits.id, early_s + late_s, std::move(load->second.slices)});
   }
   last_.time_s = longest_early_s + longest_late_s;

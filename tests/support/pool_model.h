@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "balance/model/model_curve.h"
+#include "support/model_curve.h"
 
 namespace driftwell::balance {
 
@@ -25,6 +25,10 @@ struct ModelSettings {
   uint32_t copies = 2;
   BalanceMode mode = BalanceMode::adaptive;
   uint64_t seed = 1;
+  bool working_day_speeds = false;  // Half of the servers run at full speed, 30% at 0.5, 15% at 0.4 and 5% at 0.1.
+  int lag = 2;                      // The loads of a step shape the plan that is this many steps later.
+  // For each particle of a slice whose backup becomes its owner, and must replay the changes since the last base.
+  double load_ns = 0;
 };
 
 struct ModelServer {
@@ -38,7 +42,8 @@ struct ModelStep {
   double time_s = 0;
   double ideal_s = 0;         // With no noise and no moves, and all work shared by speed.
   double moved = 0;           // Shares of all particles: those that changed slice because of the plan,
-  double copied = 0;          // and those sent to new backups.
+  double copied = 0;          // those sent to new backups,
+  double promoted = 0;        // and those whose backup became their owner.
   double revise_s = 0;        // Real time taken to observe the step, and to make a plan.
   double slowest = 0;         // The longest that a server was busy, over the mean.
   double stretches = 0;       // Unbroken stretches of the curve that an owner has: the mean,
@@ -76,10 +81,11 @@ class PoolModel {
   };
 
   double even_share() const { return curve_.count() / static_cast<double>(servers_.size()); }
+  void mix_speeds();
   WorkerSet worker_set() const;
   void check(const Plan& plan) const;
   void plan_next();
-  void plan_two();
+  void plan_ahead();
   double count_of(size_t slice) const { return static_cast<double>(curve_.count_of(plan_, slice)); }
   void charge_stretches(std::map<ServerId, Work>& work);
   void meet_backups();
@@ -95,6 +101,7 @@ class PoolModel {
   std::deque<Plan> coming_;
   std::map<ServerId, ServerLoad> loads_;
   std::set<std::pair<ServerId, ServerId>> pairs_;
+  std::set<std::pair<SliceId, ServerId>> just_copied_;  // The new backups of the last step.
   ModelStep last_;
 };
 
