@@ -107,7 +107,7 @@ class Server {
   void run() {
     node_.emplace(Environment{loop_, workers_, network_, consensus_, disk_, store_}, node_options());
     observe(node_->view());
-    for (const Address& address : config_.http) http_.push_back(listen(address));
+    http_.emplace(http_config(), routes());
 
     loop_.on_signal(SIGINT, [this] { exit(EXIT_SUCCESS, "interrupted"); });
     loop_.on_signal(SIGTERM, [this] { begin_leaving(); });
@@ -157,21 +157,32 @@ class Server {
     certificate_renewer_.update(*view);
   }
 
-  std::unique_ptr<HttpServer> listen(const Address& address) {
+  std::vector<Route> routes() {
     std::vector<Route> routes = admin_routes(loop_, *node_, store_);
     routes.push_back({"GET", "/metrics", Role::researcher, [this](const HttpRequest&) { return scrape(); }});
     for (Route& route : queries_.routes()) routes.push_back(std::move(route));
+    return routes;
+  }
 
-    HttpServerConfig http{.host = address.host, .port = address.port};
-    if (config_.https(address)) http.tls = [this] { return credentials_.https_context(); };
-    http.authorise = [this](std::string_view token) {
-      const auto view = node_->view();
-      std::optional<Caller> caller = check_token(*view->config, token);
-      if (!caller && !view->caught_up) throw HttpError(503, "this server has not caught up with the pool");
-      return caller;
-    };
+  HttpServerConfig http_config() {
+    HttpServerConfig http;
+    for (const Address& address : config_.http) {
+      HttpListener& listener = http.listeners.emplace_back(HttpListener{address});
+      if (config_.https(address)) listener.tls = [this] { return credentials_.https_context(); };
+    }
+    http.authenticate = std::bind_front(&Server::authenticate, this);
     http.on_answer = std::bind_front(&Metrics::count_answer, &metrics_);
-    return std::make_unique<HttpServer>(std::move(http), std::move(routes));
+    http.limits = HttpLimits::for_memory(config_.memory_bytes > 0 ? config_.memory_bytes : available_memory_bytes());
+    return http;
+  }
+
+  Authenticated authenticate(const RequestHead& head) const {
+    const std::string token = bearer_token(head.authorization);
+    const auto view = node_->view();
+    const std::optional<Caller> caller = check_token(*view->config, token);
+    if (!caller && !view->caught_up) throw HttpError(503, "this server has not caught up with the pool");
+    if (!caller) throw HttpError(401, "the token is wrong, or has been revoked");
+    return {*caller, [this, token] { return check_token(*node_->view()->config, token).has_value(); }};
   }
 
   HttpResponse scrape() const {
@@ -238,7 +249,7 @@ class Server {
   TcpNetwork network_;
   QueryService queries_;
   std::optional<Node> node_;
-  std::vector<std::unique_ptr<HttpServer>> http_;
+  std::optional<HttpServer> http_;
   bool leaving_ = false;
 };
 

@@ -16,6 +16,33 @@ std::string_view take_segment(std::string_view& path) {
 
 }  // namespace
 
+bool Cancellation::cancelled() const {
+  const std::lock_guard lock(mutex_);
+  return state_ == State::cancelled;
+}
+
+void Cancellation::on_cancel(std::function<void()> callback) {
+  std::unique_lock lock(mutex_);
+  if (state_ == State::waiting) {
+    callbacks_.push_back(std::move(callback));
+  } else if (state_ == State::cancelled) {
+    lock.unlock();
+    callback();
+  }
+}
+
+void Cancellation::cancel() {
+  for (const auto& callback : end_as(State::cancelled)) callback();
+}
+
+void Cancellation::finish() { end_as(State::finished); }
+
+std::vector<std::function<void()>> Cancellation::end_as(State state) {
+  const std::lock_guard lock(mutex_);
+  if (state_ == State::waiting) state_ = state;
+  return std::exchange(callbacks_, {});
+}
+
 std::optional<StringMap> match_path(std::string_view pattern, std::string_view path) {
   if (!path.starts_with('/')) return std::nullopt;
   StringMap captures;
@@ -39,16 +66,19 @@ HttpResponse error_response(int status, const std::string& message) {
   return response;
 }
 
+HttpResponse error_response(const std::exception& error) {
+  if (const auto* const http = dynamic_cast<const HttpError*>(&error))
+    return error_response(http->status, error.what());
+  if (dynamic_cast<const InputError*>(&error) != nullptr) return error_response(400, error.what());
+  spdlog::warn("a request failed: {}", error.what());
+  return error_response(500, error.what());
+}
+
 HttpResponse respond(const Route& route, const HttpRequest& request) {
   try {
     return route.handler(request);
-  } catch (const HttpError& error) {
-    return error_response(error.status, error.what());
-  } catch (const InputError& error) {
-    return error_response(400, error.what());
   } catch (const std::exception& error) {
-    spdlog::warn("{} {} failed: {}", route.method, route.pattern, error.what());
-    return error_response(500, error.what());
+    return error_response(error);
   }
 }
 

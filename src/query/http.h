@@ -3,6 +3,8 @@
 
 #include <functional>
 #include <map>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,7 +14,12 @@
 namespace driftwell {
 
 // Each may do all that those before it may.
-enum class Role { anyone, researcher, administrator };
+enum class Role {
+  anyone,
+  researcher,
+  administrator,  // Has shown an operator's token, which reads more than a researcher's but changes nothing.
+  key_holder,     // Has signed the request with an operator's key.
+};
 
 struct Caller {
   std::string name;  // Servers are shared fairly between names.
@@ -21,6 +28,29 @@ struct Caller {
 
 using StringMap = std::map<std::string, std::string>;
 
+// Tells a handler that nobody waits for its answer any more: the client has gone, its token has been revoked, or the
+// server is stopping. All methods may be called from any thread.
+class Cancellation {
+ public:
+  bool cancelled() const;
+  // `callback` must not block. It runs once when the request is cancelled, or at once if that has happened. It is
+  // destroyed without running if the answer is sent whole.
+  void on_cancel(std::function<void()> callback);
+
+  // The HTTP server calls one of these when the request ends. Only the first call has an effect.
+  void cancel();
+  void finish();
+
+ private:
+  enum class State { waiting, cancelled, finished };
+
+  std::vector<std::function<void()>> end_as(State state);
+
+  mutable std::mutex mutex_;
+  State state_ = State::waiting;
+  std::vector<std::function<void()>> callbacks_;
+};
+
 struct HttpRequest {
   std::string method;
   std::string path;      // Decoded, as all of these are.
@@ -28,20 +58,42 @@ struct HttpRequest {
   StringMap parameters;  // From the query string.
   Bytes body;
   Caller caller;
+  std::shared_ptr<Cancellation> cancellation = std::make_shared<Cancellation>();
 };
 
-// Blocks until the client has taken the bytes, and throws if it has gone.
+// Blocks while the client is behind, and throws if it has gone.
 using BodySink = std::function<void(ByteView)>;
 
+struct BodyPiece {
+  enum class Then { more, end, failure };
+
+  Bytes bytes;  // May be empty.
+  Then then = Then::more;
+};
+// To be called once, from any thread, at once or later.
+using PieceCallback = std::function<void(BodyPiece)>;
+
+// The body comes from `source` or `stream` if one is set, or else from `shared_body` if that is, or else from `body`.
+// If a source or a stream fails, the connection is cut, so that the client cannot take a part for the whole.
 struct HttpResponse {
   int status = 200;
   std::string content_type = "application/json";
   Bytes body;
   StringMap headers;
-  // If set, it makes the body. If it throws, the connection is cut so that the client cannot take a part for the whole.
+  // Makes the body on a thread that it may block, which is the handler's if that had one. A slow client holds that
+  // thread for as long as it takes.
   std::function<void(const BodySink&)> stream;
-  std::optional<uint64_t> stream_bytes;  // If known.
+  std::optional<uint64_t> stream_bytes;  // The length of what `stream` or `source` makes, if it is known.
+  std::shared_ptr<const Bytes> shared_body;
+  // Is asked for the next piece each time the last has been sent. It must not block, and a slow client holds no thread.
+  std::function<void(PieceCallback)> source;
+  // The memory that `stream` or `source` keeps until the answer has been sent. It counts against the caller's limit of
+  // unsent bytes, as a body does. An answer that is over that limit is replaced by a 429.
+  uint64_t held_bytes = 0;
 };
+
+// To be called once, from any thread, at once or later. If all its copies are destroyed first, the answer is a 500.
+using Responder = std::function<void(HttpResponse)>;
 
 // Answered as {"error": message}. A handler's InputError is a 400, and any other exception a 500.
 struct HttpError : Error {
@@ -56,9 +108,11 @@ struct Route {
   std::string method;
   std::string pattern;  // Such as "/v1/steps/{step}/particles". The first route that matches wins.
   Role role = Role::researcher;
-  // Runs on the connection's own thread, so it may block.
+  // Runs on a thread of its own, so it may block.
   std::function<HttpResponse(const HttpRequest&)> handler;
   size_t max_body_bytes = 0;  // Read only once the caller is known to have the role.
+  // If set, it is used in place of `handler`. It runs on the thread that serves all connections, so it must not block.
+  std::function<void(HttpRequest, Responder)> async_handler;
 };
 
 // The captures, if `path` fits `pattern`.
@@ -67,7 +121,10 @@ std::optional<StringMap> match_path(std::string_view pattern, std::string_view p
 // 429 and 503 carry Retry-After.
 HttpResponse error_response(int status, const std::string& message);
 
-// Runs the handler, and turns what it throws into a response.
+// The answer to an exception that a handler has thrown.
+HttpResponse error_response(const std::exception& error);
+
+// Runs the blocking handler, and turns what it throws into a response.
 HttpResponse respond(const Route& route, const HttpRequest& request);
 
 }  // namespace driftwell

@@ -45,7 +45,8 @@ HttpResponse lend(const std::shared_ptr<const HttpResponse>& kept) {
   return {.content_type = kept->content_type,
           .headers = kept->headers,
           .stream = [kept](const BodySink& sink) { sink(kept->body); },
-          .stream_bytes = kept->body.size()};
+          .stream_bytes = kept->body.size(),
+          .held_bytes = kept->body.size()};
 }
 
 }  // namespace

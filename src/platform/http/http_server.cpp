@@ -1,134 +1,140 @@
 #include "platform/http/http_server.h"
 
-#include <netdb.h>
-#include <netinet/in.h>
 #include <pthread.h>
-#include <sys/socket.h>
-#include <unistd.h>
+#include <spdlog/spdlog.h>
 
-#include <algorithm>
-#include <atomic>
-#include <condition_variable>
-#include <cstring>
-#include <list>
-#include <mutex>
+#include <boost/asio/steady_timer.hpp>
 #include <thread>
 
-#include "platform/http/http_session.h"
+#include "platform/http/http_connection.h"
 
 namespace driftwell {
 namespace {
 
-constexpr std::chrono::milliseconds kPause(50);
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
 
-int listen_on(const std::string& host, uint16_t port) {
-  const addrinfo hints{.ai_flags = AI_PASSIVE, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  const int failure = getaddrinfo(host.empty() ? nullptr : host.c_str(), std::to_string(port).c_str(), &hints, &found);
-  if (failure != 0) throw Error("cannot listen on {}: {}", host, gai_strerror(failure));
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> addresses(found, freeaddrinfo);
-
-  const int listener = socket(found->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const int on = 1;
-  setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  if (bind(listener, found->ai_addr, found->ai_addrlen) != 0 || listen(listener, SOMAXCONN) != 0) {
-    const std::string why = std::strerror(errno);
-    close(listener);
-    throw Error("cannot listen on {}:{}: {}", host, port, why);
-  }
-  return listener;
+tcp::acceptor listen_on(asio::io_context& context, const Address& address) try {
+  const auto found = tcp::resolver(context).resolve(address.host, std::to_string(address.port), tcp::resolver::passive);
+  tcp::acceptor acceptor(context, found.begin()->endpoint());
+  ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+  return acceptor;
+} catch (const boost::system::system_error& error) {
+  throw Error("cannot listen on {}: {}", address.text(), error.code().message());
 }
 
 }  // namespace
 
-struct HttpServer::Impl {
-  struct Connection {
-    explicit Connection(int descriptor) : socket(std::make_unique<HttpSocket>(descriptor)) {}
-
-    std::unique_ptr<HttpSocket> socket;  // Null once the session is over.
-    std::atomic<bool> serving = false;
-    std::thread thread;
-  };
-
-  void accept_all() {
-    pthread_setname_np(pthread_self(), "http");  // The connections' threads inherit it.
-    while (true) {
-      const int descriptor = accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-      if (descriptor >= 0) admit(descriptor);
-      if (stopping) return;
-      if (descriptor < 0) std::this_thread::sleep_for(kPause);  // Probably out of descriptors.
+class HttpServer::Impl {
+ public:
+  Impl(HttpServerConfig config, std::vector<Route> routes)
+      : services_{.config = std::move(config),
+                  .routes = std::move(routes),
+                  .limits = std::make_shared<CallerLimits>(services_.config.limits),
+                  .inbox = std::make_shared<HttpInbox>(context_)} {
+    for (const HttpListener& listener : services_.config.listeners) {
+      accept(ports_.emplace_back(Port{listener, listen_on(context_, listener.address), asio::steady_timer(context_)}));
     }
-  }
-
-  void admit(int descriptor) {
-    std::unique_lock lock(mutex);
-    bury_finished();
-    if (connections.size() >= config.max_connections && !make_room(lock)) {
-      close(descriptor);
-      return;
-    }
-    Connection& connection = connections.emplace_back(descriptor);
-    try {
-      connection.thread = std::thread([this, &connection] { serve(connection); });
-    } catch (const std::system_error&) {
-      connections.pop_back();
-    }
-  }
-
-  // Cuts the oldest connection that is idle or has shown no token, so that strangers cannot keep researchers out.
-  bool make_room(std::unique_lock<std::mutex>& lock) {
-    const auto idle = std::find_if(connections.begin(), connections.end(), [](auto& one) { return !one.serving; });
-    if (idle == connections.end()) return false;
-    idle->socket->cut();
-    return finished.wait_for(lock, kPause, [&] { return !idle->socket; });
-  }
-
-  void serve(Connection& connection) {
-    run_http_session(*connection.socket, config, routes, connection.serving);
-    const std::lock_guard lock(mutex);
-    connection.socket.reset();
-    finished.notify_all();
-  }
-
-  void bury_finished() {
-    connections.remove_if([](Connection& connection) {
-      if (!connection.socket) connection.thread.join();
-      return !connection.socket;
+    if (!ports_.empty()) first_port_ = ports_.front().acceptor.local_endpoint().port();
+    thread_ = std::thread([this] {
+      pthread_setname_np(pthread_self(), "http");  // The threads of blocking jobs inherit the name.
+      context_.run();
     });
   }
 
-  const HttpServerConfig config;
-  const std::vector<Route> routes;
-  const int listener = listen_on(config.host, config.port);
-  std::atomic<bool> stopping = false;
-  std::mutex mutex;
-  std::condition_variable finished;
-  std::list<Connection> connections;  // Oldest first.
-  std::thread acceptor{[this] { accept_all(); }};
+  // Once the ports and the connections are closed, the thread runs out of work and ends.
+  ~Impl() {
+    services_.inbox->post([this] {
+      services_.inbox->close();
+      for (Port& port : ports_) port.acceptor.close();
+      for (const auto& connection : connections_) connection->close();
+      connections_.clear();
+    });
+    thread_.join();
+  }
+
+  uint16_t first_port() const { return first_port_; }
+
+ private:
+  struct Port {
+    const HttpListener& listener;
+    tcp::acceptor acceptor;
+    asio::steady_timer pause;
+  };
+
+  void accept(Port& port) {
+    port.acceptor.async_accept([this, &port](error_code error, tcp::socket socket) {
+      if (!port.acceptor.is_open()) return;
+      if (!error) {
+        open(port.listener, std::move(socket));
+        return accept(port);
+      }
+      port.pause.expires_after(http_params::kAcceptPause);
+      port.pause.async_wait([this, &port](error_code) { accept(port); });
+    });
+  }
+
+  void open(const HttpListener& listener, tcp::socket socket) try {
+    ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+    make_room();
+    const std::shared_ptr<SSL_CTX> tls = listener.tls ? listener.tls() : nullptr;
+    DW_CHECK(tls || !listener.tls);
+    connections_.push_back(std::make_shared<HttpConnection>(services_, std::move(socket), tls.get()));
+    connections_.back()->start();
+    check_later();
+  } catch (const std::exception& error) {
+    spdlog::warn("cannot take an HTTP connection: {}", error.what());
+  }
+
+  // Cuts the connections that have been idle longest, until there is room for one more.
+  void make_room() {
+    forget_finished();
+    if (connections_.size() < services_.config.limits.idle_connections) return;
+    std::vector<HttpConnection*> idle;
+    for (const auto& connection : connections_) {
+      if (!connection->serves_caller()) idle.push_back(connection.get());
+    }
+    const auto is_older = [](const auto* a, const auto* b) { return a->idle_since() < b->idle_since(); };
+    while (idle.size() >= services_.config.limits.idle_connections) {
+      const auto oldest = std::min_element(idle.begin(), idle.end(), is_older);
+      (*oldest)->close();
+      idle.erase(oldest);
+    }
+  }
+
+  void forget_finished() {
+    std::erase_if(connections_, [](const auto& connection) { return connection->closed(); });
+    services_.jobs.reap();
+  }
+
+  // The timer runs only while there are connections, so a server that nobody asks spends nothing on HTTP.
+  void check_later() {
+    if (std::exchange(check_due_, true)) return;
+    check_timer_.expires_after(http_params::kCheckEvery);
+    check_timer_.async_wait([this](error_code) {
+      check_due_ = false;
+      for (const auto& connection : connections_) connection->check();
+      forget_finished();
+      if (!connections_.empty()) check_later();
+    });
+  }
+
+  asio::io_context context_{1};
+  HttpServices services_;
+  std::list<Port> ports_;
+  uint16_t first_port_ = 0;
+  std::vector<std::shared_ptr<HttpConnection>> connections_;
+  asio::steady_timer check_timer_{context_};
+  bool check_due_ = false;
+  std::thread thread_;
 };
 
 HttpServer::HttpServer(HttpServerConfig config, std::vector<Route> routes)
-    : impl_(new Impl{std::move(config), std::move(routes)}) {}
+    : impl_(std::make_unique<Impl>(std::move(config), std::move(routes))) {}
 
-HttpServer::~HttpServer() {
-  impl_->stopping = true;
-  shutdown(impl_->listener, SHUT_RDWR);
-  impl_->acceptor.join();
-  close(impl_->listener);
-  {
-    const std::lock_guard lock(impl_->mutex);
-    for (Impl::Connection& connection : impl_->connections) {
-      if (connection.socket) connection.socket->cut();
-    }
-  }
-  for (Impl::Connection& connection : impl_->connections) connection.thread.join();
-}
+HttpServer::~HttpServer() = default;
 
-uint16_t HttpServer::port() const {
-  sockaddr_in6 address{};  // The port has the same place in both families.
-  socklen_t size = sizeof address;
-  getsockname(impl_->listener, reinterpret_cast<sockaddr*>(&address), &size);
-  return ntohs(address.sin6_port);
-}
+uint16_t HttpServer::port() const { return impl_->first_port(); }
 
 }  // namespace driftwell

@@ -1,44 +1,69 @@
-// An HTTP/1.1 server with a thread for each connection. Every read and write has a deadline, and requests and
-// connections are bounded, so a stranger can hold nothing for long.
+// An HTTP/1.1 server on Boost.Beast. One thread serves all connections, so a slow or silent client costs no thread.
+// Only a blocking handler or stream gets a thread, for as long as it runs.
+//
+// Every read and write has a deadline. A body is read only after its sender has been authenticated, and each caller's
+// requests and buffered bytes are limited (caller_limits.h). When too many connections have no authenticated request in
+// progress, the one that has waited longest is cut, so strangers cannot keep anyone out.
 #pragma once
 
 #include <openssl/types.h>
 
-#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "platform/address.h"
+#include "platform/http/caller_limits.h"
 #include "query/http.h"
 
 namespace driftwell {
 
-struct HttpServerConfig {
-  std::string host = "127.0.0.1";
-  uint16_t port = 0;  // 0 for any free one.
-  // The context for each new connection, so that certificates can be renewed. Unset for plain HTTP.
+struct HttpListener {
+  Address address;  // With port 0 for any free one.
+  // Gives the context for each new connection, so that certificates can be renewed. Unset for plain HTTP.
   std::function<std::shared_ptr<SSL_CTX>()> tls;
-  // Whose bearer token this is, if anyone's. Asked at every request and during long answers, from many threads. It may
-  // throw HttpError, such as a 503 while the tokens are not known yet.
-  std::function<std::optional<Caller>(std::string_view token)> authorise;
-  // After each answer, for metrics. `pattern` is empty if no route matched. May be unset.
+};
+
+// What is known of a request before its body has been read.
+struct RequestHead {
+  std::string method;
+  std::string target;         // The path and query string, as they were sent.
+  std::string authorization;  // The value of that header. It is not empty.
+};
+
+struct Authenticated {
+  Caller caller;
+  // Is asked several times a second while the request is in progress. Once it says no, the connection is cut.
+  std::function<bool()> still_valid;
+  // If set, it says whether the credential covers this body. It is not called on the server's thread, so it may be
+  // slow.
+  std::function<bool(ByteView body)> covers_body;
+};
+
+// These functions are called on the server's thread, and must not block.
+struct HttpServerConfig {
+  std::vector<HttpListener> listeners;
+  // Throws HttpError to refuse: a 401, or a 503 while the tokens are not known yet.
+  std::function<Authenticated(const RequestHead&)> authenticate;
+  // Is called after each answer, for metrics. `pattern` is empty if no route matched. May be unset.
   std::function<void(const std::string& pattern, int status, double seconds)> on_answer;
-  size_t max_connections = 512;
+  HttpLimits limits;
 };
 
 class HttpServer {
  public:
-  // Listens at once. Throws Error if it cannot. Several servers may share the same routes.
+  // Listens at once. Throws Error if it cannot.
   HttpServer(HttpServerConfig config, std::vector<Route> routes);
-  // Cuts all connections, and waits for their handlers.
+  // Cuts all connections, cancels their requests, and waits for blocking handlers. Responders may still be called.
   ~HttpServer();
 
+  // Of the first listener.
   uint16_t port() const;
 
  private:
-  struct Impl;
+  class Impl;
   std::unique_ptr<Impl> impl_;
 };
 

@@ -1,10 +1,16 @@
 #include <gmock/gmock.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <deque>
+#include <filesystem>
+#include <thread>
 
 #include "platform/http/http_client.h"
 #include "platform/http/http_server.h"
-#include "platform/http/http_socket.h"
+#include "platform/trust/tokens.h"
 
 namespace driftwell {
 namespace {
@@ -12,6 +18,7 @@ namespace {
 using testing::StartsWith;
 
 constexpr size_t kMaxBody = 3 << 20;
+constexpr size_t kLargeBytes = 32 << 20;  // More than the kernel buffers for a client that does not read.
 
 HttpResponse echo(const HttpRequest& request) {
   HttpResponse response{.body = request.caller.name + " " + request.captures.at("word") + " " + request.body};
@@ -26,33 +33,110 @@ HttpResponse stream(const HttpRequest& request) {
   }};
 }
 
+// Three pieces, of which the second is empty.
+void from_source(const HttpRequest& request, const Responder& respond) {
+  const auto last = request.parameters.contains("fail") ? BodyPiece::Then::failure : BodyPiece::Then::end;
+  std::deque<BodyPiece> pieces{{Bytes(1 << 20, 'x')}, {}, {"end", last}};
+  HttpResponse response{.source = [pieces](const PieceCallback& give) mutable {
+    give(pieces.front());
+    pieces.pop_front();
+  }};
+  if (request.parameters.contains("length")) response.stream_bytes = std::stoull(request.parameters.at("length"));
+  respond(std::move(response));
+}
+
+size_t threads_of_process() {
+  const std::filesystem::directory_iterator threads("/proc/self/task");
+  return std::distance(begin(threads), end(threads));
+}
+
+void wait_until(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+  while (!condition()) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+}
+
 class Http : public testing::Test {
  protected:
-  static std::optional<Caller> authorise(std::string_view token) {
-    if (token != "secret") return std::nullopt;
-    return Caller{"vera", Role::researcher};
+  using Socket = boost::asio::ip::tcp::socket;
+
+  // Any token that ends in "secret" is valid, and is its caller's name.
+  Authenticated authenticate(const RequestHead& head) const {
+    const std::string token = bearer_token(head.authorization);
+    if (!token.ends_with("secret") || revoked_) throw HttpError(401, "wrong");
+    const Role role = token.starts_with("operator") ? Role::administrator : Role::researcher;
+    return {{token == "secret" ? "vera" : token, role}, [this] { return !revoked_; }};
   }
 
   HttpClient client(const std::string& token = "secret") const {
     return HttpClient({.url = fmt::format("http://127.0.0.1:{}", server_.port()), .token = token});
   }
 
-  std::unique_ptr<HttpSocket> connect() const {
-    return HttpSocket::connect("127.0.0.1", std::to_string(server_.port()), std::chrono::seconds(30));
+  Socket send(const std::string& bytes) {
+    Socket socket(context_);
+    socket.connect({boost::asio::ip::address_v4::loopback(), server_.port()});
+    boost::asio::write(socket, boost::asio::buffer(bytes));
+    return socket;
   }
 
-  std::string answer_to(const std::string& bytes) const {
-    const auto socket = connect();
-    boost::asio::write(*socket, boost::asio::buffer(bytes));
+  Socket ask(const std::string& path, const std::string& token = "secret") {
+    return send(fmt::format("GET {} HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", path, token));
+  }
+
+  static std::string start_of_answer(Socket& socket) {
     std::string answer(1000, '\0');
-    answer.resize(socket->read_some(boost::asio::buffer(answer)));
+    answer.resize(socket.read_some(boost::asio::buffer(answer)));
     return answer;
   }
 
-  HttpServer server_{{.authorise = authorise, .max_connections = 8},
-                     {{"POST", "/v1/echo/{word}", Role::researcher, echo, kMaxBody},
-                      {"GET", "/v1/stream", Role::researcher, stream},
-                      {"GET", "/v1/control", Role::administrator, stream}}};
+  std::string answer_to(const std::string& bytes) {
+    Socket socket = send(bytes);
+    return start_of_answer(socket);
+  }
+
+  // Opens requests that are never answered, and returns once their handlers have all been called.
+  void hold_requests(size_t count, const std::string& token = "secret") {
+    const size_t goal = waiting_ + count;
+    while (count-- > 0) held_.push_back(ask("/v1/wait", token));
+    wait_until([&] { return waiting_ == goal; });
+  }
+
+  void wait_for_cancellation(const HttpRequest& request, const Responder& respond) {
+    ++waiting_;
+    request.cancellation->on_cancel([this, respond] {
+      --waiting_;
+      respond({});
+    });
+  }
+
+  std::vector<Route> routes() {
+    const auto large = [body = std::make_shared<const Bytes>(kLargeBytes, 'l')](auto, const Responder& respond) {
+      respond({.shared_body = body});
+    };
+    return {
+        {"POST", "/v1/echo/{word}", Role::researcher, echo, kMaxBody},
+        {"GET", "/v1/stream", Role::researcher, stream},
+        {"GET", "/v1/control", Role::administrator, stream},
+        {.method = "GET", .pattern = "/v1/source", .async_handler = from_source},
+        {.method = "GET", .pattern = "/v1/large", .async_handler = large},
+        {.method = "GET", .pattern = "/v1/dropped", .async_handler = [](auto, auto) {}},
+        {.method = "GET", .pattern = "/v1/wait", .async_handler = std::bind_front(&Http::wait_for_cancellation, this)}};
+  }
+
+  std::atomic<bool> revoked_ = false;
+  std::atomic<size_t> waiting_ = 0;
+  boost::asio::io_context context_;
+  std::vector<Socket> held_;
+  HttpServer server_{{.listeners = {{{"127.0.0.1", 0}}},
+                      .authenticate = std::bind_front(&Http::authenticate, this),
+                      .limits = {.idle_connections = 8,
+                                 .requests_of_caller = 4,
+                                 .requests_of_researchers = 12,
+                                 .bytes_of_caller = 2 * kLargeBytes,
+                                 .bytes_of_researchers = 4 * kLargeBytes}},
+                     routes()};
 };
 
 TEST_F(Http, PassesCapturesParametersAndBody) {
@@ -90,9 +174,83 @@ TEST_F(Http, RefusesMalformedAndOversizedRequests) {
 }
 
 TEST_F(Http, SilentStrangersDoNotKeepOthersOut) {
-  std::vector<std::unique_ptr<HttpSocket>> strangers(20);
-  for (auto& stranger : strangers) stranger = connect();
+  hold_requests(1);
+  for (int stranger = 0; stranger < 20; ++stranger) held_.push_back(send(""));
   EXPECT_EQ(client().get("/v1/stream").status, 200);
+  EXPECT_EQ(waiting_, 1U);
+}
+
+TEST_F(Http, SendsWhatASourceGivesOnlyIfItIsWhole) {
+  const Bytes whole = Bytes(1 << 20, 'x') + "end";
+  EXPECT_TRUE(client().get("/v1/source").body == whole);
+  EXPECT_TRUE(client().get(fmt::format("/v1/source?length={}", whole.size())).body == whole);
+  EXPECT_THROW(client().get("/v1/source?fail"), ConnectionError);
+  EXPECT_THROW(client().get(fmt::format("/v1/source?length={}", whole.size() + 1)), ConnectionError);
+  EXPECT_THROW(client().get(fmt::format("/v1/source?length={}", whole.size() - 1)), ConnectionError);
+}
+
+TEST_F(Http, AnswersHeadWithoutABody) {
+  const HttpResponse response = client().request("HEAD", "/v1/large");
+  EXPECT_EQ(response.headers.at("content-length"), std::to_string(kLargeBytes));
+  EXPECT_EQ(client().request("HEAD", "/v1/stream").status, 200);
+}
+
+TEST_F(Http, AnswersPipelinedRequestsInOrder) {
+  const std::string head = " HTTP/1.1\r\nAuthorization: Bearer secret\r\n";
+  Socket socket = send("POST /v1/echo/one" + head + "\r\nPOST /v1/echo/two" + head + "Connection: close\r\n\r\n");
+  std::string answers;
+  boost::system::error_code end;
+  boost::asio::read(socket, boost::asio::dynamic_buffer(answers), end);
+  EXPECT_THAT(answers, testing::MatchesRegex("HTTP/1.1 200.*vera one HTTP/1.1 200.*vera two "));
+}
+
+TEST_F(Http, ARequestThatItsHandlerDropsIsAnswered) { EXPECT_EQ(client().get("/v1/dropped").status, 500); }
+
+TEST_F(Http, AHandlerLearnsThatItsClientHasGone) {
+  hold_requests(2);
+  held_.pop_back();
+  wait_until([&] { return waiting_ == 1; });
+}
+
+TEST_F(Http, ARevocationEndsTheRequestsInProgress) {
+  hold_requests(2);
+  revoked_ = true;
+  wait_until([&] { return waiting_ == 0; });
+}
+
+TEST_F(Http, WaitingRequestsAndSlowReadersHoldNoThreads) {
+  const size_t before = threads_of_process();
+  hold_requests(4);
+  Socket slow = ask("/v1/large", "other secret");
+  EXPECT_THAT(start_of_answer(slow), StartsWith("HTTP/1.1 200"));
+  EXPECT_LE(threads_of_process(), before);
+}
+
+TEST_F(Http, LimitsTheRequestsOfEachTokenAndKeepsRoomForOperators) {
+  hold_requests(4);
+  EXPECT_EQ(client().get("/v1/source").status, 429);
+  hold_requests(4, "second secret");
+  hold_requests(4, "third secret");
+  EXPECT_EQ(client("fourth secret").get("/v1/source").status, 429);
+  EXPECT_EQ(client("operator secret").get("/v1/source").status, 200);
+
+  held_.clear();
+  wait_until([&] { return client().get("/v1/source").status == 200; });
+}
+
+TEST_F(Http, LimitsTheUnsentBytesOfEachTokenAndKeepsRoomForOperators) {
+  for (const char* token : {"secret", "second secret"}) {
+    for (const char* status : {"HTTP/1.1 200", "HTTP/1.1 200", "HTTP/1.1 429"}) {
+      EXPECT_THAT(start_of_answer(held_.emplace_back(ask("/v1/large", token))), StartsWith(status));
+    }
+  }
+  EXPECT_EQ(client().request("POST", "/v1/echo/small").status, 200);
+  EXPECT_EQ(client().request("POST", "/v1/echo/large", Bytes(kMaxBody, 'b')).status, 429);
+  EXPECT_EQ(client("third secret").get("/v1/large").status, 429);
+  EXPECT_EQ(client("operator secret").get("/v1/large").body.size(), kLargeBytes);
+
+  held_.clear();
+  wait_until([&] { return client().get("/v1/large").status == 200; });
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <openssl/crypto.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "platform/trust/certificates.h"
 
 namespace driftwell {
@@ -19,6 +21,11 @@ std::string token_note_key(const std::string& name) { return "token/" + name; }
 NewToken make_token(const std::string& name, Role role) {
   const std::string secret = name + "." + to_hex(random_bytes(kSecretBytes));
   return {secret, token_note_key(name), (role == Role::administrator ? kOperator : kResearcher) + sha256(secret)};
+}
+
+std::string bearer_token(std::string_view authorization) {
+  constexpr std::string_view kScheme = "Bearer ";
+  return boost::istarts_with(authorization, kScheme) ? std::string(authorization.substr(kScheme.size())) : "";
 }
 
 std::optional<Caller> check_token(const pb::ClusterConfig& config, std::string_view secret) {

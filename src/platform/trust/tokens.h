@@ -18,6 +18,9 @@ struct NewToken {
 NewToken make_token(const std::string& name, Role role);
 std::string token_note_key(const std::string& name);
 
+// The token in the value of an Authorization header, or nothing if that has another scheme.
+std::string bearer_token(std::string_view authorization);
+
 std::optional<Caller> check_token(const pb::ClusterConfig& config, std::string_view secret);
 
 }  // namespace driftwell

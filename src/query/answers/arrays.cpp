@@ -141,12 +141,16 @@ void write_json(const std::vector<Array>& arrays, const BodySink& sink) {
 size_t size_of(Element element) { return element == Element::uint8 ? sizeof(uint8_t) : sizeof(uint64_t); }
 
 HttpResponse stream_arrays(std::vector<Array> arrays, const std::string& format) {
+  uint64_t held_bytes = 0;
+  for (const Array& array : arrays) held_bytes += array.memory_bytes;
   return {.content_type = format == "json" ? "application/json" : "application/x-" + format,
-          .stream = [arrays = std::move(arrays), format](const BodySink& sink) {
-            if (format == "json") return write_json(arrays, sink);
-            if (format == "npz") return write_npz(arrays, sink);
-            write_npy(arrays.front(), sink);
-          }};
+          .stream =
+              [arrays = std::move(arrays), format](const BodySink& sink) {
+                if (format == "json") return write_json(arrays, sink);
+                if (format == "npz") return write_npz(arrays, sink);
+                write_npy(arrays.front(), sink);
+              },
+          .held_bytes = held_bytes};
 }
 
 Bytes npy_record_header(const std::vector<Array>& fields, uint64_t rows) {
@@ -163,6 +167,7 @@ HttpResponse collect_body(HttpResponse response) {
   response.body.reserve(response.stream_bytes.value_or(0));
   std::exchange(response.stream, nullptr)([&](ByteView bytes) { response.body += bytes; });
   response.stream_bytes.reset();
+  response.held_bytes = 0;
   return response;
 }
 

@@ -18,6 +18,7 @@ struct Array {
   std::vector<uint64_t> shape;  // Empty for a scalar.
   // Gives the elements in C order, a whole number of them at a time. May be called again.
   std::function<void(const BodySink&)> emit;
+  uint64_t memory_bytes = 0;  // What `emit` keeps in memory.
 };
 
 template <class T>
@@ -28,10 +29,12 @@ ByteView bytes_of(const std::vector<T>& values) {
 template <class T>
 Array make_array(std::string name, std::vector<T> values, std::vector<uint64_t> shape) {
   static_assert(std::is_same_v<T, double> || std::is_same_v<T, uint64_t>);
+  const uint64_t memory_bytes = values.size() * sizeof(T);
   return {std::move(name), std::is_same_v<T, double> ? Element::float64 : Element::uint64, std::move(shape),
           [kept = std::make_shared<const std::vector<T>>(std::move(values))](const BodySink& sink) {
             sink(bytes_of(*kept));
-          }};
+          },
+          memory_bytes};
 }
 template <class T>
 Array make_array(std::string name, std::vector<T> values) {

@@ -1,0 +1,456 @@
+#include "platform/http/http_connection.h"
+
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/write.hpp>
+#include <boost/beast/http.hpp>
+
+#include "platform/http/body_pipe.h"
+#include "platform/http/request_target.h"
+
+namespace driftwell {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using namespace http_params;
+using SteadyClock = std::chrono::steady_clock;
+
+// The page turns to other servers when its own dies, so browsers may call from any origin. That gives a hostile site
+// nothing: the only credential is the token, which a browser never sends by itself.
+const StringMap kCrossOrigin{{"Access-Control-Allow-Origin", "*"}, {"Access-Control-Expose-Headers", "*"}};
+const StringMap kPreflight{{"Access-Control-Allow-Headers", "Authorization, Content-Type"},
+                           {"Access-Control-Max-Age", "3600"}};
+constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+
+bool is_malformed_request(const boost::system::error_code& error) {
+  return error.category() == make_error_code(http::error::bad_method).category() &&
+         error != http::error::end_of_stream && error != http::error::partial_message;
+}
+
+bool peer_has_closed(int descriptor) {
+  pollfd watched{.fd = descriptor, .events = POLLRDHUP};
+  return ::poll(&watched, 1, 0) > 0;
+}
+
+HttpError body_too_large(const Route& route) {
+  return {413, "the body may have at most {} bytes", route.max_body_bytes};
+}
+
+// Runs either kind of handler. A blocking handler's stream runs here too, on the same thread.
+void run_handler(const Route& route, HttpRequest request, const Responder& responder) {
+  if (route.async_handler) {
+    try {
+      route.async_handler(std::move(request), responder);
+    } catch (const std::exception& error) {
+      responder(error_response(error));
+    }
+    return;
+  }
+  HttpResponse response = respond(route, request);
+  const std::function<void()> run_stream = response.stream ? pipe_stream(response) : nullptr;
+  responder(std::move(response));
+  if (run_stream) run_stream();
+}
+
+// Makes sure that a request gets exactly one answer, whatever its handler does with the responder.
+class SingleAnswer {
+ public:
+  explicit SingleAnswer(Responder deliver) : deliver_(std::move(deliver)) {}
+  SingleAnswer(const SingleAnswer&) = delete;
+  ~SingleAnswer() {
+    if (!given_) deliver_(error_response(500, "the request was dropped without an answer"));
+  }
+
+  void give(HttpResponse response) {
+    if (!given_.exchange(true)) deliver_(std::move(response));
+  }
+
+ private:
+  const Responder deliver_;
+  std::atomic<bool> given_ = false;
+};
+
+}  // namespace
+
+// One request and its answer.
+struct HttpConnection::Exchange {
+  Exchange() {
+    parser.header_limit(kMaxHeaderBytes);
+    parser.body_limit(UINT64_MAX);  // The limit is set once the route is known.
+  }
+
+  http::request_parser<http::string_body> parser;
+  SteadyTime started;
+  HttpRequest request;  // It is moved to the handler.
+  const std::shared_ptr<Cancellation> cancellation = request.cancellation;
+  const Route* route = nullptr;
+  Authenticated sender;
+  // Handlers and streams share this one, so that a request counts for as long as any of its work goes on.
+  CallerLimits::Reservation request_reservation;
+  CallerLimits::Reservation bytes_reservation;  // First for the request's body, and then for the answer's.
+  size_t body_bytes_at_deadline = 0;            // How much of the body had come when the deadline was last set.
+  bool keep_alive = false;
+
+  HttpResponse response;
+  http::response<http::buffer_body> message;
+  http::response_serializer<http::buffer_body> serializer{message};
+  BodyPiece piece;  // The source's latest. Without a source, it only says that nothing follows the body.
+  ByteView unsent;  // What is left of that piece, or of the body.
+  uint64_t source_bytes = 0;
+};
+
+HttpConnection::HttpConnection(HttpServices& services, asio::ip::tcp::socket socket, SSL_CTX* tls)
+    : services_(services), tcp_(std::move(socket)), buffer_(2 * kPieceBytes), exchange_(std::make_unique<Exchange>()) {
+  ErrorCode ignored;
+  tcp_.socket().set_option(asio::ip::tcp::no_delay(true), ignored);
+  ::setsockopt(tcp_.socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxKernelUnsentBytes, sizeof(int));
+  if (tls != nullptr) {
+    SSL_CTX_up_ref(tls);  // Asio's wrapper takes one reference over, and the stream takes another of its own.
+    asio::ssl::context context(tls);
+    tls_.emplace(tcp_, context);
+  }
+}
+
+HttpConnection::~HttpConnection() = default;
+
+template <class Operation>
+void HttpConnection::with_stream(const Operation& operation) {
+  if (tls_) {
+    operation(*tls_);
+  } else {
+    operation(tcp_);
+  }
+}
+
+template <class Action>
+void HttpConnection::proceed(const Action& action) {
+  if (closed()) return;
+  try {
+    action();
+  } catch (const std::exception& failure) {
+    spdlog::debug("an HTTP connection was cut: {}", failure.what());
+    close();
+  }
+}
+
+auto HttpConnection::then(void (HttpConnection::*method)(ErrorCode)) {
+  return [self = shared_from_this(), method](ErrorCode error, size_t /*bytes*/ = 0) {
+    self->proceed([&] { ((*self).*method)(error); });
+  };
+}
+
+template <class Value>
+std::function<void(Value)> HttpConnection::from_any_thread(void (HttpConnection::*method)(Value)) {
+  return [weak = weak_from_this(), inbox = services_.inbox, method](Value value) {
+    inbox->post([weak, method, value = std::move(value)]() mutable {
+      if (const auto self = weak.lock()) self->proceed([&] { ((*self).*method)(std::move(value)); });
+    });
+  };
+}
+
+void HttpConnection::start() {
+  tcp_.expires_after(kFirstHeaderTime);
+  if (tls_) {
+    tls_->async_handshake(asio::ssl::stream_base::server, then(&HttpConnection::read_header));
+  } else {
+    read_header({});
+  }
+}
+
+bool HttpConnection::serves_caller() const {
+  return !closed() && exchange_->request_reservation && exchange_->sender.caller.role != Role::anyone;
+}
+
+void HttpConnection::check() {
+  if (closed() || !exchange_->request_reservation) return;
+  if (exchange_->sender.still_valid && !exchange_->sender.still_valid()) return close();
+  // The answer is still sent, since the client may have closed only its own direction.
+  if (peer_has_closed(tcp_.socket().native_handle())) exchange_->cancellation->cancel();
+}
+
+// Operations under way still point into the exchange, so it stays until the connection is destroyed.
+void HttpConnection::close() {
+  stage_ = Stage::closed;
+  tcp_.close();
+  exchange_->cancellation->cancel();
+  exchange_->response.source = nullptr;
+  exchange_->request_reservation = nullptr;
+  exchange_->bytes_reservation = nullptr;
+}
+
+// ---- The request's header ----
+
+void HttpConnection::read_header(ErrorCode error) {
+  if (error) return close();
+  with_stream([&](auto& stream) {
+    http::async_read_header(stream, buffer_, exchange_->parser, then(&HttpConnection::on_header));
+  });
+}
+
+void HttpConnection::on_header(ErrorCode error) {
+  DW_CHECK(stage_ == Stage::idle);
+  exchange_->started = SteadyClock::now();
+  if (error == http::error::header_limit) {
+    return send(error_response(431, "the URL and headers are too long; send a long list of IDs as a POST body"));
+  }
+  if (is_malformed_request(error)) return send(error_response(400, "not an HTTP request: " + error.message()));
+  if (error) return close();
+
+  const auto& header = exchange_->parser.get();
+  if (header.method() == http::verb::options && header.count(http::field::origin) > 0) {
+    return send({.headers = kPreflight});
+  }
+  try {
+    admit();
+  } catch (const HttpError& refusal) {
+    return send(error_response(refusal));
+  }
+  begin_body();
+}
+
+// Throws HttpError if the request is refused on its header alone.
+void HttpConnection::admit() {
+  Exchange& exchange = *exchange_;
+  exchange.request = parse_target(std::string(exchange.parser.get().target()));
+  exchange.request.method = std::string(exchange.parser.get().method_string());
+  exchange.request.cancellation = exchange.cancellation;
+  find_route();
+  authenticate(exchange.route->role);
+  exchange.request.caller = exchange.sender.caller;
+  exchange.request_reservation = services_.limits->reserve_request(exchange.sender.caller);
+  if (exchange.parser.is_done()) return;
+
+  const uint64_t body_bytes = exchange.parser.content_length().value_or(exchange.route->max_body_bytes);
+  if (body_bytes > exchange.route->max_body_bytes) throw body_too_large(*exchange.route);
+  exchange.parser.body_limit(exchange.route->max_body_bytes);
+  exchange.bytes_reservation = services_.limits->reserve_bytes(exchange.sender.caller, body_bytes);
+}
+
+void HttpConnection::find_route() {
+  HttpRequest& request = exchange_->request;
+  const std::string method = request.method == "HEAD" ? "GET" : request.method;
+  const Route* with_other_method = nullptr;
+  for (const Route& route : services_.routes) {
+    auto captures = match_path(route.pattern, request.path);
+    if (!captures) continue;
+    if (route.method == method) {
+      request.captures = std::move(*captures);
+      exchange_->route = &route;
+      return;
+    }
+    with_other_method = &route;
+  }
+  if (request.path.starts_with("/v1")) authenticate(Role::researcher);
+  if (with_other_method != nullptr) throw HttpError(405, "use {} for this path", with_other_method->method);
+  throw HttpError(404, "there is no such path; /v1/openapi.json lists them");
+}
+
+void HttpConnection::authenticate(Role needed) {
+  if (needed == Role::anyone) return;
+  const auto& header = exchange_->parser.get();
+  const RequestHead head{.method = std::string(header.method_string()),
+                         .target = std::string(header.target()),
+                         .authorization = std::string(header[http::field::authorization])};
+  if (head.authorization.empty()) throw HttpError(401, "send a token, as 'Authorization: Bearer TOKEN'");
+  exchange_->sender = services_.config.authenticate(head);
+  if (exchange_->sender.caller.role >= needed) return;
+  if (needed == Role::administrator) throw HttpError(403, "this needs an operator's token");
+  throw HttpError(403, "this must be signed with an operator's key: name the pool's folder, or set DRIFTWELL_KEY");
+}
+
+// ---- The request's body ----
+
+void HttpConnection::begin_body() {
+  if (exchange_->parser.is_done()) return handle();
+  stage_ = Stage::reading_body;
+  tcp_.expires_after(kPieceTime);
+  if (exchange_->bytes_reservation) buffer_.reserve(kSmallBodyBytes);  // Beast reads as much as the buffer can take.
+  if (!boost::beast::iequals(exchange_->parser.get()[http::field::expect], "100-continue")) return read_body({});
+  with_stream([&](auto& stream) {
+    asio::async_write(stream, asio::buffer(kContinue.data(), kContinue.size()), then(&HttpConnection::read_body));
+  });
+}
+
+void HttpConnection::read_body(ErrorCode error) {
+  DW_CHECK(stage_ == Stage::reading_body);
+  Exchange& exchange = *exchange_;
+  if (error == http::error::body_limit) return send(error_response(body_too_large(*exchange.route)));
+  if (error) return send(error_response(400, "the body did not arrive whole: " + error.message()));
+  if (exchange.parser.is_done()) return handle();
+
+  const size_t received = exchange.parser.get().body().size();
+  if (received >= exchange.body_bytes_at_deadline + kPieceBytes) {
+    exchange.body_bytes_at_deadline = received;
+    tcp_.expires_after(kPieceTime);
+  }
+  with_stream(
+      [&](auto& stream) { http::async_read_some(stream, buffer_, exchange.parser, then(&HttpConnection::read_body)); });
+}
+
+// ---- The handler ----
+
+void HttpConnection::handle() {
+  Exchange& exchange = *exchange_;
+  stage_ = Stage::handling;
+  exchange.keep_alive = exchange.parser.keep_alive();
+  exchange.request.body = std::move(exchange.parser.get().body());
+  const Route& route = *exchange.route;
+  if (route.async_handler && !exchange.sender.covers_body) {
+    return run_handler(route, std::move(exchange.request), make_responder());
+  }
+  start_job([&route, request = std::move(exchange.request), covers_body = exchange.sender.covers_body,
+             responder = make_responder()]() mutable {
+    if (covers_body && !covers_body(request.body)) {
+      return responder(error_response(401, "the body is not the one that was signed"));
+    }
+    run_handler(route, std::move(request), responder);
+  });
+}
+
+Responder HttpConnection::make_responder() {
+  const auto answer = std::make_shared<SingleAnswer>(from_any_thread(&HttpConnection::send));
+  return [answer](HttpResponse response) { answer->give(std::move(response)); };
+}
+
+void HttpConnection::start_job(std::function<void()> job) {
+  try {
+    services_.jobs.start([job = std::move(job), reservation = exchange_->request_reservation] { job(); });
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start a thread for a request: {}", error.what());
+    close();
+  }
+}
+
+// ---- The answer ----
+
+void HttpConnection::send(HttpResponse response) {
+  DW_CHECK(stage_ == Stage::idle || stage_ == Stage::reading_body || stage_ == Stage::handling);
+  stage_ = Stage::sending;
+  try {
+    prepare(std::move(response));
+  } catch (const HttpError& refusal) {
+    prepare(error_response(refusal));
+  }
+  if (closed()) return;
+
+  Exchange& exchange = *exchange_;
+  const bool only_header = exchange.parser.get().method() == http::verb::head;
+  if (!only_header && !exchange.response.source) return send_piece();  // The header goes with the first piece.
+  tcp_.expires_after(kPieceTime);
+  with_stream([&](auto& stream) {
+    http::async_write_header(stream, exchange.serializer,
+                             then(only_header ? &HttpConnection::finish : &HttpConnection::next_piece));
+  });
+}
+
+// Makes the response the exchange's own, and fills in the header. Throws HttpError if it must not be sent.
+void HttpConnection::prepare(HttpResponse response) {
+  Exchange& exchange = *exchange_;
+  const std::function<void()> run_stream = response.stream ? pipe_stream(response) : nullptr;
+  const bool chunked = response.source && !response.stream_bytes;
+  if (chunked && exchange.parser.get().version() < 11) {
+    throw HttpError(505, "use HTTP/1.1, in which a cut-off answer can be told from a whole");
+  }
+  const size_t body_bytes = response.shared_body ? response.shared_body->size() : response.body.size();
+  exchange.bytes_reservation = nullptr;
+  if (response.status / 100 == 2) {
+    exchange.bytes_reservation =
+        services_.limits->reserve_bytes(exchange.sender.caller, body_bytes + response.held_bytes);
+  }
+
+  auto& message = exchange.message;
+  message.result(response.status);
+  message.set(http::field::content_type, response.content_type);
+  for (const auto& [name, value] : response.headers) message.set(name, value);
+  for (const auto& [name, value] : kCrossOrigin) message.set(name, value);
+  message.keep_alive(exchange.keep_alive);
+  if (chunked) {
+    message.chunked(true);
+  } else {
+    message.content_length(response.source ? response.stream_bytes.value_or(0) : body_bytes);
+  }
+
+  exchange.response = std::move(response);
+  if (!exchange.response.source) {
+    exchange.unsent = exchange.response.shared_body ? *exchange.response.shared_body : exchange.response.body;
+    exchange.piece.then = BodyPiece::Then::end;
+  }
+  if (run_stream) start_job(run_stream);
+}
+
+void HttpConnection::next_piece(ErrorCode error) {
+  DW_CHECK(stage_ == Stage::sending);
+  Exchange& exchange = *exchange_;
+  if (error && error != http::error::need_buffer) return close();
+  if (exchange.serializer.is_done()) return finish({});
+  if (!exchange.unsent.empty()) return send_piece();
+  exchange.response.source(from_any_thread(&HttpConnection::take_piece));
+}
+
+void HttpConnection::take_piece(BodyPiece piece) {
+  DW_CHECK(stage_ == Stage::sending && exchange_->unsent.empty());
+  Exchange& exchange = *exchange_;
+  if (piece.then == BodyPiece::Then::failure) return close();
+  exchange.source_bytes += piece.bytes.size();
+  if (const std::optional<uint64_t> promised = exchange.response.stream_bytes) {
+    const bool ends_early = piece.then == BodyPiece::Then::end && exchange.source_bytes < *promised;
+    if (ends_early || exchange.source_bytes > *promised) return close();
+  }
+  exchange.piece = std::move(piece);
+  exchange.unsent = exchange.piece.bytes;
+  send_piece();
+}
+
+void HttpConnection::send_piece() {
+  Exchange& exchange = *exchange_;
+  const ByteView part = exchange.unsent.substr(0, kPieceBytes);
+  exchange.unsent.remove_prefix(part.size());
+  auto& body = exchange.message.body();
+  body.data = part.empty() ? nullptr : const_cast<char*>(part.data());  // Beast only reads it.
+  body.size = part.size();
+  body.more = !exchange.unsent.empty() || exchange.piece.then == BodyPiece::Then::more;
+  tcp_.expires_after(kPieceTime);
+  with_stream([&](auto& stream) { http::async_write(stream, exchange.serializer, then(&HttpConnection::next_piece)); });
+}
+
+void HttpConnection::finish(ErrorCode error) {
+  if (error) return close();
+  const std::unique_ptr<Exchange> done = std::exchange(exchange_, std::make_unique<Exchange>());
+  done->cancellation->finish();
+  if (services_.config.on_answer) {
+    const std::chrono::duration<double> taken = SteadyClock::now() - done->started;
+    services_.config.on_answer(done->route ? done->route->pattern : "", done->response.status, taken.count());
+  }
+  buffer_.shrink_to_fit();
+
+  if (done->keep_alive) {
+    stage_ = Stage::idle;
+    idle_since_ = SteadyClock::now();
+    tcp_.expires_after(kNextHeaderTime);
+    return read_header({});
+  }
+  stage_ = Stage::closing;
+  tcp_.expires_after(kLingerTime);
+  if (tls_) return tls_->async_shutdown(then(&HttpConnection::linger));
+  linger({});
+}
+
+// ---- Closing ----
+
+// An error here is no reason to stop: the TLS shutdown fails whenever the client is still sending a refused body.
+void HttpConnection::linger(ErrorCode error) {
+  tcp_.socket().shutdown(asio::ip::tcp::socket::shutdown_send, error);
+  discard(error);
+}
+
+void HttpConnection::discard(ErrorCode error) {
+  constexpr size_t kDiscardBytes = 16 << 10;
+  if (error) return close();
+  buffer_.clear();
+  tcp_.async_read_some(buffer_.prepare(kDiscardBytes), then(&HttpConnection::discard));
+}
+
+}  // namespace driftwell

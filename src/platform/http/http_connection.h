@@ -1,0 +1,95 @@
+// The server's side of one HTTP connection. It reads a request, authenticates it, runs its route's handler and sends
+// the answer, and then either waits for the next request or closes.
+//
+//   idle -> reading_body -> handling -> sending -> idle, or closing
+//
+// A refused request goes straight to `sending`, and any stage may end in `closed`. Only the server's thread uses a
+// connection. Other threads reach it through the inbox, and hold only weak pointers to it.
+#pragma once
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/ssl/ssl_stream.hpp>
+
+#include "platform/http/http_server.h"
+#include "platform/http/http_threads.h"
+
+namespace driftwell {
+
+// What the connections of one server share.
+struct HttpServices {
+  const HttpServerConfig config;
+  const std::vector<Route> routes;
+  const std::shared_ptr<CallerLimits> limits;
+  const std::shared_ptr<HttpInbox> inbox;
+  BlockingJobs jobs;
+};
+
+class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
+ public:
+  using SteadyTime = std::chrono::steady_clock::time_point;
+
+  // `tls` is null for plain HTTP.
+  HttpConnection(HttpServices& services, boost::asio::ip::tcp::socket socket, SSL_CTX* tls);
+  ~HttpConnection();
+
+  void start();
+  // Cancels the request in progress if its client has gone, and closes if its credential has been revoked.
+  void check();
+  void close();
+
+  bool closed() const { return stage_ == Stage::closed; }
+  // Whether an authenticated request is in progress, which the limits of its caller count.
+  bool serves_caller() const;
+  // When it last began to wait for a request.
+  SteadyTime idle_since() const { return idle_since_; }
+
+ private:
+  enum class Stage { idle, reading_body, handling, sending, closing, closed };
+  using ErrorCode = boost::system::error_code;
+  struct Exchange;
+
+  // Calls `operation` with the TLS stream if there is one, and with the TCP stream if not.
+  template <class Operation>
+  void with_stream(const Operation& operation);
+  // Runs `action` unless the connection has been closed, and closes it if the action throws.
+  template <class Action>
+  void proceed(const Action& action);
+  // These make callbacks that proceed with `method`: one for an operation on the stream, and one for another thread.
+  auto then(void (HttpConnection::*method)(ErrorCode));
+  template <class Value>
+  std::function<void(Value)> from_any_thread(void (HttpConnection::*method)(Value));
+
+  void read_header(ErrorCode error);
+  void on_header(ErrorCode error);
+  void admit();
+  void find_route();
+  void authenticate(Role needed);
+
+  void begin_body();
+  void read_body(ErrorCode error);
+
+  void handle();
+  Responder make_responder();
+  void start_job(std::function<void()> job);
+
+  void send(HttpResponse response);
+  void prepare(HttpResponse response);
+  void next_piece(ErrorCode error);
+  void take_piece(BodyPiece piece);
+  void send_piece();
+  void finish(ErrorCode error);
+
+  void linger(ErrorCode error);
+  void discard(ErrorCode error);
+
+  HttpServices& services_;
+  boost::beast::tcp_stream tcp_;
+  std::optional<boost::beast::ssl_stream<boost::beast::tcp_stream&>> tls_;
+  boost::beast::flat_buffer buffer_;
+  Stage stage_ = Stage::idle;
+  SteadyTime idle_since_ = std::chrono::steady_clock::now();
+  std::unique_ptr<Exchange> exchange_;  // The request that is awaited or in progress.
+};
+
+}  // namespace driftwell

@@ -1,0 +1,46 @@
+// The HTTP server's deadlines and limits. docs/api.md tells clients about those that they can meet.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+namespace driftwell::http_params {
+
+// From the connection's start to the end of its first header, with the TLS handshake. Far more than a slow link needs.
+constexpr auto kFirstHeaderTime = std::chrono::seconds(10);
+// How long a connection is kept open for another request.
+constexpr auto kNextHeaderTime = std::chrono::seconds(30);
+// A body moves in pieces, each with a deadline. A client that is slower than about 9 kB/s is cut off.
+constexpr size_t kPieceBytes = 256 << 10;
+constexpr auto kPieceTime = std::chrono::seconds(30);
+// How long a closing connection discards what the client still sends, so that a reset does not destroy the answer.
+constexpr auto kLingerTime = std::chrono::seconds(1);
+// The pause after a failed accept, which usually means that the process is out of file descriptors.
+constexpr auto kAcceptPause = std::chrono::milliseconds(50);
+// How often requests in progress are checked for a client that has gone or a token that has been revoked.
+constexpr auto kCheckEvery = std::chrono::milliseconds(250);
+
+// Leaves room for a few thousand particle IDs in a URL.
+constexpr uint32_t kMaxHeaderBytes = 60 << 10;
+// The kernel would otherwise queue up to 4 MiB for each slow client, which no limit of ours would count.
+constexpr int kMaxKernelUnsentBytes = 128 << 10;
+// A blocking stream may run this far ahead of its client.
+constexpr size_t kPipeBytes = 128 << 10;
+
+// Connections that have no authenticated request in progress. Each takes up to about 200 kB with TLS.
+constexpr size_t kMaxIdleConnections = 512;
+// Requests in progress. One token is enough for all the 200 researchers of a local run, and no two tokens together can
+// fill the server.
+constexpr size_t kMaxRequestsOfCaller = 256;
+constexpr size_t kMaxRequestsOfResearchers = 3 * kMaxRequestsOfCaller;
+// Buffered bodies may take this part of the server's memory, and one caller's may take this part of that. With 4 GiB
+// that is 64 MiB for each token, which holds two of the largest pictures.
+constexpr uint64_t kBufferShareOfMemory = 16;
+constexpr uint64_t kCallerShareOfBuffers = 4;
+// A body up to this size is never refused, so a caller at its limit still gets its status and its error messages.
+constexpr uint64_t kSmallBodyBytes = 64 << 10;
+
+static_assert(kMaxRequestsOfResearchers > 2 * kMaxRequestsOfCaller);
+static_assert(kPipeBytes <= kPieceBytes);
+
+}  // namespace driftwell::http_params
