@@ -17,6 +17,13 @@ double parse_number(const std::string& flag, std::string_view text) {
   return value;
 }
 
+ExternalPotentials parse_external(const std::vector<std::string>& texts) {
+  ExternalPotentials external;
+  if (texts == std::vector<std::string>{"none"}) return external;
+  for (const std::string& text : texts) external.add(ExternalPotential::parse(text));
+  return external;
+}
+
 }  // namespace
 
 std::array<double, kTypes> parse_softening(const std::string& text) {
@@ -59,6 +66,14 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   add_text("--kernel", "NAME", "The softening kernel: spline (the default) or plummer",
            [this](const std::string& text) { choices.kernel = parse_kernel(text); });
   add_number("--accuracy", "A", "The median relative force error not to exceed (default 1e-3)", choices.accuracy);
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--external", [this](const std::vector<std::string>& texts) { choices.external = parse_external(texts); },
+          "A fixed potential about the origin, as in nfw:mass=80,scale=16. May be repeated. The kinds are nfw, "
+          "hernquist, plummer, miyamoto-nagai and logarithmic, or none to drop those of a snapshot")
+      ->type_name("KIND:KEY=VALUE,...")
+      ->allow_extra_args(false)
+      ->group("Physics");
   command.add_flag("--gas-as-collisionless", choices.gas_as_collisionless, "Accept gas, and give it gravity alone")
       ->group("Physics");
   add_number("--unit-length", "CM", "Labels snapshots (default: the input's, or a kiloparsec)", choices.unit_length_cm);

@@ -12,8 +12,9 @@ struct PhysicsOptions {
   std::string ic;  // Empty if --ic was not given.
   PhysicsChoices choices;
 
-  // Adds --ic, --softening, --dt, --G, --kernel, --accuracy, --gas-as-collisionless and --unit-*, and returns --ic so
-  // that the caller can require it. This object must stay where it is until the command line has been parsed.
+  // Adds --ic, --softening, --dt, --G, --kernel, --accuracy, --external, --gas-as-collisionless and --unit-*, and
+  // returns --ic so that the caller can require it. This object must stay where it is until the command line has been
+  // parsed.
   CLI::Option* add_to(CLI::App& command);
 
   // Reads and checks the whole input. Throws InputError.

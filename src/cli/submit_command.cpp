@@ -50,7 +50,11 @@ void apply_settings(const std::string& file, CLI::App& command) try {
     CLI::Option* const option = command.get_option_no_throw(flag);
     if (!option || flag == "--help") throw InputError("there is no setting '{}'", entry.first.str());
     if (option->count() > 0) continue;
-    option->add_result(as_argument(entry.second));
+    if (entry.second.is_array() && option->get_items_expected_max() > 1) {  // A flag that may be repeated.
+      for (const toml::node& item : *entry.second.as_array()) option->add_result(as_argument(item));
+    } else {
+      option->add_result(as_argument(entry.second));
+    }
     option->run_callback();
   }
 } catch (const toml::parse_error& error) {

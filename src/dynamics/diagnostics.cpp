@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "dynamics/external_field.h"
 #include "world/prefetch.h"
 #include "world/vectorized.h"
 
@@ -12,6 +13,9 @@ namespace {
 
 // GADGET-2's ErrTolIntAccuracy in its examples: dt = sqrt(2 eta softening / |a|) (Springel 2005, equation 34).
 constexpr double kEta = 0.025;
+// An external potential is smooth on the scale of the distance from its centre, however small the softening is. With
+// this fraction of that distance in place of the softening, the criterion gives 200 steps to a circular orbit.
+constexpr double kExternalLengthOverRadius = 0.02;
 
 // In grid units from the grid's centre. Halving first keeps the difference within 64 bits.
 double from_centre(int64_t position) { return 2 * static_cast<double>((position >> 1) - (Grid::kPositionCentre >> 1)); }
@@ -31,6 +35,27 @@ double greatest_sharpness(const Physics& physics, const uint8_t* types, std::spa
   int64_t greatest = 0;  // Doubles that are not negative have the order of their bits.
   for (size_t i = 0; i < forces.size(); ++i) greatest = std::max(greatest, std::bit_cast<int64_t>(values[i]));
   return std::bit_cast<double>(greatest);
+}
+
+// Adds to each particle's term of the potential energy, and returns the greatest sharpness of the external field.
+double add_external_terms(const Physics& physics, const Particles& particles, size_t begin, size_t end,
+                          std::span<double> potential_terms) {
+  static_assert(Diagnostics::kBlockParticles <= ExternalField::kMaxParticles);
+  const ExternalField field(physics, particles, begin, end);
+  const ForceUnits units = force_units(physics);
+  // The sum is halved at the end, since it meets each pair of particles twice. It meets this energy only once.
+  const double energy_weight = 2 / physics.grid.mass_scale / units.potential;
+  const double sharpness_unit = physics.grid.position_unit / units.acceleration;
+  double sharpest = 0;
+  for (size_t i = 0; i < end - begin; ++i) {
+    potential_terms[i] += particles.mass[begin + i] * energy_weight * field.potential[i];
+    const auto squared = [i](const auto& v) { return v[0][i] * v[0][i] + v[1][i] * v[1][i] + v[2][i] * v[2][i]; };
+    const double softening = physics.softening[particles.type[begin + i]];
+    const double length_squared = std::max(
+        softening * softening, kExternalLengthOverRadius * kExternalLengthOverRadius * squared(field.position));
+    if (length_squared > 0) sharpest = std::max(sharpest, squared(field.acceleration) / length_squared);
+  }
+  return sharpest * sharpness_unit * sharpness_unit;
 }
 
 }  // namespace
@@ -68,6 +93,10 @@ Diagnostics Diagnostics::measure(const Physics& physics, const Particles& partic
     }
     return greatest_sharpness(physics, &particles.type[begin], forces);
   });
+  if (!physics.external.empty()) {
+    const double external_sharpest = add_external_terms(physics, particles, begin, end, terms[kPotential]);
+    measured.sharpest_ = std::max(measured.sharpest_, external_sharpest);
+  }
   for (int k = 0; k < kQuantities; ++k) {
     // The sums leave the memory idle, so each fetches a little of the next block.
     constexpr size_t kShare = kBlockParticles / kQuantities;

@@ -12,7 +12,7 @@ namespace driftwell {
 // In the user's units.
 struct Conserved {
   double kinetic = 0;
-  double potential = 0;
+  double potential = 0;  // Includes the energy of the particles in any external potentials.
   std::array<double, 3> momentum{};
   std::array<double, 3> angular_momentum{};  // About the origin of the user's coordinates.
   // The longest step that suits every particle, by GADGET's usual criterion. Infinite if nothing accelerates.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "dynamics/external_field.h"
 
 namespace driftwell {
 namespace {
@@ -44,6 +45,9 @@ struct Scales {
   double size = 0;   // Never 0.
   double reach = 0;  // From the origin to the farthest particle, along any one axis.
   double step = 0;   // |dt|.
+  // Both are 0 unless the run has external potentials.
+  double external_pull = 0;  // Their acceleration beyond the farthest particle.
+  double fall_speed = 0;     // The greatest speed that they can give.
 
   // The acceleration that a softened point with this G m gives at this distance.
   double pull(double gm, double distance) const {
@@ -69,7 +73,8 @@ double farthest_travel(const InputExtent& extent, const Scales& scales, double g
   const double radius = std::max(scales.size, width);
   const double pull = scales.pull(gm, radius);
   const double steps = unstable ? kLongestUnstableRunInSteps : kLongestRunInSteps;
-  return (extent.top_speed * kLongestRunInSteps + (std::sqrt(pull * radius) + pull * scales.step) * steps) *
+  return ((extent.top_speed + scales.fall_speed) * kLongestRunInSteps +
+          (std::sqrt(pull * radius) + pull * scales.step) * steps) *
          scales.step;
 }
 
@@ -77,6 +82,9 @@ double choose_position_unit(const InputExtent& extent, const Scales& scales, dou
   const double bend = scales.bend(gm);
   double wanted = std::min(kRangeInSoftenings * scales.finest_softening / kRoom, scales.size / kMinUnitsInSize);
   if (bend > 0) wanted = std::min(wanted, bend / kMinUnitsInBend);
+  if (scales.external_pull > 0) {
+    wanted = std::min(wanted, scales.external_pull * scales.step * scales.step / kMinUnitsInBend);
+  }
 
   // A softening that no step could resolve, or that the system itself exceeds the promise for, is no measure of range.
   double promised = kRangeInSoftenings * scales.widest_softening;
@@ -95,6 +103,10 @@ double choose_velocity_unit(const InputExtent& extent, const Scales& scales, dou
   const double weakest =
       std::min(scales.pull(light_gm, scales.size), scales.pull(light_gm, scales.reach + scales.size));
   double wanted = weakest * scales.step / kUnitsInWeakestKick;
+  if (scales.external_pull > 0) {
+    const double for_external = scales.external_pull * scales.step / kUnitsInWeakestKick;
+    wanted = wanted > 0 ? std::min(wanted, for_external) : for_external;
+  }
   if (extent.count < kFewParticles) wanted /= kRefinementForFew;
 
   // A cold start has no speeds to go by: it can fall as deep as all the mass within one softening length.
@@ -105,7 +117,8 @@ double choose_velocity_unit(const InputExtent& extent, const Scales& scales, dou
   const double ordinary_kick = scales.pull(gm, std::max(scales.size, scales.finest_softening)) * scales.step;
   const double hardest_kick = std::clamp(scales.pull(gm, scales.finest_softening) * scales.step,
                                          ordinary_kick * kMinHeadroomOverKick, ordinary_kick * kMaxHeadroomOverKick);
-  const double range = 2 * (extent.top_speed + hardest_kick) + escape_speed * kHeadroomOverEscapeSpeed;
+  const double range =
+      2 * (extent.top_speed + hardest_kick) + (escape_speed + scales.fall_speed) * kHeadroomOverEscapeSpeed;
   return power_of_two_above(range > 0 ? std::max(wanted, range / kVelocityRoom) : position_unit / scales.step);
 }
 
@@ -124,6 +137,10 @@ Grid choose_grid(const InputExtent& extent, const Physics& physics) {
   }
   scales.size = extent.size > 0 ? extent.size : scales.finest_softening;
   scales.step = std::abs(physics.dt);
+  double farthest = scales.size;
+  for (int axis = 0; axis < 3; ++axis) farthest += std::max(std::abs(extent.low[axis]), std::abs(extent.high[axis]));
+  scales.external_pull = std::abs(external_force(physics, {farthest, 0, 0}).acceleration[0]);
+  scales.fall_speed = external_fall_speed(physics);
 
   grid.position_unit = choose_position_unit(extent, scales, physics.G * extent.total_mass);
   grid.velocity_unit = choose_velocity_unit(extent, scales, physics.G, grid.position_unit);

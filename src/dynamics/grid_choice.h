@@ -9,8 +9,6 @@
 
 namespace driftwell {
 
-using Vector = std::array<double, 3>;
-
 // What the choice depends on. None of it may depend on the order of the particles.
 struct InputExtent {
   uint64_t count = 0;
@@ -22,8 +20,8 @@ struct InputExtent {
   double lightest_mass = 0;  // Of those that have any.
 };
 
-// Uses the softening, dt and G of `physics`; the sign of dt makes no difference. All units are powers of two.
-// Throws InputError if no 64-bit grid can both hold and resolve the input.
+// Uses the softening, dt, G and external potentials of `physics`; the sign of dt makes no difference. All units are
+// powers of two. Throws InputError if no 64-bit grid can both hold and resolve the input.
 Grid choose_grid(const InputExtent& extent, const Physics& physics);
 
 namespace detail {

@@ -157,6 +157,33 @@ TEST(Leapfrog, RewindsToTheSameOrder) {
   }
 }
 
+TEST(Leapfrog, ExternalPotentialsKeepTheSameBitsThroughSplitsReplayAndReversal) {
+  Physics physics = unit_physics();
+  for (const char* text : {"nfw:mass=3,scale=200", "hernquist:mass=2,scale=1", "plummer:mass=1,scale=0.5",
+                           "miyamoto-nagai:mass=2,a=1,b=0.2", "logarithmic:speed=1,core=0.3,qy=0.9,qz=0.7"}) {
+    physics.external.add(ExternalPotential::parse(text));
+  }
+  const Particles start = random_particles(20000, 5);
+  SlicedWorld whole(physics, start, 1), split(physics, start, 7), without(unit_physics(), start, 1);
+  for (const int64_t best : {HWY_AVX3, HWY_AVX2, HWY_SSE4}) {
+    whole.step(0);
+    without.step(0);
+    hwy::DisableTargets(best - 1);
+    split.step(best);
+    hwy::DisableTargets(0);
+    EXPECT_EQ(whole.total, split.total);
+    EXPECT_EQ(whole.diagnostics.encode(), split.diagnostics.encode());
+    EXPECT_NE(whole.total, without.total);
+  }
+
+  physics.dt = -physics.dt;
+  SlicedWorld backward(physics, whole.backups[0], 3);
+  for (int step = 0; step < 3; ++step) backward.step(step);
+  EXPECT_EQ(backward.total, tally(start));
+  whole.owners[0].rewind(3);
+  EXPECT_EQ(whole.owners[0].particles(), start);
+}
+
 TEST(Leapfrog, ADissolvedSliceGivesUpEverything) {
   const Physics physics = unit_physics();
   Particles backup = random_particles(500, 4);

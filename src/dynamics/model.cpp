@@ -1,14 +1,9 @@
 #include "dynamics/model.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
-#include <charconv>
 #include <cmath>
-#include <map>
-#include <sstream>
 
-#include "base/errors.h"
+#include "base/key_values.h"
 
 namespace driftwell {
 namespace {
@@ -27,56 +22,7 @@ constexpr uint64_t kMinBlockSize = 32;
 
 constexpr uint8_t kHalo = 1, kDisc = 2, kBulge = 3;  // GADGET's types.
 
-// The "key=value" pairs after a model's name.
-class Parameters {
- public:
-  explicit Parameters(const std::string& ic) : model_(ic.substr(0, ic.find(':'))) {
-    std::istringstream list(ic.substr(std::min(ic.size(), model_.size() + 1)));
-    for (std::string item; std::getline(list, item, ',');) {
-      const size_t equals = item.find('=');
-      if (equals == std::string::npos) throw InputError("model {}: '{}' is not of the form key=value", model_, item);
-      if (!given_.emplace(item.substr(0, equals), item.substr(equals + 1)).second) {
-        throw InputError("model {}: {} is given twice", model_, item.substr(0, equals));
-      }
-    }
-  }
-
-  const std::string& model() const { return model_; }
-  bool has(const std::string& key) const { return given_.contains(key); }
-
-  double number(const std::string& key, double fallback, double least, double most) {
-    known_.push_back(key);
-    if (!has(key)) return fallback;
-    const std::string& text = given_.at(key);
-    double value = 0;
-    const auto parsed = std::from_chars(text.data(), text.data() + text.size(), value);
-    if (parsed.ec != std::errc() || parsed.ptr != text.data() + text.size() || !(value >= least && value <= most)) {
-      throw InputError("model {}: {} must be a number from {:g} to {:g}, not '{}'", model_, key, least, most, text);
-    }
-    return value;
-  }
-  double positive(const std::string& key, double fallback) { return number(key, fallback, 1e-50, 1e50); }
-  uint64_t whole(const std::string& key, double fallback, double least, double most) {
-    const double value = number(key, fallback, least, most);
-    if (value != std::floor(value)) throw InputError("model {}: {} must be a whole number, not {}", model_, key, value);
-    return static_cast<uint64_t>(value);
-  }
-
-  void refuse_unknown() const {
-    for (const auto& [key, value] : given_) {
-      if (std::count(known_.begin(), known_.end(), key) == 0) {
-        throw InputError("model {} has no parameter '{}'; it takes {}", model_, key, fmt::join(known_, ", "));
-      }
-    }
-  }
-
- private:
-  std::string model_;
-  std::map<std::string, std::string> given_;
-  std::vector<std::string> known_;
-};
-
-struct DeltaChain {
+struct Recipe {
   struct Part {
     Profile profile;
     Placement placement;
@@ -90,16 +36,16 @@ struct DeltaChain {
   double mass_scale = 1;
 };
 
-void add_galaxy(DeltaChain& delta_chain, const Galaxy& galaxy, const Placement& placement, uint64_t count) {
+void add_galaxy(Recipe& recipe, const Galaxy& galaxy, const Placement& placement, uint64_t count) {
   const uint64_t disc = count * 32 / 100;
   const uint64_t bulge = count * 8 / 100;
-  delta_chain.parts.push_back({galaxy.halo, placement, kHalo, count - disc - bulge});
-  delta_chain.parts.push_back({galaxy.disc, placement, kDisc, disc});
-  delta_chain.parts.push_back({galaxy.bulge, placement, kBulge, bulge});
+  recipe.parts.push_back({galaxy.halo, placement, kHalo, count - disc - bulge});
+  recipe.parts.push_back({galaxy.disc, placement, kDisc, disc});
+  recipe.parts.push_back({galaxy.bulge, placement, kBulge, bulge});
 }
 
 // Two tilted disc galaxies shortly before their first passage, with their centre of mass at rest at the origin.
-DeltaChain merger(Parameters& parameters, uint64_t count, double G) {
+Recipe merger(KeyValues& parameters, uint64_t count, double G) {
   const double ratio = parameters.number("ratio", 2, 1, 1000);
   const double separation = parameters.number("separation", 39, 0, 1e6);
   const double impact = parameters.number("impact", 9, -1e6, 1e6);
@@ -110,14 +56,14 @@ DeltaChain merger(Parameters& parameters, uint64_t count, double G) {
                      portable::direction(tilt_radians / (2 * std::numbers::pi))};
   };
   const auto lesser = static_cast<uint64_t>(static_cast<double>(count) / (1 + ratio));
-  DeltaChain delta_chain{.size = 30};
-  add_galaxy(delta_chain, disc_galaxy(G, 1), placement(-1 / (1 + ratio), 0.3), count - lesser);
-  add_galaxy(delta_chain, disc_galaxy(G, 1 / ratio), placement(ratio / (1 + ratio), 1.1), lesser);
-  return delta_chain;
+  Recipe recipe{.size = 30};
+  add_galaxy(recipe, disc_galaxy(G, 1), placement(-1 / (1 + ratio), 0.3), count - lesser);
+  add_galaxy(recipe, disc_galaxy(G, 1 / ratio), placement(ratio / (1 + ratio), 1.1), lesser);
+  return recipe;
 }
 
-DeltaChain sphere(Parameters& parameters, uint64_t count, double G) {
-  const bool cold = parameters.model() == "collapse";
+Recipe sphere(KeyValues& parameters, uint64_t count, double G) {
+  const bool cold = parameters.name() == "collapse";
   const double usual_radius = cold ? 20 : 10;
   const double mass = parameters.positive("mass", kReferenceSphereMass);
   const double radius = parameters.positive("radius", usual_radius);
@@ -137,33 +83,33 @@ bool is_model(const std::string& ic) {
 std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double> G) {
   if (!is_model(ic)) throw InputError("'{}' is not a built-in model; they are merger, plummer and collapse", ic);
   auto model = std::make_unique<Model>();
-  Parameters parameters(ic);
+  KeyValues parameters("model", ic);
   model->name_ = ic;
   if (G && !parameters.has("G")) {
-    const char* separator = ic == parameters.model() ? ":" : ic.ends_with(':') || ic.ends_with(',') ? "" : ",";
+    const char* separator = ic == parameters.name() ? ":" : ic.ends_with(':') || ic.ends_with(',') ? "" : ",";
     model->name_ += fmt::format("{}G={}", separator, *G);
-    parameters = Parameters(model->name_);
+    parameters = KeyValues("model", model->name_);
   }
   const uint64_t count = parameters.whole("n", 100'000, 1, 1e12);
   const uint64_t seed = parameters.whole("seed", 1, 0, 0x1p53 - 1);
   Physics& defaults = model->defaults_;
   defaults.G = parameters.positive("G", kReferenceG);
-  DeltaChain delta_chain = (parameters.model() == "merger" ? merger : sphere)(parameters, count, defaults.G);
+  Recipe recipe = (parameters.name() == "merger" ? merger : sphere)(parameters, count, defaults.G);
   parameters.refuse_unknown();
 
   const double spacing = portable::cbrt(kReferenceCount / static_cast<double>(count));
-  const double speed_scale = std::sqrt(defaults.G / kReferenceG * delta_chain.mass_scale / delta_chain.length_scale);
+  const double speed_scale = std::sqrt(defaults.G / kReferenceG * recipe.mass_scale / recipe.length_scale);
   // A step that suits the accelerations grows only as the root of the softening, which tells below 30,000 particles.
-  defaults.dt = kReferenceStep * std::min(spacing, 2 * std::sqrt(spacing)) * delta_chain.length_scale / speed_scale;
-  model->extent_.size = delta_chain.size;
+  defaults.dt = kReferenceStep * std::min(spacing, 2 * std::sqrt(spacing)) * recipe.length_scale / speed_scale;
+  model->extent_.size = recipe.size;
   const uint64_t block_size = std::max(kMinBlockSize, count / kMaxBlocks);
-  for (DeltaChain::Part& part : delta_chain.parts) {
+  for (Recipe::Part& part : recipe.parts) {
     if (part.count == 0) continue;
     const size_t blocks = (part.count + block_size - 1) / block_size;
     const Component::Population population{part.type, model->count() + 1, part.count, seed};
     model->components_.emplace_back(std::move(part.profile), part.placement, population, blocks).add_to(model->extent_);
     model->first_blocks_.push_back(model->blocks() + blocks);
-    defaults.softening[part.type] = kReferenceSoftening * spacing * delta_chain.length_scale;
+    defaults.softening[part.type] = kReferenceSoftening * spacing * recipe.length_scale;
   }
   return model;
 }

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "dynamics/external_field.h"
 #include "world/vectorized.h"
 
 namespace driftwell {
@@ -140,10 +141,33 @@ Motion::Offender kick_with(Particles& particles, size_t begin, size_t end, ByteV
   });
 }
 
+// This kick is rounded only to the velocity grid. If it were added to the stored kick, a strong host's pull would take
+// up that kick's few bits and leave none for a satellite's own gravity.
+Motion::Offender kick_by_external_field(const Physics& physics, Particles& particles, size_t begin, size_t end,
+                                        Direction direction) {
+  const double scale = physics.dt / physics.grid.velocity_unit * static_cast<int>(direction);
+  Motion::Offender offender;
+  for (size_t first = begin; first < end; first += ExternalField::kMaxParticles) {
+    const size_t last = std::min(end, first + ExternalField::kMaxParticles);
+    const ExternalField field(physics, particles, first, last);
+    for (int axis = 0; axis < 3; ++axis) {
+      const auto kick_one = [velocity = particles.velocity[axis].data(), acceleration = field.acceleration[axis].data(),
+                             first, scale](size_t i) {
+        const double change = acceleration[i - first] * scale;
+        const bool fits = std::abs(change) < kLargestMove;
+        return add_to(velocity[i], nearest(fits ? change : 0)) | (fits ? 0 : -1);
+      };
+      offender = std::max(offender, move_each(first, last, kick_one));
+    }
+  }
+  return offender;
+}
+
 }  // namespace
 
 Motion::Motion(const Physics& physics)
-    : drift_scale_(0.5 * physics.dt * physics.grid.velocity_unit / physics.grid.position_unit),
+    : physics_(physics),
+      drift_scale_(0.5 * physics.dt * physics.grid.velocity_unit / physics.grid.position_unit),
       kick_scale_(physics.dt * force_units(physics).acceleration / physics.grid.velocity_unit),
       wide_(physics.accuracy < kFinestNarrowAccuracy) {}
 
@@ -165,7 +189,9 @@ Motion::Offender Motion::round_kicks(std::span<const Force> forces, size_t begin
 
 Motion::Offender Motion::kick(Particles& particles, size_t begin, size_t end, ByteView kicks,
                               Direction direction) const {
-  return (wide_ ? kick_with<int32_t> : kick_with<int16_t>)(particles, begin, end, kicks, direction);
+  const Offender offender = (wide_ ? kick_with<int32_t> : kick_with<int16_t>)(particles, begin, end, kicks, direction);
+  if (physics_.external.empty()) return offender;
+  return std::max(offender, kick_by_external_field(physics_, particles, begin, end, direction));
 }
 
 std::array<double, 3> Motion::rounded(const Force& force) const {

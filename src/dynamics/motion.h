@@ -27,12 +27,14 @@ class Motion {
   // `kicks` are those of all the particles: the words for x, then for y, then for z.
   size_t kick_bytes() const { return 3 * (wide_ ? sizeof(int32_t) : sizeof(int16_t)); }
   Offender round_kicks(std::span<const Force> forces, size_t begin, size_t end, std::span<char> kicks) const;
+  // Applies the stored kicks, and also the kick of any external potentials, which it computes from the positions.
   Offender kick(Particles& particles, size_t begin, size_t end, ByteView kicks, Direction direction) const;
 
   // An acceleration with the rounding of a kick's mantissas, in the units of a Force.
   std::array<double, 3> rounded(const Force& force) const;
 
  private:
+  Physics physics_;
   double drift_scale_;  // From a velocity to half a step's displacement.
   double kick_scale_;   // From a Force's acceleration to a step's change of velocity.
   bool wide_;

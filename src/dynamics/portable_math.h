@@ -10,8 +10,7 @@
 
 namespace driftwell::portable {
 
-namespace detail {
-
+// The coefficients start with that of x^0.
 template <size_t kTerms>
 constexpr double polynomial(const std::array<double, kTerms>& coefficients, double x) {
   double sum = coefficients[kTerms - 1];
@@ -19,6 +18,8 @@ constexpr double polynomial(const std::array<double, kTerms>& coefficients, doub
   for (size_t i = 2; i <= kTerms; ++i) sum = sum * x + coefficients[kTerms - i];
   return sum;
 }
+
+namespace detail {
 
 // 1 / first!, 1 / (first + stride)!, and so on.
 template <size_t kTerms>
@@ -48,7 +49,7 @@ inline double log(double x) {
   const auto mantissa = std::bit_cast<double>(bits - exponent * (int64_t{1} << detail::kMantissaBits));
   const double s = (mantissa - 1) / (mantissa + 1);
   constexpr std::array kSeries{2., 2. / 3, 2. / 5, 2. / 7, 2. / 9, 2. / 11, 2. / 13, 2. / 15, 2. / 17};
-  return static_cast<double>(exponent) * std::numbers::ln2 + s * detail::polynomial(kSeries, s * s);
+  return static_cast<double>(exponent) * std::numbers::ln2 + s * polynomial(kSeries, s * s);
 }
 
 // For |x| < 700.
@@ -56,7 +57,7 @@ inline double exp(double x) {
   const int64_t twos = detail::nearest(x / std::numbers::ln2);
   constexpr auto kSeries = detail::inverse_factorials<13>(0, 1);
   const auto scale = std::bit_cast<double>((twos + detail::kExponentBias) << detail::kMantissaBits);
-  return scale * detail::polynomial(kSeries, x - static_cast<double>(twos) * std::numbers::ln2);
+  return scale * polynomial(kSeries, x - static_cast<double>(twos) * std::numbers::ln2);
 }
 
 inline double cbrt(double x) { return exp(log(x) / 3); }
@@ -72,8 +73,8 @@ inline Direction direction(double turns) {
   const double angle = (4 * turns - static_cast<double>(quarters)) * (std::numbers::pi / 2);
   constexpr auto kCosine = detail::inverse_factorials<8>(0, 2);
   constexpr auto kSine = detail::inverse_factorials<8>(1, 2);
-  const double cos = detail::polynomial(kCosine, -angle * angle);
-  const double sin = angle * detail::polynomial(kSine, -angle * angle);
+  const double cos = polynomial(kCosine, -angle * angle);
+  const double sin = angle * polynomial(kSine, -angle * angle);
   const std::array cycle{cos, sin, -cos, -sin};
   return {cycle[-quarters & 3], cycle[(1 - quarters) & 3]};
 }

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cmath>
 
+#include "dynamics/external_field.h"
 #include "formats/duplicate_finder.h"
 #include "formats/snapshot_reader.h"
 #include "formats/survey.h"
@@ -17,7 +18,8 @@ namespace {
 
 constexpr double kFinestAccuracy = 1e-5;  // Forces are summed in single precision.
 constexpr double kCoarsestAccuracy = 0.1;
-constexpr double kGridKeptWithinFactor = 16;  // Of the softening, dt and G for which an export's grid was chosen.
+// An export keeps its grid while the softening, dt, G and the external potentials' fall speed stay within this factor.
+constexpr double kGridKeptWithinFactor = 16;
 
 using TypeSet = std::array<bool, kTypes>;
 
@@ -41,7 +43,8 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
                   .dt = choices.dt.value_or(given.dt),
                   .G = positive("--G", choices.G.value_or(given.G)),
                   .kernel = choices.kernel.value_or(given.kernel),
-                  .accuracy = choices.accuracy.value_or(given.accuracy)};
+                  .accuracy = choices.accuracy.value_or(given.accuracy),
+                  .external = choices.external.value_or(given.external)};
   for (int type = 0; type < kTypes; ++type) {
     double& softening = physics.softening[type];
     if (!std::isfinite(softening) || softening < 0 || (present[type] && softening == 0)) {
@@ -119,7 +122,7 @@ std::optional<Particles> put_on_grid(const Batch& batch, const Grid& grid, bool 
 bool suits_same_grid(const Physics& a, const Physics& b) {
   const auto near = [](double x, double y) { return x <= y * kGridKeptWithinFactor && y <= x * kGridKeptWithinFactor; };
   return std::equal(a.softening.begin(), a.softening.end(), b.softening.begin(), near) &&
-         near(std::abs(a.dt), std::abs(b.dt)) && near(a.G, b.G);
+         near(std::abs(a.dt), std::abs(b.dt)) && near(a.G, b.G) && near(external_fall_speed(a), external_fall_speed(b));
 }
 
 // Changes with any value in the batch.

@@ -7,6 +7,7 @@ namespace driftwell {
 namespace {
 
 constexpr const char* kGroup = "Driftwell";
+constexpr const char* kExternalAttribute = "ExternalPotentials";  // Absent if there are none.
 
 // Calls `visit(name, values)` for each group of doubles in the physics.
 template <class Visit>
@@ -31,6 +32,7 @@ void write_provenance(const hdf5::Handle& file, const Provenance& provenance) {
     hdf5::write_attribute(group, name, std::vector(values.begin(), values.end()));
   });
   hdf5::write_scalar<uint32_t>(group, "PlummerKernel", physics.kernel == Kernel::plummer);
+  if (!physics.external.empty()) hdf5::write_attribute(group, kExternalAttribute, physics.external.encode());
   hdf5::write_scalar(group, "PhysicsVersion", physics.version);
   hdf5::write_scalar(group, "Step", provenance.step);
   hdf5::write_attribute<uint64_t>(group, "Digest", {provenance.digest.high, provenance.digest.low});
@@ -54,6 +56,7 @@ std::optional<Provenance> read_provenance(const hdf5::Handle& file) {
   sound &= grid.position_unit > 0 && grid.velocity_unit > 0 && grid.mass_scale > 0;
   if (!sound || plummer.size() != 1 || step.size() != 1 || digest.size() != 2) return std::nullopt;
   physics.kernel = plummer[0] != 0 ? Kernel::plummer : Kernel::spline;
+  physics.external = ExternalPotentials::decode(hdf5::read_attribute<double>(group, kExternalAttribute));
   return Provenance{physics, step[0], {.low = digest[1], .high = digest[0]}};
 }
 

@@ -17,7 +17,8 @@ struct Provenance {
 };
 
 void write_provenance(const hdf5::Handle& file, const Provenance& provenance);
-// Nothing if the group is absent or damaged: the file is then an ordinary snapshot.
+// Nothing if the group is absent or damaged: the file is then an ordinary snapshot. Throws DataError if its external
+// potentials cannot be read, because going on without them would silently give another simulation.
 std::optional<Provenance> read_provenance(const hdf5::Handle& file);
 
 // The dataset "GridResiduals" has, for each particle, its three position and three velocity integers less those that

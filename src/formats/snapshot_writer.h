@@ -52,7 +52,8 @@ class SnapshotWriter {
   explicit SnapshotWriter(const SnapshotOptions& options);
   ~SnapshotWriter();
 
-  // `forces` has one for each particle if the fields need them.
+  // `forces` has one for each particle if the fields need them. They are the particles' own gravity, and the writer
+  // adds any external potentials.
   void append(const Particles& particles, std::span<const Force> forces = {});
 
   // Syncs the files and gives them their names. Returns the file's bytes if it was built in memory.

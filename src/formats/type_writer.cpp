@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dynamics/external_field.h"
 #include "dynamics/grid_choice.h"
 #include "dynamics/leapfrog.h"
 #include "formats/provenance.h"
@@ -43,11 +44,14 @@ void TypeWriter::add(const Particles& particles, std::span<const Force> forces, 
   }
   if (fields.masses) masses_.push_back(particles.mass[index]);
   if (fields.ids) ids_.push_back(particles.id[index]);
+  if (!fields.acceleration && !fields.potential) return;
+
+  const ExternalForce external = external_force(options_.physics, particles, index);
   if (fields.acceleration) {
-    for (const double component : applied_acceleration(options_.physics, forces[index]))
-      accelerations_.push_back(component);
+    const Vector own = applied_acceleration(options_.physics, forces[index]);
+    for (int axis = 0; axis < 3; ++axis) accelerations_.push_back(own[axis] + external.acceleration[axis]);
   }
-  if (fields.potential) potentials_.push_back(forces[index].potential * potential_unit_);
+  if (fields.potential) potentials_.push_back(forces[index].potential * potential_unit_ + external.potential);
 }
 
 template <class T>

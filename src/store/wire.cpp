@@ -43,6 +43,7 @@ pb::Physics to_wire(const Physics& physics) {
   wire.set_velocity_unit(physics.grid.velocity_unit);
   wire.set_mass_scale(physics.grid.mass_scale);
   wire.set_version(physics.version);
+  for (const double number : physics.external.encode()) wire.add_external(number);
   return wire;
 }
 
@@ -70,6 +71,7 @@ Physics from_wire(const pb::Physics& wire) {
   physics.grid.velocity_unit = positive(wire.velocity_unit(), "velocity unit");
   physics.grid.mass_scale = positive(wire.mass_scale(), "mass scale");
   physics.version = wire.version();
+  physics.external = ExternalPotentials::decode(std::vector(wire.external().begin(), wire.external().end()));
   return physics;
 }
 

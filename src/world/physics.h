@@ -4,12 +4,15 @@
 #include <array>
 #include <cstdint>
 
+#include "world/external_potential.h"
 #include "world/particles.h"
 
 namespace driftwell {
 
 // Rises whenever a step would give other bits.
 constexpr uint32_t kPhysicsVersion = 4;
+
+using Vector = std::array<double, 3>;
 
 enum class Kernel : uint8_t { spline, plummer };
 
@@ -39,6 +42,7 @@ struct Physics {
   double G = 1;
   Kernel kernel = Kernel::spline;
   double accuracy = 1e-3;  // The median relative force error not to exceed.
+  ExternalPotentials external;
   Grid grid;
   uint32_t version = kPhysicsVersion;
 

@@ -2,6 +2,7 @@
 // honest status code, and a slow client holds up nobody else.
 #include <algorithm>
 
+#include "dynamics/external_field.h"
 #include "proto/query.pb.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
@@ -33,7 +34,10 @@ struct Column {
 Bytes potentials_of(const Batch& batch) {
   const double unit = force_units(batch.physics).potential;
   std::vector<double> potentials;
-  for (const Force& force : batch.forces) potentials.push_back(unit * force.potential);
+  for (size_t i = 0; i < batch.forces.size(); ++i) {
+    potentials.push_back(unit * batch.forces[i].potential +
+                         external_force(batch.physics, batch.particles, i).potential);
+  }
   return Bytes(bytes_of(potentials));
 }
 

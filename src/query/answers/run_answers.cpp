@@ -8,6 +8,7 @@
 #include "query/answers/parameters.h"
 #include "query/answers/snapshots.h"
 #include "query/records.h"
+#include "store/wire.h"
 #include "world/physics.h"
 
 namespace driftwell {
@@ -40,6 +41,7 @@ Json describe(const pb::Run& run) {
       {"softening", run.physics().softening()},
       {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},
       {"accuracy", run.physics().accuracy()},
+      {"external", from_wire(run.physics()).external.texts()},
       {"keep_every", run.keep_every()},
       {"units", {{"length_cm", units.length_cm}, {"mass_g", units.mass_g}, {"velocity_cm_s", units.velocity_cm_s}}}};
 }

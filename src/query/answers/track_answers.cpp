@@ -2,6 +2,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "dynamics/external_field.h"
+#include "dynamics/motion.h"
 #include "query/answers/answers.h"
 #include "query/holder/fields.h"
 
@@ -48,15 +50,18 @@ StepReader successor_of(const StepReader& reader) try {
 std::vector<Array> compare_forces(const Physics& physics, const Particles& before, const Particles& after,
                                   const Sums& sums) {
   std::vector<double> exact, applied, potential, errors;
+  Particles mid_step = before;
+  Motion(physics).drift(mid_step, 0, mid_step.size(), Direction::forward);
   for (size_t i = 0; i < before.size(); ++i) {
+    const ExternalForce external = external_force(physics, mid_step, i);
     double squared_error = 0, squared_size = 0;
     for (int axis = 0; axis < 3; ++axis) {
-      exact.push_back(sums.moments.at(kFieldTerms * i + axis).value());
+      exact.push_back(sums.moments.at(kFieldTerms * i + axis).value() + external.acceleration[axis]);
       applied.push_back(physics.grid.velocity(after.velocity[axis][i] - before.velocity[axis][i]) / physics.dt);
       squared_error += (applied.back() - exact.back()) * (applied.back() - exact.back());
       squared_size += exact.back() * exact.back();
     }
-    potential.push_back(sums.moments.at(kFieldTerms * i + 3).value());
+    potential.push_back(sums.moments.at(kFieldTerms * i + 3).value() + external.potential);
     errors.push_back(squared_error == 0 ? 0 : std::sqrt(squared_error / squared_size));
   }
   std::sort(errors.begin(), errors.end());

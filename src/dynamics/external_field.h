@@ -1,0 +1,37 @@
+// The force of a run's external potentials. It is the second term of the force model, and the particles' own gravity is
+// the first. It depends on a particle's position alone and is computed in double precision from IEEE basic operations,
+// so every CPU gets the same bits. It is therefore never stored: whoever replays a step computes it again.
+#pragma once
+
+#include <array>
+
+#include "world/physics.h"
+
+namespace driftwell {
+
+// In the user's units, with G included.
+struct ExternalForce {
+  Vector acceleration{};
+  double potential = 0;
+};
+
+ExternalForce external_force(const Physics& physics, const Vector& position);
+ExternalForce external_force(const Physics& physics, const Particles& particles, size_t index);
+
+// The same values for the particles in [begin, end), which must be at most kMaxParticles long. Element 0 of each array
+// belongs to particle `begin`.
+struct ExternalField {
+  static constexpr size_t kMaxParticles = 512;
+  using Column = std::array<double, kMaxParticles>;
+
+  ExternalField(const Physics& physics, const Particles& particles, size_t begin, size_t end);
+
+  std::array<Column, 3> position;
+  std::array<Column, 3> acceleration;
+  Column potential;
+};
+
+// An upper limit on the speed that a particle gains by falling into the external potentials. It is 0 if there are none.
+double external_fall_speed(const Physics& physics);
+
+}  // namespace driftwell
