@@ -1,7 +1,10 @@
-// `driftwell evolve`: the steps of a run in one process, with nothing stored but the last.
+// `driftwell evolve`: the steps of a run in one process, with nothing stored but the snapshots asked for.
 #include <tbb/global_control.h>
 #include <tbb/info.h>
 #include <tbb/task_arena.h>
+
+#include <cmath>
+#include <filesystem>
 
 #include "cli/commands.h"
 #include "cli/flags.h"
@@ -16,9 +19,15 @@ namespace {
 
 using Clock = StepPrinter::Clock;
 
+constexpr const char* kNoOutput = "/dev/null";
+// An end time this close to a step's time means that step, so that rounding in the division does not add another.
+constexpr double kEndToleranceInSteps = 1e-6;
+
 struct EvolveOptions {
   PhysicsOptions physics;
-  uint64_t steps = 0;
+  std::optional<uint64_t> steps;
+  std::optional<double> end_time;
+  uint64_t snapshot_every = 0;
   std::string out;
   uint64_t particles_per_file = 0;
   int threads = tbb::info::default_concurrency();
@@ -60,38 +69,69 @@ pb::Commit take_step(SerialRun& run, const Physics& physics, uint64_t step) {
   return commit;
 }
 
-void evolve(const EvolveOptions& options) {
-  const Clock::time_point started = Clock::now();
-  const InitialConditions initial = options.physics.resolve();
-  const Physics& physics = initial.physics;
-  const SnapshotOptions snapshot{.physics = physics,
-                                 .units = initial.units,
-                                 .step = Step{options.steps},
-                                 .time = initial.start_time + static_cast<double>(options.steps) * physics.dt,
-                                 .fields = {.acceleration = options.forces, .potential = options.forces},
-                                 .particles_per_file = options.particles_per_file};
-  const bool writes = options.out != "/dev/null";
-  if (writes)
-    const SnapshotWriter trial(options.out, snapshot);  // A bad path is refused before the work, not after it.
-
-  SerialRun run(physics, load(initial));
-  StepPrinter printer({options.json, initial.start_time, physics.dt, options.steps, started});
-  pb::Commit first;
-  *first.mutable_tally() = to_wire(tally(run.particles()));
-  printer.print(first);
-  for (uint64_t step = 1; step <= options.steps; ++step) {
-    try {
-      printer.print(take_step(run, physics, step));
-    } catch (const OffGridError& error) {
-      throw Error("stopped at step {}, and wrote no file: {}", step - 1, error.what());
-    }
+// The step given by --steps, or the first step that reaches the time given by --until.
+uint64_t choose_last_step(const EvolveOptions& options, const InitialConditions& initial) {
+  if (options.steps) return *options.steps;
+  const double steps = (*options.end_time - initial.start_time) / initial.physics.dt;
+  if (!(std::abs(steps) < 0x1p62)) throw InputError("--until {} is not a time that can be reached", *options.end_time);
+  if (steps < -kEndToleranceInSteps) {
+    const bool forward = initial.physics.dt > 0;
+    throw InputError("--until {} is {} the initial conditions' time, {}; add {} to go there", *options.end_time,
+                     forward ? "before" : "after", initial.start_time, forward ? "--backward" : "--forward");
   }
+  return static_cast<uint64_t>(std::max(0.0, std::ceil(steps - kEndToleranceInSteps)));
+}
 
-  if (!writes) return;
-  const std::span<const Force> forces = options.forces ? run.compute_forces() : std::span<const Force>();
-  SnapshotWriter writer(options.out, snapshot);
+SnapshotOptions describe_snapshot(const EvolveOptions& options, const InitialConditions& initial, uint64_t step) {
+  return {.physics = initial.physics,
+          .units = initial.units,
+          .step = Step{step},
+          .time = initial.start_time + static_cast<double>(step) * initial.physics.dt,
+          .fields = {.acceleration = options.forces, .potential = options.forces},
+          .particles_per_file = options.particles_per_file};
+}
+
+// For "dir/name.hdf5" and step 50, this is "dir/name_000050.hdf5".
+std::filesystem::path numbered(std::filesystem::path path, uint64_t step) {
+  return path.replace_filename(fmt::format("{}_{:06}{}", path.stem().string(), step, path.extension().string()));
+}
+
+void write_snapshot(SerialRun& run, const std::filesystem::path& path, const SnapshotOptions& snapshot) {
+  const std::span<const Force> forces = snapshot.fields.acceleration ? run.compute_forces() : std::span<const Force>();
+  SnapshotWriter writer(path, snapshot);
   writer.append(run.particles(), forces);
   writer.finish();
+}
+
+void evolve(const EvolveOptions& options) {
+  const Clock::time_point started = Clock::now();
+  if (!options.steps && !options.end_time) throw InputError("--steps or --until is required");
+  const bool writes = options.out != kNoOutput;
+  if (!writes && options.snapshot_every > 0) throw InputError("--snapshot-every needs a file's name for --out");
+
+  const InitialConditions initial = options.physics.resolve();
+  const Physics& physics = initial.physics;
+  const uint64_t last_step = choose_last_step(options, initial);
+  const SnapshotOptions last_snapshot = describe_snapshot(options, initial, last_step);
+  if (writes) {
+    const SnapshotWriter trial(options.out, last_snapshot);  // A bad path is refused before the work, not after it.
+  }
+
+  SerialRun run(physics, load(initial));
+  StepPrinter printer({options.json, initial.start_time, physics.dt, last_step, started});
+  pb::Commit first;
+  *first.mutable_tally() = to_wire(tally(run.particles()));
+  for (uint64_t step = 0; step <= last_step; ++step) {
+    try {
+      printer.print(step == 0 ? first : take_step(run, physics, step));
+    } catch (const OffGridError& error) {
+      throw Error("stopped at step {}, and wrote no file of that step: {}", step - 1, error.what());
+    }
+    if (options.snapshot_every > 0 && step % options.snapshot_every == 0) {
+      write_snapshot(run, numbered(options.out, step), describe_snapshot(options, initial, step));
+    }
+  }
+  if (writes) write_snapshot(run, options.out, last_snapshot);
 }
 
 }  // namespace
@@ -100,9 +140,15 @@ void add_evolve_command(CLI::App& app) {
   const auto options = std::make_shared<EvolveOptions>();
   CLI::App& command = *app.add_subcommand("evolve", "Compute steps in one process, and write the last as a snapshot");
   options->physics.add_to(command)->required();
-  command.add_option("--steps", options->steps, "The step to stop at; the initial conditions are step 0")
-      ->required()
-      ->check(whole_number(0, INT64_MAX));
+  CLI::Option* steps =
+      command.add_option("--steps", options->steps, "The step to stop at; the initial conditions are step 0")
+          ->check(whole_number(0, INT64_MAX));
+  command.add_option("--until", options->end_time, "Stop at the first step that reaches this time, in the run's units")
+      ->type_name("TIME")
+      ->excludes(steps);
+  command.add_option("--snapshot-every", options->snapshot_every, "Also write every K-th step, as NAME_000100.hdf5")
+      ->type_name("K")
+      ->check(whole_number(1, INT64_MAX));
   command.add_option("--out", options->out, "The GADGET HDF5 file to write, or /dev/null")
       ->type_name("FILE")
       ->required()

@@ -62,6 +62,14 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   add_text("--softening", "E", "Plummer-equivalent length: one, or six with commas, one for each type",
            [this](const std::string& text) { choices.softening = parse_softening(text); });
   add_number("--dt", "D", "The time step; negative runs time backward", choices.dt);
+  const auto add_direction = [&](const char* flag, bool backward, const char* help) {
+    return command
+        .add_flag_callback(
+            flag, [this, backward] { choices.backward = backward; }, help)
+        ->group("Physics");
+  };
+  add_direction("--backward", true, "Run time backward, which exactly retraces the steps that led to a snapshot")
+      ->excludes(add_direction("--forward", false, "Run time forward, from a snapshot of a backward run"));
   add_number("--G", "G", "The gravitational constant; 43007.1 in kpc, 1e10 solar masses and km/s", choices.G);
   add_text("--kernel", "NAME", "The softening kernel: spline (the default) or plummer",
            [this](const std::string& text) { choices.kernel = parse_kernel(text); });

@@ -54,6 +54,10 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
   }
   if (physics.dt == 0 || !std::isfinite(physics.dt))
     throw InputError("--dt must be finite and not 0, and is {}", physics.dt);
+  if (choices.backward) {
+    if (!*choices.backward && choices.dt && *choices.dt < 0) throw InputError("--forward contradicts a negative --dt");
+    physics.dt = std::copysign(physics.dt, *choices.backward ? -1 : 1);
+  }
   if (!(physics.accuracy >= kFinestAccuracy && physics.accuracy <= kCoarsestAccuracy)) {
     throw InputError("--accuracy must be from {} to {}, not {}", kFinestAccuracy, kCoarsestAccuracy, physics.accuracy);
   }
