@@ -15,7 +15,8 @@ TEST(Wire, KeepsASliceInfo) {
 }
 
 TEST(Wire, KeepsThePhysics) {
-  const Physics physics{{0, 1, 2, 3, 4, 5}, -0.5, 43007.1, Kernel::plummer, 1e-4, {{1, 2, 3}, 0.25, 0.125, 64}};
+  Physics physics{{0, 1, 2, 3, 4, 5}, -0.5, 43007.1, Kernel::plummer, 1e-4, {}, {{1, 2, 3}, 0.25, 0.125, 64}};
+  physics.external.add(ExternalPotential::parse("logarithmic:speed=220,core=0.1,qz=0.9"));
   EXPECT_EQ(from_wire(to_wire(physics)), physics);
 }
 
