@@ -35,6 +35,7 @@ driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 set_source_files_properties(
   src/world/curve.cpp src/world/digest.cpp src/world/packing.cpp
   src/dynamics/diagnostics.cpp src/dynamics/external_field.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
+  src/store/indexed_slice.cpp
   src/query/holder/binner.cpp src/query/holder/cached_slice.cpp src/query/holder/sums.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dynamics/replay.h"
+#include "store/indexed_slice.h"
 #include "store/slice_file.h"
 
 namespace driftwell {
@@ -22,7 +23,7 @@ bool apply_records(Disk& disk, const Physics& physics, std::span<const StoredRec
     if (records.front().parent) {
       apply_changes(physics, std::vector<ByteView>(payloads.begin(), payloads.end()), particles);
     } else {
-      particles = unpack(payloads.front());
+      particles = unpack_base(payloads.front());
     }
   } catch (const DataError&) {
     return false;

@@ -6,6 +6,7 @@
 #include "store/catalog.h"
 #include "store/compaction_schedule.h"
 #include "store/delta_chain.h"
+#include "store/indexed_slice.h"
 #include "store/slice_file.h"
 
 namespace driftwell {
@@ -15,6 +16,11 @@ using Batch = std::vector<const SliceRecord*>;
 
 std::string name_of(SliceId slice, const Version& version) {
   return fmt::format("slice {} of step {} (epoch {})", slice, version.step.value, version.epoch.value);
+}
+
+// An indexed base takes the place of a plain one.
+bool improves_on(ByteView payload, const Location& base) {
+  return is_indexed(payload) && checksum(payload) != base.checksum;
 }
 
 }  // namespace
@@ -79,7 +85,7 @@ Batch Store::Impl::select_new(const std::vector<SliceRecord>& records) const {
     const Catalog::Entry* held = catalog.find(info.slice, info.version);
     if (!record.payload) throw DataError("{} has no payload", name());
     if (held != nullptr && held->info.tally != info.tally) throw DataError("{} is held with another digest", name());
-    if (held != nullptr && (held->base || record.parent)) continue;
+    if (held != nullptr && (record.parent || (held->base && !improves_on(*record.payload, *held->base)))) continue;
     if (record.parent) {
       if (!follows(info.version, *record.parent)) throw DataError("{} does not follow its parent", name());
       if (!catalog.find(info.slice, *record.parent) && !earlier.contains({info.slice, *record.parent})) {
@@ -251,6 +257,15 @@ SliceState Store::load(const Physics& physics, SliceId slice, const Version& ver
   }
 }
 
+std::optional<Bytes> Store::read_base(SliceId slice, const Version& version, uint64_t offset, size_t size) const {
+  std::unique_lock lock(impl_->mutex);
+  const Catalog::Entry* entry = impl_->catalog.find(slice, version);
+  if (entry == nullptr || !entry->base || offset > entry->base->size) return std::nullopt;
+  const Location base = *entry->base;
+  lock.unlock();
+  return impl_->disk.read(slice_file_name(base.file), base.offset + offset, std::min(size, base.size - offset));
+}
+
 bool Store::collect_garbage(const Physics& physics, const Retention& retention) {
   DW_CHECK(!impl_->options.read_only);
   if (retention.committed.run == 0) return false;
@@ -266,7 +281,7 @@ bool Store::collect_garbage(const Physics& physics, const Retention& retention) 
   std::vector<SliceRecord> bases;
   for (const SliceInfo& info : due) {
     try {
-      bases.push_back({info, std::nullopt, share(pack(load(physics, info.slice, info.version).particles))});
+      bases.push_back({info, std::nullopt, share(pack_indexed(load(physics, info.slice, info.version).particles))});
     } catch (const DataError&) {
       continue;  // It is now unlisted, and counted as a loss.
     }

@@ -39,7 +39,7 @@ struct SliceInfo {
 struct SliceRecord {
   SliceInfo info;
   // With a parent, `payload` is a change (dynamics/replay.h) to the same slice in that version. Without, it is the
-  // packed particles.
+  // particles, either packed or indexed (indexed_slice.h).
   std::optional<Version> parent;
   SharedBytes payload;
 };
@@ -83,6 +83,9 @@ class Store {
   // is much faster. Throws DataError if the copy is missing or damaged; a damaged one is no longer listed.
   SliceState load(const Physics& physics, SliceId slice, const Version& version,
                   std::optional<SliceState> start = std::nullopt);
+  // Blocks. Reads part of the slice's base in that version, if it has one. The bytes are not checked, so this is only
+  // of use for an indexed base (indexed_slice.h), whose parts have checksums of their own.
+  std::optional<Bytes> read_base(SliceId slice, const Version& version, uint64_t offset, size_t size) const;
 
   // Blocks, briefly. Does one piece of folding or deleting, and returns whether there is more to do now. Does
   // nothing while `committed` names no run.

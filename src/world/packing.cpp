@@ -160,17 +160,48 @@ bool sensible(const uint8_t* types, const double* masses, size_t count) {
   return senseless == 0;
 }
 
+void put_group(Bytes& out, const Particles& particles, ColumnGroup group, size_t at, size_t count) {
+  switch (group) {
+    case ColumnGroup::ids:
+      put_column(out, &particles.id[at], count, 8);  // A byte a particle, so that `unpack` can bound their number.
+      break;
+    case ColumnGroup::positions:
+      put_types(out, &particles.type[at], count);
+      put_masses(out, &particles.mass[at], count);
+      for (const auto& column : particles.position) put_column(out, &column[at], count);
+      break;
+    case ColumnGroup::velocities:
+      for (const auto& column : particles.velocity) put_column(out, &column[at], count);
+      break;
+  }
+}
+
+void get_group(ByteReader& in, Particles& particles, ColumnGroup group, size_t at, size_t count) {
+  switch (group) {
+    case ColumnGroup::ids:
+      get_column(in, &particles.id[at], count);
+      break;
+    case ColumnGroup::positions:
+      get_types(in, &particles.type[at], count);
+      get_masses(in, &particles.mass[at], count);
+      for (auto& column : particles.position) get_column(in, &column[at], count);
+      if (!sensible(&particles.type[at], &particles.mass[at], count)) {
+        throw DataError("a packed particle has a senseless type or mass");
+      }
+      break;
+    case ColumnGroup::velocities:
+      for (auto& column : particles.velocity) get_column(in, &column[at], count);
+      break;
+  }
+}
+
 Bytes pack_chunk(const Particles& particles, Chunk chunk) {
   constexpr size_t kUsualBytes = 32, kHeaderBytes = 128;
   Bytes out;
   out.reserve(chunk.size() * kUsualBytes + kHeaderBytes);
   for (size_t at = chunk.begin; at < chunk.end; at += kBlockParticles) {
     const size_t count = std::min(kBlockParticles, chunk.end - at);
-    put_column(out, &particles.id[at], count, 8);  // A byte a particle, so that `unpack` can bound their number.
-    put_types(out, &particles.type[at], count);
-    put_masses(out, &particles.mass[at], count);
-    for (const auto& column : particles.position) put_column(out, &column[at], count);
-    for (const auto& column : particles.velocity) put_column(out, &column[at], count);
+    for (const ColumnGroup group : kColumnGroups) put_group(out, particles, group, at, count);
   }
   return out;
 }
@@ -179,14 +210,7 @@ void unpack_chunk(ByteView bytes, Chunk chunk, Particles& particles) {
   ByteReader in(bytes);
   for (size_t at = chunk.begin; at < chunk.end; at += kBlockParticles) {
     const size_t count = std::min(kBlockParticles, chunk.end - at);
-    get_column(in, &particles.id[at], count);
-    get_types(in, &particles.type[at], count);
-    get_masses(in, &particles.mass[at], count);
-    for (auto& column : particles.position) get_column(in, &column[at], count);
-    for (auto& column : particles.velocity) get_column(in, &column[at], count);
-    if (!sensible(&particles.type[at], &particles.mass[at], count)) {
-      throw DataError("a packed particle has a senseless type or mass");
-    }
+    for (const ColumnGroup group : kColumnGroups) get_group(in, particles, group, at, count);
   }
   if (!in.done()) throw DataError("a packed chunk is too long");
 }
@@ -219,6 +243,24 @@ Particles unpack(ByteView bytes) {
   particles.resize(count);
   for_chunks(count, [&](Chunk chunk) { vectorized([&] { unpack_chunk(chunks[chunk.index], chunk, particles); }); });
   return particles;
+}
+
+void pack_group(const Particles& particles, ColumnGroup group, Bytes& out) {
+  vectorized([&] {
+    for (size_t at = 0; at < particles.size(); at += kBlockParticles) {
+      put_group(out, particles, group, at, std::min(kBlockParticles, particles.size() - at));
+    }
+  });
+}
+
+void unpack_group(ByteView bytes, ColumnGroup group, Particles& particles) {
+  ByteReader in(bytes);
+  vectorized([&] {
+    for (size_t at = 0; at < particles.size(); at += kBlockParticles) {
+      get_group(in, particles, group, at, std::min(kBlockParticles, particles.size() - at));
+    }
+  });
+  if (!in.done()) throw DataError("a packed group of columns is too long");
 }
 
 }  // namespace driftwell

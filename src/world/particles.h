@@ -67,4 +67,13 @@ Bytes pack(const Particles& particles);
 Bytes pack(const Particles& particles, size_t begin, size_t end);
 Particles unpack(ByteView bytes);
 
+// Columns that readers tend to need together. Types and masses go with the positions.
+enum class ColumnGroup : uint8_t { ids, positions, velocities };
+inline constexpr std::array kColumnGroups{ColumnGroup::ids, ColumnGroup::positions, ColumnGroup::velocities};
+
+// Appends one group of the columns to `out`, in the same encoding as `pack`.
+void pack_group(const Particles& particles, ColumnGroup group, Bytes& out);
+// Fills those columns of `particles`, which must already have the right size. Throws DataError on bad bytes.
+void unpack_group(ByteView bytes, ColumnGroup group, Particles& particles);
+
 }  // namespace driftwell

@@ -14,6 +14,8 @@ from faults.reference import PARTICLE
 BLOCK_BYTES = 4096
 FRAME = struct.Struct("<Q4sIQ")  # Checksum, magic, size of the head, size of the body.
 DESCRIPTION = struct.Struct("<II8xQQQ112xQQ")  # Slice, is a change, step, epoch, parent's epoch, size, checksum.
+INDEXED_MAGIC = b"DWINDEX1"
+INDEXED_BLOCK = struct.Struct("<48x6I48xQ8xQ8xQ8x")  # The count of each type, and the offset of each group of columns.
 BLOCK_PARTICLES = 512
 STREAMS = 8
 LONG_GAP = 255
@@ -51,12 +53,33 @@ def unpack(payload):
     particles, chunk = np.zeros(reader.number(), ON_GRID), Reader(b"")
     for first in range(0, len(particles), BLOCK_PARTICLES):
         chunk = chunk if chunk.rest else Reader(reader.sized())
-        block = particles[first:first + BLOCK_PARTICLES]
-        block["id"], block["type"] = chunk.column(len(block)), chunk.column(len(block))
-        masses = np.frombuffer(chunk.take(8 * chunk.number(1)), np.int64)
-        block["mass"] = masses[chunk.column(len(block))] if len(masses) else chunk.column(len(block))
-        for field in ("position", "velocity"):
-            block[field] = np.transpose([chunk.column(len(block)) for _ in range(3)])
+        read_columns(particles[first:first + BLOCK_PARTICLES], chunk, chunk, chunk)
+    return particles
+
+
+def read_columns(block, ids, positions, velocities):
+    block["id"], block["type"] = ids.column(len(block)), positions.column(len(block))
+    masses = np.frombuffer(positions.take(8 * positions.number(1)), np.int64)
+    block["mass"] = masses[positions.column(len(block))] if len(masses) else positions.column(len(block))
+    for field, reader in ("position", positions), ("velocity", velocities):
+        block[field] = np.transpose([reader.column(len(block)) for _ in range(3)])
+
+
+def unpack_base(payload):
+    reader = Reader(payload)
+    if reader.take(8) != INDEXED_MAGIC:
+        return unpack(payload)
+    reader.take(8)
+    blocks = [np.zeros(0, ON_GRID)]
+    for *counts, id_offset, position_offset, velocity_offset in INDEXED_BLOCK.iter_unpack(reader.sized()):
+        groups = [Reader(reader.rest[offset:]) for offset in (id_offset, position_offset, velocity_offset)]
+        blocks.append(np.zeros(sum(counts), ON_GRID))
+        for first in range(0, sum(counts), BLOCK_PARTICLES):
+            read_columns(blocks[-1][first:first + BLOCK_PARTICLES], *groups)
+    by_block = np.concatenate(blocks)
+    block_of_row = np.frombuffer(payload[len(payload) - len(by_block):], np.uint8)
+    particles = np.zeros_like(by_block)
+    particles[np.argsort(block_of_row, kind="stable")] = by_block
     return particles
 
 
@@ -128,7 +151,7 @@ class Disk:
                 return None
             name, payload = self.changes[name]
             payloads.append(payload)
-        particles = unpack(self.bases[name])
+        particles = unpack_base(self.bases[name])
         for payload in reversed(payloads):
             particles = apply_change(particles, payload, physics)
         return in_user_units(particles, physics)
