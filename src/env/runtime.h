@@ -21,18 +21,23 @@ class Clock {
   virtual Instant now() const = 0;
   // Runs `task` on the loop after `delay`. Any thread.
   virtual void after(Duration delay, Task task) = 0;
+  // The CPU time that the calling thread has used. It stays at zero where time is simulated.
+  virtual Duration thread_cpu_time() const { return {}; }
 };
 
 // Each queue runs its jobs one at a time, in order. Different queues run side by side.
 enum class Queue {
-  compute,     // The step itself. Jobs may use all compute threads.
-  relay,       // Merging for the relay tree, which others wait for.
-  plan,        // The leader's planning.
-  store,       // Durable writes of slices.
-  metadata,    // Small durable writes of promises and commits.
-  background,  // Folding, scrubbing and copying, which nobody waits for.
+  compute,        // The step itself. Jobs may use all compute threads.
+  relay,          // Merging for the relay tree, which others wait for.
+  plan,           // The leader's planning.
+  store,          // Durable writes of slices.
+  metadata,       // Small durable writes of promises and commits.
+  background,     // Folding, scrubbing and copying, which nobody waits for.
+  small_queries,  // Short pieces of work, for which a researcher waits.
+  wide_queries,   // Longer ones, which give way to the step.
+  indexing,       // Laying slices out for queries.
 };
-constexpr size_t kQueues = 6;
+constexpr size_t kQueues = 9;
 
 class Executor {
  public:
@@ -40,6 +45,8 @@ class Executor {
 
   // Runs `job` off the loop, then `done` on it. Neither may throw. `job` is destroyed before the queue's next starts.
   virtual void submit(Queue queue, Task job, Task done) = 0;
+  // Whether the queue has a job that is running or waiting.
+  virtual bool is_busy(Queue queue) const = 0;
   // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
   // that time the machine let this process run: 1 if it had at least one whole core.
   virtual void cpu_probe(Duration span, std::function<void(double share)> done) = 0;

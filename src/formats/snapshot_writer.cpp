@@ -135,10 +135,12 @@ class SnapshotWriter::Files {
       write_header(file, header(number));
       file.close();
     }
-    for (const auto& draft : drafts_) sync(draft->path());
+    for (const auto& draft : drafts_) {
+      if (options_.durable) sync(draft->path());
+    }
     // The first file comes last, so whoever sees it finds the rest.
     for (size_t number = drafts_.size(); number-- > 0;) drafts_[number]->publish();
-    sync(fs::absolute(drafts_[0]->path()).parent_path());
+    if (options_.durable) sync(fs::absolute(drafts_[0]->path()).parent_path());
     return {};
   }
 

@@ -41,6 +41,7 @@ struct SnapshotOptions {
   // If not 0, "name.hdf5" is written as "name.0.hdf5", "name.1.hdf5" and so on, each with this many particles at most.
   uint64_t particles_per_file = 0;
   std::optional<SnapshotWhole> whole;
+  bool durable = true;  // If false, `finish` does not wait for the disk.
 };
 
 // Nothing appears under its final name before `finish`, and a writer that is destroyed earlier leaves nothing behind.

@@ -63,6 +63,13 @@ void EventLoop::after(Duration delay, Task task) {
   timer->async_wait([timer, task = std::move(task)](const boost::system::error_code&) { task(); });
 }
 
+Duration EventLoop::thread_cpu_time() const {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::duration_cast<Duration>(std::chrono::seconds(time.tv_sec) +
+                                              std::chrono::nanoseconds(time.tv_nsec));
+}
+
 void EventLoop::on_signal(int signal, Task handler) {
   await_signal(impl_->signals.emplace_back(impl_->context, signal), handler);
 }
@@ -145,14 +152,20 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads)
   start(Queue::store, "store", 0);
   start(Queue::metadata, "metadata", 0);
   start(Queue::background, "background", kBackgroundNiceness);
+  start(Queue::small_queries, "small queries", 0);
+  start(Queue::wide_queries, "wide queries", kBackgroundNiceness);
+  start(Queue::indexing, "indexing", kBackgroundNiceness);
   threads_[static_cast<size_t>(Queue::compute)]->submit([this] { pool_->watch_this_threads_arena(); });
 }
 
 ThreadWorkers::~ThreadWorkers() = default;
 
 void ThreadWorkers::submit(Queue queue, Task job, Task done) {
-  threads_[static_cast<size_t>(queue)]->submit([this, job = std::move(job), done = std::move(done)]() mutable {
+  const auto index = static_cast<size_t>(queue);
+  ++unfinished_[index];
+  threads_[index]->submit([this, index, job = std::move(job), done = std::move(done)]() mutable {
     if (job) std::exchange(job, nullptr)();
+    --unfinished_[index];
     if (done) clock_.after(Duration::zero(), std::move(done));
   });
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <memory>
@@ -19,6 +20,7 @@ class EventLoop final : public Clock {
 
   Instant now() const override;
   void after(Duration delay, Task task) override;
+  Duration thread_cpu_time() const override;
 
   // Runs `handler` on the loop each time the process gets that signal.
   void on_signal(int signal, Task handler);
@@ -62,6 +64,7 @@ class ThreadWorkers final : public Executor {
   ~ThreadWorkers() override;
 
   void submit(Queue queue, Task job, Task done) override;
+  bool is_busy(Queue queue) const override { return unfinished_[static_cast<size_t>(queue)] > 0; }
   void cpu_probe(Duration span, std::function<void(double)> done) override;
 
  private:
@@ -69,6 +72,7 @@ class ThreadWorkers final : public Executor {
 
   Clock& clock_;
   std::unique_ptr<ComputePool> pool_;
+  std::array<std::atomic<size_t>, kQueues> unfinished_{};
   std::array<std::unique_ptr<JobThread>, kQueues> threads_;
 };
 

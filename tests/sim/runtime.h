@@ -17,6 +17,7 @@ class Runtime final : public Clock, public Executor {
   Instant now() const override;
   void after(Duration delay, Task task) override;
   void submit(Queue queue, Task job, Task done) override;
+  bool is_busy(Queue queue) const override { return !queues_[static_cast<size_t>(queue)].empty(); }
   void cpu_probe(Duration span, std::function<void(double)> done) override;
 
   void pause() { actor_.paused = true; }
