@@ -9,10 +9,13 @@ import json
 import os
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import h5py
 import numpy as np
+
+from pool_client import PoolError
 
 RECORD = np.dtype([("position", "f8", 3), ("velocity", "f8", 3), ("mass", "f8"), ("id", "u8"), ("type", "u1")])
 CHUNK_PARTICLES = 1 << 19
@@ -207,7 +210,14 @@ def exporter(pool):
     """A `write_snapshot` for check_answers that exports from a live pool."""
 
     def write_snapshot(step, path):
-        pool.command("export", "--from", pool.folder, "--step", step, "--out", path, timeout_s=3600)
+        # Servers may still be coming back from their faults.
+        for tries_left in (2, 1, 0):
+            try:
+                return pool.command("export", "--from", pool.folder, "--step", step, "--out", path, timeout_s=3600)
+            except PoolError:
+                if not tries_left:
+                    raise
+                time.sleep(10)
 
     return write_snapshot
 

@@ -76,7 +76,8 @@ class Survey:
         self._dt = status["run"]["dt"]
 
         share = min(1, SURVEY_PARTICLES / self.n)
-        headers, body = connection.fetch("steps/latest/particles", dict(sample=share, format="npy"), patience_s=180)
+        headers, body = connection.fetch("steps/latest/particles", dict(sample=share, format="npy"),
+                                         patience_s=180, timeout_s=90)
         self.latest = int(headers["Driftwell-Step"])
         records = list(RECORD.iter_unpack(body[10 + struct.unpack_from("<H", body, 8)[0]:]))
         positions = [record[:3] for record in records]
@@ -104,13 +105,15 @@ class Survey:
                 self._find_galaxies(step, patience_s=10)
 
     def _find_galaxies(self, step, patience_s):
-        answer = self._connection.json(f"steps/{step}/centres", dict(count=DENSE_PLACES), patience_s=patience_s)
+        answer = self._connection.json(f"steps/{step}/centres", dict(count=DENSE_PLACES),
+                                       patience_s=patience_s, timeout_s=min(2 * patience_s, 90))
         found = list(zip(answer["centres"], answer["velocities"]))
         if self._galaxies:
             # Centres come in order of density, which can change, so each galaxy takes the nearest.
             found = [min(found, key=lambda centre: math.dist(centre[0], position))
                      for position, _ in self._galaxies_at(answer["step"])]
         self._galaxies = self._galaxies | {answer["step"]: found}
+        self.latest = max(self.latest, answer["step"]) if step == "latest" else self.latest
 
     def _galaxies_at(self, step):
         known = self._galaxies

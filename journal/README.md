@@ -78,4 +78,5 @@ before this code was written, and are not in the repository.
 ## Testing
 
 - [The baseline](baseline.md): the commit that later work is timed against, and its figures.
+- [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.

@@ -1,0 +1,145 @@
+"""Checks the records of a day, and prints its figures. The last line is `steps_per_hour N`, unless a check failed."""
+
+import itertools
+import json
+import statistics
+import subprocess
+import threading
+
+from day.plan import Plan
+from researchers import print_summary
+
+LONGEST_GAPS_SHOWN = 4
+
+
+def read_lines(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def evolved_digests(program, plan, last_step, seconds):
+    """The digests of as many steps as `evolve` computes in that time."""
+    command = [program, "evolve", "--ic", plan.model, "--steps", str(last_step), "--out", "/dev/null", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        timer = threading.Timer(seconds, process.kill)
+        timer.start()
+        lines = [json.loads(line) for line in process.stdout if line.endswith("\n")]
+        timer.cancel()
+    return {line["step"]: line["digest"] for line in lines}
+
+
+class Report:
+    """`folder` holds the client's logs, and those of any servers, at any depth."""
+
+    def __init__(self, folder):
+        results = list(folder.rglob("result.json"))
+        if len(results) != 1:
+            raise SystemExit(f"{folder} should hold the logs of exactly one finished day, but holds {len(results)}")
+        self._result = json.loads(results[0].read_text())
+        self._plan = Plan.read(results[0].parent)
+        self._commits = sorted(read_lines(results[0].with_name("commits.jsonl")), key=lambda commit: commit["step"])
+        self._events = [event for path in folder.rglob("*.events") for event in read_lines(path)]
+        self._failures = []
+
+    def print(self, references=(), evolve_program=None, evolve_seconds=0, notes=()):
+        """Returns whether every check passed."""
+        self._print_plan()
+        for note in notes:
+            print(note)
+        if "queries" in self._result:
+            print_summary(self._result["queries"])
+        self._print_surprises()
+        self._check_commits()
+        for path in references:
+            self._check_digests({commit["step"]: commit["digest"] for commit in read_lines(path)}, path)
+        if evolve_program and evolve_seconds:
+            last_step = self._commits[-1]["step"]
+            self._check_digests(evolved_digests(evolve_program, self._plan, last_step, evolve_seconds), "`evolve`")
+        elif not references:
+            print("The digests were not compared with another record.")
+        self._check_answers()
+        steps = self._print_pace()
+        for failure in self._failures:
+            print("FAILED:", failure)
+        if not self._failures:
+            print(f"steps_per_hour {3600 * steps / self._plan.seconds:.0f}")
+        return not self._failures
+
+    def _print_plan(self):
+        plan = self._plan
+        labs = len(plan.first_of_each_lab())
+        sites = len({server.site for server in plan.servers})
+        print(f"Seed {plan.seed}: {plan.seconds:g} s on {len(plan.servers)} servers in {labs} labs, each with "
+              f"{plan.threads} threads and {plan.particles} particles. Mean speed {plan.mean_speed:.3f}, "
+              f"{f'delays between {sites} sites' if plan.links else 'no delays'}, {len(plan.faults)} faults, "
+              f"{plan.researchers} researchers at load {plan.load:g}.")
+
+    def _print_surprises(self):
+        if self._result["client_late_s"] > 2:
+            print(f"WARNING: the researchers began {self._result['client_late_s']} s after the start of the day.")
+        exits = [event for event in self._events if event["event"] == "unplanned exit"]
+        if exits:
+            names = ", ".join(sorted({event["server"] for event in exits}))
+            print(f"WARNING: servers ended by themselves {len(exits)} times, and were started again: {names}")
+
+    def _check_commits(self):
+        commits = self._commits
+        wrong = [commit["step"] for commit in commits
+                 if commit["n"] != self._plan.n or commit["identity"] != commits[0]["identity"]]
+        if wrong:
+            self._failures.append(f"N or the identity sum is wrong in steps {wrong[:10]}")
+        if self._result["disagreements"]:
+            self._failures.append(f"Servers gave different digests for steps {self._result['disagreements'][:10]}")
+        print(f"N and the identity sum are right in {len(commits) - len(wrong)} of the {commits[-1]['step'] + 1} "
+              "commits.")
+
+    def _check_digests(self, reference, source):
+        common = [commit for commit in self._commits if commit["step"] in reference]
+        wrong = [commit["step"] for commit in common if commit["digest"] != reference[commit["step"]]]
+        if wrong:
+            self._failures.append(f"The digests differ from those of {source}, first in step {wrong[0]}")
+        else:
+            print(f"The digests of {len(common)} steps were compared with {source}, and are equal.")
+
+    def _check_answers(self):
+        result = self._result
+        if result.get("answers_wrong"):
+            self._failures.append(f"{result['answers_wrong']} of {result['answers_checked']} answers are wrong")
+        elif "answers_checked" in result:
+            print(f"{result['answers_checked']} answers were compared with exports of their steps, and are right.")
+        elif "queries" in result:
+            print("The answers were not checked.", result.get("answers_not_checked", ""))
+
+    def _print_pace(self):
+        """Returns how many steps were committed within the day."""
+        plan = self._plan
+        times = [(commit["at"] - self._result["start"], commit["step"]) for commit in self._commits]
+        first = max((step for at_s, step in times if at_s <= 0), default=0)
+        last = max((step for at_s, step in times if at_s <= plan.seconds), default=0)
+        moments = [0, *sorted(at_s for at_s, _ in times if 0 < at_s <= plan.seconds), plan.seconds]
+        gaps = sorted(((end - begin, begin) for begin, end in itertools.pairwise(moments)), reverse=True)
+        for length_s, begin_s in gaps[:LONGEST_GAPS_SHOWN]:
+            faults = [fault for fault in plan.faults if fault.start_s < begin_s + length_s and begin_s < fault.end_s]
+            print(f"Gap of {length_s:.1f} s from {begin_s:.0f} s", *faults, sep="; ")
+        print(f"longest_gap_s {gaps[0][0]:.2f}")
+        if last == first:
+            print("No step was committed.")
+            return 0
+
+        mean_s = plan.seconds / (last - first)
+        print(f"Steps {first + 1} to {last}: mean {mean_s:.3f} s, median {gaps[len(gaps) // 2][0]:.3f} s.")
+        self._print_ratio(mean_s)
+        return last - first
+
+    def _print_ratio(self, mean_s):
+        timings = [event for event in self._events if event["event"] == "bare step"]
+        if not timings:
+            print("The bare step is in the servers' logs. Run `report` on all the logs to compare with the ideal step.")
+            return
+        times_s = [timing["seconds"] for timing in timings]
+        bare_s = statistics.harmonic_mean(times_s)
+        ideal_s = bare_s / self._plan.mean_speed
+        print(f"Bare step {bare_s:.3f} s ({min(times_s):.3f} to {max(times_s):.3f} on {len(times_s)} machines), "
+              f"ideal step {ideal_s:.3f} s.")
+        if any(timing["is_by_own_program"] for timing in timings):
+            print("WARNING: the bare step is that of the program under test, since no --bare-program was given.")
+        print(f"step_over_ideal {mean_s / ideal_s:.2f}")

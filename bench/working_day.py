@@ -1,0 +1,162 @@
+#!/usr/bin/python3
+"""Plays the working day: a galaxy merger on unequal, distant and failing servers, while researchers query it.
+
+    working_day.py local --bare-program OLD       the whole day on this machine, best as root
+
+On real machines, `prepare` makes a folder that is copied to all of them. Each server's machine then runs `server`, one
+more machine runs `client`, and `schedule` prints what must be done to them from outside. `report` sums up their logs.
+
+docs/performance.md defines the day. The last line is `steps_per_hour N`, and is printed only if every check passed.
+"""
+
+import argparse
+import json
+import random
+import subprocess
+import sys
+from pathlib import Path
+
+from day import client, local, plan, server
+from day.report import Report
+from pool_client import PoolError
+from researchers import RESEARCHERS
+
+
+def absolute(text):
+    return Path(text).resolve()
+
+
+def program_path(text):
+    if not Path(text).is_file():
+        raise argparse.ArgumentTypeError(f"there is no program {text}")
+    return absolute(text)
+
+
+def add_plan_options(parser):
+    group = parser.add_argument_group("the day")
+    group.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a new one")
+    group.add_argument("--seconds", type=float, default=600)
+    group.add_argument("--servers", type=int, default=24)
+    group.add_argument("--labs", type=int, help="default: one for two servers, from 3 to 40")
+    group.add_argument("--particles", type=lambda text: int(float(text)), default=2_000_000, help="for each server")
+    group.add_argument("--threads", type=int, default=1, help="for each server")
+    group.add_argument("--keep-every", type=int, default=100)
+    group.add_argument("--warm-up-steps", type=int, default=20, help="the day starts no sooner than this step")
+    for ingredient in ("speeds", "delays", "faults", "researchers"):
+        group.add_argument(f"--{ingredient}", action=argparse.BooleanOptionalAction, default=True)
+    group.add_argument("--fault-every", type=float, default=35, metavar="SECONDS")
+    group.add_argument("--researcher-count", type=int, default=RESEARCHERS)
+    group.add_argument("--load", type=float, default=1, help="the researchers think this many times faster")
+
+
+# Options that several commands have.
+OPTIONS = {
+    "--program": dict(type=program_path, default=str(Path(__file__).resolve().parents[1] / "build/bin/driftwell")),
+    "--bare-program": dict(type=program_path, help="the first release, whose `evolve` gives the bare step and digests"),
+    "--day": dict(type=absolute, required=True, help="the folder that `prepare` makes"),
+    "--logs": dict(type=absolute, required=True, help="a new folder for this day's logs"),
+    "--start-file": dict(type=absolute, required=True, help="the day starts at the Unix time that is written here"),
+    "--scratch": dict(type=absolute, help="a folder with room for the export of a step, and for local servers' disks"),
+    "--check-answers": dict(action=argparse.BooleanOptionalAction, default=True,
+                            help="compare a sample of the answers with exports, which needs NumPy and h5py"),
+    "--reference": dict(type=absolute, action="append", default=[], metavar="FILE",
+                        help="the commits.jsonl of another day with the same seed and size, to compare digests with"),
+    "--evolve-seconds": dict(type=float, default=45, help="compare digests with `evolve` for this long"),
+    "--disk-gib": dict(type=int, default=8, help="the size of a server's own disk"),
+}
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+
+    def add_command(name, action, shared_options):
+        command = commands.add_parser(name, help=action.__doc__, description=action.__doc__)
+        command.set_defaults(action=action)
+        for option in shared_options.split():
+            command.add_argument(option, **OPTIONS[option])
+        return command
+
+    command = add_command("local", run_local, "--program --bare-program --scratch --check-answers --reference "
+                                              "--evolve-seconds --disk-gib")
+    command.add_argument("--logs", type=absolute, help="a new folder in which to keep the logs")
+    add_plan_options(command)
+
+    command = add_command("prepare", run_prepare, "--program --day")
+    command.add_argument("--hosts", required=True,
+                         help="HOST[:PORT] of each server with commas between, or one name with {} for the index")
+    add_plan_options(command)
+
+    command = add_command("server", run_server, "--program --bare-program --day --logs --start-file --disk-gib")
+    command.add_argument("--index", type=int, required=True, help="from 0")
+    command.add_argument("--data", type=absolute, required=True, help="a folder for the server's data")
+    command.add_argument("--disk-image", type=absolute,
+                         help="mount a new file system from this file on --data, and play the disk's faults on it")
+
+    add_command("schedule", run_schedule, "--day")
+
+    add_command("client", run_client, "--program --day --logs --start-file --scratch --check-answers")
+
+    command = add_command("report", run_report, "--bare-program --reference --evolve-seconds")
+    command.add_argument("folder", type=absolute, help="holds the logs of the client and of all servers")
+
+    options = parser.parse_args()
+    if getattr(options, "servers", 2) < 2:
+        parser.error("a pool needs at least two servers")
+    return options
+
+
+def run_local(options):
+    """Play the whole day on this machine."""
+    return 0 if local.play(options, plan.draw(options)) else 1
+
+
+def run_prepare(options):
+    """Draw a day for real machines, and found its pool. The folder holds the pool's keys."""
+    day = plan.draw(options)
+    hosts = options.hosts.split(",")
+    if "{}" in options.hosts:
+        hosts = [options.hosts.format(index) for index in range(options.servers)]
+    if len(hosts) != options.servers:
+        sys.exit(f"--hosts names {len(hosts)} machines for {options.servers} servers")
+    if options.day.exists():
+        sys.exit(f"{options.day} exists already")
+    for each, host in zip(day.servers, hosts):
+        each.address = host if ":" in host else f"{host}:{local.FIRST_PORT}"
+    client.prepare(options.program, day, options.day)
+
+
+def run_server(options):
+    """Time the bare step, and then run one server with its speed and its faults until SIGTERM."""
+    server.serve(options)
+
+
+def run_schedule(options):
+    """Print, as JSON, the sites, the delays between them, and the faults that must come from outside."""
+    day = plan.Plan.read(options.day)
+    actions = {"power-loss": ("cut the power", "run the server command again"),
+               "slow-disk": (f"cap the disk at {plan.SLOW_DISK_MIB_S} MiB/s", "lift the cap")}
+    steps = [dict(at_s=at_s, server=fault.server, fault=fault.kind, begins=begins, action=action)
+             for fault in day.faults if fault.kind in actions
+             for at_s, begins, action in zip((fault.start_s, fault.end_s), (True, False), actions[fault.kind])]
+    print(json.dumps(dict(site_of_server=[each.site for each in day.servers], links=day.links,
+                          steps=sorted(steps, key=lambda step: step["at_s"]))))
+
+
+def run_client(options):
+    """Submit the run, wait for the start, play the researchers, record the commits, and print the figures."""
+    client.play(options, starts_day=False)
+    return 0 if Report(options.logs).print() else 1
+
+
+def run_report(options):
+    """Check the logs of a day, and print its figures."""
+    return 0 if Report(options.folder).print(options.reference, options.bare_program, options.evolve_seconds) else 1
+
+
+if __name__ == "__main__":
+    arguments = parse_options()
+    try:
+        sys.exit(arguments.action(arguments))
+    except (PoolError, subprocess.CalledProcessError) as error:
+        sys.exit(str(error))

@@ -1,0 +1,63 @@
+"""The benchmark of the working day plays what it should, and its checks can fail."""
+
+import argparse
+import collections
+import json
+import subprocess
+import sys
+
+import query_check
+from day import plan
+from pool_client import Pool
+from researchers import Load
+from support.program import BINARY, ROOT
+
+
+def working_day(*arguments):
+    return subprocess.run([sys.executable, ROOT / "bench/working_day.py", *map(str, arguments)], capture_output=True,
+                          text=True)
+
+
+def draw(**changes):
+    options = dict(seed=1, seconds=600, servers=80, labs=None, particles=2_000_000, threads=1, keep_every=100,
+                   warm_up_steps=20, speeds=True, delays=True, faults=True, researchers=True, fault_every=35,
+                   researcher_count=200, load=1)
+    return plan.draw(argparse.Namespace(**options | changes))
+
+
+def test_the_plan_follows_the_definition_and_its_seed():
+    day = draw()
+    assert collections.Counter(server.speed for server in day.servers) == {1: 40, 0.5: 24, 0.4: 12, 0.1: 4}
+    assert len(day.first_of_each_lab()) == 40
+    assert len(day.links) == 28 and all(20 <= link["round_trip_ms"] <= 40 for link in day.links)
+    assert 13 <= len(day.faults) <= 21
+    assert draw() == day != draw(seed=2)
+    assert draw(speeds=False, delays=False).faults == day.faults
+
+
+def test_answers_match_their_own_step_and_no_other(start_pool, tmp_path):
+    run = start_pool("--ic", "merger:n=1e5,seed=3", "--steps", 4, "--keep-every", 2, "--stay")
+    run.wait_for_step(4)
+    pool = Pool(BINARY, run.dir, [server.url for server in run.servers])
+    summary = Load(pool, seed=1, researchers=12, multiplier=200).play(5, answers_folder=tmp_path / "answers")
+    assert summary["kinds"]["all"]["sent"] > 0
+
+    export = query_check.exporter(pool)
+    right = query_check.check_answers(tmp_path / "answers", export)
+    assert right["answers_checked"] > 0 and right["answers_wrong"] == 0
+    wrong = query_check.check_answers(tmp_path / "answers", lambda step, path: export(2 if step == 0 else 0, path))
+    assert wrong["answers_wrong"] > wrong["answers_checked"] / 2
+
+
+def test_a_short_day_gives_a_figure_only_if_its_digests_are_right(tmp_path):
+    logs = tmp_path / "logs"
+    day = working_day("local", "--program", BINARY, "--servers", 3, "--particles", 1e4, "--seconds", 4, "--seed", 1,
+                      "--no-faults", "--no-researchers", "--warm-up-steps", 3, "--evolve-seconds", 5,
+                      "--scratch", tmp_path, "--logs", logs)
+    assert day.returncode == 0, day.stdout + day.stderr
+    assert day.stdout.splitlines()[-1].startswith("steps_per_hour ")
+
+    reference = tmp_path / "reference.jsonl"
+    reference.write_text(json.dumps(dict(step=2, digest="other")))
+    report = working_day("report", logs, "--reference", reference)
+    assert report.returncode == 1 and "steps_per_hour" not in report.stdout
