@@ -28,7 +28,7 @@ void found(const Options& options) {
   const PoolFolder folder = PoolFolder::found(options.pool, options.parsed_seeds());
   fmt::print(
       "Made the pool's keys in {0}. Keep that folder secret, and keep a copy.\n"
-      "  Your operator's token:       {1}\n"
+      "  A token for reading:         {1}\n"
       "  What clients should trust:   {2}\n"
       "Next: driftwell invite --pool {0} --lab LAB\n",
       options.pool.string(), folder.token_file().string(), folder.authority().certificate_file().string());

@@ -11,7 +11,9 @@
 #include "platform/etcd/grpc_setup.h"
 #include "platform/event_loop.h"
 #include "platform/founding.h"
+#include "platform/http/access_routes.h"
 #include "platform/http/admin_routes.h"
+#include "platform/http/authenticator.h"
 #include "platform/http/http_server.h"
 #include "platform/machine.h"
 #include "platform/metrics.h"
@@ -19,7 +21,6 @@
 #include "platform/posix_disk.h"
 #include "platform/trust/certificate_renewer.h"
 #include "platform/trust/peer_authorizer.h"
-#include "platform/trust/tokens.h"
 #include "query/service.h"
 
 namespace driftwell {
@@ -30,6 +31,7 @@ using namespace std::chrono_literals;
 constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does not try again.
 constexpr Duration kLongestHandover = 2min;
 constexpr Duration kLeaderless = 5s;  // After this long with no leader, a server stops hoping for one's word.
+constexpr Duration kPassOnRecordsWithin = 20s;
 constexpr uint64_t kQueryShareOfMemory = 8;
 
 std::vector<std::string> certified_hosts(const ServerConfig& config) {
@@ -107,6 +109,7 @@ class Server {
   void run() {
     node_.emplace(Environment{loop_, workers_, network_, consensus_, disk_, store_}, node_options());
     observe(node_->view());
+    pass_on_records_later();
     http_.emplace(http_config(), routes());
 
     loop_.on_signal(SIGINT, [this] { exit(EXIT_SUCCESS, "interrupted"); });
@@ -152,14 +155,31 @@ class Server {
   }
 
   void observe(const std::shared_ptr<const PoolView>& view) {
+    if (std::exchange(observed_config_, view->config) != view->config) credentials_.access().add_notes(*view->config);
     peer_authorizer_.update(*view);
     queries_.update(view);
     certificate_renewer_.update(*view);
   }
 
+  // A record may have come straight from the operator while there was no leader, or a leader may have dropped it. The
+  // wait is random, so that in a large pool one server passes it on and the others find it done.
+  void pass_on_records_later() {
+    const Duration wait(ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>() % kPassOnRecordsWithin.count());
+    loop_.after(wait, [this] {
+      pass_on_records_later();
+      if (leaderless()) return;
+      for (const pb::Command::Note& note : credentials_.access().missing_from(*node_->view()->config)) {
+        pb::Command command;
+        *command.mutable_note() = note;
+        node_->command(command, [](const pb::Reply&) {});
+      }
+    });
+  }
+
   std::vector<Route> routes() {
     std::vector<Route> routes = admin_routes(loop_, *node_, store_);
     routes.push_back({"GET", "/metrics", Role::researcher, [this](const HttpRequest&) { return scrape(); }});
+    for (Route& route : access_routes(*node_, credentials_)) routes.push_back(std::move(route));
     for (Route& route : queries_.routes()) routes.push_back(std::move(route));
     return routes;
   }
@@ -170,19 +190,10 @@ class Server {
       HttpListener& listener = http.listeners.emplace_back(HttpListener{address});
       if (config_.https(address)) listener.tls = [this] { return credentials_.https_context(); };
     }
-    http.authenticate = std::bind_front(&Server::authenticate, this);
+    http.authenticate = std::bind_front(&Authenticator::authenticate, &authenticator_);
     http.on_answer = std::bind_front(&Metrics::count_answer, &metrics_);
     http.limits = HttpLimits::for_memory(config_.memory_bytes > 0 ? config_.memory_bytes : available_memory_bytes());
     return http;
-  }
-
-  Authenticated authenticate(const RequestHead& head) const {
-    const std::string token = bearer_token(head.authorization);
-    const auto view = node_->view();
-    const std::optional<Caller> caller = check_token(*view->config, token);
-    if (!caller && !view->caught_up) throw HttpError(503, "this server has not caught up with the pool");
-    if (!caller) throw HttpError(401, "the token is wrong, or has been revoked");
-    return {*caller, [this, token] { return check_token(*node_->view()->config, token).has_value(); }};
   }
 
   HttpResponse scrape() const {
@@ -240,7 +251,8 @@ class Server {
   EventLoop loop_;
   Credentials credentials_;
   CertificateRenewer certificate_renewer_;
-  PeerAuthorizer peer_authorizer_;
+  PeerAuthorizer peer_authorizer_{credentials_.access()};
+  Authenticator authenticator_{credentials_.access(), [this] { return node_->view()->caught_up; }};
   Metrics metrics_;
   PosixDisk disk_;
   Store store_;
@@ -250,6 +262,7 @@ class Server {
   QueryService queries_;
   std::optional<Node> node_;
   std::optional<HttpServer> http_;
+  std::shared_ptr<const pb::ClusterConfig> observed_config_;
   bool leaving_ = false;
 };
 

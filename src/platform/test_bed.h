@@ -21,6 +21,14 @@ class TestBed {
                                          std::vector<std::string>{"127.0.0.1"});
   }
 
+  Bytes revocation(pb::AccessRecord::Kind kind, const std::string& name) const {
+    pb::AccessRecord record;
+    record.set_kind(kind);
+    record.set_name(name);
+    record.set_revoked(true);
+    return sign_record(authority.signer(), record);
+  }
+
   const std::filesystem::path folder;
   const Authority authority;
 

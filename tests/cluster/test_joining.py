@@ -204,7 +204,7 @@ def test_a_branch_that_cannot_be_made_leaves_the_run_alone(labs, reference):
 
 def test_a_submission_that_another_has_overtaken_leaves_the_run_alone(labs, reference):
     def command(**kind):
-        return labs.request("a", "/v1/admin/commands", json.dumps(kind).encode())
+        return labs.signed_request("a", "/v1/admin/commands", json.dumps(kind).encode())
 
     labs.operate("submit", "--ic", IC, "--steps", 2)
     wait_for_step(labs, 2)

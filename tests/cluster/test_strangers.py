@@ -198,13 +198,13 @@ def test_tokens(labs):
             assert labs.request(name, f"/v1/admin/{path}", body, token=researcher).status == 403
             assert labs.request(name, f"/v1/admin/{path}", body, token="founder.00").status == 401
         assert labs.request(name, "/metrics", token="wrong").status == 401
-        assert labs.request(name, "/v1/admin/commands", b"{nonsense").status == 400
-        assert labs.request(name, "/v1/admin/slices", b"nonsense").status == 400
+        assert labs.signed_request(name, "/v1/admin/commands", b"{nonsense").status == 400
+        assert labs.signed_request(name, "/v1/admin/slices", b"nonsense").status == 400
 
     labs.operate("revoke", "token", "ada")
     for name in "abc":
         wait_until(lambda: labs.request(name, "/v1/status", token=researcher).status == 401, "the revocation")
-    assert labs.operate("revoke", "token", "founder", check=False).returncode == 2
+    assert labs.operate("revoke", "token", "nobody", check=False).returncode == 2
 
 
 def test_http_is_encrypted_off_loopback(labs):
@@ -230,7 +230,7 @@ def test_random_oversized_and_endless_requests(labs):
             attacks.append((socket.create_connection(address), chance.randbytes(size)))
         attacks.append((socket.create_connection(address), b""))
 
-    head = f"POST /v1/admin/commands HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {labs.token}\r\n".encode()
+    head = f"POST /v1/tracks HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {labs.token}\r\n".encode()
     for opening, drip in [(head, b"X"), (head + b"X: ", b"x" * 100_000),
                           (head + b"Content-Length: 9999999999\r\n\r\n", b"x")]:
         attacks.append((socket.create_connection(http), drip))

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from support.pool import Server, ask
 from support.program import BINARY, driftwell, wait_until
+from support.signing import signed_request
 
 PEER_PORT = 17400
 ETCD_PORTS = (PEER_PORT + 1, PEER_PORT + 2)
@@ -60,6 +61,9 @@ class Consortium:
 
     def request(self, name, path, body=None, token=None):
         return ask(self.servers[name].url + path, token or self.token, body, timeout_s=30)
+
+    def signed_request(self, name, path, body=None):
+        return signed_request(self.pool, self.servers[name].url + path, body)
 
     def request_succeeds(self, name, path):
         with contextlib.suppress(OSError):

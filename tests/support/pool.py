@@ -19,9 +19,9 @@ Answer = namedtuple("Answer", "status headers body")
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def ask(url, token, body, timeout_s, method=None):
+def ask(url, token, body, timeout_s, method=None, authorization=None):
     """Returns an Answer whatever its status. Without a method, a body makes it a POST."""
-    request = urllib.request.Request(url, body, {"Authorization": f"Bearer {token}"}, method=method)
+    request = urllib.request.Request(url, body, {"Authorization": authorization or f"Bearer {token}"}, method=method)
     try:
         response = _opener.open(request, timeout=timeout_s)
     except urllib.error.HTTPError as refusal:

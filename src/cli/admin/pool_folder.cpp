@@ -3,7 +3,7 @@
 #include "cli/local/run_folder.h"
 #include "platform/address.h"
 #include "platform/files.h"
-#include "platform/trust/tokens.h"
+#include "platform/trust/signed_request.h"
 
 namespace driftwell {
 namespace {
@@ -15,13 +15,14 @@ constexpr const char* kPatternFile = "pool.json";
 PoolFolder PoolFolder::found(const std::filesystem::path& root, const std::vector<Seed>& seeds) {
   const Descriptor lock = lock_folder(root);
   if (!std::filesystem::is_empty(root)) throw InputError("{} is not empty", root.string());
-  const NewToken token = make_token("founder", Role::administrator);
+  const Authority authority(RunFolder(root).keys());
+  const NewToken token = make_token("founder", /*reads_as_operator=*/true);
   pb::Invitation pattern;
   pattern.mutable_seeds()->Assign(seeds.begin(), seeds.end());
-  (*pattern.mutable_founding_notes())[token.note_key] = token.note_value;
-  write_invitation(root / kPatternFile, pattern);
+  (*pattern.mutable_founding_notes())[note_key(token.record.kind(), token.record.name())] =
+      sign_record(authority.signer(), token.record);
   write_secret(RunFolder(root).token_file(), token.secret + "\n");
-  const Authority made(RunFolder(root).keys());
+  write_invitation(root / kPatternFile, pattern);
   return PoolFolder(root);
 }
 
@@ -34,6 +35,15 @@ PoolFolder::PoolFolder(std::filesystem::path root) : root_(std::move(root)) {
 }
 
 Authority PoolFolder::authority() const { return Authority(RunFolder(root_).keys()); }
+
+pb::OperatorKey PoolFolder::key() const {
+  const Signer pool = authority().signer();
+  pb::OperatorKey key;
+  key.set_name(kPoolSigner);
+  key.set_pool_certificate(pool.certificate);
+  key.set_key(pool.key);
+  return key;
+}
 
 std::filesystem::path PoolFolder::token_file() const { return RunFolder(root_).token_file(); }
 

@@ -18,6 +18,8 @@ class PoolFolder {
   explicit PoolFolder(std::filesystem::path root);
 
   Authority authority() const;
+  // The pool's own key, for signing requests.
+  pb::OperatorKey key() const;
   std::filesystem::path token_file() const;
   // Where the seeds serve HTTP, unless their owners chose otherwise.
   std::vector<std::string> urls() const;

@@ -1,5 +1,7 @@
 #include "cli/admin/remote_pool.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -7,6 +9,7 @@
 #include "platform/files.h"
 #include "platform/http/admin_routes.h"
 #include "platform/proto_json.h"
+#include "platform/trust/signed_request.h"
 
 namespace driftwell {
 namespace {
@@ -17,6 +20,22 @@ constexpr auto kTimeout = 30s;
 constexpr auto kPause = 200ms;
 constexpr auto kLongestSilence = 15s;  // A server gives up on the leader sooner.
 constexpr auto kLongestConnect = 2s;   // Enough for one lost packet. A seed that is gone costs every command this.
+
+std::string from_environment(const char* name) {
+  const char* const value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+pb::OperatorKey read_operator_key(const std::filesystem::path& path) {
+  if (std::filesystem::is_directory(path)) return PoolFolder(path).key();
+  const std::string text = read_file(path);
+  try {
+    return from_json<pb::OperatorKey>(text);
+  } catch (const InputError&) {
+    // The parser's own message could quote the key.
+    throw InputError("DRIFTWELL_KEY must name the pool's folder, or a file from `driftwell token --operator`");
+  }
+}
 
 }  // namespace
 
@@ -29,31 +48,72 @@ CLI::Option* add_pool_option(CLI::App& command, std::string& pool) {
       ->envname("DRIFTWELL_POOL");
 }
 
-RemotePool::RemotePool(const std::string& pool) {
-  if (is_url(pool)) {
-    const char* const token = std::getenv("DRIFTWELL_TOKEN");
-    if (!token || *token == '\0') throw InputError("set DRIFTWELL_TOKEN to a token for {}", pool);
-    urls_ = {pool};
-    token_ = token;
-  } else {
+RemotePool::RemotePool(const std::string& pool) : urls_{pool} {
+  if (!is_url(pool)) {
     const PoolFolder folder(pool);
     urls_ = folder.urls();
-    token_ = read_file(folder.token_file());
+    key_ = folder.key();
     ::setenv("DRIFTWELL_CA", folder.authority().certificate_file().c_str(), 1);
+  } else if (const std::string key_path = from_environment("DRIFTWELL_KEY"); !key_path.empty()) {
+    key_ = read_operator_key(key_path);
+  } else {
+    token_ = from_environment("DRIFTWELL_TOKEN");
+    token_.erase(token_.find_last_not_of("\r\n ") + 1);
+    if (token_.empty()) throw InputError("set DRIFTWELL_TOKEN to a token for {}, or DRIFTWELL_KEY to a key", pool);
   }
-  token_.erase(token_.find_last_not_of("\r\n ") + 1);
+  for (const std::string& url : urls_) given_.push_back(ServerUrl::parse(url));
 }
 
-HttpClient RemotePool::client(const std::string& url) const { return HttpClient({.url = url, .token = token_}); }
+const pb::OperatorKey& RemotePool::key() const {
+  if (!key_) throw InputError("a token only reads: give the pool's folder as --pool, or name a key in DRIFTWELL_KEY");
+  return *key_;
+}
+
+HttpClientConfig RemotePool::config_for(const std::string& url) const {
+  if (!key_) return {.url = url, .token = token_};
+  return {.url = url, .sign = [key = *key_](const std::string& method, const std::string& target, ByteView body) {
+            return sign_request(key, method, target, body);
+          }};
+}
+
+// Plain HTTP would let anyone on the way read the particles and forge the answer. On loopback, a lab could use it to
+// send requests to other programs on the operator's machine.
+void RemotePool::check_member_url(const std::string& url) const {
+  key();
+  const ServerUrl named = ServerUrl::parse(url);
+  const auto is_as_plain = [&](const ServerUrl& given) {
+    return !given.secure && given.address.loopback() == named.address.loopback();
+  };
+  if (!named.secure && std::none_of(given_.begin(), given_.end(), is_as_plain)) {
+    throw InputError("its URL {} does not use https", named.text());
+  }
+}
+
+HttpClient RemotePool::client(const std::string& url) const {
+  check_member_url(url);
+  return HttpClient(config_for(url));
+}
+
+void RemotePool::also_try(const std::vector<std::string>& urls) {
+  for (const std::string& url : urls) {
+    try {
+      check_member_url(url);
+      urls_.push_back(url);
+    } catch (const InputError& error) {
+      spdlog::debug("passing over a server: {}", error.what());
+    }
+  }
+}
 
 HttpResponse RemotePool::request(const std::string& method, const std::string& target, ByteView body) {
   const auto deadline = std::chrono::steady_clock::now() + kTimeout;
   while (true) {
     std::string trouble;
     try {
-      const HttpClient server(
-          {.url = urls_.front(), .token = token_, .timeout = kLongestSilence, .connect_timeout = kLongestConnect});
-      return expect_success(server.request(method, target, body));
+      HttpClientConfig server = config_for(urls_.front());
+      server.timeout = kLongestSilence;
+      server.connect_timeout = kLongestConnect;
+      return expect_success(HttpClient(server).request(method, target, body));
     } catch (const HttpError& error) {
       if (error.status < 500 && error.status != 429) throw InputError("{}", error.what());
       trouble = error.what();
@@ -72,13 +132,6 @@ void RemotePool::expect_run(RunId run) {
   pb::Command announcement;
   announcement.set_expect_run(run);
   command(announcement);
-}
-
-void RemotePool::set_note(const std::string& key, const std::optional<Bytes>& value) {
-  pb::Command change;
-  change.mutable_note()->set_key(key);
-  if (value) change.mutable_note()->set_value(*value);
-  command(change);
 }
 
 pb::ClusterConfig RemotePool::config() { return from_json<pb::ClusterConfig>(request("GET", kConfigPath).body); }

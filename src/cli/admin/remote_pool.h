@@ -1,13 +1,18 @@
 // A live pool, as an operator's commands reach it over HTTP.
+//
+// With an operator's key, every request is signed and no secret is sent. With only a token, the pool can be read but
+// not changed, and the token goes to no URL but the one that the user gave.
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
 #include "platform/http/http_client.h"
 #include "proto/pool.pb.h"
+#include "proto/trust.pb.h"
 
 namespace driftwell {
 
@@ -19,15 +24,19 @@ CLI::Option* add_pool_option(CLI::App& command, std::string& pool);
 // Methods throw InputError if the pool refuses, and Error if it cannot be reached.
 class RemotePool {
  public:
-  // The operator's folder, or a URL with the token in DRIFTWELL_TOKEN and the pool's certificate in DRIFTWELL_CA.
+  // `pool` is the operator's folder, or a URL. A URL needs either DRIFTWELL_KEY, which names that folder or a second
+  // operator's key file, or DRIFTWELL_TOKEN. For HTTPS, DRIFTWELL_CA names the pool's certificate.
   explicit RemotePool(const std::string& pool);
 
+  // A client for a URL that a member has named. It needs a key. Throws InputError for a URL with plain HTTP, unless the
+  // user's own way to the pool is also plain, and also on loopback or also off it.
   HttpClient client(const std::string& url) const;
   // The server that answered last.
-  HttpClient client() const { return client(urls_.front()); }
+  HttpClient client() const { return HttpClient(config_for(urls_.front())); }
+  // Adds members' URLs to those that `request` tries, apart from those that `client` would refuse.
+  void also_try(const std::vector<std::string>& urls);
 
-  void also_try(const std::vector<std::string>& urls) { urls_.insert(urls_.end(), urls.begin(), urls.end()); }
-  std::string token_name() const { return token_.substr(0, token_.rfind('.')); }
+  const pb::OperatorKey& key() const;
 
   // Tries each known server in turn, for as long as an election may take.
   HttpResponse request(const std::string& method, const std::string& target, ByteView body = {});
@@ -36,12 +45,16 @@ class RemotePool {
   void command(const pb::Command& command);
   // From now on the servers take and keep step 0 of this run, and of no other that is to come.
   void expect_run(RunId run);
-  void set_note(const std::string& key, const std::optional<Bytes>& value);
   pb::ClusterConfig config();
 
  private:
+  HttpClientConfig config_for(const std::string& url) const;
+  void check_member_url(const std::string& url) const;
+
   std::vector<std::string> urls_;
-  std::string token_;
+  std::vector<ServerUrl> given_;  // What the user or the pool's folder named, as opposed to a member.
+  std::optional<pb::OperatorKey> key_;
+  std::string token_;  // Empty if there is a key.
 };
 
 }  // namespace driftwell

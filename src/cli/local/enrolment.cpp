@@ -4,8 +4,8 @@
 
 #include "cli/local/recipients.h"
 #include "cli/new_run.h"
+#include "platform/trust/access_list.h"
 #include "platform/trust/authority.h"
-#include "platform/trust/tokens.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -43,9 +43,15 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
   for (const std::string& lab : labs) {
     write_invitation(folder.invitation(lab), authority.invite(lab, kInvitationLifetime, seeds));
   }
-  if (check_token(config, folder.read_token())) return;
-  const NewToken token = make_token("run", Role::administrator);
-  (*config.mutable_notes())[token.note_key] = token.note_value;
+  AccessList access(authority.signer().certificate);
+  access.add_notes(config);
+  if (access.find_token(folder.read_token())) return;
+  NewToken token = make_token("run", /*reads_as_operator=*/true);
+  if (const auto earlier = access.find(token.record.kind(), token.record.name())) {
+    token.record.set_serial(earlier->serial());
+  }
+  (*config.mutable_notes())[note_key(token.record.kind(), token.record.name())] =
+      sign_record(authority.signer(), token.record);
   write_secret(folder.token_file(), token.secret + "\n");
 }
 

@@ -113,14 +113,14 @@ Bytes encode_upload(const SliceRecord& base) {
 
 std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store) {
   return {
-      {"POST", kCommandPath, Role::administrator,
+      {"POST", kCommandPath, Role::key_holder,
        [&clock, &node](const HttpRequest& request) { return run_command(clock, node, request); }, kMaxCommandBytes},
       {"GET", kConfigPath, Role::administrator, [&node](const HttpRequest&) { return show_config(node); }},
-      {"POST", kSlicePath, Role::administrator,
+      {"POST", kSlicePath, Role::key_holder,
        [&node, &store](const HttpRequest& request) { return take_slice(node, store, request); }, kMaxUploadBytes},
       {"GET", kHoldingsPath, Role::administrator,
        [&node, &store](const HttpRequest& request) { return show_holdings(node, store, request); }},
-      {"POST", kBranchPath, Role::administrator,
+      {"POST", kBranchPath, Role::key_holder,
        [&node, &store](const HttpRequest& request) { return branch_slice(node, store, request); }, kMaxCommandBytes}};
 }
 

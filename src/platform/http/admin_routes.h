@@ -1,4 +1,5 @@
-// The part of the HTTP API that needs an operator's token, and what the command line needs to call it.
+// The part of the HTTP API that is for operators, and what the command line needs to call it. Every POST must be
+// signed.
 #pragma once
 
 #include <vector>

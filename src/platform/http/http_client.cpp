@@ -159,7 +159,11 @@ HttpClient HttpClient::with_timeout(std::chrono::milliseconds timeout) const {
 HttpResponse HttpClient::request(const std::string& method, const std::string& target, ByteView body,
                                  const BodySink& sink) const {
   Transfer transfer(config_, sink);
-  if (!config_.token.empty()) transfer.add_header("Authorization: Bearer " + config_.token);
+  if (config_.sign) {
+    transfer.add_header("Authorization: " + config_.sign(method, target, body));
+  } else if (!config_.token.empty()) {
+    transfer.add_header("Authorization: Bearer " + config_.token);
+  }
   return transfer.perform(method, server_.text() + target, body);
 }
 

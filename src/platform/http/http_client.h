@@ -33,6 +33,8 @@ struct HttpClientConfig {
   std::string token;
   std::chrono::milliseconds timeout = std::chrono::seconds(60);  // The longest silence.
   std::optional<std::chrono::milliseconds> connect_timeout;      // If unset, `timeout`.
+  // If set, it gives each request's Authorization header, in place of the token.
+  std::function<std::string(const std::string& method, const std::string& target, ByteView body)> sign;
 };
 
 // Methods may be called from several threads, and throw ConnectionError.

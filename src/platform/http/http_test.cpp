@@ -10,7 +10,6 @@
 
 #include "platform/http/http_client.h"
 #include "platform/http/http_server.h"
-#include "platform/trust/tokens.h"
 
 namespace driftwell {
 namespace {
@@ -64,7 +63,7 @@ class Http : public testing::Test {
 
   // Any token that ends in "secret" is valid, and is its caller's name.
   Authenticated authenticate(const RequestHead& head) const {
-    const std::string token = bearer_token(head.authorization);
+    const std::string token = head.authorization.substr(head.authorization.find(' ') + 1);
     if (!token.ends_with("secret") || revoked_) throw HttpError(401, "wrong");
     const Role role = token.starts_with("operator") ? Role::administrator : Role::researcher;
     return {{token == "secret" ? "vera" : token, role}, [this] { return !revoked_; }};

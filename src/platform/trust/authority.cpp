@@ -50,10 +50,12 @@ uint64_t Authority::pool() const { return pool_id(read_file(certificate_file()))
 
 std::filesystem::path Authority::certificate_file() const { return folder_ / kCertificateFile; }
 
+Signer Authority::signer() const { return {read_file(certificate_file()), read_file(folder_ / kKeyFile)}; }
+
 pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds lifetime,
                                  const std::vector<Seed>& seeds) const {
   check_name(lab);
-  const Signer pool{read_file(certificate_file()), read_file(folder_ / kKeyFile)};
+  const Signer pool = signer();
   pb::Invitation invitation;
   invitation.set_lab(lab);
   invitation.mutable_seeds()->Assign(seeds.begin(), seeds.end());

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "platform/trust/certificates.h"
 #include "proto/trust.pb.h"
 
 namespace driftwell {
@@ -29,6 +30,9 @@ class Authority {
   uint64_t pool() const;
   // What HTTPS clients should trust.
   std::filesystem::path certificate_file() const;
+
+  // The pool's certificate and its private key.
+  Signer signer() const;
 
   // Lets any number of servers join as members of `lab` until `lifetime` has passed. They stay members after that.
   pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, const std::vector<Seed>& seeds) const;

@@ -5,7 +5,6 @@
 #include <fstream>
 
 #include "platform/files.h"
-#include "platform/trust/peer_authorizer.h"
 
 namespace driftwell {
 namespace {
@@ -48,6 +47,10 @@ void CertificateRenewer::schedule_renewal() {
 }
 
 void CertificateRenewer::update(const PoolView& view) {
+  const uint64_t access_version = credentials_.access().version();
+  if (std::exchange(access_version_, access_version) != access_version) {
+    in_background([this] { credentials_.save_access(); });
+  }
   if (!view.caught_up) return;
   if (clock_.now() >= next_seeds_) {
     const std::vector<Seed> seeds = choose_seeds(*view.config, credentials_.identity().name);
@@ -56,11 +59,7 @@ void CertificateRenewer::update(const PoolView& view) {
       in_background([this, seeds] { credentials_.remember_seeds(seeds); });
     }
   }
-  if (std::exchange(config_, view.config) == view.config) return;
-  note_membership(*config_);
-  const std::array revoked{names_noted(*config_, kRevokedServer), names_noted(*config_, kRevokedLab)};
-  if (std::exchange(revoked_, revoked) == revoked) return;
-  in_background([this, revoked] { credentials_.write_revocations(revoked[0], revoked[1]); });
+  if (std::exchange(config_, view.config) != view.config) note_membership(*config_);
 }
 
 ConfigVersion CertificateRenewer::seen_config() const {

@@ -1,6 +1,6 @@
-// Keeps a server's credentials folder up to date in the background: it renews the certificate, passes revocations on
-// to etcd, and notes some members to ask if the data folder is ever lost, and which membership it has seen in case
-// the folder is ever old.
+// Keeps a server's credentials folder up to date in the background. It renews the certificate and saves the access
+// list. It also notes some members to ask if the data folder is ever lost, and the newest membership that the server
+// has seen, in case the data folder is ever restored from an old backup.
 #pragma once
 
 #include "cluster/view.h"
@@ -27,8 +27,8 @@ class CertificateRenewer {
   Clock& clock_;
   Credentials& credentials_;
   std::shared_ptr<const pb::ClusterConfig> config_;
-  std::optional<std::array<std::vector<std::string>, 2>> revoked_;  // Servers and labs, as last written.
-  std::vector<std::string> members_;                                // As of the configuration version last noted.
+  uint64_t access_version_ = 0;       // As last saved.
+  std::vector<std::string> members_;  // As of the configuration version last noted.
   Instant next_seeds_;
   JobThread thread_{"renewer"};
 };

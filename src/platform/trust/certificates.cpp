@@ -1,5 +1,7 @@
 #include "platform/trust/certificates.h"
 
+#include <openssl/core_names.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -49,6 +51,29 @@ Certificate read_certificate(BIO* stream) {
   Certificate certificate(PEM_read_bio_X509(stream, nullptr, nullptr, nullptr));
   if (!certificate) throw DataError("a certificate is unreadable");
   return certificate;
+}
+
+const unsigned char* unsigned_data(ByteView bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
+
+Bytes encode_public_key(EVP_PKEY* key) {
+  unsigned char* point = nullptr;
+  const size_t size = key != nullptr ? EVP_PKEY_get1_encoded_public_key(key, &point) : 0;
+  if (size == 0) throw DataError("a public key is unreadable");
+  Bytes encoded(reinterpret_cast<const char*>(point), size);
+  OPENSSL_free(point);
+  return encoded;
+}
+
+// Null if the bytes are not a point on the curve.
+Owned<EVP_PKEY, EVP_PKEY_free> decode_public_key(Bytes point) {
+  char curve[] = "P-256";
+  OSSL_PARAM fields[] = {OSSL_PARAM_construct_utf8_string(OSSL_PKEY_PARAM_GROUP_NAME, curve, 0),
+                         OSSL_PARAM_construct_octet_string(OSSL_PKEY_PARAM_PUB_KEY, point.data(), point.size()),
+                         OSSL_PARAM_construct_end()};
+  const Owned<EVP_PKEY_CTX, EVP_PKEY_CTX_free> context(EVP_PKEY_CTX_new_from_name(nullptr, "EC", nullptr));
+  EVP_PKEY* key = nullptr;
+  if (EVP_PKEY_fromdata_init(context.get()) == 1) EVP_PKEY_fromdata(context.get(), &key, EVP_PKEY_PUBLIC_KEY, fields);
+  return Owned<EVP_PKEY, EVP_PKEY_free>(key);
 }
 
 uint64_t hash_number(ByteView text) { return ByteReader(sha256(text)).get<uint64_t>(); }
@@ -150,10 +175,56 @@ std::string to_hex(ByteView bytes) {
   return text;
 }
 
+Bytes from_hex(std::string_view text) {
+  Bytes bytes;
+  for (; !text.empty(); text.remove_prefix(2)) {
+    unsigned char byte = 0;
+    if (text.size() < 2 || std::from_chars(text.data(), text.data() + 2, byte, 16).ptr != text.data() + 2) {
+      throw DataError("that is not hexadecimal");
+    }
+    bytes += static_cast<char>(byte);
+  }
+  return bytes;
+}
+
+uint64_t microseconds_since_1970(WallTime time) {
+  return std::chrono::duration_cast<std::chrono::microseconds>(time.time_since_epoch()).count();
+}
+
 std::string make_key() {
   const PrivateKey key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   return to_pem(
       [&](BIO* out) { return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr); });
+}
+
+Bytes public_half_of_key(const std::string& key) { return encode_public_key(read_key(key).get()); }
+
+Bytes public_key_in_certificate(const std::string& certificate) {
+  return encode_public_key(X509_get0_pubkey(read_certificate(reader(certificate).get()).get()));
+}
+
+Bytes make_signature(const std::string& key, ByteView message) {
+  const PrivateKey signer = read_key(key);
+  const Owned<EVP_MD_CTX, EVP_MD_CTX_free> context(EVP_MD_CTX_new());
+  size_t size = EVP_PKEY_get_size(signer.get());
+  Bytes signature(size, 0);
+  if (EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, signer.get()) != 1 ||
+      EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(signature.data()), &size, unsigned_data(message),
+                     message.size()) != 1) {
+    throw DataError("a key cannot sign");
+  }
+  signature.resize(size);
+  return signature;
+}
+
+bool is_valid_signature(ByteView public_key, ByteView message, ByteView signature) {
+  const auto key = decode_public_key(Bytes(public_key));
+  const Owned<EVP_MD_CTX, EVP_MD_CTX_free> context(EVP_MD_CTX_new());
+  const bool valid = key && EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr, key.get()) == 1 &&
+                     EVP_DigestVerify(context.get(), unsigned_data(signature), signature.size(), unsigned_data(message),
+                                      message.size()) == 1;
+  ERR_clear_error();  // A TLS connection on this thread would take the errors for its own.
+  return valid;
 }
 
 std::string make_pool_certificate(const std::string& key) {

@@ -1,5 +1,5 @@
-// The little of OpenSSL that a pool needs: keys, its three kinds of certificate, hashes and random bytes.
-// Keys and certificates are PEM text. Anything unreadable throws DataError.
+// The little of OpenSSL that a pool needs: keys, its three kinds of certificate, signatures, hashes and random bytes.
+// Private keys and certificates are PEM text. Anything unreadable throws DataError.
 #pragma once
 
 #include <openssl/x509.h>
@@ -20,8 +20,16 @@ constexpr const char* kAnyServerHost = "server.driftwell.invalid";
 Bytes random_bytes(size_t count);
 Bytes sha256(ByteView bytes);
 std::string to_hex(ByteView bytes);
+Bytes from_hex(std::string_view text);
+uint64_t microseconds_since_1970(WallTime time);
 
 std::string make_key();
+
+// A public key is an uncompressed point on P-256, and a signature is ECDSA over SHA-256, in DER.
+Bytes public_half_of_key(const std::string& key);
+Bytes public_key_in_certificate(const std::string& certificate);
+Bytes make_signature(const std::string& key, ByteView message);
+bool is_valid_signature(ByteView public_key, ByteView message, ByteView signature);
 
 struct Signer {
   std::string certificate;

@@ -1,9 +1,11 @@
 #include "platform/trust/credentials.h"
 
 #include <openssl/ssl.h>
+#include <spdlog/spdlog.h>
 
 #include "platform/files.h"
 #include "platform/trust/tls_session.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -43,7 +45,8 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
   }
   write_secret(pool_file(), invitation_.pool_certificate());
   renew();
-  if (!std::filesystem::exists(revocations_file())) write_revocations({}, {});
+  load_access();
+  save_access();
   write_invitation(invitation_file(folder_), invitation_);
 }
 
@@ -77,9 +80,28 @@ void Credentials::renew() {
   https_ = nullptr;
 }
 
-void Credentials::write_revocations(const std::vector<std::string>& servers,
-                                    const std::vector<std::string>& labs) const {
-  write_secret(revocations_file(), make_revocation_list(key_, servers, labs));
+// A damaged file does not stop the server, since the cluster configuration has the records too.
+void Credentials::load_access() {
+  access_.emplace(invitation_.pool_certificate());
+  if (!std::filesystem::exists(access_file())) return;
+  try {
+    const auto saved = parse<pb::SignedRecords>(read_file(access_file()));
+    for (const Bytes& record : saved.records()) access_->add(record);
+  } catch (const DataError& error) {
+    spdlog::warn("{} is damaged: {}", access_file().string(), error.what());
+  }
+}
+
+void Credentials::save_access() {
+  const std::lock_guard lock(saving_mutex_);
+  const uint64_t version = access_->version();
+  if (saved_access_version_ == version) return;
+  pb::SignedRecords all;
+  for (Bytes& record : access_->signed_records()) all.add_records(std::move(record));
+  write_secret(access_file(), all.SerializeAsString());
+  write_secret(revocations_file(), make_revocation_list(key_, access_->names(pb::AccessRecord::SERVER, true),
+                                                        access_->names(pb::AccessRecord::LAB, true)));
+  saved_access_version_ = version;
 }
 
 void Credentials::remember_seeds(const std::vector<Seed>& seeds) const {

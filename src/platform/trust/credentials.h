@@ -1,4 +1,5 @@
-// One server's own key and certificates, in a folder apart from its data, which may be wiped or restored.
+// One server's own key and certificates, and its list of the pool's tokens and revocations. They lie in a folder apart
+// from its data, because the data may be wiped or restored from a backup.
 #pragma once
 
 #include <openssl/types.h>
@@ -9,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "platform/trust/access_list.h"
 #include "platform/trust/authority.h"
 #include "platform/trust/certificates.h"
 
@@ -32,6 +34,8 @@ class Credentials {
   const Identity& identity() const { return identity_; }
   uint64_t pool() const { return pool_; }
   std::chrono::seconds lifetime() const { return lifetime_; }
+  AccessList& access() { return *access_; }
+  const AccessList& access() const { return *access_; }
 
   // etcd reads these again from time to time.
   std::filesystem::path key_file() const { return folder_ / "server.key"; }
@@ -48,12 +52,15 @@ class Credentials {
 
   // These block, and throw DiskError.
   void renew();
-  void write_revocations(const std::vector<std::string>& servers, const std::vector<std::string>& labs) const;
+  // Stores the access list if it has changed, and passes its revocations on to etcd.
+  void save_access();
   // Replaces the invitation's seeds for the next start, as they may all be gone by then.
   void remember_seeds(const std::vector<Seed>& seeds) const;
 
  private:
+  std::filesystem::path access_file() const { return folder_ / "access"; }
   std::string make_chain() const;
+  void load_access();
 
   std::filesystem::path folder_;
   pb::Invitation invitation_;
@@ -63,6 +70,10 @@ class Credentials {
   std::string key_;
   Identity identity_;
   uint64_t pool_ = 0;
+  std::optional<AccessList> access_;  // Set by the constructor.
+
+  std::mutex saving_mutex_;
+  std::optional<uint64_t> saved_access_version_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<SSL_CTX> link_;

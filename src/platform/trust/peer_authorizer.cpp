@@ -7,11 +7,13 @@ namespace {
 
 constexpr size_t kMaxProven = 1 << 16;
 
+}  // namespace
+
 // `member` is the enrolled server with the same ID, if any. Once its invitation has expired, a lab can neither add a
 // server nor give one a new key.
-std::string objection(const Identity& peer, const pb::Server* member, const pb::ClusterConfig& config, bool current) {
-  if (config.notes().contains(kRevokedServer + peer.name)) return fmt::format("{} has been revoked", peer.name);
-  if (config.notes().contains(kRevokedLab + peer.lab)) return fmt::format("the lab {} has been revoked", peer.lab);
+std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* member, bool current) const {
+  if (access_.is_revoked(pb::AccessRecord::SERVER, peer.name)) return fmt::format("{} has been revoked", peer.name);
+  if (access_.is_revoked(pb::AccessRecord::LAB, peer.lab)) return fmt::format("the lab {} has been revoked", peer.lab);
   if (member && member->name() != peer.name) {
     return fmt::format("its name has the same hash as {}: choose another", member->name());
   }
@@ -21,17 +23,6 @@ std::string objection(const Identity& peer, const pb::Server* member, const pb::
   const bool known = member && member->credential() == peer.fingerprint;
   if (!known && std::chrono::system_clock::now() > peer.join_by) return "its invitation has expired";
   return "";
-}
-
-}  // namespace
-
-std::vector<std::string> names_noted(const pb::ClusterConfig& config, std::string_view prefix) {
-  std::vector<std::string> names;
-  for (const auto& note : config.notes()) {
-    if (note.first.starts_with(prefix)) names.push_back(note.first.substr(prefix.size()));
-  }
-  std::sort(names.begin(), names.end());
-  return names;
 }
 
 void PeerAuthorizer::update(const PoolView& view) {
@@ -47,7 +38,7 @@ std::string PeerAuthorizer::judge(const Identity& peer) {
   const std::lock_guard lock(mutex_);
   const ServerId id = server_id(peer.name);
   const auto member = members_.find(id);
-  std::string why = objection(peer, member == members_.end() ? nullptr : member->second, *config_, current_);
+  std::string why = objection(peer, member == members_.end() ? nullptr : member->second, current_);
   if (proven_.size() >= kMaxProven) proven_.clear();  // Open links are judged again within moments.
   if (why.empty()) proven_[id] = peer;
   return why;
@@ -67,7 +58,7 @@ std::string PeerAuthorizer::admit(const pb::Server& server, const pb::ClusterCon
   const auto member =
       std::find_if(config.members().begin(), config.members().end(),
                    [id](const pb::MemberEntry& entry) { return server_id(entry.server().name()) == id; });
-  return objection(identity, member == config.members().end() ? nullptr : &member->server(), config, true);
+  return objection(identity, member == config.members().end() ? nullptr : &member->server(), true);
 }
 
 }  // namespace driftwell

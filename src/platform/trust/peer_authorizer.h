@@ -1,5 +1,5 @@
-// Decides which holders of a valid certificate are welcome, by the cluster configuration: its revocations, and the lab
-// and key that each member enrolled with. All methods may be called from any thread.
+// Decides which holders of a valid certificate may connect: those that are not revoked, and that show the lab and the
+// key with which they enrolled. All methods may be called from any thread.
 #pragma once
 
 #include <memory>
@@ -7,19 +7,14 @@
 #include <unordered_map>
 
 #include "cluster/view.h"
-#include "platform/trust/certificates.h"
+#include "platform/trust/access_list.h"
 
 namespace driftwell {
 
-// The keys of Cluster configuration.notes that revoke, once a name is appended.
-constexpr const char* kRevokedServer = "revoked/server/";
-constexpr const char* kRevokedLab = "revoked/lab/";
-
-// What follows `prefix` in the cluster configuration's notes, sorted.
-std::vector<std::string> names_noted(const pb::ClusterConfig& config, std::string_view prefix);
-
 class PeerAuthorizer {
  public:
+  explicit PeerAuthorizer(const AccessList& access) : access_(access) {}
+
   void update(const PoolView& view);
 
   // Why this peer may not have a link, or nothing.
@@ -28,6 +23,9 @@ class PeerAuthorizer {
   std::string admit(const pb::Server& server, const pb::ClusterConfig& config) const;
 
  private:
+  std::string objection(const Identity& peer, const pb::Server* member, bool current) const;
+
+  const AccessList& access_;
   mutable std::mutex mutex_;
   std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<const pb::ClusterConfig>();
   std::unordered_map<ServerId, const pb::Server*> members_;  // Into `config_`.

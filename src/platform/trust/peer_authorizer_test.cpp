@@ -4,7 +4,6 @@
 
 #include "platform/files.h"
 #include "platform/test_bed.h"
-#include "platform/trust/tokens.h"
 
 namespace driftwell {
 namespace {
@@ -30,7 +29,8 @@ class PeerAuthorizerTest : public testing::Test {
 
   TestBed pool_;
   pb::ClusterConfig config_;
-  PeerAuthorizer peer_authorizer_;
+  AccessList access_{pool_.authority.signer().certificate};
+  PeerAuthorizer peer_authorizer_{access_};
 };
 
 TEST_F(PeerAuthorizerTest, ALabCannotPassAsAnothersServer) {
@@ -60,8 +60,8 @@ TEST_F(PeerAuthorizerTest, AnExpiredInvitationKeepsMembersButAdmitsNoNewServerOr
 }
 
 TEST_F(PeerAuthorizerTest, RevocationNamesAServerOrALab) {
-  (*config_.mutable_notes())[std::string(kRevokedServer) + "a"];
-  (*config_.mutable_notes())[std::string(kRevokedLab) + "south"];
+  access_.add(pool_.revocation(pb::AccessRecord::SERVER, "a"));
+  access_.add(pool_.revocation(pb::AccessRecord::LAB, "south"));
   EXPECT_THAT(judge(pool_.enrol("a", "north")->identity()), HasSubstr("revoked"));
   EXPECT_THAT(judge(pool_.enrol("b", "south")->identity()), HasSubstr("revoked"));
   EXPECT_EQ(judge(pool_.enrol("c", "north")->identity()), "");
@@ -91,16 +91,6 @@ TEST_F(PeerAuthorizerTest, RenewalKeepsTheKey) {
   EXPECT_EQ(
       verify_chain(credentials->invitation().pool_certificate(), read_file(credentials->chain_file())).fingerprint,
       credentials->identity().fingerprint);
-}
-
-TEST_F(PeerAuthorizerTest, ATokenIsValidOnlyWhileItsNoteStands) {
-  const NewToken token = make_token("ada.lovelace", Role::researcher);
-  EXPECT_FALSE(check_token(config_, token.secret));
-  (*config_.mutable_notes())[token.note_key] = token.note_value;
-  EXPECT_EQ(check_token(config_, token.secret)->role, Role::researcher);
-  EXPECT_FALSE(check_token(config_, token.secret + "0"));
-  EXPECT_FALSE(check_token(config_, make_token("ada.lovelace", Role::administrator).secret));
-  EXPECT_FALSE(check_token(config_, ""));
 }
 
 }  // namespace

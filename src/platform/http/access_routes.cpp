@@ -1,0 +1,44 @@
+#include "platform/http/access_routes.h"
+
+#include <spdlog/spdlog.h>
+
+#include "platform/proto_json.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMaxRecordBytes = 4 << 10;
+
+HttpResponse report(const Node& node, const AccessList& access) {
+  pb::AccessReport report;
+  for (Bytes& record : access.signed_records()) report.add_records(std::move(record));
+  const auto view = node.view();
+  for (const pb::MemberEntry& entry : view->config->members()) {
+    pb::AccessReport::Member& member = *report.add_members();
+    member.set_name(entry.server().name());
+    member.set_lab(entry.server().lab());
+    member.set_url(entry.server().url());
+  }
+  return {.body = to_json(report)};
+}
+
+HttpResponse take_record(Credentials& credentials, const HttpRequest& request) try {
+  const pb::AccessRecord record = credentials.access().verify(request.body);
+  spdlog::info("the operator {} has sent the record {}", request.caller.name, note_key(record.kind(), record.name()));
+  credentials.access().add(request.body);
+  credentials.save_access();
+  return {.body = "{}"};
+} catch (const DataError& error) {
+  throw InputError("{}", error.what());
+}
+
+}  // namespace
+
+std::vector<Route> access_routes(const Node& node, Credentials& credentials) {
+  return {{"GET", kAccessPath, Role::administrator,
+           [&node, &credentials](const HttpRequest&) { return report(node, credentials.access()); }},
+          {"POST", kAccessPath, Role::key_holder,
+           [&credentials](const HttpRequest& request) { return take_record(credentials, request); }, kMaxRecordBytes}};
+}
+
+}  // namespace driftwell

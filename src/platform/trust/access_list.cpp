@@ -1,0 +1,144 @@
+#include "platform/trust/access_list.h"
+
+#include <openssl/crypto.h>
+#include <spdlog/spdlog.h>
+
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kSecretBytes = 24;
+
+// The first line keeps a record from passing for a request or a certificate, which the same key signs.
+std::string text_to_sign(uint64_t pool, const Bytes& record) {
+  return fmt::format("driftwell access record\n{}\n{}", pool, record);
+}
+
+}  // namespace
+
+std::string note_key(pb::AccessRecord::Kind kind, const std::string& name) {
+  if (kind == pb::AccessRecord::TOKEN) return "token/" + name;
+  return (kind == pb::AccessRecord::SERVER ? "revoked/server/" : "revoked/lab/") + name;
+}
+
+bool is_access_note(const std::string& key) { return key.starts_with("token/") || key.starts_with("revoked/"); }
+
+Bytes sign_record(const Signer& pool, pb::AccessRecord record) {
+  record.set_serial(std::max(record.serial() + 1, microseconds_since_1970(std::chrono::system_clock::now())));
+  pb::SignedRecord sealed;
+  sealed.set_record(record.SerializeAsString());
+  sealed.set_signature(make_signature(pool.key, text_to_sign(pool_id(pool.certificate), sealed.record())));
+  return sealed.SerializeAsString();
+}
+
+NewToken make_token(const std::string& name, bool reads_as_operator) {
+  NewToken token{.secret = name + "." + to_hex(random_bytes(kSecretBytes))};
+  token.record.set_kind(pb::AccessRecord::TOKEN);
+  token.record.set_name(name);
+  token.record.set_token_sha256(sha256(token.secret));
+  token.record.set_reads_as_operator(reads_as_operator);
+  return token;
+}
+
+AccessList::AccessList(const std::string& pool_certificate)
+    : pool_(pool_id(pool_certificate)), pool_public_key_(public_key_in_certificate(pool_certificate)) {}
+
+pb::AccessRecord AccessList::verify(const Bytes& signed_record) const {
+  pb::SignedRecord sealed;
+  if (!sealed.ParseFromString(signed_record) ||
+      !is_valid_signature(pool_public_key_, text_to_sign(pool_, sealed.record()), sealed.signature())) {
+    throw DataError("the pool's key has not signed that record");
+  }
+  return parse<pb::AccessRecord>(sealed.record());
+}
+
+void AccessList::add(const Bytes& signed_record) {
+  pb::AccessRecord record = verify(signed_record);
+  const std::lock_guard lock(mutex_);
+  Entry& entry = entries_[note_key(record.kind(), record.name())];
+  if (record.serial() <= entry.record.serial()) return;
+  entry = {std::move(record), signed_record};
+  ++version_;
+}
+
+void AccessList::add_notes(const pb::ClusterConfig& config) {
+  std::vector<std::pair<std::string, Bytes>> changed;
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(notes_, [&](const auto& note) { return !config.notes().contains(note.first); });
+    for (const auto& note : config.notes()) {
+      if (!is_access_note(note.first)) continue;
+      const auto [seen, is_new] = notes_.try_emplace(note.first, note.second);
+      if (!is_new && seen->second == note.second) continue;
+      seen->second = note.second;
+      changed.emplace_back(*seen);
+    }
+  }
+  for (const auto& [key, value] : changed) {
+    try {
+      add(value);
+    } catch (const DataError& error) {
+      spdlog::warn("ignoring the note {:?} of the cluster configuration: {}", key, error.what());
+    }
+  }
+}
+
+uint64_t AccessList::version() const {
+  const std::lock_guard lock(mutex_);
+  return version_;
+}
+
+std::vector<Bytes> AccessList::signed_records() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Bytes> records;
+  records.reserve(entries_.size());
+  for (const auto& [key, entry] : entries_) records.push_back(entry.signed_record);
+  return records;
+}
+
+std::vector<pb::Command::Note> AccessList::missing_from(const pb::ClusterConfig& config) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<pb::Command::Note> missing;
+  for (const auto& [key, entry] : entries_) {
+    const auto note = config.notes().find(key);
+    if (note != config.notes().end() && note->second == entry.signed_record) continue;
+    missing.emplace_back().set_key(key);
+    missing.back().set_value(entry.signed_record);
+  }
+  return missing;
+}
+
+std::optional<pb::AccessRecord> AccessList::find(pb::AccessRecord::Kind kind, const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(note_key(kind, name));
+  if (entry == entries_.end()) return std::nullopt;
+  return entry->second.record;
+}
+
+std::optional<pb::AccessRecord> AccessList::find_token(std::string_view secret) const {
+  std::optional<pb::AccessRecord> record =
+      find(pb::AccessRecord::TOKEN, std::string(secret.substr(0, secret.rfind('.'))));
+  const Bytes hash = sha256(secret);
+  if (!record || record->revoked() || record->token_sha256().size() != hash.size() ||
+      CRYPTO_memcmp(record->token_sha256().data(), hash.data(), hash.size()) != 0) {
+    return std::nullopt;
+  }
+  return record;
+}
+
+bool AccessList::is_revoked(pb::AccessRecord::Kind kind, const std::string& name) const {
+  const std::optional<pb::AccessRecord> record = find(kind, name);
+  return record && record->revoked();
+}
+
+std::vector<std::string> AccessList::names(pb::AccessRecord::Kind kind, bool revoked) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> names;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.record.kind() == kind && entry.record.revoked() == revoked) names.push_back(entry.record.name());
+  }
+  return names;
+}
+
+}  // namespace driftwell

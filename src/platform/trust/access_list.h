@@ -1,0 +1,76 @@
+// The pool's tokens and revocations, as records that the pool's key has signed.
+//
+// Records reach a server in the notes of the cluster configuration, and straight from the operator. The server checks
+// every signature itself, keeps the newest record for each name, and never forgets one. So no member, not even the
+// leader, can forge a token, take a revocation back or bring an old token back to life.
+// All methods may be called from any thread.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "platform/trust/certificates.h"
+#include "proto/pool.pb.h"
+#include "proto/trust.pb.h"
+
+namespace driftwell {
+
+// The key under which the cluster configuration's notes hold the record.
+std::string note_key(pb::AccessRecord::Kind kind, const std::string& name);
+bool is_access_note(const std::string& key);
+
+// Returns a serialized pb::SignedRecord. Its serial number is from the clock, and higher than the one it had.
+Bytes sign_record(const Signer& pool, pb::AccessRecord record);
+
+// A token is its name, a dot and random digits. Its record holds only the hash, and is not signed yet.
+struct NewToken {
+  std::string secret;
+  pb::AccessRecord record;
+};
+NewToken make_token(const std::string& name, bool reads_as_operator);
+
+class AccessList {
+ public:
+  explicit AccessList(const std::string& pool_certificate);
+
+  uint64_t pool() const { return pool_; }
+  const Bytes& pool_public_key() const { return pool_public_key_; }
+
+  // Throws DataError unless this pool's key has signed the record.
+  pb::AccessRecord verify(const Bytes& signed_record) const;
+  // Keeps the record unless a newer one is known. Throws as `verify` does.
+  void add(const Bytes& signed_record);
+  // Adds the records in the notes. One that the pool's key has not signed is logged and ignored.
+  void add_notes(const pb::ClusterConfig& config);
+
+  // Rises whenever a record is kept.
+  uint64_t version() const;
+  std::vector<Bytes> signed_records() const;
+  // The notes that `config` lacks, or has only an older record for.
+  std::vector<pb::Command::Note> missing_from(const pb::ClusterConfig& config) const;
+
+  std::optional<pb::AccessRecord> find(pb::AccessRecord::Kind kind, const std::string& name) const;
+  // The record of a token that is in force.
+  std::optional<pb::AccessRecord> find_token(std::string_view secret) const;
+  bool is_revoked(pb::AccessRecord::Kind kind, const std::string& name) const;
+  // Sorted.
+  std::vector<std::string> names(pb::AccessRecord::Kind kind, bool revoked) const;
+
+ private:
+  struct Entry {
+    pb::AccessRecord record;
+    Bytes signed_record;
+  };
+
+  const uint64_t pool_;
+  const Bytes pool_public_key_;
+  mutable std::mutex mutex_;
+  std::map<std::string, Entry> entries_;  // By note key.
+  std::map<std::string, Bytes> notes_;    // As they were last seen, so that each signature is checked only once.
+  uint64_t version_ = 0;
+};
+
+}  // namespace driftwell

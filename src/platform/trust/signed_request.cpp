@@ -1,0 +1,75 @@
+#include "platform/trust/signed_request.h"
+
+#include <sstream>
+
+namespace driftwell {
+namespace {
+
+using std::chrono::system_clock;
+
+constexpr std::string_view kScheme = "Signed ";
+
+// `claims` is the header up to the signature. Neither it nor the method can hold a line break.
+std::string text_to_sign(uint64_t pool, std::string_view claims, std::string_view method, std::string_view target) {
+  return fmt::format("driftwell request\n{}\n{}\n{}\n{}", pool, claims, method, target);
+}
+
+std::optional<pb::AccessRecord> operator_record(const AccessList& access, const std::string& name) {
+  std::optional<pb::AccessRecord> record = access.find(pb::AccessRecord::TOKEN, name);
+  if (!record || record->revoked() || record->operator_public_key().empty()) return std::nullopt;
+  return record;
+}
+
+}  // namespace
+
+std::string sign_request(const pb::OperatorKey& key, std::string_view method, std::string_view target, ByteView body,
+                         WallTime now) {
+  const auto nonce = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>();
+  const std::string claims =
+      fmt::format("{}{} {} {} {}", kScheme, key.name(), system_clock::to_time_t(now), nonce, to_hex(sha256(body)));
+  const std::string text = text_to_sign(pool_id(key.pool_certificate()), claims, method, target);
+  return claims + " " + to_hex(make_signature(key.key(), text));
+}
+
+bool is_signed(std::string_view authorization) { return authorization.starts_with(kScheme); }
+
+bool VerifiedRequest::signer_is_valid(const AccessList& access) const {
+  if (signer == kPoolSigner) return true;
+  const std::optional<pb::AccessRecord> record = operator_record(access, signer);
+  return record && record->serial() == signer_serial;
+}
+
+VerifiedRequest verify_request(const AccessList& access, std::string_view authorization, std::string_view method,
+                               std::string_view target, WallTime now) {
+  if (!is_signed(authorization) || authorization.find('\n') != std::string_view::npos) {
+    throw DataError("it is not signed with an operator's key");
+  }
+  const std::string_view claims = authorization.substr(0, authorization.rfind(' '));
+  VerifiedRequest request;
+  std::time_t signed_at = 0;
+  std::istringstream fields{std::string(claims)};
+  fields.ignore(kScheme.size()) >> request.signer >> signed_at >> request.nonce >> request.body_hash;
+  if (!fields) throw DataError("the signature is malformed");
+
+  Bytes public_key = access.pool_public_key();
+  if (request.signer != kPoolSigner) {
+    const std::optional<pb::AccessRecord> record = operator_record(access, request.signer);
+    if (!record) throw DataError("the key is not an operator's, or has been revoked");
+    public_key = record->operator_public_key();
+    request.signer_serial = record->serial();
+  }
+  const Bytes signature = from_hex(authorization.substr(claims.size() + 1));
+  if (!is_valid_signature(public_key, text_to_sign(access.pool(), claims, method, target), signature)) {
+    throw DataError("the signature is wrong, or is for another pool or another request");
+  }
+
+  const std::time_t earliest = system_clock::to_time_t(now - kSignatureLifetime);
+  const std::time_t latest = system_clock::to_time_t(now + kSignatureLifetime);
+  if (signed_at <= earliest || signed_at > latest) {
+    throw DataError("the signature is more than {} minutes old or early: check the clocks", kSignatureLifetime.count());
+  }
+  request.expires = system_clock::from_time_t(signed_at) + kSignatureLifetime;
+  return request;
+}
+
+}  // namespace driftwell

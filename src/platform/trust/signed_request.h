@@ -1,0 +1,40 @@
+// An operator signs each HTTP request, so that no secret reaches a server. The signature covers the pool, the time, the
+// method, the target and the body, so whoever sees it can at most repeat that one request for a few minutes.
+// docs/security.md specifies the header.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "platform/trust/access_list.h"
+
+namespace driftwell {
+
+// The signer's name when the key is the pool's own. No token can have this name.
+constexpr const char* kPoolSigner = "@pool";
+// A signature is accepted this long before and after its time, which must cover the error of both clocks.
+constexpr auto kSignatureLifetime = std::chrono::minutes(5);
+
+// The value of the request's Authorization header.
+std::string sign_request(const pb::OperatorKey& key, std::string_view method, std::string_view target, ByteView body,
+                         WallTime now = std::chrono::system_clock::now());
+
+bool is_signed(std::string_view authorization);
+
+struct VerifiedRequest {
+  std::string signer;
+  uint64_t signer_serial = 0;  // Of the record that gave the signer's key. It is 0 for the pool's own key.
+  uint64_t nonce = 0;          // Random, and different for every signature.
+  WallTime expires;
+  std::string body_hash;
+
+  bool covers(ByteView body) const { return to_hex(sha256(body)) == body_hash; }
+  bool signer_is_valid(const AccessList& access) const;
+};
+
+// Throws DataError, with the reason, unless an operator of this pool has signed the request lately. The caller must
+// still check the body, and that the nonce is new.
+VerifiedRequest verify_request(const AccessList& access, std::string_view authorization, std::string_view method,
+                               std::string_view target, WallTime now = std::chrono::system_clock::now());
+
+}  // namespace driftwell

@@ -1,0 +1,181 @@
+"""Only an operator's key controls a pool, no secret of the operator's reaches a server, and revocation needs no leader."""
+
+import contextlib
+import http.server
+import signal
+import threading
+
+import pytest
+
+from support import signing
+from support.consortium import Consortium
+from support.pool import ask
+from support.program import driftwell, wait_until
+
+IC = "plummer:n=2000,seed=5"
+COMMANDS = "/v1/admin/commands"
+PAUSE = b'{"set_state": "PAUSED"}'
+
+
+@pytest.fixture
+def labs(tmp_path):
+    with Consortium(tmp_path, ["a", "b", "c"]) as consortium:
+        for name in "abc":
+            consortium.start(name, consortium.invite(name), *(["--found"] if name == "a" else []))
+        consortium.wait_for_members(*"abc")
+        yield consortium
+
+
+@pytest.fixture
+def running(labs):
+    labs.operate("submit", "--ic", IC)
+    labs.advance()
+    return labs
+
+
+@contextlib.contextmanager
+def eavesdropper():
+    """A web server that refuses everything. Gives its port, and the (target, headers, body) of what it was sent."""
+    heard = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            heard.append((self.path, self.headers, self.rfile.read(int(self.headers.get("Content-Length", 0)))))
+            self.send_error(400)
+        do_GET = do_POST
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield server.server_port, heard
+        finally:
+            server.shutdown()
+
+
+def upload_a_file(labs):
+    file = labs.folder / "ic.hdf5"
+    driftwell("evolve", "--ic", IC, "--steps", 0, "--out", file)
+    done = labs.operate("submit", "--ic", file, "--softening", 0.05, "--dt", 0.01, "--G", 1, "--scratch", labs.folder)
+    labs.advance()
+    return done
+
+
+def run_state(labs):
+    return labs.status()["run"]["state"]
+
+
+def send(labs, name, target, body, authorization):
+    return ask(labs.servers[name].url + target, None, body, 30, authorization=authorization)
+
+
+def test_a_lab_that_names_any_url_learns_nothing_that_it_can_use(labs):
+    with eavesdropper() as (port, heard):
+        labs.start("d", labs.invite("d"), "--url", f"http://127.0.0.1:{port}")
+        labs.wait_for_members(*"abcd")
+        upload_a_file(labs)
+        labs.operate("token", "ada")
+        labs.operate("revoke", "token", "ada")
+    assert heard
+    for target, headers, body in heard:
+        assert labs.token not in str(headers)
+        stolen = headers["Authorization"]
+        assert send(labs, "a", COMMANDS, PAUSE, stolen).status == 401
+        assert send(labs, "a", "/v1/status", None, stolen).status == 401
+        assert send(labs, "a", target, body + b"x", stolen).status == 401
+    assert run_state(labs) == "running"
+
+
+def test_nothing_is_sent_over_plain_http_off_loopback(labs):
+    with eavesdropper() as (port, heard):
+        # This address is not a loopback address, but Linux sends it to this machine all the same.
+        labs.start("d", labs.invite("d"), "--url", f"http://0.0.0.0:{port}")
+        labs.wait_for_members(*"abcd")
+        done = upload_a_file(labs)
+    assert not heard
+    assert "does not use https" in done.stderr
+
+
+def test_a_command_needs_a_fresh_signature_of_this_pool_over_that_very_command(running, tmp_path):
+    labs = running
+    assert labs.request("a", COMMANDS, PAUSE).status == 403
+    driftwell("found", "--pool", tmp_path / "other", "--seed", "127.0.0.1")
+    for wrong in [signing.authorization(tmp_path / "other", "POST", COMMANDS, PAUSE),
+                  signing.authorization(labs.pool, "POST", COMMANDS, b'{"set_state": "RUNNING"}'),
+                  signing.authorization(labs.pool, "POST", "/v1/admin/slices", PAUSE),
+                  signing.authorization(labs.pool, "POST", COMMANDS, PAUSE, age_s=360),
+                  signing.authorization(labs.pool, "POST", COMMANDS, PAUSE, age_s=-360),
+                  "Signed @pool", "Signed @pool 1 2 3 4", "Signed founder 1 2 3 44"]:
+        assert send(labs, "a", COMMANDS, PAUSE, wrong).status == 401, wrong
+    assert run_state(labs) == "running"
+
+    right = signing.authorization(labs.pool, "POST", COMMANDS, PAUSE)
+    assert send(labs, "a", COMMANDS, PAUSE, right).status == 200
+    wait_until(lambda: run_state(labs) == "paused", "the pause")
+    assert send(labs, "a", COMMANDS, PAUSE, right).status == 401
+
+
+def test_a_second_operator_controls_runs_with_a_key_until_it_is_revoked(running):
+    labs = running
+    file = labs.folder / "grace"
+    labs.operate("token", "grace", "--operator", "--out", file)
+    token = file.read_text().strip()
+    wait_until(lambda: labs.request("b", "/v1/admin/config", token=token).status == 200, "the token to spread")
+
+    def as_grace(*command, **environment):
+        return driftwell(*command, "--pool", labs.servers["b"].url, env=environment, check=False)
+
+    refused = as_grace("pause", DRIFTWELL_TOKEN=token)
+    assert refused.returncode == 2 and "DRIFTWELL_KEY" in refused.stderr
+    assert as_grace("pause", DRIFTWELL_KEY=f"{file}.key").returncode == 0
+    wait_until(lambda: run_state(labs) == "paused", "the pause")
+    assert "the operator grace" in labs.log("b").read_text()
+    assert as_grace("revoke", "token", "founder", DRIFTWELL_KEY=f"{file}.key").returncode == 2
+
+    labs.operate("revoke", "token", "grace")
+    assert as_grace("resume", DRIFTWELL_KEY=f"{file}.key").returncode == 2
+    assert as_grace("resume", DRIFTWELL_KEY=str(labs.pool)).returncode == 0
+
+
+def test_the_pools_key_restores_control_without_any_token(running):
+    labs = running
+    old = labs.token
+    (labs.pool / "token").unlink()
+    labs.operate("revoke", "token", "founder")
+    assert [labs.request(name, "/v1/status").status for name in "abc"] == [401] * 3
+    labs.token = labs.operate("token", "founder").stdout.strip()
+    labs.advance()
+    assert labs.request("a", "/v1/status", token=old).status == 401
+
+
+def test_a_revocation_needs_no_leader_survives_a_restart_and_spreads(labs):
+    token = labs.operate("token", "ada").stdout.strip()
+    for name in "abc":
+        wait_until(lambda: labs.request(name, "/v1/status", token=token).status == 200, "the token to spread")
+    for name in "bc":
+        labs.servers[name].kill()
+    done = labs.operate("revoke", "token", "ada", check=False)
+    assert done.returncode == 1 and "in force on 1 of 3 servers" in done.stderr
+
+    def is_refused(name):
+        with contextlib.suppress(OSError):
+            return labs.request(name, "/v1/status", token=token).status == 401
+        return False
+
+    assert labs.request("a", "/metrics", token=token).status in (401, 503)
+    labs.servers["a"].kill()
+    for name in "abc":
+        labs.servers[name].start()
+    for name in "abc":
+        wait_until(lambda: is_refused(name), f"{name} to refuse the token")
+
+
+def test_a_leader_that_does_not_answer_can_be_revoked(running):
+    labs = running
+    leader = labs.status()["leader"]
+    others = [name for name in "abc" if name != leader]
+    labs.servers[leader].signal(signal.SIGSTOP)
+    driftwell("revoke", "server", leader, "--pool", labs.servers[others[0]].url, env={"DRIFTWELL_KEY": str(labs.pool)})
+    labs.servers[leader].signal(signal.SIGCONT)
+    assert labs.servers.pop(leader).wait() in (0, 2)
+    labs.wait_for_members(*others)
+    labs.advance()
