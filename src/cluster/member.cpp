@@ -27,12 +27,12 @@ Member::Member(Environment environment, NodeOptions options)
       auditor_(context_, metadata_),
       ticked_(context_.now()),
       blocked_reason_{"this server is looking for the pool's leader"} {
-  context_.deliver = [this](ServerId from, Lane lane, const Packet& packet) { receive(from, lane, packet); };
-  for (const Lane lane : {Lane::control, Lane::step, Lane::store, Lane::background}) {
-    context_.network.on_packet(lane,
-                               [this, lane](ServerId from, const Packet& packet) { receive(from, lane, packet); });
-  }
-  context_.network.on_hangup([this](ServerId peer) {
+  net::Overlay& overlay = context_.net.overlay;
+  overlay.on_frame(pb::Frame::kChannel, [this](const net::Arrival& arrival) { take_channel_frame(arrival); });
+  overlay.on_frame(pb::Frame::kDatagram, [this](const net::Arrival& arrival) {
+    if (!dismissed_ && arrival.body) receive(arrival.from, parse<pb::Datagram>(*arrival.body));
+  });
+  overlay.on_hangup([this](ServerId peer) {
     if (session_) session_->hangup(peer);
   });
   context_.suspicion_timeout = context_.least_suspicion_timeout(metadata_.config()->members().size());
@@ -64,62 +64,19 @@ void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
   context_.clock.after({}, [reply, done = std::move(done)] { done(reply); });
 }
 
-void Member::receive(ServerId from, Lane lane, const Packet& packet) {
-  if (dismissed_) return;
-  try {
-    const auto frame = parse<pb::Frame>(packet.head);
-    if (frame.pool() != context_.options.pool) throw DataError("it belongs to another pool");
-    if (frame.founding() != 0 && context_.founding != 0 && frame.founding() != context_.founding) return shun_rival();
-    context_.last_packets[from] = context_.now();
-    if (frame.destination() != 0) {
-      pass_on(from, lane, frame, packet.body);
-    } else if (frame.kind() == pb::Frame::DATAGRAM) {
-      if (packet.body) receive(frame.origin() != 0 ? frame.origin() : from, parse<pb::Datagram>(*packet.body));
-    } else if (Routes::takes(frame)) {
-      context_.routes.receive(from, frame);
-    } else if (session_ && Epoch{frame.epoch()} == session_->epoch()) {
-      if (frame.detour() && frame.origin() != 0) session_->follow_detour(frame.origin(), from);
-      session_->receive(frame.origin() != 0 ? frame.origin() : from, lane, frame, packet.body);
-    } else if (session_ && Epoch{frame.epoch()} < session_->epoch() && frame.kind() == pb::Frame::PING &&
-               frame.origin() == 0) {
-      if (session_->open()) redirect(from);
-    }
-  } catch (const DataError& error) {
-    spdlog::debug("Ignored a packet from server {:x}: {}", from, error.what());
-    context_.event("bad packet");
-  }
-}
-
-void Member::shun_rival() {
-  context_.event("packet from a second founding");
-  if (std::exchange(rival_reported_, true)) return;
-  spdlog::error(
-      "This pool was founded twice with the same keys, and the two ignore each other. Stop the servers of the one "
-      "that was founded by mistake, empty their --dir, and start them again");
-}
-
-// As a go-between, of which a packet has at most two. It may be for an epoch whose plan has yet to come here.
-void Member::pass_on(ServerId from, Lane lane, pb::Frame frame, SharedBytes body) {
-  const ServerId to = frame.destination();
-  if (to == context_.self) return;
-  const bool is_first = frame.origin() == 0;
-  const ServerId hop = is_first && !frame.detour() ? context_.routes.next_hop(to, true) : to;
-  if (is_first) frame.set_origin(from);
-  if (hop == to) frame.clear_destination();
-  if (!is_first) context_.event("packet passed on twice");
-  if (session_ && body) session_->count_forwarded(hop, body->size());
-  context_.network.send(hop, lane, {frame.SerializeAsString(), std::move(body)});
+void Member::take_channel_frame(const net::Arrival& arrival) {
+  if (dismissed_ || !session_) return;
+  const Epoch epoch{arrival.frame.channel().channel()};
+  if (epoch == session_->epoch()) return session_->receive(arrival);
+  const bool is_ping = arrival.frame.channel().kind() == pb::ChannelFrame::PING;
+  if (is_ping && epoch < session_->epoch() && session_->open()) redirect(arrival.from);
 }
 
 void Member::receive(ServerId from, pb::Datagram datagram) {
   Leader* const leading = stepping_down_ ? nullptr : leader_.get();
   switch (datagram.kind_case()) {
-    case pb::Datagram::kPoll:
-      return polls_.receive(from, datagram.poll());
-    case pb::Datagram::kAnswers:
-      return polls_.receive(from, std::move(*datagram.mutable_answers()));
     case pb::Datagram::kJoinRequest:
-      return take(from, std::move(*datagram.mutable_join_request()));
+      return take(from, datagram.join_request());
     case pb::Datagram::kRedirect:
       return take(from, datagram.redirect());
     case pb::Datagram::kFailureReport:
@@ -166,8 +123,6 @@ void Member::tick() {
 
   leader_client_.tick(dismissed_ ? 0 : leader());
   if (!dismissed_) {
-    context_.routes.tick();
-    polls_.tick();
     metadata_.tick(was_paused);
     store_worker_.tick(was_paused);
     if (session_) session_->tick(was_paused);
@@ -191,8 +146,6 @@ void Member::start_session(Epoch epoch, ServerId leader) {
                              },
                              [this](const std::exception_ptr& failure) { disk_failed(failure); }};
   metadata_.promise(epoch);
-  // Most were tried in vain while the last epoch failed, and lead over cold links. Routes avoid broken links anyway.
-  if (context_.is_large(metadata_.config()->members().size())) context_.detours.clear();
   session_ = std::make_unique<Session>(Session::Parts{context_, metadata_, store_worker_, local_domain_, auditor_},
                                        epoch, leader, std::move(handlers));
 }

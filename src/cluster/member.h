@@ -20,9 +20,7 @@ class Member {
 
  private:
   // member.cpp: packets, the session, the view.
-  void receive(ServerId from, Lane lane, const Packet& packet);
-  void shun_rival();
-  void pass_on(ServerId from, Lane lane, pb::Frame frame, SharedBytes body);
+  void take_channel_frame(const net::Arrival& arrival);
   void receive(ServerId from, pb::Datagram datagram);
   void tick();
   void start_session(Epoch epoch, ServerId leader);
@@ -50,10 +48,11 @@ class Member {
 
   // member_greetings.cpp.
   void say_join_request();
-  bool greets_leader() const;
+  void send_join_request(ServerId to, net::SendOptions how);
+  void greet_leader();
   std::vector<const pb::Server*> whom_to_ask();
   Duration turn_to_greet() const;
-  void take(ServerId from, pb::JoinRequest join_request);
+  void take(ServerId from, const pb::JoinRequest& join_request);
   void redirect(ServerId to);
   void take(ServerId from, const pb::Redirect& redirect);
 
@@ -76,7 +75,6 @@ class Member {
   bool vouched_ = false;  // The session's prepare round began after this process did.
   bool trusted_ = false;  // Its journal has been brought up to date since it started.
   bool trust_disks_ = false;
-  bool rival_reported_ = false;
   Instant retired_until_{};  // It gave up the lead, and lets others take it.
   bool dismissed_ = false;
   std::vector<EtcdCluster> seats_;
@@ -87,7 +85,7 @@ class Member {
   Instant next_campaign_{};
   Instant latest_campaign_{};
   ServerId leader_hint_ = 0;
-  ServerId sponsor_ = 0;  // It passes this server's join requests on to the leader.
+  ServerId sponsor_ = 0;  // It forwards this server's join requests to the leader.
   Instant next_enquiry_{};
   size_t join_requests_ = context_.random() % 4096;
   BlockedReason blocked_reason_;

@@ -184,14 +184,12 @@ void Member::succeed(ServerId from, Epoch epoch) {
 }
 
 void Member::stand(bool as_successor) {
-  Campaign::Options campaign_options{.successor = as_successor,
-                                     .trust_disks = trust_disks_,
-                                     .relays = draft_view_.plan,
-                                     .blocked_reason = blocked_reason_};
+  Campaign::Options campaign_options{
+      .successor = as_successor, .trust_disks = trust_disks_, .blocked_reason = blocked_reason_};
   if (leader_hint_ != context_.self) campaign_options.suspected.insert(leader_hint_);
   for (const pb::MemberEntry& member : metadata_.config()->members()) {
     const ServerId id = id_of(member.server());
-    if (!campaign_options.relays->parents.empty() && !campaign_options.relays->parents.contains(id))
+    if (!draft_view_.plan->parents.empty() && !draft_view_.plan->parents.contains(id))
       campaign_options.suspected.insert(id);
   }
   campaign_ = std::make_unique<Campaign>(

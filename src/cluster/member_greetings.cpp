@@ -1,6 +1,5 @@
-// How a server that has no part in an epoch finds the leader, and asks to be taken in. In a small pool it greets the
-// leader. In a large one the leader would come to meet everyone, so it greets a sponsor, which passes the join request
-// on.
+// How a server that has no part in an epoch finds the leader, and asks to be taken in. It asks a few others, which name
+// the leader. One of those, its sponsor, then forwards its requests, so that the leader needs no link to every server.
 #include <algorithm>
 
 #include "cluster/member.h"
@@ -14,54 +13,42 @@ constexpr size_t kAskedAtOnce = 2;
 // In units of the suspicion timeout. First contact may take seconds, and the later seeds are everyone's.
 constexpr int kTimeForASeed = 3;
 
-// The servers that stand in this one's place in every group.
-std::vector<const pb::Server*> gateways_of(const pb::ClusterConfig& config, ServerId self) {
-  const std::vector<std::vector<ServerId>> groups = groups_of(config);
-  const std::vector<ServerId> own = group_with(groups, self);
-  const size_t place = own.empty() ? self : std::find(own.begin(), own.end(), self) - own.begin();
-  std::set<ServerId> gateways;
-  for (const std::vector<ServerId>& group : groups) gateways.insert(group[place % group.size()]);
-  std::vector<const pb::Server*> servers;
-  for (const pb::MemberEntry& member : config.members()) {
-    if (gateways.contains(id_of(member.server()))) servers.push_back(&member.server());
-  }
-  return servers;
-}
-
 }  // namespace
-
-// A server with an empty disk cannot tell how large the pool is.
-bool Member::greets_leader() const {
-  const size_t members = metadata_.config()->members().size();
-  return members > 0 && !context_.is_large(members);
-}
 
 Duration Member::turn_to_greet() const {
   return std::min(place_in_line(), int64_t{48}) * context_.suspicion_timeout / 96;
 }
 
-// To whoever helped last time, and to others in turn, who may know better.
-void Member::say_join_request() {
-  next_join_request_ = context_.now() + std::max(2 * context_.repeat_every(), context_.suspicion_timeout / 3);
+void Member::send_join_request(ServerId to, net::SendOptions how) {
+  if (to == 0 || to == context_.self) return;
   pb::Datagram datagram;
   *datagram.mutable_join_request()->mutable_node_status() = node_status();
   datagram.mutable_join_request()->set_orphaned(!session_ || session_->closed());
-  datagram.mutable_join_request()->set_pass_on(!greets_leader());
-  const ServerId helper = greets_leader() ? leader_hint_ : sponsor_;
-  if (helper != 0 && helper != context_.self) context_.notify(helper, datagram);
-  if ((greets_leader() && leader() != 0) || context_.now() < next_enquiry_) return;
-  // Each may cost two handshakes, and most of all in a pool that is starting.
-  if (far_back())
-    next_enquiry_ = context_.now() + (session_ ? context_.suspicion_timeout / 2 : 2 * context_.suspicion_timeout);
+  context_.notify(to, datagram, Lane::control, how);
+}
 
+void Member::greet_leader() {
+  const net::PeerHealth& health = context_.net.overlay.health();
+  const bool needs_sponsor = sponsor_ != 0 && (!health.is_warm(leader_hint_) || health.is_suspect(leader_hint_));
+  send_join_request(leader_hint_, {.awaits_answer = !needs_sponsor, .first_hop = needs_sponsor ? sponsor_ : 0});
+}
+
+// To the last known leader, and to others in turn, who may know better.
+void Member::say_join_request() {
+  next_join_request_ = context_.now() + std::max(2 * context_.repeat_every(), context_.suspicion_timeout / 3);
+  greet_leader();
+  if (context_.now() < next_enquiry_) return;
+  // Each enquiry may cost two handshakes, which matters most in a pool that is starting.
+  if (far_back()) {
+    next_enquiry_ = context_.now() + (session_ ? context_.suspicion_timeout / 2 : 2 * context_.suspicion_timeout);
+  }
   for (const pb::Server* server : whom_to_ask()) {
-    if (id_of(*server) == context_.self || id_of(*server) == helper) continue;
     if (!context_.last_seens.contains(id_of(*server))) context_.meet(contact_of(*server));
-    context_.notify(id_of(*server), datagram);
+    send_join_request(id_of(*server), {.dial = true});
   }
 }
 
-// The same few again and again, or a server that stays cut off would dial the whole pool.
+// It asks the same few again and again, or a server that stays cut off would dial the whole pool.
 std::vector<const pb::Server*> Member::whom_to_ask() {
   const pb::ClusterConfig& config = *metadata_.config();
   const std::vector<pb::Server>& seeds = context_.options.seeds;
@@ -71,17 +58,21 @@ std::vector<const pb::Server*> Member::whom_to_ask() {
     return {&seeds[alone / (kTimeForASeed * context_.options.timing.suspicion) % seeds.size()]};
   }
 
+  const net::Overlay& overlay = context_.net.overlay;
+  const std::vector<ServerId> linked = overlay.topology().links_of(context_.self);
+  const auto is_connected = [&](ServerId server) { return overlay.is_connected(server); };
+  const bool asks_anyone = linked.empty() || (alone > kMaxSuspicionTimeout * context_.suspicion_timeout &&
+                                              std::none_of(linked.begin(), linked.end(), is_connected));
   std::vector<const pb::Server*> known;
-  const bool large = context_.is_large(config.members().size());
-  if (large) known = gateways_of(config, context_.self);
-  const auto is_in_touch = [&](const pb::Server* server) { return context_.in_touch(id_of(*server)); };
-  if (!large || (alone > kMaxSuspicionTimeout * context_.suspicion_timeout &&
-                 std::none_of(known.begin(), known.end(), is_in_touch))) {
-    known.clear();
-    for (const pb::Server& seed : seeds) known.push_back(&seed);
-    for (const pb::MemberEntry& member : config.members()) known.push_back(&member.server());
+  for (const pb::Server& seed : seeds) {
+    // A seed that is no member suggests that this server's membership is out of date.
+    if (asks_anyone || !overlay.topology().position(id_of(seed))) known.push_back(&seed);
   }
-  // They are spread over all that are known, so that no lab holds them all.
+  for (const pb::MemberEntry& member : config.members()) {
+    const ServerId id = id_of(member.server());
+    if (asks_anyone || std::find(linked.begin(), linked.end(), id) != linked.end()) known.push_back(&member.server());
+  }
+  // The few are spread over all that are known, so that no lab holds them all.
   const size_t few = std::min(known.size(), kMaxEnquired);
   std::vector<const pb::Server*> asked;
   while (asked.size() < std::min(few, kAskedAtOnce))
@@ -89,22 +80,11 @@ std::vector<const pb::Server*> Member::whom_to_ask() {
   return asked;
 }
 
-void Member::take(ServerId from, pb::JoinRequest join_request) {
-  const ServerId greeter = id_of(join_request.node_status().server());
-  if (from != (join_request.sponsor() != 0 ? join_request.sponsor() : greeter))
-    throw DataError("a join request under another name");
+void Member::take(ServerId from, const pb::JoinRequest& join_request) {
+  if (from != id_of(join_request.node_status().server())) throw DataError("a join request under another name");
   context_.sight(join_request.node_status());
-  context_.last_seens.at(greeter).sponsor = join_request.sponsor() != 0 ? join_request.sponsor() : context_.self;
-  if (leader_ && !stepping_down_) return leader_->take(greeter, join_request);
-  if (join_request.sponsor() != 0 || leader() == 0) return;
-
-  redirect(greeter);
-  if (!join_request.pass_on() || draft_view_.plan->parents.empty()) return;  // Routes come with the first plan.
-  pb::Datagram datagram;
-  *datagram.mutable_join_request() = std::move(join_request);
-  datagram.mutable_join_request()->set_sponsor(context_.self);
-  context_.event("join request passed on");
-  context_.notify_by_route(session_->leader(), datagram);
+  if (leader_ && !stepping_down_) return leader_->take(from, join_request);
+  if (leader() != 0) redirect(from);
 }
 
 void Member::redirect(ServerId to) {
@@ -125,11 +105,13 @@ void Member::take(ServerId from, const pb::Redirect& redirect) {
     session_->close();
   }
   context_.meet(redirect.leader());
-  const bool is_news = std::exchange(leader_hint_, named) != named || !leaderless_since_;
-  sponsor_ = from;
-  if (from != named && greets_leader()) return is_news ? say_join_request() : void();
+  const bool is_news = std::exchange(leader_hint_, named) != named || sponsor_ == 0;
+  if (from != named) {
+    sponsor_ = from;
+    if (is_news) greet_leader();
+  }
 
-  // The leader hears it, so nobody else need be asked.
+  // There is a way to the leader, so nobody else need be asked for a while.
   next_enquiry_ =
       context_.now() + context_.suspicion_timeout * (metadata_.config()->members().empty() ? kTimeForASeed : 1);
   // A sponsor in this server's own epoch may just not have noticed yet that the leader is dead.

@@ -9,7 +9,7 @@
 
 #include "cluster/view.h"
 #include "env/consensus.h"
-#include "env/network.h"
+#include "net/endpoint.h"
 #include "store/store.h"
 
 namespace driftwell {
@@ -17,7 +17,7 @@ namespace driftwell {
 struct Environment {
   Clock& clock;
   Executor& executor;
-  Network& network;  // The node takes every lane but Lane::query.
+  net::Endpoint& net;  // The node tells it who is in the pool, and takes its datagrams and its channels.
   Consensus& consensus;
   Disk& disk;
   Store& store;  // On the same disk.
@@ -35,14 +35,12 @@ struct Timing {
 
 struct NodeOptions {
   pb::Server self;
-  uint64_t pool = 0;
   uint64_t seed = 0;              // Must differ at every start.
   std::vector<pb::Server> seeds;  // Whom to ask for the leader when the disk is empty: names and addresses.
   // A cluster configuration that this server is known to have seen, from a note kept apart from its disk. An old disk
   // brings an old membership with it, perhaps so small that the server would be a majority by itself.
   ConfigVersion seen_config;
   Timing timing;
-  size_t direct_up_to = 64;  // In a pool with more members, some packets go through others (routes.h).
   // Run by the leader on a server that wants to take part: why it is refused, or nothing. May be unset.
   std::function<std::string(const pb::Server&, const pb::ClusterConfig&)> admit;
 

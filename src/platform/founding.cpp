@@ -7,7 +7,7 @@
 #include "cluster/node.h"
 #include "platform/event_loop.h"
 #include "platform/files.h"
-#include "proto/cluster.pb.h"
+#include "proto/net.pb.h"
 
 namespace driftwell {
 namespace {
@@ -32,13 +32,13 @@ bool pool_exists(const std::vector<pb::Server>& seeds, const Credentials& creden
     if (frame.ParseFromString(packet.head)) hear(from, frame.founding() != 0);
   });
 
-  pb::Frame keepalive;
-  keepalive.set_kind(pb::Frame::KEEPALIVE);
-  keepalive.set_pool(credentials.pool());
+  pb::Frame probe;
+  probe.mutable_probe();
+  probe.set_pool(credentials.pool());
   for (const pb::Server& seed : seeds) {
     const ServerId id = *awaited.insert(server_id(seed.name())).first;
     network.set_address(id, seed.address());
-    network.send(id, Lane::control, {keepalive.SerializeAsString()});
+    network.send(id, Lane::control, {probe.SerializeAsString()});
   }
   loop.after(kSeedsTimeout, [&] { loop.stop(); });
   if (!awaited.empty()) loop.run();

@@ -101,13 +101,14 @@ class Server {
         consensus_(loop_, {etcd_clusters_folder(config.dir), server_id(config.name), config.bind.host, config.bind.port,
                            config.tls ? &credentials_ : nullptr}),
         network_(loop_, credentials_, network_config()),
+        net_(loop_, network_, overlay_options()),
         queries_(
             loop_, network_, store_,
             [this](pb::Command command, auto done) { node_->command(std::move(command), std::move(done)); },
             query_config()) {}
 
   void run() {
-    node_.emplace(Environment{loop_, workers_, network_, consensus_, disk_, store_}, node_options());
+    node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_}, node_options());
     observe(node_->view());
     pass_on_records_later();
     http_.emplace(http_config(), routes());
@@ -131,6 +132,13 @@ class Server {
             .on_refused = [this](const std::string& why) { heed_refusal(why); }};
   }
 
+  net::OverlayOptions overlay_options() {
+    return {.self = server_id(config_.name),
+            .pool = credentials_.pool(),
+            .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>(),
+            .on_event = [this](const char* event) { metrics_.count_event(event); }};
+  }
+
   QueryConfig query_config() const {
     QueryConfig query{
         .threads = config_.threads, .scratch_folder = config_.dir / "scratch", .snapshot_folder = config_.snapshot_dir};
@@ -141,7 +149,6 @@ class Server {
 
   NodeOptions node_options() {
     NodeOptions node{.self = describe(config_, credentials_.identity()),
-                     .pool = credentials_.pool(),
                      .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
     node.seeds = other_seeds(config_, credentials_);
     node.seen_config = certificate_renewer_.seen_config();
@@ -259,6 +266,7 @@ class Server {
   ThreadWorkers workers_;
   EtcdConsensus consensus_;
   TcpNetwork network_;
+  net::Endpoint net_;
   QueryService queries_;
   std::optional<Node> node_;
   std::optional<HttpServer> http_;

@@ -36,7 +36,7 @@ void Drill::run(const std::string& only) {
                             {"a three-way split", &Drill::split_three_ways, true},
                             {"a hang as an epoch opens", &Drill::hang_as_epoch_opens},
                             {"a disk lost in a prepare round", &Drill::lose_disk_in_prepare}};
-  if (world_.hosts.size() > NodeOptions().direct_up_to) {
+  if (world_.hosts.size() > net::kMaxSingleGroup) {
     faults.push_back({"a lab fades away", &Drill::cut_off_other_lab_gradually});
     // This one still misses the bound now and then, so it must be asked for.
     if (!only.empty()) faults.push_back({"the leader's lab fades away", &Drill::cut_off_leaders_lab_gradually});

@@ -12,10 +12,15 @@ bool relays(const Plan& plan, ServerId server) {
   return std::any_of(plan.parents.begin(), plan.parents.end(), [&](auto& entry) { return entry.second == server; });
 }
 
-pb::Datagram datagram_in(const Packet& packet) {
-  return parse<pb::Frame>(packet.head).kind() == pb::Frame::DATAGRAM ? parse<pb::Datagram>(*packet.body)
-                                                                     : pb::Datagram();
+// The call's number, if the packet is the request of a prepare round.
+std::optional<uint64_t> prepare_call_in(const Packet& packet) {
+  const pb::RpcFrame rpc = parse<pb::Frame>(packet.head).rpc();
+  if (rpc.kind() != pb::RpcFrame::REQUEST || rpc.method() != pb::METHOD_POLL) return {};
+  const auto question = parse<pb::Poll::Question>(parse<pb::TreeRequest>(*packet.body).question());
+  return question.kind() == pb::Poll::PREPARE ? std::optional(rpc.call()) : std::nullopt;
 }
+
+bool is_last_leg(const Packet& packet) { return parse<pb::Frame>(packet.head).destination() == 0; }
 
 }  // namespace
 
@@ -147,12 +152,12 @@ void Drill::cut_link_to_etcds_leader() {
 
 // The two must take a detour, and give it up soon after the link is sound again.
 void Drill::cut_link_to_relay() {
-  constexpr Duration kShortestCut = 3s, kTimeToDatagram = 2s, kWatched = 3s;
+  constexpr Duration kShortestCut = 3s, kTimeToNotice = 2s, kWatched = 3s;
   const std::set<ServerId> ends{leader().id, relay().id};
   const Duration lasting = std::max(absence_, kShortestCut);
   cut_for_a_while({{*ends.begin()}, {*ends.rbegin()}}, {}, lasting);
   cut_for_a_while({{*ends.rbegin()}, {*ends.begin()}}, {}, lasting);
-  absence_ = lasting + kTimeToDatagram + kWatched;
+  absence_ = lasting + kTimeToNotice + kWatched;
   yet_to_strike_ = true;
   eavesdrop([this, ends, end = timeline_.now() + absence_, kWatched](ServerId, ServerId to, const Packet& packet) {
     const auto frame = parse<pb::Frame>(packet.head);
@@ -173,8 +178,10 @@ void Drill::after_prepare_of(Host& victim, std::function<void(ServerId, const Pa
   yet_to_strike_ = true;
   eavesdrop([this, id = victim.id, task, asked = std::optional<Packet>()](ServerId from, ServerId to,
                                                                           const Packet& packet) mutable {
-    if (task && to == id && datagram_in(packet).poll().question().kind() == pb::Poll::PREPARE) asked = packet;
-    if (!task || from != id || !asked || datagram_in(packet).answers().servers().empty()) return;
+    if (task && to == id && is_last_leg(packet) && prepare_call_in(packet)) asked = packet;
+    if (!task || from != id || !asked) return;
+    const pb::RpcFrame rpc = parse<pb::Frame>(packet.head).rpc();
+    if (rpc.kind() != pb::RpcFrame::RESPONSE || rpc.call() != prepare_call_in(*asked)) return;
     yet_to_strike_ = false;
     timeline_.after({}, [task = std::exchange(task, {}), to, poll = *asked] { task(to, poll); });
   });
@@ -193,7 +200,7 @@ void Drill::hang_as_epoch_opens() {
 // From now until it gets a prepare round of its own, the victim must follow no plan.
 void Drill::expect_idle_until_called(const Host& victim) {
   eavesdrop([&victim, called = false](ServerId from, ServerId to, const Packet& packet) mutable {
-    called = called || (to == victim.id && datagram_in(packet).poll().question().kind() == pb::Poll::PREPARE);
+    called = called || (to == victim.id && is_last_leg(packet) && prepare_call_in(packet));
     require(called || (from != victim.id && to != victim.id) || !victim.up() || victim.view()->plan->parents.empty(),
             "{} follows a plan that was made for its earlier self", victim.name());
   });

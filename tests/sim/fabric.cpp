@@ -51,7 +51,7 @@ void Fabric::arrive(ServerId from, ServerId to, Lane lane, Packet packet) {
   const Site& site = sites_.at(to);
   if (!passes(from, to)) return;
   if (!site.port) return site.refusing ? hint_hangup(to, from) : void();
-  if (contacts) site.port->known_.insert(from);  // As real links do, which open with the caller's address.
+  site.port->known_.insert(from);  // As real links do, which open with the caller's address.
   if (tap) tap(from, to, lane, packet);
   site.port->runtime_.after({}, [port = site.port, from, lane, packet = std::move(packet)] {
     if (const auto& handler = port->handlers_[static_cast<size_t>(lane)]) handler(from, packet);

@@ -16,6 +16,7 @@ World::~World() = default;
 Host::Process::Process(World& world, Host& host)
     : runtime(world.timeline, world.scenario.job_time, [&host] { host.check_fuse(); }),
       port(world.fabric, host.id, runtime),
+      net(runtime, port, host.overlay_options()),
       seat(world.etcd_clusters, host.id, runtime),
       store(host.disk, world.scenario.store) {}
 
@@ -23,10 +24,18 @@ Host::Host(World& world, const pb::Server& description) : server(description), i
   world_.fabric.place(id, server.lab(), server.address());
 }
 
+net::OverlayOptions Host::overlay_options() {
+  return {.self = id,
+          .pool = kPoolId,
+          .seed = world_.timeline.chance.bits(),
+          .max_single_group = world_.scenario.routed ? 0 : net::kMaxSingleGroup,
+          .on_event = [this](const char* event) { world_.timeline.count(name(), event); }};
+}
+
 NodeOptions Host::config() {
   constexpr size_t kMaxSeeds = 16;
   Timeline& timeline = world_.timeline;
-  NodeOptions config{.self = server, .pool = kPoolId, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
+  NodeOptions config{.self = server, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
   for (size_t i = 0; i < world_.scenario.pioneers; ++i) {
     const pb::Server& pioneer = world_.scenario.servers[i];
     if (pioneer.lab() == server.lab() && pioneer.name() != name()) config.seeds.push_back(pioneer);
@@ -38,7 +47,6 @@ NodeOptions Host::config() {
     if (view->caught_up) note_membership(*view->config);
     world_.on_view(*this, *view);
   };
-  if (world_.scenario.routed) config.direct_up_to = 0;
   config.seen_config = seen_config_;
   config.on_event = [this, &timeline](const char* event) {
     timeline.count(name(), event);
@@ -74,7 +82,7 @@ void Host::start() {
   world_.on_start(*this);
   Process& process = *process_;
   process.node = std::make_unique<Node>(
-      Environment{process.runtime, process.runtime, process.port, process.seat, disk, process.store}, config());
+      Environment{process.runtime, process.runtime, process.net, process.seat, disk, process.store}, config());
 }
 
 bool Host::upload(const SliceRecord& record) {

@@ -72,11 +72,13 @@ class Host {
 
     Runtime runtime;
     Fabric::Port port;
+    net::Endpoint net;
     EtcdClusters::Seat seat;
     Store store;
     std::unique_ptr<Node> node;
   };
 
+  net::OverlayOptions overlay_options();
   NodeOptions config();
   void note_membership(const pb::ClusterConfig& config);
   void check_fuse();

@@ -29,7 +29,8 @@ BUGS = {
         ("balance/draft.cpp", "workers[holder].machine == workers[worker].machine", "holder == worker"),
     ],
     "no-epoch-fence": [
-        ("cluster/member.cpp", "Epoch{frame.epoch()} == session_->epoch()", "Epoch{frame.epoch()} <= session_->epoch()"),
+        ("cluster/member.cpp", "if (epoch == session_->epoch())", "if (epoch <= session_->epoch())"),
+        ("net/channel.cpp", "DW_CHECK(head.channel() == number_);", ""),
     ],
     "no-majority-rule": [
         ("cluster/common/quorum.cpp", "return 2 * present > members.size();", "return present > 0;"),

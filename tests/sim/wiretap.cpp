@@ -11,38 +11,85 @@ namespace {
 
 using google::protobuf::Message;
 
-std::unique_ptr<Message> parse_body(const Packet& packet) try {
-  if (!packet.body) return nullptr;
+// The message in a packet, and how to put a changed one in its place.
+struct Body {
+  std::unique_ptr<Message> message;  // Null if the packet has no body that the simulator can read.
+  std::function<void(Packet&, pb::Frame&, Bytes)> put_back;
+};
+
+template <class Type>
+std::unique_ptr<Message> parse_as(const Bytes& bytes) {
+  return std::make_unique<Type>(parse<Type>(bytes));
+}
+
+void replace_body(Packet& packet, pb::Frame&, Bytes bytes) { packet.body = share(std::move(bytes)); }
+
+// A poll's request holds its question, and its response holds its answers.
+Body parse_call(const pb::RpcFrame& rpc, const Bytes& bytes, bool innermost) {
+  if (rpc.kind() == pb::RpcFrame::REQUEST && rpc.method() == pb::METHOD_POLL) {
+    const auto request = parse<pb::TreeRequest>(bytes);
+    if (!innermost) return {parse_as<pb::TreeRequest>(bytes), replace_body};
+    return {parse_as<pb::Poll::Question>(request.question()), [request](Packet& packet, pb::Frame&, Bytes question) {
+              pb::TreeRequest changed = request;
+              changed.set_question(std::move(question));
+              packet.body = share(changed.SerializeAsString());
+            }};
+  }
+  if (rpc.kind() != pb::RpcFrame::RESPONSE) return {};
+  ByteReader reader(bytes);
+  const Bytes head(reader.get_bytes());
+  return {parse_as<pb::Answers>(Bytes(reader.get_bytes())), [head](Packet& packet, pb::Frame&, const Bytes& answers) {
+            ByteWriter writer;
+            writer.put_bytes(head);
+            writer.put_bytes(answers);
+            packet.body = share(writer.take());
+          }};
+}
+
+Body parse_body(const Packet& packet, bool innermost = true) try {
+  if (!packet.body) return {};
   const auto frame = parse<pb::Frame>(packet.head);
-  if (frame.kind() == pb::Frame::DATAGRAM) return std::make_unique<pb::Datagram>(parse<pb::Datagram>(*packet.body));
-  return std::make_unique<pb::Message>(parse<pb::Message>(frame.cover().empty() ? *packet.body : frame.cover()));
+  if (frame.has_datagram()) return {parse_as<pb::Datagram>(*packet.body), replace_body};
+  if (frame.has_rpc()) return parse_call(frame.rpc(), *packet.body, innermost);
+  if (frame.channel().head().empty()) return {parse_as<pb::Message>(*packet.body), replace_body};
+  return {parse_as<pb::Message>(frame.channel().head()),
+          [](Packet&, pb::Frame& changed, Bytes head) { changed.mutable_channel()->set_head(std::move(head)); }};
 } catch (const DataError&) {
-  return nullptr;  // It was garbled on its way to a go-between.
+  return {};  // It is of another kind, or was garbled on its way to a forwarder.
 }
 
 void garble(Packet& packet, Chance& chance) {
-  const std::unique_ptr<Message> body = parse_body(packet);
+  const Body body = parse_body(packet, chance.happens(0.7));
   auto frame = parse<pb::Frame>(packet.head);
-  if (!body || chance.happens(0.1)) {
+  const bool has_payload = packet.body && (!body.message || !frame.channel().head().empty());
+  if (!packet.body || chance.happens(0.1)) {
     garble_field(frame, chance);
-  } else if (!frame.cover().empty() && chance.happens(0.3)) {
+  } else if (has_payload && (!body.message || chance.happens(0.3))) {
     Bytes payload = *packet.body;
     garble_bytes(payload, chance);
     packet.body = share(std::move(payload));
   } else {
-    garble_field(*body, chance);
-    Bytes bytes = body->SerializeAsString();
+    garble_field(*body.message, chance);
+    Bytes bytes = body.message->SerializeAsString();
     if (chance.happens(0.1)) garble_bytes(bytes, chance);
-    frame.cover().empty() ? void(packet.body = share(std::move(bytes))) : frame.set_cover(std::move(bytes));
+    body.put_back(packet, frame, std::move(bytes));
   }
   packet.head = frame.SerializeAsString();
+}
+
+std::string kind_of(const Message& message) {
+  const auto* type = message.GetDescriptor();
+  const auto* kind = type->real_oneof_decl_count() > 0
+                         ? message.GetReflection()->GetOneofFieldDescriptor(message, type->oneof_decl(0))
+                         : nullptr;
+  return kind ? kind->name() : type->name();
 }
 
 }  // namespace
 
 void trace_packets(World& world) {
   world.fabric.tap = [&world](ServerId from, ServerId to, Lane, const Packet& packet) {
-    const std::unique_ptr<Message> body = parse_body(packet);
+    const std::unique_ptr<Message> body = parse_body(packet).message;
     if (!body) return;
     google::protobuf::TextFormat::Printer printer;
     printer.SetSingleLineMode(true);
@@ -51,8 +98,8 @@ void trace_packets(World& world) {
     printer.PrintToString(*body, &text);
     std::map<ServerId, std::string> names;
     for (const Host& host : world.hosts) names[host.id] = host.name();
-    world.timeline.trace("    {} > {} in epoch {:x}: {}", names[from], names[to], parse<pb::Frame>(packet.head).epoch(),
-                         text);
+    world.timeline.trace("    {} > {} in epoch {:x}: {}", names[from], names[to],
+                         parse<pb::Frame>(packet.head).channel().channel(), text);
   };
 }
 
@@ -61,9 +108,8 @@ Traffic::Traffic(World& world) {
     if (!packet.body) return;
     peers_[from].insert(to);
     peers_[to].insert(from);
-    const std::unique_ptr<Message> body = parse_body(packet);
-    const auto* kind = body->GetReflection()->GetOneofFieldDescriptor(*body, body->GetDescriptor()->oneof_decl(0));
-    receivers_by_kind_[kind->name()][from].insert(to);
+    const std::unique_ptr<Message> body = parse_body(packet).message;
+    receivers_by_kind_[body ? kind_of(*body) : "other"][from].insert(to);
     ++packets_[from];
     ++packets_[to];
   };

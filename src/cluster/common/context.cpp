@@ -11,8 +11,6 @@ constexpr int64_t kServersPerUnitOfSuspicionTimeout = 300;
 // A recovery should take at most 5 s, and needs half of that once the failure is known.
 constexpr size_t kServersForFullSuspicionTimeout = 450;
 
-constexpr Duration kInTouchFor = std::chrono::seconds(10);  // Longer than from one keepalive to the next (routes.cpp).
-
 }  // namespace
 
 Context::Context(Environment environment, NodeOptions node_options)
@@ -20,10 +18,8 @@ Context::Context(Environment environment, NodeOptions node_options)
       options(std::move(node_options)),
       self(id_of(options.self)),
       random(options.seed),
-      incarnation(random() | 1),
-      suspicion_timeout(options.timing.suspicion),
-      routes(self, options.direct_up_to, clock,
-             [this](ServerId to, pb::Frame frame) { send(to, Lane::control, std::move(frame)); }) {}
+      incarnation(net.overlay.incarnation()),
+      suspicion_timeout(options.timing.suspicion) {}
 
 void Context::event(const char* name) const {
   if (options.on_event) options.on_event(name);
@@ -44,46 +40,36 @@ pb::Contact contact_of(const pb::NodeStatus& node_status) {
 
 pb::Contact Context::contact() const { return contact_of(options.self); }
 
-void Context::meet(const pb::Contact& contact) {
-  if (contact.server() != self && !contact.address().empty()) network.set_address(contact.server(), contact.address());
+std::vector<net::Member> members_of(const pb::ClusterConfig& config) {
+  std::vector<net::Member> members;
+  for (const pb::MemberEntry& member : config.members())
+    members.push_back({id_of(member.server()), member.server().lab()});
+  return members;
 }
+
+void Context::meet(const pb::Contact& contact) { net.overlay.set_address(contact.server(), contact.address()); }
 
 void Context::sight(const pb::NodeStatus& node_status) {
   const pb::Contact contact = contact_of(node_status.server());
   meet(contact);
-  LastSeen& last_seen = last_seens[contact.server()];
-  last_seen = {contact, node_status.incarnation(), now(), last_seen.sponsor};
+  last_seens[contact.server()] = {contact, node_status.incarnation(), now()};
 }
 
-bool Context::in_touch(ServerId server) const {
-  const auto last = last_packets.find(server);
-  return last != last_packets.end() && now() - last->second < kInTouchFor;
-}
-
-void Context::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body) {
-  frame.set_pool(options.pool);
-  frame.set_founding(founding);
-  frame.set_incarnation(incarnation);
-  Packet packet{frame.SerializeAsString(), std::move(body)};
-  if (to == self) {
-    clock.after({}, [this, lane, packet = std::move(packet)] { deliver(self, lane, packet); });
-  } else {
-    network.send(to, lane, std::move(packet));
+void Context::adopt(const pb::ClusterConfig& config) {
+  if (std::exchange(adopted_, config_version(config)) == config_version(config)) return;
+  for (const pb::MemberEntry& member : config.members()) {
+    // An address that has not changed here may be older than one that the server has given itself.
+    const pb::Contact contact = contact_of(member.server());
+    if (std::exchange(adopted_addresses_[contact.server()], contact.address()) != contact.address()) meet(contact);
   }
+  net.overlay.set_founding(config.founding());
+  net.overlay.set_members(members_of(config));
 }
 
-void Context::notify(ServerId to, const pb::Datagram& datagram, Lane lane) {
-  send(to, lane, {}, share(datagram.SerializeAsString()));
-}
-
-void Context::notify_by_route(ServerId to, const pb::Datagram& datagram) {
-  notify_through(routes.next_hop(to), to, datagram);
-}
-
-void Context::notify_through(ServerId hop, ServerId to, const pb::Datagram& datagram) {
+void Context::notify(ServerId to, const pb::Datagram& datagram, Lane lane, net::SendOptions how) {
   pb::Frame frame;
-  if (hop != to) frame.set_destination(to);
-  send(hop, Lane::control, std::move(frame), share(datagram.SerializeAsString()));
+  frame.set_datagram(true);
+  net.overlay.send(to, lane, std::move(frame), share(datagram.SerializeAsString()), how);
 }
 
 void Context::attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done) {

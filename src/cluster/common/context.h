@@ -8,31 +8,12 @@
 #include <unordered_map>
 #include <utility>
 
-#include "cluster/common/routes.h"
 #include "cluster/common/stragglers.h"
 #include "cluster/node.h"
+#include "env/lifetime.h"
 #include "proto/cluster.pb.h"
 
 namespace driftwell {
-
-// Wraps callbacks so that they do nothing once their owner is gone.
-class Lifetime {
- public:
-  Lifetime() = default;
-  Lifetime(const Lifetime&) = delete;
-  Lifetime& operator=(const Lifetime&) = delete;
-
-  template <class Callback>
-  auto guard(Callback callback) const {
-    return [alive = std::weak_ptr(token_), callback = std::move(callback)](auto&&... args) mutable {
-      if (!alive.expired()) callback(std::forward<decltype(args)>(args)...);
-    };
-  }
-  std::weak_ptr<bool> token() const { return token_; }
-
- private:
-  std::shared_ptr<bool> token_ = std::make_shared<bool>();
-};
 
 // Why the run cannot advance, and who could help.
 struct BlockedReason {
@@ -45,7 +26,6 @@ struct LastSeen {
   pb::Contact contact;
   uint64_t incarnation = 0;
   Instant at{};
-  ServerId sponsor = 0;  // Whom it last greeted, in order to reach this server.
 };
 
 struct Context : Environment {
@@ -56,16 +36,11 @@ struct Context : Environment {
   pb::Contact contact() const;
   void meet(const pb::Contact& contact);
   void sight(const pb::NodeStatus& node_status);
-  // Whether a packet has lately come straight from that server, so that a call to it is no first contact.
-  bool in_touch(ServerId server) const;
-  bool is_large(size_t pool_size) const { return pool_size > options.direct_up_to; }
+  // Tells the network layer of this configuration's members, unless it knows them already.
+  void adopt(const pb::ClusterConfig& config);
 
-  // Sends a packet, with this pool and incarnation in its frame. One to this server itself arrives later, like any.
-  void send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
-  void notify(ServerId to, const pb::Datagram& datagram, Lane lane = Lane::control);
-  // The same, but through go-betweens where that saves a first contact.
-  void notify_by_route(ServerId to, const pb::Datagram& datagram);
-  void notify_through(ServerId hop, ServerId to, const pb::Datagram& datagram);
+  // Sends a datagram, which may be lost. One to this server itself arrives later, like any other.
+  void notify(ServerId to, const pb::Datagram& datagram, Lane lane = Lane::control, net::SendOptions how = {});
 
   // Runs `job` on a queue, then `done` on the loop with the Error that it threw, or with null.
   void attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done);
@@ -81,14 +56,13 @@ struct Context : Environment {
   const ServerId self;
   std::mt19937_64 random;
   const uint64_t incarnation;
-  uint64_t founding = 0;       // Of the cluster configuration; the metadata log keeps it.
   Duration suspicion_timeout;  // How long a silent server is waited for.
   StragglerDetector straggler_detector;
-  Routes routes;
-  std::map<ServerId, ServerId> detours;  // Peers whose usual route has failed, and through whom they can be reached.
   std::map<ServerId, LastSeen> last_seens;
-  std::unordered_map<ServerId, Instant> last_packets;
-  std::function<void(ServerId, Lane, Packet)> deliver;
+
+ private:
+  ConfigVersion adopted_;
+  std::unordered_map<ServerId, std::string> adopted_addresses_;
 };
 
 // Stepping runs at most this far ahead of what is committed. A commit trails its step by one or two, and the next plan
@@ -102,6 +76,7 @@ inline Step overlap_before(Step end) { return end - std::min(end.value, kRunAhea
 constexpr int kMaxSuspicionTimeout = 16;
 
 inline ServerId id_of(const pb::Server& server) { return server_id(server.name()); }
+std::vector<net::Member> members_of(const pb::ClusterConfig& config);
 pb::Contact contact_of(const pb::Server& server);
 pb::Contact contact_of(const pb::NodeStatus& node_status);
 

@@ -7,13 +7,14 @@ namespace {
 
 constexpr int kUnheardFailureReport = 3;  // In units of the suspicion timeout.
 
-pb::Datagram datagram_of(const pb::FailureReport& failure_report) {
+}  // namespace
+
+// The forwarder may be the very server that has failed. Awaiting an answer makes the overlay look for another.
+void FailureReports::send(const pb::FailureReport& failure_report) {
   pb::Datagram datagram;
   *datagram.mutable_failure_report() = failure_report;
-  return datagram;
+  context_.notify(leader_, datagram, Lane::control, {.awaits_answer = true});
 }
-
-}  // namespace
 
 void FailureReports::make(pb::FailureReport failure_report) {
   failure_report.set_epoch(epoch_.value);
@@ -22,8 +23,7 @@ void FailureReports::make(pb::FailureReport failure_report) {
            other.voter_died() == failure_report.voter_died();
   };
   if (std::any_of(made_.begin(), made_.end(), same)) return;
-  context_.notify_by_route(leader_, datagram_of(failure_report));
-  if (made_.empty()) first_sent_ = context_.now();
+  send(failure_report);
   if (failure_report.has_stuck()) stuck_since_ = context_.now();
   made_.push_back(std::move(failure_report));
   last_sent_ = context_.now();
@@ -34,7 +34,7 @@ void FailureReports::mention_overdue(Step step) {
   failure_report.set_epoch(epoch_.value);
   failure_report.set_step(step.value);
   failure_report.set_overdue(true);
-  context_.notify_by_route(leader_, datagram_of(failure_report));
+  send(failure_report);
 }
 
 void FailureReports::repeat(const MetadataLog& metadata) {
@@ -46,16 +46,7 @@ void FailureReports::repeat(const MetadataLog& metadata) {
     return failure_report.has_voter_died() && etcd_cluster != config.etcd_cluster().id() &&
            etcd_cluster != config.next_etcd_cluster().id();
   });
-  for (const pb::FailureReport& failure_report : made_) {
-    const pb::Datagram datagram = datagram_of(failure_report);
-    // The go-between may be the very server that has failed. But long silences are met by many servers at once.
-    const bool directly =
-        !failure_report.long_silence() && context_.now() - first_sent_ > context_.suspicion_timeout / 4;
-    directly ? context_.notify(leader_, datagram) : context_.notify_by_route(leader_, datagram);
-    // This server may be cut off from all other labs, and yet keep its place in the tree by detours.
-    const ServerId group_peer = failure_report.long_silence() ? context_.routes.any_group_peer(context_.random()) : 0;
-    if (group_peer != 0) context_.notify_through(group_peer, leader_, datagram);
-  }
+  for (const pb::FailureReport& failure_report : made_) send(failure_report);
 }
 
 bool FailureReports::unheard() const {

@@ -25,11 +25,12 @@ class FailureReports {
   bool unheard() const;
 
  private:
+  void send(const pb::FailureReport& failure_report);
+
   Context& context_;
   const Epoch epoch_;
   const ServerId leader_;
   std::vector<pb::FailureReport> made_;
-  Instant first_sent_{};
   Instant last_sent_{};
   std::optional<Instant> stuck_since_;
 };

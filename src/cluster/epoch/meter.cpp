@@ -5,7 +5,7 @@ namespace driftwell {
 Meter::Meter(EpochContext& epoch_context)
     : epoch_context_(epoch_context),
       mark_(epoch_context.context.now()),
-      sent_(epoch_context.context.network.bytes_sent()),
+      sent_(epoch_context.context.net.overlay.bytes_sent()),
       written_(epoch_context.context.disk.bytes_written()) {}
 
 void Meter::charge(const char* phase) {
@@ -21,7 +21,7 @@ void Meter::charge_work(const char* phase) {
 pb::Costs Meter::take(bool is_leader) {
   pb::Costs costs = std::exchange(costs_, {});
   Links::Traffic traffic = epoch_context_.links.take_traffic();
-  const uint64_t sent = epoch_context_.context.network.bytes_sent();
+  const uint64_t sent = epoch_context_.context.net.overlay.bytes_sent();
   const uint64_t written = epoch_context_.context.disk.bytes_written();
 
   auto& bytes = *costs.mutable_bytes();

@@ -57,16 +57,16 @@ std::shared_ptr<const Plan> Session::plan() const {
   return epoch_context_.layouts.empty() ? nullptr : epoch_context_.layouts.rbegin()->second->plan;
 }
 
-void Session::receive(ServerId from, Lane lane, const pb::Frame& frame, const SharedBytes& body) {
+void Session::receive(const net::Arrival& arrival) {
   if (closed_) return;
-  if (frame.kind() == pb::Frame::PING && has_left(from)) {
+  if (arrival.frame.channel().kind() == pb::ChannelFrame::PING && has_left(arrival.from)) {
     // It missed its decommission order, and would take an answer for a sign that it still belongs.
     pb::Datagram datagram;
     datagram.set_close(epoch().value);
-    parts_.context.notify(from, datagram);
+    parts_.context.notify(arrival.from, datagram);
   }
   try {
-    epoch_context_.links.receive(from, lane, frame, body);
+    epoch_context_.links.receive(arrival);
   } catch (const DataError&) {
     fail(std::current_exception());
   }
@@ -144,8 +144,7 @@ void Session::take_plan(const pb::StepPlan& step_plan) {
   epoch_context_.layouts[step] = layout;
   epoch_context_.preview_shares[step] = step_plan.preview_share();
   if (!before) start_ = step_plan.start();
-  if (!before || before->plan->parents != plan->parents)
-    parts_.context.routes.arrange(*parts_.metadata.config(), *plan);
+  if (!before || before->plan->parents != plan->parents) announce_active_servers(*layout);
   pass_on(step_plan, *layout, before.get());
   if (!same) watch_neighbours();
 
@@ -184,6 +183,15 @@ void Session::pass_on(const pb::StepPlan& step_plan, const Layout& layout, const
   copy.clear_contacts();
   for (const auto& contact : contacts_) *copy.add_contacts() = contact.second;
   epoch_context_.links.send(joining, Lane::step, message);
+}
+
+// Only the servers of the plan forward packets. The others may be left out for their bad links.
+void Session::announce_active_servers(const Layout& layout) {
+  std::vector<ServerId> active;
+  for (const auto& [server, parent] : layout.plan->parents) active.push_back(server);
+  std::vector<ServerId> neighbours(layout.children.begin(), layout.children.end());
+  if (layout.parent != 0) neighbours.push_back(layout.parent);
+  parts_.context.net.overlay.set_active(active, std::move(neighbours));
 }
 
 void Session::watch_neighbours() {
@@ -237,7 +245,6 @@ void Session::take_append(pb::Append append) {
   news.set_floor(append.floor());
   parts_.metadata.learn(std::move(news));
   parts_.metadata.mark_complete();
-  if (amends) parts_.context.routes.arrange(*parts_.metadata.config(), *plan());
 
   pb::Up up;
   up.set_phase(pb::Up::ACKED);
@@ -320,8 +327,7 @@ void Session::hangup(ServerId server) {
 
 void Session::tick(bool was_paused) {
   if (closed_) return;
-  if (was_paused) epoch_context_.links.forgive();
-  epoch_context_.links.tick();
+  epoch_context_.links.tick(was_paused);
 
   if (pipeline_ && pipeline_->overdue(was_paused)) failure_reports_.mention_overdue(pipeline_->step());
   // If the leader cannot hear this one, it will hear of this server's silence.

@@ -42,7 +42,7 @@ class Session {
   const BlockedReason& blocked_reason() const { return blocked_reason_; }
   void clear_blocked_reason() { blocked_reason_ = {}; }
 
-  void receive(ServerId from, Lane lane, const pb::Frame& frame, const SharedBytes& body);
+  void receive(const net::Arrival& arrival);
   // The leader's own way in.
   void announce(pb::Message message);
   void stored();
@@ -52,8 +52,6 @@ class Session {
   void close();
   void close_if_parent(ServerId server);
   void hangup(ServerId server);
-  void follow_detour(ServerId server, ServerId go_between) { epoch_context_.links.follow_detour(server, go_between); }
-  void count_forwarded(ServerId to, size_t bytes) { epoch_context_.links.count_forwarded(to, bytes); }
   void tick(bool was_paused);
 
  private:
@@ -64,6 +62,7 @@ class Session {
   void pass_on(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
   void take_append(pb::Append append);
   void mark_committed(uint64_t number, bool pass_on);
+  void announce_active_servers(const Layout& layout);
   void watch_neighbours();
   bool has_left(ServerId server) const;
   void suspect(ServerId server, bool long_silence);

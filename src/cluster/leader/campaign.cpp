@@ -100,7 +100,6 @@ PollTargets Campaign::targets() const {
     const auto last_seen = context_.last_seens.find(id);
     if (last_seen == context_.last_seens.end()) continue;
     target.incarnation = last_seen->second.incarnation;
-    target.sponsor = last_seen->second.sponsor;
     if (target.contact.server() == 0 || context_.now() - last_seen->second.at < kFreshLastSeen) {
       target.contact = last_seen->second.contact;
     }
@@ -127,19 +126,9 @@ void Campaign::ask(pb::Poll::Kind kind) {
     }
   }
 
-  const PollTargets targets = this->targets();
-  const bool along_groups = context_.is_large(targets.size());
-  question.set_fast(along_groups && std::exchange(fast_, true));
-  question.set_along_groups(along_groups);
-  const auto done = lifetime_.guard([this, question](pb::Answers answers) { weigh(question, std::move(answers)); });
-  if (along_groups) return polls_.ask_along_groups(question, targets, *metadata_.config(), done);
-
-  const auto enough = [this, alive = lifetime_.token(), kind](const pb::Answers& answers) {
-    if (alive.expired()) return true;
-    const Participants present = willing_servers(context_, *metadata_.config(), answers);
-    return has_quorum(present) && (kind == pb::Poll::PRE_VOTE || has_newest_step(present));
-  };
-  polls_.ask(question, targets, *campaign_options_.relays, enough, done);
+  question.set_fast(std::exchange(fast_, true));
+  polls_.ask(question, targets(),
+             lifetime_.guard([this, question](pb::Answers answers) { weigh(question, std::move(answers)); }));
 }
 
 // Returns whether anything was news.
@@ -182,18 +171,18 @@ bool Campaign::has_newest_step(const Participants& present) const {
 
 // Those beneath a silent relay were not asked, and are probably well unless most of the pool is silent too.
 void Campaign::note_doubts(const pb::Answers& answers, bool has_quorum) {
-  if (has_quorum && !answers.silent_relays().empty()) {
-    campaign_options_.suspected.insert(answers.silent_relays().begin(), answers.silent_relays().end());
-  } else {
-    campaign_options_.suspected.merge(ids_of(targets()));
+  std::set<ServerId> doubted = ids_of(targets());
+  for (const ServerId server : answers.unasked()) {
+    if (has_quorum) doubted.erase(server);
   }
+  campaign_options_.suspected.merge(doubted);
   for (const pb::NodeStatus& node_status : answers.servers())
     campaign_options_.suspected.erase(id_of(node_status.server()));
 }
 
 // While the leader's own lab is being cut off, its prepare rounds succeed for many seconds, each with fewer answers.
 bool Campaign::yields_to_successor(const pb::Poll::Question& question, const pb::Answers& answers) {
-  if (!campaign_options_.incumbent || !question.fast() || !answers.silent_relays().empty()) return false;
+  if (!campaign_options_.incumbent || !question.fast() || !answers.unasked().empty()) return false;
   const pb::ClusterConfig& config = *metadata_.config();
   const Participants present = willing_servers(context_, config, answers);
   if (!own_lab_is_fading(config, context_.options.self.lab(), ids_of(present), campaign_options_.suspected))
@@ -210,16 +199,17 @@ bool Campaign::yields_to_successor(const pb::Poll::Question& question, const pb:
   pb::Datagram datagram;
   datagram.set_leadership_transfer(epoch_.value);
   // The surest way is the one by which it has just answered: through its gateway into this group.
-  for (const ServerId group_peer : group_with(groups_of(config), context_.self))
-    context_.notify_through(group_peer, best->first, datagram);
+  for (const ServerId hop : context_.net.overlay.topology().group_of(context_.self)) {
+    context_.notify(best->first, datagram, Lane::control, {.first_hop = hop == context_.self ? best->first : hop});
+  }
   return true;
 }
 
-// Along groups, each server that has answered can ask others in the next poll.
+// Each server that has answered can ask others in the next poll.
 bool Campaign::worth_another_try(const pb::Poll::Question& question, const pb::Answers& answers) {
   const bool grew = answers.servers_size() > most_answers_;
   most_answers_ = std::max(most_answers_, answers.servers_size());
-  return question.along_groups() && (grew || question.fast()) && !names_a_leader(answers);
+  return (grew || question.fast()) && !names_a_leader(answers);
 }
 
 // The others may have been a moment behind in missing the leader. The next pre-vote need not wait for the silent again.
@@ -266,7 +256,7 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
     const bool again = worth_another_try(question, answers) || learned || (outbid && kind == pb::Poll::PREPARE);
     return again ? ask(kind) : lose(answers, present);
   }
-  const bool missed_some = !answers.silent_relays().empty() && polls_left_ > kMaxPolls / 2;
+  const bool missed_some = !answers.unasked().empty() && polls_left_ > kMaxPolls / 2;
   if (kind == pb::Poll::PRE_VOTE || learned || outbid || missed_some) return ask(pb::Poll::PREPARE);
   if (!has_newest_step(present) && (!std::exchange(deep_, true) || question.fast())) {
     fast_ = false;
@@ -279,7 +269,7 @@ void Campaign::lose(const pb::Answers& answers, const Participants& present) {
   Outcome outcome;
   for (const pb::NodeStatus& node_status : answers.servers()) {
     if (!node_status.has_leader() || node_status.leader().server() == context_.self) continue;
-    if (context_.in_touch(outcome.backup)) break;
+    if (context_.net.overlay.is_connected(outcome.backup)) break;
     outcome.leader = node_status.leader();
     outcome.backup = id_of(node_status.server());
   }

@@ -33,7 +33,6 @@ class Campaign {
     Epoch above;                   // The latest that anyone is known to have promised.
     std::set<ServerId> newcomers;  // Not enrolled yet, but sighted.
     std::set<ServerId> suspected;
-    std::shared_ptr<const Plan> relays;
     BlockedReason blocked_reason;
   };
   struct Outcome {

@@ -164,7 +164,7 @@ void Leader::reopen(const std::string& why, ServerId suspected) {
       very_slow_ = leader_epoch_->coordinator->latest().very_slow;
     }
     Campaign::Options campaign_options{
-        .incumbent = true, .cpu_probes = leader_epoch_->held_up, .above = highest_promise_, .relays = last_plan_};
+        .incumbent = true, .cpu_probes = leader_epoch_->held_up, .above = highest_promise_};
     campaign_options.suspected = std::exchange(suspected_, {});
     for (const pb::MemberEntry& member : config().members()) {
       const ServerId id = id_of(member.server());

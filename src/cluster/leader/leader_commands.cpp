@@ -105,7 +105,7 @@ void Leader::respond(const pb::Request& request, pb::Reply reply) {
   datagram.mutable_response()->set_id(request.id());
   *datagram.mutable_response()->mutable_reply() = std::move(reply);
   const ServerId asker = request.from().server();
-  request.command().has_status() ? context_.notify_by_route(asker, datagram) : context_.notify(asker, datagram);
+  context_.notify(asker, datagram);
   if (requests_.erase(request.id()) == 0) return;
   responses_.push_back(datagram.response());
   if (responses_.size() > kResponsesKept) responses_.pop_front();

@@ -46,7 +46,6 @@ bool Leader::benched(ServerId server) const { return suspicions_.benched(server)
 
 void Leader::review_labs(const Participants& present) {
   LabQuarantine::Losses losses{.out_of_touch = std::exchange(out_of_touch_, {})};
-  if (!context_.is_large(config().members().size())) return;
   for (const auto& entry : last_plan_->parents) {
     // The very slow are often late for a prepare round.
     if (!present.contains(entry.first) && !very_slow_.contains(entry.first)) losses.missing.insert(entry.first);
@@ -141,7 +140,7 @@ void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
           to_wire(Retention{*version, parts_.metadata.floor().value_or(Step{}), kept_steps(told), told.incoming_run()});
     }
   }
-  if (join_request.sponsor() == 0 || datagram.redirect().has_retention()) context_.notify(from, datagram);
+  context_.notify(from, datagram);
 
   if (node_status.unfit().empty()) {
     unfit_.erase(from);
@@ -180,21 +179,8 @@ void Leader::welcome() {
   const auto done = leader_epoch.lifetime.guard(
       [this, asked = pending_joins_](const pb::Answers& answers) { take_in(asked, answers); });
   PollTargets targets;
-  for (const ServerId id : pending_joins_) {
-    const LastSeen& last_seen = context_.last_seens.at(id);
-    targets[id] = {.contact = last_seen.contact, .sponsor = last_seen.sponsor};
-  }
-  if (!context_.is_large(config().members().size() + pending_joins_.size())) {
-    return parts_.polls.ask(question, targets, {}, nullptr, done);
-  }
-  // These only pass the question on. They have answered it before.
-  std::vector<ServerId> helpers = group_with(groups_of(config()), context_.self);
-  for (const auto& entry : targets) helpers.push_back(entry.second.sponsor);
-  for (const ServerId id : helpers) {
-    if (id != context_.self && leader_epoch.participants.contains(id))
-      targets[id].contact = contact_of(leader_epoch.participants.at(id));
-  }
-  parts_.polls.ask_along_groups(question, targets, config(), done);
+  for (const ServerId id : pending_joins_) targets[id].contact = context_.last_seens.at(id).contact;
+  parts_.polls.ask(question, targets, done);
 }
 
 void Leader::take_in(const std::set<ServerId>& asked, const pb::Answers& answers) {

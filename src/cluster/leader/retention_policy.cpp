@@ -201,19 +201,18 @@ void RetentionPolicy::take_inventory() {
   const Plan& plan = *replicator_->committed_plan();
   PollTargets targets;
   for (const auto& entry : plan.parents) targets[entry.first].contact.set_server(entry.first);
-  polls_.ask(question, targets, plan, nullptr,
-             inventory_.emplace().guard([this, steps, size = targets.size()](const pb::Answers& answers) {
-               inventory_.reset();
-               // Orders ride with an inventory, which therefore cannot show their effect yet.
-               const bool conclusive =
-                   std::exchange(copy_orders_, {}).empty() && std::cmp_equal(answers.servers_size(), size);
-               if (conclusive) review(steps, answers);
-               if (!copy_orders_.empty() || (conclusive && replicator_->config().has_next_checkpoint())) {
-                 next_inventory_ = {};
-               } else if (!conclusive || unreviewed_ > 0) {
-                 next_inventory_ = context_.now() + context_.options.timing.suspicion + kInventoryRestPerServer * size;
-               }
-             }));
+  polls_.ask(
+      question, targets, inventory_.emplace().guard([this, steps, size = targets.size()](const pb::Answers& answers) {
+        inventory_.reset();
+        // Orders ride with an inventory, which therefore cannot show their effect yet.
+        const bool conclusive = std::exchange(copy_orders_, {}).empty() && std::cmp_equal(answers.servers_size(), size);
+        if (conclusive) review(steps, answers);
+        if (!copy_orders_.empty() || (conclusive && replicator_->config().has_next_checkpoint())) {
+          next_inventory_ = {};
+        } else if (!conclusive || unreviewed_ > 0) {
+          next_inventory_ = context_.now() + context_.options.timing.suspicion + kInventoryRestPerServer * size;
+        }
+      }));
 }
 
 void RetentionPolicy::review(const std::vector<Step>& steps, const pb::Answers& answers) {

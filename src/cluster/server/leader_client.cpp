@@ -25,10 +25,8 @@ void LeaderClient::submit(pb::Command command, ServerId leader, std::function<vo
   if (leader != 0) send(leader, pending_command.datagram);
 }
 
-// Every server may be asked for the status at once, and the leader must not have to meet them all.
 void LeaderClient::send(ServerId leader, const pb::Datagram& datagram) {
-  datagram.request().command().has_status() ? context_.notify_by_route(leader, datagram)
-                                            : context_.notify(leader, datagram);
+  context_.notify(leader, datagram, Lane::control, {.awaits_answer = true});
 }
 
 void LeaderClient::receive(const pb::Response& response) {

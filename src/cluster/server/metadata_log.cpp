@@ -68,7 +68,7 @@ MetadataLog::MetadataLog(Context& context, std::function<void(const std::excepti
     state_.incomplete = true;
   }
   if (state_.incomplete) context_.event("journal damaged");
-  context_.founding = state_.config->founding();
+  context_.adopt(*state_.config);
 }
 
 void MetadataLog::promise(Epoch epoch) {
@@ -84,7 +84,7 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   news.set_promised(news.config().epoch());
   news.set_incomplete(state_.incomplete);
   absorb(state_, news);
-  context_.founding = state_.config->founding();
+  context_.adopt(*state_.config);
 
   if (news.has_config()) unsaved_.clear_config();
   unsaved_.MergeFrom(news);

@@ -1,4 +1,4 @@
-// The configuration version of all that servers send each other. Two servers that differ in it refuse each other, and
+// The version of all that servers send each other. Two servers that differ in it refuse each other, and
 // say so.
 #pragma once
 
@@ -9,6 +9,6 @@ namespace driftwell {
 // Raise this with any change after which an older build would misread a newer one, or the reverse: in the frames, in
 // the meaning of a message of proto/, or in the packed formats of gravity/exchange and store. A new field that older
 // builds may ignore needs no new version.
-constexpr uint32_t kWireVersion = 5;
+constexpr uint32_t kWireVersion = 6;
 
 }  // namespace driftwell

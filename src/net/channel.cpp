@@ -1,0 +1,181 @@
+#include "net/channel.h"
+
+#include <algorithm>
+
+namespace driftwell::net {
+
+using Kind = pb::ChannelFrame;
+
+bool Channel::Peer::is_awaited() const { return watched || owing_since(); }
+
+std::optional<Instant> Channel::Peer::owing_since() const {
+  std::optional<Instant> oldest;
+  for (const Stream& stream : streams) {
+    if (stream.unacknowledged.empty()) continue;
+    oldest = std::min(oldest.value_or(Instant::max()), stream.unacknowledged.front().at);
+  }
+  return oldest;
+}
+
+Channel::Channel(Overlay& overlay, uint64_t number, Handler handler)
+    : overlay_(overlay), clock_(overlay.clock()), number_(number), handler_(std::move(handler)) {}
+
+pb::Frame Channel::frame(pb::ChannelFrame::Kind kind, uint64_t number) const {
+  pb::Frame frame;
+  frame.mutable_channel()->set_kind(kind);
+  frame.mutable_channel()->set_channel(number_);
+  frame.mutable_channel()->set_number(number);
+  return frame;
+}
+
+pb::Frame Channel::frame_with_counts(pb::ChannelFrame::Kind kind, const Peer& peer) const {
+  pb::Frame counts = frame(kind);
+  for (const Stream& stream : peer.streams) counts.mutable_channel()->add_received(stream.received);
+  return counts;
+}
+
+Channel::Peer& Channel::await(ServerId server) {
+  Peer& peer = peers_[server];
+  if (peer.is_awaited()) return peer;
+  peer.silent_since = peer.pinged = clock_.now();
+  peer.established = overlay_.is_established(server);
+  return peer;
+}
+
+void Channel::send(ServerId to, Lane lane, Message message) {
+  DW_CHECK(message.body != nullptr);
+  Peer& peer = await(to);
+  Stream& stream = peer.streams[static_cast<size_t>(lane)];
+  transmit(to, peer, lane, stream.sent(), message);
+  peer.unacknowledged_bytes += message.body->size();
+  stream.unacknowledged.push_back({std::move(message), clock_.now()});
+}
+
+void Channel::transmit(ServerId to, const Peer& peer, Lane lane, uint64_t number, const Message& message) {
+  pb::Frame head = frame_with_counts(Kind::MESSAGE, peer);
+  head.mutable_channel()->set_number(number);
+  head.mutable_channel()->set_head(message.head);
+  overlay_.send(to, lane, std::move(head), message.body);
+}
+
+void Channel::receive(const Arrival& arrival) {
+  const pb::ChannelFrame& head = arrival.frame.channel();
+  DW_CHECK(head.channel() == number_);
+  Peer& peer = peers_[arrival.from];
+  if (peer.incarnation == 0) peer.incarnation = arrival.frame.incarnation();
+  if (peer.incarnation != arrival.frame.incarnation()) return;  // It has restarted, and has lost its streams.
+  peer.established = true;
+  if (arrival.is_answer || head.kind() == Kind::ACK) peer.silent_since = peer.answered = clock_.now();
+  take_counts(peer, head);
+
+  Stream& stream = peer.streams[static_cast<size_t>(arrival.lane)];
+  if (head.kind() == Kind::MESSAGE && arrival.body) {
+    take_message(arrival.from, stream, head.number(), {head.head(), arrival.body});
+  } else if (head.kind() == Kind::PING) {
+    overlay_.send(arrival.from, Lane::control, frame_with_counts(Kind::ACK, peer));
+  } else if (head.kind() == Kind::CHECK && stream.received < head.number()) {
+    pb::Frame request = frame(Kind::RESEND, head.number());
+    request.mutable_channel()->set_lane(static_cast<uint32_t>(arrival.lane));
+    request.mutable_channel()->set_missing(stream.received);
+    request.mutable_channel()->set_check(head.check());
+    overlay_.send(arrival.from, Lane::control, std::move(request));
+  } else if (head.kind() == Kind::RESEND) {
+    resend(arrival.from, peer, head);
+  }
+}
+
+void Channel::take_counts(Peer& peer, const pb::ChannelFrame& frame) {
+  for (int lane = 0; lane < std::min(frame.received_size(), static_cast<int>(kLanes)); ++lane) {
+    Stream& stream = peer.streams[lane];
+    for (; stream.acknowledged < std::min(frame.received(lane), stream.sent()); ++stream.acknowledged) {
+      peer.unacknowledged_bytes -= stream.unacknowledged.front().message.body->size();
+      stream.unacknowledged.pop_front();
+      peer.silent_since = clock_.now();
+    }
+  }
+}
+
+void Channel::take_message(ServerId from, Stream& stream, uint64_t number, Message message) {
+  if (number < stream.received || number - stream.received > kMaxEarlyMessages) return;
+  stream.early.emplace(number, std::move(message));
+  while (const auto next = stream.early.extract(stream.received)) {
+    ++stream.received;
+    handler_(from, next.mapped());
+  }
+}
+
+void Channel::resend(ServerId to, Peer& peer, const pb::ChannelFrame& request) {
+  if (request.lane() >= kLanes) throw DataError("a request to resend names no lane");
+  Stream& stream = peer.streams[request.lane()];
+  // A check that left before the last resend says nothing about that resend.
+  if (request.check() <= stream.checks_at_resend) return;
+  stream.checks_at_resend = stream.checks;
+  overlay_.event("messages resent");
+  const uint64_t end = std::min(request.number(), stream.sent());
+  for (uint64_t number = std::max(request.missing(), stream.acknowledged); number < end; ++number) {
+    const Message& message = stream.unacknowledged[number - stream.acknowledged].message;
+    transmit(to, peer, static_cast<Lane>(request.lane()), number, message);
+  }
+}
+
+void Channel::watch(const std::set<ServerId>& peers) {
+  for (auto& [server, peer] : peers_) peer.watched &= peers.contains(server);
+  for (const ServerId server : peers) {
+    Peer& peer = await(server);
+    if (std::exchange(peer.watched, true)) continue;
+    peer.established = overlay_.is_established(server);
+    peer.silent_since = clock_.now();  // It may owe an acknowledgement that nobody has asked for yet.
+  }
+}
+
+bool Channel::needs_ping(const Peer& peer) const {
+  const Instant now = clock_.now();
+  if (now - peer.pinged < kProbeEvery) return false;
+  // Once pinged, a peer is pinged until it owes nothing from before, so that a loss is soon repaired.
+  if (std::any_of(peer.streams.begin(), peer.streams.end(), std::mem_fn(&Stream::is_behind))) return true;
+  if (peer.unacknowledged_bytes > kBulkyBytes) return true;
+  // A watched peer's own pings count as answers, so only one end of a link needs to ping.
+  if (peer.watched && now - peer.answered >= kProbeEvery) return true;
+  const bool acks_lazily = peer.incarnation != 0 && !peer.watched;
+  return now - peer.owing_since().value_or(now) >= (acks_lazily ? ack_delay_ : kProbeEvery);
+}
+
+void Channel::ping(ServerId server, Peer& peer) {
+  peer.pinged = clock_.now();
+  overlay_.send(server, Lane::control, frame_with_counts(Kind::PING, peer), nullptr, {.awaits_answer = true});
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    Stream& stream = peer.streams[lane];
+    if (stream.is_behind()) {
+      pb::Frame check = frame(Kind::CHECK, stream.sent());
+      check.mutable_channel()->set_check(++stream.checks);
+      overlay_.send(server, static_cast<Lane>(lane), std::move(check));
+    }
+    stream.sent_at_ping = stream.sent();
+  }
+}
+
+std::vector<Channel::Wait> Channel::tick() {
+  std::vector<Wait> waits;
+  for (auto& [server, peer] : peers_) {
+    if (!peer.is_awaited()) continue;
+    waits.push_back({server, peer.watched, peer.established, clock_.now() - peer.silent_since});
+    if (needs_ping(peer)) ping(server, peer);
+  }
+  return waits;
+}
+
+void Channel::restart_silences() {
+  for (auto& [server, peer] : peers_) peer.silent_since = clock_.now();
+}
+
+Instant Channel::last_answer(ServerId peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() ? Instant{} : found->second.answered;
+}
+
+bool Channel::is_watched_and_heard(ServerId peer) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && found->second.watched && found->second.incarnation != 0;
+}
+
+}  // namespace driftwell::net

@@ -1,0 +1,105 @@
+// A reliable channel between all the servers that open one with the same number. Each message is delivered exactly once
+// and in order on its lane, for as long as both processes live.
+//
+// Small packets cost a server as much CPU as its large ones, so acknowledgements are lazy: they ride on messages that
+// go the other way, and a peer is pinged for one only when it is overdue. A message is sent again only once it is known
+// to be lost. The channel never gives up on a peer. It reports who keeps it waiting, and its owner decides what to do.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "net/overlay.h"
+
+namespace driftwell::net {
+
+// Used on the loop. The owner passes it the frames that bear its number, and calls `tick` every kTick.
+class Channel {
+ public:
+  struct Message {
+    Bytes head;        // Small, and may be empty.
+    SharedBytes body;  // Not null. It is never copied.
+  };
+  // It may send, but must not destroy the channel.
+  using Handler = std::function<void(ServerId from, const Message&)>;
+
+  // A peer that owes an acknowledgement, or that is watched.
+  struct Wait {
+    ServerId peer = 0;
+    bool watched = false;
+    bool established = false;  // The route to it needed no new link, or it has been heard since.
+    Duration silence{};        // Since it last answered within this channel.
+  };
+
+  Channel(Overlay& overlay, uint64_t number, Handler handler);
+
+  void send(ServerId to, Lane lane, Message message);
+  // Throws DataError, and passes on what the handler throws.
+  void receive(const Arrival& arrival);
+
+  // These peers are pinged all the time, so that their failure is noticed even if nothing is sent to them.
+  void watch(const std::set<ServerId>& peers);
+  // How long a message may stay unacknowledged before its receiver is pinged.
+  void set_ack_delay(Duration delay) { ack_delay_ = delay; }
+  std::vector<Wait> tick();
+  // This server has stood still, so its peers are not to blame for their silence.
+  void restart_silences();
+
+  // When the peer last answered within this channel, or 0.
+  Instant last_answer(ServerId peer) const;
+  bool is_watched_and_heard(ServerId peer) const;
+
+ private:
+  struct Sent {
+    Message message;
+    Instant at{};
+  };
+  // One lane between this server and one peer, in both directions.
+  struct Stream {
+    uint64_t acknowledged = 0;
+    std::deque<Sent> unacknowledged;
+    uint64_t sent_at_ping = 0;
+    uint64_t checks = 0;
+    uint64_t checks_at_resend = 0;
+    uint64_t received = 0;
+    std::map<uint64_t, Message> early;
+
+    uint64_t sent() const { return acknowledged + unacknowledged.size(); }
+    bool is_behind() const { return acknowledged < sent_at_ping; }
+  };
+  struct Peer {
+    std::array<Stream, kLanes> streams;
+    uint64_t incarnation = 0;  // 0 until it has been heard.
+    bool watched = false;
+    bool established = false;
+    size_t unacknowledged_bytes = 0;
+    Instant silent_since{};
+    Instant pinged{};
+    Instant answered{};
+
+    bool is_awaited() const;
+    // When the oldest message that it has not acknowledged was sent.
+    std::optional<Instant> owing_since() const;
+  };
+
+  Peer& await(ServerId server);
+  pb::Frame frame(pb::ChannelFrame::Kind kind, uint64_t number = 0) const;
+  pb::Frame frame_with_counts(pb::ChannelFrame::Kind kind, const Peer& peer) const;
+  void transmit(ServerId to, const Peer& peer, Lane lane, uint64_t number, const Message& message);
+  bool needs_ping(const Peer& peer) const;
+  void ping(ServerId server, Peer& peer);
+  void take_counts(Peer& peer, const pb::ChannelFrame& frame);
+  void take_message(ServerId from, Stream& stream, uint64_t number, Message message);
+  void resend(ServerId to, Peer& peer, const pb::ChannelFrame& request);
+
+  Overlay& overlay_;
+  const Clock& clock_;
+  const uint64_t number_;
+  const Handler handler_;
+  Duration ack_delay_ = kMaxAckDelay;
+  std::map<ServerId, Peer> peers_;
+};
+
+}  // namespace driftwell::net

@@ -1,0 +1,74 @@
+#include "net/channel.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "net/test_pool.h"
+
+namespace driftwell::net {
+namespace {
+
+class ChannelTest : public testing::Test {
+ protected:
+  ChannelTest() {
+    for (const ServerId server : {1, 2}) {
+      Channel& channel = channels_.emplace_back(
+          pool_[server].overlay, 7,
+          [this](ServerId, const Channel::Message& message) { received_.push_back(std::stoi(*message.body)); });
+      pool_[server].overlay.on_frame(pb::Frame::kChannel,
+                                     [&channel](const Arrival& arrival) { channel.receive(arrival); });
+    }
+    pool_.run(2s);
+  }
+
+  void send(int number) { channels_[0].send(2, Lane::step, {.body = share(std::to_string(number))}); }
+
+  // Returns those for whom the first server waits in the end.
+  std::vector<Channel::Wait> run(Duration duration) {
+    std::vector<Channel::Wait> waits;
+    for (Duration passed{}; passed < duration; passed += kTick) {
+      pool_.run(kTick);
+      waits = channels_[0].tick();
+      channels_[1].tick();
+    }
+    return waits;
+  }
+
+  TestPool pool_{{3}};
+  std::deque<Channel> channels_;
+  std::vector<int> received_;
+};
+
+TEST_F(ChannelTest, DeliversOnceAndInOrderThoughAThirdOfAllPacketsAreLost) {
+  std::mt19937 random(1);
+  pool_.filter = [&](auto&&...) { return random() % 3 != 0; };
+  std::vector<int> numbers(200);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  for (const int number : numbers) {
+    send(number);
+    run(kTick);
+  }
+  EXPECT_TRUE(run(10s).empty());
+  EXPECT_EQ(received_, numbers);
+}
+
+TEST_F(ChannelTest, DoesNotRepeatAMessageThatIsOnlySlow) {
+  int bodies = 0;
+  pool_.latency = 2s;
+  pool_.filter = [&](ServerId, ServerId, const pb::Frame&, const SharedBytes& body) { return bodies += !!body, true; };
+  send(1);
+  run(10s);
+  EXPECT_EQ(bodies, 1);
+}
+
+TEST_F(ChannelTest, ReportsAWatchedPeerThatHearsNothing) {
+  channels_[0].watch({2});
+  channels_[1].watch({1});
+  EXPECT_LE(run(2s).at(0).silence, 2 * kProbeEvery);
+  pool_.dead_links = {{1, 2}, {3, 2}};
+  EXPECT_GE(run(1s).at(0).silence, 1s - kProbeEvery - kTick);
+}
+
+}  // namespace
+}  // namespace driftwell::net

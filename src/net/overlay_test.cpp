@@ -1,0 +1,173 @@
+#include "net/overlay.h"
+
+#include <gtest/gtest.h>
+
+#include "net/test_pool.h"
+
+namespace driftwell::net {
+namespace {
+
+std::vector<size_t> labs(size_t count, size_t size) { return std::vector<size_t>(count, size); }
+
+void send_datagram(TestPool& pool, ServerId from, ServerId to, SharedBytes body = share("x"), SendOptions how = {}) {
+  pb::Frame frame;
+  frame.set_datagram(true);
+  pool[from].overlay.send(to, Lane::step, std::move(frame), std::move(body), how);
+}
+
+// Sends a datagram, checks that it arrives without any new link, and returns the number of its legs.
+size_t legs(TestPool& pool, ServerId from, ServerId to) {
+  size_t count = 0;
+  ServerId reached = 0;
+  const Duration latency = std::exchange(pool.latency, {});
+  pool.filter = [&](ServerId sender, ServerId receiver, const pb::Frame& frame, const SharedBytes&) {
+    if (!frame.has_datagram()) return true;
+    const Overlay& overlay = pool[sender].overlay;
+    EXPECT_TRUE(overlay.health().is_warm(receiver) || overlay.is_connected(receiver)) << sender << " to " << receiver;
+    EXPECT_EQ(std::count(pool.active.begin(), pool.active.end(), receiver), 1);
+    ++count;
+    reached = receiver;
+    return true;
+  };
+  send_datagram(pool, from, to);
+  pool.run({});
+  pool.filter = {};
+  pool.latency = latency;
+  EXPECT_EQ(reached, to);
+  return count;
+}
+
+size_t longest_path(TestPool& pool) {
+  size_t most = 0;
+  for (size_t i = 0; i < pool.active.size(); i += 7) {
+    for (const ServerId to : pool.active) {
+      if (to != pool.active[i]) most = std::max(most, legs(pool, pool.active[i], to));
+    }
+  }
+  return most;
+}
+
+size_t most_contacts(const TestPool& pool) {
+  size_t most = 0;
+  for (const auto& [server, contacts] : pool.contacts) most = std::max(most, contacts.size());
+  return most;
+}
+
+TEST(Overlay, ASmallPoolIsOneGroupAndSendsEverythingDirectly) {
+  TestPool pool({10, 10, 10});
+  pool.run(2s);
+  EXPECT_EQ(pool[1].overlay.topology().groups().size(), 1U);
+  EXPECT_EQ(longest_path(pool), 1U);
+}
+
+TEST(Overlay, AThousandServersNeedTwoLegsAndFewPeersWhateverTheirLabs) {
+  std::vector<size_t> uneven{300, 1, 2, 150, 3};
+  for (size_t size = 1; size <= 32; ++size) uneven.push_back(size);
+  for (const auto& sizes : {labs(40, 25), labs(500, 2), labs(1, 1000), uneven}) {
+    TestPool pool(sizes);
+    pool.run(10s);
+    EXPECT_EQ(longest_path(pool), 2U);
+    EXPECT_LE(most_contacts(pool), 128U);
+  }
+}
+
+TEST(Overlay, WarmLinksStandInAtOnceForAServerThatLeavesOrJoins) {
+  TestPool pool(labs(20, 10));
+  pool.run(10s);
+  std::erase(pool.active, 151);
+  pool.announce();
+  EXPECT_LE(longest_path(pool), 3U);
+
+  pool.contacts.clear();
+  pool.add("lab003");
+  pool.announce();
+  pool.run(10s);
+  EXPECT_EQ(longest_path(pool), 2U);
+  EXPECT_LE(most_contacts(pool), 50U);
+}
+
+TEST(Overlay, BrokenLinksAreAvoided) {
+  TestPool pool(labs(20, 10));
+  pool.run(10s);
+  pool.cut(71, 72);
+  pool.cut(71, 121);
+  pool.run(12s);
+  EXPECT_EQ(longest_path(pool), 3U);
+}
+
+TEST(Overlay, AServerKnowsWhichOfItsLinksAreBroken) {
+  TestPool pool(labs(20, 10));
+  const Overlay& overlay = pool[71].overlay;
+  EXPECT_FALSE(overlay.is_established(156));
+  pool.run(10s);
+  EXPECT_TRUE(overlay.is_established(156));
+  pool.cut(71, 72);
+  pool.cut(71, 121);
+  pool.run(12s);
+  EXPECT_EQ(overlay.broken_links(3s), (std::vector<ServerId>{72, 121}));
+  pool.dead_links.clear();
+  pool.run(2s);
+  EXPECT_TRUE(overlay.broken_links(3s).empty());
+}
+
+TEST(Overlay, BulkGetsItsOwnLinksButNoServerDrawsACrowd) {
+  TestPool pool(labs(20, 15));
+  const ServerId popular = 201;
+  const SharedBytes bulk = share(Bytes(1 << 20, 'x'));
+  pool.run(10s);
+  ASSERT_EQ(legs(pool, 102, 300), 2U);
+  for (int round = 0; round < 100; ++round) {
+    send_datagram(pool, 102, 300, bulk);
+    for (ServerId server = 1; server <= pool.size(); ++server) send_datagram(pool, server, popular, bulk);
+    pool.run(100ms);
+  }
+  EXPECT_EQ(legs(pool, 102, 300), 1U);
+  EXPECT_LE(pool.contacts.at(popular).size(), kMaxLinks);
+}
+
+TEST(Overlay, ALinkThatFailsInEitherDirectionIsGoneAroundUntilItWorksAgain) {
+  for (const auto& dead : {std::pair<ServerId, ServerId>(1, 2), {2, 1}}) {
+    TestPool pool({2, 2});
+    pool.run(2s);
+    pool.dead_links = {dead};
+    send_datagram(pool, 1, 2, share("x"), {.awaits_answer = true});
+    pool.run(kDefaultMaxSilence);
+    EXPECT_FALSE(pool[1].overlay.health().is_suspect(2));
+    EXPECT_EQ(legs(pool, 1, 2), 2U);
+    EXPECT_EQ(legs(pool, 2, 1), 2U);
+
+    pool.dead_links.clear();
+    pool.run(2 * kProbeEvery);
+    EXPECT_EQ(legs(pool, 1, 2), 1U);
+    EXPECT_EQ(legs(pool, 2, 1), 1U);
+  }
+}
+
+TEST(Overlay, ADeadGatewayIsGoneAround) {
+  TestPool pool(labs(20, 10));
+  pool.run(10s);
+  const ServerId gateway = pool[1].overlay.next_hop(155);
+  pool.silent = {gateway};
+  send_datagram(pool, 1, 155, share("x"), {.awaits_answer = true});
+  pool.run(1s);
+  EXPECT_FALSE(pool[1].overlay.health().is_suspect(155));
+  EXPECT_TRUE(pool[1].overlay.health().is_suspect(gateway));
+  EXPECT_NE(pool[1].overlay.next_hop(156), gateway);
+}
+
+TEST(Overlay, ANewcomerIsAnsweredByTheWayThatItCame) {
+  TestPool pool(labs(20, 10));
+  pool.run(10s);
+  const ServerId newcomer = pool.add("new");
+  ServerId heard = 0;
+  pool[newcomer].overlay.on_frame(pb::Frame::kDatagram, [&](const Arrival& arrival) { heard = arrival.from; });
+  send_datagram(pool, newcomer, 155, share("x"), {.first_hop = 1});
+  pool.run(10ms);
+  send_datagram(pool, 155, newcomer);
+  pool.run(10ms);
+  EXPECT_EQ(heard, 155U);
+  EXPECT_FALSE(pool.contacts.at(155).contains(newcomer));
+}
+
+}  // namespace
+}  // namespace driftwell::net

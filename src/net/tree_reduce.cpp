@@ -1,0 +1,258 @@
+#include "net/tree_reduce.h"
+
+#include <algorithm>
+
+namespace driftwell::net {
+namespace {
+
+using Node = pb::TreeRequest::Node;
+
+uint32_t to_ms(Duration duration) {
+  return static_cast<uint32_t>(std::chrono::duration_cast<std::chrono::milliseconds>(duration).count());
+}
+
+SharedBytes encode(const TreeResult& result) {
+  pb::TreeResponse head;
+  head.set_has_answer(result.answer != nullptr);
+  head.mutable_failed()->Add(result.failed.begin(), result.failed.end());
+  head.mutable_unasked()->Add(result.unasked.begin(), result.unasked.end());
+  ByteWriter writer;
+  writer.put_bytes(head.SerializeAsString());
+  writer.put_bytes(result.answer ? ByteView(*result.answer) : ByteView());
+  return share(writer.take());
+}
+
+// Throws DataError.
+TreeResult decode(ByteView bytes) {
+  ByteReader reader(bytes);
+  pb::TreeResponse head;
+  if (!head.ParseFromString(Bytes(reader.get_bytes()))) throw DataError("a relay's response cannot be read");
+  return {head.has_answer() ? share(Bytes(reader.get_bytes())) : nullptr,
+          {head.failed().begin(), head.failed().end()},
+          {head.unasked().begin(), head.unasked().end()}};
+}
+
+}  // namespace
+
+// One server's part in one reduction. Its timer keeps it alive until it has ended.
+class TreeReduce::Reduction : public std::enable_shared_from_this<Reduction> {
+ public:
+  Reduction(TreeReduce& owner, pb::Method method, TreeTask task, const TreeOptions& options,
+            std::function<void(TreeResult)> done)
+      : owner_(owner),
+        clock_(owner.overlay_.clock()),
+        method_(method),
+        service_(owner.services_.at(method)),
+        task_(std::move(task)),
+        options_(options),
+        done_(std::move(done)) {
+    task_.cancellation = std::make_shared<Cancellation>();
+  }
+
+  void start(bool answers_too, std::span<const Node> nodes) {
+    while (!nodes.empty()) {
+      const size_t size = std::min(size_t{nodes[0].descendants()} + 1, nodes.size());
+      call_branch(nodes.first(size));
+      nodes = nodes.subspan(size);
+    }
+    own_answer_due_ = answers_too;
+    clock_.after({}, [self = shared_from_this()] {
+      self->answer();
+      self->tick();
+    });
+  }
+
+  // Frees all that the reduction holds. Its callback will not run.
+  void end() {
+    stage_ = Stage::ended;
+    branches_.clear();
+    answers_.clear();
+    done_ = {};
+    task_.cancellation->cancel();
+  }
+
+ private:
+  enum class Stage { gathering, merging, ended };
+  struct Branch {
+    std::vector<ServerId> servers;  // The relay, then those beneath it.
+    bool suspected = false;
+    Handle call;
+  };
+
+  void call_branch(std::span<const Node> nodes) {
+    const ServerId relay = nodes[0].server();
+    if (relay == owner_.overlay_.self() || branches_.contains(relay)) return;
+    pb::TreeRequest request;
+    request.set_question(*task_.question);
+    request.mutable_nodes()->Add(nodes.begin(), nodes.end());
+    request.set_max_silence_ms(to_ms(options_.call.max_silence));
+    request.set_max_silence_unconnected_ms(to_ms(options_.call.max_silence_unconnected));
+    request.set_wait_for_suspects(options_.wait_for_suspects);
+
+    CallOptions call = options_.call;
+    call.timeout = task_.deadline - clock_.now();
+    call.dial = nodes[0].dial();
+    owner_.overlay_.set_address(relay, nodes[0].address());
+    Branch& branch = branches_[relay];
+    for (const Node& node : nodes) branch.servers.push_back(node.server());
+    branch.suspected = nodes[0].suspected();
+    branch.call = owner_.rpc_.call(relay, method_, share(request.SerializeAsString()), call,
+                                   [this, relay](const CallResult& result) { take_response(relay, result); });
+  }
+
+  void take_response(ServerId relay, const CallResult& response) {
+    const Branch branch = std::move(branches_.extract(relay).mapped());
+    try {
+      if (response.status != CallResult::Status::ok) throw DataError("{}", response.error);
+      TreeResult part = decode(*response.body);
+      std::set<ServerId> answered(branch.servers.begin(), branch.servers.end());
+      for (const ServerId server : part.failed) {
+        if (answered.erase(server) > 0) result_.failed.push_back(server);
+      }
+      for (const ServerId server : part.unasked) {
+        if (answered.erase(server) > 0) result_.unasked.push_back(server);
+      }
+      if (part.answer) answers_.push_back(std::move(part.answer));
+      answered_.insert(answered_.end(), answered.begin(), answered.end());
+    } catch (const DataError&) {
+      give_up(branch);
+    }
+    advance();
+  }
+
+  void give_up(const Branch& branch) {
+    if (branch.servers.size() > 1) owner_.overlay_.event("relay of a tree failed");
+    result_.failed.push_back(branch.servers[0]);
+    result_.unasked.insert(result_.unasked.end(), branch.servers.begin() + 1, branch.servers.end());
+  }
+
+  // Runs one of the service's functions, and then `next` on the loop with its result, or with null if it failed.
+  void invoke(const std::function<void(Responder)>& function, void (Reduction::*next)(SharedBytes)) {
+    const auto post = [&clock = clock_, weak = weak_from_this(), next](SharedBytes bytes) {
+      clock.after({}, [weak, next, bytes = std::move(bytes)] {
+        if (const auto self = weak.lock()) (*self.*next)(bytes);
+      });
+    };
+    try {
+      function({post, [post](const std::string&) { post(nullptr); }});
+    } catch (const Error&) {
+      post(nullptr);
+    }
+  }
+
+  void answer() {
+    if (stage_ != Stage::gathering || !own_answer_due_) return;
+    invoke([&](Responder responder) { service_.answer(task_, std::move(responder)); }, &Reduction::take_own_answer);
+  }
+
+  void take_own_answer(SharedBytes bytes) {
+    if (stage_ != Stage::gathering || !std::exchange(own_answer_due_, false)) return;
+    (bytes ? answered_ : result_.failed).push_back(owner_.overlay_.self());
+    if (bytes) answers_.push_back(std::move(bytes));
+    advance();
+  }
+
+  void tick() {
+    if (stage_ == Stage::ended) return;
+    clock_.after(kTick, [self = shared_from_this()] { self->tick(); });
+    advance();
+  }
+
+  bool is_awaited(ServerId relay, const Branch& branch) const {
+    if (options_.wait_for_suspects) return true;
+    const bool is_known_silent =
+        owner_.overlay_.health().is_warm(relay) && owner_.overlay_.health().silence(relay) >= options_.call.max_silence;
+    return !branch.suspected && !is_known_silent;
+  }
+
+  void advance() {
+    if (stage_ != Stage::gathering) return;
+    const auto awaited = [&](const auto& entry) { return is_awaited(entry.first, entry.second); };
+    const bool is_complete = !own_answer_due_ && std::none_of(branches_.begin(), branches_.end(), awaited);
+    if (!is_complete && clock_.now() < task_.deadline) return;
+
+    stage_ = Stage::merging;
+    if (own_answer_due_) result_.failed.push_back(owner_.overlay_.self());
+    for (auto& [relay, branch] : std::exchange(branches_, {})) give_up(branch);
+    if (answers_.size() <= 1) return take_merged(answers_.empty() ? nullptr : answers_[0]);
+    invoke([&](Responder responder) { service_.merge(task_, std::exchange(answers_, {}), std::move(responder)); },
+           &Reduction::take_merged);
+  }
+
+  void take_merged(SharedBytes bytes) {
+    if (stage_ != Stage::merging) return;
+    if (!bytes) result_.failed.insert(result_.failed.end(), answered_.begin(), answered_.end());
+    result_.answer = std::move(bytes);
+    const auto done = std::move(done_);
+    end();
+    done(std::move(result_));
+  }
+
+  TreeReduce& owner_;
+  Clock& clock_;
+  const pb::Method method_;
+  const TreeService& service_;
+  TreeTask task_;
+  const TreeOptions options_;
+  std::function<void(TreeResult)> done_;
+
+  Stage stage_ = Stage::gathering;
+  bool own_answer_due_ = false;
+  std::map<ServerId, Branch> branches_;
+  std::vector<SharedBytes> answers_;
+  std::vector<ServerId> answered_;  // The servers for which `answers_` stand.
+  TreeResult result_;
+};
+
+void TreeReduce::serve(pb::Method method, TreeService service) {
+  services_[method] = std::move(service);
+  rpc_.serve(method, std::bind_front(&TreeReduce::take_request, this, method));
+}
+
+Handle TreeReduce::run(pb::Method method, Bytes question, const TreeTargets& targets, const TreeOptions& options,
+                       std::function<void(TreeResult)> done) {
+  const auto own = targets.find(overlay_.self());
+  const std::vector<Node> nodes = build_tree(overlay_, targets, options.shape);
+  std::set<ServerId> left_out;
+  for (const auto& [server, target] : targets) left_out.insert(server);
+  left_out.erase(overlay_.self());
+  for (const Node& node : nodes) left_out.erase(node.server());
+
+  TreeTask task{.question = share(std::move(question)),
+                .task = own != targets.end() ? own->second.task : Bytes(),
+                .deadline = overlay_.clock().now() + options.call.timeout};
+  const auto reduction = std::make_shared<Reduction>(
+      *this, method, std::move(task), options, [left_out, done = std::move(done)](TreeResult result) {
+        result.unasked.insert(result.unasked.end(), left_out.begin(), left_out.end());
+        done(std::move(result));
+      });
+  reduction->start(own != targets.end(), nodes);
+  return Handle([weak = std::weak_ptr(reduction)] {
+    if (const auto running = weak.lock()) running->end();
+  });
+}
+
+void TreeReduce::take_request(pb::Method method, const Request& request, const Responder& responder) {
+  pb::TreeRequest tree;
+  if (!tree.ParseFromString(*request.body) || tree.nodes().empty() || tree.nodes(0).server() != overlay_.self()) {
+    throw DataError("the request is not meant for this server");
+  }
+  const Duration left = request.deadline - overlay_.clock().now();
+  TreeTask task{.question = share(std::move(*tree.mutable_question())),
+                .task = tree.nodes(0).task(),
+                .deadline = request.deadline - left / kTreeLevelsPerDeadline};
+  const TreeOptions options{
+      .call = {.lane = request.lane,
+               .max_silence = std::chrono::milliseconds(tree.max_silence_ms()),
+               .max_silence_unconnected = std::chrono::milliseconds(tree.max_silence_unconnected_ms())},
+      .wait_for_suspects = tree.wait_for_suspects()};
+  const auto reduction =
+      std::make_shared<Reduction>(*this, method, std::move(task), options,
+                                  [responder](const TreeResult& result) { responder.respond(encode(result)); });
+  reduction->start(true, std::vector<Node>(tree.nodes().begin() + 1, tree.nodes().end()));
+  request.cancellation->on_cancel([weak = std::weak_ptr(reduction)] {
+    if (const auto running = weak.lock()) running->end();
+  });
+}
+
+}  // namespace driftwell::net

@@ -1,0 +1,66 @@
+// Puts one question to many servers through a tree, and merges their answers on the way back.
+//
+// The origin talks to only a few dozen servers, however many it asks. Silent servers do not stop the reduction: the
+// result says whose answers are missing, and every other target's answer is in it exactly once. Nobody calls the
+// servers beneath a silent relay in its stead. The origin knows best whether to ask them again, or to ask others.
+#pragma once
+
+#include <span>
+
+#include "net/rpc.h"
+#include "net/tree_shape.h"
+
+namespace driftwell::net {
+
+// What one server is asked.
+struct TreeTask {
+  SharedBytes question;  // The same for all.
+  Bytes task;
+  Instant deadline{};
+  std::shared_ptr<Cancellation> cancellation;
+};
+
+// Both functions run on the loop and must not block. They may hand their work to another thread, and respond from
+// there. If they throw an Error, refuse or respond with null, the servers whose answers they stand for are reported as
+// failed.
+struct TreeService {
+  std::function<void(const TreeTask&, Responder)> answer;
+  // Merges two or more answers, in no particular order. Each may itself be the result of a merge.
+  std::function<void(const TreeTask&, std::vector<SharedBytes> answers, Responder)> merge;
+};
+
+struct TreeOptions {
+  TreeShape shape = TreeShape::gateways_first;
+  CallOptions call;  // For each call in the tree. The timeout is that of the whole reduction.
+  // If false, suspected targets are asked, but count only if they answer before all the others have.
+  bool wait_for_suspects = true;
+};
+
+struct TreeResult {
+  SharedBytes answer;             // Null if nobody answered.
+  std::vector<ServerId> failed;   // They were silent or late, or they refused.
+  std::vector<ServerId> unasked;  // They were beneath a relay that failed, and may well be healthy.
+};
+
+// Used on the loop.
+class TreeReduce {
+ public:
+  TreeReduce(Overlay& overlay, Rpc& rpc) : overlay_(overlay), rpc_(rpc) {}
+
+  // Every server that may be a target must serve the method, and so must the origin.
+  void serve(pb::Method method, TreeService service);
+  // `done` runs once, later, on the loop. This server answers too if it is among the targets.
+  Handle run(pb::Method method, Bytes question, const TreeTargets& targets, const TreeOptions& options,
+             std::function<void(TreeResult)> done);
+
+ private:
+  class Reduction;
+
+  void take_request(pb::Method method, const Request& request, const Responder& responder);
+
+  Overlay& overlay_;
+  Rpc& rpc_;
+  std::map<pb::Method, TreeService> services_;
+};
+
+}  // namespace driftwell::net

@@ -1,0 +1,120 @@
+#include "net/tree_reduce.h"
+
+#include <gtest/gtest.h>
+
+#include "net/test_pool.h"
+
+namespace driftwell::net {
+namespace {
+
+constexpr ServerId kGroups = 40, kInAGroup = 15;
+
+ServerId at(ServerId group, ServerId place) { return 1 + group * kInAGroup + place; }
+
+// Each server answers with its own number, and answers are joined.
+class TreeTest : public testing::Test {
+ protected:
+  TreeTest() {
+    for (ServerId server = 1; server <= pool_.size(); ++server) {
+      const auto answer = [this, server](const TreeTask& task, const Responder& responder) {
+        cancellations_.push_back(task.cancellation);
+        if (task.task == "refuse") throw DataError("no");
+        ByteWriter writer;
+        writer.put(server);
+        if (task.task != "hang") responder.respond(share(writer.take()));
+      };
+      const auto merge = [](const TreeTask&, const std::vector<SharedBytes>& parts, const Responder& responder) {
+        Bytes all;
+        for (const SharedBytes& part : parts) all += *part;
+        responder.respond(share(all));
+      };
+      pool_[server].tree.serve(pb::METHOD_TEST, {answer, merge});
+      targets_[server];
+    }
+    pool_.run(10s);
+  }
+
+  Handle start(const TreeOptions& options) {
+    result_.reset();
+    return pool_[origin_].tree.run(pb::METHOD_TEST, "", targets_, options,
+                                   [this](TreeResult result) { result_ = result; });
+  }
+
+  // Checks that every target is accounted for exactly once, and returns how many have answered.
+  size_t reduce(const TreeOptions& options, Duration time) {
+    const Handle handle = start(options);
+    pool_.run(time);
+    if (!result_) return 0;
+    std::multiset<ServerId> seen;
+    for (ByteReader reader(*result_->answer); !reader.done();) seen.insert(reader.get<ServerId>());
+    const size_t answered = seen.size();
+    seen.insert(result_->failed.begin(), result_->failed.end());
+    seen.insert(result_->unasked.begin(), result_->unasked.end());
+    EXPECT_EQ(seen.size(), targets_.size());
+    for (const auto& [server, target] : targets_) EXPECT_EQ(seen.count(server), 1U);
+    return answered;
+  }
+
+  std::vector<pb::TreeRequest::Node> tree() {
+    return build_tree(pool_[origin_].overlay, targets_, TreeShape::own_group_first);
+  }
+
+  TestPool pool_{std::vector<size_t>(kGroups, kInAGroup)};
+  const ServerId origin_ = at(3, 4);
+  TreeTargets targets_;
+  std::optional<TreeResult> result_;
+  std::vector<std::shared_ptr<Cancellation>> cancellations_;
+};
+
+TEST_F(TreeTest, AsksEveryoneOverWarmLinksEvenPastADeadServerOfItsOwnGroup) {
+  const auto contacts = pool_.contacts;
+  pool_.silent = {at(3, 9)};
+  targets_[at(3, 9)].suspected = true;
+  for (const TreeShape shape : {TreeShape::gateways_first, TreeShape::own_group_first}) {
+    EXPECT_EQ(reduce({.shape = shape, .wait_for_suspects = false}, 20ms), targets_.size() - 1);
+  }
+  EXPECT_EQ(pool_.contacts, contacts);
+}
+
+TEST_F(TreeTest, ALabThatIsCutOffTakesOnlyLeavesFromAnElection) {
+  for (ServerId place = 0; place < kInAGroup; ++place) pool_.silent.insert(at(7, place));
+  EXPECT_EQ(reduce({.shape = TreeShape::own_group_first}, kDefaultMaxSilence + 2 * kTick), targets_.size() - kInAGroup);
+  EXPECT_TRUE(result_->unasked.empty());
+}
+
+TEST_F(TreeTest, NamesThoseBeneathASilentRelayAndAvoidsItNextTime) {
+  pool_.silent = {at(7, 4)};
+  EXPECT_EQ(reduce({}, kDefaultMaxSilence + 2 * kTick), targets_.size() - kInAGroup);
+  EXPECT_EQ(result_->failed, std::vector{at(7, 4)});
+  EXPECT_EQ(reduce({}, 1s), targets_.size() - 1);
+}
+
+TEST_F(TreeTest, ReturnsWhatItHasByTheDeadline) {
+  targets_[at(7, 4)].task = "hang";
+  targets_[at(8, 5)].task = "hang";
+  targets_[at(9, 4)].task = "refuse";
+  EXPECT_EQ(reduce({.call = {.timeout = 2s}}, 2s), targets_.size() - 3);
+}
+
+TEST_F(TreeTest, CancelsAllTheWayDown) {
+  for (auto& [server, target] : targets_) target.task = "hang";
+  Handle handle = start({});
+  pool_.run(10ms);
+  handle = {};
+  pool_.run(3 * kTick);
+  EXPECT_EQ(cancellations_.size(), targets_.size());
+  for (const auto& cancellation : cancellations_) EXPECT_TRUE(cancellation->cancelled());
+}
+
+TEST_F(TreeTest, AServerThatIsCutOffCallsFewOthers) {
+  for (auto& [server, target] : targets_) target.suspected = server != origin_;
+  EXPECT_EQ(tree().size(), (kInAGroup - 1) + (kGroups - 1) + kTreeFanOut);
+}
+
+TEST_F(TreeTest, ReachesServersOutsideTheGroups) {
+  for (ServerId server = 1001; server < 1400; ++server) targets_[server];
+  EXPECT_EQ(tree().size(), targets_.size() - 1);
+}
+
+}  // namespace
+}  // namespace driftwell::net
