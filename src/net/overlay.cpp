@@ -213,23 +213,29 @@ bool Overlay::is_established(ServerId server) const {
          health_.is_warm(next_hop(server));
 }
 
+Duration Overlay::Link::silence(Instant now) const {
+  const bool is_being_probed = now - probed < 2 * kKeepaliveRetry;
+  return unanswered_since && is_being_probed ? now - *unanswered_since : Duration{};
+}
+
+void Overlay::Link::note_probe(Instant now) {
+  unanswered_since = now - silence(now);
+  probed = now;
+}
+
 bool Overlay::is_broken(ServerId server) const {
   const auto link = links_.find(server);
-  return link != links_.end() && link->second.unanswered_since &&
-         clock_.now() - *link->second.unanswered_since > kKeepaliveRetry;
+  return link != links_.end() && link->second.silence(clock_.now()) > kKeepaliveRetry;
 }
 
 std::vector<ServerId> Overlay::broken_links(Duration silence) const {
+  const Instant now = clock_.now();
   std::vector<ServerId> broken;
   for (const auto& [server, link] : links_) {
-    const auto active = active_since_.find(server);
-    const bool is_being_probed = clock_.now() - link.probed < 2 * kKeepaliveRetry;
-    if (!link.unanswered_since || !is_being_probed || active == active_since_.end()) continue;
-    // A first contact may be slow.
-    const Instant first_contact_over = std::max(active->second, groups_settled_) + kLinksWarmIn;
-    const Instant since =
-        link.heard != Instant{} ? *link.unanswered_since : std::max(*link.unanswered_since, first_contact_over);
-    if (clock_.now() - since > silence) broken.push_back(server);
+    if (link.silence(now) <= silence || !active_since_.contains(server)) continue;
+    // The peer may just have come back, and a first contact may be slow.
+    const Duration allowance = link.heard == Instant{} ? kLinksWarmIn : Duration{};
+    if (now > std::max(active_since_.at(server), groups_settled_) + allowance + silence) broken.push_back(server);
   }
   std::sort(broken.begin(), broken.end());
   return broken;
@@ -301,11 +307,7 @@ void Overlay::tick() {
 void Overlay::probe(ServerId server) {
   const ServerId hop = next_hop(server);
   send(server, Lane::control, plain_probe());
-  if (hop == server) {
-    Link& link = links_[server];
-    link.probed = clock_.now();
-    link.unanswered_since = link.unanswered_since.value_or(link.probed);
-  }
+  if (hop == server) links_[server].note_probe(clock_.now());
   if (!health_.is_suspect(server)) return;
 
   // The fault may be the forwarder's. If so, all that passes through it should move.
@@ -385,8 +387,7 @@ void Overlay::keep_warm(ServerId server, Duration retry) {
   const bool is_in_doubt = !health_.is_warm(server) || link.unanswered_since || detours_.contains(server);
   const Instant due = is_in_doubt ? link.probed + retry : health_.last_direct_answer(server) + kKeepaliveEvery;
   if (link.probed != Instant{} && now < due) return;
-  link.probed = now;
-  link.unanswered_since = link.unanswered_since.value_or(now);
+  link.note_probe(now);
   send(server, Lane::control, plain_probe(), nullptr, {.first_hop = server});
 }
 

@@ -106,6 +106,10 @@ class Overlay {
     Instant heard{};
     Instant probed{};
     std::optional<Instant> unanswered_since;
+
+    // For how long probes have gone unanswered without a break.
+    Duration silence(Instant now) const;
+    void note_probe(Instant now);
   };
   struct LearnedRoute {
     ServerId hop = 0;

@@ -168,7 +168,7 @@ void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
 // Takes servers into the running epoch, with a prepare round of their own. The next plan gives them a place.
 void Leader::welcome() {
   LeaderEpoch& leader_epoch = *leader_epoch_;
-  std::erase_if(pending_joins_, [&](ServerId id) { return leader_epoch.participants.contains(id); });
+  std::erase_if(pending_joins_, [&](ServerId id) { return leader_epoch.participants.contains(id) || benched(id); });
   if (leader_epoch.welcoming || pending_joins_.empty() || !stepping()) return;
   for (const ServerId id : pending_joins_)
     leader_epoch.winding_down |= leader_epoch.seen.contains(id);  // Its links are used up.
