@@ -8,6 +8,7 @@
 #include "cli/server_options.h"
 #include "platform/etcd/etcd_process.h"
 #include "platform/posix_disk.h"
+#include "platform/server_folder.h"
 
 namespace driftwell {
 namespace {
@@ -85,6 +86,7 @@ std::string check_clock() {
 }
 
 std::string check_disk(const ServerConfig& config) {
+  if (config.invitation || Credentials::exist(config.credentials_dir)) refuse_foreign_folder(config.dir, config.pool());
   const fs::path folder = config.dir / "doctor";
   const std::shared_ptr<void> clean_up(nullptr, [&](void*) { fs::remove_all(folder); });
   PosixDisk disk(folder);
@@ -107,15 +109,9 @@ std::string check_disk(const ServerConfig& config) {
   return found;
 }
 
-pb::Invitation invitation_of(const ServerConfig& config) {
-  if (config.invitation) return *config.invitation;
-  if (!Credentials::exist(config.credentials_dir)) throw Error("none: the first start needs --invitation");
-  return read_invitation(Credentials::invitation_file(config.credentials_dir));
-}
-
 // A certificate that is not valid yet shows a clock that is days behind.
 std::string check_invitation(const ServerConfig& config) {
-  const pb::Invitation invitation = invitation_of(config);
+  const pb::Invitation invitation = config.invitation_in_force();
   const auto now = std::chrono::system_clock::now();
   const std::string trial = make_server_chain({invitation.lab_certificate(), invitation.lab_key()}, make_key(),
                                               config.name, {}, now + config.certificate_lifetime);
@@ -145,7 +141,7 @@ void examine(const ServerConfig& config) {
   fit &= report("clock", check_clock);
   fit &= report("disk", [&] { return check_disk(config); });
   if (!report("invitation", [&] { return check_invitation(config); })) throw CLI::RuntimeError(EXIT_FAILURE);
-  const pb::Invitation invitation = invitation_of(config);
+  const pb::Invitation invitation = config.invitation_in_force();
   for (const Seed& seed : invitation.seeds()) {
     if (seed.name() != config.name) report("seed", [&] { return check_reachable(Address::parse(seed.address())); });
   }

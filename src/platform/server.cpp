@@ -19,6 +19,7 @@
 #include "platform/metrics.h"
 #include "platform/network/tcp_network.h"
 #include "platform/posix_disk.h"
+#include "platform/server_folder.h"
 #include "platform/trust/certificate_renewer.h"
 #include "platform/trust/peer_authorizer.h"
 #include "query/service.h"
@@ -276,8 +277,23 @@ class Server {
 
 }  // namespace
 
+pb::Invitation ServerConfig::invitation_in_force() const {
+  if (invitation) return *invitation;
+  if (!Credentials::exist(credentials_dir)) {
+    throw InputError("this server has not joined a pool yet, so it needs --invitation");
+  }
+  return read_invitation(Credentials::invitation_file(credentials_dir));
+}
+
+uint64_t ServerConfig::pool() const try {
+  return pool_id(invitation_in_force().pool_certificate());
+} catch (const DataError& error) {
+  throw InputError("the invitation cannot be used: {}", error.what());
+}
+
 void serve(const ServerConfig& config) {
   tune_process(config.threads);
+  refuse_foreign_folder(config.dir, config.pool());
   prepare_grpc();
   if (config.found) found(config);
   Server server(config);

@@ -35,6 +35,9 @@ struct ServerConfig {
   uint64_t bytes_per_second = 0;
   std::optional<double> query_share;  // Of the threads.
 
+  // The one that was given, or else the one kept from an earlier start. Throws InputError if there is neither.
+  pb::Invitation invitation_in_force() const;
+  uint64_t pool() const;
   bool https(const Address& listener) const { return tls && !listener.loopback(); }
 };
 

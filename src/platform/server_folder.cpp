@@ -1,0 +1,37 @@
+#include "platform/server_folder.h"
+
+#include "cluster/node.h"
+#include "platform/posix_disk.h"
+#include "platform/trust/authority.h"
+
+namespace driftwell {
+namespace {
+
+// Nothing if the folder is empty or unreadable. A server treats both as a disk that it must fill again.
+std::optional<uint64_t> pool_of_data(const std::filesystem::path& server_dir) try {
+  std::error_code unreadable;
+  if (!std::filesystem::is_directory(store_folder(server_dir), unreadable)) return std::nullopt;
+  PosixDisk disk(store_folder(server_dir));
+  const std::optional<MetadataRecord> record = read_metadata_record(disk);
+  if (!record) return std::nullopt;
+  return record->config.pool();
+} catch (const DiskError&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+void refuse_foreign_folder(const std::filesystem::path& server_dir, uint64_t pool) {
+  if (Authority::exists(server_dir / "keys")) {
+    throw InputError("{} is the folder of a whole pool or run, not of one server: choose another --dir",
+                     server_dir.string());
+  }
+  if (pool_of_data(server_dir).value_or(pool) != pool) {
+    throw InputError(
+        "{} holds the data of another pool, perhaps of a trial with `driftwell run`. Nothing in it was changed. "
+        "Choose another --dir, or empty this one if its data is not needed",
+        server_dir.string());
+  }
+}
+
+}  // namespace driftwell
