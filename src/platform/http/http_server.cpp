@@ -89,8 +89,8 @@ class HttpServer::Impl {
 
   // Cuts the connections that have been idle longest, until there is room for one more.
   void make_room() {
-    forget_finished();
     if (connections_.size() < services_.config.limits.idle_connections) return;
+    forget_finished();
     std::vector<HttpConnection*> idle;
     for (const auto& connection : connections_) {
       if (!connection->serves_caller()) idle.push_back(connection.get());

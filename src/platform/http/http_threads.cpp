@@ -3,6 +3,8 @@
 #include <boost/asio/post.hpp>
 #include <utility>
 
+#include "platform/http/params.h"
+
 namespace driftwell {
 
 void HttpInbox::post(std::function<void()> work) {
@@ -15,13 +17,42 @@ void HttpInbox::close() {
   context_ = nullptr;
 }
 
+BlockingJobs::~BlockingJobs() {
+  const std::lock_guard lock(mutex_);
+  stopping_ = true;
+  has_work_.notify_all();
+}
+
 void BlockingJobs::start(std::function<void()> job) {
-  // The job is destroyed on its own thread as soon as it has run, since it may hold memory and reservations.
-  jobs_.push_back(std::async(std::launch::async, [job = std::move(job)]() mutable { std::exchange(job, nullptr)(); }));
+  std::unique_lock lock(mutex_);
+  if (jobs_.size() == free_threads_) {
+    threads_.push_back(std::async(std::launch::async, [this] { work(); }));
+    ++free_threads_;
+  }
+  jobs_.push_back(std::move(job));
+  lock.unlock();
+  has_work_.notify_one();
+}
+
+void BlockingJobs::work() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    has_work_.wait_for(lock, http_params::kThreadIdleTime, [this] { return stopping_ || !jobs_.empty(); });
+    --free_threads_;
+    if (jobs_.empty()) return;
+    std::function<void()> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    job();
+    job = nullptr;  // It may hold memory and reservations.
+    lock.lock();
+    ++free_threads_;
+  }
 }
 
 void BlockingJobs::reap() {
-  jobs_.remove_if([](const auto& job) { return job.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+  threads_.remove_if(
+      [](const auto& thread) { return thread.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
 }
 
 }  // namespace driftwell

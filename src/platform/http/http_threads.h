@@ -2,6 +2,8 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <condition_variable>
+#include <deque>
 #include <functional>
 #include <future>
 #include <list>
@@ -23,16 +25,27 @@ class HttpInbox {
   boost::asio::io_context* context_;
 };
 
-// Used on the server's thread. The limit on requests in progress is what bounds the number of threads.
+// Runs each job at once on a thread that it may block. Threads are started when none is free, and end after a while
+// without work. The limit on requests in progress is what bounds their number. Used on the server's thread.
 class BlockingJobs {
  public:
+  // Waits for the jobs that are running.
+  ~BlockingJobs();
+
   // Throws std::system_error if the system has no thread to give.
   void start(std::function<void()> job);
-  // Frees the threads of the jobs that have ended.
+  // Frees what is left of the threads that have ended.
   void reap();
 
  private:
-  std::list<std::future<void>> jobs_;  // Destroying one waits for its job.
+  void work();
+
+  std::mutex mutex_;
+  std::condition_variable has_work_;
+  std::deque<std::function<void()>> jobs_;  // There is a free thread for each.
+  size_t free_threads_ = 0;
+  bool stopping_ = false;
+  std::list<std::future<void>> threads_;  // Destroying one waits for its thread.
 };
 
 }  // namespace driftwell

@@ -19,6 +19,9 @@ constexpr auto kLingerTime = std::chrono::seconds(1);
 constexpr auto kAcceptPause = std::chrono::milliseconds(50);
 // How often requests in progress are checked for a client that has gone or a token that has been revoked.
 constexpr auto kCheckEvery = std::chrono::milliseconds(250);
+// How long a thread for blocking handlers waits for another request. Starting one costs about 0.2 ms of CPU, which is
+// several times what a small request does.
+constexpr auto kThreadIdleTime = std::chrono::seconds(5);
 
 // Leaves room for a few thousand particle IDs in a URL.
 constexpr uint32_t kMaxHeaderBytes = 60 << 10;
