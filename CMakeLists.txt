@@ -29,7 +29,7 @@ driftwell_module(net USES env driftwell_proto)
 driftwell_module(cluster USES net store balance)
 driftwell_module(query USES cluster formats nlohmann_json::nlohmann_json PNG::PNG ZLIB::ZLIB Boost::headers)
 driftwell_embed(query web src/query/openapi.json)
-driftwell_module(platform USES query PkgConfig::grpc OpenSSL::SSL ${ipsec_mb} CURL::libcurl prometheus-cpp::core)
+driftwell_module(platform USES query PkgConfig::grpc OpenSSL::SSL CURL::libcurl prometheus-cpp::core)
 driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 
 # These rely on the compiler to vectorise their loops (world/vectorized.h). None of the flags changes a result.

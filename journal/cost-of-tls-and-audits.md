@@ -111,3 +111,24 @@ gain will be smaller, and we did not measure it.
 
 95 alternating pairs of runs, on 35 pools of eight one-core machines, lost 3.7% of their steps an hour, with a standard error of 0.4% (4839dc7).
 Single pairs ran from −10 to 15%, which is why a dozen had never settled it.
+
+## Removing our own cipher provider
+
+A review asked whether the provider around Intel's library earned its place. It was 210 lines that handled nonces and tags
+themselves, in the one part of the system where a mistake would not show in any test of the results.
+
+`network_bench 6 22`, five times each in turn, on three cores of a busy AMD EPYC with VAES. The figure is the CPU time for
+sending one MB and receiving another.
+
+| | Runs, ms | Median |
+|---|---|---|
+| With the provider | 0.68, 0.90, 0.99, 0.84, 0.87 | 0.87 |
+| OpenSSL alone | 1.12, 1.50, 1.31, 1.54, 1.30 | 1.31 |
+| No TLS | 0.61, 0.67, 0.53, 0.52, 0.63 | 0.61 |
+
+So it saved 0.44 ms a MB. A server with 2M particles sends 21 MB a step, which makes 9 ms: 0.8% of a healthy step of 1.2 s, and
+0.3% of a step under the full load of faults and queries. At two steps a second it would be 1.8%, and less as records shrink. We
+did not measure steps an hour, since the pairs of runs above show that it takes about a hundred to see one percent.
+
+We removed it. The program is 15 MB smaller, a server takes 6 MB less memory, and the build needs no package that only x86-64
+has. Commit bfef5e3 has the provider.

@@ -16,7 +16,6 @@ strip -o "$root/bin/driftwell" "$program"
 cp "$(command -v etcd)" "$root/bin/etcd"
 cp "$top/LICENSE" "$root/"
 cp /usr/share/doc/etcd-server/copyright "$root/licenses/etcd-server" 2>/dev/null || true
-cp /usr/share/doc/libipsec-mb-dev/copyright "$root/licenses/libipsec-mb" 2>/dev/null || true # Linked statically.
 
 ldd "$program" | awk -v glibc="$glibc" '$2 == "=>" && $1 !~ glibc { print $1, $3 }' | while read -r name path; do
   cp --dereference "$path" "$root/lib/$name"

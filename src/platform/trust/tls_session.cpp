@@ -7,8 +7,6 @@
 #include <array>
 #include <chrono>
 
-#include "platform/trust/wide_gcm.h"
-
 namespace driftwell {
 namespace {
 
@@ -17,8 +15,8 @@ constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 // The shortest of a few tries, since the thread may be interrupted.
 std::chrono::nanoseconds time_one_record(const char* name) {
   constexpr int kTries = 8;
-  const std::unique_ptr<EVP_CIPHER, decltype(&EVP_CIPHER_free)> cipher(
-      EVP_CIPHER_fetch(library_with_wide_gcm(), name, kPreferWideGcm), EVP_CIPHER_free);
+  const std::unique_ptr<EVP_CIPHER, decltype(&EVP_CIPHER_free)> cipher(EVP_CIPHER_fetch(nullptr, name, nullptr),
+                                                                       EVP_CIPHER_free);
   const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(EVP_CIPHER_CTX_new(),
                                                                                 EVP_CIPHER_CTX_free);
   std::array<unsigned char, kRecordBytes> zeros{};
@@ -54,7 +52,7 @@ std::string failure(const SSL* ssl) {
 std::shared_ptr<SSL_CTX> make_link_context(const std::filesystem::path& chain_file,
                                            const std::filesystem::path& key_file,
                                            const std::filesystem::path& pool_file) {
-  std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(library_with_wide_gcm(), kPreferWideGcm, TLS_method()), SSL_CTX_free);
+  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context.get(), ciphers_fastest_first());
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
