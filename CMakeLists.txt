@@ -22,7 +22,7 @@ driftwell_module(gravity USES world absl::flat_hash_set)
 driftwell_module(dynamics USES gravity)
 driftwell_module(balance USES world)
 # No input or output above this line.
-driftwell_module(formats USES dynamics hdf5::hdf5)
+driftwell_module(formats USES dynamics hdf5::hdf5 PkgConfig::tomlplusplus)
 driftwell_module(env USES base)
 driftwell_module(store USES env dynamics driftwell_proto)
 driftwell_module(net USES env driftwell_proto)

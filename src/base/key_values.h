@@ -17,6 +17,7 @@ class KeyValues {
   KeyValues(const std::string& subject, const std::string& text);
 
   const std::string& name() const { return name_; }
+  const std::map<std::string, std::string>& entries() const { return given_; }
   bool has(const std::string& key) const { return given_.contains(key); }
 
   // Each of these returns `fallback` if the key is absent.
@@ -28,7 +29,6 @@ class KeyValues {
 
   // Removes the keys that start with `prefix`, and returns them without it. Their messages also name `part`.
   KeyValues take_group(const std::string& prefix, const std::string& part);
-  bool empty() const { return given_.empty(); }
 
   // Throws if a key was given that nobody has asked for.
   void refuse_unknown() const;

@@ -54,11 +54,11 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
                               std::optional<double>& value) {
     add_text(flag, placeholder, help, [flag, &value](const std::string& text) { value = parse_number(flag, text); });
   };
-  CLI::Option* option =
-      command
-          .add_option("--ic", ic,
-                      "A GADGET or Tipsy file, or a model: merger, plummer or collapse, as in merger:n=2e6,seed=1")
-          ->type_name("IC");
+  CLI::Option* option = command
+                            .add_option("--ic", ic,
+                                        "A GADGET or Tipsy file, an encounter's TOML file, or a model (galaxy, "
+                                        "encounter, merger, plummer or collapse) as in galaxy:n=1e6,seed=1")
+                            ->type_name("IC");
   add_text("--softening", "E", "Plummer-equivalent length: one, or six with commas, one for each type",
            [this](const std::string& text) { choices.softening = parse_softening(text); });
   add_number("--dt", "D", "The time step; negative runs time backward", choices.dt);

@@ -42,13 +42,16 @@ Vector on_sphere(double radius, double vertical_share, portable::Direction azimu
   return {planar * azimuth.cos, planar * azimuth.sin, radius * z};
 }
 
-Vector tilt_and_shift(const Vector& v, portable::Direction tilt, const Vector& shift) {
-  return {v[0] + shift[0], tilt.cos * v[1] - tilt.sin * v[2] + shift[1], tilt.sin * v[1] + tilt.cos * v[2] + shift[2]};
-}
+Vector sum(const Vector& a, const Vector& b) { return {a[0] + b[0], a[1] + b[1], a[2] + b[2]}; }
 
 size_t rounded(double value) { return static_cast<size_t>(value + 0.5); }
 
 }  // namespace
+
+Vector Placement::rotate(const Vector& v) const {
+  const double y = tilt.cos * v[1] - tilt.sin * v[2];
+  return {node.cos * v[0] - node.sin * y, node.sin * v[0] + node.cos * y, tilt.sin * v[1] + tilt.cos * v[2]};
+}
 
 Component::Component(Profile profile, const Placement& placement, const Population& population, size_t blocks)
     : profile_(std::move(profile)), placement_(placement), population_(population), blocks_(blocks) {
@@ -73,8 +76,7 @@ size_t Component::blocks_in_shell(size_t first_block) const {
     const double outer = profile_.radius_at(shell(first_block, count).to);
     const double width = outer - inner;
     const double middle = (inner + outer) / 2;
-    const double girth =
-        profile_.shape == Shape::disc ? std::max(width, kDiscThicknessInHeights * profile_.height) : 2 * middle;
+    const double girth = profile_.is_disc() ? std::max(width, kDiscThicknessInHeights * profile_.height) : 2 * middle;
     if (static_cast<double>(count) * width * width >= 2 * pi * middle * girth) return count;
   }
   return left;
@@ -84,7 +86,7 @@ void Component::add_rings(size_t first_block, size_t blocks) {
   const Span radial = shell(first_block, blocks);
   const double width = profile_.radius_at(radial.to) - profile_.radius_at(radial.from);
   const auto all = static_cast<double>(blocks);
-  const bool flat = profile_.shape == Shape::disc;
+  const bool flat = profile_.is_disc();
   const size_t rings =
       std::max<size_t>(1, rounded(flat ? kDiscThicknessInHeights * profile_.height / width : std::sqrt(pi * all) / 2));
   size_t done = 0;
@@ -126,7 +128,7 @@ Component::Site Component::site(const Ring& ring, size_t block, std::span<const 
   const double vertical = ring.vertical.at(uniforms[1]);
   const portable::Direction azimuth = portable::direction(
       (static_cast<double>(block - ring.first_block) + uniforms[2]) / static_cast<double>(ring.blocks));
-  if (profile_.shape != Shape::disc) return {row, azimuth, on_sphere(row.radius, vertical, azimuth)};
+  if (!profile_.is_disc()) return {row, azimuth, on_sphere(row.radius, vertical, azimuth)};
   const double tanh = (2 * vertical - 1) * kDiscVerticalShare;
   const double z = profile_.height / 2 * portable::log((1 + tanh) / (1 - tanh));
   return {row, azimuth, {row.radius * azimuth.cos, row.radius * azimuth.sin, z}};
@@ -154,7 +156,7 @@ Vector Component::velocity(const Site& site, std::span<const double, 4> uniforms
 }
 
 GridVector Component::place(const Grid& grid, const Vector& position) const {
-  const Vector placed = tilt_and_shift(position, placement_.tilt, placement_.centre);
+  const Vector placed = sum(placement_.rotate(position), placement_.centre);
   GridVector integers{};
   for (int axis = 0; axis < 3; ++axis) integers[axis] = position_on_grid(grid, axis, placed[axis]).value();
   return integers;
@@ -164,34 +166,58 @@ GridVector Component::landmark(const Grid& grid, size_t block) const {
   return place(grid, site(ring_of(block), block, Vector{0.5, 0.5, 0.5}).position);
 }
 
-void Component::generate(const Grid& grid, size_t block, Particles& out) const {
+void Component::store(const Grid& grid, const Vector& position, const Vector& velocity, size_t index,
+                      Particles& out) const {
+  const GridVector placed = place(grid, position);
+  const Vector moving = sum(placement_.rotate(velocity), placement_.motion);
+  for (int axis = 0; axis < 3; ++axis) {
+    out.position[axis][index] = placed[axis];
+    out.velocity[axis][index] = velocity_on_grid(grid, moving[axis]).value();
+  }
+}
+
+void Component::draw_from_rows(const Grid& grid, size_t block, size_t first, Particles& out) const {
   const Ring& ring = ring_of(block);
+  // Each particle is one long chain of arithmetic. Taking a batch through each stage in turn lets the chains overlap.
+  constexpr size_t kBatch = 32;
+  std::array<std::array<double, 8>, kBatch> uniforms;
+  std::array<Site, kBatch> sites;
+  std::array<Vector, kBatch> velocities;
+  for (size_t begin = first; begin < out.size(); begin += kBatch) {
+    const size_t count = std::min(kBatch, out.size() - begin);
+    for (size_t i = 0; i < count; ++i) uniforms[i] = draw(population_.seed, out.id[begin + i]);
+    for (size_t i = 0; i < count; ++i) sites[i] = site(ring, block, std::span(uniforms[i]).first<3>());
+    for (size_t i = 0; i < count; ++i) velocities[i] = velocity(sites[i], std::span(uniforms[i]).last<4>());
+    for (size_t i = 0; i < count; ++i) store(grid, sites[i].position, velocities[i], begin + i, out);
+  }
+}
+
+void Component::draw_from_sampler(const Grid& grid, size_t block, size_t first, Particles& out) const {
+  const Ring& ring = ring_of(block);
+  for (size_t i = first; i < out.size(); ++i) {
+    RandomStream random(population_.seed, population_.stream, out.id[i] - population_.id_offset);
+    const double radial = ring.radial.at(random.uniform());
+    const double vertical = ring.vertical.at(random.uniform());
+    const auto [cos, sin] = portable::direction((static_cast<double>(block - ring.first_block) + random.uniform()) /
+                                                static_cast<double>(ring.blocks));
+    const MeridionalPoint point = profile_.sampler({radial, vertical}, random);
+    const Vector velocity{point.v_R * cos - point.v_phi * sin, point.v_R * sin + point.v_phi * cos, point.v_z};
+    store(grid, {point.R * cos, point.R * sin, point.z}, velocity, i, out);
+  }
+}
+
+void Component::generate(const Grid& grid, size_t block, Particles& out) const {
   const uint64_t first = population_.count * block / blocks_;
   const uint64_t end = population_.count * (block + 1) / blocks_;
   const size_t old_size = out.size();
   out.type.resize(old_size + (end - first), population_.type);
   out.mass.resize(out.type.size(), profile_.mass / static_cast<double>(population_.count));
   out.resize(out.type.size());
-
-  // Each particle is one long chain of arithmetic. Taking a batch through each stage in turn lets the chains overlap.
-  constexpr size_t kBatch = 32;
-  std::array<std::array<double, 8>, kBatch> uniforms;
-  std::array<Site, kBatch> sites;
-  std::array<Vector, kBatch> velocities;
-  for (size_t begin = old_size; begin < out.size(); begin += kBatch) {
-    const size_t count = std::min(kBatch, out.size() - begin);
-    std::iota(&out.id[begin], &out.id[begin] + count, population_.first_id + first + (begin - old_size));
-    for (size_t i = 0; i < count; ++i) uniforms[i] = draw(population_.seed, out.id[begin + i]);
-    for (size_t i = 0; i < count; ++i) sites[i] = site(ring, block, std::span(uniforms[i]).first<3>());
-    for (size_t i = 0; i < count; ++i) velocities[i] = velocity(sites[i], std::span(uniforms[i]).last<4>());
-    for (size_t i = 0; i < count; ++i) {
-      const GridVector position = place(grid, sites[i].position);
-      const Vector moving = tilt_and_shift(velocities[i], placement_.tilt, placement_.motion);
-      for (int axis = 0; axis < 3; ++axis) {
-        out.position[axis][begin + i] = position[axis];
-        out.velocity[axis][begin + i] = velocity_on_grid(grid, moving[axis]).value();
-      }
-    }
+  std::iota(out.id.begin() + static_cast<ptrdiff_t>(old_size), out.id.end(), population_.first_id + first);
+  if (profile_.sampler) {
+    draw_from_sampler(grid, block, old_size, out);
+  } else {
+    draw_from_rows(grid, block, old_size, out);
   }
 }
 

@@ -16,7 +16,10 @@ namespace driftwell {
 struct Placement {
   Vector centre{};
   Vector motion{};
-  portable::Direction tilt{1, 0};  // About the x axis.
+  portable::Direction tilt{1, 0};  // The first rotation, about the x axis.
+  portable::Direction node{1, 0};  // The second, about the z axis.
+
+  Vector rotate(const Vector& v) const;
 };
 
 class Component {
@@ -26,6 +29,9 @@ class Component {
     uint64_t first_id = 0;
     uint64_t count = 0;
     uint64_t seed = 0;
+    // A sampler's random numbers depend on the seed, on this stream, and on the particle's ID less this offset.
+    uint64_t stream = 0;
+    uint64_t id_offset = 0;
   };
 
   // `blocks` is between 1 and the count.
@@ -68,6 +74,10 @@ class Component {
   Site site(const Ring& ring, size_t block, std::span<const double, 3> uniforms) const;
   Vector velocity(const Site& site, std::span<const double, 4> uniforms) const;
   GridVector place(const Grid& grid, const Vector& position) const;
+  void store(const Grid& grid, const Vector& position, const Vector& velocity, size_t index, Particles& out) const;
+  // Both give positions and velocities to the particles from `first` to the end of `out`, which have their IDs.
+  void draw_from_rows(const Grid& grid, size_t block, size_t first, Particles& out) const;
+  void draw_from_sampler(const Grid& grid, size_t block, size_t first, Particles& out) const;
 
   Profile profile_;
   Placement placement_;

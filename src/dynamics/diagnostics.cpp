@@ -60,6 +60,10 @@ double add_external_terms(const Physics& physics, const Particles& particles, si
 
 }  // namespace
 
+double advised_time_step(double softening, double acceleration) {
+  return std::sqrt(2 * kEta * softening / acceleration);
+}
+
 Diagnostics Diagnostics::measure(const Physics& physics, const Particles& particles, size_t begin, size_t end,
                                  std::span<const Force> all_forces, const Velocities& before) {
   const std::span<const Force> forces = all_forces.subspan(begin, end - begin);
@@ -126,8 +130,7 @@ Conserved Diagnostics::result(const Physics& physics) const {
                                        grid.position_origin[next] * conserved.momentum[last] -
                                        grid.position_origin[last] * conserved.momentum[next];
   }
-  conserved.advised_dt =
-      std::sqrt(2 * kEta * grid.position_unit / (std::sqrt(sharpest_) * std::abs(units.acceleration)));
+  conserved.advised_dt = advised_time_step(grid.position_unit, std::sqrt(sharpest_) * std::abs(units.acceleration));
   return conserved;
 }
 

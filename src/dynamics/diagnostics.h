@@ -19,6 +19,9 @@ struct Conserved {
   double advised_dt = 0;
 };
 
+// The step that GADGET's usual criterion allows a particle with this softening and acceleration.
+double advised_time_step(double softening, double acceleration);
+
 // Partial sums. Addition is exactly associative and commutative.
 class Diagnostics {
  public:

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "base/key_values.h"
+#include "dynamics/galaxy/models.h"
+#include "dynamics/galaxy_ids.h"
 
 namespace driftwell {
 namespace {
@@ -13,35 +16,28 @@ namespace {
 constexpr double kReferenceCount = 2e6;
 constexpr double kReferenceSoftening = 0.05;
 constexpr double kReferenceStep = 0.0005;
-constexpr double kReferenceG = 43007.1;
 constexpr double kReferenceSphereMass = 100;
 
 // Every server looks at every block, and a slice should hold many.
 constexpr uint64_t kMaxBlocks = 300'000;
 constexpr uint64_t kMinBlockSize = 32;
 
-constexpr uint8_t kHalo = 1, kDisc = 2, kBulge = 3;  // GADGET's types.
-
-struct Recipe {
-  struct Part {
-    Profile profile;
-    Placement placement;
-    uint8_t type;
-    uint64_t count;
-  };
-  std::vector<Part> parts;
-  double size = 0;  // As in InputExtent.
-  // Over those of the model with its default parameters.
-  double length_scale = 1;
-  double mass_scale = 1;
-};
+// The defaults of merger, plummer and collapse. The scales are relative to those of the model's default parameters.
+void set_defaults(Recipe& recipe, uint64_t count, double G, double length_scale, double mass_scale) {
+  const double spacing = portable::cbrt(kReferenceCount / static_cast<double>(count));
+  const double speed_scale = std::sqrt(G / kGadgetG * mass_scale / length_scale);
+  // A step that suits the accelerations grows only as the root of the softening, which tells below 30,000 particles.
+  const double dt = kReferenceStep * std::min(spacing, 2 * std::sqrt(spacing)) * length_scale / speed_scale;
+  recipe.softening = kReferenceSoftening * spacing * length_scale;
+  recipe.time_step = [dt](double) { return dt; };
+}
 
 void add_galaxy(Recipe& recipe, const Galaxy& galaxy, const Placement& placement, uint64_t count) {
   const uint64_t disc = count * 32 / 100;
   const uint64_t bulge = count * 8 / 100;
-  recipe.parts.push_back({galaxy.halo, placement, kHalo, count - disc - bulge});
-  recipe.parts.push_back({galaxy.disc, placement, kDisc, disc});
-  recipe.parts.push_back({galaxy.bulge, placement, kBulge, bulge});
+  recipe.parts.push_back({galaxy.halo, placement, kHaloType, count - disc - bulge});
+  recipe.parts.push_back({galaxy.disc, placement, kDiscType, disc});
+  recipe.parts.push_back({galaxy.bulge, placement, kBulgeType, bulge});
 }
 
 // Two tilted disc galaxies shortly before their first passage, with their centre of mass at rest at the origin.
@@ -49,7 +45,7 @@ Recipe merger(KeyValues& parameters, uint64_t count, double G) {
   const double ratio = parameters.number("ratio", 2, 1, 1000);
   const double separation = parameters.number("separation", 39, 0, 1e6);
   const double impact = parameters.number("impact", 9, -1e6, 1e6);
-  const double speed = parameters.number("speed", 330 * std::sqrt(G / kReferenceG), -1e50, 1e50);
+  const double speed = parameters.number("speed", 330 * std::sqrt(G / kGadgetG), -1e50, 1e50);
   const auto placement = [&](double lever, double tilt_radians) {
     return Placement{{lever * separation, lever * impact, 0},
                      {-lever * speed, 0, 0},
@@ -59,6 +55,7 @@ Recipe merger(KeyValues& parameters, uint64_t count, double G) {
   Recipe recipe{.size = 30};
   add_galaxy(recipe, disc_galaxy(G, 1), placement(-1 / (1 + ratio), 0.3), count - lesser);
   add_galaxy(recipe, disc_galaxy(G, 1 / ratio), placement(ratio / (1 + ratio), 1.1), lesser);
+  set_defaults(recipe, count, G, 1, 1);
   return recipe;
 }
 
@@ -67,21 +64,34 @@ Recipe sphere(KeyValues& parameters, uint64_t count, double G) {
   const double usual_radius = cold ? 20 : 10;
   const double mass = parameters.positive("mass", kReferenceSphereMass);
   const double radius = parameters.positive("radius", usual_radius);
-  return {.parts = {{cold ? uniform_sphere(mass, radius) : plummer_sphere(G, mass, radius), {}, kHalo, count}},
-          .size = radius,
-          .length_scale = radius / usual_radius,
-          .mass_scale = mass / kReferenceSphereMass};
+  Recipe recipe{
+      .parts = {{cold ? uniform_sphere(mass, radius) : plummer_sphere(G, mass, radius), {}, kHaloType, count}},
+      .size = radius};
+  set_defaults(recipe, count, G, radius / usual_radius, mass / kReferenceSphereMass);
+  return recipe;
+}
+
+using RecipeReader = Recipe (*)(KeyValues& parameters, uint64_t count, double G);
+
+const std::map<std::string, RecipeReader>& recipe_readers() {
+  static const std::map<std::string, RecipeReader> readers{
+      {"galaxy", galaxy::single_galaxy},
+      {"encounter", galaxy::encounter},
+      {"merger", merger},
+      {"plummer", sphere},
+      {"collapse", sphere},
+  };
+  return readers;
 }
 
 }  // namespace
 
-bool is_model(const std::string& ic) {
-  const std::string name = ic.substr(0, ic.find(':'));
-  return name == "merger" || name == "plummer" || name == "collapse";
-}
+bool is_model(const std::string& ic) { return recipe_readers().contains(ic.substr(0, ic.find(':'))); }
 
 std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double> G) {
-  if (!is_model(ic)) throw InputError("'{}' is not a built-in model; they are merger, plummer and collapse", ic);
+  if (!is_model(ic)) {
+    throw InputError("'{}' is not a built-in model; they are galaxy, encounter, merger, plummer and collapse", ic);
+  }
   auto model = std::make_unique<Model>();
   KeyValues parameters("model", ic);
   model->name_ = ic;
@@ -90,28 +100,45 @@ std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double>
     model->name_ += fmt::format("{}G={}", separator, *G);
     parameters = KeyValues("model", model->name_);
   }
-  const uint64_t count = parameters.whole("n", 100'000, 1, 1e12);
+  const uint64_t count = parameters.whole("n", 100'000, 1, kMaxModelParticles);
   const uint64_t seed = parameters.whole("seed", 1, 0, 0x1p53 - 1);
-  Physics& defaults = model->defaults_;
-  defaults.G = parameters.positive("G", kReferenceG);
-  Recipe recipe = (parameters.name() == "merger" ? merger : sphere)(parameters, count, defaults.G);
+  model->defaults_.G = parameters.positive("G", kGadgetG);
+  Recipe recipe = recipe_readers().at(parameters.name())(parameters, count, model->defaults_.G);
   parameters.refuse_unknown();
+  model->assemble(std::move(recipe), seed);
+  return model;
+}
 
-  const double spacing = portable::cbrt(kReferenceCount / static_cast<double>(count));
-  const double speed_scale = std::sqrt(defaults.G / kReferenceG * recipe.mass_scale / recipe.length_scale);
-  // A step that suits the accelerations grows only as the root of the softening, which tells below 30,000 particles.
-  defaults.dt = kReferenceStep * std::min(spacing, 2 * std::sqrt(spacing)) * recipe.length_scale / speed_scale;
-  model->extent_.size = recipe.size;
-  const uint64_t block_size = std::max(kMinBlockSize, count / kMaxBlocks);
+void Model::assemble(Recipe recipe, uint64_t seed) {
+  uint64_t total = 0;
+  for (const Recipe::Part& part : recipe.parts) total += part.count;
+  const uint64_t block_size = std::max(kMinBlockSize, total / kMaxBlocks);
+
+  extent_.size = recipe.size;
+  uint64_t id_offset = 0;
   for (Recipe::Part& part : recipe.parts) {
     if (part.count == 0) continue;
-    const size_t blocks = (part.count + block_size - 1) / block_size;
-    const Component::Population population{part.type, model->count() + 1, part.count, seed};
-    model->components_.emplace_back(std::move(part.profile), part.placement, population, blocks).add_to(model->extent_);
-    model->first_blocks_.push_back(model->blocks() + blocks);
-    defaults.softening[part.type] = kReferenceSoftening * spacing * recipe.length_scale;
+    const uint64_t first_id = galaxy_id_base(part.galaxy) + count() + 1;
+    // A galaxy's random numbers do not depend on the others, so the first one of an encounter is the same as alone.
+    if (galaxy_of(id_offset) != part.galaxy) id_offset = first_id - 1;
+    const Component::Population population{.type = part.type,
+                                           .first_id = first_id,
+                                           .count = part.count,
+                                           .seed = seed,
+                                           .stream = std::max<uint64_t>(1, part.galaxy),
+                                           .id_offset = id_offset};
+    const size_t part_blocks = (part.count + block_size - 1) / block_size;
+    components_.emplace_back(std::move(part.profile), part.placement, population, part_blocks).add_to(extent_);
+    first_blocks_.push_back(blocks() + part_blocks);
+    defaults_.softening[part.type] = recipe.softening;
   }
-  return model;
+  time_step_ = std::move(recipe.time_step);
+  defaults_.dt = time_step_(recipe.softening);
+  check_ = std::move(recipe.check);
+}
+
+void Model::check() const {
+  if (check_) check_();
 }
 
 Physics Model::physics() const {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "dynamics/component.h"
+#include "dynamics/recipe.h"
 #include "world/physics.h"
 
 namespace driftwell {
@@ -18,8 +18,12 @@ bool is_model(const std::string& ic);
 class Model {
  public:
   // Velocities are in equilibrium for the model's parameter G, which defaults to this `G` and then to GADGET's.
-  // Throws InputError.
+  // This takes milliseconds. Throws InputError.
   static std::unique_ptr<Model> parse(const std::string& ic, std::optional<double> G = std::nullopt);
+
+  // Throws InputError if the model has no equilibrium, as `generate` then would too. Call it before a run is submitted.
+  // It takes a few tenths of a second for each galaxy, and `generate` reuses the work.
+  void check() const;
 
   // Text from which `parse` alone makes this same model.
   const std::string& name() const { return name_; }
@@ -27,6 +31,8 @@ class Model {
   const InputExtent& extent() const { return extent_; }
   // The softening, dt and G that suit the model. Has no grid.
   const Physics& defaults() const { return defaults_; }
+  // The default dt for a run whose smallest softening is this.
+  double time_step(double softening) const { return time_step_(softening); }
   // With those defaults, and the grid that goes with them.
   Physics physics() const;
 
@@ -38,11 +44,14 @@ class Model {
   void generate(const Grid& grid, size_t block, Particles& out) const;
 
  private:
+  void assemble(Recipe recipe, uint64_t seed);
   size_t component_of(size_t block) const;
 
   std::string name_;
   InputExtent extent_;
   Physics defaults_;
+  std::function<double(double softening)> time_step_;
+  std::function<void()> check_;
   std::vector<Component> components_;
   std::vector<size_t> first_blocks_{0};  // One for each component, and then the total.
 };

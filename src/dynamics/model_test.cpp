@@ -4,7 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <set>
 
+#include "dynamics/galaxy_ids.h"
 #include "world/digest.h"
 
 namespace driftwell {
@@ -66,9 +69,55 @@ TEST(Model, KeepsBlocksCloseToTheirLandmarksAtFullSize) {
   EXPECT_LT(distances[distances.size() / 2], 1);
 }
 
+// These digests are those of the first release. `merger` is the benchmark, so they must never change.
+TEST(Model, TheFirstModelsKeepTheirBits) {
+  EXPECT_EQ(tally(generate_all(*Model::parse("merger:n=5000,seed=3"))).state.hex(), "c9a9f3f007dd7d870cb34a17aef4f797");
+  EXPECT_EQ(tally(generate_all(*Model::parse("plummer:n=5000,seed=3"))).state.hex(),
+            "866b53461ba3bdbe4d272236231db421");
+}
+
+// Every server makes its own blocks, so every compiler and CPU must get these same bits.
+TEST(Model, AGalaxyHasTheSameBitsEverywhereAndInAnyOrderOfBlocks) {
+  const std::string text = "encounter:n=5000,seed=3,2.halo=hernquist,2.inclination=40,2.black_hole_mass=1e-3";
+  const auto model = Model::parse(text);
+  Particles reversed;
+  for (size_t block = model->blocks(); block-- > 0;) model->generate(model->physics().grid, block, reversed);
+  EXPECT_EQ(tally(reversed), tally(generate_all(*Model::parse(text))));
+  EXPECT_EQ(tally(reversed).state.hex(), "6d83a1e80e39da472c940ce00f490bf5");
+}
+
+TEST(Model, AnEncounterLabelsItsGalaxiesInTheIds) {
+  const Particles particles =
+      generate_all(*Model::parse("encounter:galaxies=3,n=1000,1.n=400,2.mass_factor=0.5,3.disc_mass=0,3.bulge_mass=0"));
+  std::map<uint64_t, uint64_t> counts;
+  std::set<uint32_t> low_words;
+  for (const uint64_t id : particles.id) {
+    ++counts[galaxy_of(id)];
+    low_words.insert(static_cast<uint32_t>(id));
+  }
+  EXPECT_EQ(counts, (std::map<uint64_t, uint64_t>{{1, 400}, {2, 207}, {3, 393}}));
+  EXPECT_EQ(low_words.size(), 1000);
+}
+
+TEST(Model, KeepsAGalaxysBlocksCloseToTheirLandmarksAtFullSize) {
+  const auto model = Model::parse("encounter:n=1.2e9,2.inclination=50,2.node=20");
+  const Grid grid = model->physics().grid;
+  std::vector<double> distances;
+  for (size_t block = 0; block < model->blocks(); block += 3001) {
+    Particles particles;
+    model->generate(grid, block, particles);
+    const GridVector landmark = model->landmark(grid, block);
+    const auto along = [&](int axis) { return static_cast<double>(particles.position[axis][0] - landmark[axis]); };
+    distances.push_back(std::hypot(along(0), along(1), along(2)) * grid.position_unit);
+  }
+  std::sort(distances.begin(), distances.end());
+  EXPECT_LT(distances[distances.size() / 4], 0.25);
+  EXPECT_LT(distances[distances.size() / 2], 1.5);
+}
+
 TEST(Model, RefusesNonsense) {
   for (const char* ic : {"merger:n=0", "merger:n=-5", "merger:n=1.5", "merger:n=nan", "merger:n=x", "merger:n",
-                         "merger:n=5,n=6", "merger:mass=1", "plummer:radius=0", "galaxy:n=5"}) {
+                         "merger:n=5,n=6", "merger:mass=1", "plummer:radius=0", "spiral:n=5"}) {
     EXPECT_THROW(Model::parse(ic), InputError) << ic;
   }
 }

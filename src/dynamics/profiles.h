@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <vector>
 
+#include "dynamics/sampler.h"
+
 namespace driftwell {
 
 // How a component is laid out and how its particles move.
@@ -12,6 +14,9 @@ enum class Shape {
   jeans_sphere,    // Gaussian velocities, with the dispersion of the isotropic Jeans equation.
   plummer_sphere,  // Plummer's exact distribution function.
   disc,            // Exponential in radius and sech^2 in height, on warm circular orbits.
+  // These two are drawn by the profile's sampler. The rows only lay out the blocks, and need not be exact.
+  sampled_sphere,
+  sampled_disc,
 };
 
 struct Profile {
@@ -27,6 +32,9 @@ struct Profile {
   double mass = 0;
   double height = 0;      // A disc's scale height.
   std::vector<Row> rows;  // `share` rises strictly from 0 to 1.
+  Sampler sampler;
+
+  bool is_disc() const { return shape == Shape::disc || shape == Shape::sampled_disc; }
 
   // The last row whose share is not greater, and never the very last.
   size_t row_below(double share) const;

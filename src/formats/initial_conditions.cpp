@@ -9,6 +9,7 @@
 
 #include "dynamics/external_field.h"
 #include "formats/duplicate_finder.h"
+#include "formats/encounter_file.h"
 #include "formats/snapshot_reader.h"
 #include "formats/survey.h"
 #include "world/chunks.h"
@@ -32,6 +33,14 @@ TypeSet softened_types(const Physics& physics) {
   TypeSet types{};
   for (int type = 0; type < kTypes; ++type) types[type] = physics.softening[type] > 0;
   return types;
+}
+
+double smallest_softening(const Physics& physics) {
+  double smallest = INFINITY;
+  for (const double softening : physics.softening) {
+    if (softening > 0) smallest = std::min(smallest, softening);
+  }
+  return smallest;
 }
 
 // All but the grid.
@@ -94,7 +103,9 @@ InitialConditions open_model(const std::string& ic, const PhysicsChoices& choice
   if (choices.G) positive("--G", *choices.G);
   const std::shared_ptr<const Model> model = Model::parse(ic, choices.G);
   Physics physics = settle_physics(choices, model->defaults(), softened_types(model->defaults()));
+  if (!choices.dt) physics.dt = std::copysign(model->time_step(smallest_softening(physics)), physics.dt);
   physics.grid = choose_grid(model->extent(), physics);
+  model->check();
   return {.physics = physics,
           .units = settle_units(choices, {}),
           .count = model->count(),
@@ -214,6 +225,7 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
 }  // namespace
 
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices) {
+  if (const std::optional<std::string> encounter = read_encounter_file(ic)) return open_model(*encounter, choices);
   std::error_code ignored;
   const bool meant_as_model =
       ic.find(':') != std::string::npos && ic.find('/') > ic.find(':') && !std::filesystem::exists(ic, ignored);

@@ -1,0 +1,229 @@
+#include "dynamics/galaxy/galaxy.h"
+
+#include <cmath>
+#include <memory>
+#include <mutex>
+#include <numbers>
+
+#include "dynamics/diagnostics.h"
+#include "dynamics/galaxy/equilibrium.h"
+#include "dynamics/galaxy/params.h"
+#include "dynamics/galaxy/tables.h"
+
+namespace driftwell::galaxy {
+namespace {
+
+constexpr double kStarFraction = 0.4;
+
+// With a million particles, the Milky Way's softening is 60 pc, an eighth of its disc's height. The smallest of
+// these limits applies.
+constexpr double kReferenceCount = 1e6;
+constexpr double kSofteningInDiscScales = 0.06 / 2.8;
+constexpr double kSofteningInDiscHeights = 0.2;
+constexpr double kSofteningInSmallestScales = 0.1;
+constexpr double kSofteningInSpheroidScales = 0.01;  // Of the outer spheroid, in a galaxy with no disc.
+
+// The spline's greatest acceleration is 0.34 G m / softening^2.
+constexpr double kSplinePeakAcceleration = 0.34;
+constexpr double kNeighboursOnOneSide = 5;  // With fewer, the step was over the advised one in cored models.
+// The softened acceleration of a cusp peaks at about the value that the unsoftened one has at this radius.
+constexpr double kPeakRadiusInSoftenings = 1.5;
+
+// Finds the equilibrium once, for whichever thread asks first.
+class LazyEquilibrium {
+ public:
+  LazyEquilibrium(double G, GalaxyDescription galaxy, double softening)
+      : G_(G), galaxy_(std::move(galaxy)), softening_(softening) {}
+
+  const Equilibrium& get() {
+    std::call_once(found_, [this] {
+      try {
+        equilibrium_ = find_equilibrium(G_, galaxy_.shape, softening_);
+      } catch (const InputError& error) {
+        refusal_ = error.what();
+      }
+    });
+    if (!refusal_.empty()) throw InputError("{}: {}", galaxy_.subject, refusal_);
+    return equilibrium_;
+  }
+
+ private:
+  double G_;
+  GalaxyDescription galaxy_;
+  double softening_;
+  std::once_flag found_;
+  Equilibrium equilibrium_;
+  std::string refusal_;
+};
+
+// The enclosed mass that a shape asks for. It is close enough to the equilibrium's to lay out the blocks.
+Profile outline(Shape kind, double mass, double scale, double edge,
+                const std::function<double(double)>& mass_per_radius) {
+  constexpr size_t kRows = 512;
+  const double log_range = portable::log(edge / (kInnermostOverSmallestScale * scale));
+  Profile profile{.shape = kind, .mass = mass, .rows = {Profile::Row{}}};
+  for (size_t i = kRows; i-- > 0;) {
+    const Profile::Row inner = profile.rows.back();
+    const double radius = edge * portable::exp(-log_range * node_at(i, kRows));
+    const double added = mass_per_radius((inner.radius + radius) / 2) * (radius - inner.radius);
+    if (inner.share + added > inner.share * (1 + 1e-12)) profile.rows.push_back({inner.share + added, radius});
+  }
+  const double total = profile.rows.back().share;
+  for (Profile::Row& row : profile.rows) row.share /= total;
+  return profile;
+}
+
+Profile outline(const SpheroidShape& shape) {
+  return outline(Shape::sampled_sphere, shape.mass, shape.scale, shape.edge(),
+                 [&](double r) { return r * r * shape.density(r, shape.edge()); });
+}
+
+Profile outline(const DiscShape& shape) {
+  Profile profile = outline(Shape::sampled_disc, shape.mass, shape.scale, shape.edge(),
+                            [&](double R) { return R * shape.surface_density(R); });
+  profile.height = shape.height;
+  return profile;
+}
+
+Profile black_hole(double mass) {
+  return {.shape = Shape::sampled_sphere,
+          .mass = mass,
+          .rows = {{.share = 0}, {.share = 1}},
+          .sampler = [](MassFractions, RandomStream&) { return MeridionalPoint{}; }};
+}
+
+struct Counts {
+  uint64_t halo = 0;
+  uint64_t disc = 0;
+  uint64_t bulge = 0;
+};
+
+// Every component gets at least one particle. Disc and bulge stars have about the same mass.
+Counts divide_particles(const GalaxyDescription& galaxy) {
+  const GalaxyShape& shape = galaxy.shape;
+  const uint64_t black_holes = shape.black_hole_mass > 0 ? 1 : 0;
+  const uint64_t kinds_of_stars = (shape.disc ? 1 : 0) + (shape.bulge ? 1 : 0);
+  const uint64_t needed = (shape.halo ? 1 : 0) + kinds_of_stars + black_holes;
+  if (galaxy.count < needed) {
+    throw InputError("{}: n must give it a particle for each of its {} components, and gives it {}", galaxy.subject,
+                     needed, galaxy.count);
+  }
+  const auto part_of = [](uint64_t all, double fraction, uint64_t min) {
+    return std::clamp(static_cast<uint64_t>(static_cast<double>(all) * fraction + 0.5), min, all - 1);
+  };
+  const uint64_t all = galaxy.count - black_holes;
+  if (kinds_of_stars == 0) return {.halo = all};
+  const uint64_t stars = shape.halo ? part_of(all, galaxy.star_fraction, kinds_of_stars) : all;
+  uint64_t disc = shape.disc ? stars : 0;
+  if (kinds_of_stars == 2) disc = part_of(stars, shape.disc->mass / (shape.disc->mass + shape.bulge->mass), 1);
+  return {all - stars, disc, stars - disc};
+}
+
+std::vector<Recipe::Part> make_parts(const GalaxyDescription& galaxy,
+                                     const std::shared_ptr<LazyEquilibrium>& equilibrium) {
+  const GalaxyShape& shape = galaxy.shape;
+  const Counts counts = divide_particles(galaxy);
+  std::vector<Recipe::Part> parts;
+  const auto add = [&](Profile profile, Sampler Equilibrium::*sampler, uint8_t type, uint64_t count) {
+    profile.sampler = [equilibrium, sampler](MassFractions fractions, RandomStream& random) {
+      return (equilibrium->get().*sampler)(fractions, random);
+    };
+    parts.push_back({std::move(profile), galaxy.placement, type, count, galaxy.number});
+  };
+  if (shape.halo) add(outline(*shape.halo), &Equilibrium::halo, kHaloType, counts.halo);
+  if (shape.disc) add(outline(*shape.disc), &Equilibrium::disc, kDiscType, counts.disc);
+  if (shape.bulge) add(outline(*shape.bulge), &Equilibrium::bulge, kBulgeType, counts.bulge);
+  if (shape.black_hole_mass > 0) {
+    parts.push_back({black_hole(shape.black_hole_mass), galaxy.placement, kBlackHoleType, 1, galaxy.number});
+  }
+  return parts;
+}
+
+// The escape speed from the centre, as if every component were spherical.
+double escape_speed(double G, const std::vector<Recipe::Part>& parts, double softening) {
+  double depth = 0;
+  for (const Recipe::Part& part : parts) {
+    const std::vector<Profile::Row>& rows = part.profile.rows;
+    for (size_t i = 1; i < rows.size(); ++i) {
+      const double radius = part.type == kBlackHoleType ? softening : rows[i].radius;
+      depth += G * part.profile.mass * (rows[i].share - rows[i - 1].share) / radius;
+    }
+  }
+  return std::sqrt(2 * depth);
+}
+
+// An estimate from above: the sum of the greatest acceleration of each component, and that of a few close particles.
+double greatest_acceleration(double G, const std::vector<Recipe::Part>& parts, double softening) {
+  double sum = 0, heaviest = 0, black_hole = 0;
+  for (const Recipe::Part& part : parts) {
+    const Profile& profile = part.profile;
+    if (part.type == kBlackHoleType) {
+      black_hole = profile.mass;
+      continue;
+    }
+    heaviest = std::max(heaviest, profile.mass / static_cast<double>(part.count));
+    double greatest = 0;
+    for (const Profile::Row& row : profile.rows) {
+      const double radius = std::max(row.radius, kPeakRadiusInSoftenings * softening);
+      greatest = std::max(greatest, profile.mass * row.share / (radius * radius));
+    }
+    sum += greatest;
+  }
+  return G * (sum + kSplinePeakAcceleration * (black_hole + kNeighboursOnOneSide * heaviest) / (softening * softening));
+}
+
+}  // namespace
+
+portable::Direction read_angle(KeyValues& given, const std::string& key) {
+  return portable::direction(given.number(key, 0, -360, 360) / 360);
+}
+
+GalaxyDescription GalaxyDescription::read(KeyValues& given) {
+  GalaxyDescription galaxy{.subject = given.subject(), .shape = read_shape(given)};
+  galaxy.star_fraction = given.number("star_fraction", kStarFraction, 1e-6, 0.999);
+  galaxy.placement.tilt = read_angle(given, "inclination");
+  galaxy.placement.node = read_angle(given, "node");
+  return galaxy;
+}
+
+double GalaxyDescription::default_softening() const {
+  double reference = kSofteningInSmallestScales * shape.smallest_scale();
+  if (shape.disc) {
+    reference =
+        std::min({reference, kSofteningInDiscScales * shape.disc->scale, kSofteningInDiscHeights * shape.disc->height});
+  } else {
+    reference = std::min(reference, kSofteningInSpheroidScales * (shape.halo ? shape.halo : shape.bulge)->scale);
+  }
+  return reference * portable::cbrt(kReferenceCount / static_cast<double>(std::max<uint64_t>(count, 1)));
+}
+
+Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyValues& given, double G) {
+  double suitable = INFINITY, scale = INFINITY;
+  for (const GalaxyDescription& galaxy : galaxies) {
+    suitable = std::min(suitable, galaxy.default_softening());
+    scale = std::min(scale, galaxy.shape.smallest_scale());
+  }
+  Recipe recipe{.softening = given.number("softening", suitable, 1e-5 * scale, 1e3 * scale)};
+
+  std::vector<std::vector<Recipe::Part>> parts_by_galaxy;
+  std::vector<std::shared_ptr<LazyEquilibrium>> equilibria;
+  for (const GalaxyDescription& galaxy : galaxies) {
+    equilibria.push_back(std::make_shared<LazyEquilibrium>(G, galaxy, recipe.softening));
+    std::vector<Recipe::Part>& parts = parts_by_galaxy.emplace_back(make_parts(galaxy, equilibria.back()));
+    parts[0].profile.rows[0].escape_speed = escape_speed(G, parts, recipe.softening);  // For the choice of the grid.
+    recipe.size = std::max(recipe.size, parts[0].profile.radius_at(0.25));
+    recipe.parts.insert(recipe.parts.end(), parts.begin(), parts.end());
+  }
+  recipe.time_step = [G, parts_by_galaxy](double softening) {
+    double acceleration = 0;
+    for (const auto& parts : parts_by_galaxy)
+      acceleration = std::max(acceleration, greatest_acceleration(G, parts, softening));
+    return advised_time_step(softening, acceleration);
+  };
+  recipe.check = [equilibria] {
+    for (const auto& equilibrium : equilibria) equilibrium->get();
+  };
+  return recipe;
+}
+
+}  // namespace driftwell::galaxy

@@ -1,0 +1,31 @@
+// One galaxy as a part of a model's recipe. Reading it and adding it to a recipe take about a millisecond, so the
+// leader of a pool can do so. Its equilibrium is found only when its first particle is drawn, or when it is checked.
+#pragma once
+
+#include "dynamics/galaxy/shape.h"
+#include "dynamics/recipe.h"
+
+namespace driftwell::galaxy {
+
+struct GalaxyDescription {
+  // Reads the shape, the orientation and the fraction of particles that are stars. Throws InputError.
+  static GalaxyDescription read(KeyValues& given);
+
+  // It follows the galaxy's smallest lengths, and the spacing of its particles.
+  double default_softening() const;
+
+  std::string subject;  // Starts the messages about it.
+  GalaxyShape shape;
+  double star_fraction = 0;
+  Placement placement;
+  uint64_t count = 0;
+  uint64_t number = 0;  // Its label in the IDs.
+};
+
+// The default softening is the smallest that suits any of the galaxies, unless `given` has another. Throws InputError.
+Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyValues& given, double G);
+
+// Reads an angle in degrees, which is 0 by default.
+portable::Direction read_angle(KeyValues& given, const std::string& key);
+
+}  // namespace driftwell::galaxy

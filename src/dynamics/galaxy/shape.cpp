@@ -1,0 +1,154 @@
+#include "dynamics/galaxy/shape.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "dynamics/galaxy/params.h"
+#include "dynamics/galaxy/tables.h"
+
+namespace driftwell::galaxy {
+namespace {
+
+// Round numbers within the ranges of Bland-Hawthorn and Gerhard (2016). The circular speed at 8.2 kpc is near 230 km/s.
+constexpr double kHaloMass = 100;
+constexpr double kNfwScale = 16;
+constexpr double kNfwCutoffInScales = 12.5;
+constexpr double kHernquistHaloScale = 30;  // Gives about the same rotation curve.
+constexpr double kHernquistCutoffInScales = 20;
+constexpr double kDiscMass = 4.5;
+constexpr double kDiscScale = 2.8;
+constexpr double kDiscHeightInScales = 0.18;
+constexpr double kToomreQ = 1.4;
+constexpr double kBulgeMass = 0.9;
+constexpr double kBulgeScale = 0.6;
+
+constexpr double kMinDiscHeightInScales = 0.03;  // A thinner disc would need over 800 multipoles.
+constexpr double kMaxDiscHeightInScales = 0.6;
+
+// These limits keep densities and energies far inside the range of a double.
+constexpr double kSmallest = 1e-12;
+constexpr double kLargest = 1e12;
+
+double read_mass(KeyValues& given, const std::string& key, double fallback) {
+  const double mass = given.number(key, fallback, 0, kLargest);
+  if (mass > 0 && mass < kSmallest) throw given.error("{} must be 0 or at least {:g}", key, kSmallest);
+  return mass;
+}
+
+// The cutoff in `usual` counts in scale radii.
+std::optional<SpheroidShape> read_spheroid(KeyValues& given, const SpheroidShape& usual) {
+  SpheroidShape shape = usual;
+  shape.mass = read_mass(given, usual.name + "_mass", usual.mass);
+  shape.scale = given.number(usual.name + "_scale", usual.scale, kSmallest, kLargest);
+  shape.cutoff = given.number(usual.name + "_cutoff", usual.cutoff * shape.scale, shape.scale, 1e4 * shape.scale);
+  shape.inner_slope = given.number(usual.name + "_slope", usual.inner_slope, 0, 2);
+  return shape.mass > 0 ? std::optional(shape) : std::nullopt;
+}
+
+// The height at which sigma_z / sigma_R would be kUsualVerticalOverRadial, at the radius where Q is set. This estimate
+// takes the spheroids as spherical and the disc's rotation curve as flat there. G cancels, so it is left out.
+double greatest_usual_height(const DiscShape& disc, const GalaxyShape& rest) {
+  constexpr double kThinDiscSpeedSquared = 0.385;  // In units of G mass / scale, at 2.5 scales (Freeman 1970).
+  const double R = kToomreRadiusInScales * disc.scale;
+  const auto spherical_mass = [&](double r) {
+    return (rest.halo ? rest.halo->mass_within(r) : 0) + (rest.bulge ? rest.bulge->mass_within(r) : 0) +
+           rest.black_hole_mass;
+  };
+  const double omega_squared = spherical_mass(R) / (R * R * R);
+  const double mass_gradient = (spherical_mass(1.1 * R) - spherical_mass(0.9 * R)) / (0.2 * R);
+  const double kappa_squared =
+      omega_squared + (mass_gradient + 2 * kThinDiscSpeedSquared * disc.mass / disc.scale) / (R * R);
+  const double density = disc.surface_density(R);
+  const double dispersion_squared =
+      square(kUsualVerticalOverRadial * disc.toomre_q * kToomreConstant * density) / kappa_squared;
+
+  // The height h solves sigma_z^2 = linear h + quadratic h^2, whose terms come from the disc and from the rest.
+  const double linear = std::numbers::pi * density, quadratic = omega_squared / (2 * kLayerExponent);
+  return 2 * dispersion_squared / (linear + std::sqrt(linear * linear + 4 * quadratic * dispersion_squared));
+}
+
+std::optional<DiscShape> read_disc(KeyValues& given, const GalaxyShape& rest, double mass_factor,
+                                   double length_factor) {
+  DiscShape shape;
+  shape.mass = read_mass(given, "disc_mass", kDiscMass * mass_factor);
+  shape.scale = given.number("disc_scale", kDiscScale * length_factor, kSmallest, kLargest);
+  shape.toomre_q = given.number("toomre_q", kToomreQ, 0.1, 100);
+  const double thinnest = kMinDiscHeightInScales * shape.scale;
+  const double usual =
+      shape.mass > 0 ? std::clamp(greatest_usual_height(shape, rest), thinnest, kDiscHeightInScales * shape.scale) : 0;
+  shape.height = given.number("disc_height", usual, thinnest, kMaxDiscHeightInScales * shape.scale);
+  return shape.mass > 0 ? std::optional(shape) : std::nullopt;
+}
+
+}  // namespace
+
+double SpheroidShape::edge() const { return kSpheroidEdgeInCutoffs * cutoff; }
+
+double SpheroidShape::density(double r, double edge) const {
+  if (r >= edge) return 0;
+  const double x = r / scale;
+  const double taper = portable::exp(-square(r / cutoff)) - portable::exp(-square(edge / cutoff));
+  return taper * portable::exp((inner_slope - outer_slope) * portable::log(1 + x) - inner_slope * portable::log(x));
+}
+
+double SpheroidShape::mass_within(double r) const {
+  // The midpoint rule in ln r, up to a constant factor.
+  const auto integral = [&](double outer) {
+    constexpr int kSteps = 100;
+    const double step = portable::log(outer / (kInnermostOverSmallestScale * std::min(scale, outer))) / kSteps;
+    double sum = 0;
+    for (int i = 0; i < kSteps; ++i) {
+      const double radius = outer * portable::exp(-step * (i + 0.5));
+      sum += density(radius, edge()) * radius * radius * radius * step;
+    }
+    return sum;
+  };
+  return r < edge() ? mass * integral(r) / integral(edge()) : mass;
+}
+
+double DiscShape::edge() const { return kDiscEdgeInScales * scale; }
+
+double DiscShape::surface_density(double R) const {
+  return mass / (2 * std::numbers::pi * scale * scale) * portable::exp(-R / scale);
+}
+
+double GalaxyShape::mass() const {
+  return (halo ? halo->mass : 0) + (disc ? disc->mass : 0) + (bulge ? bulge->mass : 0) + black_hole_mass;
+}
+
+double GalaxyShape::smallest_scale() const {
+  return std::min({halo ? halo->scale : kLargest, disc ? disc->scale : kLargest, bulge ? bulge->scale : kLargest});
+}
+
+double GalaxyShape::edge() const {
+  return std::max({halo ? halo->edge() : 0, disc ? disc->edge() : 0, bulge ? bulge->edge() : 0});
+}
+
+GalaxyShape read_shape(KeyValues& given) {
+  const double mass_factor = given.number("mass_factor", 1, 1e-9, 1e3);
+  const double length_factor = portable::cbrt(mass_factor);
+  const bool nfw = given.choice("halo", {"nfw", "hernquist"}) == "nfw";
+
+  GalaxyShape shape;
+  shape.halo = read_spheroid(given, {.name = "halo",
+                                     .mass = kHaloMass * mass_factor,
+                                     .scale = (nfw ? kNfwScale : kHernquistHaloScale) * length_factor,
+                                     .cutoff = nfw ? kNfwCutoffInScales : kHernquistCutoffInScales,
+                                     .outer_slope = nfw ? 3.0 : 4.0});
+  shape.bulge = read_spheroid(given, {.name = "bulge",
+                                      .mass = kBulgeMass * mass_factor,
+                                      .scale = kBulgeScale * length_factor,
+                                      .cutoff = kHernquistCutoffInScales});
+  shape.black_hole_mass = read_mass(given, "black_hole_mass", 0);
+  shape.disc = read_disc(given, shape, mass_factor, length_factor);
+
+  if (!shape.halo && !shape.disc && !shape.bulge)
+    throw given.error("it needs a halo, a disc or a bulge with some mass");
+  if (shape.edge() > kMaxRangeOfScales * shape.smallest_scale()) {
+    throw given.error("its edge is over {:g} times farther out than its smallest scale radius", kMaxRangeOfScales);
+  }
+  return shape;
+}
+
+}  // namespace driftwell::galaxy

@@ -1,0 +1,53 @@
+// The parameters of one galaxy, and the densities that they ask for. docs/models.md explains them to users.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/key_values.h"
+
+namespace driftwell::galaxy {
+
+// A halo or a bulge. With x = r / scale, its density is proportional to
+// x^-inner_slope (1 + x)^(inner_slope - outer_slope) exp(-(r / cutoff)^2).
+struct SpheroidShape {
+  std::string name;  // For messages.
+  double mass = 0;   // In all.
+  double scale = 0;
+  double cutoff = 0;
+  double inner_slope = 1;
+  double outer_slope = 4;
+
+  double edge() const;
+  // Up to a constant factor. It falls to zero at `edge`, which must be within a few percent of edge().
+  double density(double r, double edge) const;
+  double mass_within(double r) const;  // To about 1%.
+};
+
+// Its density is proportional to exp(-R / scale) sech^2(z / height).
+struct DiscShape {
+  double mass = 0;
+  double scale = 0;
+  double height = 0;
+  double toomre_q = 0;
+
+  double edge() const;
+  double surface_density(double R) const;
+};
+
+// It has at least one of the first three components.
+struct GalaxyShape {
+  std::optional<SpheroidShape> halo;
+  std::optional<DiscShape> disc;
+  std::optional<SpheroidShape> bulge;
+  double black_hole_mass = 0;
+
+  double mass() const;
+  double smallest_scale() const;
+  double edge() const;
+};
+
+// Whatever is not given is like the Milky Way's, in kiloparsecs and 1e10 solar masses. Throws InputError.
+GalaxyShape read_shape(KeyValues& given);
+
+}  // namespace driftwell::galaxy

@@ -1,0 +1,40 @@
+// What a built-in model is made of. Model turns a recipe into blocks of particles.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "dynamics/component.h"
+
+namespace driftwell {
+
+// The gravitational constant in kiloparsecs, 1e10 solar masses and km/s, as GADGET has it.
+constexpr double kGadgetG = 43007.1;
+
+constexpr double kMaxModelParticles = 1e12;  // Their numbers fit below the galaxy's label in an ID.
+
+// GADGET's particle types.
+constexpr uint8_t kHaloType = 1;
+constexpr uint8_t kDiscType = 2;
+constexpr uint8_t kBulgeType = 3;
+constexpr uint8_t kBlackHoleType = 5;
+
+struct Recipe {
+  struct Part {
+    Profile profile;
+    Placement placement;
+    uint8_t type = 0;
+    uint64_t count = 0;
+    uint64_t galaxy = 0;  // The label in the particles' IDs (galaxy_ids.h). A galaxy's parts follow one another.
+  };
+
+  std::vector<Part> parts;
+  double size = 0;  // As in InputExtent.
+  double softening = 0;
+  // The default time step, for a run whose smallest softening is this.
+  std::function<double(double softening)> time_step;
+  // Does the checks that are too slow to repeat whenever the model's text is read. Throws InputError. May be empty.
+  std::function<void()> check;
+};
+
+}  // namespace driftwell
