@@ -45,11 +45,12 @@ struct Holder {
 
   void take(const SampleRun& run, const std::vector<SliceRecord>& records) {
     const Version& version = run.version();
-    const Retention retention{version, version.step - std::min(kStepsRetained, version.step.value)};
+    const StepRange recent{version.step - std::min(kStepsRetained, version.step.value)};
+    store.retain(Retention{{{version.run, {run.physics(), {recent}}}}, version});
     for (const SliceRecord& record : records) sent += record.payload->size();
     write.add([&] { store.write(records); });
-    tidy.add([&] {
-      while (store.collect_garbage(run.physics(), retention)) continue;
+    garbage.add([&] {
+      while (store.collect_garbage()) continue;
     });
     most_stored = std::max(most_stored, store.bytes_stored());
     if (version.step.value % kLoadEvery != 0) return;
@@ -69,7 +70,7 @@ struct Holder {
     open.add([&] { Store(disk, {.read_only = true}); });
     encode.print("pack a step");
     write.print("write a step");
-    tidy.print("fold and delete, a step");
+    garbage.print("fold and delete, a step");
     load.print("load a slice");
     roll.print("the same, from step before");
     open.print("open the store");
@@ -79,7 +80,7 @@ struct Holder {
   Store store;
   uint64_t sent = 0;
   uint64_t most_stored = 0;
-  Cost encode, write, collect_garbage, load, roll;
+  Cost encode, write, garbage, load, roll;
 };
 
 void compare(const std::filesystem::path& folder, size_t particles, size_t steps, uint64_t seed) {

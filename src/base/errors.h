@@ -29,6 +29,22 @@ struct DiskError : Error {
   using Error::Error;
 };
 
+// The data was not written, because it would have eaten into the disk's reserve. The disk itself works.
+struct DiskFullError : DiskError {
+  using DiskError::DiskError;
+};
+
+// Whether `failure`, which may be null, holds an error of this kind.
+template <class Kind>
+bool is_error(const std::exception_ptr& failure) {
+  try {
+    if (failure) std::rethrow_exception(failure);
+  } catch (const std::exception& error) {
+    return dynamic_cast<const Kind*>(&error) != nullptr;
+  }
+  return false;
+}
+
 [[noreturn]] void check_failed(const char* condition, const char* file, int line);
 
 }  // namespace driftwell

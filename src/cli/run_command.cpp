@@ -139,10 +139,10 @@ void watch_to_the_end(RunWatch& watch, const Options& options) {
 
 void serve(const Options& options, const RunFolder& folder, const LocalPool& pool,
            const MetadataRecord& metadata_record, std::optional<Proxy>& proxy) {
-  const pb::Run& run = metadata_record.config.run();
+  const pb::Run& run = metadata_record.run();
   StepLog log(folder.steps_file());
-  for (const pb::Commit* commit : metadata_record.history.since(Step{0})) log.append(run, *commit);
-  const Step first{metadata_record.history.empty() ? 0 : metadata_record.history.newest().step()};
+  for (const pb::Commit* commit : metadata_record.history().since(Step{0})) log.append(run, *commit);
+  const Step first{metadata_record.history().empty() ? 0 : metadata_record.history().newest().step()};
 
   // Declared before the servers, so that it ends after them.
   const auto feed = std::make_shared<CommitFeed>(pool.urls(), folder.read_token(), run.id(), first);
@@ -156,7 +156,7 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
     });
   }
   StepPrinter::Options printing{options.json, run.start_time(), run.physics().dt(), options.run.steps, options.started};
-  if (const pb::Commit* one = metadata_record.history.find(Step{1}))
+  if (const pb::Commit* one = metadata_record.history().find(Step{1}))
     printing.first_energy = one->kinetic() + one->potential();
   RunWatch watch(folder, servers, *feed, log, printing);
   watch_to_the_end(watch, options);

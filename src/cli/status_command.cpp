@@ -18,18 +18,18 @@ struct Options {
 Json status_of_folders(const RunFolder& folder) {
   const StoppedPool pool(folder, {.read_only = true});
   const MetadataRecord metadata_record = pool.metadata_record();
-  pool.check_not_rolled_back(metadata_record.history);
+  pool.check_not_rolled_back(metadata_record.history());
   const pb::ClusterConfig& config = metadata_record.config;
-  const pb::Run& run = config.run();
+  const pb::Run& run = metadata_record.run();
 
   Json status{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}, {"leader", nullptr}};
-  if (!metadata_record.history.empty()) status.update(commit_json(run, metadata_record.history.newest()));
+  if (!metadata_record.history().empty()) status.update(commit_json(run, metadata_record.history().newest()));
   status["run"] = {{"name", run.name()},
                    {"state", run.state() == pb::Run::FAILED ? "failed" : "stopped"},
                    {"failure", run.failure()},
                    {"dt", run.physics().dt()}};
-  status["kept"] = config.kept();
-  status["alerts"] = config.alerts();
+  status["kept"] = kept_step_numbers(config, run, metadata_record.histories);
+  status["alerts"] = alert_texts(config);
   for (const pb::MemberEntry& member : config.members()) {
     const pb::Server& server = member.server();
     const bool present = std::any_of(pool.folders().begin(), pool.folders().end(),

@@ -82,23 +82,23 @@ void export_stopped(const ExportOptions& options, const RunFolder& folder) {
   const StoppedPool pool(folder, {.read_only = true});
   const MetadataRecord metadata_record = pool.metadata_record();
   const pb::ClusterConfig& config = metadata_record.config;
-  const pb::Commit& commit = choose_commit(options, pool, metadata_record.history);
+  const pb::Commit& commit = choose_commit(options, pool, metadata_record.history());
   const Step step{commit.step()};
-  const Physics physics = from_wire(config.run().physics());
+  const Physics physics = from_wire(metadata_record.run().physics());
 
-  for (const HeldVersion& held : pool.versions(config.run().id(), step)) {
+  for (const HeldVersion& held : pool.versions(metadata_record.run().id(), step)) {
     if (held.tally != from_wire(commit.tally())) continue;
     try {
-      Export out(options, config.run(), commit);
+      Export out(options, metadata_record.run(), commit);
       for (const SliceInfo& info : held.slices) out.add(pool.load(physics, info).particles);
       return out.finish();
     } catch (const DataError& error) {
       spdlog::warn("{}", error.what());
     }
   }
-  const std::string loss = pool.describe_loss(config, step, commit.tally().count());
-  const bool promised = &commit == &metadata_record.history.newest() ||
-                        std::count(config.kept().begin(), config.kept().end(), step.value) > 0;
+  const std::string loss = pool.describe_loss(config, metadata_record.run().id(), step, commit.tally().count());
+  const bool promised = &commit == &metadata_record.history().newest() ||
+                        steps_held_for(config, metadata_record.run().id(), {pb::Hold::KEPT}, step + 1).contains(step);
   if (promised) throw DataError("{}", loss);
   throw InputError("step {} is no longer kept: {}", step.value, loss);
 }

@@ -12,6 +12,8 @@
 #include "cli/run_options.h"
 #include "cli/scratch_folder.h"
 #include "cli/step_export.h"
+#include "cluster/state/runs.h"
+#include "platform/http/http_pool.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -63,25 +65,18 @@ void apply_settings(const std::string& file, CLI::App& command) try {
   throw InputError("{}: {}", file, error.what());
 }
 
-// The leader checks this too, but only after what may be a long upload.
-void check_room(const pb::ClusterConfig& config, bool replace) {
-  if (!config.has_run()) return;
-  const pb::Run::State state = config.run().state();
-  if (replace && (state == pb::Run::STOPPED || state == pb::Run::FAILED || config.run().has_last_step())) return;
-  throw InputError("the pool holds a run: export what you need of it, stop it, and submit with --replace");
-}
-
-struct Prepared {
-  pb::Run run;
-  uint64_t count = 0;
-};
-
-// Puts the particles on the servers, unless they come from a model.
-Prepared prepare(RemotePool& pool, Options options) {
-  const pb::Run settings = options.run.new_run();
+// Puts the particles on the servers, unless they come from a model or from a step that the pool has.
+pb::Run prepare(RemotePool& pool, const pb::ClusterConfig& config, Options options) {
+  pb::Run settings = options.run.new_run();
   if (options.branch) {
-    const auto run = branch_in_place(pool, Step{*options.branch}, options.physics.choices, settings);
-    if (run) return {*run, from_wire(run->initial()).count};
+    const Step step{*options.branch};
+    const pb::Run* parent = find_run(config, fetch_history(pool.client(), step, 0).run().id());
+    if (!parent) throw InputError("the pool has no run to branch from");
+    settings = branch_settings(*parent, step);
+    options.run.apply(settings);
+    if (auto run = branch_in_place(run_with_step(config, *parent, step), options.physics.choices, settings))
+      return *run;
+    spdlog::warn("step {} has to pass through this machine, since the new physics needs another grid", step.value);
   }
   std::optional<ScratchFolder> scratch;
   if (!is_model(options.physics.ic)) scratch.emplace(options.scratch);
@@ -92,7 +87,7 @@ Prepared prepare(RemotePool& pool, Options options) {
   const InitialConditions ic = options.physics.resolve();
   pb::Run run = describe_run(ic, settings);
   if (!ic.model) *run.mutable_initial() = to_wire(upload(pool, ic, run, scratch->path() / "slices"));
-  return {run, ic.count};
+  return run;
 }
 
 void submit(const Options& options) {
@@ -100,14 +95,10 @@ void submit(const Options& options) {
   if (options.branch && !options.physics.ic.empty()) throw InputError("give either --ic or --branch");
   RemotePool pool(options.pool);
   const pb::ClusterConfig config = pool.config();
-  check_room(config, options.replace);
-
-  const Prepared prepared = prepare(pool, options);
   pb::Command command;
   command.mutable_submit()->set_replace(options.replace);
-  *command.mutable_submit()->mutable_run() = prepared.run;
-  pool.command(command);
-  spdlog::info("submitted {} particles to {} servers", prepared.count, config.members_size());
+  *command.mutable_submit()->mutable_run() = prepare(pool, config, options);
+  spdlog::info("{}", pool.command(command));
 }
 
 }  // namespace
@@ -121,7 +112,8 @@ void add_submit_command(CLI::App& app) {
   options->run.add_to(command);
   command.add_option("--branch", options->branch, "Start from this kept step of the pool's run, and not from --ic")
       ->check(whole_number(0, INT64_MAX));
-  command.add_flag("--replace", options->replace, "Discard the pool's stopped run");
+  command.add_flag("--replace", options->replace,
+                   "Stop the pool's run, and delete it once the new one has committed a step");
   command.add_option("--scratch", options->scratch, "A folder with room for the particles of a file (default: .)");
   command.callback([options, &command] {
     if (!options->settings_file.empty()) apply_settings(options->settings_file, command);

@@ -95,6 +95,10 @@ void Member::receive(ServerId from, pb::Datagram datagram) {
       return leader_client_.receive(datagram.response());
     case pb::Datagram::kCopy:
       return unfit_.empty() ? store_worker_.take_copy(from_wire(std::move(*datagram.mutable_copy()))) : void();
+    case pb::Datagram::kRepairOrders:
+      if (!session_ || !session_->open() || session_->leader() != from) return;
+      if (session_->epoch() != Epoch{datagram.repair_orders().epoch()}) return;
+      return store_worker_.take_orders(*metadata_.config(), datagram.repair_orders());
     case pb::Datagram::kAudit:
       if (datagram.audit().stage() == pb::Audit::FIRST || datagram.audit().stage() == pb::Audit::APPEAL) {
         return leader() != 0 ? auditor_.check(std::move(*datagram.mutable_audit()), leader()) : void();
@@ -163,22 +167,23 @@ void Member::committed(const pb::Append& append) {
   trusted_ = draft_view_.caught_up = true;
   trust_disks_ = false;
   const pb::ClusterConfig& config = *(draft_view_.config = metadata_.config());
+  const RunId active = active_run(config).id();
+  draft_view_.config_received = metadata_.config_received();
+  draft_view_.histories = metadata_.histories();
   // This server may know of a later commit, from an epoch that ended before a majority had it.
-  draft_view_.history = metadata_.history().before({append.history_end()});
-  draft_view_.floor = {append.floor()};
-  if (!draft_view_.history.empty())
-    retention_window_.shown(config.run().id(), draft_view_.history.end() - 1, context_.now());
-  if (append.has_stored()) {
-    store_worker_.retain(from_wire(config.run().physics()),
-                         {from_wire(append.stored()), draft_view_.floor, kept_steps(config), config.incoming_run()});
-    if (append.stored().step() + 1 >= append.history_end()) session_->clear_blocked_reason();
-  }
+  const History& history = draft_view_.histories[active] = metadata_.history().before({append.history_end()});
+  if (std::exchange(sighted_run_, active) != active) draft_view_.sightings.clear();
+  if (!history.empty()) retention_window_.shown(active, history.end() - 1, context_.now());
+  store_worker_.retain(config, from_wire(append.stored()));
+  if (append.has_stored() && append.stored().step() + 1 >= append.history_end()) session_->clear_blocked_reason();
   publish();
 }
 
 void Member::store_worker_failed(const std::exception_ptr& failure) {
   try {
     std::rethrow_exception(failure);
+  } catch (const DiskFullError&) {
+    if (session_) session_->fail(failure);
   } catch (const DiskError&) {
     disk_failed(failure);
   } catch (const Error&) {
@@ -215,6 +220,16 @@ void Member::test_disk() {
   });
 }
 
+void Member::note_sighting() {
+  constexpr int kSightingsKept = 64;
+  const History& history = history_of(draft_view_.histories, sighted_run_);
+  std::vector<PoolView::Sighting>& sightings = draft_view_.sightings;
+  const Duration interval = context_.options.timing.retention / (4 * kSightingsKept);
+  if (history.empty() || (!sightings.empty() && draft_view_.last_heard < sightings.back().time + interval)) return;
+  if (sightings.size() >= kSightingsKept) sightings.erase(sightings.begin());
+  sightings.push_back({draft_view_.last_heard, history.end() - 1});
+}
+
 void Member::publish() {
   published_ = context_.now();
   const bool open = session_ && session_->open();
@@ -224,6 +239,8 @@ void Member::publish() {
     draft_view_.plan = session_->plan();
     if (session_->confirmed()) draft_view_.last_heard = std::max(draft_view_.last_heard, session_->last_heard());
   }
+  note_sighting();
+  draft_view_.selected = default_run(*draft_view_.config, draft_view_.histories).id();
   const BlockedReason& blocked_reason = open ? session_->blocked_reason() : blocked_reason_;
   draft_view_.waiting = unfit_.empty() ? blocked_reason.why : "this server has given up its work, as " + unfit_;
   draft_view_.waiting_for = blocked_reason.servers;

@@ -30,6 +30,7 @@ class Member {
   void store_worker_failed(const std::exception_ptr& failure);
   void disk_failed(const std::exception_ptr& failure);
   void test_disk();
+  void note_sighting();
   void publish();
 
   // member_elections.cpp.
@@ -96,6 +97,7 @@ class Member {
   Instant next_disk_test_{};
 
   PoolView draft_view_;
+  RunId sighted_run_ = 0;
   Instant published_{};
   mutable std::mutex view_mutex_;
   std::shared_ptr<const PoolView> view_;

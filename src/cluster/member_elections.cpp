@@ -44,8 +44,8 @@ pb::NodeStatus Member::node_status() const {
   node_status.set_incarnation(context_.incarnation);
   node_status.set_physics(known_answer());
   node_status.set_promised(metadata_.promised().value);
-  node_status.set_run(metadata_.config()->run().id());
-  node_status.set_history_end(metadata_.history().end().value);
+  *node_status.mutable_history_ends() = metadata_.history_ends();
+  *node_status.mutable_disk() = store_worker_.disk_report();
   node_status.set_informed(metadata_.informed());
   node_status.set_caught_up(trusted_);
   node_status.set_unfit(unfit_);
@@ -101,20 +101,14 @@ void Member::answer(const pb::Poll::Question& question, bool vouched, Polls::Rep
   // A campaign of this server's that has been given up must not bind it.
   const bool abandoned = question.origin().server() == context_.self && !campaign_ && !leader_;
   const bool willing = !abandoned && consents(question, vouched);
-  if (willing && question.copy_orders_size() > 0) {
-    std::deque<pb::Poll::CopyOrder> mine;
-    for (const pb::Poll::CopyOrder& copy_order : question.copy_orders()) {
-      if (copy_order.from() == context_.self && copy_order.version().run() == metadata_.config()->run().id())
-        mine.push_back(copy_order);
-    }
-    store_worker_.run_copy_orders(from_wire(metadata_.config()->run().physics()), std::move(mine));
-  }
-
   pb::Answers answers;
   pb::NodeStatus& own = *answers.add_servers() = node_status();
   own.set_willing(willing);
   if (!willing && leader() != 0) *own.mutable_leader() = leader_contact_;
-  if (willing) list_holdings(context_.store, question, own);
+  if (willing) {
+    list_slices(context_.store, question, own);
+    list_holdings(context_.store, question.holds(), own);
+  }
   if (question.kind() == pb::Poll::INVENTORY) return reply(std::move(answers));
 
   const pb::ClusterConfig& config = *metadata_.config();
@@ -123,11 +117,7 @@ void Member::answer(const pb::Poll::Question& question, bool vouched, Polls::Rep
   }
   // A server that returns to a led pool sounds it again and again, and gets the commits that it lacks when it joins.
   const bool turned_away = question.kind() == pb::Poll::PRE_VOTE && own.has_leader();
-  if (config.run().id() == question.run() && !turned_away) {
-    for (const pb::Commit* commit : metadata_.history().since(overlap_before({question.history_end()})))
-      *answers.add_commits() = *commit;
-    if (metadata_.floor()) answers.set_floor(metadata_.floor()->value);
-  }
+  if (!turned_away) metadata_.add_commits_after(question.history_ends(), *answers.mutable_commits());
   if (!willing || question.kind() == pb::Poll::PRE_VOTE) return reply(std::move(answers));
   if (question.cpu_probes()) reply = after_gauging(context_, std::move(reply));
   metadata_.save([reply = std::move(reply), answers = std::move(answers)] { reply(answers); });

@@ -119,10 +119,8 @@ void Member::take(ServerId from, const pb::Redirect& redirect) {
   if (from != named && !is_later && !left_out) return;
   next_campaign_ = latest_campaign_ = context_.now() + 2 * context_.suspicion_timeout + turn_to_stand();
   if (leader() == 0) blocked_reason_ = {"this server waits to be taken in by the leader"};
-  const pb::Run& run = metadata_.config()->run();
-  if (!unfit_.empty() && redirect.has_retention() && redirect.retention().committed().run() == run.id()) {
-    store_worker_.retain(from_wire(run.physics()), from_wire(redirect.retention()));
-  }
+  const bool is_current = config_version(redirect.config()) >= config_version(*metadata_.config());
+  if (!unfit_.empty() && redirect.has_config() && is_current) store_worker_.retain(redirect.config(), {});
 }
 
 }  // namespace driftwell

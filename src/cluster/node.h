@@ -35,6 +35,7 @@ struct Timing {
 
 struct NodeOptions {
   pb::Server self;
+  uint64_t pool = 0;              // Its ID. A configuration of another pool is never taken.
   uint64_t seed = 0;              // Must differ at every start.
   std::vector<pb::Server> seeds;  // Whom to ask for the leader when the disk is empty: names and addresses.
   // A cluster configuration that this server is known to have seen, from a note kept apart from its disk. An old disk
@@ -74,7 +75,11 @@ class Node {
 struct MetadataRecord {
   Epoch promised;
   pb::ClusterConfig config;
-  History history;  // Each of these was on two machines, and was agreed to by a majority.
+  Histories histories;  // Each of these steps was on two machines.
+
+  // Of the default run (state/runs.h).
+  const pb::Run& run() const { return default_run(config, histories); }
+  const History& history() const { return history_of(histories, run().id()); }
 };
 std::optional<MetadataRecord> read_metadata_record(Disk& disk);
 // To found a pool, or to re-enrol a stopped one, write the same metadata record to each member's disk. The cluster

@@ -1,105 +1,37 @@
 #include "cluster/view.h"
 
-#include <algorithm>
-#include <bit>
-
 namespace driftwell {
-namespace {
 
-constexpr size_t kChunkCommits = 64;
-constexpr uint64_t kRecentSteps = 4096;   // Far more than a client that follows the run can fall behind.
-constexpr uint64_t kOlderSamples = 1024;  // Enough for a plot of the whole run.
-constexpr uint64_t kStepsWithCosts = 512;
-
-}  // namespace
-
-std::set<Step> kept_steps(const pb::ClusterConfig& config) {
-  std::set<Step> steps;
-  if (config.has_checkpoint()) steps.insert({config.checkpoint()});
-  if (config.has_next_checkpoint()) steps.insert({config.next_checkpoint()});
-  for (const uint64_t step : config.kept()) steps.insert({step});
-  for (const auto& pin : config.pins()) steps.insert({pin.first});
-  return steps;
+const pb::Run& PoolView::run() const {
+  const pb::Run* found = find_run(*config, selected);
+  return found ? *found : pb::Run::default_instance();
 }
 
-const pb::Commit& History::newest() const {
-  DW_CHECK(!empty());
-  return *chunks_.back()->back();
+PoolView PoolView::for_run(RunId run) const {
+  PoolView view = *this;
+  view.selected = run;
+  return view;
 }
 
-const pb::Commit* History::find(Step step) const {
-  const auto chunk = std::partition_point(chunks_.begin(), chunks_.end(),
-                                          [&](const auto& c) { return c->back()->step() < step.value; });
-  if (chunk == chunks_.end()) return nullptr;
-  for (const auto& commit : **chunk) {
-    if (commit->step() == step.value) return commit.get();
+Duration PoolView::available_for(Step step, Instant now) const {
+  using std::chrono::milliseconds;
+  Instant last_newest = step + 1 >= history().end() ? last_heard : Instant::min();
+  for (const Sighting& sighting : sightings) {
+    if (!run().has_suspended_at() && sighting.newest <= step) last_newest = std::max(last_newest, sighting.time);
   }
-  return nullptr;
-}
 
-std::vector<const pb::Commit*> History::since(Step step) const {
-  std::vector<const pb::Commit*> commits;
-  for (const auto& chunk : chunks_) {
-    if (chunk->back()->step() < step.value) continue;
-    for (const auto& commit : *chunk) {
-      if (commit->step() >= step.value) commits.push_back(commit.get());
+  Instant until = now;
+  for (const pb::Hold& hold : config->retention().holds()) {
+    if (hold.run() != selected || !is_readable(hold) || !range_of(hold).contains(step)) continue;
+    if (hold.has_expires_ms()) {
+      const auto left_ms = static_cast<int64_t>(hold.expires_ms() - config->retention().clock_ms());
+      until = std::max<Instant>(until, config_received + milliseconds(std::clamp<int64_t>(left_ms, 0, INT32_MAX)));
+    } else {
+      const Instant known = hold.reason() == pb::Hold::RECENT ? last_newest : last_heard;
+      until = std::max<Instant>(until, known + milliseconds(hold.notice_ms()));
     }
   }
-  return commits;
-}
-
-History History::before(Step step) const {
-  History earlier;
-  for (const auto& chunk : chunks_) {
-    if (chunk->back()->step() < step.value) {
-      earlier.chunks_.push_back(chunk);
-      continue;
-    }
-    for (const auto& commit : *chunk) {
-      if (commit->step() < step.value) earlier.push(commit);
-    }
-  }
-  return earlier;
-}
-
-void History::add(pb::Commit commit) {
-  if (const pb::Commit* known = find({commit.step()}); known && known->epoch() < commit.epoch()) {
-    if (known->tally().state_low() != commit.tally().state_low()) *this = before({commit.step()});
-  }
-  if (commit.step() >= end().value) push(std::make_shared<const pb::Commit>(std::move(commit)));
-}
-
-void History::push(std::shared_ptr<const pb::Commit> commit) {
-  Chunk last;
-  if (!empty() && chunks_.back()->size() < kChunkCommits) {
-    last = *chunks_.back();
-    chunks_.pop_back();
-  }
-  last.push_back(std::move(commit));
-  chunks_.push_back(std::make_shared<const Chunk>(std::move(last)));
-}
-
-void History::thin(const pb::ClusterConfig& config, Step floor) {
-  const uint64_t last = end().value;
-  const uint64_t whole_from = std::min({last - std::min(last, kRecentSteps), floor.value, config.checkpoint()});
-  const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
-  const std::set<Step> named = kept_steps(config);
-
-  History thinned;
-  for (const auto& chunk : chunks_) {
-    for (auto commit : *chunk) {
-      const uint64_t step = commit->step();
-      // Step 1 has the first energies, against which all later ones are judged.
-      if (step < whole_from && step % stride != 0 && step != 1 && !named.contains({step})) continue;
-      if (commit->has_costs() && step + kStepsWithCosts < last) {
-        auto bare = std::make_shared<pb::Commit>(*commit);
-        bare->clear_costs();
-        commit = std::move(bare);
-      }
-      thinned.push(std::move(commit));
-    }
-  }
-  *this = std::move(thinned);
+  return until - now;
 }
 
 }  // namespace driftwell

@@ -2,6 +2,7 @@
 // The files that are there when a Disk is opened are durable, even if the process that wrote them died before a sync.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -39,6 +40,20 @@ class Disk {
   virtual void remove(const std::string& name) = 0;
 
   virtual uint64_t bytes_written() const = 0;
+
+  struct Space {
+    uint64_t used = 0;
+    uint64_t capacity = 0;  // What is used, and what more the owner's limit and the file system allow.
+
+    // The last part of the capacity is left to the metadata log, so that a full server can still vote.
+    uint64_t reserve() const {
+      constexpr uint64_t kMinBytes = 16 << 20, kMaxBytes = 512 << 20;
+      return std::clamp(capacity / 16, std::min(capacity / 4, kMinBytes), kMaxBytes);
+    }
+    uint64_t usable() const { return capacity - reserve(); }
+  };
+  // Does not block or throw, so the loop may call it. What others took of the file system is known as of the last use.
+  virtual Space space() const = 0;
 };
 
 }  // namespace driftwell

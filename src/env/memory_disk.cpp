@@ -28,6 +28,9 @@ class MemoryDisk::Writer : public Disk::Appender {
 
     const std::lock_guard lock(disk_.mutex_);
     File* file = begin(true);
+    if (disk_.capacity_ != kUnlimited && disk_.used() + padded > disk_.capacity_) {
+      throw DiskError("no space left on device");
+    }
     const uint64_t offset = end_;
     end_ += padded;
     disk_.bytes_written_ += padded;
@@ -232,11 +235,22 @@ void MemoryDisk::fail_after(uint64_t operations) {
   operations_left_ = operations;
 }
 
-uint64_t MemoryDisk::bytes_stored() const {
-  const std::lock_guard lock(mutex_);
+uint64_t MemoryDisk::used() const {
   uint64_t total = 0;
-  for (const auto& [name, file] : files_) total += file.size;
+  for (const auto& entry : files_) total += entry.second.size;
   return total;
+}
+
+uint64_t MemoryDisk::bytes_stored() const { return space().used; }
+
+Disk::Space MemoryDisk::space() const {
+  const std::lock_guard lock(mutex_);
+  return {used(), capacity_};
+}
+
+void MemoryDisk::set_capacity(uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  capacity_ = bytes;
 }
 
 }  // namespace driftwell

@@ -18,6 +18,8 @@ class MemoryDisk : public Disk {
     failing,  // Every call fails.
   };
 
+  static constexpr uint64_t kUnlimited = uint64_t{1} << 40;
+
   MemoryDisk() = default;
   // A copy shares the bytes, so it is cheap. It takes the files alone, unsynced parts included, and not the health.
   // Assigning an earlier copy makes an old disk, and assigning a new MemoryDisk an empty one.
@@ -31,6 +33,7 @@ class MemoryDisk : public Disk {
   std::vector<std::string> list() override;
   void remove(const std::string& name) override;
   uint64_t bytes_written() const override;
+  Space space() const override;
 
   // Each unsynced append is kept, dropped, cut short or left with a hole. Unsynced creates and removes may be undone.
   void power_cut(uint64_t seed);
@@ -45,6 +48,8 @@ class MemoryDisk : public Disk {
   std::optional<std::string> lose_file(uint64_t seed);
 
   void set_health(Health health);
+  // An append that would take the files past this size fails.
+  void set_capacity(uint64_t bytes);
   // Turns to `failing` once this many more creates, appends, syncs and removes have been done. `set_health` cancels it.
   void fail_after(uint64_t operations);
   uint64_t bytes_stored() const;
@@ -66,6 +71,7 @@ class MemoryDisk : public Disk {
   };
   using Files = std::map<std::string, File>;
 
+  uint64_t used() const;
   void check_readable() const;
   void begin_operation(bool needs_space);
   void unlink(const std::string& name);
@@ -77,6 +83,7 @@ class MemoryDisk : public Disk {
   uint64_t next_id_ = 1;
   uint64_t boots_ = 0;
   uint64_t bytes_written_ = 0;
+  uint64_t capacity_ = kUnlimited;
   Health health_ = Health::good;
   std::optional<uint64_t> operations_left_;
 };

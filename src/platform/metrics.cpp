@@ -52,16 +52,18 @@ void describe_pool(Sheet& sheet, const PoolView& view, Instant now) {
   sheet.gauge("driftwell_is_leader", "Whether this server leads.", view.leader == view.self);
   sheet.gauge("driftwell_members", "Enrolled servers.", config.members_size());
   sheet.gauge("driftwell_alerts", "Things that the operator must read in the status.", config.alerts_size());
-  sheet.gauge("driftwell_running", "Whether the run is meant to advance.",
-              config.has_run() && config.run().state() == pb::Run::RUNNING &&
-                  (!config.run().has_last_step() || view.history.empty() ||
-                   view.history.newest().step() < config.run().last_step()));
-  sheet.gauge("driftwell_failed", "Whether the run has failed.", config.run().state() == pb::Run::FAILED);
+  sheet.gauge("driftwell_running", "Whether the run is meant to advance.", wants_steps(view.run(), view.history()));
+  sheet.gauge("driftwell_failed", "Whether the run has failed.", view.run().state() == pb::Run::FAILED);
   sheet.gauge("driftwell_waiting", "Whether the run cannot advance.", !view.waiting.empty());
   if (!view.caught_up) return;
   sheet.gauge("driftwell_leader_silence_seconds", "Since a leader was last heard.", seconds(now - view.last_heard));
-  if (view.history.empty()) return;
-  const pb::Commit& commit = view.history.newest();
+  const pb::Shortfall& shortfall = config.retention().shortfall();
+  sheet.gauge("driftwell_steps_short_of_copies", "Held steps that have too few copies.", shortfall.steps());
+  sheet.gauge("driftwell_bytes_short_of_copies", "About how much repair has left to copy.", shortfall.bytes());
+  sheet.gauge("driftwell_unreadable_steps", "Held steps with a slice that no server here has.",
+              shortfall.unreadable_steps());
+  if (view.history().empty()) return;
+  const pb::Commit& commit = view.history().newest();
   sheet.gauge("driftwell_step", "The newest committed step.", commit.step());
   sheet.gauge("driftwell_particles", "Particles in the run.", commit.tally().count());
   sheet.gauge("driftwell_step_seconds", "How long the newest step took.", commit.interval_s());

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,11 +13,11 @@ namespace {
 // Large enough to keep a disk busy, and small enough to stay in the CPU's cache between the copy and the write.
 constexpr size_t kStagingBytes = 1 << 20;
 
-// Files this small may pass the owner's limit by a little, so that a full server can still promise and commit.
-constexpr uint64_t kSmallFileBytes = 4 << 20;
-constexpr uint64_t kHeadroomBytes = 32 << 20;
+constexpr const char* kSpareFile = "spare-room";
+constexpr uint64_t kSpareBytes = 16 << 20;  // Disk::Space::reserve is at least this on all but tiny disks.
 
 [[noreturn]] void fail(const char* action, const std::filesystem::path& path) {
+  if (errno == ENOSPC || errno == EDQUOT) throw DiskFullError("the disk is full: cannot {} {}", action, path.string());
   throw DiskError("cannot {} {}: {}", action, path.string(), std::strerror(errno));
 }
 
@@ -44,7 +45,7 @@ class PosixDisk::File final : public Disk::Appender {
   uint64_t append(std::span<const ByteView> parts) override {
     size_t total = 0;
     for (const ByteView part : parts) total += part.size();
-    disk_.claim(padded(total), end_ + padded(total));
+    disk_.claim(padded(total));
 
     const uint64_t start = end_;
     try {
@@ -62,6 +63,7 @@ class PosixDisk::File final : public Disk::Appender {
     if (::fstat(file_.get(), &status) == 0 && status.st_nlink == 0) throw DiskError("{} was deleted", path_.string());
     if (!named_ && ::fsync(disk_.directory_.get()) != 0) fail("sync", disk_.folder_);
     named_ = true;
+    disk_.measure_free_space();
   }
 
  private:
@@ -88,7 +90,7 @@ class PosixDisk::File final : public Disk::Appender {
         done += count;
       } else if (errno == EINVAL && std::exchange(direct_, false)) {
         ::fcntl(file_.get(), F_SETFL, 0);  // Some file systems accept the flag, and then refuse the write.
-      } else if (errno != EINTR) {
+      } else if (errno != EINTR && !(errno == ENOSPC && disk_.release_spare_room())) {
         fail("write", path_);
       }
     }
@@ -118,18 +120,49 @@ PosixDisk::PosixDisk(std::filesystem::path folder, uint64_t limit_bytes)
   if (!directory_) fail("open", folder_);
   // The last process may have died between a write and its sync, and this one will count on all that it finds.
   for (const std::string& name : list()) {
+    if (name == kSpareFile) continue;
     used_ += static_cast<int64_t>(size(name).value_or(0));
     const Descriptor file(::open((folder_ / name).c_str(), O_RDONLY | O_CLOEXEC));
     if (file) ::fdatasync(file.get());
   }
   ::fsync(directory_.get());
+  measure_free_space();
 }
 
-void PosixDisk::claim(uint64_t bytes, uint64_t file_bytes) {
-  const auto allowed = static_cast<int64_t>(limit_bytes_ + (file_bytes <= kSmallFileBytes ? kHeadroomBytes : 0));
-  if ((used_ += static_cast<int64_t>(bytes)) <= allowed || limit_bytes_ == 0) return;
+Disk::Space PosixDisk::space() const {
+  const auto used = static_cast<uint64_t>(std::max<int64_t>(used_, 0));
+  return {used, std::min(used + free_bytes_, limit_bytes_ > 0 ? limit_bytes_ : UINT64_MAX)};
+}
+
+void PosixDisk::keep_spare_room() {
+  wants_spare_room_ = true;
+  measure_free_space();
+}
+
+void PosixDisk::measure_free_space() {
+  struct statvfs status {};
+  if (::fstatvfs(directory_.get(), &status) != 0) return;
+  free_bytes_ = uint64_t{status.f_bavail} * status.f_frsize;
+  if (!wants_spare_room_ || free_bytes_ < 4 * kSpareBytes || has_spare_room_.exchange(true)) return;
+  const Descriptor file(::open((folder_ / kSpareFile).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (file) ::fallocate(file.get(), 0, 0, kSpareBytes);  // A file system that cannot do this has no spare room.
+}
+
+bool PosixDisk::release_spare_room() {
+  const bool released = ::unlink((folder_ / kSpareFile).c_str()) == 0;
+  if (released) ::fsync(directory_.get());  // A journalling file system frees the blocks only then.
+  has_spare_room_ = false;
+  measure_free_space();
+  errno = ENOSPC;
+  return released && !has_spare_room_;
+}
+
+void PosixDisk::claim(uint64_t bytes) {
+  if ((used_ += static_cast<int64_t>(bytes)) <= static_cast<int64_t>(limit_bytes_) || limit_bytes_ == 0) return;
+  // A folder may be over a limit that its owner has lowered. The metadata log must go on even then.
+  if (bytes <= kStagingBytes) return;
   used_ -= static_cast<int64_t>(bytes);
-  throw DiskError("the disk is full: {} has reached its owner's limit of {} bytes", folder_.string(), limit_bytes_);
+  throw DiskFullError("the disk is full: {} has reached its owner's limit of {} bytes", folder_.string(), limit_bytes_);
 }
 
 std::unique_ptr<Disk::Appender> PosixDisk::create(const std::string& name) {
@@ -138,6 +171,7 @@ std::unique_ptr<Disk::Appender> PosixDisk::create(const std::string& name) {
 }
 
 Bytes PosixDisk::read(const std::string& name, uint64_t offset, size_t size) {
+  measure_free_space();  // The store reads every second, to check for damage, even when it writes nothing.
   const auto path = folder_ / name;
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file && errno == ENOENT) return {};
@@ -191,6 +225,7 @@ void PosixDisk::remove(const std::string& name) {
   const uint64_t freed = size(name).value_or(0);
   if (::unlink((folder_ / name).c_str()) == 0) {
     used_ -= static_cast<int64_t>(freed);
+    measure_free_space();
   } else if (errno != ENOENT) {
     fail("remove", folder_ / name);
   }

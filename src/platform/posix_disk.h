@@ -12,7 +12,7 @@ namespace driftwell {
 
 class PosixDisk final : public Disk {
  public:
-  // Makes the folder if it is missing. An append that would take it past `limit_bytes` fails; 0 is no limit.
+  // Makes the folder if it is missing. A large append that would take it past `limit_bytes` fails; 0 is no limit.
   explicit PosixDisk(std::filesystem::path folder, uint64_t limit_bytes = 0);
 
   std::unique_ptr<Appender> create(const std::string& name) override;
@@ -21,18 +21,30 @@ class PosixDisk final : public Disk {
   std::vector<std::string> list() override;
   void remove(const std::string& name) override;
   uint64_t bytes_written() const override { return written_; }
+  Space space() const override;
+
+  // From now on a spare file occupies some room in the file system. It is given up when a write finds no room, so that
+  // the server can still vote and obey commands after something else has filled the file system.
+  void keep_spare_room();
 
  private:
   class File;
 
-  // Counts `bytes` more against the limit, for a file that will then be `file_bytes` long.
-  void claim(uint64_t bytes, uint64_t file_bytes);
+  // Counts `bytes` more against the limit.
+  void claim(uint64_t bytes);
+  // Asks the file system how much is free. Blocks.
+  void measure_free_space();
+  // Returns whether there was any.
+  bool release_spare_room();
 
   std::filesystem::path folder_;
   Descriptor directory_;
   uint64_t limit_bytes_;
   std::atomic<int64_t> used_ = 0;
   std::atomic<uint64_t> written_ = 0;
+  std::atomic<uint64_t> free_bytes_ = 0;
+  std::atomic<bool> wants_spare_room_ = false;
+  std::atomic<bool> has_spare_room_ = false;
 };
 
 }  // namespace driftwell

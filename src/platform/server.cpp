@@ -116,6 +116,7 @@ class Server {
 
     loop_.on_signal(SIGINT, [this] { exit(EXIT_SUCCESS, "interrupted"); });
     loop_.on_signal(SIGTERM, [this] { begin_leaving(); });
+    disk_.keep_spare_room();
     std::ofstream(pid_file(config_.dir)) << ::getpid() << '\n';
     spdlog::info("{} of lab {} is at {} and {}, with {} compute threads ({}){}", config_.name,
                  credentials_.identity().lab, config_.address.text(), config_.url, config_.threads, config_.software,
@@ -150,6 +151,7 @@ class Server {
 
   NodeOptions node_options() {
     NodeOptions node{.self = describe(config_, credentials_.identity()),
+                     .pool = credentials_.pool(),
                      .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
     node.seeds = other_seeds(config_, credentials_);
     node.seen_config = certificate_renewer_.seen_config();

@@ -27,9 +27,10 @@ class BudgetTest : public testing::Test {
   void set_state(pb::Run::State state, int members = 0, bool leads = false) {
     const auto config = std::make_shared<pb::ClusterConfig>();
     while (config->members_size() < members) config->add_members();
-    config->mutable_run()->set_id(1);
-    config->mutable_run()->set_state(state);
+    config->add_runs()->set_id(1);
+    config->mutable_runs(0)->set_state(state);
     const auto view = std::make_shared<PoolView>(PoolView{.config = config});
+    view->selected = 1;
     view->self = 1;
     view->leader = leads ? 1 : 2;
     watch_.update(view);

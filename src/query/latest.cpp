@@ -12,12 +12,12 @@ constexpr uint64_t kPaceSteps = 8;
 
 // The quickest of the last few steps, since an early end is the one that matters.
 double seconds_to_last_step(const PoolView& view) {
-  const uint64_t newest = view.history.newest().step();
+  const uint64_t newest = view.history().newest().step();
   double pace = kLongestHoldSeconds;
-  for (const pb::Commit* commit : view.history.since(Step{newest - std::min(newest, kPaceSteps)})) {
+  for (const pb::Commit* commit : view.history().since(Step{newest - std::min(newest, kPaceSteps)})) {
     pace = std::min(pace, commit->step() == 0 ? 0 : commit->interval_s());
   }
-  return pace * static_cast<double>(view.config->run().last_step() - newest - 1);
+  return pace * static_cast<double>(view.run().last_step() - newest - 1);
 }
 
 }  // namespace
@@ -27,7 +27,7 @@ Duration hold_for(const PoolView& view) {
       is_small(view) ? 0 : std::min(particles_per_server(view) * kHoldSecondsPerParticle, kLongestHoldSeconds);
   if (is_at_rest(view)) {
     hold = std::max(hold, kHoldAtRestSeconds);
-  } else if (view.config->run().has_last_step()) {
+  } else if (view.run().has_last_step()) {
     hold = std::min(hold, seconds_to_last_step(view) / 2);  // So that the last step is the latest as soon as it comes.
   }
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(hold));

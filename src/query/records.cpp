@@ -20,7 +20,7 @@ Json costs_json(const pb::Costs& costs) {
 }  // namespace
 
 double time_of(const pb::Run& run, Step step) {
-  return run.start_time() + static_cast<double>(step.value) * run.physics().dt();
+  return run.start_time() + static_cast<double>(step.value - run.start_time_step()) * run.physics().dt();
 }
 
 Units units_of(const pb::Run& run) {

@@ -24,8 +24,10 @@ namespace driftwell {
 class TestPool final : public Clock {
  public:
   TestPool(size_t servers, size_t fan_out, size_t particles) : run_(servers, particles, 1) {
-    config_->mutable_run()->set_id(SampleRun::kRun);
-    *config_->mutable_run()->mutable_physics() = to_wire(run_.physics());
+    config_->add_runs()->set_id(SampleRun::kRun);
+    *config_->mutable_runs(0)->mutable_physics() = to_wire(run_.physics());
+    add_first_holds(*config_, config_->runs(0));
+    for (pb::Hold& hold : *config_->mutable_retention()->mutable_holds()) hold.set_notice_ms(45'000);
     for (size_t i = 0; i < servers; ++i) {
       config_->add_members()->mutable_server()->set_name(std::to_string(i));
       plan_->parents[id(i)] = i == 0 ? 0 : id((i - 1) / fan_out);
@@ -60,7 +62,8 @@ class TestPool final : public Clock {
       hosts_[i].service.update(std::make_shared<PoolView>(PoolView{.self = id(i),
                                                                    .config = config_,
                                                                    .caught_up = true,
-                                                                   .history = history_,
+                                                                   .histories = {{SampleRun::kRun, history_}},
+                                                                   .selected = SampleRun::kRun,
                                                                    .last_heard = now(),
                                                                    .plan = plan_}));
     }
@@ -70,7 +73,7 @@ class TestPool final : public Clock {
   void freeze() {
     frozen_at_ = now();
     config_ = std::make_shared<pb::ClusterConfig>(*config_);
-    config_->mutable_run()->set_state(pb::Run::PAUSED);
+    config_->mutable_runs(0)->set_state(pb::Run::PAUSED);
     show(0, hosts_.size());
   }
 

@@ -7,8 +7,6 @@
 namespace driftwell {
 namespace {
 
-constexpr std::chrono::milliseconds kSightingEvery(250);
-constexpr size_t kMaxSightings = 240;
 constexpr double kSmallShare = 1e5;
 
 HttpError stopping() { return {503, "this server is stopping; ask another"}; }
@@ -22,11 +20,6 @@ ViewWatch::ViewWatch(Clock& clock)
 
 void ViewWatch::update(ViewPtr view) {
   const std::lock_guard lock(mutex_);
-  if (view->config->run().id() != view_->config->run().id()) sightings_.clear();
-  if (!view->history.empty() && (sightings_.empty() || view->last_heard >= sightings_.back().at + kSightingEvery)) {
-    sightings_.push_back({view->last_heard, Step{view->history.newest().step()}});
-    if (sightings_.size() > kMaxSightings) sightings_.pop_front();
-  }
   view_.swap(view);
   changed_.notify_all();
 }
@@ -56,13 +49,6 @@ void ViewWatch::sleep(Duration duration) const {
   wait(duration, [](const PoolView&) { return false; });
 }
 
-bool ViewWatch::was_current(Step step, Duration age) const {
-  const Instant then = now() - age;
-  const std::lock_guard lock(mutex_);
-  return std::any_of(sightings_.begin(), sightings_.end(),
-                     [&](const Sighting& sighting) { return sighting.at >= then && sighting.newest <= step; });
-}
-
 void ViewWatch::stop() {
   const std::lock_guard lock(mutex_);
   stopped_ = true;
@@ -79,25 +65,23 @@ bool ViewWatch::stopped() const {
 }
 
 bool has_shown(const PoolView& view, Step step) {
-  return !view.history.empty() && view.history.newest().step() >= step.value;
+  return !view.history().empty() && view.history().newest().step() >= step.value;
 }
 
-bool is_stored(const PoolView& view, Step step) {
-  return step >= view.floor || kept_steps(*view.config).contains(step);
-}
+bool is_stored(const PoolView& view, Step step) { return view.is_held(step); }
 
 double particles_per_server(const PoolView& view) {
-  if (view.history.empty()) return 0;
-  return static_cast<double>(view.history.newest().tally().count()) /
+  if (view.history().empty()) return 0;
+  return static_cast<double>(view.history().newest().tally().count()) /
          static_cast<double>(std::max<size_t>(view.plan->parents.size(), 1));
 }
 
-bool is_small(const PoolView& view) { return !view.history.empty() && particles_per_server(view) <= kSmallShare; }
+bool is_small(const PoolView& view) { return !view.history().empty() && particles_per_server(view) <= kSmallShare; }
 
 bool is_at_rest(const PoolView& view) {
-  const pb::Run& run = view.config->run();
+  const pb::Run& run = view.run();
   if (run.id() == 0 || run.state() != pb::Run::RUNNING) return true;
-  return run.has_last_step() && !view.history.empty() && view.history.newest().step() >= run.last_step();
+  return run.has_last_step() && !view.history().empty() && view.history().newest().step() >= run.last_step();
 }
 
 }  // namespace driftwell

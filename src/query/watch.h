@@ -2,7 +2,6 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -28,24 +27,15 @@ class ViewWatch {
   ViewPtr wait(Duration longest, const std::function<bool(const PoolView&)>& ready) const;
   void sleep(Duration duration) const;
 
-  // Whether no later step than this had been shown `age` ago, as far as this server can be sure.
-  bool was_current(Step step, Duration age) const;
-
   void stop();
   void throw_if_stopped() const;
   bool stopped() const;
 
  private:
-  struct Sighting {
-    Instant at;
-    Step newest;
-  };
-
   Clock& clock_;
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;
   ViewPtr view_;
-  std::deque<Sighting> sightings_;  // Of the last minute, oldest first.
   bool stopped_ = false;
 };
 

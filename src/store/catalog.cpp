@@ -80,34 +80,22 @@ bool Catalog::drop(const StoredRecord& record) {
   return true;
 }
 
-void Catalog::erase_unless_needed(const Version& version) {
-  std::vector<SliceId> unneeded;
-  for (const auto& [slice, entry] : versions_.at(version)) {
-    const std::vector<Entry*> children = children_of(entry.info);
-    if (std::all_of(children.begin(), children.end(), [](const Entry* child) { return child->base.has_value(); })) {
-      unneeded.push_back(slice);
-    }
-  }
-  for (const SliceId slice : unneeded) erase(slice, version);
+void Catalog::erase_unless_needed(SliceId slice, const Version& version) {
+  const Entry* entry = find(slice, version);
+  if (entry == nullptr) return;
+  const auto has_base = [](const Entry* child) { return child->base.has_value(); };
+  if (std::ranges::all_of(children_of(entry->info), has_base)) erase(slice, version);
 }
 
 void Catalog::prune(const Retention& retention) {
-  const RunId run = retention.committed.run;
-  const Step floor = std::min(retention.floor, retention.committed.step);
-  std::vector<Version> expired;
-  for (auto at = versions_.begin(); at != versions_.end();) {
-    const Version& version = at->first;
-    if (version.run == run && version.step >= floor) {
-      at = versions_.upper_bound({run, Step{UINT64_MAX}, Epoch{UINT64_MAX}});
-      continue;
-    }
-    const bool wanted = version.run == run ? retention.kept.contains(version.step)
-                                           : version.run == retention.incoming_run && version.step == Step{0};
-    if (!wanted) expired.push_back(version);
-    ++at;
+  std::vector<std::pair<SliceId, Version>> expired;
+  for (const auto& [version, slices] : versions_) {
+    if (retention.holds(version.run, version.step)) continue;
+    for (const auto& entry : slices) expired.emplace_back(entry.first, version);
   }
-  // Children first, so that a whole chain goes at once.
-  std::for_each(expired.rbegin(), expired.rend(), [&](const Version& version) { erase_unless_needed(version); });
+  // Children go first, so that a whole chain goes at once.
+  for (auto entry = expired.rbegin(); entry != expired.rend(); ++entry)
+    erase_unless_needed(entry->first, entry->second);
 }
 
 size_t Catalog::depth(const Entry& entry) const {

@@ -49,6 +49,8 @@ class Catalog {
   bool add(const StoredRecord& record);
   // Forgets the record and all that depends on it. Returns whether it was there.
   bool drop(const StoredRecord& record);
+  // Forgets an entry, unless another is rebuilt from it.
+  void erase_unless_needed(SliceId slice, const Version& version);
   // Forgets all that need not stay.
   void prune(const Retention& retention);
 
@@ -63,7 +65,6 @@ class Catalog {
   std::vector<Entry*> children_of(const SliceInfo& parent);
   void place(std::optional<Location>& slot, const std::optional<Location>& location);
   void erase(SliceId slice, Version version);
-  void erase_unless_needed(const Version& version);
 
   std::map<Version, Slices> versions_;
   std::map<uint64_t, size_t> payloads_in_;

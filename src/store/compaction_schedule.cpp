@@ -8,6 +8,8 @@ namespace {
 constexpr uint64_t kPackedParticleBytes = 40;  // Roughly.
 // The arrivals in a log may add up to this many times the slice. Its 48 kicks take the room of about eight.
 constexpr uint64_t kMaxTurnovers = 4;
+// A log of this many changes takes about twice the room of a base.
+constexpr uint64_t kChangesWorthABase = 10;
 
 // The first, and as many more as can share its file.
 std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {
@@ -29,39 +31,27 @@ uint32_t steps_between_bases(uint32_t compaction_steps, uint64_t count, uint64_t
   return steps;
 }
 
-std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention) {
-  std::vector<SliceInfo> due = next_committed(catalog, retention.committed);
-  return due.empty() ? next_kept(catalog, retention) : due;
-}
+std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention,
+                                                bool short_of_space) const {
+  for (const auto& [version, slices] : catalog.versions()) {
+    const auto is_held = [&, run = version.run](Step step) { return retention.holds(run, step); };
+    if (!is_held(version.step) || !retention.runs.at(version.run).physics) continue;
 
-std::vector<SliceInfo> CompactionSchedule::next_committed(const Catalog& catalog, const Version& committed) const {
-  const auto held = catalog.versions().find(committed);
-  if (held == catalog.versions().end()) return {};
-  std::vector<SliceInfo> overdue;
-  for (const auto& [slice, entry] : held->second) {
-    if (!entry.base && catalog.depth(entry) >= compaction_steps_ * 3 / 2) overdue.push_back(entry.info);
-  }
-  return one_file_of(std::move(overdue));
-}
-
-// A kept step needs a base of its own only once the floor has passed it, when it alone holds on to a log. Most pins
-// end before that. Then one is compacted each step, or all at once if that pace does not keep up.
-std::vector<SliceInfo> CompactionSchedule::next_kept(const Catalog& catalog, const Retention& retention) {
-  const RunId run = retention.committed.run;
-  const Step floor = std::min(retention.floor, retention.committed.step);
-  for (auto at = catalog.versions().lower_bound({run, Step{}, Epoch{}}); at != catalog.versions().end(); ++at) {
-    const Version& version = at->first;
-    if (version.run != run || version.step >= floor) break;
-    if (!retention.kept.contains(version.step)) continue;
-    std::vector<SliceInfo> unfolded;
-    for (const auto& [slice, entry] : at->second) {
-      if (!entry.base) unfolded.push_back(entry.info);
+    // The longest log that this version may be rebuilt from.
+    uint64_t max_depth = UINT64_MAX;
+    if (version == retention.committed) max_depth = compaction_steps_ * 3 / 2 - 1;  // It missed its owner's base.
+    if (version.step == Step{} || !is_held(version.step - 1)) {
+      // The log before it is stored for its sake alone. If the next step is held too, the hold will soon move on.
+      if (short_of_space) max_depth = std::min(max_depth, kChangesWorthABase);
+      if (!is_held(version.step + 1)) max_depth = 0;
     }
-    if (unfolded.empty()) continue;
-    const bool overdue = version.step + compaction_steps_ / 2 < floor;
-    if (!overdue && last_kept_compaction_ == retention.committed.step) break;
-    last_kept_compaction_ = retention.committed.step;
-    return one_file_of(std::move(unfolded));
+    if (max_depth == UINT64_MAX) continue;
+
+    std::vector<SliceInfo> due;
+    for (const auto& [slice, entry] : slices) {
+      if (catalog.depth(entry) > max_depth) due.push_back(entry.info);
+    }
+    if (!due.empty()) return one_file_of(std::move(due));
   }
   return {};
 }

@@ -20,15 +20,11 @@ class CompactionSchedule {
  public:
   explicit CompactionSchedule(uint32_t compaction_steps) : compaction_steps_(compaction_steps) {}
 
-  // One large slice, or several small ones, or none if no fold is due.
-  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention);
+  // One large slice, or several small ones of one version, or none if no compaction is due.
+  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, bool short_of_space) const;
 
  private:
-  std::vector<SliceInfo> next_kept(const Catalog& catalog, const Retention& retention);
-  std::vector<SliceInfo> next_committed(const Catalog& catalog, const Version& committed) const;
-
   uint64_t compaction_steps_;
-  Step last_kept_compaction_;  // The committed step at that time.
 };
 
 }  // namespace driftwell

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <set>
 
 #include "store/catalog.h"
 #include "store/compaction_schedule.h"
@@ -11,6 +12,11 @@
 
 namespace driftwell {
 namespace {
+
+// A log file is deleted whole, so a small disk needs small ones.
+constexpr uint64_t kMinLogsOnADisk = 64;
+// Beyond this share of the usable space, the store spends CPU time to keep its logs short.
+constexpr uint64_t kShortOfSpaceParts = 2, kShortOfSpaceDivisor = 3;
 
 using Batch = std::vector<const SliceRecord*>;
 
@@ -37,6 +43,7 @@ struct Store::Impl {
 
   void index_disk();
   Batch select_new(const std::vector<SliceRecord>& records) const;
+  void write(const std::vector<SliceRecord>& records, uint64_t limit_bytes);
   void write_bases(const Batch& bases);
   void write_changes(const Batch& changes);
   std::unique_ptr<SliceFileWriter> open_file();
@@ -56,6 +63,7 @@ struct Store::Impl {
   Catalog catalog;
   std::map<uint64_t, File> files;
   uint64_t next_file = 1;
+  std::optional<Retention> retention;
   CompactionSchedule schedule;
   std::optional<std::pair<Version, SliceId>> scrubbed;
   uint64_t losses = 0;
@@ -154,7 +162,7 @@ void Store::Impl::write_changes(const Batch& changes) {
   if (!log) log = open_file();
   try {
     append(*log, changes);
-    if (log->size() < options.log_bytes) return;
+    if (log->size() < std::min(options.log_bytes, disk.space().capacity / kMinLogsOnADisk)) return;
     log->seal();
   } catch (const DiskError&) {
     close_log();
@@ -207,14 +215,23 @@ Store::Store(Disk& disk, Options options) : impl_(std::make_unique<Impl>(disk, o
 
 Store::~Store() = default;
 
-void Store::write(const std::vector<SliceRecord>& records) {
-  DW_CHECK(!impl_->options.read_only);
+void Store::Impl::write(const std::vector<SliceRecord>& records, uint64_t limit_bytes) {
+  DW_CHECK(!options.read_only);
   Batch bases;
   Batch changes;
-  for (const SliceRecord* record : impl_->select_new(records)) (record->parent ? changes : bases).push_back(record);
-  impl_->write_bases(bases);
-  impl_->write_changes(changes);
+  uint64_t bytes = 0;
+  for (const SliceRecord* record : select_new(records)) {
+    (record->parent ? changes : bases).push_back(record);
+    bytes += Disk::kBlockBytes + Disk::padded(record->payload->size());
+  }
+  if (const uint64_t used = disk.space().used; bytes > 0 && used + bytes > limit_bytes) {
+    throw DiskFullError("the disk is full: {} bytes are used, of {} that slices may take", used, limit_bytes);
+  }
+  write_bases(bases);
+  write_changes(changes);
 }
+
+void Store::write(const std::vector<SliceRecord>& records) { impl_->write(records, impl_->disk.space().usable()); }
 
 bool Store::holds(SliceId slice, const Version& version) const {
   const std::lock_guard lock(impl_->mutex);
@@ -266,17 +283,38 @@ std::optional<Bytes> Store::read_base(SliceId slice, const Version& version, uin
   return impl_->disk.read(slice_file_name(base.file), base.offset + offset, std::min(size, base.size - offset));
 }
 
-bool Store::collect_garbage(const Physics& physics, const Retention& retention) {
+bool Retention::holds(RunId run, Step step) const {
+  const auto found = runs.find(run);
+  return found != runs.end() &&
+         std::ranges::any_of(found->second.held, [&](const StepRange& range) { return range.contains(step); });
+}
+
+void Store::retain(std::optional<Retention> retention) {
+  const std::lock_guard lock(impl_->mutex);
+  impl_->retention = std::move(retention);
+}
+
+void Store::drop(SliceId slice, const Version& version) {
+  const std::lock_guard lock(impl_->mutex);
+  impl_->catalog.erase_unless_needed(slice, version);
+}
+
+bool Store::collect_garbage() {
   DW_CHECK(!impl_->options.read_only);
-  if (retention.committed.run == 0) return false;
   std::unique_lock lock(impl_->mutex);
-  impl_->catalog.prune(retention);
+  if (!impl_->retention) return false;
+  impl_->catalog.prune(*impl_->retention);
   lock.unlock();
-  // Before any fold, so that a full disk can get out of it.
+  // Deleting comes before compacting, which needs room.
   if (impl_->remove_unused_files()) return true;
 
+  const Disk::Space space = impl_->disk.space();
   lock.lock();
-  const std::vector<SliceInfo> due = impl_->schedule.next(impl_->catalog, retention);
+  if (!impl_->retention) return false;
+  const bool short_of_space = space.used > space.usable() / kShortOfSpaceDivisor * kShortOfSpaceParts;
+  const std::vector<SliceInfo> due = impl_->schedule.next(impl_->catalog, *impl_->retention, short_of_space);
+  if (due.empty()) return false;
+  const Physics physics = *impl_->retention->runs.at(due[0].version.run).physics;
   lock.unlock();
   std::vector<SliceRecord> bases;
   for (const SliceInfo& info : due) {
@@ -286,8 +324,9 @@ bool Store::collect_garbage(const Physics& physics, const Retention& retention) 
       continue;  // It is now unlisted, and counted as a loss.
     }
   }
-  write(bases);
-  return !due.empty();
+  // A base frees the log before it, so it may use part of the reserve. Otherwise a full disk could never empty.
+  impl_->write(bases, space.usable() + space.reserve() / 2);
+  return true;
 }
 
 void Store::scrub(size_t bytes) {

@@ -3,9 +3,9 @@
 // or failing; the others never wait for it.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -49,12 +49,25 @@ struct SliceState {
   Particles particles;
 };
 
-// What must stay loadable. The rest may go, and so may all of any other run but step 0 of `incoming_run`.
+// The multiples of `stride` from `first` to `last`.
+struct StepRange {
+  Step first;
+  Step last{UINT64_MAX};
+  uint64_t stride = 1;
+
+  bool contains(Step step) const { return first <= step && step <= last && step.value % stride == 0; }
+};
+
+// What must stay loadable. Everything else may be deleted.
 struct Retention {
-  Version committed;    // The newest version that is safe on all of its holders. Its overlong logs are compacted.
-  Step floor;           // Every version of this and later steps. Never above `committed`.
-  std::set<Step> kept;  // Every version of these steps. They are compacted once they are below the floor.
-  RunId incoming_run = 0;
+  struct OfRun {
+    std::optional<Physics> physics;  // Unknown for a run that is still being uploaded.
+    std::vector<StepRange> held;     // Every version of these steps stays.
+  };
+  std::map<RunId, OfRun> runs;
+  Version committed;  // The newest version that is safe on all of its holders, if there is one.
+
+  bool holds(RunId run, Step step) const;
 };
 
 class Store {
@@ -69,7 +82,8 @@ class Store {
   Store(Disk& disk, Options options);
   ~Store();
 
-  // Blocks until the records are durable. They are listed only then. Writing one again is harmless. Throws DataError
+  // Blocks until the records are durable. They are listed only then. Throws DiskFullError, and writes nothing, if they
+  // would eat into the disk's reserve. Writing one again is harmless. Throws DataError
   // if a parent is neither held nor earlier in `records`, or is not of the step before. A base for a version that is
   // held as a change serves as a fold, and must have the particles in the same order.
   void write(const std::vector<SliceRecord>& records);
@@ -87,9 +101,12 @@ class Store {
   // of use for an indexed base (indexed_slice.h), whose parts have checksums of their own.
   std::optional<Bytes> read_base(SliceId slice, const Version& version, uint64_t offset, size_t size) const;
 
-  // Blocks, briefly. Does one piece of folding or deleting, and returns whether there is more to do now. Does
-  // nothing while `committed` names no run.
-  bool collect_garbage(const Physics& physics, const Retention& retention);
+  // Says what `collect_garbage` must leave, from this moment on. With nothing, as at the start, it deletes nothing.
+  void retain(std::optional<Retention> retention);
+  // Blocks, briefly. Does one piece of deleting or compacting, and returns whether there is more to do now.
+  bool collect_garbage();
+  // Stops listing a slice that is held, unless a later step is rebuilt from it. Its space is freed with the garbage.
+  void drop(SliceId slice, const Version& version);
   // Blocks. Checks about `bytes` more of what is stored, going round and round. Damaged copies are no longer listed.
   void scrub(size_t bytes);
   // How many times a listed copy has turned out to be damaged or missing.

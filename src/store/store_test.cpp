@@ -16,8 +16,11 @@ constexpr Store::Options kSmall{.compaction_steps = 6, .log_bytes = 20'000};
 
 void collect_all_garbage(Store& store, const SampleRun& run, uint64_t steps_retained, std::set<Step> kept = {}) {
   const Step floor = run.version().step - std::min(steps_retained, run.version().step.value);
-  const Retention retention{run.version(), floor, std::move(kept)};
-  while (store.collect_garbage(run.physics(), retention)) continue;
+  Retention retention{.committed = run.version()};
+  retention.runs[kRun] = {run.physics(), {{floor}}};
+  for (const Step step : kept) retention.runs[kRun].held.push_back({step, step});
+  store.retain(retention);
+  while (store.collect_garbage()) continue;
 }
 
 // Loads all that is listed, and returns how many of the loads failed.
@@ -137,11 +140,13 @@ TEST_F(StoreTest, LevelsOffAndKeepsWhatItIsTold) {
 
 TEST_F(StoreTest, ForgetsOtherRunsButAnIncomingStepZero) {
   advance(2);
-  store.collect_garbage(run.physics(), {});
+  store.collect_garbage();
   EXPECT_EQ(store.versions(kRun).size(), 3);
-  store.collect_garbage(run.physics(), {.committed = {kRun + 1}, .incoming_run = kRun});
+  store.retain(Retention{.runs = {{kRun, {.held = {{Step{0}, Step{0}}}}}}});
+  store.collect_garbage();
   EXPECT_EQ(store.versions(kRun), std::vector<Version>{{kRun}});
-  store.collect_garbage(run.physics(), {.committed = {kRun + 1}});
+  store.retain(Retention{});
+  store.collect_garbage();
   EXPECT_TRUE(store.versions(kRun).empty());
 }
 

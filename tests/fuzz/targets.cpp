@@ -89,7 +89,8 @@ MemoryDisk sample_disk(SampleRun& run) {
   for (int step = 0; step < 2; ++step) store.write(run.step());
   MetadataRecord metadata_record{.promised = Epoch{3}};
   metadata_record.config.add_members()->mutable_server()->set_name("a");
-  metadata_record.history.add({});
+  metadata_record.config.add_runs()->set_id(SampleRun::kRun);
+  metadata_record.histories[SampleRun::kRun].add({});
   write_metadata_record(disk, metadata_record);
   return disk;
 }
@@ -101,7 +102,8 @@ void read_everything(Disk& disk, const SampleRun& run) {
   for (const Version& version : store.versions(SampleRun::kRun)) {
     for (const SliceInfo& info : store.slices(version)) store.load(run.physics(), info.slice, version);
   }
-  while (store.collect_garbage(run.physics(), {.committed = run.version(), .floor = run.version().step})) continue;
+  store.retain(Retention{{{SampleRun::kRun, {run.physics(), {{run.version().step}}}}}, run.version()});
+  while (store.collect_garbage()) continue;
 }
 
 // The first byte says which file the rest replaces. With `kWithinFrame` it replaces only the head of the file's first

@@ -45,8 +45,7 @@ HostSet Autopsy::witnesses(Step step) {
   HostSet found;
   for (Remains& each : remains_) {
     const std::optional<MetadataRecord> metadata_record = read_metadata_record(each.disk);
-    if (metadata_record && metadata_record->config.run().id() == job_.run.id() && metadata_record->history.find(step))
-      found.insert(each.host.id);
+    if (metadata_record && history_of(metadata_record->histories, job_.run.id()).find(step)) found.insert(each.host.id);
   }
   return found;
 }

@@ -126,7 +126,7 @@ std::shared_ptr<const PoolView> Drill::leaders_view() const {
   std::shared_ptr<const PoolView> newest;
   for (const Host& each : world_.hosts) {
     const std::shared_ptr<const PoolView> view = each.view();
-    if (view && view->leader == each.id && (!newest || view->history.end() > newest->history.end())) newest = view;
+    if (view && view->leader == each.id && (!newest || view->history().end() > newest->history().end())) newest = view;
   }
   return newest;
 }
@@ -136,7 +136,7 @@ bool Drill::all_at_work() const {
   return led && led->plan->parents.size() == world_.hosts.size() &&
          std::all_of(world_.hosts.begin(), world_.hosts.end(), [&](const Host& each) {
            const std::shared_ptr<const PoolView> view = each.view();
-           return view && view->caught_up && view->leader == led->leader && !view->history.empty();
+           return view && view->caught_up && view->leader == led->leader && !view->history().empty();
          });
 }
 

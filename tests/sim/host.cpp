@@ -35,7 +35,7 @@ net::OverlayOptions Host::overlay_options() {
 NodeOptions Host::config() {
   constexpr size_t kMaxSeeds = 16;
   Timeline& timeline = world_.timeline;
-  NodeOptions config{.self = server, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
+  NodeOptions config{.self = server, .pool = kPoolId, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
   for (size_t i = 0; i < world_.scenario.pioneers; ++i) {
     const pb::Server& pioneer = world_.scenario.servers[i];
     if (pioneer.lab() == server.lab() && pioneer.name() != name()) config.seeds.push_back(pioneer);

@@ -17,7 +17,9 @@ void Operator::found_pool() {
   metadata_record.config.set_pool(kPoolId);
   metadata_record.config.set_epoch(metadata_record.promised.value);
   for (size_t i = 0; i < founders; ++i) *metadata_record.config.add_members()->mutable_server() = scenario.servers[i];
-  if (scenario.founding == Scenario::Founding::with_run) *metadata_record.config.mutable_run() = scenario.job.run;
+  if (scenario.founding == Scenario::Founding::with_run) {
+    add_first_holds(metadata_record.config, *metadata_record.config.add_runs() = scenario.job.run);
+  }
   for (size_t i = 0; i < founders; ++i) write_metadata_record(world_.hosts[i].disk, metadata_record);
   for (const SliceRecord& record : slices_of(scenario.job)) {
     Store(world_.hosts[record.info.slice % scenario.members].disk, scenario.store).write({record});
@@ -94,6 +96,7 @@ void Operator::insist_on_sequel() {
     command.set_expect_run(sequel.run.id());
     return ask(command, [this] { upload_sequel(); });
   }
+  command.set_run(world_.scenario.job.run.id());
   command.set_set_state(pb::Run::STOPPED);
   ask(command, [this, &sequel] {
     pb::Command submit;
@@ -107,7 +110,11 @@ void Operator::upload_sequel() {
   std::erase_if(to_upload_, [&](const SliceRecord& record) {
     Host& host = world_.hosts[chance_.below(world_.hosts.size())];
     const auto view = host.view();
-    return view && view->caught_up && view->config->incoming_run() == record.info.version.run && host.upload(record);
+    const auto is_its_upload = [&](const pb::Hold& hold) {
+      return hold.reason() == pb::Hold::UPLOAD && hold.run() == record.info.version.run;
+    };
+    return view && view->caught_up && std::ranges::any_of(view->config->retention().holds(), is_its_upload) &&
+           host.upload(record);
   });
 }
 
@@ -148,6 +155,7 @@ void Operator::pin() {
   const Step step{chance_.between(referee_.shown() - std::min<uint64_t>(referee_.shown(), 8), referee_.shown() - 1)};
   pb::Command command;
   world_.timeline.count("operator", "(operator) pins a step");
+  command.mutable_pin()->set_owner("researcher");
   command.mutable_pin()->set_step(step.value);
   command.mutable_pin()->set_seconds(kLength.count());
   ask(command, [this, step, began_in_sequel = &referee_.job() != &world_.scenario.job,
@@ -203,7 +211,7 @@ void Operator::retire_removed() {
 }
 
 bool Operator::satisfied() {
-  const bool paused = referee_.config().run().state() != pb::Run::RUNNING;
+  const bool paused = active_run(referee_.config()).state() != pb::Run::RUNNING;
   if (replacing_ && &referee_.job() == &world_.scenario.job) return false;
   if (paused) set_state(pb::Run::RUNNING);
   retire_removed();

@@ -44,9 +44,9 @@ BUGS = {
     ],
     "uncommitted-step-shown": [
         ("cluster/member.cpp", "void Member::accepted() {",
-         "void Member::accepted() { if (draft_view_.caught_up) { draft_view_.history = metadata_.history(); publish(); }"),
+         "void Member::accepted() { if (draft_view_.caught_up) { draft_view_.histories = metadata_.histories(); publish(); }"),
     ],
-    "pins-ignored": [("cluster/view.cpp", "steps.insert({pin.first});", "(void)pin;")],
+    "pins-ignored": [("cluster/state/holds.cpp", "holds()) retention.runs[", "holds()) if (hold.reason() != pb::Hold::PIN) retention.runs[")],
     "plan-for-an-earlier-incarnation": [
         ("cluster/epoch/session.cpp", "contact.incarnation() != context.incarnation;", "false;"),
     ],

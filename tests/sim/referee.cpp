@@ -51,9 +51,9 @@ void Referee::stop_judging() {
   world_.on_view = [this](Host&, const PoolView& view) {
     if (config_version(*view.config) > config_version(*config_)) config_ = view.config;
     const std::optional<Job>& sequel = world_.scenario.sequel;
-    if (sequel && job_ != &*sequel && view.config->run().id() == sequel->run.id()) begin_sequel();
+    if (sequel && job_ != &*sequel && view.run().id() == sequel->run.id()) begin_sequel();
     // One step at a time, as the newest may have any number.
-    if (view.config->run().id() == job_->run.id() && view.history.find({shown()})) {
+    if (view.run().id() == job_->run.id() && view.history().find({shown()})) {
       first_shown_.push_back(world_.timeline.now());
     }
   };
@@ -76,14 +76,14 @@ bool Referee::is_majority(const HostSet& servers) const { return has_majority(*c
 void Referee::observe(Host& host, const PoolView& view) {
   if (config_version(*view.config) > config_version(*config_)) config_ = view.config;
   Seen& seen = seen_.at(host.id);
-  const uint64_t end = view.history.end().value;
+  const uint64_t end = view.history().end().value;
   require(view.caught_up || end == 0, "{} shows steps before it has caught up", host.name());
   if (!view.caught_up) return;
 
   const std::optional<Job>& sequel = world_.scenario.sequel;
-  const Job& job = sequel && view.config->run().id() == sequel->run.id() ? *sequel : world_.scenario.job;
+  const Job& job = sequel && view.run().id() == sequel->run.id() ? *sequel : world_.scenario.job;
   if (promises_apply_) check_order(host, seen, job, view);
-  for (const pb::Commit* commit : view.history.since({seen.job == &job ? seen.end : 0}))
+  for (const pb::Commit* commit : view.history().since({seen.job == &job ? seen.end : 0}))
     check_commit(host, job, *commit);
   if (seen.job != &job) seen.advances.clear();
   if (seen.job != &job || end > seen.end) {
@@ -99,7 +99,7 @@ void Referee::observe(Host& host, const PoolView& view) {
   if (&job != job_ || end <= shown()) return;
   if (&job != &world_.scenario.job) uploading_ = false;
   world_.timeline.count(host.name(), "(sim) a newer step is shown");
-  world_.timeline.trace("{}: shows step {} of epoch {:x}", host.name(), end - 1, view.history.newest().epoch());
+  world_.timeline.trace("{}: shows step {} of epoch {:x}", host.name(), end - 1, view.history().newest().epoch());
   first_shown_.resize(end, world_.timeline.now());
   if (promises_apply_ && inspect_disks_) check_first_showing(view);
 }
@@ -107,12 +107,12 @@ void Referee::observe(Host& host, const PoolView& view) {
 // Promise 2: nobody goes back on what was shown.
 void Referee::check_order(const Host& host, const Seen& seen, const Job& job, const PoolView& view) const {
   const auto place = [&](const Job* in, uint64_t end) { return std::pair(in != &world_.scenario.job, end); };
-  const uint64_t end = view.history.end().value;
+  const uint64_t end = view.history().end().value;
   require(place(&job, end) >= place(seen.job, seen.end), "{} went back from {} steps to {}", host.name(), seen.end,
           end);
   require(place(&job, end) >= place(seen.owed_job, seen.owed),
           "{} answers with {} steps, but {} were shown before it started", host.name(), end, seen.owed);
-  require(view.config->run().state() != pb::Run::FAILED, "the run failed: {}", view.config->run().failure());
+  require(view.run().state() != pb::Run::FAILED, "the run failed: {}", view.run().failure());
   for (const pb::MemberEntry& member : view.config->members()) {
     require(member.barred().empty(), "{} is barred, though honest: {}", member.server().name(), member.barred());
   }
@@ -125,16 +125,17 @@ void Referee::check_floor(const Host& host, const Seen& seen, const PoolView& vi
   const auto is_old = [&](const auto& advance) { return advance.first + retention < seen.advances.back().first; };
   const auto old = std::find_if(seen.advances.rbegin(), seen.advances.rend(), is_old);
   if (old == seen.advances.rend()) return;
-  require(view.floor.value + 1 >= old->second, "{} keeps step {}, though it showed step {} long ago", host.name(),
-          view.floor.value, old->second - 1);
+  require(oldest_recent_step(*view.config, view.selected).value + 1 >= old->second,
+          "{} keeps step {}, though it showed step {} long ago", host.name(),
+          oldest_recent_step(*view.config, view.selected).value, old->second - 1);
 }
 
 // The floor never passes a k-th step that the cluster configuration does not keep. No run here is long enough to fill
 // the budget.
 void Referee::check_every_kth_step(const Host& host, const PoolView& view) {
-  const uint64_t every = view.config->run().keep_every();
-  const auto& kept = view.config->kept();
-  for (uint64_t step = 0; every > 0 && step < view.floor.value; step += every) {
+  const uint64_t every = view.run().keep_every();
+  const std::vector<uint64_t> kept = kept_step_numbers(*view.config, view.run(), view.histories);
+  for (uint64_t step = 0; every > 0 && step < oldest_recent_step(*view.config, view.selected).value; step += every) {
     require(std::binary_search(kept.begin(), kept.end(), step), "{} lets step {} go, but one in {} is to be kept",
             host.name(), step, every);
   }
@@ -164,7 +165,7 @@ void Referee::check_commit(const Host& host, const Job& job, const pb::Commit& c
 
 // Promises 2, 3 and 5: a step that anyone sees is on two machines' disks, and in a majority's journals.
 void Referee::check_first_showing(const PoolView& view) {
-  const pb::Commit& commit = view.history.newest();
+  const pb::Commit& commit = view.history().newest();
   if (std::exchange(last_epoch_, commit.epoch()) != commit.epoch()) note_fault();
   if (close_looks_ == 0 && damaged_.empty() && !world_.timeline.chance.happens(kShareInspected)) return;
   close_looks_ = std::max(0, close_looks_ - 1);
@@ -244,9 +245,11 @@ bool Referee::may_damage(const HostSet& servers, bool in_secret) {
   Autopsy rest(world_, *job_, all);
   const auto survives = [&](uint64_t step) { return rest.copies(Step{step}, expected(*job_, step).tally) > 0; };
   if (one_machine) return survives(shown() - 1);
-  if (config_->run().id() != job_->run.id()) return false;
-  return config_->has_checkpoint() && survives(config_->checkpoint()) &&
-         (!config_->has_next_checkpoint() || survives(config_->next_checkpoint()));
+  const std::optional<Step> checkpoint = newest_checkpoint(*config_, job_->run.id());
+  if (active_run(*config_).id() != job_->run.id() || !checkpoint) return false;
+  std::set<Step> needed = steps_held_for(*config_, job_->run.id(), {pb::Hold::CHECKPOINT}, Step{shown()});
+  needed.insert(*checkpoint);
+  return std::ranges::all_of(needed, [&](Step step) { return survives(step.value); });
 }
 
 void Referee::note_damage(const HostSet& servers, bool in_secret) {

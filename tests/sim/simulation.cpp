@@ -97,11 +97,12 @@ class Simulation {
       lagging = operator_.satisfied() ? "" : " the operator's commands are not carried out;";
       for (const Host* host : members()) {
         const auto view = host->view();
-        if (view && view->config->run().id() == job->run.id() && view->history.end().value >= goal &&
+        if (view && view->run().id() == job->run.id() && view->history().end().value >= goal &&
             referee_.is_member(*host))
           continue;
-        lagging += view ? fmt::format(" {} has {} steps ({});", host->name(), view->history.end().value, view->waiting)
-                        : fmt::format(" {} is down;", host->name());
+        lagging += view
+                       ? fmt::format(" {} has {} steps ({});", host->name(), view->history().end().value, view->waiting)
+                       : fmt::format(" {} is down;", host->name());
       }
       if (lagging.empty()) return;
     }

@@ -116,7 +116,7 @@ Traffic::Traffic(World& world) {
 }
 
 void Traffic::print(const PoolView& view, uint64_t first, uint64_t steps) const {
-  for (const pb::Commit* commit : view.history.since({first})) {
+  for (const pb::Commit* commit : view.history().since({first})) {
     fmt::print("step {}: a server sends to at most {} peers, and at most {} bytes\n", commit->step(),
                commit->costs().most_peers(), commit->costs().busiest_bytes());
   }

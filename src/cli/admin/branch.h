@@ -1,17 +1,19 @@
-// Begins a new run from a kept step without moving a particle: each holder stores its own slices of that step again,
-// as step 0 of the new run.
+// Describes a run that goes on from a step of another. The pool copies that step itself, on the servers that store it.
 #pragma once
 
 #include <optional>
 
-#include "cli/admin/remote_pool.h"
+#include "base/ids.h"
 #include "formats/initial_conditions.h"
+#include "proto/pool.pb.h"
 
 namespace driftwell {
 
-// Returns the run to submit, once every slice of it is on two machines. Returns nothing, and logs why, if the step has
-// to be uploaded instead. Throws InputError for bad choices.
-std::optional<pb::Run> branch_in_place(RemotePool& pool, Step step, const PhysicsChoices& choices,
-                                       const pb::Run& settings);
+// The settings that a branch inherits from its parent: everything but the physics, the name and the last step.
+pb::Run branch_settings(const pb::Run& parent, Step step);
+
+// `source` is the run that computed the step. Returns nothing if the chosen physics needs another grid, so that the
+// particles have to be uploaded. Throws InputError for bad choices.
+std::optional<pb::Run> branch_in_place(const pb::Run& source, const PhysicsChoices& choices, const pb::Run& settings);
 
 }  // namespace driftwell

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "cli/admin/pool_folder.h"
@@ -126,7 +127,9 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
   }
 }
 
-void RemotePool::command(const pb::Command& command) { request("POST", kCommandPath, to_json(command)); }
+std::string RemotePool::command(const pb::Command& command) {
+  return nlohmann::json::parse(request("POST", kCommandPath, to_json(command)).body).value("message", "");
+}
 
 void RemotePool::expect_run(RunId run) {
   pb::Command announcement;

@@ -41,9 +41,9 @@ class RemotePool {
   // Tries each known server in turn, for as long as an election may take.
   HttpResponse request(const std::string& method, const std::string& target, ByteView body = {});
 
-  // Returns once a majority has stored the change.
-  void command(const pb::Command& command);
-  // From now on the servers take and keep step 0 of this run, and of no other that is to come.
+  // Returns what the leader says, once a majority has stored the change.
+  std::string command(const pb::Command& command);
+  // From now on the servers take and keep the first step of this run.
   void expect_run(RunId run);
   pb::ClusterConfig config();
 

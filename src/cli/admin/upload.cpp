@@ -83,7 +83,11 @@ Tally upload(RemotePool& pool, const InitialConditions& ic, const pb::Run& run, 
   const size_t slices = std::max<size_t>(kSlicesPerServer * uploader.servers(), ic.count / kMaxInSlice + 1);
   PosixDisk disk(scratch);
   return slice_initial_conditions(
-      ic, run.id(), slices, disk, [] {}, [&](const SliceRecord& base) { uploader.place(base, slices); });
+      ic, run.id(), slices, disk, [] {},
+      [&](SliceRecord base) {
+        base.info.version.step = {run.first_step()};
+        uploader.place(base, slices);
+      });
 }
 
 }  // namespace driftwell

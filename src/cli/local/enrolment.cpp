@@ -4,6 +4,7 @@
 
 #include "cli/local/recipients.h"
 #include "cli/new_run.h"
+#include "cluster/leader/holdings.h"
 #include "platform/trust/access_list.h"
 #include "platform/trust/authority.h"
 #include "store/wire.h"
@@ -64,7 +65,9 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
   config.set_epoch(metadata_record.promised.value);
   config.clear_etcd_cluster();
   config.clear_next_etcd_cluster();
-  config.clear_pins();
+  auto& holds = *config.mutable_retention()->mutable_holds();
+  const auto is_temporary = [](const pb::Hold& hold) { return hold.has_expires_ms(); };
+  holds.erase(std::remove_if(holds.begin(), holds.end(), is_temporary), holds.end());
   config.clear_members();
   for (const pb::Server& member : members) *config.add_members()->mutable_server() = member;
   for (const pb::Server& member : members)
@@ -72,33 +75,38 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
 }
 
 bool is_whole(const StoppedPool& pool, const MetadataRecord& metadata_record, Step step) {
-  const pb::Commit* commit = metadata_record.history.find(step);
-  const std::vector<HeldVersion> held = pool.versions(metadata_record.config.run().id(), step);
+  const pb::Commit* commit = metadata_record.history().find(step);
+  const std::vector<HeldVersion> held = pool.versions(metadata_record.run().id(), step);
   return commit != nullptr && !held.empty() && held[0].tally == from_wire(commit->tally());
 }
 
 // With the checkpoint, or a model to make step 0 from, the pool can compute the newest commit again.
 void check_resumable(const StoppedPool& pool, const MetadataRecord& metadata_record) {
   const pb::ClusterConfig& config = metadata_record.config;
-  if (metadata_record.history.empty()) return;
-  const pb::Commit& newest = metadata_record.history.newest();
-  if (is_whole(pool, metadata_record, Step{newest.step()}) ||
-      is_whole(pool, metadata_record, Step{config.checkpoint()}))
-    return;
-  if (config.checkpoint() == 0 && !config.run().model().empty()) return;
+  if (metadata_record.history().empty()) return;
+  const pb::Commit& newest = metadata_record.history().newest();
+  const pb::Run& run = metadata_record.run();
+  std::set<Step> sources = fallback_steps(config, run, metadata_record.history());
+  sources.insert({newest.step()});
+  const auto is_stored = [&](Step step) { return is_whole(pool, metadata_record, step); };
+  if (!run.model().empty() || std::ranges::any_of(sources, is_stored)) return;
   throw DataError("cannot resume: {}, and there is no whole checkpoint to compute it from",
-                  pool.describe_loss(config, Step{newest.step()}, newest.tally().count()));
+                  pool.describe_loss(config, run.id(), Step{newest.step()}, newest.tally().count()));
 }
 
 void gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata_record,
                          std::vector<Recipient>& recipients) {
   const pb::ClusterConfig& config = metadata_record.config;
-  const uint32_t copies = copies_of(config.run());
-  const Step newest{metadata_record.history.empty() ? 0 : metadata_record.history.newest().step()};
-  gather_step(pool, config.run(), newest, copies, recipients);
-  gather_step(pool, config.run(), Step{config.checkpoint()}, std::max(copies, kCheckpointCopies), recipients);
-  if (config.has_next_checkpoint()) gather_step(pool, config.run(), Step{config.next_checkpoint()}, copies, recipients);
-  for (const uint64_t step : config.kept()) gather_step(pool, config.run(), Step{step}, copies, recipients);
+  for (const pb::Hold& hold : config.retention().holds()) {
+    const pb::Run* run = find_run(config, hold.run());
+    if (!run || hold.has_expires_ms()) continue;
+    const History& history = history_of(metadata_record.histories, run->id());
+    const Step newest = newest_or_first(*run, history);
+    const uint32_t copies = std::max(copies_of(*run), hold.copies());
+    for (const Step step : hold.copies() > 0 ? steps_of(hold, newest + 1) : std::vector{newest}) {
+      gather_step(pool, *run, step, copies, recipients);
+    }
+  }
 }
 
 }  // namespace
@@ -106,7 +114,10 @@ void gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata
 MetadataRecord found_pool(const RunFolder& folder, const std::vector<pb::Server>& members, const InitialConditions& ic,
                           const pb::Run& settings, const std::function<void()>& poll) {
   MetadataRecord metadata_record;
-  pb::Run& run = *metadata_record.config.mutable_run() = describe_run(ic, settings);
+  pb::Run& run = *metadata_record.config.add_runs() = describe_run(ic, settings);
+  if (run.name().empty()) run.set_name("run-1");
+  metadata_record.config.set_runs_submitted(1);
+  add_first_holds(metadata_record.config, run);
 
   StoppedPool pool(folder, {});
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);
@@ -129,9 +140,9 @@ MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server
 
   StoppedPool pool(folder, {});
   MetadataRecord metadata_record = pool.metadata_record();
-  pool.check_not_rolled_back(metadata_record.history);
+  pool.check_not_rolled_back(metadata_record.history());
   check_resumable(pool, metadata_record);
-  revise(*metadata_record.config.mutable_run(), metadata_record.history);
+  revise(*find_run(metadata_record.config, metadata_record.run().id()), metadata_record.history());
 
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);
   gather_needed_steps(pool, metadata_record, recipients);

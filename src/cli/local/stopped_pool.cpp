@@ -50,10 +50,12 @@ MetadataRecord StoppedPool::metadata_record() const {
     best.promised = std::max(best.promised, one.promised);
     if (config_version(one.config) > config_version(best.config)) best.config = one.config;
   }
-  if (!best.config.has_run()) throw DataError("no server's folder in {} knows of a run", run_.root().string());
+  if (best.config.runs().empty()) throw DataError("no server's folder in {} knows of a run", run_.root().string());
   for (const MetadataRecord& one : all) {
-    if (one.config.run().id() == best.config.run().id() && newest_step(one.history) > newest_step(best.history)) {
-      best.history = one.history;
+    for (const pb::Run& run : best.config.runs()) {
+      History history = history_of(one.histories, run.id());
+      if (run.has_suspended_at()) history = history.before({run.suspended_at()});
+      if (history.end() > best.histories[run.id()].end()) best.histories[run.id()] = std::move(history);
     }
   }
   return best;
@@ -102,12 +104,12 @@ SliceState StoppedPool::load(const Physics& physics, const SliceInfo& info) cons
   throw DataError("no sound copy of slice {} of step {} is left", info.slice, info.version.step.value);
 }
 
-std::string StoppedPool::describe_loss(const pb::ClusterConfig& config, Step step, uint64_t count) const {
-  const std::vector<HeldVersion> held = versions(config.run().id(), step);
+std::string StoppedPool::describe_loss(const pb::ClusterConfig& config, RunId run, Step step, uint64_t count) const {
+  const std::vector<HeldVersion> held = versions(run, step);
   std::vector<std::string> absent;
   for (const pb::MemberEntry& member : config.members()) {
     const auto is_theirs = [&](const auto& folder) {
-      return folder->dir.filename() == member.server().name() && !folder->store.versions(config.run().id()).empty();
+      return folder->dir.filename() == member.server().name() && !folder->store.versions(run).empty();
     };
     if (std::none_of(folders_.begin(), folders_.end(), is_theirs)) absent.push_back(member.server().name());
   }

@@ -46,7 +46,7 @@ class StoppedPool {
   // From the first sound copy. Throws DataError if there is none.
   SliceState load(const Physics& physics, const SliceInfo& info) const;
   // Says how much of the step is missing, and whose folders are.
-  std::string describe_loss(const pb::ClusterConfig& config, Step step, uint64_t count) const;
+  std::string describe_loss(const pb::ClusterConfig& config, RunId run, Step step, uint64_t count) const;
 
  private:
   RunFolder run_;

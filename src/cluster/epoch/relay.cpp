@@ -36,6 +36,7 @@ void merge_report(pb::Up& into, pb::Up from) {
     into.set_diagnostics((Diagnostics::decode(into.diagnostics()) += Diagnostics::decode(from.diagnostics())).encode());
   }
   if (from.has_costs()) add_costs(*into.mutable_costs(), from.costs());
+  into.mutable_disks()->MergeFrom(from.disks());
   into.set_workers(into.workers() + from.workers());
 }
 

@@ -222,7 +222,7 @@ void Session::take_append(pb::Append append) {
   const Step step{append.step()};
   const SharedLayout layout = epoch_context_.layout(step);
   if (!layout || (pipeline_ && pipeline_->unreported() < step) ||
-      (append.has_config() && Epoch{append.config().epoch()} != epoch())) {
+      Epoch{(append.has_config() ? append.config() : *parts_.metadata.config()).epoch()} != epoch()) {
     throw DataError("an append came out of turn");
   }
   mark_committed(append.number() - 1, false);
@@ -237,12 +237,9 @@ void Session::take_append(pb::Append append) {
 
   pb::MetadataRecord news;
   const bool amends = append.has_config();
-  if (amends) {
-    parts_.store_worker.hold();  // The cluster configuration may name steps that the last retention would let go.
-    news.mutable_config()->Swap(append.mutable_config());
-  }
+  if (amends) news.mutable_config()->Swap(append.mutable_config());
+  if (append.has_update()) news.mutable_update()->Swap(append.mutable_update());
   news.mutable_commits()->Swap(append.mutable_commits());
-  news.set_floor(append.floor());
   parts_.metadata.learn(std::move(news));
   parts_.metadata.mark_complete();
 
@@ -250,6 +247,7 @@ void Session::take_append(pb::Append append) {
   up.set_phase(pb::Up::ACKED);
   up.set_step(append.step());
   up.set_round(append.number());
+  *up.add_disks() = parts_.store_worker.disk_report();
   uncommitted_ = std::move(append);
   parts_.metadata.save(lifetime_.guard([this, up] {
     handlers_.accepted();
@@ -279,6 +277,9 @@ void Session::fail(const std::exception_ptr& failure) {
   pb::FailureReport failure_report;
   try {
     std::rethrow_exception(failure);
+  } catch (const DiskFullError& error) {
+    parts_.context.event("step refused by a full disk");
+    failure_report.set_stuck(error.what());
   } catch (const DiskError&) {
     return handlers_.disk_failed(failure);
   } catch (const OffGridError& error) {

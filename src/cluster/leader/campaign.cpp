@@ -50,8 +50,8 @@ pb::Poll::Question question_from(const Context& context, const MetadataLog& meta
   question.set_suspicion_timeout_ms(context.suspicion_timeout_ms());
   question.set_config_epoch(metadata.config()->epoch());
   question.set_config_revision(metadata.config()->revision());
-  question.set_run(metadata.config()->run().id());
-  question.set_history_end(metadata.history().end().value);
+  question.set_run(active_run(*metadata.config()).id());
+  *question.mutable_history_ends() = metadata.history_ends();
   return question;
 }
 
@@ -117,12 +117,11 @@ void Campaign::ask(pb::Poll::Kind kind) {
   question.set_waiting(campaign_options_.blocked_reason.why);
   question.mutable_waiting_for()->Add(campaign_options_.blocked_reason.servers.begin(),
                                       campaign_options_.blocked_reason.servers.end());
-  if (kind == pb::Poll::PREPARE && metadata_.config()->has_run()) {
-    question.add_steps(metadata_.history().empty() ? 0 : metadata_.history().newest().step());
+  if (const pb::Run& run = active_run(*metadata_.config()); kind == pb::Poll::PREPARE && run.id() != 0) {
+    question.add_steps(newest_or_first(run, metadata_.history()).value);
     question.set_deep(deep_);
-    if (deep_) {
-      question.add_steps(0);
-      for (const Step step : kept_steps(*metadata_.config())) question.add_steps(step.value);
+    for (const Step step : deep_ ? fallback_steps(*metadata_.config(), run, metadata_.history()) : std::set<Step>()) {
+      question.add_steps(step.value);
     }
   }
 
@@ -133,19 +132,16 @@ void Campaign::ask(pb::Poll::Kind kind) {
 
 // Returns whether anything was news.
 bool Campaign::learn(pb::Answers& answers) {
-  const pb::ClusterConfig& known = *metadata_.config();
-  const bool new_config = config_version(answers.config()) > config_version(known);
+  if (answers.has_config() && answers.config().pool() != context_.options.pool) answers.clear_config();
+  const bool new_config = config_version(answers.config()) > config_version(*metadata_.config());
   const Step end = metadata_.history().end();
   pb::MetadataRecord news;
-  if (!new_config || answers.config().run().id() == known.run().id()) {
-    news.mutable_commits()->Swap(answers.mutable_commits());
-    if (answers.has_floor()) news.set_floor(std::max(answers.floor(), metadata_.floor().value_or(Step{}).value));
-  }
+  news.mutable_commits()->Swap(answers.mutable_commits());
   if (new_config) news.mutable_config()->Swap(answers.mutable_config());
   metadata_.learn(std::move(news));
 
   const auto& registered = register_.commits();
-  if (register_.run() == metadata_.config()->run().id() && !registered.empty() &&
+  if (!registered.empty() && registered.begin()->run() == active_run(*metadata_.config()).id() &&
       Step{registered.begin()->step()} <= metadata_.history().end()) {
     if (Step{registered.rbegin()->step()} >= metadata_.history().end()) context_.event("commit found in the register");
     pb::MetadataRecord late;
@@ -162,7 +158,7 @@ bool Campaign::has_quorum(const Participants& present) const {
 }
 
 bool Campaign::has_newest_step(const Participants& present) const {
-  const pb::Run& run = metadata_.config()->run();
+  const pb::Run& run = active_run(*metadata_.config());
   const History& history = metadata_.history();
   if (run.id() == 0 || (history.empty() && !run.model().empty())) return true;
   const auto whole = newest_whole_version(run, history, present);
@@ -239,11 +235,6 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
     if (!has_quorum(willing)) return sound_again_or_lose(question, answers, willing);
   }
 
-  // The metadata log may have been told of another run since the question was asked.
-  if (question.run() != metadata_.config()->run().id()) {
-    answers.clear_commits();
-    answers.clear_floor();
-  }
   const auto asked_config_version = std::pair(question.config_epoch(), question.config_revision());
   const bool learned = learn(answers) || asked_config_version != config_version(*metadata_.config());
   Participants present = willing_servers(context_, *metadata_.config(), answers);

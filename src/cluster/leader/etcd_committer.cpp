@@ -43,7 +43,6 @@ EtcdCommitter::EtcdCommitter(Context& context, LogReplicator& replicator, const 
       shunned_(std::move(shunned)),
       fenced_(std::move(fenced)),
       founded_(context.now()) {
-  last_written_.set_run(replicator.config().run().id());
   keep_etcd_cluster();
 }
 
@@ -119,17 +118,19 @@ void EtcdCommitter::keep_etcd_cluster() {
   const Instant now = context_.now();
   next_review_ = now + context_.options.timing.suspicion / 2;
   const pb::ClusterConfig& config = replicator_.config();
-  if (!config.has_run()) return;
+  if (config.runs().empty()) return;
   if (config.has_next_etcd_cluster()) {
     const int rest =
         usable(config.next_etcd_cluster()) ? kFormingEtcdCluster * (failed_foundings_ + 1) : failed_foundings_;
     if (now - founded_ < std::min(rest, kLongestForming) * context_.suspicion_timeout) return;
     distrust(config.next_etcd_cluster());
     if (++failed_foundings_ == kFoundingsBeforeAlert) {
-      replicator_.alert(fmt::format(
-          "{} etcd clusters in a group did not form, so steps may not commit; check etcd and its two ports, "
-          "first on the leader, {}, with `driftwell doctor`",
-          failed_foundings_, context_.options.self.name()));
+      replicator_.set_alert(
+          "etcd",
+          fmt::format(
+              "{} etcd clusters in a group did not form, so steps may not commit; check etcd and its two ports, "
+              "first on the leader, {}, with `driftwell doctor`",
+              failed_foundings_, context_.options.self.name()));
     }
   } else {
     const pb::EtcdCluster& etcd_cluster = config.etcd_cluster();
@@ -182,6 +183,7 @@ void EtcdCommitter::try_next_etcd_cluster() {
                              config.clear_next_etcd_cluster();
                              failing_since_.reset();
                              failed_foundings_ = 0;
+                             replicator_.set_alert("etcd", "");
                              write();
                            }));
 }

@@ -11,7 +11,7 @@ namespace {
 // What a step must add up to, if it may be started from at all.
 std::optional<Tally> expected_tally(const pb::Run& run, const History& history, Step step) {
   if (const pb::Commit* commit = history.find(step)) return from_wire(commit->tally());
-  if (step == Step{} && run.has_initial()) return from_wire(run.initial());
+  if (step == Step{run.first_step()} && run.has_initial()) return from_wire(run.initial());
   return std::nullopt;
 }
 
@@ -53,7 +53,16 @@ std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const Histo
   return std::move(whole.rbegin()->second);
 }
 
-void list_holdings(const Store& store, const pb::Poll::Question& question, pb::NodeStatus& node_status) {
+std::set<Step> fallback_steps(const pb::ClusterConfig& config, const pb::Run& run, const History& history) {
+  constexpr size_t kMaxKeptSteps = 8;  // Each adds every server's slices to the answers.
+  std::set<Step> steps = lasting_steps(config, run.id(), history.end());
+  while (steps.size() > kMaxKeptSteps) steps.erase(steps.begin());
+  steps.merge(steps_held_for(config, run.id(), {pb::Hold::CHECKPOINT}, history.end()));
+  steps.insert({run.first_step()});
+  return steps;
+}
+
+void list_slices(const Store& store, const pb::Poll::Question& question, pb::NodeStatus& node_status) {
   if (question.steps().empty()) return;
   const std::set<uint64_t> steps(question.steps().begin(), question.steps().end());
   std::vector<Version> versions = store.versions(question.run());

@@ -25,7 +25,10 @@ std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& h
 std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const History& history,
                                                  const Participants& servers);
 
+// The older steps from which the newest could be recomputed.
+std::set<Step> fallback_steps(const pb::ClusterConfig& config, const pb::Run& run, const History& history);
+
 // What this server holds of the steps that a poll asks about.
-void list_holdings(const Store& store, const pb::Poll::Question& question, pb::NodeStatus& node_status);
+void list_slices(const Store& store, const pb::Poll::Question& question, pb::NodeStatus& node_status);
 
 }  // namespace driftwell

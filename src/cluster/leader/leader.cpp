@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/run_list.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -16,7 +17,7 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
     : parts_(std::move(parts)),
       context_(parts_.context),
       planner_(std::make_shared<Planner>(context_.random())),
-      retention_policy_(context_, parts_.metadata, parts_.polls, parts_.retention_window),
+      disks_(context_.options.timing.retention),
       suspicions_(context_),
       lab_quarantine_(context_.options.self.lab()),
       next_cpu_probe_(context_.now() + kCpuProbeRest * context_.suspicion_timeout),
@@ -39,7 +40,7 @@ Participants Leader::choose_worker_set(Participants present, RecoveryPoint& reco
   };
   recovery_point = recovery_point_for(present);
   for (const ServerId id : ids_of(present)) {
-    const bool unwanted = id != context_.self && (benched(id) || departing_.contains(id));
+    const bool unwanted = id != context_.self && (benched(id) || (departing_.contains(id) && departing_.at(id).copied));
     if (!unwanted || !can_spare(present, id)) continue;
     auto spared = present.extract(id);
     RecoveryPoint without = recovery_point_for(present);
@@ -57,8 +58,10 @@ void Leader::open(Campaign::Outcome won) {
   if (const bool retires = won.yielded; !won.won) return resign(std::move(won), retires);
   epoch_ = won.epoch;
   ending_ = false;
-  for (const auto& [id, node_status] : won.present) {
+  for (auto& [id, node_status] : won.present) {
     suspicions_.sighted(id, node_status.incarnation());
+    disks_.take(node_status.disk());
+    if (node_status.disk().refuses_writes()) node_status.clear_slices();  // An owner must be able to write.
     pending_joins_.erase(id);
     unfit_.erase(id);
     const auto departure = departing_.find(id);
@@ -69,6 +72,7 @@ void Leader::open(Campaign::Outcome won) {
   }
 
   review_labs(won.present);
+  review_disks(won.present);
   auto leader_epoch = std::make_unique<LeaderEpoch>();
   leader_epoch->participants = choose_worker_set(std::move(won.present), leader_epoch->recovery_point);
   for (auto& entry : leader_epoch->participants) {
@@ -92,7 +96,7 @@ void Leader::open(Campaign::Outcome won) {
   const auto planned = std::make_shared<Planned>();
   context_.attempt(
       Queue::plan,
-      [planned, planner = planner_, recovery_point, run = config().run(), worker_set = worker_set(),
+      [planned, planner = planner_, recovery_point, run = active_run(config()), worker_set = worker_set(),
        previous = last_plan_] {
         *planned = recovery_point.steps ? planner->open(run, worker_set, recovery_point.found, *previous)
                                         : Planner::idle(worker_set, *previous);
@@ -106,7 +110,8 @@ void Leader::announce(Planned planned) {
   LeaderEpoch& leader_epoch = *leader_epoch_;
   Session& session = *parts_.session;
   const RecoveryPoint& recovery_point = leader_epoch.recovery_point;
-  const Version start = recovery_point.found ? recovery_point.found->version : Version{config().run().id(), {}, epoch_};
+  const Version start =
+      recovery_point.found ? recovery_point.found->version : Version{active_run(config()).id(), {}, epoch_};
 
   pb::Message message;
   pb::StepPlan& step_plan = *message.mutable_step_plan() = std::move(planned.step_plan);
@@ -114,7 +119,7 @@ void Leader::announce(Planned planned) {
   step_plan.set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
   for (const auto& entry : leader_epoch.participants) *step_plan.add_contacts() = contact_of(entry.second);
   pb::StepPlan::Start& wire = *step_plan.mutable_start();
-  if (recovery_point.steps) *wire.mutable_run() = config().run();
+  if (recovery_point.steps) *wire.mutable_run() = active_run(config());
   *wire.mutable_version() = to_wire(start);
   wire.set_waiting(recovery_point.blocked_reason.why);
   wire.mutable_waiting_for()->Add(recovery_point.blocked_reason.servers.begin(),
@@ -123,8 +128,7 @@ void Leader::announce(Planned planned) {
 
   leader_epoch.replicator = std::make_unique<LogReplicator>(
       context_, parts_.metadata, session, leader_epoch.participants, start.step, planned.plan,
-      LogReplicator::Handlers{[this] { return retention_policy_.floor(*leader_epoch_->replicator); },
-                              [this] { committed(); }});
+      LogReplicator::Handlers{[this] { leader_epoch_->storage->review_holds(); }, [this] { committed(); }});
   leader_epoch.committer = std::make_unique<EtcdCommitter>(
       context_, *leader_epoch.replicator, leader_epoch.participants, epoch_,
       [this](ServerId id) { return unfit_to_vote(id); },
@@ -132,9 +136,15 @@ void Leader::announce(Planned planned) {
         context_.event("leader fenced");
         resign({}, false);
       });
-  if (recovery_point.replays) leader_epoch.replicator->alert(recovery_point.blocked_reason.why);
+  const bool has_start = recovery_point.found || recovery_point.steps;
+  leader_epoch.storage =
+      std::make_unique<StorageManager>(StorageManager::Parts{context_, parts_.metadata, parts_.polls,
+                                                             parts_.retention_window, *leader_epoch.replicator, disks_},
+                                       epoch_, has_start ? std::optional(start.step) : std::nullopt);
+  leader_epoch.replicator->set_alert("recomputing", recovery_point.replays ? recovery_point.blocked_reason.why : "",
+                                     start.run);
+  note_newcomers();
   if (recovery_point.steps) {
-    retention_policy_.begin(*leader_epoch.replicator, epoch_);
     leader_epoch.coordinator = std::make_unique<StepCoordinator>(
         StepCoordinator::Parts{context_, parts_.metadata, session, *leader_epoch.replicator, *leader_epoch.committer,
                                leader_epoch.participants, planner_,
@@ -173,7 +183,7 @@ void Leader::reopen(const std::string& why, ServerId suspected) {
     }
     campaign_options.newcomers = ids_of(leader_epoch_->participants);
     campaign_options.newcomers.merge(std::exchange(pending_joins_, {}));
-    retention_policy_.end();
+
     leader_epoch_.reset();
     campaign_ = std::make_unique<Campaign>(context_, parts_.metadata, parts_.polls, std::move(campaign_options),
                                            [this](Campaign::Outcome outcome) { open(std::move(outcome)); });
@@ -211,6 +221,7 @@ void Leader::take(ServerId from, const pb::FailureReport& failure_report) {
 void Leader::take(pb::Up report) {
   if (ending_ || !leader_epoch_->replicator) return;
   if (report.phase() == pb::Up::ACKED) {
+    for (const pb::DiskReport& disk : report.disks()) disks_.take(disk);
     leader_epoch_->replicator->acked(report.round());
   } else if (leader_epoch_->coordinator) {
     leader_epoch_->coordinator->take(std::move(report));
@@ -218,7 +229,6 @@ void Leader::take(pb::Up report) {
 }
 
 void Leader::committed() {
-  retention_policy_.committed();
   if (leader_epoch_->coordinator) leader_epoch_->coordinator->proceed();
   dismiss_departed();
   review_epoch();
@@ -230,15 +240,25 @@ bool Leader::stepping() const {
          !leader_epoch_->winding_down;
 }
 
+bool Leader::steps_under_way() const {
+  const StepCoordinator* coordinator = leader_epoch_->coordinator.get();
+  return coordinator && !coordinator->failing() && (coordinator->wants_more_steps() || !coordinator->quiet());
+}
+
 // Opens a new epoch for changes that no next step will carry.
 void Leader::review_epoch() {
   LeaderEpoch& leader_epoch = *leader_epoch_;
   StepCoordinator* coordinator = leader_epoch.coordinator.get();
   if (ending_ || !leader_epoch.replicator || !leader_epoch.replicator->committed_plan()) return;
-  if (leader_epoch.replicator->idle() &&
-      leader_epoch.replicator->config().run().id() != leader_epoch.replicator->opening_run()) {
+  if (leader_epoch.replicator->idle() && active_run(config()).id() != leader_epoch.replicator->opening_run()) {
     return reopen("there is a new run");
   }
+  review_runs();
+  const auto has_room_again = [&](const auto& entry) {
+    return entry.second.disk().refuses_writes() && !disks_.full_servers().contains(entry.first);
+  };
+  if (!coordinator && std::ranges::any_of(leader_epoch.participants, has_room_again))
+    return reopen("a disk has room again");
   if (leader_epoch.recovery_point.replays_after &&
       context_.now() - *lacking_since_ > *leader_epoch.recovery_point.replays_after) {
     return reopen("the holders of lost slices have not returned");
@@ -251,20 +271,47 @@ void Leader::review_epoch() {
       !settling_in && (!pending_joins_.empty() || plan.parents.size() != leader_epoch.participants.size());
   for (const auto& entry : departing_) {
     const ServerId id = entry.first;
-    leader_epoch.winding_down |=
-        !settling_in && id != context_.self && plan.parents.contains(id) && can_spare(leader_epoch.participants, id);
+    leader_epoch.winding_down |= !settling_in && entry.second.copied && id != context_.self &&
+                                 plan.parents.contains(id) && can_spare(leader_epoch.participants, id);
   }
   if (!leader_epoch.winding_down) return;
   if (coordinator) coordinator->hold();
-  const bool failed = leader_epoch.replicator->config().run().state() == pb::Run::FAILED;
+  const bool failed = active_run(config()).state() == pb::Run::FAILED;
   if (leader_epoch.replicator->idle() && (!coordinator || coordinator->quiet() || failed)) reopen("servers come or go");
+}
+
+// Turns to another run when the active one has ended, or has long been unable to go on.
+void Leader::review_runs() {
+  LogReplicator& replicator = *leader_epoch_->replicator;
+  StepCoordinator* coordinator = leader_epoch_->coordinator.get();
+  const pb::Run& active = active_run(config());
+  if (active.id() != replicator.opening_run()) return;
+  if (coordinator && coordinator->replaying() && coordinator->wants_more_steps()) return;
+  const Duration waited = context_.now() - leader_epoch_->opened;
+  const bool blocked =
+      !coordinator && !leader_epoch_->recovery_point.replays_after && waited > context_.options.timing.wait_for_holders;
+  const RunId next = choose_run(config(), parts_.metadata.histories(), blocked);
+  if (next == active.id()) return;
+  // The steps under way are committed first, unless they never can be.
+  if (!replicator.idle() || (coordinator && !coordinator->quiet() && !coordinator->failing())) return;
+  context_.event("another run is activated");
+  activate_run(replicator.amend(), parts_.metadata.histories(), next);
+}
+
+void Leader::review_disks(const Participants& participants) {
+  next_disk_review_ = context_.now() + context_.options.timing.suspicion / 8;
+  std::map<ServerId, std::string> machines;
+  for (const auto& [id, node_status] : participants) machines[id] = node_status.server().machine();
+  const bool was_full = disks_.outlook().full;
+  disks_.review(machines, config().members_size(), context_.now());
+  if (disks_.outlook().full && !was_full) context_.event("waited for disk space");
 }
 
 void Leader::review_stragglers() {
   const std::set<ServerId> slow = leader_epoch_->stragglers.take(context_.now(), leader_epoch_->coordinator->observed(),
                                                                  leader_epoch_->participants.size());
   const auto adaptive = static_cast<uint32_t>(BalanceMode::adaptive);
-  if (slow.empty() || !stepping() || config().run().balance_mode() != adaptive) return;
+  if (slow.empty() || !stepping() || active_run(config()).balance_mode() != adaptive) return;
   context_.event("step taken from a straggler");
   leader_epoch_->held_up = true;
   context_.executor.submit(
@@ -291,7 +338,10 @@ void Leader::tick(bool was_paused) {
     return reopen("some links are broken");
   }
   leader_epoch_->committer->tick();
-  retention_policy_.tick();
+  if (context_.now() >= next_disk_review_) review_disks(leader_epoch_->participants);
+  if (leader_epoch_->coordinator) leader_epoch_->coordinator->wait_for_room(disks_.outlook().full);
+  leader_epoch_->storage->tick(steps_under_way());
+  review_departures();
   welcome();
   dismiss_departed();
   review_epoch();
@@ -301,7 +351,10 @@ void Leader::tick(bool was_paused) {
   review_own_speed();
   coordinator->proceed();
   review_stragglers();
-  if (!coordinator->replaying()) lacking_since_.reset();
+  if (!coordinator->replaying()) {
+    lacking_since_.reset();
+    leader_epoch_->replicator->set_alert("recomputing", "");
+  }
   if (was_paused) leader_epoch_->opened = context_.now();
   const Instant progress = std::max(coordinator->last_progress(), leader_epoch_->opened);
   if (!coordinator->quiet() && coordinator->wants_more_steps() && context_.now() - progress > stall_limit_) {

@@ -10,8 +10,8 @@
 #include "cluster/leader/campaign.h"
 #include "cluster/leader/lab_quarantine.h"
 #include "cluster/leader/recovery_point.h"
-#include "cluster/leader/retention_policy.h"
 #include "cluster/leader/step_coordinator.h"
+#include "cluster/leader/storage_manager.h"
 #include "cluster/leader/suspicions.h"
 
 namespace driftwell {
@@ -51,6 +51,7 @@ class Leader {
     RecoveryPoint recovery_point;
     std::unique_ptr<LogReplicator> replicator;
     std::unique_ptr<EtcdCommitter> committer;
+    std::unique_ptr<StorageManager> storage;
     std::unique_ptr<StepCoordinator> coordinator;
     Stragglers stragglers;
     BrokenLinks broken_links;
@@ -63,6 +64,9 @@ class Leader {
   struct Departure {
     uint64_t incarnation = 0;
     bool for_good = false;
+    bool force = false;   // An absent server goes even if it may have the last copy of something.
+    bool copied = false;  // Others have all that it stores.
+    Step last_step;       // The last that a plan gave it a part of.
   };
 
   // leader.cpp: epochs.
@@ -73,9 +77,12 @@ class Leader {
   void resign(Campaign::Outcome lost, bool retires);
   void committed();
   void review_epoch();
+  void review_runs();
+  void review_disks(const Participants& participants);
   void review_stragglers();
   void overflow(ServerId server, uint64_t count);
   bool stepping() const;
+  bool steps_under_way() const;
 
   // leader_worker_set.cpp: servers coming and going.
   const pb::ClusterConfig& config() const;
@@ -90,6 +97,8 @@ class Leader {
   bool can_spare(const Participants& participants, ServerId server) const;
   void welcome();
   void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
+  void note_newcomers();
+  void review_departures();
   void dismiss_departed();
   void hand_over();
   void dismiss(ServerId server, const Departure& departure);
@@ -97,9 +106,10 @@ class Leader {
 
   // leader_commands.cpp.
   void carry_out(const pb::Request& request);
-  std::string amend(const pb::Command& command);
-  std::string submit(const pb::Command::Submit& submit);
-  std::string send_away(const std::string& name, bool for_good);
+  pb::Reply amend(const pb::Command& command);
+  pb::Reply amend_run(const pb::Command& command);
+  pb::Reply send_away(const std::string& name, bool for_good, bool force);
+  void refuse_departure(ServerId server, const std::string& why);
   void confirm(const pb::Request& request);
   void respond(const pb::Request& request, pb::Reply reply);
   bool has_time_for_status();
@@ -108,7 +118,8 @@ class Leader {
   Parts parts_;
   Context& context_;
   std::shared_ptr<Planner> planner_;
-  RetentionPolicy retention_policy_;
+  DiskPlanner disks_;
+  Instant next_disk_review_{};
   Suspicions suspicions_;
   LabQuarantine lab_quarantine_;
   std::set<ServerId> out_of_touch_;  // These two are of the epoch that is ending.

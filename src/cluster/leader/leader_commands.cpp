@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "cluster/leader/leader.h"
-#include "dynamics/model.h"
+#include "cluster/leader/run_list.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -14,19 +14,6 @@ namespace {
 constexpr size_t kMaxRequests = 256;
 constexpr size_t kResponsesKept = 256;
 constexpr size_t kMaxConfigBytes = 4 << 20;
-
-// Why the run is senseless, or nothing.
-std::string flaw(const pb::Run& run) {
-  try {
-    if (from_wire(run.physics()).version != kPhysicsVersion) return "the run is for another version of the physics";
-    if (!run.model().empty()) Model::parse(run.model());
-  } catch (const Error& error) {
-    return error.what();
-  }
-  if (run.id() == 0 || run.model().empty() == !run.has_initial())
-    return "a run needs an ID, and a model or uploaded slices";
-  return "";
-}
 
 void describe_work(const Planned& planned, std::map<ServerId, pb::ServerStatus>& servers) {
   const auto count_of = [&](SliceId id) { return planned.counts.contains(id) ? planned.counts.at(id) : 0; };
@@ -80,17 +67,18 @@ bool Leader::has_time_for_status() {
 }
 
 void Leader::carry_out(const pb::Request& request) {
-  const std::string why_not = amend(request.command());
-  if (why_not.empty()) {
-    if (!request.command().has_drain() && !request.command().has_remove()) {
-      leader_epoch_->replicator->when_committed([this, request] { confirm(request); });
-    }
-    return;
+  pb::Reply reply = amend(request.command());
+  if (reply.outcome() == pb::Reply::REFUSED) return respond(request, std::move(reply));
+  if (request.command().has_drain() || request.command().has_remove()) return;  // `confirm` answers these.
+  leader_epoch_->replicator->when_committed([this, request, reply] { respond(request, reply); });
+}
+
+void Leader::refuse_departure(ServerId server, const std::string& why) {
+  departing_.erase(server);
+  for (const auto& [id, request] : std::map(requests_)) {
+    if (request.command().has_remove() && server_id(request.command().remove()) == server)
+      respond(request, refuse(why));
   }
-  pb::Reply reply;
-  reply.set_outcome(pb::Reply::REFUSED);
-  reply.set_message(why_not);
-  respond(request, std::move(reply));
 }
 
 void Leader::confirm(const pb::Request& request) {
@@ -111,91 +99,104 @@ void Leader::respond(const pb::Request& request, pb::Reply reply) {
   if (responses_.size() > kResponsesKept) responses_.pop_front();
 }
 
-// Returns why not, or nothing.
-std::string Leader::amend(const pb::Command& command) {
+pb::Reply Leader::amend(const pb::Command& command) {
   LogReplicator& replicator = *leader_epoch_->replicator;
-  const bool needs_run = command.has_pin() || command.has_set_state() || command.has_set_last_step();
-  if (needs_run && !config().has_run()) return "the pool has no run";
+  const RetentionInputs inputs = leader_epoch_->storage->inputs();
+  pb::Retention retention = config().retention();
   switch (command.kind_case()) {
     case pb::Command::kPin:
-      return retention_policy_.pin(replicator, {command.pin().step()}, command.pin().seconds());
-    case pb::Command::kExpectRun:
-      replicator.amend().set_incoming_run(command.expect_run());
-      return "";
-    case pb::Command::kSubmit:
-      return submit(command.submit());
     case pb::Command::kSetState:
-      if (command.set_state() > pb::Run::STOPPED) return "a run can only be resumed, paused or stopped";
-      leader_epoch_->winding_down |= config().run().state() == pb::Run::FAILED;  // The failed step is still under way.
-      replicator.amend().mutable_run()->set_state(command.set_state());
-      replicator.amend().mutable_run()->clear_failure();
-      return "";
     case pb::Command::kSetLastStep:
-      replicator.amend().mutable_run()->set_last_step(command.set_last_step());
-      return "";
+      return amend_run(command);
+    case pb::Command::kUnpin:
+      remove_pins(retention, command.run(), command.unpin());
+      replicator.set_retention(std::move(retention));
+      return accept();
+    case pb::Command::kExpectRun:
+      if (!find_run(config(), command.expect_run())) expect_upload(retention, inputs, command.expect_run());
+      replicator.set_retention(std::move(retention));
+      return accept();
+    case pb::Command::kSubmit:
+      return submit_run(replicator.amend(), inputs, command);
+    case pb::Command::kDeleteRun:
+      if (command.run() == 0) return refuse("name the run to delete");
+      return delete_run(replicator.amend(), inputs.histories, command.run());
     case pb::Command::kDrain:
-      return send_away(command.drain(), false);
+      return send_away(command.drain(), false, false);
     case pb::Command::kRemove:
-      return send_away(command.remove(), true);
+      return send_away(command.remove(), true, command.force());
     case pb::Command::kNote:
       if (!command.note().has_value()) {
         replicator.amend().mutable_notes()->erase(command.note().key());
       } else if (config().ByteSizeLong() + command.ByteSizeLong() > kMaxConfigBytes) {
-        return "the cluster configuration is full";
+        return refuse("the cluster configuration is full");
       } else {
         (*replicator.amend().mutable_notes())[command.note().key()] = command.note().value();
       }
-      return "";
+      return accept();
     case pb::Command::kPardon:
-      if (!find_member(config(), server_id(command.pardon())))
-        return fmt::format("no server is named {}", command.pardon());
+      if (!find_member(config(), server_id(command.pardon()))) {
+        return refuse(fmt::format("no server is named {}", command.pardon()));
+      }
       find_member(replicator.amend(), server_id(command.pardon()))->clear_barred();
-      return "";
+      return accept();
     default:
-      return "the leader does not know this command";
+      return refuse("the leader does not know this command");
   }
 }
 
-std::string Leader::submit(const pb::Command::Submit& submit) {
-  const pb::Run& old = config().run();
-  if (std::string why = flaw(submit.run()); !why.empty()) return why;
-  if (old.id() == submit.run().id()) return "";
-  if (old.id() != 0) {
-    const bool ended = old.has_last_step() && parts_.metadata.history().end() > Step{old.last_step()};
-    if (!ended && old.state() != pb::Run::STOPPED && old.state() != pb::Run::FAILED)
-      return "a run is under way; stop it first";
-    if (!submit.replace()) return "the pool still holds a run; export what you need, then ask to replace it";
-    // The stores keep the slices of one incoming run only, so the old run would be given up for nothing.
-    if (submit.run().has_initial() && config().incoming_run() != submit.run().id())
-      return "another submission has displaced this one's particles; submit again";
+pb::Reply Leader::amend_run(const pb::Command& command) {
+  LogReplicator& replicator = *leader_epoch_->replicator;
+  const RunId id = command.run() != 0 ? command.run() : default_run(config(), parts_.metadata.histories()).id();
+  const pb::Run* found = find_run(config(), id);
+  if (!found) return refuse(command.run() != 0 ? "the run has been deleted" : "the pool has no run");
+  if (command.has_pin()) {
+    pb::Retention retention = config().retention();
+    const pb::Run& source = run_with_step(config(), *found, {command.pin().step()});
+    const std::string why_not = add_pin(retention, leader_epoch_->storage->inputs(), source, command.pin());
+    replicator.set_retention(std::move(retention));
+    return why_not.empty() ? accept() : refuse(why_not);
   }
-  pb::ClusterConfig& config = leader_epoch_->replicator->amend();
-  *config.mutable_run() = submit.run();
-  config.clear_incoming_run();
-  config.clear_checkpoint();
-  config.clear_next_checkpoint();
-  config.clear_kept();
-  config.clear_pins();
-  return "";
+
+  if (found->hidden()) return refuse("the run has been deleted");
+  if (command.set_state() > pb::Run::STOPPED) return refuse("a run can only be resumed, paused or stopped");
+  pb::Run& run = *find_run(replicator.amend(), id);
+  if (command.has_set_last_step()) {
+    run.set_last_step(command.set_last_step());
+    return accept();
+  }
+  // The failed step is still under way.
+  leader_epoch_->winding_down |= run.state() == pb::Run::FAILED && id == replicator.opening_run();
+  run.set_state(command.set_state());
+  run.clear_failure();
+  replicator.set_alert(fmt::format("failed {:x}", id), "");
+  return accept();
 }
 
-std::string Leader::send_away(const std::string& name, bool for_good) {
+pb::Reply Leader::send_away(const std::string& name, bool for_good, bool force) {
   const ServerId id = server_id(name);
+  const auto depart = [&] {
+    Departure& departure = departing_[id];
+    departure.copied &= departure.for_good || !for_good;
+    departure.for_good |= for_good;
+    departure.force |= force;
+  };
   const auto present = leader_epoch_->participants.find(id);
   if (present == leader_epoch_->participants.end()) {
-    if (!find_member(config(), id) && !departing_.contains(id)) return fmt::format("no server is named {}", name);
-    departing_[id].for_good |= for_good;
-    return "";
+    if (!find_member(config(), id) && !departing_.contains(id))
+      return refuse(fmt::format("no server is named {}", name));
+    depart();
+    return accept();
   }
   Participants staying = leader_epoch_->participants;
   for (const auto& entry : departing_) staying.erase(entry.first);
   if (!can_spare(staying, id)) {
     departing_.erase(id);  // It may have been granted in an epoch that had more servers.
-    return fmt::format("without {} the pool would lack a majority, or a second machine", name);
+    return refuse(fmt::format("without {} the pool would lack a majority, or a second machine", name));
   }
   departing_[id].incarnation = present->second.incarnation();
-  departing_[id].for_good |= for_good;
-  return "";
+  depart();
+  return accept();
 }
 
 pb::Reply Leader::status() const {
@@ -203,6 +204,7 @@ pb::Reply Leader::status() const {
   if (leader_epoch_->coordinator) describe_work(leader_epoch_->coordinator->latest(), servers);
 
   pb::Reply reply;
+  reply.set_run(leader_epoch_->replicator->opening_run());
   if (const std::optional<Step> shown = leader_epoch_->replicator->newest_shown()) reply.set_step(shown->value);
   for (const pb::MemberEntry& member : config().members()) {
     const ServerId id = id_of(member.server());
@@ -210,6 +212,8 @@ pb::Reply Leader::status() const {
     status.set_name(member.server().name());
     status.set_voter(is_voter(config().etcd_cluster(), id));
     status.set_why(unfit_.contains(id) ? unfit_.at(id) : member.barred());
+    if (const pb::DiskReport* disk = disks_.report_of(id)) *status.mutable_disk() = *disk;
+    if (disks_.full_servers().contains(id)) status.set_why("its disk is full");
     if (!leader_epoch_->participants.contains(id)) {
       status.set_state(pending_joins_.contains(id) ? pb::ServerStatus::CATCHING_UP : pb::ServerStatus::DOWN);
       if (benched(id)) status.set_why("its links keep failing, so it is left out for a while");

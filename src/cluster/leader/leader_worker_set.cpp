@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "cluster/leader/leader.h"
+#include "cluster/leader/run_list.h"
 #include "cluster/server/store_worker.h"
 
 namespace driftwell {
@@ -68,7 +69,7 @@ const pb::NodeStatus* Leader::participant(ServerId server) const {
 }
 
 WorkerSet Leader::worker_set() const {
-  WorkerSet worker_set{.leader = context_.self, .copies = copies_of(config().run())};
+  WorkerSet worker_set{.leader = context_.self, .copies = copies_of(active_run(config()))};
   std::set<std::string> machines;
   std::set<ServerId> barred;
   for (const pb::MemberEntry& member : config().members()) {
@@ -79,7 +80,8 @@ WorkerSet Leader::worker_set() const {
     const pb::Server& server = node_status.server();
     worker_set.servers.push_back({id, server.lab(), server.machine(), std::max(server.threads(), 1U), memory.at(id),
                                   server.disk_bytes(), is_voter(config().etcd_cluster(), id),
-                                  departing_.contains(id) || barred.contains(id), node_status.force_speed()});
+                                  departing_.contains(id) || barred.contains(id) || disks_.is_relieved(id),
+                                  node_status.force_speed()});
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
   }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.
@@ -96,7 +98,7 @@ bool Leader::can_spare(const Participants& participants, ServerId server) const 
     rest.insert(id);
     machines.insert(node_status.server().machine());
   }
-  return is_majority(config(), rest) && (machines.size() >= 2 || !config().has_run());
+  return is_majority(config(), rest) && (machines.size() >= 2 || config().runs().empty());
 }
 
 // A departing server leaves the worker set once it has held nothing for a step, and has no vote.
@@ -104,7 +106,7 @@ WorkerSet Leader::next_worker_set(const Plan& current) {
   for (const auto& entry : departing_) {
     const ServerId id = entry.first;
     const auto is_held = [&](const SlicePlan& slice) { return holds(slice, id); };
-    const bool relieved = std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
+    const bool relieved = entry.second.copied && std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
                           !is_voter(config().etcd_cluster(), id) && !is_voter(config().next_etcd_cluster(), id);
     if (relieved && id != context_.self && leader_epoch_->participants.contains(id) &&
         can_spare(leader_epoch_->participants, id) && leader_epoch_->replicator->has_caught_up(id)) {
@@ -132,13 +134,10 @@ void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
   pb::Datagram datagram;
   *datagram.mutable_redirect()->mutable_leader() = context_.contact();
   datagram.mutable_redirect()->set_epoch(epoch_.value);
-  const pb::ClusterConfig& told = *parts_.metadata.config();
-  if (!node_status.unfit().empty() && !ending_ && leader_epoch_->replicator && leader_epoch_->replicator->idle() &&
-      stepping()) {
-    if (const auto& version = leader_epoch_->replicator->committed_version()) {
-      *datagram.mutable_redirect()->mutable_retention() =
-          to_wire(Retention{*version, parts_.metadata.floor().value_or(Step{}), kept_steps(told), told.incoming_run()});
-    }
+  if (!node_status.unfit().empty() && !ending_ && leader_epoch_->replicator && leader_epoch_->replicator->idle()) {
+    pb::ClusterConfig& committed = *datagram.mutable_redirect()->mutable_config() = *parts_.metadata.config();
+    committed.clear_members();
+    committed.clear_notes();
   }
   context_.notify(from, datagram);
 
@@ -200,21 +199,58 @@ void Leader::take_in(const std::set<ServerId>& asked, const pb::Answers& answers
     context_.event("server joined without a pause");
     leader_epoch.participants[id] = std::move(node_status);
   }
+  note_newcomers();
+}
+
+void Leader::note_newcomers() {
+  std::set<ServerId> newcomers = ids_of(leader_epoch_->participants);
+  for (const pb::MemberEntry& member : config().members()) newcomers.erase(id_of(member.server()));
+  for (const ServerId id : newcomers)
+    note_newcomer(leader_epoch_->replicator->amend(), parts_.metadata.histories(), id);
+}
+
+// A departing server stays in the epoch until others have copies of all that it stores.
+void Leader::review_departures() {
+  StorageManager& storage = *leader_epoch_->storage;
+  const StepCoordinator* coordinator = leader_epoch_->coordinator.get();
+  storage.keep_all_but(ids_of(departing_));
+  std::vector<ServerId> refused;
+  for (auto& [id, departure] : departing_) {
+    if (departure.last_step == Step{})
+      departure.last_step = coordinator ? coordinator->planned() : parts_.metadata.history().end();
+    if (coordinator && steps_under_way()) {
+      const auto is_held = [id = id](const SlicePlan& slice) { return holds(slice, id); };
+      const bool has_work = std::ranges::any_of(coordinator->latest().plan->slices, is_held);
+      if (has_work) {
+        departure.last_step = coordinator->planned();
+        departure.copied = false;
+      }
+    }
+    if (departure.copied) continue;
+    storage.empty(id, departure.last_step, departure.for_good);
+    const StorageManager::Progress progress = storage.progress_of(id);
+    departure.copied = progress == StorageManager::Progress::done || (!departure.for_good && !participant(id));
+    if (progress != StorageManager::Progress::may_hold_last_copy || departure.copied) continue;
+    departure.force ? void(departure.copied = true) : refused.push_back(id);
+  }
+  for (const ServerId id : refused) {
+    refuse_departure(id,
+                     "the server is absent, and may have the last copy of a kept step that cannot be read now; "
+                     "bring it back, or give up that step with --force");
+  }
 }
 
 void Leader::dismiss_departed() {
   LeaderEpoch& leader_epoch = *leader_epoch_;
   const Plan* plan = leader_epoch.replicator->committed_plan();
   // Its copies are not needed once a step has been stored without it.
-  if (ending_ || !plan ||
-      (config().has_run() && leader_epoch.coordinator && !leader_epoch.replicator->committed_version()))
-    return;
+  if (ending_ || !plan || (leader_epoch.coordinator && !leader_epoch.replicator->committed_version())) return;
   if (departing_.contains(context_.self)) return hand_over();
 
   std::erase_if(departing_, [&](const auto& entry) {
     const ServerId id = entry.first;
     const Departure& departure = entry.second;
-    if (participant(id) || plan->parents.contains(id)) return false;
+    if (participant(id) || plan->parents.contains(id) || !departure.copied) return false;
     if (departure.for_good && find_member(*parts_.metadata.config(), id)) {
       leader_epoch.replicator->strike(id);
       return false;
@@ -272,9 +308,12 @@ void Leader::take(pb::Audit audit) {
     const auto less_fit = [&](const auto& a, const auto& b) { return merit(a.first) < merit(b.first); };
     const ServerId third = std::max_element(participants.begin(), participants.end(), less_fit)->first;
     if (merit(third) == 0) {
-      return leader_epoch_->replicator->alert(
+      leader_epoch_->replicator->set_alert(
+          "undecided audit",
           fmt::format("{} and {} disagree on forces of step {}, and no third server can decide",
-                      server(audit.subject()).name(), server(audit.auditor()).name(), audit.step()));
+                      server(audit.subject()).name(), server(audit.auditor()).name(), audit.step()),
+          audit.run());
+      return;
     }
     pb::Datagram datagram;
     *datagram.mutable_audit() = std::move(audit);
@@ -288,10 +327,11 @@ void Leader::take(pb::Audit audit) {
   if (!member) return;
   context_.event("server barred");
   member->set_barred(fmt::format("it computed wrong forces for step {}", audit.step()));
-  leader_epoch_->replicator->alert(fmt::format(
-      "{} is put out of work: {}, as two other servers agree. Steps {} to {} are in doubt", server(faulty).name(),
-      member->barred(), subject_wrong && audit.has_last_sound() ? audit.last_sound() + 1 : 1,
-      leader_epoch_->coordinator->planned().value + 1));
+  LogReplicator& replicator = *leader_epoch_->replicator;
+  const Step last_begun = leader_epoch_->coordinator->planned() + 1;
+  for (const pb::Alert& alert : doubt_steps(replicator.amend(), parts_.metadata.histories(), *member, last_begun)) {
+    replicator.set_alert(alert.key(), alert.text(), alert.run());
+  }
 }
 
 }  // namespace driftwell

@@ -3,12 +3,13 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/run_list.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
-constexpr int kMaxAlerts = 32;
+constexpr int kMaxAlerts = 256;
 
 }  // namespace
 
@@ -21,7 +22,7 @@ LogReplicator::LogReplicator(Context& context, const MetadataLog& metadata, Sess
       participants_(participants),
       handlers_(std::move(handlers)),
       draft_(*metadata.config()),
-      run_(draft_.run().id()),
+      run_(active_run(draft_).id()),
       tree_step_(step),
       tree_plan_(std::move(plan)) {
   draft_.set_epoch(session.epoch().value);
@@ -35,11 +36,27 @@ pb::ClusterConfig& LogReplicator::amend() {
   return draft_;
 }
 
-void LogReplicator::alert(const std::string& text) {
-  spdlog::warn("{}", text);
+void LogReplicator::set_retention(pb::Retention retention) {
+  if (retention.SerializeAsString() == draft_.retention().SerializeAsString()) return;
+  *draft_.mutable_retention() = std::move(retention);
+  retention_changed_ = true;
+  schedule();
+}
+
+bool LogReplicator::set_alert(const std::string& key, const std::string& text, RunId run) {
+  const auto old = std::ranges::find(draft_.alerts(), key, &pb::Alert::key);
+  const bool was_raised = old != draft_.alerts().end();
+  if (was_raised ? old->text() == text : text.empty()) return false;
   auto& alerts = *amend().mutable_alerts();
+  if (was_raised) alerts.erase(old);
+  if (text.empty()) return true;
+  spdlog::warn("{}", text);
   if (alerts.size() >= kMaxAlerts) alerts.erase(alerts.begin());
-  alerts.Add(std::string(text));
+  pb::Alert& alert = *alerts.Add();
+  alert.set_key(key);
+  alert.set_text(text);
+  alert.set_run(run);
+  return true;
 }
 
 void LogReplicator::when_committed(Task done) {
@@ -96,24 +113,26 @@ void LogReplicator::update_membership(const std::set<ServerId>& tree) {
     if (tree.contains(id)) return false;
     if (pb::MemberEntry* member = find_member(draft_, id)) {
       member->set_state(pb::MemberEntry::LEAVING);
-      amend();
+      note_removal(amend(), id);
     }
     return true;
   });
   if (std::any_of(members.begin(), members.end(), is_pending)) waiters_.push_back([this] { schedule(); });
 }
 
-// Returns the first commit that some server of the tree lacks.
-Step LogReplicator::catch_up_newcomers(const std::set<ServerId>& tree) {
-  Step lacking = metadata_.history().end();
+// A server that has had no append in this epoch gets the whole configuration, and the commits that it lacks.
+void LogReplicator::catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append) {
+  MetadataLog::HistoryEnds lacking;
   for (const ServerId id : tree) {
     if (!caught_up_.insert(id).second) continue;
-    const pb::NodeStatus& node_status = participants_.at(id);
-    lacking = std::min(lacking,
-                       node_status.run() == draft_.run().id() ? overlap_before({node_status.history_end()}) : Step{});
     amended_ = true;
+    const MetadataLog::HistoryEnds& ends = participants_.at(id).history_ends();
+    for (const pb::Run& run : draft_.runs()) {
+      const uint64_t end = ends.contains(run.id()) ? ends.at(run.id()) : 0;
+      lacking[run.id()] = lacking.contains(run.id()) ? std::min(lacking.at(run.id()), end) : end;
+    }
   }
-  return lacking;
+  metadata_.add_commits_after(lacking, *append.mutable_commits());
 }
 
 void LogReplicator::issue() {
@@ -121,7 +140,7 @@ void LogReplicator::issue() {
   const std::set<ServerId> tree = ids_of(tree_plan_->parents);
   in_flight_ = InFlight{stored_, tree_plan_};
   if (number_ > 0) update_membership(tree);  // The first append only confirms what the prepare round found.
-  const Step lacking = catch_up_newcomers(tree);
+  handlers_.before_append();
   // Nothing may be committed by less than a majority. The leader never plans so, and this is the last guard.
   if (!is_majority(draft_, tree))
     return session_.fail(std::make_exception_ptr(DataError("the worker set is no majority")));
@@ -130,18 +149,26 @@ void LogReplicator::issue() {
   pb::Append& append = *message.mutable_append();
   append.set_number(++number_);
   append.set_step(tree_step_.value);
-  // With a new run, this epoch's steps and commits are of no more use.
-  if (draft_.run().id() == run_) {
-    for (const pb::Commit* commit : metadata_.history().since(lacking)) *append.add_commits() = *commit;
-    append.set_history_end(commits_.empty() ? metadata_.history().end().value : commits_.back().step() + 1);
+  catch_up_newcomers(tree, append);
+  const RunId active = active_run(draft_).id();
+  append.set_history_end(metadata_.history(active).end().value);
+  // Once another run is active, this epoch's steps are of no more use.
+  if (active == run_) {
+    if (!commits_.empty()) append.set_history_end(commits_.back().step() + 1);
     for (pb::Commit& commit : commits_) *append.add_commits() = std::move(commit);
-    append.set_floor(handlers_.floor().value);
     if (stored_) *append.mutable_stored() = to_wire(*stored_);
   }
-  if (std::exchange(amended_, false)) {
+  if (amended_ || retention_changed_) {
     draft_.set_revision(draft_.revision() + 1);
-    *append.mutable_config() = draft_;
+    draft_.mutable_retention()->set_clock_ms(metadata_.clock_ms());
   }
+  if (amended_) {
+    *append.mutable_config() = draft_;
+  } else if (retention_changed_) {
+    append.mutable_update()->set_revision(draft_.revision());
+    *append.mutable_update()->mutable_retention() = draft_.retention();
+  }
+  amended_ = retention_changed_ = false;
   commits_.clear();
   in_flight_->history_end = {append.history_end()};
   in_flight_->waiters = std::exchange(waiters_, {});

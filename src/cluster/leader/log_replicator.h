@@ -1,6 +1,6 @@
-// The leader's pen for one epoch. It keeps the draft of the cluster configuration, and sends it and the commits to
-// every server's journal, one append at a time. An append is committed once all the servers of its tree, always a
-// majority, have it.
+// Replicates commits and changes of the cluster configuration to every server, in order, for one epoch. It keeps the
+// leader's draft of the configuration, and sends one append at a time. An append is committed when all the servers of
+// its tree, which are always a majority, have it in their metadata logs.
 #pragma once
 
 #include <optional>
@@ -22,7 +22,7 @@ struct StoredStep {
 class LogReplicator {
  public:
   struct Handlers {
-    std::function<Step()> floor;  // May amend the cluster configuration.
+    Task before_append;  // May change the draft.
     Task committed;
   };
   // The first append travels on `plan`, the plan of `step`.
@@ -31,7 +31,10 @@ class LogReplicator {
 
   const pb::ClusterConfig& config() const { return draft_; }
   pb::ClusterConfig& amend();
-  void alert(const std::string& text);
+  // Changes only the holds, which is much cheaper to send. Does nothing if they are the same.
+  void set_retention(pb::Retention retention);
+  // Raises, rewords or, with no text, ends the alert of this key. Returns whether that changed anything.
+  bool set_alert(const std::string& key, const std::string& text, RunId run = 0);
   // Runs `done` once all amendments so far are committed, or never if the epoch ends first.
   void when_committed(Task done);
   // Strikes an absent server from the membership.
@@ -40,8 +43,11 @@ class LogReplicator {
   void record(StoredStep step);
   void acked(uint64_t number);
 
+  // The newest version that is on all of its holders, which the next append will name.
+  const std::optional<Version>& stored_version() const { return stored_; }
   // Of the last committed append.
   const std::optional<Version>& committed_version() const { return committed_version_; }
+  Step committed_end() const { return committed_end_; }
   std::optional<Step> newest_shown() const;
   const Plan* committed_plan() const { return committed_plan_.get(); }
   bool has_caught_up(ServerId server) const { return enrolled_.contains(server); }
@@ -55,7 +61,7 @@ class LogReplicator {
   void schedule();
   void issue();
   void update_membership(const std::set<ServerId>& tree);
-  Step catch_up_newcomers(const std::set<ServerId>& tree);
+  void catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append);
 
   Context& context_;
   const MetadataLog& metadata_;
@@ -66,6 +72,7 @@ class LogReplicator {
   pb::ClusterConfig draft_;
   const RunId run_;
   bool amended_ = true;
+  bool retention_changed_ = false;
   bool due_ = false;
   std::set<ServerId> striking_;
   std::vector<Task> waiters_;

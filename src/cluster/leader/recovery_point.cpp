@@ -90,10 +90,10 @@ RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const Histo
                                     const Participants& present, const Plan& previous, Duration waited,
                                     Duration longest_wait) {
   RecoveryPoint recovery_point;
-  const pb::Run& run = config.run();
+  const pb::Run& run = active_run(config);
   if (run.id() == 0) return recovery_point;
 
-  const Step newest = history.empty() ? Step{} : Step{history.newest().step()};
+  const Step newest = newest_or_first(run, history);
   std::set<std::string> machines;
   for (const auto& entry : present) machines.insert(entry.second.server().machine());
   if (machines.size() < 2) {
@@ -102,6 +102,20 @@ RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const Histo
     return recovery_point;
   }
 
+  std::set<std::string> machines_with_room;
+  std::vector<std::string> full;
+  for (const auto& entry : present) {
+    if (entry.second.disk().refuses_writes()) {
+      full.push_back(entry.second.server().name());
+    } else {
+      machines_with_room.insert(entry.second.server().machine());
+    }
+  }
+  if (machines_with_room.size() < 2) {
+    recovery_point.blocked_reason = {"a step must be stored on two machines, and too many disks are full",
+                                     std::move(full)};
+    return recovery_point;
+  }
   if (std::string lack = lack_of_memory(run, history, present); !lack.empty()) {
     recovery_point.blocked_reason = {std::move(lack), missed_servers(config, newest, present, {})};
     return recovery_point;

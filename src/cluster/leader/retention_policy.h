@@ -1,67 +1,46 @@
-// Decides, on the leader, which old steps stay: the recent ones, the pinned ones, every k-th, and the checkpoint from
-// which lost steps can be recomputed. A periodic inventory finds those that are short of copies, and has them copied.
+// Decides which steps stay on disk, by changing the list of holds (state/holds.h). These are pure functions: the leader
+// calls them on its draft of the cluster configuration, and nothing takes effect until that is committed.
 #pragma once
 
-#include <map>
-#include <set>
-
-#include "cluster/leader/holdings.h"
-#include "cluster/leader/log_replicator.h"
-#include "cluster/server/polls.h"
-#include "cluster/server/retention_window.h"
+#include "cluster/leader/disk_planner.h"
+#include "cluster/node.h"
 
 namespace driftwell {
 
-class RetentionPolicy {
- public:
-  RetentionPolicy(Context& context, const MetadataLog& metadata, Polls& polls, RetentionWindow& retention_window);
-
-  // These start and end an epoch in which the pool holds its steps.
-  void begin(LogReplicator& replicator, Epoch epoch);
-  void end();
-
-  // The oldest step that must stay with all later ones. The k-th steps that it passes are first put in the cluster
-  // configuration.
-  Step floor(LogReplicator& replicator);
-  // Why the step cannot be pinned, or nothing.
-  std::string pin(LogReplicator& replicator, Step step, uint32_t seconds);
-
-  void committed();
-  void tick();
-
- private:
-  void restart();
-  void keep_every_kth(LogReplicator& replicator, Step from, Step end);
-  void keep(LogReplicator& replicator, Step step);
-  void expire_pins(LogReplicator& replicator);
-  uint32_t seconds_until(Instant end) const;
-  void count_pins_down();
-  void choose_checkpoint();
-  void take_inventory();
-  void review(const std::vector<Step>& steps, const pb::Answers& answers);
-  void report_loss(Step step);
-  // Returns whether any copy is missing.
-  bool order_copies(const WholeVersion& whole, size_t wanted, const Participants& participants);
-
-  Context& context_;
-  const MetadataLog& metadata_;
-  Polls& polls_;
-  RetentionWindow& retention_window_;
-  LogReplicator* replicator_ = nullptr;
-  Epoch epoch_;
-
-  RunId run_ = 0;
-  Step floor_;
-  Step seen_end_;
-  std::map<Step, Instant> pinned_until_;
-  Instant checkpointed_{};
-
-  std::vector<pb::Poll::CopyOrder> copy_orders_;
-  size_t next_kept_ = 0;
-  size_t unreviewed_ = 0;  // Kept steps that may have lost a holder when the last epoch ended.
-  std::set<Step> reported_lost_;
-  Instant next_inventory_{};
-  std::optional<Lifetime> inventory_;
+// What the policy may know, beside the holds themselves.
+struct RetentionInputs {
+  const pb::ClusterConfig& config;  // Its own list of holds is not read.
+  const Histories& histories;
+  const Timing& timing;
+  uint64_t clock_ms = 0;  // The pool's clock (pb::Retention).
+  DiskOutlook disks;
+  // Of the active run:
+  Step oldest_owed;                   // No earlier step has been the newest within Timing::retention.
+  std::optional<Step> recovery_step;  // The newest step that is whole on the servers that are here, if that is known.
 };
+
+// Ends the holds that have expired, and moves the others along: the recent steps, the checkpoints, and the kept steps,
+// which are thinned out evenly when they outgrow their room.
+void review_holds(pb::Retention& retention, const RetentionInputs& inputs);
+
+// Returns why the step cannot be pinned, or nothing.
+std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                    const pb::Command::Pin& pin);
+void remove_pins(pb::Retention& retention, RunId run, const pb::Command::Unpin& unpin);
+// Has the servers keep the first step of a run that is about to be uploaded.
+void expect_upload(pb::Retention& retention, const RetentionInputs& inputs, RunId run);
+
+// How many steps of this run fit in the room for kept steps, beside what the other runs hold.
+uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                             uint64_t particles);
+// What the operator must know if some of the run's k-th steps were dropped, or else nothing.
+std::string describe_thinning(const pb::Retention& retention, const pb::Run& run);
+
+// Removes the holds that pass the test.
+template <class Test>
+void erase_holds(pb::Retention& retention, Test test) {
+  auto& holds = *retention.mutable_holds();
+  holds.erase(std::remove_if(holds.begin(), holds.end(), test), holds.end());
+}
 
 }  // namespace driftwell

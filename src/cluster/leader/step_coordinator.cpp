@@ -11,7 +11,7 @@ StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening)
     : parts_(std::move(parts)),
       start_(start),
       replay_(start.step + 1 < parts_.metadata.history().end()),
-      physics_(from_wire(parts_.replicator.config().run().physics())),
+      physics_(from_wire(active_run(parts_.replicator.config()).physics())),
       latest_(std::move(opening)),
       planned_(start.step),
       observed_(start.step),
@@ -22,9 +22,10 @@ StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening)
 }
 
 bool StepCoordinator::wants_more_steps() const {
-  const pb::Run& run = parts_.replicator.config().run();
+  const pb::Run& run = active_run(parts_.replicator.config());
   const Step next = planned_ + 1;
   if (run.id() != start_.run || run.state() == pb::Run::FAILED || (fail_at_ && next >= fail_at_->first)) return false;
+  if (run.hidden() || waiting_for_room_) return false;
   if (next < parts_.metadata.history().end()) return true;  // What was committed is rebuilt, even in a stopped run.
   return run.state() == pb::Run::RUNNING && (!run.has_last_step() || next.value <= run.last_step());
 }
@@ -40,12 +41,13 @@ void StepCoordinator::fail_at(Step step, const std::string& why) {
 }
 
 void StepCoordinator::fail_run(const std::string& why) {
-  if (parts_.replicator.config().run().state() == pb::Run::FAILED) return;
+  const pb::Run& active = active_run(parts_.replicator.config());
+  if (active.id() != start_.run || active.state() == pb::Run::FAILED) return;
   parts_.context.event("run failed");
-  pb::Run& run = *parts_.replicator.amend().mutable_run();
+  pb::Run& run = *find_run(parts_.replicator.amend(), start_.run);
   run.set_state(pb::Run::FAILED);
   run.set_failure(why);
-  parts_.replicator.alert(why);
+  parts_.replicator.set_alert(fmt::format("failed {:x}", run.id()), why, run.id());
 }
 
 void StepCoordinator::proceed() {
@@ -131,7 +133,7 @@ void StepCoordinator::answer_migration_counts(pb::Up migration_counts) {
 
 // A step waits for its loads too, as relays forget its plan once it is committed.
 void StepCoordinator::check_stored() {
-  if (parts_.replicator.config().run().id() != start_.run) return;  // The history is the new run's by now.
+  if (active_run(parts_.replicator.config()).id() != start_.run) return;  // The history is the new run's by now.
   while (checked_ <= observed_ && stored_.contains(checked_)) {
     const Step step = checked_;
     StoredStep stored{step == start_.step ? start_ : Version{start_.run, step, parts_.session.epoch()}};
@@ -162,9 +164,10 @@ bool StepCoordinator::verify(Step step, const pb::Up& report, std::optional<pb::
   }
 
   commit.emplace();
+  commit->set_run(start_.run);
   commit->set_step(step.value);
   *commit->mutable_tally() = report.tally();
-  if (step != Step{}) describe(Diagnostics::decode(report.diagnostics()).result(physics_), *commit);
+  if (step != start_.step) describe(Diagnostics::decode(report.diagnostics()).result(physics_), *commit);
   commit->set_interval_s(seconds(parts_.context.now() - last_progress_));
   commit->set_epoch(parts_.session.epoch().value);
   *commit->mutable_costs() = report.costs();

@@ -35,12 +35,16 @@ class StepCoordinator {
   // Begins no more steps.
   void hold() { held_ = true; }
   bool held() const { return held_; }
+  // Begins no steps while the disks are full.
+  void wait_for_room(bool waits) { waiting_for_room_ = waits; }
   // Step `step` cannot be computed, so the run ends with the one before.
   void fail_at(Step step, const std::string& why);
 
   bool wants_more_steps() const;
   // Every step that was begun is committed.
   bool quiet() const;
+  // The run has failed, so the step under way will never be committed.
+  bool failing() const { return active_run(parts_.replicator.config()).state() == pb::Run::FAILED; }
   // It is computing steps that had been committed before.
   bool replaying() const { return checked_ < parts_.metadata.history().end() && replay_; }
   Step planned() const { return planned_; }
@@ -65,6 +69,7 @@ class StepCoordinator {
   Step planned_;
   bool planning_ = false;
   bool held_ = false;
+  bool waiting_for_room_ = false;
   std::optional<std::pair<Step, std::string>> fail_at_;
 
   std::map<Step, std::shared_ptr<const Plan>> plans_;         // Until the step is checked.

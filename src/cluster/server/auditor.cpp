@@ -43,7 +43,7 @@ void Auditor::begin_those_due(Instant time) {
 }
 
 void Auditor::repeat(pb::Audit request, ServerId leader) {
-  const pb::Run& run = metadata_.config()->run();
+  const pb::Run& run = active_run(*metadata_.config());
   if (request.run() != run.id() || run.id() == 0) return;
   if (waiting_ >= kMaxWaitingSamples) return context_.event("audit skipped");
   ++waiting_;
@@ -61,14 +61,10 @@ void Auditor::repeat(pb::Audit request, ServerId leader) {
           verdict.set_stage(*agrees ? pb::Audit::UPHELD : pb::Audit::REJECTED);
           verdict.clear_sample();
         } else if (*agrees) {
-          last_sound_[verdict.subject()] = {verdict.step()};
           return context_.event("audit passed");
         } else {
           context_.event("audit disputed");
           verdict.set_stage(pb::Audit::DISPUTED);
-          const auto sound = last_sound_.find(verdict.subject());
-          if (sound != last_sound_.end() && sound->second.value < verdict.step())
-            verdict.set_last_sound(sound->second.value);
         }
         context_.notify(leader, *datagram, Lane::background);
       });

@@ -36,7 +36,6 @@ class Auditor {
   bool busy_ = false;
   std::deque<Request> put_off_;
   size_t waiting_ = 0;  // For the background work' thread.
-  std::map<ServerId, Step> last_sound_;
 };
 
 }  // namespace driftwell

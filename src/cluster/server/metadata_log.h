@@ -1,5 +1,6 @@
-// What a server swears to: the latest epoch that it has promised, the newest cluster configuration, and the commits.
-// Changes take effect in memory at once, and must be saved before anyone is told of them.
+// What a server must remember across a restart: the latest epoch that it has promised, the newest cluster
+// configuration, and the commits of every run. Changes take effect in memory at once, and must be saved before anyone
+// is told of them.
 #pragma once
 
 #include <functional>
@@ -13,19 +14,29 @@ namespace driftwell {
 
 class MetadataLog {
  public:
-  // Blocks, to read the disk.
+  // Blocks, to read the disk. Throws InputError if the disk belongs to another pool.
   MetadataLog(Context& context, std::function<void(const std::exception_ptr&)> on_disk_error);
 
   Epoch promised() const { return state_.promised; }
   const std::shared_ptr<const pb::ClusterConfig>& config() const { return state_.config; }
-  const History& history() const { return state_.history; }
-  std::optional<Step> floor() const { return state_.floor; }
+  const Histories& histories() const { return state_.histories; }
+  const History& history(RunId run) const { return history_of(state_.histories, run); }
+  // Of the active run.
+  const History& history() const { return history(active_run(*state_.config).id()); }
+  // When the configuration came, and what the pool's clock (pb::Retention) has at least reached by now.
+  Instant config_received() const { return config_received_; }
+  uint64_t clock_ms() const;
+
+  // For each run, the first step whose commit this server lacks.
+  using HistoryEnds = google::protobuf::Map<uint64_t, uint64_t>;
+  HistoryEnds history_ends() const;
+  // Adds the commits that a server with these ends may lack, for the runs that it names.
+  void add_commits_after(const HistoryEnds& ends, Commits& commits) const;
   // Whether the journal was ever filled by a leader, and nothing of it has been lost since.
   bool informed() const { return !state_.incomplete && state_.config->members_size() > 0; }
 
   void promise(Epoch epoch);
-  // Takes what is news, and ignores the rest. Commits belong to the cluster configuration's run, once that has been
-  // taken.
+  // Takes what is new, and ignores the rest. Throws DataError, and changes nothing, if it is from another pool.
   void learn(pb::MetadataRecord news);
   // A leader has told this server all that it knows.
   void mark_complete();
@@ -37,8 +48,7 @@ class MetadataLog {
   struct State {
     Epoch promised;
     std::shared_ptr<const pb::ClusterConfig> config = std::make_shared<pb::ClusterConfig>();
-    History history;
-    std::optional<Step> floor;
+    Histories histories;
     bool incomplete = false;
   };
 
@@ -53,7 +63,8 @@ class MetadataLog {
   bool changed_ = false;
   bool must_rewrite_ = true;
   DiskWatch watch_{context_};
-  Step thinned_at_;
+  Instant config_received_;
+  uint64_t commits_since_thinning_ = 0;
   std::vector<Task> waiters_;
 };
 

@@ -16,12 +16,7 @@ constexpr int kLongestPoll = 6;
 void merge(pb::Answers& into, pb::Answers from) {
   for (pb::NodeStatus& server : *from.mutable_servers()) *into.add_servers() = std::move(server);
   if (config_version(from.config()) > config_version(into.config())) into.mutable_config()->Swap(from.mutable_config());
-  const auto end = [](const pb::Answers& a) {
-    return a.commits().empty() ? std::pair<uint64_t, uint64_t>()
-                               : std::pair(a.commits().rbegin()->step() + 1, a.commits().rbegin()->epoch());
-  };
-  if (end(from) > end(into)) into.mutable_commits()->Swap(from.mutable_commits());
-  if (from.has_floor()) into.set_floor(std::max(into.floor(), from.floor()));
+  keep_longer_histories(*into.mutable_commits(), std::move(*from.mutable_commits()));
 }
 
 // Throws DataError, so that whoever weighs the merged answers need not expect a malformed one.

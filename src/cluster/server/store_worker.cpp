@@ -1,5 +1,6 @@
 #include "cluster/server/store_worker.h"
 
+#include "cluster/leader/retention_params.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -10,9 +11,10 @@ using namespace std::chrono_literals;
 // A server's 3 GB are read once in about ten minutes, which is how long a checkpoint lasts.
 constexpr Duration kScrubEvery = 1s;
 constexpr size_t kScrubBytes = 4 << 20;
-// A quarter of what the steps send, so that copying a checkpoint does not show in their times.
-constexpr double kCopyOrderBytesPerSecond = 4e6;
-constexpr size_t kMaxWaitingCopies = 16;
+// A disk that had no room for a step says so for this many suspicion timeouts, and twice as long if it happens again.
+constexpr int kFirstRefusal = 4;
+constexpr int kLongestRefusal = 64;
+constexpr size_t kMaxWaitingCopyBytes = 128 << 20;  // Beyond this, copies are dropped, and ordered again later.
 constexpr size_t kDiskTestBytes = 1 << 20;
 
 }  // namespace
@@ -37,21 +39,6 @@ SliceRecord from_wire(const pb::Record& record, SharedBytes payload) {
 
 SliceRecord from_wire(pb::Record record) { return from_wire(record, share(std::move(*record.mutable_payload()))); }
 
-pb::Retention to_wire(const Retention& retention) {
-  pb::Retention wire;
-  *wire.mutable_committed() = to_wire(retention.committed);
-  wire.set_floor(retention.floor.value);
-  for (const Step step : retention.kept) wire.add_kept(step.value);
-  wire.set_incoming_run(retention.incoming_run);
-  return wire;
-}
-
-Retention from_wire(const pb::Retention& wire) {
-  Retention retention{from_wire(wire.committed()), Step{wire.floor()}, {}, wire.incoming_run()};
-  for (const uint64_t step : wire.kept()) retention.kept.insert({step});
-  return retention;
-}
-
 StoreWorker::StoreWorker(Context& context, Handlers handlers)
     : context_(context), handlers_(std::move(handlers)), losses_(context.store.losses()) {}
 
@@ -64,6 +51,8 @@ void StoreWorker::store(SliceRecord record) {
 void StoreWorker::abandon() {
   waiting_.clear();
   epoch_.emplace();
+  orders_.clear();
+  context_.store.retain(std::nullopt);
 }
 
 void StoreWorker::write() {
@@ -87,35 +76,65 @@ void StoreWorker::write() {
           if (!epoch.expired()) throw;
         }
       },
-      [this](const std::exception_ptr& failure) {
+      [this, epoch = epoch_->token()](const std::exception_ptr& failure) {
         watch_.end();
-        failure ? handlers_.failed(failure) : handlers_.stored();
+        const bool is_full = is_error<DiskFullError>(failure);
+        if (is_full) note_refusal();
+        if (!failure) {
+          handlers_.stored();
+        } else if (!is_full || !epoch.expired()) {
+          handlers_.failed(failure);
+        }
         write();
       });
 }
 
-void StoreWorker::retain(const Physics& physics, Retention retention) {
-  physics_ = physics;
-  retention.floor = std::min(retention.floor, retention.committed.step);
-  retention_ = std::move(retention);
+void StoreWorker::note_refusal() {
+  const Duration unit = context_.options.timing.suspicion;
+  if (context_.now() < refusing_until_) return;
+  if (context_.now() > refusing_until_ + kLongestRefusal * unit) refusal_rest_ = {};
+  refusal_rest_ = std::clamp(2 * refusal_rest_, kFirstRefusal * unit, kLongestRefusal * unit);
+  refusing_until_ = context_.now() + refusal_rest_;
+}
+
+pb::DiskReport StoreWorker::disk_report() const {
+  const Disk::Space space = context_.disk.space();
+  pb::DiskReport report;
+  report.set_server(context_.self);
+  report.set_used_bytes(space.used);
+  report.set_usable_bytes(space.usable());
+  report.set_refuses_writes(context_.now() < refusing_until_);
+  return report;
+}
+
+void StoreWorker::retain(const pb::ClusterConfig& config, const Version& committed) {
+  context_.store.retain(store_retention(config, committed));
   has_garbage_ = true;
   next_background_job();
 }
 
-void StoreWorker::hold() {
-  retention_.reset();
-  until_hold_.emplace();
-}
-
-void StoreWorker::run_copy_orders(const Physics& physics, std::deque<pb::Poll::CopyOrder> copy_orders) {
-  copy_order_physics_ = physics;
-  copy_orders_ = std::move(copy_orders);
+void StoreWorker::take_orders(const pb::ClusterConfig& config, const pb::RepairOrders& orders) {
+  orders_.clear();
+  for (const pb::RepairOrders::Order& order : orders.orders()) {
+    const pb::Run* run = find_run(config, order.version().run());
+    if (!run) continue;
+    if (order.has_drop()) {
+      // It is done at once, so that no later inventory can count this copy.
+      context_.event("spare copy dropped");
+      context_.store.drop(order.slice(), from_wire(order.version()));
+      has_garbage_ = true;
+    } else {
+      orders_.emplace_back(order, from_wire(run->physics()));
+    }
+  }
   next_background_job();
 }
 
 void StoreWorker::take_copy(SliceRecord record) {
   if (record.parent) throw DataError("a copy must be a whole slice");
-  if (copies_.size() < kMaxWaitingCopies) copies_.push_back(std::move(record));
+  size_t waiting_bytes = 0;
+  for (const SliceRecord& copy : copies_) waiting_bytes += Disk::padded(copy.payload->size());
+  if (waiting_bytes < kMaxWaitingCopyBytes) copies_.push_back(std::move(record));
   next_background_job();
 }
 
@@ -149,21 +168,16 @@ void StoreWorker::next_background_job() {
   if (!copies_.empty()) {
     background_job([this, copy = copies_.front()] { context_.store.write({copy}); });
     copies_.pop_front();
-  } else if (!copy_orders_.empty() && context_.now() >= next_copy_order_) {
-    run_copy_order(copy_orders_.front());
-    copy_orders_.pop_front();
+  } else if (!orders_.empty() && context_.now() >= next_order_) {
+    carry_out(orders_.front().first, orders_.front().second);
+    orders_.pop_front();
   } else if (context_.now() >= next_scrub_) {
     next_scrub_ = context_.now() + kScrubEvery;
     background_job([this] { context_.store.scrub(kScrubBytes); });
-  } else if (has_garbage_ && retention_) {
+  } else if (has_garbage_) {
     has_garbage_ = false;
     const auto more = std::make_shared<bool>();
-    // The background job may wait long for a core, and must not delete what has been uploaded since a newer cluster
-    // configuration came.
-    const auto collect_garbage = [this, more, physics = physics_, keep = *retention_, valid = until_hold_->token()] {
-      if (!valid.expired()) *more = context_.store.collect_garbage(physics, keep);
-    };
-    background_job(collect_garbage, [this, more] { has_garbage_ |= *more; });
+    background_job([this, more] { *more = context_.store.collect_garbage(); }, [this, more] { has_garbage_ |= *more; });
   }
 }
 
@@ -175,6 +189,8 @@ void StoreWorker::background_job(Task job, Task done) {
                      try {
                        if (failure) std::rethrow_exception(failure);
                        if (done) done();
+                     } catch (const DiskFullError&) {
+                       context_.event("no room for background work");  // It is tried again later.
                      } catch (const DiskError&) {
                        handlers_.failed(failure);
                      } catch (const Error&) {
@@ -184,20 +200,28 @@ void StoreWorker::background_job(Task job, Task done) {
                    });
 }
 
-void StoreWorker::run_copy_order(const pb::Poll::CopyOrder& copy_order) {
+void StoreWorker::carry_out(const pb::RepairOrders::Order& order, const Physics& physics) {
   const auto datagram = std::make_shared<pb::Datagram>();
-  background_job(
-      [this, datagram, copy_order, physics = copy_order_physics_] {
-        const SliceState slice = context_.store.load(physics, copy_order.slice(), from_wire(copy_order.version()));
-        *datagram->mutable_copy()->mutable_info() = to_wire(slice.info);
-        datagram->mutable_copy()->set_payload(pack(slice.particles));
-      },
-      [this, datagram, to = copy_order.to()] {
-        const std::chrono::duration<double> rest(datagram->copy().payload().size() / kCopyOrderBytesPerSecond);
-        next_copy_order_ = context_.now() + std::chrono::duration_cast<Duration>(rest);
-        context_.event("old step copied");
-        context_.notify(to, *datagram, Lane::background);
-      });
+  const auto job = [&store = context_.store, datagram, order, physics] {
+    SliceState slice = store.load(physics, order.slice(), from_wire(order.version()));
+    if (order.has_branch_run()) {
+      slice.info.version.run = order.branch_run();
+      return store.write({{slice.info, std::nullopt, share(pack(slice.particles))}});
+    }
+    *datagram->mutable_copy()->mutable_info() = to_wire(slice.info);
+    datagram->mutable_copy()->set_payload(pack(slice.particles));
+  };
+  background_job(job, [this, datagram, order] {
+    if (!order.has_copy_to()) return context_.event("slice stored for a branch");
+    const double rate =
+        std::min(kRepairBytesPerSecond * std::max(context_.options.self.threads(), 1U), kMaxRepairBytesPerSecond);
+    const std::chrono::duration<double> rest(static_cast<double>(datagram->copy().payload().size()) / rate);
+    // Small copies go back to back, and do not each wait for a tick.
+    next_order_ = std::max(next_order_, context_.now() - context_.options.timing.tick) +
+                  std::chrono::duration_cast<Duration>(rest);
+    context_.event("old step copied");
+    context_.notify(order.copy_to(), *datagram, Lane::background);
+  });
 }
 
 }  // namespace driftwell

@@ -1,5 +1,5 @@
-// Looks after a server's store across epochs: writes records as their parents arrive, folds and scrubs, and runs
-// copy orders that copy old steps to other servers.
+// Does a server's work on its store, across epochs: it writes the steps' records as their parents arrive, and in the
+// background deletes, compacts, checks for damage, and carries out the leader's repair orders. Used on the loop.
 #pragma once
 
 #include <deque>
@@ -15,8 +15,6 @@ SliceRecord from_wire(pb::Record record);
 // These leave the payload to travel apart.
 pb::Record describe(const SliceRecord& record);
 SliceRecord from_wire(const pb::Record& record, SharedBytes payload);
-pb::Retention to_wire(const Retention& retention);
-Retention from_wire(const pb::Retention& retention);
 
 class StoreWorker {
  public:
@@ -27,19 +25,21 @@ class StoreWorker {
   StoreWorker(Context& context, Handlers handlers);
 
   void store(SliceRecord record);
-  // Forgets the records that have not begun to be written, as their epoch is over.
+  // An epoch is over. This forgets its records and orders, and deletes nothing until `retain` is called again, since
+  // the next epoch may bring data that the old holds do not cover.
   void abandon();
 
-  // Nothing is deleted until this is called, and none after `hold`.
-  void retain(const Physics& physics, Retention retention);
-  void hold();
+  // From now on, whatever this committed configuration does not hold is deleted. Throws DataError.
+  void retain(const pb::ClusterConfig& config, const Version& committed);
 
-  // Replaces the copy orders that are left.
-  void run_copy_orders(const Physics& physics, std::deque<pb::Poll::CopyOrder> copy_orders);
+  // Replaces the orders that are left. Throws DataError.
+  void take_orders(const pb::ClusterConfig& config, const pb::RepairOrders& orders);
   void take_copy(SliceRecord record);
 
   // Checks that the disk has room for more work, then calls `done` with the failure or null.
   void test_disk(std::function<void(const std::exception_ptr&)> done);
+
+  pb::DiskReport disk_report() const;
 
   void tick(bool was_paused);
 
@@ -47,7 +47,8 @@ class StoreWorker {
   void write();
   void next_background_job();
   void background_job(Task job, Task done = {});
-  void run_copy_order(const pb::Poll::CopyOrder& copy_order);
+  void note_refusal();
+  void carry_out(const pb::RepairOrders::Order& order, const Physics& physics);
 
   Context& context_;
   Handlers handlers_;
@@ -55,15 +56,14 @@ class StoreWorker {
   std::optional<Lifetime> epoch_{std::in_place};
   DiskWatch watch_{context_};
 
-  Physics physics_;
-  std::optional<Retention> retention_;
-  std::optional<Lifetime> until_hold_{std::in_place};
+  Duration refusal_rest_{};
+  Instant refusing_until_{};
+
   bool has_garbage_ = false;
   bool in_background_job_ = false;
-  std::deque<pb::Poll::CopyOrder> copy_orders_;
-  Physics copy_order_physics_;  // They may be left over from a run that has been replaced.
+  std::deque<std::pair<pb::RepairOrders::Order, Physics>> orders_;
   std::deque<SliceRecord> copies_;
-  Instant next_copy_order_{};
+  Instant next_order_{};
   Instant next_scrub_{};
   uint64_t losses_ = 0;
 };

@@ -5,7 +5,6 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "cluster/leader/holdings.h"
 #include "platform/proto_json.h"
 #include "query/answers/parameters.h"
 #include "store/wire.h"
@@ -57,48 +56,19 @@ SliceRecord decode_upload(ByteView body) try {
 
 // The store would sweep any other away. The announcement may still be on its way here.
 void require_incoming(const Node& node, const Version& version) {
-  const RunId incoming = node.view()->config->incoming_run();
-  if (incoming == 0 || version != Version{.run = incoming}) throw HttpError(503, "that run is not expected");
+  const auto view = node.view();
+  const auto is_its_upload = [&](const pb::Hold& hold) {
+    return hold.reason() == pb::Hold::UPLOAD && hold.run() == version.run;
+  };
+  if (version.epoch != Epoch{} || std::ranges::none_of(view->config->retention().holds(), is_its_upload)) {
+    throw HttpError(503, "that run is not expected");
+  }
 }
 
 HttpResponse take_slice(const Node& node, Store& store, const HttpRequest& request) {
   const SliceRecord base = decode_upload(request.body);
   require_incoming(node, base.info.version);
   store.write({base});
-  return done("stored");
-}
-
-std::optional<uint64_t> only_parameter(const HttpRequest& request, const std::string& name) {
-  Parameters parameters(request);
-  const std::optional<uint64_t> value = parameters.whole(name, 0, UINT64_MAX);
-  parameters.finish();
-  return value;
-}
-
-HttpResponse show_holdings(const Node& node, const Store& store, const HttpRequest& request) {
-  const auto view = node.view();
-  const uint64_t newest = view->history.empty() ? 0 : view->history.newest().step();
-  pb::Poll::Question question;
-  question.set_run(view->config->run().id());
-  question.add_steps(only_parameter(request, "step").value_or(newest));
-  pb::NodeStatus node_status;
-  list_holdings(store, question, node_status);
-  return {.body = to_json(node_status)};
-}
-
-HttpResponse branch_slice(const Node& node, Store& store, const HttpRequest& request) {
-  const std::optional<RunId> new_run = only_parameter(request, "run");
-  if (!new_run) throw InputError("run is required");
-  const auto asked = from_json<pb::SliceInfo>(request.body);
-  const Version version = from_wire(asked.version());
-  const Version first{.run = *new_run};
-  require_incoming(node, first);
-  const pb::Run run = node.view()->config->run();
-  if (version.run != run.id() || !store.holds(asked.slice(), version)) throw HttpError(404, "that slice is not here");
-
-  SliceState slice = store.load(from_wire(run.physics()), asked.slice(), version);
-  slice.info.version = first;
-  store.write({{slice.info, std::nullopt, share(pack(slice.particles))}});
   return done("stored");
 }
 
@@ -112,16 +82,11 @@ Bytes encode_upload(const SliceRecord& base) {
 }
 
 std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store) {
-  return {
-      {"POST", kCommandPath, Role::key_holder,
-       [&clock, &node](const HttpRequest& request) { return run_command(clock, node, request); }, kMaxCommandBytes},
-      {"GET", kConfigPath, Role::administrator, [&node](const HttpRequest&) { return show_config(node); }},
-      {"POST", kSlicePath, Role::key_holder,
-       [&node, &store](const HttpRequest& request) { return take_slice(node, store, request); }, kMaxUploadBytes},
-      {"GET", kHoldingsPath, Role::administrator,
-       [&node, &store](const HttpRequest& request) { return show_holdings(node, store, request); }},
-      {"POST", kBranchPath, Role::key_holder,
-       [&node, &store](const HttpRequest& request) { return branch_slice(node, store, request); }, kMaxCommandBytes}};
+  return {{"POST", kCommandPath, Role::key_holder,
+           [&clock, &node](const HttpRequest& request) { return run_command(clock, node, request); }, kMaxCommandBytes},
+          {"GET", kConfigPath, Role::administrator, [&node](const HttpRequest&) { return show_config(node); }},
+          {"POST", kSlicePath, Role::key_holder,
+           [&node, &store](const HttpRequest& request) { return take_slice(node, store, request); }, kMaxUploadBytes}};
 }
 
 }  // namespace driftwell

@@ -13,12 +13,9 @@ namespace driftwell {
 constexpr const char* kCommandPath = "/v1/admin/commands";
 // GET the pb::Cluster configuration as JSON, with the keys of its notes but not their values.
 constexpr const char* kConfigPath = "/v1/admin/config";
-// POST one slice of step 0 of the incoming run, as made by `encode_upload`. It is durable when the answer comes.
+// POST one slice of the first step of an announced run, as made by `encode_upload`. It is durable when the answer
+// comes.
 constexpr const char* kSlicePath = "/v1/admin/slices";
-// GET, as a pb::Standing in JSON, the slices that this server holds of the run's `step`.
-constexpr const char* kHoldingsPath = "/v1/admin/holdings";
-// POST one of those as JSON, and it is stored again as a slice of step 0 of the incoming `run`.
-constexpr const char* kBranchPath = "/v1/admin/branch";
 
 constexpr size_t kMaxUploadBytes = 512 << 20;
 Bytes encode_upload(const SliceRecord& base);

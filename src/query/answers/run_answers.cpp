@@ -21,7 +21,6 @@ constexpr uint64_t kPaceSteps = 20;
 constexpr uint64_t kCommitsAPage = 5000;
 constexpr double kLongestWaitSeconds = 60;
 constexpr uint64_t kLongestPinSeconds = 3600;
-constexpr int kMaxPins = 32;  // Each may cost every server a copy of its slices.
 
 std::string lower(const std::string& name) { return boost::algorithm::to_lower_copy(name); }
 
@@ -46,6 +45,11 @@ Json describe(const pb::Run& run) {
       {"units", {{"length_cm", units.length_cm}, {"mass_g", units.mass_g}, {"velocity_cm_s", units.velocity_cm_s}}}};
 }
 
+Json describe(const pb::Shortfall& shortfall) {
+  return {
+      {"steps", shortfall.steps()}, {"bytes", shortfall.bytes()}, {"unreadable_steps", shortfall.unreadable_steps()}};
+}
+
 Json describe(const pb::MemberEntry& member, const pb::ServerStatus& status) {
   Json ranges = Json::array();
   for (const auto& range : status.ranges()) ranges.push_back({range.from(), range.to()});
@@ -65,6 +69,8 @@ Json describe(const pb::MemberEntry& member, const pb::ServerStatus& status) {
           {"particles", status.particles()},
           {"busy_s", status.busy_s()},
           {"speed", status.speed()},
+          {"disk_used_bytes", status.disk().used_bytes()},
+          {"disk_usable_bytes", status.disk().usable_bytes()},
           {"ranges", ranges}};
 }
 
@@ -128,22 +134,23 @@ HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
   const ViewPtr view = pool.watch.trusted_view();
   const pb::ClusterConfig& config = *view->config;
   Json json{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}};
-  if (!view->history.empty()) json.update(commit_json(config.run(), view->history.newest()));
+  if (!view->history().empty()) json.update(commit_json(view->run(), view->history().newest()));
   json.update({{"leader", name_of(*view, view->leader)},
                {"server", name_of(*view, view->self)},
                {"query_cpu_s", pool.budget.spent()},
-               {"run", describe(config.run())},
-               {"steps_per_hour", steps_per_hour(view->history)},
+               {"run", describe(view->run())},
+               {"steps_per_hour", steps_per_hour(view->history())},
                {"waiting", view->waiting},
                {"waiting_for", view->waiting_for},
-               {"oldest", view->floor.value},
-               {"kept", config.kept()},
-               {"alerts", config.alerts()},
+               {"oldest", oldest_recent_step(config, view->selected).value},
+               {"kept", kept_step_numbers(config, view->run(), view->histories)},
+               {"alerts", alert_texts(config)},
+               {"short_of_copies", describe(config.retention().shortfall())},
                {"servers", describe_servers(*view, *reply)}});
   HttpResponse response = json_response(json);
   // The header promises that the step will last, which a server that has long been cut off cannot know.
-  if (!view->history.empty() && pool.commands.is_young(Step{view->history.newest().step()})) {
-    response.headers[kStepHeader] = std::to_string(view->history.newest().step());
+  if (!view->history().empty() && pool.commands.will_stay(Step{view->history().newest().step()})) {
+    response.headers[kStepHeader] = std::to_string(view->history().newest().step());
   }
   return response;
 }
@@ -160,13 +167,13 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request) 
   const std::chrono::duration<double> longest(wait.empty() ? 0 : std::clamp(wait[0], 0.0, kLongestWaitSeconds));
   const ViewPtr view = pool.watch.wait(std::chrono::duration_cast<Duration>(longest), [&](const PoolView& now) {
     return has_shown(now, Step{from}) || is_at_rest(now) != is_at_rest(*before) ||
-           snapshots_pending(now) != snapshots_pending(*before) || now.config->run().state() == pb::Run::FAILED;
+           snapshots_pending(now) != snapshots_pending(*before) || now.run().state() == pb::Run::FAILED;
   });
-  std::vector<const pb::Commit*> commits = view->history.since(Step{from});
+  std::vector<const pb::Commit*> commits = view->history().since(Step{from});
   if (points) commits = thin_out(commits, *points);
   commits.resize(std::min<size_t>(commits.size(), kCommitsAPage));
 
-  const pb::Run& run = view->config->run();
+  const pb::Run& run = view->run();
   if (format == "json") {
     Json described = Json::array();
     for (const pb::Commit* commit : commits) described.push_back(commit_json(run, *commit));
@@ -185,15 +192,20 @@ HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request
   const ViewPtr view = pool.watch.trusted_view();
   const pb::ClusterConfig& config = *view->config;
   Json kept = Json::array();
-  for (const Step step : kept_steps(config)) {
-    if (view->history.find(step) == nullptr) continue;
-    kept.push_back({{"step", step.value},
-                    {"time", time_of(config.run(), step)},
-                    {"scheduled", std::binary_search(config.kept().begin(), config.kept().end(), step.value)},
-                    {"pinned", config.pins().contains(step.value)}});
+  for (const pb::Run* run : lineage_of(config, view->run())) {
+    const Step end = run == &view->run() ? view->history().end() : Step{view->run().first_step()};
+    const std::set<Step> scheduled = steps_held_for(config, run->id(), {pb::Hold::KEPT}, end);
+    const std::set<Step> pinned = steps_held_for(config, run->id(), {pb::Hold::PIN}, end);
+    for (const Step step : lasting_steps(config, run->id(), end)) {
+      if (&run_with_step(config, view->run(), step) != run) continue;
+      kept.push_back({{"step", step.value},
+                      {"time", time_of(*run, step)},
+                      {"scheduled", scheduled.contains(step)},
+                      {"pinned", pinned.contains(step)}});
+    }
   }
-  return json_response({{"oldest", view->floor.value},
-                        {"newest", view->history.empty() ? Json() : Json(view->history.newest().step())},
+  return json_response({{"oldest", oldest_recent_step(config, view->selected).value},
+                        {"newest", view->history().empty() ? Json() : Json(view->history().newest().step())},
                         {"kept", kept}});
 }
 
@@ -207,14 +219,7 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   const std::chrono::seconds duration(parameters.whole("seconds", 1, kLongestPinSeconds).value_or(600));
   parameters.finish();
   const StepReader reader(pool, request.captures.at("step"), request.caller.name);
-  const ViewPtr view = pool.watch.view();
-  const auto is_other_long_pin = [&](const auto& pin) {
-    return pin.first != reader.step().value && pin.second > kBriefPin.count();
-  };
-  if (std::count_if(view->config->pins().begin(), view->config->pins().end(), is_other_long_pin) >= kMaxPins) {
-    throw HttpError(429, "{} steps are pinned already; use one of those, which /v1/steps lists", kMaxPins);
-  }
-  pool.commands.pin(reader.step(), duration);
+  pool.commands.pin(reader.step(), duration, request.caller.name);
   return about_step({{"pinned_s", duration.count()}}, reader);
 }
 

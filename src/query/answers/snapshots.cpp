@@ -36,11 +36,14 @@ uint64_t every(const pb::Run& run) {
 
 std::string note_prefix(const pb::Run& run) { return fmt::format("{:016x} ", run.id()); }
 
-Step next_due(const pb::ClusterConfig& config) {
+Step next_due(const PoolView& view) {
+  const pb::ClusterConfig& config = *view.config;
   const auto note = config.notes().find(kNextNote);
-  const std::string prefix = note_prefix(config.run());
-  if (note == config.notes().end() || !note->second.starts_with(prefix)) return Step{0};
-  const uint64_t next = std::strtoull(note->second.c_str() + prefix.size(), nullptr, 10), period = every(config.run());
+  const std::string prefix = note_prefix(view.run());
+  const bool has_begun = note != config.notes().end() && note->second.starts_with(prefix);
+  const uint64_t next =
+      has_begun ? std::strtoull(note->second.c_str() + prefix.size(), nullptr, 10) : view.run().first_step();
+  const uint64_t period = std::max<uint64_t>(every(view.run()), 1);
   return Step{(next + period - 1) / period * period};
 }
 
@@ -62,8 +65,7 @@ pb::SubQuery make_sub_query(RunId run, Step step, Duration timeout) {
 }  // namespace
 
 bool snapshots_pending(const PoolView& view) {
-  return every(view.config->run()) > 0 && !view.history.empty() &&
-         next_due(*view.config).value <= view.history.newest().step();
+  return every(view.run()) > 0 && !view.history().empty() && next_due(view).value <= view.history().newest().step();
 }
 
 Snapshots::Snapshots(const PoolAccess& pool, fs::path folder) : pool_(pool), folder_(std::move(folder)) {}
@@ -93,14 +95,15 @@ void Snapshots::lead() {
 }
 
 void Snapshots::write_due(const PoolView& view) {
-  const Step due = next_due(*view.config);
-  const uint64_t period = every(view.config->run());
+  const Step due = next_due(view);
+  const uint64_t period = every(view.run());
   try {
     // Those that came due while the last was being written must not expire while this one is.
-    for (uint64_t ahead = 1; ahead <= kMaxPinnedAhead && due.value + ahead * period <= view.history.newest().step();
+    for (uint64_t ahead = 1; ahead <= kMaxPinnedAhead && due.value + ahead * period <= view.history().newest().step();
          ++ahead) {
       const Step later = due + ahead * period;
-      if (!view.config->pins().contains(later.value)) pool_.commands.pin(later, kWritingTime);
+      if (!steps_held_for(*view.config, view.selected, {pb::Hold::PIN}, later + 1).contains(later))
+        pool_.commands.pin(later, kWritingTime);
     }
     write_step(due);
     spdlog::info("wrote the snapshot of step {}", due.value);
@@ -111,10 +114,9 @@ void Snapshots::write_due(const PoolView& view) {
   failures_in_a_row_ = 0;
   pb::Command command;
   command.mutable_note()->set_key(kNextNote);
-  command.mutable_note()->set_value(note_prefix(view.config->run()) + std::to_string(due.value + 1));
+  command.mutable_note()->set_value(note_prefix(view.run()) + std::to_string(due.value + 1));
   if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
-  pool_.watch.wait(kAfterFailure,
-                   [&](const PoolView& now) { return !is_own_duty(now) || next_due(*now.config) != due; });
+  pool_.watch.wait(kAfterFailure, [&](const PoolView& now) { return !is_own_duty(now) || next_due(now) != due; });
 }
 
 // A file whose writer fails goes to any other server, which fetches the slices from whoever holds them.
@@ -158,7 +160,7 @@ void Snapshots::write_step(Step step) {
 pb::PartialResult Snapshots::work(const pb::QueryTask& task, const pb::Share& share) {
   pb::PartialResult partial_result;
   const ViewPtr view = pool_.watch.view();
-  const fs::path folder = folder_of(view->config->run());
+  const fs::path folder = folder_of(view->run());
   if (task.has_list_snapshots()) {
     std::error_code missing;
     for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
@@ -199,7 +201,7 @@ fs::path Snapshots::folder_of(const pb::Run& run) const { return folder_ / fmt::
 HttpResponse Snapshots::answer_list(const HttpRequest& request) {
   Parameters(request).finish();
   const ViewPtr view = pool_.watch.trusted_view();
-  pb::SubQuery sub_query = make_sub_query(view->config->run().id(), Step{}, kListingTime);
+  pb::SubQuery sub_query = make_sub_query(view->run().id(), Step{}, kListingTime);
   sub_query.mutable_task()->set_list_snapshots(true);
   for (const auto& member : view->config->members())
     sub_query.add_shares()->set_server(server_id(member.server().name()));
@@ -222,7 +224,7 @@ HttpResponse Snapshots::answer_list(const HttpRequest& request) {
 
 HttpResponse Snapshots::answer_file(const HttpRequest& request) const {
   const std::string& name = request.captures.at("name");
-  const fs::path path = folder_of(pool_.watch.trusted_view()->config->run()) / name;
+  const fs::path path = folder_of(pool_.watch.trusted_view()->run()) / name;
   if (!is_snapshot_name(name) || !fs::is_regular_file(path)) {
     throw HttpError(404, "this server has no such file; /v1/snapshots says where each is");
   }

@@ -25,9 +25,9 @@ std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view) {
   std::vector<uint64_t> steps = parameters.wholes("steps", 0, UINT64_MAX);
   const uint64_t first = parameters.whole("from", 0, UINT64_MAX).value_or(0);
   const uint64_t last = parameters.whole("to", 0, UINT64_MAX).value_or(UINT64_MAX);
-  if (steps.empty() && !view.history.empty()) {
-    steps.assign(view.config->kept().begin(), view.config->kept().end());
-    steps.push_back(view.history.newest().step());
+  if (steps.empty() && !view.history().empty()) {
+    steps = kept_step_numbers(*view.config, view.run(), view.histories);
+    steps.push_back(view.history().newest().step());
   }
   std::erase_if(steps, [&](uint64_t step) { return step < first || step > last; });
   std::sort(steps.begin(), steps.end());

@@ -30,10 +30,10 @@ Holder::Holder(const ViewWatch& watch, Store& store, Budget& budget, uint64_t me
 
 pb::PartialResult Holder::work(const pb::QueryTask& task, const pb::Share& share, Instant deadline) {
   const ViewPtr view = watch_.view();
-  if (view->config->run().id() != task.version().run()) throw DataError("this server knows another run");
+  if (view->run().id() != task.version().run()) throw DataError("this server knows another run");
   if (task.has_inventory()) return answer_inventory(*view, task);
 
-  const Job job{task, share, deadline, from_wire(view->config->run().physics())};
+  const Job job{task, share, deadline, from_wire(view->run().physics())};
   if (task.has_prepare()) return prepare(job);
   if (task.has_pick()) return pick(job);
   if (task.has_binning()) return *reductions_.get(key_of(task, share), kReductionsLast, [&] { return bin(job); });

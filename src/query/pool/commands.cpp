@@ -9,9 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReplyTime = 3s;
-constexpr Duration kStatusTime = 700ms;         // Better the local view than a long wait.
-constexpr Duration kPromised = 35s;             // 30 s, and some for the answer to arrive.
-constexpr Duration kSafeAge = 45s - kPromised;  // See PoolView::floor.
+constexpr Duration kStatusTime = 700ms;  // Better the local view than a long wait.
+constexpr Duration kPromised = 35s;      // 30 s, and some for the answer to arrive.
 constexpr size_t kReplyBytes = 8 << 20;
 
 pb::Reply unavailable() {
@@ -65,10 +64,12 @@ std::shared_ptr<const pb::Reply> Commands::status(Duration max_age) {
   });
 }
 
-void Commands::pin(Step step, std::chrono::seconds duration) {
-  const RunId run = watch_.view()->config->run().id();
+void Commands::pin(Step step, std::chrono::seconds duration, const std::string& owner) {
+  const RunId run = watch_.view()->run().id();
   const Instant asked = watch_.now();
   pb::Command command;
+  command.set_run(run);
+  command.mutable_pin()->set_owner(owner);
   command.mutable_pin()->set_step(step.value);
   command.mutable_pin()->set_seconds(static_cast<uint32_t>(duration.count()));
   const pb::Reply reply = send(command);
@@ -86,16 +87,16 @@ void Commands::pin(Step step, std::chrono::seconds duration) {
   until = std::max<Instant>(until, asked + duration);
 }
 
-bool Commands::is_young(Step step) const { return watch_.was_current(step, kSafeAge); }
+bool Commands::will_stay(Step step) const { return watch_.view()->available_for(step, watch_.now()) >= kPromised; }
 
 void Commands::keep_askable(Step step) {
-  if (is_young(step)) return;
+  if (will_stay(step)) return;
   {
     const std::lock_guard lock(mutex_);
-    const auto pinned = pinned_until_.find({watch_.view()->config->run().id(), step});
+    const auto pinned = pinned_until_.find({watch_.view()->run().id(), step});
     if (pinned != pinned_until_.end() && pinned->second > watch_.now() + kPromised) return;
   }
-  replies_.sweep(kSafeAge);
+  replies_.sweep(kPromised);
   replies_.get(fmt::format("pin {}", step.value), Duration(0), [&] {  // One command for all who need it now.
     pin(step, kBriefPin);
     return pb::Reply();

@@ -23,9 +23,9 @@ class Commands {
   std::shared_ptr<const pb::Reply> status(Duration max_age);
 
   // Whether a step will last for 30 s more without a pin.
-  bool is_young(Step step) const;
+  bool will_stay(Step step) const;
   // Both throw a 410 if the step is gone, a 429 if too many are pinned, and a 503 if there is no leader to ask.
-  void pin(Step step, std::chrono::seconds duration);
+  void pin(Step step, std::chrono::seconds duration, const std::string& owner = "");
   // Makes sure that a step can be asked for for 30 s more, and pins it only if it has to.
   void keep_askable(Step step);
 

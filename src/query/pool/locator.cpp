@@ -41,7 +41,7 @@ Locator::Locator(const ViewWatch& watch, Peers& peers, ScatterGather& scatter_ga
 
 StepMapPtr Locator::locate(Step step, bool fresh) {
   pb::Locate request;
-  request.set_run(watch_.trusted_view()->config->run().id());
+  request.set_run(watch_.trusted_view()->run().id());
   request.set_step(step.value);
   request.set_fresh(fresh);
   return maps_.get(key_of(request.run(), step), fresh ? kMapIsFresh : kMapLasts, [&] {
@@ -66,13 +66,13 @@ void Locator::propose_next(const pb::StepMap& map, Instant expiry) {
 
 Step Locator::step_to_propose(const PoolView& view) {
   const std::lock_guard lock(mutex_);
-  const bool prepared = watch_.now() < next_expiry_ && next_.run() == view.config->run().id() && !is_at_rest(view);
-  return Step{prepared ? next_.step() : view.history.newest().step()};
+  const bool prepared = watch_.now() < next_expiry_ && next_.run() == view.run().id() && !is_at_rest(view);
+  return Step{prepared ? next_.step() : view.history().newest().step()};
 }
 
 Locator::Latest Locator::current_latest() {
   const Instant arrival = watch_.now();
-  const RunId run = watch_.trusted_view()->config->run().id();
+  const RunId run = watch_.trusted_view()->run().id();
   std::unique_lock lock(mutex_);
   const uint64_t earlier_failures = failures_;
   const auto is_valid = [&] { return latest_.map && latest_.map->version().run() == run && arrival <= latest_.until; };
@@ -100,7 +100,7 @@ Locator::Latest Locator::current_latest() {
 
 Locator::Latest Locator::renew() {
   pb::Locate request;
-  request.set_run(watch_.trusted_view()->config->run().id());
+  request.set_run(watch_.trusted_view()->run().id());
   const Instant asked = watch_.now();
   auto located = ask_above(request);
   if (!located) return choose_latest();
@@ -114,7 +114,7 @@ Locator::Latest Locator::choose_latest() {
   question.proposal->set_hold_us(hold_for(*view).count());
   for (int attempt = 0; attempt < kProposals; ++attempt) {
     const Instant asked = watch_.now();
-    const StepMapPtr known = maps_.find(key_of(view->config->run().id(), question.step));
+    const StepMapPtr known = maps_.find(key_of(view->run().id(), question.step));
     question.holdings = !known;
     Inventory inventory = take_inventory(question);
     if (inventory.accepted) {
@@ -147,7 +147,7 @@ std::optional<pb::Located> Locator::ask_above(const pb::Locate& locate) {
 pb::PartialResult Locator::ask_members(const PoolView& view, const Question& question, bool everyone) {
   pb::SubQuery sub_query;
   pb::QueryTask& task = *sub_query.mutable_task();
-  *task.mutable_version() = to_wire(Version{view.config->run().id(), question.step});
+  *task.mutable_version() = to_wire(Version{view.run().id(), question.step});
   task.mutable_inventory()->set_holdings(question.holdings);
   if (question.proposal) *task.mutable_inventory()->mutable_proposal() = *question.proposal;
   sub_query.set_timeout(everyone ? kLongTimeout : Peers::Calls::kUsualTimeout);
@@ -163,7 +163,7 @@ pb::PartialResult Locator::ask_members(const PoolView& view, const Question& que
 // Asks those that are likely to answer first, so that a dead server does not hold up every inventory.
 Locator::Inventory Locator::take_inventory(const Question& question) {
   const ViewPtr view = view_with(watch_, question.step);
-  const pb::Commit* commit = view->history.find(question.step);
+  const pb::Commit* commit = view->history().find(question.step);
   if (commit == nullptr) throw incomplete(question.step);
   Inventory inventory;
   for (const bool everyone : {false, true}) {
@@ -187,7 +187,7 @@ Locator::Inventory Locator::take_inventory(const Question& question) {
 }
 
 pb::Located Locator::answer(const pb::Locate& request) {
-  if (watch_.trusted_view()->config->run().id() != request.run()) throw Error("this server knows another run");
+  if (watch_.trusted_view()->run().id() != request.run()) throw Error("this server knows another run");
   pb::Located located;
   try {
     const Latest found = request.has_step() ? Latest{locate(Step{request.step()}, request.fresh())} : latest();

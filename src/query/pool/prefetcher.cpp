@@ -51,7 +51,7 @@ void Prefetcher::run(Instant until) {
 }
 
 void Prefetcher::prepare_next() {
-  const Step step{view_with(watch_, Step{0})->history.newest().step()};
+  const Step step{view_with(watch_, Step{0})->history().newest().step()};
   const StepMapPtr map = locator_.locate(step);
   locator_.propose_next(*map, watch_.now() + 2 * kLead);
 

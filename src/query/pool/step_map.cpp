@@ -54,7 +54,7 @@ void describe(Copies& copies, ServerId owner, const Grid& grid, pb::StepMap::Sli
 
 std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& commit,
                                     const pb::PartialResult& inventory) {
-  std::map<Version, Slices> versions = by_version(inventory, view.config->run().id(), Step{commit.step()});
+  std::map<Version, Slices> versions = by_version(inventory, view.run().id(), Step{commit.step()});
   auto best = versions.end();
   size_t best_copies = 1;
   for (auto version = versions.begin(); version != versions.end(); ++version) {
@@ -67,7 +67,7 @@ std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& comm
 
   std::unordered_map<SliceId, ServerId> owners;
   for (const SlicePlan& slice : view.plan->slices) owners[slice.id] = slice.owner;
-  const Grid grid = from_wire(view.config->run().physics()).grid;
+  const Grid grid = from_wire(view.run().physics()).grid;
   pb::StepMap map;
   *map.mutable_version() = to_wire(best->first);
   for (auto& [id, copies] : best->second) describe(copies, owners[id], grid, *map.add_slices());

@@ -57,14 +57,14 @@ ViewPtr await_step(const PoolAccess& pool, Step step) {
 
 Step newest_step(const PoolAccess& pool) {
   const ViewPtr view = await_step(pool, Step{0});
-  return Step{std::max(view->history.newest().step(), pool.commands.status(Duration(0))->step())};
+  return Step{std::max(view->history().newest().step(), pool.commands.status(Duration(0))->step())};
 }
 
 Step latest_step(const PoolAccess& pool) {
   const ViewPtr view = await_step(pool, Step{0});
   const Locator::Latest latest = pool.locator.latest();
   const Step step{latest.map->version().step()};
-  if (!is_at_rest(*view) || step.value >= view->history.newest().step()) return step;
+  if (!is_at_rest(*view) || step.value >= view->history().newest().step()) return step;
   // The run has just stopped, and whoever stopped it expects its last step.
   pool.watch.sleep(latest.until - pool.watch.now() + 1ms);
   return Step{pool.locator.latest().map->version().step()};
@@ -74,10 +74,10 @@ Step latest_step(const PoolAccess& pool) {
 
 StepReader::StepReader(const PoolAccess& pool, const std::string& name, std::string user)
     : pool_(pool), user_(std::move(user)), by_number_(name != "latest") {
-  if (pool_.watch.trusted_view()->config->run().id() == 0) throw HttpError(404, "the pool has no run yet");
+  if (pool_.watch.trusted_view()->run().id() == 0) throw HttpError(404, "the pool has no run yet");
   const Step step = name == "latest" ? latest_step(pool_) : name == "newest" ? newest_step(pool_) : parse_step(name);
   view_ = by_number_ ? await_step(pool_, step) : view_with(pool_.watch, step);
-  const pb::Commit* commit = view_->history.find(step);
+  const pb::Commit* commit = view_->history().find(step);
   if (commit == nullptr || !is_stored(*view_, step)) {
     throw HttpError(410, "step {} is no longer kept; /v1/steps lists those that are", step.value);
   }

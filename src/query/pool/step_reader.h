@@ -43,7 +43,7 @@ class StepReader {
 
   Step step() const { return Step{commit_.step()}; }
   double time() const { return time_of(run(), step()); }
-  const pb::Run& run() const { return view_->config->run(); }
+  const pb::Run& run() const { return view_->run(); }
   const pb::Commit& commit() const { return commit_; }
   const Physics& physics() const { return physics_; }
   Units units() const { return units_of(run()); }

@@ -1,0 +1,83 @@
+#include "cluster/leader/disk_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/leader/retention_params.h"
+
+namespace driftwell {
+
+void DiskPlanner::take(const pb::DiskReport& report) { reports_[report.server()] = report; }
+
+const pb::DiskReport* DiskPlanner::report_of(ServerId server) const {
+  const auto found = reports_.find(server);
+  return found == reports_.end() ? nullptr : &found->second;
+}
+
+double DiskPlanner::used_share(ServerId server) const {
+  const pb::DiskReport* report = report_of(server);
+  if (!report) return 0;
+  return static_cast<double>(report->used_bytes()) / static_cast<double>(std::max<uint64_t>(report->usable_bytes(), 1));
+}
+
+bool DiskPlanner::refuses_writes(ServerId server) const {
+  const pb::DiskReport* report = report_of(server);
+  return report && report->refuses_writes();
+}
+
+bool DiskPlanner::is_relieved(ServerId server) const {
+  return full_.contains(server) && (!outlook_.full || refuses_writes(server));
+}
+
+void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t members, Instant now) {
+  const auto are_many = [&](size_t servers) { return 3 * servers > machines.size(); };
+  const std::set<ServerId> was_full = std::exchange(full_, {});
+  std::set<std::string> machines_with_room;
+  size_t crowded = 0;
+  size_t beyond_full = 0;
+  double usable_bytes = 0;
+  outlook_.tight = false;
+  for (const auto& [server, machine] : machines) {
+    const double share = used_share(server);
+    crowded += share > kCrowdedShare;
+    beyond_full += share > kFullShare || refuses_writes(server);
+    if (const pb::DiskReport* report = report_of(server)) usable_bytes += static_cast<double>(report->usable_bytes());
+    if (refuses_writes(server) || share > (was_full.contains(server) ? kCrowdedShare : kFullShare)) {
+      full_.insert(server);
+    } else {
+      machines_with_room.insert(machine);
+      outlook_.tight |= share > kTightShare;
+    }
+  }
+  // Absent members will probably return, with disks like the others'.
+  const double scale = static_cast<double>(members) / static_cast<double>(std::max<size_t>(machines.size(), 1));
+  outlook_.usable_bytes = static_cast<uint64_t>(std::min(usable_bytes * std::max(scale, 1.0), 1e18));
+  outlook_.crowded = are_many(crowded);
+  outlook_.tight |= outlook_.crowded;
+
+  // A few full servers hand their work to the others. Many would only fill the others too, so the run first waits for
+  // the recent steps to expire, and after that goes on with whoever has room.
+  const bool can_do_without = machines_with_room.size() >= 2;
+  if (!are_many(beyond_full) && (can_do_without || beyond_full == 0)) {
+    if (!can_do_without) full_.clear();
+    many_full_since_.reset();
+    outlook_.full = false;
+    return;
+  }
+  if (!many_full_since_) next_stuck_ = now + 2 * notice_;
+  many_full_since_ = many_full_since_.value_or(now);
+  outlook_.full = !can_do_without || now - *many_full_since_ < notice_;
+  outlook_.tight = outlook_.crowded = true;
+  if (outlook_.full && now >= next_stuck_) {
+    outlook_.stuck = true;
+    next_stuck_ = now + 2 * notice_;
+  }
+}
+
+DiskOutlook DiskPlanner::take_outlook() {
+  const DiskOutlook outlook = outlook_;
+  outlook_.stuck = false;
+  return outlook;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,56 @@
+// Keeps the pool's disks from filling. Every server reports its disk with each acknowledgement, and the leader asks
+// this class what to do. In order of growing pressure (retention_params.h): keep fewer recent steps, stop adding kept
+// steps, give a full server no new steps, and, if many are full at once, let the run wait for old steps to expire.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/ids.h"
+#include "env/runtime.h"
+#include "proto/pool.pb.h"
+
+namespace driftwell {
+
+// The state of the disks that get new steps.
+struct DiskOutlook {
+  uint64_t usable_bytes = 0;  // Of all members together.
+  bool tight = false;         // Any of them is.
+  bool crowded = false;       // Many of them are.
+  bool full = false;          // Many of them are, so the run waits.
+  bool stuck = false;         // The run has waited in vain, so kept steps must go.
+};
+
+class DiskPlanner {
+ public:
+  // `notice`: how long a step that was promised to a client may still take room.
+  explicit DiskPlanner(Duration notice) : notice_(notice) {}
+
+  void take(const pb::DiskReport& report);
+  // Decides anew, for the servers that take part now. `machines` maps each to the machine that it runs on.
+  void review(const std::map<ServerId, std::string>& machines, size_t members, Instant now);
+
+  // `stuck` is true only once for each wait, so that kept steps go a few at a time.
+  DiskOutlook take_outlook();
+  const DiskOutlook& outlook() const { return outlook_; }
+  // The servers that are out of room. They still vote and answer queries.
+  const std::set<ServerId>& full_servers() const { return full_; }
+  // Whether the pool does without this server's disk for new steps, and does not wait for it.
+  bool is_relieved(ServerId server) const;
+  // The share of its usable space that is used, or 0 if it has not reported.
+  double used_share(ServerId server) const;
+  const pb::DiskReport* report_of(ServerId server) const;
+
+ private:
+  bool refuses_writes(ServerId server) const;
+
+  const Duration notice_;
+  std::map<ServerId, pb::DiskReport> reports_;
+  std::set<ServerId> full_;
+  std::optional<Instant> many_full_since_;
+  Instant next_stuck_{};
+  DiskOutlook outlook_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,52 @@
+// Works out which copies to make, from what the servers say that they store. It is a pure function, and gives the same
+// orders for the same inventory, so a copy that is still on its way is ordered again and not sent somewhere else.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "proto/cluster.pb.h"
+#include "store/store.h"
+
+namespace driftwell {
+
+using RunStep = std::pair<RunId, Step>;
+
+// A held step, and what it should be.
+struct WantedStep {
+  uint32_t copies = 2;
+  uint64_t count = 0;   // A version is whole when its slices add up to these two.
+  uint32_t digest = 0;  // The lowest 32 bits.
+  // Which of two equally endangered steps is repaired first, from 0: those from which others are recomputed.
+  int rank = 0;
+  bool may_drop_spares = false;
+  std::vector<RunId> branches;  // These runs need it as their first step.
+};
+
+struct InventoryEntry {
+  std::string lab;
+  std::string machine;
+  bool leaving = false;  // Its copies do not count, but it can still send them.
+  double used_share = 0;
+  std::vector<pb::Holding> holdings;
+};
+using Inventory = std::map<ServerId, InventoryEntry>;
+
+struct RepairPlan {
+  std::map<ServerId, pb::RepairOrders> orders;  // For each server, the slices with the fewest copies first.
+  pb::Shortfall shortfall;
+  std::set<RunStep> unreadable;  // Some slice is on none of these servers.
+  // For each whole step, on how many staying machines its scarcest slice is.
+  std::map<RunStep, size_t> copies;
+  std::set<RunStep> complete;       // They have all the copies that this pool can give them.
+  std::set<ServerId> still_needed;  // Leaving servers with a slice that has too few copies elsewhere.
+};
+
+RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inventory& inventory);
+
+// What a store has of the steps that these holds cover.
+void list_holdings(const Store& store, const google::protobuf::RepeatedPtrField<pb::Hold>& holds,
+                   pb::NodeStatus& status);
+
+}  // namespace driftwell

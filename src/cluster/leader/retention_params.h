@@ -1,0 +1,48 @@
+// The tuned constants of retention, repair and disk planning. journal/holds.md and journal/planning-disk-space.md say
+// where they came from.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+namespace driftwell {
+
+// A packed particle takes 27 to 35 bytes.
+constexpr uint64_t kPackedBytesPerParticle = 35;
+
+// ---- Shares of a server's usable disk space. ----
+// Kept steps, checkpoints and first steps are planned to take at most this much.
+constexpr double kLastingShare = 0.45;
+// Beyond this, the recent steps shrink to the newest one, and spare copies are dropped.
+constexpr double kTightShare = 0.6;
+// Beyond this, a server gets no more copies, and the number of kept steps stops growing.
+constexpr double kCrowdedShare = 0.75;
+// Beyond this, a server gets no new steps until it is no longer crowded. The rest is for the steps under way.
+constexpr double kFullShare = 0.85;
+static_assert(kLastingShare < kTightShare && kTightShare < kCrowdedShare && kCrowdedShare < kFullShare);
+
+// ---- Limits on holds. ----
+// An inventory sends the leader about 150 bytes for each server and held step, which this bounds at 30 MB a run.
+constexpr uint64_t kMaxServerStepsKept = 200'000;
+constexpr uint64_t kMaxKeptSteps = 1000;
+// A small run may have many pins, as its steps are short and need little room.
+constexpr uint64_t kMaxPinnedParticles = 100'000'000;
+constexpr uint64_t kMaxPinsOfALargeRun = 64;
+constexpr uint64_t kMaxPinsOfASmallRun = 2048;
+constexpr uint64_t kMaxPinsOfAnOwner = 32;
+static_assert(kMaxPinsOfAnOwner < kMaxPinsOfALargeRun);
+constexpr size_t kPinsOnCrowdedDisks = 4;  // Enough to offer a new step every 10 s, each for 40 s.
+constexpr std::chrono::seconds kLongestPin = std::chrono::hours(24);
+// An upload that was given up is deleted after this long, or when so many later ones have been announced.
+constexpr std::chrono::seconds kLongestUpload = std::chrono::hours(24);
+constexpr int kMaxUploads = 4;
+
+// ---- Repair. ----
+// What a server sends for each of its compute threads, which is about 5% of a core. At this rate the 16 partners of a
+// lost server restore ten kept steps of 2 million particles a server in about 10 s.
+constexpr double kRepairBytesPerSecond = 10e6;
+constexpr double kMaxRepairBytesPerSecond = 60e6;  // Half of a gigabit link.
+// The leader rests this long for each server between two inventories, even while repairs are under way.
+constexpr std::chrono::milliseconds kInventoryRestPerServer(10);
+
+}  // namespace driftwell

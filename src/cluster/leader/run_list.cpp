@@ -1,0 +1,317 @@
+#include "cluster/leader/run_list.h"
+
+#include <algorithm>
+
+#include "dynamics/model.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using Hold = pb::Hold;
+
+constexpr int kMaxRuns = 100;  // Every server keeps the history of each in memory.
+constexpr size_t kMaxNameLength = 64;
+
+std::vector<const pb::Run*> visible_runs(const pb::ClusterConfig& config) {
+  std::vector<const pb::Run*> runs;
+  for (const pb::Run& run : config.runs()) {
+    if (!run.hidden()) runs.push_back(&run);
+  }
+  return runs;
+}
+
+template <class Test>
+bool any_hold(const pb::ClusterConfig& config, Test test) {
+  return std::ranges::any_of(config.retention().holds(), test);
+}
+
+// Whether the run still waits for its first step to be copied from its parent.
+bool is_being_branched(const pb::ClusterConfig& config, RunId run) {
+  return any_hold(config, [&](const Hold& hold) { return hold.reason() == Hold::BRANCH && hold.branch() == run; });
+}
+
+std::string describe_contents(const pb::ClusterConfig& config, const History& history, RunId run, Step from) {
+  const auto count = [&](Hold::Reason reason) {
+    const std::set<Step> steps = steps_held_for(config, run, {reason}, history.end());
+    return std::distance(steps.lower_bound(from), steps.end());
+  };
+  if (history.empty()) return "no committed step";
+  return fmt::format("its newest step ({}), {} kept steps and {} pinned ones", history.newest().step(),
+                     count(Hold::KEPT), count(Hold::PIN));
+}
+
+// Why the run is senseless, or nothing.
+std::string flaw_of(const pb::Run& run) {
+  try {
+    if (from_wire(run.physics()).version != kPhysicsVersion) return "the run is for another version of the physics";
+    if (!run.model().empty()) Model::parse(run.model());
+  } catch (const Error& error) {
+    return error.what();
+  }
+  const auto is_allowed = [](char c) { return c >= ' ' && c <= '~' && c != '/'; };
+  if (run.name().size() > kMaxNameLength || !std::ranges::all_of(run.name(), is_allowed)) {
+    return fmt::format("a run's name has at most {} plain ASCII characters, and no '/'", kMaxNameLength);
+  }
+  const bool has_source = run.model().empty() ? run.has_initial() || run.parent() != 0 : !run.has_initial();
+  if (run.id() == 0 || !has_source) return "a run needs an ID, and a model, uploaded slices or a parent";
+  if (!run.model().empty() && (run.parent() != 0 || run.first_step() != 0)) return "a model starts at step 0";
+  if (run.has_last_step() && run.last_step() < run.first_step()) {
+    return fmt::format("the last step, {}, lies before the first, {}", run.last_step(), run.first_step());
+  }
+  return "";
+}
+
+// Checks where the run's first step comes from, and for a copy of the parent's fills in its tally.
+std::string find_first_step(const pb::ClusterConfig& config, const Histories& histories, pb::Run& run) {
+  const pb::Run* parent = find_run(config, run.parent());
+  if (run.parent() != 0 && !parent) return "the run to branch from has been deleted";
+  if (run.has_initial()) {
+    const auto is_its_upload = [&](const Hold& hold) {
+      return hold.reason() == Hold::UPLOAD && hold.run() == run.id();
+    };
+    return any_hold(config, is_its_upload) ? "" : "the pool no longer has this run's uploaded particles; submit again";
+  }
+  if (!parent) return "";
+  const Step step{run.first_step()};
+  const pb::Run& source = run_with_step(config, *parent, step);
+  const History& history = history_of(histories, source.id());
+  if (step >= history.end() && step.value >= source.first_step()) {
+    return fmt::format("step {} is not committed yet", step.value);
+  }
+  if (!history.find(step) || !is_held(config, source.id(), step))
+    return fmt::format("step {} is no longer kept", step.value);
+  const Grid ours = from_wire(run.physics()).grid;
+  if (!(ours == from_wire(source.physics()).grid))
+    return "a branch that is copied in place must keep its parent's grid";
+  *run.mutable_initial() = history.find(step)->tally();
+  return "";
+}
+
+uint64_t particles_of(const pb::Run& run) {
+  return run.model().empty() ? run.initial().count() : Model::parse(run.model())->count();
+}
+
+void hide(pb::ClusterConfig& config, pb::Run& run, bool keep_for_branches) {
+  run.set_hidden(true);
+  run.clear_replaces();
+  for (pb::Run& other : *config.mutable_runs()) {
+    if (other.parent() == run.id() && !keep_for_branches) other.clear_parent();
+  }
+  auto& alerts = *config.mutable_alerts();
+  const auto is_about_it = [&](const pb::Alert& alert) { return alert.run() == run.id(); };
+  alerts.erase(std::remove_if(alerts.begin(), alerts.end(), is_about_it), alerts.end());
+}
+
+// The first step of a hidden run that none of its branches shares.
+Step shared_end(const pb::ClusterConfig& config, const pb::Run& run) {
+  Step end;
+  for (const pb::Run& other : config.runs()) {
+    if (other.parent() == run.id()) end = std::max(end, Step{other.first_step()});
+  }
+  return end;
+}
+
+bool is_unneeded(const pb::ClusterConfig& config, const pb::Run& run) {
+  const auto is_source = [&](const Hold& hold) { return hold.reason() == Hold::BRANCH && hold.run() == run.id(); };
+  return run.hidden() && run.has_suspended_at() && shared_end(config, run) == Step{} && !any_hold(config, is_source);
+}
+
+bool has_unshared_steps(const pb::ClusterConfig& config, const pb::Run& run) {
+  return run.hidden() && run.has_suspended_at() && Step{run.suspended_at()} > shared_end(config, run);
+}
+
+bool has_replaced(const pb::Run& run, const Histories& histories) {
+  return run.replaces() != 0 && !history_of(histories, run.id()).empty();
+}
+
+void drop_unshared_steps(pb::ClusterConfig& config, pb::Run& run) {
+  const Step end = shared_end(config, run);
+  run.set_suspended_at(end.value);
+  const auto is_its = [&](const Hold& hold) { return hold.run() == run.id() && hold.reason() != Hold::BRANCH; };
+  erase_holds(*config.mutable_retention(), [&](const Hold& hold) { return is_its(hold) && hold.first() >= end.value; });
+  for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
+    if (is_its(hold)) hold.set_last(std::min(range_of(hold).last, end - 1).value);
+  }
+}
+
+}  // namespace
+
+pb::Reply accept(std::string message) {
+  pb::Reply reply;
+  reply.set_message(std::move(message));
+  return reply;
+}
+
+pb::Reply refuse(std::string why) {
+  pb::Reply reply = accept(std::move(why));
+  reply.set_outcome(pb::Reply::REFUSED);
+  return reply;
+}
+
+pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command) {
+  pb::Run run = command.submit().run();
+  if (const pb::Run* known = find_run(config, run.id())) return accept(fmt::format("Run {} is added.", known->name()));
+  if (std::string why = flaw_of(run); !why.empty()) return refuse(why);
+  const bool is_copied = run.model().empty() && !run.has_initial();
+  if (std::string why = find_first_step(config, inputs.histories, run); !why.empty()) return refuse(why);
+
+  const std::vector<const pb::Run*> runs = visible_runs(config);
+  pb::Run* old = nullptr;
+  if (command.submit().replace() && !runs.empty()) {
+    if (command.run() == 0 && runs.size() > 1) return refuse("the pool has several runs; name the one to replace");
+    old = find_run(config, command.run() != 0 ? command.run() : runs[0]->id());
+    if (!old || old->hidden()) return refuse("the run to replace has been deleted");
+  }
+  if (config.runs_size() >= kMaxRuns) return refuse(fmt::format("the pool has {} runs, which is the most", kMaxRuns));
+  const auto is_taken = [&](const std::string& name) {
+    return std::ranges::any_of(runs, [&](const pb::Run* other) { return other->name() == name && other != old; });
+  };
+  if (is_taken(run.name())) return refuse(fmt::format("the pool has a run named {} already", run.name()));
+  config.set_runs_submitted(config.runs_submitted() + 1);
+  for (uint64_t number = config.runs_submitted(); run.name().empty(); ++number) {
+    if (const std::string name = fmt::format("run-{}", number); !find_run(config, name)) run.set_name(name);
+  }
+
+  run.set_suspended_at(0);
+  run.set_replaces(old ? old->id() : 0);
+  run.clear_hidden();
+  run.clear_joined_after();
+  pb::Retention& retention = *config.mutable_retention();
+  erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id(); });
+  if (const pb::Run* parent = find_run(config, run.parent())) {
+    run.set_parent_name(parent->name());
+    *run.mutable_joined_after() = parent->joined_after();
+    const pb::Run& source = run_with_step(config, *parent, {run.first_step()});
+    if (is_copied) {
+      Hold& hold = *retention.add_holds() =
+          hold_on_step(Hold::BRANCH, source.id(), {run.first_step()}, copies_of(source));
+      hold.set_branch(run.id());
+    }
+  }
+  add_first_holds(config, run);
+
+  std::string message = fmt::format("Run {} is added.", run.name());
+  message +=
+      fmt::format(" There is room for {} kept steps{}.", kept_steps_that_fit(retention, inputs, run, particles_of(run)),
+                  run.keep_every() > 0 ? "; beyond that they are thinned out evenly" : ", and none was asked for");
+  if (old) {
+    if (old->state() != pb::Run::FAILED) old->set_state(pb::Run::STOPPED);
+    const Step from = run.parent() == old->id() ? Step{run.first_step() + 1} : Step{};
+    message +=
+        fmt::format(" Run {} is stopped. When the new run has committed a step, it will be deleted with {}.",
+                    old->name(), describe_contents(config, history_of(inputs.histories, old->id()), old->id(), from));
+    if (from != Step{})
+      message += fmt::format(" Its kept steps up to {} stay, as part of the branch.", run.first_step());
+  }
+  *config.add_runs() = std::move(run);
+  return accept(message);
+}
+
+pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunId id) {
+  pb::Run* run = find_run(config, id);
+  if (!run || run->hidden()) return accept("The run is deleted.");
+  for (const Hold& hold : config.retention().holds()) {
+    const pb::Run* branch = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : nullptr;
+    if (branch && branch->parent() == id) {
+      return refuse(fmt::format("run {} is still being branched from it; wait, or delete that first", branch->name()));
+    }
+  }
+  const std::string contents = describe_contents(config, history_of(histories, id), id, {});
+  erase_holds(*config.mutable_retention(), [&](const Hold& hold) { return hold.branch() == id; });
+  hide(config, *run, false);
+  return accept(fmt::format("Run {} is deleted, with {}.", run->name(), contents));
+}
+
+bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories) {
+  return std::ranges::any_of(config.runs(), [&](const pb::Run& run) {
+    return has_replaced(run, histories) || has_unshared_steps(config, run) || is_unneeded(config, run);
+  });
+}
+
+void sweep_runs(pb::ClusterConfig& config, const Histories& histories) {
+  auto& runs = *config.mutable_runs();
+  for (pb::Run& run : runs) {
+    if (!has_replaced(run, histories)) continue;
+    if (pb::Run* old = find_run(config, run.replaces())) hide(config, *old, run.parent() == old->id());
+    run.clear_replaces();
+  }
+  // From the end, since a run may be needed only by a later one that is going too.
+  for (int i = runs.size() - 1; i >= 0; --i) {
+    if (has_unshared_steps(config, runs[i])) drop_unshared_steps(config, runs[i]);
+    if (!is_unneeded(config, runs[i])) continue;
+    erase_holds(*config.mutable_retention(), [&](const Hold& hold) { return hold.run() == runs[i].id(); });
+    runs.erase(runs.begin() + i);
+  }
+}
+
+RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked) {
+  const auto can_work = [&](const pb::Run& run) {
+    return wants_steps(run, history_of(histories, run.id())) && !is_being_branched(config, run.id());
+  };
+  const pb::Run& active = active_run(config);
+  if (can_work(active) && !blocked) return active.id();
+  // After a blocked run the search starts behind it, so that two blocked runs cannot keep a third waiting.
+  const auto& runs = config.runs();
+  const auto is_active = [&](const pb::Run& run) { return run.id() == active.id(); };
+  const auto start = can_work(active) ? std::ranges::find_if(runs, is_active) - runs.begin() + 1 : 0;
+  for (int i = 0; i < runs.size(); ++i) {
+    if (const pb::Run& run = runs[static_cast<int>((start + i) % runs.size())]; can_work(run)) return run.id();
+  }
+  return active.hidden() ? 0 : active.id();
+}
+
+void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId id) {
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (run.id() == id) {
+      run.clear_suspended_at();
+    } else if (!run.has_suspended_at()) {
+      run.set_suspended_at(history_of(histories, run.id()).end().value);
+    }
+  }
+}
+
+void note_newcomer(pb::ClusterConfig& config, const Histories& histories, ServerId server) {
+  for (pb::Run& run : *config.mutable_runs()) {
+    const Step newest = newest_or_first(run, history_of(histories, run.id()));
+    if (newest != Step{}) run.mutable_joined_after()->insert({server, newest.value});
+  }
+}
+
+void note_removal(pb::ClusterConfig& config, ServerId server) {
+  for (pb::Run& run : *config.mutable_runs()) run.mutable_joined_after()->insert({server, 0});
+}
+
+// An audit repeats only a small sample, so one that passed proves nothing about the rest of its step. Everything since
+// the server could first have worked is therefore in doubt.
+std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& histories, const pb::MemberEntry& faulty,
+                                   Step last_begun) {
+  const std::string& name = faulty.server().name();
+  std::vector<pb::Alert> alerts;
+  for (const pb::Run* run : visible_runs(config)) {
+    const auto joined = run->joined_after().find(server_id(name));
+    const Step first_doubtful{joined == run->joined_after().end() ? 1 : joined->second + 1};
+    const Step last = run->has_suspended_at() ? newest_or_first(*run, history_of(histories, run->id())) : last_begun;
+    if (last < first_doubtful) continue;
+
+    pb::Alert& alert = alerts.emplace_back();
+    alert.set_key(fmt::format("doubt {} {:x}", name, run->id()));
+    alert.set_run(run->id());
+    std::string text = fmt::format(
+        "{} is put out of work: {}, as two other servers agree. Steps {} to {} are in doubt in run {}, and so is every "
+        "later one.",
+        name, faulty.barred(), first_doubtful.value, last.value, run->name());
+    const pb::Run& source = run_with_step(config, *run, first_doubtful - 1);
+    std::set<Step> sound = lasting_steps(config, source.id(), first_doubtful);
+    if (is_held(config, source.id(), first_doubtful - 1)) sound.insert(first_doubtful - 1);
+    if (!sound.empty()) {
+      const Step step = *sound.rbegin();
+      *config.mutable_retention()->add_holds() = hold_on_step(Hold::TRUSTED, source.id(), step, kCheckpointCopies);
+      text += fmt::format(" Step {} is the last stored one before them, and is held: branch from it.", step.value);
+    }
+    alert.set_text(text);
+  }
+  return alerts;
+}
+
+}  // namespace driftwell

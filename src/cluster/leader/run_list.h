@@ -1,0 +1,38 @@
+// Changes the pool's list of runs: submitting, deleting, and choosing the run to work on. These are pure functions on
+// the leader's draft of the cluster configuration.
+//
+// A run is removed in two stages, so that no step under way loses its data. First it is hidden, which takes its name
+// away. When it is no longer active, and no branch needs it, `sweep_runs` takes it and its holds out of the list.
+#pragma once
+
+#include "cluster/leader/retention_policy.h"
+
+namespace driftwell {
+
+pb::Reply accept(std::string message = "");
+pb::Reply refuse(std::string why);
+
+// A command that is repeated has no further effect. The replies say what is kept and what is deleted.
+pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command);
+pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunId run);
+
+// Whether `sweep_runs` would change anything.
+bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories);
+// Hides each run whose replacement has committed a step, and removes what hidden runs no longer need.
+void sweep_runs(pb::ClusterConfig& config, const Histories& histories);
+
+// The run that the pool should work on, or 0 for none. The active run keeps the pool while it wants steps, unless it is
+// `blocked`. After that the others have their turns in the order of their submission.
+RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked);
+// No step of the active run may be under way.
+void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId run);
+
+// Notes that a server which is not a member is about to get work, or that a member is being removed.
+void note_newcomer(pb::ClusterConfig& config, const Histories& histories, ServerId server);
+void note_removal(pb::ClusterConfig& config, ServerId server);
+// A server was caught computing wrongly. For each run that it may have worked on, this holds the last stored step that
+// it cannot have spoiled, and returns an alert.
+std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& histories, const pb::MemberEntry& faulty,
+                                   Step last_begun);
+
+}  // namespace driftwell

@@ -1,0 +1,307 @@
+#include "cluster/leader/storage_manager.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "cluster/leader/campaign.h"
+#include "cluster/leader/retention_params.h"
+#include "cluster/leader/run_list.h"
+
+namespace driftwell {
+namespace {
+
+using Hold = pb::Hold;
+
+constexpr size_t kMaxListed = 8;  // In an alert.
+
+// Steps from which others can be recomputed are repaired first, and those that only the pool asked for last.
+int rank_of(const Hold& hold) {
+  if (hold.reason() == Hold::KEPT) return 1;
+  return hold.reason() != Hold::PIN ? 0 : hold.owner().empty() ? 2 : 1;
+}
+
+bool is_checkpoint(const Hold& hold) { return hold.reason() == Hold::INITIAL || hold.reason() == Hold::CHECKPOINT; }
+
+template <class Item>
+std::string list_some(const std::vector<Item>& items) {
+  const size_t listed = std::min(items.size(), kMaxListed);
+  const std::string rest = listed < items.size() ? fmt::format(" and {} more", items.size() - listed) : "";
+  return fmt::format("{}{}", fmt::join(items.begin(), items.begin() + listed, ", "), rest);
+}
+
+std::vector<std::string> names_of_members(const pb::ClusterConfig& config, const std::function<bool(ServerId)>& test) {
+  std::vector<std::string> names;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (test(id_of(member.server()))) names.push_back(member.server().name());
+  }
+  return names;
+}
+
+}  // namespace
+
+StorageManager::StorageManager(Parts parts, Epoch epoch, std::optional<Step> start)
+    : parts_(parts),
+      epoch_(epoch),
+      start_(start),
+      next_inventory_(parts.context.now() + parts.context.options.timing.suspicion) {}
+
+RetentionInputs StorageManager::inputs() const {
+  const LogReplicator& replicator = parts_.replicator;
+  const RunId run = active_run(replicator.config()).id();
+  const std::optional<Version>& stored = replicator.stored_version();
+  return {.config = replicator.config(),
+          .histories = parts_.metadata.histories(),
+          .timing = parts_.context.options.timing,
+          .clock_ms = parts_.metadata.clock_ms(),
+          .disks = parts_.disks.outlook(),
+          .oldest_owed = parts_.window.floor(run, parts_.context.now()),
+          .recovery_step = run != replicator.opening_run() ? std::nullopt
+                           : stored                        ? stored->step
+                                                           : start_};
+}
+
+void StorageManager::review_holds() {
+  LogReplicator& replicator = parts_.replicator;
+  if (has_runs_to_sweep(replicator.config(), parts_.metadata.histories())) {
+    sweep_runs(replicator.amend(), parts_.metadata.histories());
+  }
+  RetentionInputs known = inputs();
+  known.disks = parts_.disks.take_outlook();
+  pb::Retention retention = replicator.config().retention();
+  driftwell::review_holds(retention, known);
+  replicator.set_retention(std::move(retention));
+}
+
+void StorageManager::tick(bool stepping) {
+  LogReplicator& replicator = parts_.replicator;
+  const Instant now = parts_.context.now();
+  const Duration unit = parts_.context.options.timing.suspicion;
+  if (std::exchange(stepping_, stepping) && !stepping) next_inventory_ = std::min(next_inventory_, now + rest());
+  if (!replicator.committed_plan() || now < next_review_) return;
+  next_review_ = now + unit / 8;
+  review_holds();
+  report_disks();
+
+  // Disks are reported with acknowledgements, so a pool that waits for room sends appends with no news.
+  if (!parts_.disks.full_servers().empty() && now >= next_disk_reports_) {
+    next_disk_reports_ = now + unit / 2;
+    replicator.when_committed([] {});
+  }
+  if (inventory_) return;
+  const auto awaits_copies = [&](const Hold& hold) {
+    const bool is_stored = !parts_.metadata.history(hold.run()).empty();
+    return hold.reason() == Hold::BRANCH || (is_checkpoint(hold) && !hold.complete() && is_stored);
+  };
+  const bool is_urgent = std::ranges::any_of(replicator.config().retention().holds(), awaits_copies);
+  if (now >= next_inventory_ || (is_urgent && now >= last_inventory_ + rest())) take_inventory();
+}
+
+void StorageManager::empty(ServerId server, Step last_step, bool for_good) {
+  const auto [entry, is_new] = leaving_.try_emplace(server);
+  if (!is_new && entry->second.last_step >= last_step && entry->second.for_good == for_good) return;
+  entry->second = {last_step, for_good};
+  next_inventory_ = std::min(next_inventory_, parts_.context.now() + rest());
+}
+
+void StorageManager::keep_all_but(const std::set<ServerId>& leaving) {
+  std::erase_if(leaving_, [&](const auto& entry) { return !leaving.contains(entry.first); });
+}
+
+StorageManager::Progress StorageManager::progress_of(ServerId server) const {
+  const auto found = leaving_.find(server);
+  return found == leaving_.end() ? Progress::copying : found->second.progress;
+}
+
+// Whether it may hold recent steps that no inventory covers.
+bool StorageManager::has_recent_steps(const Leaving& leaving) const {
+  const pb::ClusterConfig& config = *parts_.metadata.config();
+  const RunId active = active_run(config).id();
+  return std::ranges::any_of(config.retention().holds(), [&](const Hold& hold) {
+    if (hold.reason() != Hold::RECENT || (hold.run() == active && Step{hold.first()} > leaving.last_step)) return false;
+    const bool is_only_newest = Step{hold.first() + 1} >= parts_.metadata.history(hold.run()).end();
+    return !is_only_newest || (hold.run() == active && stepping_);
+  });
+}
+
+std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
+  const pb::ClusterConfig& config = parts_.replicator.config();
+  std::map<RunStep, WantedStep> wanted;
+  const auto want = [&](const pb::Run& run, Step step, const Hold& hold, uint32_t copies) {
+    const pb::Commit* commit = parts_.metadata.history(run.id()).find(step);
+    const pb::Run* first_of = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : &run;
+    if (!commit && !(first_of && first_of->has_initial() && first_of->first_step() == step.value)) return;
+    const pb::Tally& tally = commit ? commit->tally() : first_of->initial();
+    const WantedStep fresh{copies, tally.count(), static_cast<uint32_t>(tally.state_low()), rank_of(hold), true};
+    WantedStep& entry = wanted.try_emplace({run.id(), step}, fresh).first->second;
+    entry.copies = std::max(entry.copies, copies);
+    entry.rank = std::min(entry.rank, rank_of(hold));
+    entry.may_drop_spares = step < oldest_recent_step(config, run.id());
+    if (hold.reason() == Hold::BRANCH) entry.branches.push_back(hold.branch());
+  };
+
+  for (const Hold& hold : config.retention().holds()) {
+    const pb::Run* run = find_run(config, hold.run());
+    if (!run) continue;
+    const History& history = parts_.metadata.history(run->id());
+    if (hold.reason() == Hold::RECENT) {
+      const bool at_rest = run->has_suspended_at() || !stepping_;
+      if (at_rest && !hold.has_expires_ms()) want(*run, newest_or_first(*run, history), hold, copies_of(*run));
+    } else if (hold.reason() == Hold::PIN && hold.owner().empty() && leaving_.empty()) {
+      continue;  // Like a recent step, it would probably expire before it is copied.
+    } else if (hold.copies() > 0) {
+      const Step end = hold.reason() == Hold::KEPT ? history.end() : Step{hold.first() + 1};
+      for (const Step step : steps_of(hold, end)) want(*run, step, hold, hold.copies());
+    }
+  }
+  return wanted;
+}
+
+Duration StorageManager::rest() const {
+  return parts_.context.options.timing.suspicion / 2 +
+         kInventoryRestPerServer * parts_.replicator.config().members_size();
+}
+
+void StorageManager::take_inventory() {
+  const Plan& tree = *parts_.replicator.committed_plan();
+  last_inventory_ = parts_.context.now();
+  std::map<RunStep, WantedStep> wanted = wanted_steps();
+  pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
+  for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);
+  const Step committed_end = parts_.replicator.committed_end();
+  for (auto& [server, leaving] : leaving_) {
+    const bool has_all_steps = !stepping_ || committed_end > leaving.last_step;
+    const bool is_present = tree.parents.contains(server);
+    leaving.in_inventory = !is_present || (has_all_steps && !(leaving.for_good && has_recent_steps(leaving)));
+  }
+
+  PollTargets targets;
+  for (const auto& entry : tree.parents) targets[entry.first].contact.set_server(entry.first);
+  const auto done = [this, wanted = std::move(wanted), asked = targets.size()](pb::Answers answers) mutable {
+    const auto is_willing = [](const pb::NodeStatus& status) { return status.willing(); };
+    if (std::cmp_equal(std::ranges::count_if(answers.servers(), is_willing), asked)) {
+      return plan(std::move(wanted), std::move(answers));
+    }
+    // A server that did not answer would seem to have lost everything.
+    next_inventory_ = parts_.context.now() + rest();
+    inventory_.reset();
+  };
+  parts_.polls.ask(question, targets, inventory_.emplace().guard(done));
+}
+
+void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answers) {
+  Inventory inventory;
+  for (pb::NodeStatus& status : *answers.mutable_servers()) {
+    const ServerId id = id_of(status.server());
+    parts_.disks.take(status.disk());
+    auto& holdings = *status.mutable_holdings();
+    inventory[id] = {status.server().lab(),
+                     status.server().machine(),
+                     leaving_.contains(id),
+                     parts_.disks.full_servers().contains(id) ? 1 : parts_.disks.used_share(id),
+                     {std::make_move_iterator(holdings.begin()), std::make_move_iterator(holdings.end())}};
+  }
+  const std::set<ServerId> present = ids_of(inventory);
+  const auto plan = std::make_shared<RepairPlan>();
+  parts_.context.attempt(
+      Queue::plan,
+      [plan, wanted = std::move(wanted), inventory = std::move(inventory)] { *plan = plan_repairs(wanted, inventory); },
+      inventory_->guard([this, plan, present](const std::exception_ptr& failure) {
+        next_inventory_ = parts_.context.now() + rest();
+        if (!failure) carry_out(std::move(*plan), present);
+        inventory_.reset();
+      }));
+}
+
+void StorageManager::carry_out(RepairPlan plan, const std::set<ServerId>& present) {
+  // A run that has committed nothing has lost nothing: its first step may still be in the making.
+  std::erase_if(plan.unreadable, [&](const RunStep& step) { return parts_.metadata.history(step.first).empty(); });
+  plan.shortfall.set_unreadable_steps(plan.unreadable.size());
+  for (auto& [server, orders] : plan.orders) {
+    pb::Datagram datagram;
+    *datagram.mutable_repair_orders() = std::move(orders);
+    datagram.mutable_repair_orders()->set_epoch(epoch_.value);
+    parts_.context.notify(server, datagram);
+  }
+  note_finished_copies(plan);
+  report_unreadable(plan, present);
+
+  bool waits = !plan.orders.empty() || plan.shortfall.bytes() > 0;
+  for (auto& [server, leaving] : leaving_) {
+    if (leaving.in_inventory && present.contains(server)) {
+      // A server that will return need not wait for copies that nobody has room for.
+      const bool is_needed = plan.still_needed.contains(server) && (leaving.for_good || !plan.orders.empty());
+      leaving.progress = is_needed ? Progress::copying : Progress::done;
+    } else if (leaving.in_inventory) {
+      leaving.progress = !plan.orders.empty()      ? Progress::copying
+                         : plan.unreadable.empty() ? Progress::done
+                                                   : Progress::may_hold_last_copy;
+    }
+    waits |= leaving.progress == Progress::copying;
+  }
+  if (!waits) next_inventory_ = parts_.context.now() + std::max(rest(), parts_.context.options.timing.inventory_every);
+}
+
+void StorageManager::note_finished_copies(const RepairPlan& plan) {
+  pb::Retention retention = parts_.replicator.config().retention();
+  *retention.mutable_shortfall() = plan.shortfall;
+  for (Hold& hold : *retention.mutable_holds()) {
+    if (!is_checkpoint(hold) || hold.complete() || !plan.complete.contains({hold.run(), {hold.first()}})) continue;
+    hold.set_complete(true);
+    parts_.context.event("checkpoint completed");
+  }
+  erase_holds(retention, [&](const Hold& hold) {
+    const Step step{hold.first()};
+    // A new checkpoint does not wait for absent servers. A later step takes its place.
+    if (hold.reason() == Hold::CHECKPOINT) return !hold.complete() && plan.unreadable.contains({hold.run(), step});
+    const auto branch = plan.copies.find({hold.branch(), step});
+    return hold.reason() == Hold::BRANCH && branch != plan.copies.end() && branch->second >= 2;
+  });
+  parts_.replicator.set_retention(std::move(retention));
+}
+
+// An unreadable step stays held, and its other slices stay stored, since a server or a disk may yet return.
+void StorageManager::report_unreadable(const RepairPlan& plan, const std::set<ServerId>& present) {
+  const pb::ClusterConfig& config = parts_.replicator.config();
+  const std::vector<std::string> absent = names_of_members(config, [&](ServerId id) { return !present.contains(id); });
+  for (int i = 0; i < config.runs_size(); ++i) {
+    const pb::Run& run = config.runs(i);
+    std::vector<uint64_t> steps;
+    for (const auto& [id, step] : plan.unreadable) {
+      if (id == run.id() && is_held(config, id, step)) steps.push_back(step.value);
+    }
+    const std::string which = fmt::format("Kept step{} {}", steps.size() > 1 ? "s" : "", list_some(steps));
+    const std::string text =
+        steps.empty() ? ""
+        : absent.empty()
+            ? fmt::format("{} {} lost: no server holds some slices (run {})", which, steps.size() > 1 ? "are" : "is",
+                          run.name())
+            : fmt::format("{} cannot be read, and will be lost unless an absent server returns (run {}): {}", which,
+                          run.name(), list_some(absent));
+    if (parts_.replicator.set_alert(fmt::format("unreadable {:x}", run.id()), text, run.id()) && !text.empty()) {
+      parts_.context.event("kept step lost");
+    }
+  }
+}
+
+void StorageManager::report_disks() {
+  LogReplicator& replicator = parts_.replicator;
+  const DiskPlanner& disks = parts_.disks;
+  std::string text;
+  if (!disks.full_servers().empty()) {
+    const auto is_full = [&](ServerId id) { return disks.full_servers().contains(id); };
+    text =
+        fmt::format("The disks of {} are nearly full, so {}", list_some(names_of_members(replicator.config(), is_full)),
+                    disks.outlook().full ? "the run waits for room; delete a run, release pins or raise --disk"
+                                         : "they get no new steps");
+  }
+  replicator.set_alert("full disks", text);
+  const pb::Run& run = active_run(replicator.config());
+  if (run.id() == 0 || run.hidden()) return;
+  if (replicator.set_alert(fmt::format("thinned {:x}", run.id()),
+                           describe_thinning(replicator.config().retention(), run), run.id())) {
+    parts_.context.event("kept steps thinned");
+  }
+}
+
+}  // namespace driftwell

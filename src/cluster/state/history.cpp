@@ -1,0 +1,122 @@
+#include "cluster/state/history.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/errors.h"
+#include "cluster/state/holds.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kChunkCommits = 64;
+constexpr uint64_t kRecentSteps = 4096;   // Far more than a client that follows the run can fall behind.
+constexpr uint64_t kOlderSamples = 1024;  // Enough for a plot of the whole run.
+constexpr uint64_t kStepsWithCosts = 512;
+
+}  // namespace
+
+const pb::Commit& History::newest() const {
+  DW_CHECK(!empty());
+  return *chunks_.back()->back();
+}
+
+const pb::Commit* History::find(Step step) const {
+  const auto chunk = std::partition_point(chunks_.begin(), chunks_.end(),
+                                          [&](const auto& c) { return c->back()->step() < step.value; });
+  if (chunk == chunks_.end()) return nullptr;
+  for (const auto& commit : **chunk) {
+    if (commit->step() == step.value) return commit.get();
+  }
+  return nullptr;
+}
+
+std::vector<const pb::Commit*> History::since(Step step) const {
+  std::vector<const pb::Commit*> commits;
+  for (const auto& chunk : chunks_) {
+    if (chunk->back()->step() < step.value) continue;
+    for (const auto& commit : *chunk) {
+      if (commit->step() >= step.value) commits.push_back(commit.get());
+    }
+  }
+  return commits;
+}
+
+History History::before(Step step) const {
+  History earlier;
+  for (const auto& chunk : chunks_) {
+    if (chunk->back()->step() < step.value) {
+      earlier.chunks_.push_back(chunk);
+      continue;
+    }
+    for (const auto& commit : *chunk) {
+      if (commit->step() < step.value) earlier.push(commit);
+    }
+  }
+  return earlier;
+}
+
+void History::add(pb::Commit commit) {
+  if (const pb::Commit* known = find({commit.step()}); known && known->epoch() < commit.epoch()) {
+    if (known->tally().state_low() != commit.tally().state_low()) *this = before({commit.step()});
+  }
+  if (commit.step() >= end().value) push(std::make_shared<const pb::Commit>(std::move(commit)));
+}
+
+void History::push(std::shared_ptr<const pb::Commit> commit) {
+  Chunk last;
+  if (!empty() && chunks_.back()->size() < kChunkCommits) {
+    last = *chunks_.back();
+    chunks_.pop_back();
+  }
+  last.push_back(std::move(commit));
+  chunks_.push_back(std::make_shared<const Chunk>(std::move(last)));
+}
+
+void History::thin(const pb::ClusterConfig& config, RunId run) {
+  if (empty()) return;
+  const uint64_t first = chunks_.front()->front()->step();
+  const uint64_t last = end().value;
+  const uint64_t whole_from =
+      std::min(last - std::min(last, kRecentSteps), newest_checkpoint(config, run).value_or(Step{}).value);
+  const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
+  History thinned;
+  for (const auto& chunk : chunks_) {
+    for (auto commit : *chunk) {
+      const uint64_t step = commit->step();
+      // The second step has the first energies, against which all later ones are judged.
+      if (step < whole_from && step % stride != 0 && step > first + 1 && !is_held(config, run, {step})) continue;
+      if (commit->has_costs() && step + kStepsWithCosts < last) {
+        auto bare = std::make_shared<pb::Commit>(*commit);
+        bare->clear_costs();
+        commit = std::move(bare);
+      }
+      thinned.push(std::move(commit));
+    }
+  }
+  *this = std::move(thinned);
+}
+
+const History& history_of(const Histories& histories, RunId run) {
+  static const History kEmpty;
+  const auto found = histories.find(run);
+  return found == histories.end() ? kEmpty : found->second;
+}
+
+void keep_longer_histories(Commits& into, Commits from) {
+  if (from.empty()) return;
+  const auto ends_of = [](const Commits& commits) {
+    std::map<RunId, std::pair<uint64_t, uint64_t>> ends;
+    for (const pb::Commit& commit : commits) ends[commit.run()] = {commit.step() + 1, commit.epoch()};
+    return ends;
+  };
+  auto ours = ends_of(into);
+  auto theirs = ends_of(from);
+  const auto is_superseded = [&](const pb::Commit& commit) { return theirs[commit.run()] > ours[commit.run()]; };
+  into.erase(std::remove_if(into.begin(), into.end(), is_superseded), into.end());
+  for (pb::Commit& commit : from) {
+    if (is_superseded(commit)) *into.Add() = std::move(commit);
+  }
+}
+
+}  // namespace driftwell

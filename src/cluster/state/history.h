@@ -1,0 +1,49 @@
+// The record of the steps that each run has committed.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/ids.h"
+#include "proto/pool.pb.h"
+
+namespace driftwell {
+
+// The commits of one run: every recent one, and ever fewer of the older ones. Cheap to copy.
+class History {
+ public:
+  bool empty() const { return chunks_.empty(); }
+  const pb::Commit& newest() const;
+  const pb::Commit* find(Step step) const;
+  // Those from `step` on, rising. The pointers last as long as this object is unchanged.
+  std::vector<const pb::Commit*> since(Step step) const;
+
+  // The first step whose commit is not known.
+  Step end() const { return empty() ? Step{} : Step{newest().step() + 1}; }
+  History before(Step step) const;
+
+  // Ignores a commit that is not newer than all the others, unless it is a later epoch's and has another digest. Then
+  // the one before came from faulty hardware and never reached a majority, and goes with all that followed it.
+  void add(pb::Commit commit);
+  // Bounds the size. Keeps the commits of the steps that the configuration holds, and all from the last checkpoint on.
+  void thin(const pb::ClusterConfig& config, RunId run);
+
+ private:
+  using Chunk = std::vector<std::shared_ptr<const pb::Commit>>;
+  void push(std::shared_ptr<const pb::Commit> commit);
+
+  std::vector<std::shared_ptr<const Chunk>> chunks_;  // None is empty.
+};
+
+using Histories = std::map<RunId, History>;
+
+// An empty history if the run has none.
+const History& history_of(const Histories& histories, RunId run);
+
+using Commits = google::protobuf::RepeatedPtrField<pb::Commit>;
+
+// Each list has the commits of several runs, one run after another. For each run, `into` gets the longer history.
+void keep_longer_histories(Commits& into, Commits from);
+
+}  // namespace driftwell

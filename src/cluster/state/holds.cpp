@@ -1,0 +1,149 @@
+#include "cluster/state/holds.h"
+
+#include <algorithm>
+
+#include "cluster/state/runs.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+pb::Hold& add_open_hold(pb::ClusterConfig& config, pb::Hold::Reason reason, RunId run, uint64_t first) {
+  pb::Hold& hold = *config.mutable_retention()->add_holds();
+  hold.set_reason(reason);
+  hold.set_run(run);
+  hold.set_first(first);
+  return hold;
+}
+
+void add_kept_hold(pb::ClusterConfig& config, const pb::Run& run, uint64_t first) {
+  if (run.keep_every() == 0) return;
+  pb::Hold& kept = add_open_hold(config, pb::Hold::KEPT, run.id(), first);
+  kept.set_stride(run.keep_every());
+  kept.set_copies(copies_of(run));
+}
+
+}  // namespace
+
+pb::Hold hold_on_step(pb::Hold::Reason reason, RunId run, Step step, uint32_t copies) {
+  pb::Hold hold;
+  hold.set_reason(reason);
+  hold.set_run(run);
+  hold.set_first(step.value);
+  hold.set_last(step.value);
+  hold.set_copies(copies);
+  return hold;
+}
+
+StepRange range_of(const pb::Hold& hold) {
+  return {{hold.first()}, {hold.has_last() ? hold.last() : UINT64_MAX}, std::max<uint64_t>(hold.stride(), 1)};
+}
+
+bool is_readable(const pb::Hold& hold) {
+  return hold.reason() != pb::Hold::RECOVERY && hold.reason() != pb::Hold::UPLOAD;
+}
+
+bool is_held(const pb::ClusterConfig& config, RunId run, Step step) {
+  return std::ranges::any_of(config.retention().holds(), [&](const pb::Hold& hold) {
+    return hold.run() == run && is_readable(hold) && range_of(hold).contains(step);
+  });
+}
+
+std::vector<Step> steps_of(const pb::Hold& hold, Step end) {
+  constexpr size_t kMaxSteps = 1 << 16;  // Far more than any hold covers, unless it came from a faulty peer.
+  const StepRange range = range_of(hold);
+  std::vector<Step> steps;
+  Step step = range.first + (range.stride - range.first.value % range.stride) % range.stride;
+  for (; step < end && range.contains(step) && steps.size() < kMaxSteps; step = step + range.stride) {
+    steps.push_back(step);
+  }
+  return steps;
+}
+
+std::set<Step> steps_held_for(const pb::ClusterConfig& config, RunId run,
+                              std::initializer_list<pb::Hold::Reason> reasons, Step end) {
+  std::set<Step> steps;
+  for (const pb::Hold& hold : config.retention().holds()) {
+    if (hold.run() != run || std::ranges::find(reasons, hold.reason()) == reasons.end()) continue;
+    for (const Step step : steps_of(hold, end)) steps.insert(step);
+  }
+  return steps;
+}
+
+std::set<Step> lasting_steps(const pb::ClusterConfig& config, RunId run, Step end) {
+  using Hold = pb::Hold;
+  return steps_held_for(config, run,
+                        {Hold::INITIAL, Hold::CHECKPOINT, Hold::KEPT, Hold::PIN, Hold::BRANCH, Hold::TRUSTED}, end);
+}
+
+std::vector<uint64_t> kept_step_numbers(const pb::ClusterConfig& config, const pb::Run& run,
+                                        const Histories& histories) {
+  std::vector<uint64_t> numbers;
+  for (const pb::Run* source : lineage_of(config, run)) {
+    for (const Step step :
+         steps_held_for(config, source->id(), {pb::Hold::KEPT}, history_of(histories, source->id()).end())) {
+      if (&run_with_step(config, run, step) == source) numbers.push_back(step.value);
+    }
+  }
+  return numbers;
+}
+
+Step oldest_recent_step(const pb::ClusterConfig& config, RunId run) {
+  std::vector<StepRange> ranges;
+  for (const pb::Hold& hold : config.retention().holds()) {
+    if (hold.run() == run && hold.reason() == pb::Hold::RECENT) ranges.push_back(range_of(hold));
+  }
+  if (ranges.empty()) return {};
+  std::ranges::sort(ranges, std::greater(), &StepRange::last);
+  Step oldest = ranges.front().first;
+  for (const StepRange& range : ranges) {
+    if (range.first < oldest && range.last >= oldest - 1) oldest = range.first;
+  }
+  return oldest;
+}
+
+std::optional<Step> newest_checkpoint(const pb::ClusterConfig& config, RunId run) {
+  std::optional<Step> newest;
+  for (const pb::Hold& hold : config.retention().holds()) {
+    if (hold.run() == run && hold.complete()) newest = std::max(newest, std::optional(Step{hold.first()}));
+  }
+  return newest;
+}
+
+Retention store_retention(const pb::ClusterConfig& config, const Version& committed) {
+  Retention retention{.committed = committed};
+  for (const pb::Run& run : config.runs()) retention.runs[run.id()].physics = from_wire(run.physics());
+  for (const pb::Hold& hold : config.retention().holds()) retention.runs[hold.run()].held.push_back(range_of(hold));
+  return retention;
+}
+
+void add_first_holds(pb::ClusterConfig& config, const pb::Run& run) {
+  // A model can make its first step again. Particles that came from elsewhere cannot be replaced.
+  const uint32_t copies = std::max(copies_of(run), run.model().empty() ? kCheckpointCopies : 0);
+  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::INITIAL, run.id(), {run.first_step()}, copies);
+  add_open_hold(config, pb::Hold::RECENT, run.id(), run.first_step());
+  add_kept_hold(config, run, run.first_step());
+}
+
+void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
+  if (config.runs().empty() || config.has_retention()) return;
+  pb::Run& run = *config.mutable_runs(0);
+  if (run.name().empty()) run.set_name("run-1");
+  config.set_runs_submitted(1);
+  add_open_hold(config, pb::Hold::RECENT, run.id(), floor.value);
+  add_kept_hold(config, run, config.legacy_kept().empty() ? floor.value : config.legacy_kept(0));
+  pb::Retention& retention = *config.mutable_retention();
+  if (config.has_legacy_checkpoint()) {
+    const Step step{config.legacy_checkpoint()};
+    (*retention.add_holds() = hold_on_step(pb::Hold::CHECKPOINT, run.id(), step, kCheckpointCopies)).set_complete(true);
+  }
+  for (const auto& pin : config.legacy_pins()) {
+    pb::Hold& hold = *retention.add_holds() = hold_on_step(pb::Hold::PIN, run.id(), {pin.first}, copies_of(run));
+    hold.set_expires_ms(uint64_t{1000} * pin.second);
+  }
+  config.clear_legacy_checkpoint();
+  config.clear_legacy_kept();
+  config.clear_legacy_pins();
+}
+
+}  // namespace driftwell

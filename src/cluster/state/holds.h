@@ -1,0 +1,50 @@
+// Questions about the holds in a cluster configuration. The holds are the one list of what stays on disk (see Hold in
+// proto/pool.proto): the leader repairs by it, every store deletes by it, and queries learn from it what they can read.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "base/ids.h"
+#include "cluster/state/history.h"
+#include "store/store.h"
+
+namespace driftwell {
+
+// A checkpoint must outlast the loss of two machines.
+constexpr uint32_t kCheckpointCopies = 3;
+
+pb::Hold hold_on_step(pb::Hold::Reason reason, RunId run, Step step, uint32_t copies);
+StepRange range_of(const pb::Hold& hold);
+
+// Whether clients may read the steps that the hold covers.
+bool is_readable(const pb::Hold& hold);
+// Whether a readable hold covers the step.
+bool is_held(const pb::ClusterConfig& config, RunId run, Step step);
+
+// The steps before `end` that the hold covers.
+std::vector<Step> steps_of(const pb::Hold& hold, Step end);
+// The run's steps before `end` that are held for one of these reasons.
+std::set<Step> steps_held_for(const pb::ClusterConfig& config, RunId run,
+                              std::initializer_list<pb::Hold::Reason> reasons, Step end);
+// Those that are held one by one, and not just for being recent.
+std::set<Step> lasting_steps(const pb::ClusterConfig& config, RunId run, Step end);
+
+// The run's committed k-th steps that are held, with those that it shares with its ancestors. Rising.
+std::vector<uint64_t> kept_step_numbers(const pb::ClusterConfig& config, const pb::Run& run,
+                                        const Histories& histories);
+
+// The first of the unbroken series of recent steps that ends with the newest.
+Step oldest_recent_step(const pb::ClusterConfig& config, RunId run);
+// The newest checkpoint whose copies were all made. A run's first step is its first checkpoint.
+std::optional<Step> newest_checkpoint(const pb::ClusterConfig& config, RunId run);
+
+// The holds as a store needs them. Throws DataError if a run's physics is senseless.
+Retention store_retention(const pb::ClusterConfig& config, const Version& committed);
+
+// Adds the holds with which every run starts: its first step, its recent steps, and every k-th.
+void add_first_holds(pb::ClusterConfig& config, const pb::Run& run);
+// Turns what version 0.1 kept into holds. `floor` is its oldest recent step. Does nothing to a newer configuration.
+void upgrade_to_holds(pb::ClusterConfig& config, Step floor);
+
+}  // namespace driftwell

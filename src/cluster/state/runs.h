@@ -1,0 +1,48 @@
+// Questions about the runs in a cluster configuration. A pool holds many runs and works on one of them at a time, the
+// active run. The others are suspended: they wait for their turn or have ended, and go on answering queries.
+#pragma once
+
+#include <string_view>
+#include <utility>
+
+#include "cluster/state/history.h"
+
+namespace driftwell {
+
+// An epoch is a count above random bits, so that candidates who cannot hear each other still choose different ones.
+constexpr int kEpochRandomBits = 24;
+
+// Of two cluster configurations, the one with the later version wins.
+using ConfigVersion = std::pair<uint64_t, uint64_t>;
+inline ConfigVersion config_version(const pb::ClusterConfig& config) { return {config.epoch(), config.revision()}; }
+
+// How many machines must store each slice of a step.
+inline uint32_t copies_of(const pb::Run& run) { return std::max(run.copies(), 2U); }
+
+// These return null if there is no such run. Hidden runs have no name.
+const pb::Run* find_run(const pb::ClusterConfig& config, RunId id);
+pb::Run* find_run(pb::ClusterConfig& config, RunId id);
+const pb::Run* find_run(const pb::ClusterConfig& config, std::string_view name);
+
+// These return a run whose ID is 0 if there is none.
+const pb::Run& active_run(const pb::ClusterConfig& config);
+// The run that a client means if it names none: the last submitted one that has committed a step, or else the last.
+const pb::Run& default_run(const pb::ClusterConfig& config, const Histories& histories);
+// The run whose slices and commits stand for this step of `run`. That is `run` itself, unless the step lies before the
+// start of a branch and the pool still has its parent.
+const pb::Run& run_with_step(const pb::ClusterConfig& config, const pb::Run& run, Step step);
+
+// The run and those of its ancestors that the pool still has, the oldest first.
+std::vector<const pb::Run*> lineage_of(const pb::ClusterConfig& config, const pb::Run& run);
+
+std::vector<std::string> alert_texts(const pb::ClusterConfig& config);
+
+// Whether the operator wants the run to commit more steps than it has. Even a paused run commits its first.
+bool wants_steps(const pb::Run& run, const History& history);
+
+// The run's newest committed step, or else its first.
+inline Step newest_or_first(const pb::Run& run, const History& history) {
+  return {history.empty() ? run.first_step() : history.newest().step()};
+}
+
+}  // namespace driftwell
