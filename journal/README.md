@@ -7,6 +7,11 @@ entry's figures are those of its day. [The documents](../docs/architecture.md) d
 Some entries cite *the design study* or *the prototype*. These are measurements and a throwaway program that were made
 before this code was written, and are not in the repository.
 
+## What stays on disk
+
+- [One list of holds](holds.md): seven ways to keep a step became one, and a pool holds many runs.
+- [Planning disk space](planning-disk-space.md): a reserve, a window that shrinks, and kept steps that thin out evenly.
+
 ## Gravity
 
 - [The force method](force-method.md): a fast multipole method with 16 targets in the SIMD lanes.

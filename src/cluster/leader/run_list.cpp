@@ -295,7 +295,7 @@ std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& h
     if (last < first_doubtful) continue;
 
     pb::Alert& alert = alerts.emplace_back();
-    alert.set_key(fmt::format("doubt {} {:x}", name, run->id()));
+    alert.set_key(fmt::format("doubt {} {:x} {}", name, run->id(), last_begun.value));
     alert.set_run(run->id());
     std::string text = fmt::format(
         "{} is put out of work: {}, as two other servers agree. Steps {} to {} are in doubt in run {}, and so is every "

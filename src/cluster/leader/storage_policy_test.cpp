@@ -1,0 +1,151 @@
+// The pure parts of retention: the policy, the disk planner and the repair plan.
+#include <gmock/gmock.h>
+
+#include "cluster/leader/repair_plan.h"
+#include "cluster/leader/retention_params.h"
+#include "cluster/leader/retention_policy.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr RunId kRun = 7;
+constexpr uint64_t kParticles = 999;
+
+class RetentionPolicyTest : public testing::Test {
+ protected:
+  void start(uint64_t keep_every, uint64_t room_for_steps) {
+    pb::Run& run = *config.add_runs();
+    run.set_id(kRun);
+    run.set_keep_every(keep_every);
+    run.set_keep_bytes(room_for_steps * (kParticles + 1) * kPackedBytesPerParticle * 2);
+    add_first_holds(config, run);
+  }
+
+  RetentionInputs inputs() const {
+    const Step end = history_of(histories, kRun).end();
+    return {config, histories, timing, 1000 * end.value, disks, end - std::min<uint64_t>(end.value, 45), end - 1};
+  }
+
+  // One step a second.
+  void commit_up_to(uint64_t last) {
+    for (uint64_t step = histories[kRun].end().value; step <= last; ++step) {
+      pb::Commit commit;
+      commit.set_step(step);
+      commit.mutable_tally()->set_count(kParticles);
+      histories[kRun].add(commit);
+      review_holds(*config.mutable_retention(), inputs());
+    }
+  }
+
+  std::vector<uint64_t> kept() const { return kept_step_numbers(config, config.runs(0), histories); }
+
+  pb::ClusterConfig config;
+  Histories histories;
+  Timing timing;
+  DiskOutlook disks{.usable_bytes = 1 << 30};
+};
+
+TEST_F(RetentionPolicyTest, ThinsKeptStepsEvenlyAndSaysSo) {
+  start(10, 6);
+  commit_up_to(59);
+  EXPECT_THAT(kept(), ElementsAre(0, 10, 20, 30, 40, 50));
+  EXPECT_EQ(describe_thinning(config.retention(), config.runs(0)), "");
+  commit_up_to(70);
+  EXPECT_THAT(kept(), ElementsAre(0, 20, 40, 50, 60, 70));
+  EXPECT_NE(describe_thinning(config.retention(), config.runs(0)), "");
+  EXPECT_TRUE(is_held(config, kRun, {30}));  // A client may just have been told of it.
+  commit_up_to(810);
+  EXPECT_THAT(kept(), ElementsAre(0, 160, 320, 480, 640, 800));
+  EXPECT_FALSE(is_held(config, kRun, {30}));
+}
+
+TEST_F(RetentionPolicyTest, DisksThatAreCrowdedForAWhileCostOneKeptStepForEachNewOne) {
+  start(10, 100);
+  commit_up_to(95);
+  disks.crowded = true;
+  commit_up_to(115);
+  EXPECT_EQ(kept().size(), 10);
+}
+
+TEST_F(RetentionPolicyTest, TightDisksShrinkTheWindowOnlyAfterItsPromisesHaveRunOut) {
+  start(0, 0);
+  commit_up_to(100);
+  EXPECT_EQ(oldest_recent_step(config, kRun), Step{56});
+  disks.tight = true;
+  commit_up_to(145);
+  EXPECT_TRUE(is_held(config, kRun, {100}));
+  EXPECT_FALSE(is_held(config, kRun, {120}));
+  commit_up_to(150);
+  EXPECT_FALSE(is_held(config, kRun, {100}));
+  EXPECT_EQ(oldest_recent_step(config, kRun), Step{150});
+}
+
+TEST(DiskPlanner, RelievesAFewFullServersAndWaitsForMany) {
+  DiskPlanner planner(45s);
+  const std::map<ServerId, std::string> machines{{1, "a"}, {2, "b"}, {3, "c"}, {4, "d"}, {5, "e"}};
+  const auto fill = [&](ServerId server, uint64_t per_cent, Instant now) {
+    pb::DiskReport report;
+    report.set_server(server);
+    report.set_used_bytes(per_cent);
+    report.set_usable_bytes(100);
+    planner.take(report);
+    planner.review(machines, machines.size(), now);
+  };
+  fill(1, 90, 0s);
+  EXPECT_TRUE(planner.is_relieved(1));
+  EXPECT_FALSE(planner.outlook().full);
+  fill(2, 90, 1s);
+  EXPECT_TRUE(planner.outlook().full);
+  fill(2, 90, 50s);
+  EXPECT_FALSE(planner.outlook().full);
+  fill(1, 80, 51s);
+  EXPECT_TRUE(planner.is_relieved(1));
+  fill(1, 70, 52s);
+  EXPECT_FALSE(planner.is_relieved(1));
+}
+
+class RepairPlanTest : public testing::Test {
+ protected:
+  RepairPlanTest() {
+    for (ServerId id = 1; id <= 4; ++id) inventory[id] = {fmt::format("lab{}", id), fmt::format("machine{}", id)};
+  }
+
+  // Every slice has one particle.
+  void store(uint64_t step, SliceId slice, std::initializer_list<ServerId> holders) {
+    for (const ServerId holder : holders) {
+      pb::Holding& holding = inventory[holder].holdings.emplace_back();
+      *holding.mutable_version() = to_wire(Version{kRun, {step}, {1}});
+      holding.add_slices(slice);
+      holding.add_counts(1);
+      holding.add_digests(0);
+    }
+  }
+
+  Inventory inventory;
+};
+
+TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
+  store(10, 0, {1, 2});
+  store(20, 0, {1});
+  const WantedStep three{.copies = 3, .count = 1};
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, three}, {{kRun, {20}}, three}}, inventory);
+  ASSERT_EQ(plan.orders.at(1).orders_size(), 2);
+  EXPECT_EQ(plan.orders.at(1).orders(0).version().step(), 20);
+  EXPECT_EQ(plan.shortfall.steps(), 2);
+}
+
+TEST_F(RepairPlanTest, ALeavingServerIsNeededEvenForAStepThatIsNotWhole) {
+  store(10, 0, {1, 2});
+  inventory[1].leaving = true;
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 2}}}, inventory);
+  EXPECT_THAT(plan.still_needed, ElementsAre(1));
+  EXPECT_EQ(plan.unreadable.size(), 1);
+  EXPECT_EQ(plan.orders.at(1).orders(0).copy_to(), 3);
+}
+
+}  // namespace
+}  // namespace driftwell
