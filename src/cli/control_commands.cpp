@@ -7,6 +7,7 @@
 #include "cli/admin/remote_pool.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
+#include "cluster/common/quorum.h"
 #include "platform/files.h"
 #include "platform/server.h"
 #include "query/json.h"
@@ -19,6 +20,7 @@ struct Options {
   std::string server;
   std::string dir;
   std::optional<uint64_t> steps;
+  bool force = false;
 };
 
 using Compose = std::function<void(pb::Command&, const Options&)>;
@@ -64,6 +66,34 @@ void resume(const Options& options) {
   pool.command(command);
 }
 
+// The leader answers when others have copies of all that the server stores, which can take longer than a request may
+// last. The order stands meanwhile, and repeating it is harmless.
+void send_away(const Options& options, bool for_good) {
+  RemotePool pool(options.pool);
+  pb::Command command;
+  for_good ? command.set_remove(options.server) : command.set_drain(options.server);
+  command.set_force(options.force);
+  const auto is_member = [&] {
+    const pb::ClusterConfig config = pool.config();
+    return find_member(config, server_id(options.server)) != nullptr;
+  };
+  const bool was_member = is_member();
+  for (;;) {
+    try {
+      pool.command(command);
+      return;
+    } catch (const InputError&) {
+      if (!was_member || is_member()) throw;
+      return;  // It was removed between two requests.
+    } catch (const Error&) {
+      const Json status = Json::parse(pool.request("GET", "/v1/status").body);
+      if (status.at("leader").is_null()) throw;
+      spdlog::info("waiting until the steps that {} stores are copied or have expired; {} bytes are left to copy",
+                   options.server, status.at("short_of_copies").at("bytes").get<uint64_t>());
+    }
+  }
+}
+
 // A lab's administrator has no operator's token, but may signal the server.
 void leave_locally(const std::filesystem::path& dir) {
   if (!folder_is_locked(dir)) throw InputError("no server is running in {}", dir.string());
@@ -75,9 +105,7 @@ void leave_locally(const std::filesystem::path& dir) {
 void leave(const Options& options) {
   if (!options.dir.empty()) return leave_locally(options.dir);
   if (options.server.empty() || options.pool.empty()) throw InputError("give either --dir, or a server and --pool");
-  pb::Command command;
-  command.set_drain(options.server);
-  RemotePool(options.pool).command(command);
+  send_away(options, false);
 }
 
 }  // namespace
@@ -99,10 +127,11 @@ void add_control_commands(CLI::App& app) {
       ->excludes(leaving.add_option("server", options->server, "Or, for an operator, any server's name"));
   leaving.callback([options] { leave(*options); });
 
-  add_simple(app, options, "remove", "Strike a server from the membership",
-             [](pb::Command& command, const Options& given) { command.set_remove(given.server); })
-      .add_option("server", options->server, "Its name")
-      ->required();
+  CLI::App& removing = *app.add_subcommand("remove", "Have a server's data copied, and take it out of the membership");
+  add_pool_option(removing, options->pool)->required();
+  removing.add_option("server", options->server, "Its name")->required();
+  removing.add_flag("--force", options->force, "Remove an absent server even if it may have the last copy of a step");
+  removing.callback([options] { send_away(*options, true); });
   add_simple(app, options, "pardon", "Let a server that was caught computing wrongly work again",
              [](pb::Command& command, const Options& given) { command.set_pardon(given.server); })
       .add_option("server", options->server, "Its name")

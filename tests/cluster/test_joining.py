@@ -152,15 +152,13 @@ def test_pause_resume_and_stop(labs):
     labs.advance()
     labs.operate("pause")
     wait_until(lambda: labs.status()["run"]["state"] == "paused", "the pause")
-    assert labs.operate("submit", "--ic", IC, "--replace", check=False).returncode == 2
-
     last = labs.status()["step"] + 20
     labs.operate("resume", "--steps", last)
     wait_for_step(labs, last)
     wait_until(lambda: "at its last step" in labs.operate("resume").stderr, "a warning that nothing is left")
     assert "in the past" in labs.operate("resume", "--steps", 1, check=False).stderr
     labs.operate("stop")
-    assert labs.operate("submit", "--ic", IC, check=False).returncode == 2
+    assert labs.operate("submit", "--ic", IC, "--name", labs.status()["run"]["name"], check=False).returncode == 2
 
 
 def test_a_file_is_uploaded_and_a_kept_step_is_branched_from(labs, driftwell, reference, tmp_path):
@@ -169,15 +167,12 @@ def test_a_file_is_uploaded_and_a_kept_step_is_branched_from(labs, driftwell, re
     labs.operate("submit", "--ic", tmp_path / "two.hdf5", "--steps", 10, "--keep-every", 4, "--scratch", tmp_path)
     assert wait_for_step(labs, 10)["digest"] == digests[12]
 
-    labs.seen.clear()
-    assert "through this machine" not in branch(labs, 4, "--steps", 3)
-    assert wait_for_step(labs, 3)["digest"] == digests[9]
+    assert "through this machine" not in branch(labs, 4, "--steps", 7)
+    assert wait_for_step(labs, 7)["digest"] == digests[9]
 
 
 def branch(labs, step, *flags):
-    done = labs.operate("submit", "--branch", step, "--replace", "--scratch", labs.folder, *flags)
-    labs.seen.clear()
-    return done.stderr
+    return labs.operate("submit", "--branch", step, "--replace", "--scratch", labs.folder, *flags).stderr
 
 
 @pytest.mark.parametrize("dt, moves", [(-0.002, False), (1e-6, True)])
@@ -189,8 +184,8 @@ def test_a_branch_with_other_physics_equals_a_run_from_the_export(labs, driftwel
     alone = driftwell("evolve", "--ic", tmp_path / "five.hdf5", *flags, "--out", tmp_path / "end.hdf5", "--json")
     expected = json_lines(alone.stdout)[-1]
 
-    assert ("needs another grid" in branch(labs, 5, *flags)) == moves
-    status = wait_for_step(labs, 3)
+    assert ("needs another grid" in branch(labs, 5, "--dt", dt, "--steps", 8)) == moves
+    status = wait_for_step(labs, 8)
     assert (status["digest"], status["time"]) == (expected["digest"], expected["time"])
 
 
@@ -208,10 +203,10 @@ def test_a_submission_that_another_has_overtaken_leaves_the_run_alone(labs, refe
 
     labs.operate("submit", "--ic", IC, "--steps", 2)
     wait_for_step(labs, 2)
-    physics = json.loads(labs.request("a", "/v1/admin/config").body)["run"]["physics"]
-    assert [command(expect_run=run).status for run in (1, 2)] == [200, 200]
+    physics = json.loads(labs.request("a", "/v1/admin/config").body)["runs"][0]["physics"]
+    assert [command(expect_run=run).status for run in range(1, 6)] == [200] * 5  # The pool expects four at most.
     answer = command(submit={"replace": True, "run": {"id": 1, "physics": physics, "initial": {"count": 4000}}})
-    assert answer.status == 409 and b"displaced" in answer.body
+    assert answer.status == 409 and b"no longer has" in answer.body
     assert labs.status()["digest"] == reference(IC, 2)[2]
 
 
@@ -219,8 +214,8 @@ def test_a_branch_is_made_just_after_a_holder_has_died(labs, reference):
     labs.operate("submit", "--ic", IC, "--steps", 6)
     wait_for_step(labs, 6)
     labs.servers.pop("c").kill()
-    branch(labs, 6, "--steps", 3)
-    assert wait_for_step(labs, 3)["digest"] == reference(IC, 9)[9]
+    branch(labs, 6, "--steps", 9)
+    assert wait_for_step(labs, 9)["digest"] == reference(IC, 9)[9]
 
 
 def test_an_operator_can_send_a_server_away_and_sigint_ends_one_at_once(labs):

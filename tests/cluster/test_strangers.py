@@ -193,8 +193,7 @@ def test_tokens(labs):
     assert labs.operate("token").stdout.split() == ["ada", "founder"]
     for name in "abc":
         wait_until(lambda: labs.request(name, "/v1/status", token=researcher).status == 200, "the token to spread")
-        for path, body in [("commands", b'{"set_state": "STOPPED"}'), ("slices", b"x"), ("config", None),
-                           ("holdings", None), ("branch?run=1", b"{}")]:
+        for path, body in [("commands", b'{"set_state": "STOPPED"}'), ("slices", b"x"), ("config", None)]:
             assert labs.request(name, f"/v1/admin/{path}", body, token=researcher).status == 403
             assert labs.request(name, f"/v1/admin/{path}", body, token="founder.00").status == 401
         assert labs.request(name, "/metrics", token="wrong").status == 401

@@ -21,7 +21,8 @@ class Consortium:
         self.folder = Path(folder)
         self.pool = self.folder / "pool"
         self.servers = {}
-        self.seen = {}  # The digest of each step that a status has shown.
+        self.seen = {}  # The digest of each step that a status has shown, of the run that was shown last.
+        self._seen_by_run = {}
         # A random block of addresses, so that tests never compete for ports.
         chance = random.SystemRandom()
         self._block = f"127.{chance.randrange(1, 255)}.{chance.randrange(256)}"
@@ -78,6 +79,7 @@ class Consortium:
                 if answer.status == 200:
                     status = json.loads(answer.body)
                     if status.get("digest") and status["step"] is not None:
+                        self.seen = self._seen_by_run.setdefault(status["run"]["id"], {})
                         assert self.seen.setdefault(status["step"], status["digest"]) == status["digest"]
                     return status
         return {}

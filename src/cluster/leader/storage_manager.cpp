@@ -38,6 +38,14 @@ std::vector<std::string> names_of_members(const pb::ClusterConfig& config, const
   return names;
 }
 
+std::string describe_loss(const pb::Run& run, const std::vector<uint64_t>& steps,
+                          const std::vector<std::string>& absent) {
+  std::string lost = fmt::format("Kept step {} is lost", steps.front());
+  if (steps.size() > 1) lost += fmt::format(", with {},", list_some(std::vector(steps.begin() + 1, steps.end())));
+  if (absent.empty()) return fmt::format("{} from run {}: no server holds some slices", lost, run.name());
+  return fmt::format("{} from run {} unless an absent server returns: {}", lost, run.name(), list_some(absent));
+}
+
 }  // namespace
 
 StorageManager::StorageManager(Parts parts, Epoch epoch, std::optional<Step> start)
@@ -270,14 +278,7 @@ void StorageManager::report_unreadable(const RepairPlan& plan, const std::set<Se
     for (const auto& [id, step] : plan.unreadable) {
       if (id == run.id() && is_held(config, id, step)) steps.push_back(step.value);
     }
-    const std::string which = fmt::format("Kept step{} {}", steps.size() > 1 ? "s" : "", list_some(steps));
-    const std::string text =
-        steps.empty() ? ""
-        : absent.empty()
-            ? fmt::format("{} {} lost: no server holds some slices (run {})", which, steps.size() > 1 ? "are" : "is",
-                          run.name())
-            : fmt::format("{} cannot be read, and will be lost unless an absent server returns (run {}): {}", which,
-                          run.name(), list_some(absent));
+    const std::string text = steps.empty() ? "" : describe_loss(run, steps, absent);
     if (parts_.replicator.set_alert(fmt::format("unreadable {:x}", run.id()), text, run.id()) && !text.empty()) {
       parts_.context.event("kept step lost");
     }
