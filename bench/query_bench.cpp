@@ -1,10 +1,11 @@
-// What the kernels of queries cost a holder, in CPU time, on one server's worth of a merger in eight slices.
+// What queries cost a holder, on one server's worth of a merger in eight slices: CPU time, and bytes stored and read.
+// The argument of each benchmark is the number of particles in a block. 0 stands for plain bases, which must be loaded
+// whole.
 #include <benchmark/benchmark.h>
 
-#include <deque>
-
-#include "query/answers/cells.h"
+#include "env/memory_disk.h"
 #include "query/holder/binner.h"
+#include "query/holder/picker.h"
 #include "store/sample_run.h"
 
 namespace driftwell {
@@ -19,91 +20,162 @@ const SampleRun& sample_run() {
   return run;
 }
 
-std::deque<CachedSlice> fresh_slices() {
-  std::deque<CachedSlice> slices;
-  for (SliceId slice = 0; slice < kSlices; ++slice) {
-    const Particles& particles = sample_run().particles(slice);
-    slices.emplace_back(SliceState{{.box = bounds(particles)}, particles});
+Bytes base_of(SliceId slice, size_t block_particles) {
+  const Particles& particles = sample_run().particles(slice);
+  return block_particles == 0 ? pack(particles) : pack_indexed(particles, block_particles);
+}
+
+class CountingDisk : public MemoryDisk {
+ public:
+  Bytes read(const std::string& name, uint64_t offset, size_t size) override {
+    Bytes bytes = MemoryDisk::read(name, offset, size);
+    bytes_read += bytes.size();
+    return bytes;
   }
-  return slices;
+
+  uint64_t bytes_read = 0;
+};
+
+// The slices in a store, and open for reading.
+struct Holding {
+  explicit Holding(size_t block_particles) {
+    for (SliceRecord& record : sample_run().bases()) {
+      record.payload = share(base_of(record.info.slice, block_particles));
+      store.write({record});
+      slices.push_back(ServedSlice::open(store, {record.info.version, record.info.slice}));
+    }
+  }
+
+  CountingDisk disk;
+  Store store{disk, {}};
+  std::vector<std::shared_ptr<ServedSlice>> slices;
+};
+
+// Times `scan` with the blocks that it needs in memory, and counts the bytes that it reads when they are not.
+void measure(benchmark::State& state, const std::function<size_t(const ServedSlice&)>& scan) {
+  Holding holding(state.range(0));
+  for (const auto& slice : holding.slices) slice->id_index();
+  holding.disk.bytes_read = 0;
+  size_t sent = 0;
+  for (const auto& slice : holding.slices) sent += scan(*slice);
+  state.counters["read_kB"] = static_cast<double>(holding.disk.bytes_read) / 1e3;
+  state.counters["sent_kB"] = static_cast<double>(sent) / 1e3;
+  for (auto _ : state) {
+    for (const auto& slice : holding.slices) benchmark::DoNotOptimize(scan(*slice));
+  }
 }
 
-size_t count_selected(const std::deque<CachedSlice>& slices, const pb::Selection& selection) {
-  const Selector selector(selection, sample_run().physics().grid);
-  size_t count = 0;
-  for (const CachedSlice& slice : slices) selector.scan(slice, [&](IndexSpan block) { count += block.size(); });
-  return count;
+void write_bases(benchmark::State& state) {
+  size_t bytes = 0;
+  sample_run();
+  for (auto _ : state) {
+    bytes = 0;
+    for (SliceId slice = 0; slice < kSlices; ++slice) bytes += base_of(slice, state.range(0)).size();
+  }
+  state.counters["bytes_a_particle"] = static_cast<double>(bytes) / kParticles;
 }
 
-pb::Selection cutout() {
+void load_slices(benchmark::State& state) {
+  Holding holding(state.range(0));
+  for (auto _ : state) {
+    for (SliceId slice = 0; slice < kSlices; ++slice) {
+      benchmark::DoNotOptimize(holding.store.load(sample_run().physics(), slice, sample_run().version()));
+    }
+  }
+}
+
+void index_ids(benchmark::State& state) {
+  const Holding holding(state.range(0));
+  for (auto _ : state) {
+    for (SliceId slice = 0; slice < kSlices; ++slice) {
+      ServedSlice::open(holding.store, {sample_run().version(), slice})->id_index();
+    }
+  }
+}
+
+pb::Selection sphere(double radius) {
   pb::Selection selection;
-  for (const double value : {kCore[0], kCore[1], kCore[2], 0.5}) selection.add_sphere(value);
+  for (const double value : {kCore[0], kCore[1], kCore[2], radius}) selection.add_sphere(value);
   return selection;
 }
 
+// As in a pool of 80 servers, where one ID in 80 is on this one.
 pb::Selection id_list() {
   pb::Selection selection;
   std::mt19937_64 random(1);
-  while (selection.ids_size() < 1000) selection.add_ids(random() % (16 * kParticles));
+  while (selection.ids_size() < 1000) selection.add_ids(random() % (80 * kParticles));
   return selection;
 }
 
-void again(benchmark::State& state, const pb::Selection& selection) {
-  const std::deque<CachedSlice> slices = fresh_slices();
-  state.counters["selected"] = static_cast<double>(count_selected(slices, selection));
-  for (auto _ : state) benchmark::DoNotOptimize(count_selected(slices, selection));
-}
-
-// Includes making the sketches, or the table of IDs.
-void first_of_a_step(benchmark::State& state, const pb::Selection& selection) {
-  std::deque<CachedSlice> slices;
-  for (auto _ : state) {
-    state.PauseTiming();
-    slices = fresh_slices();
-    state.ResumeTiming();
-    benchmark::DoNotOptimize(count_selected(slices, selection));
-  }
-}
-
-void bin(benchmark::State& state, pb::Binning binning, const std::array<double, 3>& reach) {
-  const std::deque<CachedSlice> slices = fresh_slices();
-  binning.mutable_centre()->Assign(kCore.begin(), kCore.end());
-  pb::Selection selection;
-  confine(selection, binning, reach);
+void pick(benchmark::State& state, const pb::Selection& selection) {
   const Selector selector(selection, sample_run().physics().grid);
-  state.counters["selected"] = static_cast<double>(count_selected(slices, selection));
-  for (auto _ : state) {
-    Binner binner(binning, sample_run().physics().grid);
-    for (const CachedSlice& slice : slices) {
-      selector.scan(slice, [&](IndexSpan block) { binner.add(slice.particles(), block); });
-    }
-    state.counters["bytes"] = static_cast<double>(binner.sums().encode().size());
+  pb::Pick task;
+  task.set_max_per_part(UINT64_MAX);
+  measure(state,
+          [&](const ServedSlice& slice) { return pick_particles(slice, {}, selector, task).particles().size(); });
+}
+
+pb::Binning::Axis axis(pb::Quantity quantity, uint32_t bins, double low, double high, bool logarithmic = false) {
+  pb::Binning::Axis made;
+  made.set_quantity(quantity);
+  made.set_bins(bins);
+  made.set_low(low);
+  made.set_high(high);
+  made.set_logarithmic(logarithmic);
+  return made;
+}
+
+pb::Binning cells(const std::vector<pb::Binning::Axis>& axes, bool fine) {
+  pb::Binning binning;
+  binning.mutable_centre()->Assign(kCore.begin(), kCore.end());
+  binning.mutable_axes()->Assign(axes.begin(), axes.end());
+  binning.set_count(fine);
+  binning.set_mass_words(fine ? 2 : 1);
+  return binning;
+}
+
+pb::Binning profile(bool kinematics) {
+  pb::Binning binning = cells({axis(pb::QUANTITY_R, 32, 3, 300, true)}, true);
+  const std::array moments{std::pair(pb::QUANTITY_VR, pb::QUANTITY_ONE), std::pair(pb::QUANTITY_VR, pb::QUANTITY_VR),
+                           std::pair(pb::QUANTITY_SPEED, pb::QUANTITY_SPEED)};
+  for (const auto& [first, second] : std::span(moments).first(kinematics ? moments.size() : 0)) {
+    pb::Binning::Moment& moment = *binning.add_moments();
+    moment.set_first(first);
+    moment.set_second(second);
   }
+  return binning;
 }
 
-void profile(benchmark::State& state) {
-  const auto radius = static_cast<double>(state.range(0));
-  pb::Binning binning;
-  *binning.add_axes() = make_axis(pb::QUANTITY_R, 32, radius / 100, radius, true);
-  binning.set_count(true);
-  binning.set_mass_words(2);
-  bin(state, binning, {radius, radius, radius});
+// Over a sphere that holds most of the particles.
+void bin(benchmark::State& state, const pb::Binning& binning) {
+  const pb::Selection selection = sphere(300);
+  const Selector selector(selection, sample_run().physics().grid);
+  std::vector<uint64_t> words;
+  measure(state, [&](const ServedSlice& slice) {
+    Binner binner(binning, sample_run().physics().grid, words);
+    selector.scan(slice, {}, binner);
+    return binner.encode_sums().size();
+  });
 }
 
-void projection(benchmark::State& state) {
-  pb::Binning binning;
-  for (const auto quantity : {pb::QUANTITY_Y, pb::QUANTITY_X})
-    *binning.add_axes() = make_axis(quantity, 1024, -150, 150);
-  binning.set_mass_words(1);
-  bin(state, binning, {150, 150, INFINITY});
+void block_sizes(benchmark::internal::Benchmark* benchmark) {
+  benchmark->Arg(1024)->Arg(4096)->Arg(16384)->Unit(benchmark::kMillisecond);
 }
 
-BENCHMARK_CAPTURE(again, cutout, cutout())->Unit(benchmark::kMillisecond);
-BENCHMARK_CAPTURE(again, id_list, id_list())->Unit(benchmark::kMillisecond);
-BENCHMARK_CAPTURE(first_of_a_step, cutout, cutout())->Unit(benchmark::kMillisecond)->Iterations(10);
-BENCHMARK_CAPTURE(first_of_a_step, id_list, id_list())->Unit(benchmark::kMillisecond)->Iterations(10);
-BENCHMARK(profile)->Arg(5)->Arg(50)->Arg(5000)->Unit(benchmark::kMillisecond);
-BENCHMARK(projection)->Unit(benchmark::kMillisecond);
+BENCHMARK(write_bases)->Arg(0)->Apply(block_sizes);
+BENCHMARK(load_slices)->Arg(0)->Apply(block_sizes);
+BENCHMARK(index_ids)->Apply(block_sizes);
+BENCHMARK_CAPTURE(pick, cutout, sphere(1))->Apply(block_sizes);
+BENCHMARK_CAPTURE(pick, id_list, id_list())->Apply(block_sizes);
+BENCHMARK_CAPTURE(bin, count, cells({}, true))->Apply(block_sizes);
+BENCHMARK_CAPTURE(bin, mass_profile, profile(false))->Apply(block_sizes);
+BENCHMARK_CAPTURE(bin, kinematic_profile, profile(true))->Apply(block_sizes);
+BENCHMARK_CAPTURE(bin, histogram,
+                  cells({axis(pb::QUANTITY_R, 128, 0, 300), axis(pb::QUANTITY_VR, 128, -600, 600)}, true))
+    ->Apply(block_sizes);
+BENCHMARK_CAPTURE(bin, picture,
+                  cells({axis(pb::QUANTITY_Y, 1024, -300, 300), axis(pb::QUANTITY_X, 1024, -300, 300)}, false))
+    ->Apply(block_sizes);
 
 }  // namespace
 }  // namespace driftwell

@@ -33,7 +33,8 @@ constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does
 constexpr Duration kLongestHandover = 2min;
 constexpr Duration kLeaderless = 5s;  // After this long with no leader, a server stops hoping for one's word.
 constexpr Duration kPassOnRecordsWithin = 20s;
-constexpr uint64_t kQueryShareOfMemory = 8;
+constexpr uint64_t kQueryShareOfLimit = 8, kQueryShareOfMachine = 4;  // One part in so many of the memory.
+constexpr uint64_t kMaxQueryMemoryBytes = 1 << 30;
 
 std::vector<std::string> certified_hosts(const ServerConfig& config) {
   std::set<std::string> hosts = {config.address.host};
@@ -104,7 +105,7 @@ class Server {
         network_(loop_, credentials_, network_config()),
         net_(loop_, network_, overlay_options()),
         queries_(
-            loop_, network_, store_,
+            net_, workers_, store_,
             [this](pb::Command command, auto done) { node_->command(std::move(command), std::move(done)); },
             query_config()) {}
 
@@ -144,7 +145,8 @@ class Server {
   QueryConfig query_config() const {
     QueryConfig query{
         .threads = config_.threads, .scratch_folder = config_.dir / "scratch", .snapshot_folder = config_.snapshot_dir};
-    if (config_.memory_bytes > 0) query.memory_bytes = config_.memory_bytes / kQueryShareOfMemory;
+    // The run may fill most of an owner's limit, but seldom most of a machine.
+    query.memory_bytes = config_.memory_bytes > 0 ? config_.memory_bytes / kQueryShareOfLimit : std::min(available_memory_bytes() / kQueryShareOfMachine, kMaxQueryMemoryBytes);
     if (config_.query_share) query.cpu_share = *config_.query_share;
     return query;
   }

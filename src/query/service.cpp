@@ -7,19 +7,19 @@
 #include "query/answers/files.h"
 #include "query/answers/run_answers.h"
 #include "query/answers/snapshots.h"
-#include "query/holder/holder.h"
-#include "query/pool/prefetcher.h"
-#include "store/wire.h"
+#include "query/params.h"
 
 namespace driftwell {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kAnswersShare = 16;  // One part in so many of the memory.
+// Of the memory for queries, finished answers get one part in 16, and those that are being put together three.
+constexpr uint64_t kMemoryParts = 16, kAnswerParts = 1, kAssemblyParts = 3;
 constexpr Duration kAnswersLast = 10s;
 constexpr Duration kSweepEvery = 5s;
-constexpr Duration kAdmissionTime = 5s;
+// A stream waits for its turn again after this many bytes.
+constexpr uint64_t kBytesPerTurn = 1 << 20;
 
 using Question = Answerer (*)(Parameters&);
 
@@ -42,60 +42,35 @@ std::string key_of(const StepReader& reader, const HttpRequest& request) {
 // Sends the body without a copy.
 HttpResponse lend(const std::shared_ptr<const HttpResponse>& kept) {
   if (kept->stream) return *kept;
-  return {.content_type = kept->content_type,
-          .headers = kept->headers,
-          .stream = [kept](const BodySink& sink) { sink(kept->body); },
-          .stream_bytes = kept->body.size(),
-          .held_bytes = kept->body.size()};
+  return {.content_type = kept->content_type, .headers = kept->headers, .shared_body = {kept, &kept->body}};
 }
 
 }  // namespace
 
 struct QueryService::Parts {
-  Parts(Clock& clock, Network& network, Store& store, CommandSender send_command, const QueryConfig& config)
-      : clock(clock),
+  Parts(net::Endpoint& net, Executor& executor, Store& store, CommandSender send_command, const QueryConfig& config)
+      : clock(net.overlay.clock()),
         watch(clock),
-        budget(watch, config.threads, config.cpu_share),
-        peers(network, watch, budget, [this](ByteView request) { return serve_peer(request); }),
-        holder(watch, store, budget, config.memory_bytes - config.memory_bytes / kAnswersShare),
-        scatter_gather(watch, peers, budget, [this](const auto&... arguments) { return work(arguments...); }),
-        locator(watch, peers, scatter_gather, [this](Instant until) { prefetcher.notice(until); }),
-        prefetcher(watch, locator, scatter_gather),
-        commands(clock, watch, peers, std::move(send_command)),
-        snapshots(pool, config.snapshot_folder),
-        room{config.scratch_folder},
-        answers(watch, config.memory_bytes / kAnswersShare, kept_bytes) {}
+        commands(clock, watch, std::move(send_command)),
+        engine(net, executor, store, engine_options(config)),
+        client(net, engine, watch),
+        snapshots(pool, net.tree, config.snapshot_folder),
+        room(config.scratch_folder, config.memory_bytes / kMemoryParts * kAssemblyParts),
+        answers(watch, config.memory_bytes / kMemoryParts * kAnswerParts, kept_bytes) {}
 
-  pb::PartialResult work(const pb::QueryTask& task, const pb::Share& share, Instant deadline) {
-    sweep_later();
-    if (task.has_write_snapshot() || task.has_list_snapshots()) return snapshots.work(task, share);
-    return holder.work(task, share, deadline);
+  QueryEngineOptions engine_options(const QueryConfig& config) {
+    return {.threads = config.threads,
+            .cpu_share = config.cpu_share,
+            .memory_bytes = config.memory_bytes / kMemoryParts * (kMemoryParts - kAnswerParts - kAssemblyParts),
+            .hold = [this](const StepKey& step) { commands.pin_in_background(step); }};
   }
 
-  Bytes serve_peer(ByteView bytes) {
-    sweep_later();
-    const auto request = parse<pb::PeerRequest>(bytes);
-    if (request.has_locate()) return locator.answer(request.locate()).SerializeAsString();
-    if (request.has_command()) return commands.pass_on(request.command()).SerializeAsString();
-    Bytes reply;
-    run_serially([&] { reply = scatter_gather.gather(request.sub_query()).SerializeAsString(); });
-    return reply;
-  }
-
+  // Equal requests share one answer.
   HttpResponse answer_once(const Answerer& answerer, const HttpRequest& request) {
-    const std::string& user = request.caller.name;
-    StepReader reader(pool, request.captures.at("step"), user);
-    HttpResponse response = lend(answers.get(key_of(reader, request), kAnswersLast, [&] {
-      budget.take_turn(user, pb::QueryTask::SMALL, watch.now() + kAdmissionTime, [] {});
-      return answerer(reader, room);
-    }));
-    response.stream = [this, user, stream = std::move(response.stream)](const BodySink& sink) {
-      stream([&](ByteView bytes) {
-        sink(bytes);
-        budget.charge(user);
-      });
-    };
-    commands.keep_askable(reader.step());
+    StepReader reader(pool, run_of(pool, request), request.captures.at("step"), asker_of(request));
+    HttpResponse response =
+        lend(answers.get(key_of(reader, request), kAnswersLast, [&] { return answerer(reader, room); }));
+    commands.keep_askable(reader.key());
     response.headers[kStepHeader] = std::to_string(reader.step().value);
     return response;
   }
@@ -104,24 +79,39 @@ struct QueryService::Parts {
     Parameters parameters(request);
     const Answerer answerer = question(parameters);
     parameters.finish();
-    try {
-      return answer_once(answerer, request);
-    } catch (const VersionChanged&) {
-      return answer_once(answerer, request);
+    for (bool is_first = true;; is_first = false) {
+      try {
+        return metered(request, [&] { return answer_once(answerer, request); });
+      } catch (const VersionChanged&) {
+        if (!is_first) throw;
+      } catch (const ClientGone&) {
+        if (request.cancellation->cancelled()) throw;  // Or else it was the client of an equal request.
+      }
     }
   }
 
-  // Every GET that selects particles is also a POST, whose body is a list of IDs.
-  void add_selecting(std::vector<Route>& routes, const std::string& pattern, Role role,
-                     const std::function<HttpResponse(const HttpRequest&)>& handler) {
-    const auto serially = [this, handler](const HttpRequest& request) {
-      sweep_later();
-      HttpResponse response;
-      run_serially([&] { response = handler(request); });
-      return response;
+  // Counts what an answer costs on the request's own thread, and holds a long body to the queries' share as it is sent.
+  HttpResponse metered(const HttpRequest& request, const std::function<HttpResponse()>& make) {
+    sweep_later();
+    const Duration before = client.thread_cpu_time();
+    HttpResponse response;
+    run_serially([&] { response = make(); });
+    client.charge(client.thread_cpu_time() - before, response.shared_body ? response.shared_body->size() : 0);
+    if (!response.stream) return response;
+    response.stream = [this, user = request.caller.name, stream = std::move(response.stream)](const BodySink& sink) {
+      Duration charged = client.thread_cpu_time();
+      uint64_t bytes = 0;
+      const auto paced_sink = [&](ByteView piece) {
+        sink(piece);
+        if ((bytes += piece.size()) < kBytesPerTurn) return;
+        const Duration spent = client.thread_cpu_time();
+        client.charge(spent - std::exchange(charged, spent), bytes);
+        client.compute(WorkClass::wide, user,
+                       static_cast<double>(std::exchange(bytes, 0)) * query_params::kSecondsPerByteSent, [] {});
+      };
+      run_serially([&] { stream(paced_sink); });
     };
-    routes.push_back({"GET", pattern, role, serially});
-    routes.push_back({"POST", pattern, role, serially, kMaxIdBytes});
+    return response;
   }
 
   // Sweeps only while there is something to free, so that a server without queries spends nothing on them.
@@ -129,40 +119,35 @@ struct QueryService::Parts {
     if (sweep_due.exchange(true)) return;
     clock.after(kSweepEvery, [this] {
       sweep_due = false;
-      const std::array left{holder.sweep(), locator.sweep(), answers.sweep(kAnswersLast)};
-      if (left != decltype(left){}) sweep_later();
+      if (answers.sweep(kAnswersLast)) sweep_later();
     });
   }
 
   Clock& clock;
   ViewWatch watch;
-  Budget budget;
-  Peers peers;
-  Holder holder;
-  ScatterGather scatter_gather;
-  Locator locator;
-  Prefetcher prefetcher;
   Commands commands;
-  const PoolAccess pool{watch, peers, budget, scatter_gather, locator, commands};
+  QueryEngine engine;
+  EngineClient client;
+  const PoolAccess pool{watch, client, commands};
   Snapshots snapshots;
   Room room;
   Memo<HttpResponse> answers;
   std::atomic<bool> sweep_due = false;
 };
 
-QueryService::QueryService(Clock& clock, Network& network, Store& store, CommandSender send_command, QueryConfig config)
-    : parts_(std::make_unique<Parts>(clock, network, store, std::move(send_command), config)) {
+QueryService::QueryService(net::Endpoint& net, Executor& executor, Store& store, CommandSender send_command,
+                           QueryConfig config)
+    : parts_(std::make_unique<Parts>(net, executor, store, std::move(send_command), config)) {
   remove_unused_names(config.scratch_folder);
 }
 
 QueryService::~QueryService() {
   stop();
-  parts_->peers.drain();
   parts_->snapshots.join();
-  parts_->prefetcher.join();
 }
 
 void QueryService::update(std::shared_ptr<const PoolView> view) {
+  parts_->engine.update(view);
   parts_->watch.update(view);
   parts_->snapshots.notice(*view);
 }
@@ -186,9 +171,14 @@ std::vector<Route> QueryService::routes() {
   add("GET", "/v1/snapshots", [&parts](auto&, auto& request) { return parts.snapshots.answer_list(request); });
   add("GET", "/v1/snapshots/{name}", [&parts](auto&, auto& request) { return parts.snapshots.answer_file(request); });
 
+  // Every GET that selects particles is also a POST, whose body is a list of IDs.
+  const auto add_selecting = [&](const std::string& pattern, Role role, const auto& handler) {
+    routes.push_back({"GET", pattern, role, handler});
+    routes.push_back({"POST", pattern, role, handler, kMaxIdBytes});
+  };
   const auto add_question = [&](const std::string& name, Question question, Role role = Role::researcher) {
-    parts.add_selecting(routes, "/v1/steps/{step}/" + name, role,
-                        [&parts, question](const HttpRequest& request) { return parts.answer(question, request); });
+    add_selecting("/v1/steps/{step}/" + name, role,
+                  [&parts, question](const HttpRequest& request) { return parts.answer(question, request); });
   };
   add_question("particles", ask_particles);
   add_question("sums", ask_sums);
@@ -197,8 +187,9 @@ std::vector<Route> QueryService::routes() {
   add_question("projection", ask_projection);
   add_question("centres", ask_centres);
   add_question("force-check", ask_force_check, Role::administrator);
-  parts.add_selecting(routes, "/v1/tracks", Role::researcher,
-                      [&parts](const HttpRequest& request) { return answer_tracks(parts.pool, parts.room, request); });
+  add_selecting("/v1/tracks", Role::researcher, [&parts](const HttpRequest& request) {
+    return parts.metered(request, [&] { return answer_tracks(parts.pool, parts.room, request); });
+  });
   return routes;
 }
 

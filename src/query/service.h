@@ -1,6 +1,6 @@
 // One server's part in answering researchers: it takes their requests, and serves its slices to the other servers.
 // It learns of steps from PoolView alone, so it cannot see one that is not committed. docs/api.md describes the routes.
-// holder/ works on this server's slices, pool/ reaches those of the others, and answers/ has a part for each route.
+// engine/ reads the pool's steps, holder/ works on this server's slices, and answers/ has a part for each route.
 #pragma once
 
 #include <filesystem>
@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cluster/view.h"
-#include "env/network.h"
+#include "net/endpoint.h"
 #include "query/http.h"
 #include "store/store.h"
 
@@ -20,21 +20,20 @@ using CommandSender = std::function<void(pb::Command, std::function<void(pb::Rep
 
 struct QueryConfig {
   unsigned threads = 1;                   // The server's compute threads,
-  double cpu_share = 0.1;                 // and the share of them that queries may take while the run advances.
+  double cpu_share = 0.1;                 // and the share of them that queries may take while the step computes.
   uint64_t memory_bytes = 512U << 20;     // For slices and answers that are kept in memory.
   std::filesystem::path scratch_folder;   // Large answers are put together here. Made when needed.
   std::filesystem::path snapshot_folder;  // This server's files of scheduled snapshots. Made when needed.
 };
 
-// All methods may be called from any thread.
+// Make it before the loop runs. All methods but `update` may be called from any thread.
 class QueryService {
  public:
-  // Takes Lane::query.
-  QueryService(Clock& clock, Network& network, Store& store, CommandSender send_command, QueryConfig config);
+  QueryService(net::Endpoint& net, Executor& executor, Store& store, CommandSender send_command, QueryConfig config);
   // Only once the loop and the HTTP server have stopped.
   ~QueryService();
 
-  // To be given every view, as from NodeOptions::on_view. Cheap.
+  // To be given every view, on the loop, as from NodeOptions::on_view.
   void update(std::shared_ptr<const PoolView> view);
 
   // The API under /v1, and the web page.

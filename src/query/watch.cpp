@@ -7,16 +7,11 @@
 namespace driftwell {
 namespace {
 
-constexpr double kSmallShare = 1e5;
-
 HttpError stopping() { return {503, "this server is stopping; ask another"}; }
 
 }  // namespace
 
-ViewWatch::ViewWatch(Clock& clock)
-    : clock_(clock),
-      view_(std::make_shared<const PoolView>(
-          PoolView{.config = std::make_shared<pb::ClusterConfig>(), .plan = std::make_shared<Plan>()})) {}
+ViewWatch::ViewWatch(Clock& clock) : clock_(clock), view_(empty_view()) {}
 
 void ViewWatch::update(ViewPtr view) {
   const std::lock_guard lock(mutex_);
@@ -66,22 +61,6 @@ bool ViewWatch::stopped() const {
 
 bool has_shown(const PoolView& view, Step step) {
   return !view.history().empty() && view.history().newest().step() >= step.value;
-}
-
-bool is_stored(const PoolView& view, Step step) { return view.is_held(step); }
-
-double particles_per_server(const PoolView& view) {
-  if (view.history().empty()) return 0;
-  return static_cast<double>(view.history().newest().tally().count()) /
-         static_cast<double>(std::max<size_t>(view.plan->parents.size(), 1));
-}
-
-bool is_small(const PoolView& view) { return !view.history().empty() && particles_per_server(view) <= kSmallShare; }
-
-bool is_at_rest(const PoolView& view) {
-  const pb::Run& run = view.run();
-  if (run.id() == 0 || run.state() != pb::Run::RUNNING) return true;
-  return run.has_last_step() && !view.history().empty() && view.history().newest().step() >= run.last_step();
 }
 
 }  // namespace driftwell

@@ -6,11 +6,9 @@
 #include <memory>
 #include <mutex>
 
-#include "cluster/view.h"
+#include "query/engine/common.h"
 
 namespace driftwell {
-
-using ViewPtr = std::shared_ptr<const PoolView>;
 
 // Any thread.
 class ViewWatch {
@@ -40,13 +38,5 @@ class ViewWatch {
 };
 
 bool has_shown(const PoolView& view, Step step);
-bool is_stored(const PoolView& view, Step step);
-
-double particles_per_server(const PoolView& view);
-// Whether the run's steps are so short that they wait for messages and disks more than for the CPU.
-bool is_small(const PoolView& view);
-
-// Whether the run will commit no more steps unless someone tells it to.
-bool is_at_rest(const PoolView& view);
 
 }  // namespace driftwell

@@ -1,6 +1,27 @@
 #include "query/answers/answers.h"
 
+#include "query/params.h"
+
 namespace driftwell {
+
+using namespace query_params;
+
+Admission::Ticket Room::admit_small(const Asker& asker) {
+  return small_.admit(asker.user, 1 / kMaxSmallQueries, *asker.cancellation);
+}
+
+Admission::Ticket Room::admit_wide(StepReader& reader, const pb::Selection& selection, uint64_t cells) {
+  constexpr double kBytesPerCell = 3 * sizeof(double);  // Its sum, its value, and that again in the body.
+  const double cost = std::max({1 / kMaxSmallQueries, reader.estimate_seconds(selection) / kMaxWideSeconds,
+                                static_cast<double>(cells) * kBytesPerCell / static_cast<double>(memory_bytes_)});
+  reader.set_urgency(pb::QueryTask::WIDE);
+  return wide_.admit(reader.asker().user, cost, *reader.asker().cancellation);
+}
+
+Admission::Ticket Room::admit_bulk(StepReader& reader) {
+  reader.set_urgency(pb::QueryTask::BULK);
+  return bulk_.admit(reader.asker().user, 1 / kMaxBulkQueries, *reader.asker().cancellation);
+}
 
 std::vector<Array> with_provenance(const StepReader& reader, std::vector<Array> arrays) {
   const Units units = reader.units();
@@ -13,7 +34,9 @@ std::vector<Array> with_provenance(const StepReader& reader, std::vector<Array> 
 }
 
 HttpResponse table_response(const StepReader& reader, std::vector<Array> arrays, const std::string& format) {
-  return collect_body(stream_arrays(with_provenance(reader, std::move(arrays)), format));
+  HttpResponse response = stream_arrays(with_provenance(reader, std::move(arrays)), format);
+  reader.compute(response.held_bytes / sizeof(double), [&] { response = collect_body(std::move(response)); });
+  return response;
 }
 
 SnapshotOptions snapshot_options(const StepReader& reader) {

@@ -6,19 +6,37 @@
 #include <functional>
 
 #include "formats/snapshot_writer.h"
+#include "query/answers/admission.h"
 #include "query/answers/arrays.h"
 #include "query/answers/parameters.h"
-#include "query/answers/slots.h"
-#include "query/pool/step_reader.h"
+#include "query/answers/step_reader.h"
 
 namespace driftwell {
 
 // What a server has for putting answers together.
-struct Room {
-  std::filesystem::path scratch_folder;
-  Slots small{32};
-  Slots large{4};  // Projections and the like: up to 100 MB of memory each.
-  Slots bulk{4};   // Those that go through the scratch folder, and downloads.
+class Room {
+ public:
+  Room(std::filesystem::path scratch_folder, uint64_t memory_bytes)
+      : scratch_folder_(std::move(scratch_folder)), memory_bytes_(memory_bytes) {}
+
+  const std::filesystem::path& scratch_folder() const { return scratch_folder_; }
+
+  // Each waits for the query's turn, or throws a 429. Keep the ticket until the query is over. The last two also set
+  // the reader's urgency.
+  //
+  // A small query finds particles by their place or ID, and keeps them in memory.
+  Admission::Ticket admit_small(const Asker& asker);
+  // A wide one scans all that it selects, into so many cells.
+  Admission::Ticket admit_wide(StepReader& reader, const pb::Selection& selection, uint64_t cells = 0);
+  // A bulk one passes through the scratch folder, or takes long.
+  Admission::Ticket admit_bulk(StepReader& reader);
+
+ private:
+  const std::filesystem::path scratch_folder_;
+  const uint64_t memory_bytes_;  // For the cells of wide queries.
+  Admission small_;
+  Admission wide_;
+  Admission bulk_;
 };
 
 // A streamed response must be fit to be sent several times, and at once.

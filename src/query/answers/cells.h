@@ -4,8 +4,8 @@
 #include <array>
 #include <vector>
 
+#include "query/answers/step_reader.h"
 #include "query/holder/binner.h"
-#include "query/pool/step_reader.h"
 
 namespace driftwell {
 

@@ -144,8 +144,7 @@ std::vector<Clump> find_centres(StepReader& reader, const pb::Selection& selecti
 Answerer ask_centres(Parameters& parameters) {
   return [selection = parameters.selection(), most = parameters.whole("count", 1, 16).value_or(2),
           format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
-    const Slots::Ticket ticket = room.small.take(reader.user());
-    reader.set_urgency(pb::QueryTask::LARGE);
+    const Admission::Ticket ticket = room.admit_wide(reader, selection);
     std::vector<double> positions, velocities, radii, densities;
     for (const Clump& centre : find_centres(reader, selection, most)) {
       positions.insert(positions.end(), centre.centre.begin(), centre.centre.end());

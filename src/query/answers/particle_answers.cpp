@@ -68,7 +68,7 @@ bool has(const std::vector<Column>& fields, std::string_view name) {
   return std::any_of(fields.begin(), fields.end(), [&](const Column& field) { return field.name == name; });
 }
 
-// The selected particles: in memory and sorted by ID if they are few, and otherwise packed in a file.
+// The selected particles: in memory and sorted by ID if they are few, and otherwise in a file.
 struct ResultSet {
   void for_each(const std::function<void(const Batch&)>& visit) const {
     if (!file) return visit({physics, few, forces});
@@ -82,8 +82,8 @@ struct ResultSet {
   Particles few;
   std::vector<Force> forces;
   std::shared_ptr<OpenFile> file;
-  std::vector<size_t> part_bytes;
-  Slots::Ticket ticket;
+  std::vector<size_t> part_bytes;  // Of the packed parts in the file. There are none if it is the finished HDF5.
+  Admission::Ticket ticket;
 };
 
 void check_room(const std::filesystem::path& folder, uint64_t count) {
@@ -97,65 +97,105 @@ void check_room(const std::filesystem::path& folder, uint64_t count) {
                   count, most, 0.9 * static_cast<double>(most) / static_cast<double>(count));
 }
 
-std::shared_ptr<const ResultSet> fetch(StepReader& reader, Room& room, const pb::Selection& selection,
-                                       const std::vector<Column>& fields) {
-  pb::Pick pick;
-  pick.set_without_positions(!has(fields, "coordinates") && !has(fields, "potential"));
-  pick.set_without_velocities(!has(fields, "velocities"));
-  const auto result_set = std::make_shared<ResultSet>();
-  result_set->physics = reader.physics();
-  result_set->ticket = room.small.take(reader.user());
-  const auto on_total = [&](uint64_t total) {
-    result_set->count = total;
-    if (total <= kMaxInMemory) return result_set->few.reserve(total);
-    if (has(fields, "potential")) {
-      throw HttpError(413,
-                      "that is {} particles, and potentials come for {} at a time; choose fewer, or use `driftwell "
-                      "export --forces`",
-                      total, kMaxInMemory);
-    }
-    check_room(room.scratch_folder, total);
-    result_set->ticket = room.bulk.take(reader.user());
-    result_set->file = OpenFile::make_nameless(room.scratch_folder);
-    reader.set_urgency(pb::QueryTask::BULK);
-  };
-  reader.pick(selection, pick, on_total, [&](const Bytes& packed) {
-    if (!result_set->file) return result_set->few.append(unpack(packed));
-    result_set->file->append(packed);
-    result_set->part_bytes.push_back(packed.size());
-  });
-  result_set->few = sorted_by_id(result_set->few);
-  if (has(fields, "potential")) {  // Steps are stored without it, and it costs every server about a force pass.
-    result_set->ticket = room.bulk.take(reader.user());
-    reader.set_urgency(pb::QueryTask::BULK);
-    result_set->forces =
-        tree_potentials(result_set->physics, reader.field_at(result_set->few, pb::FieldAt::TREE_POTENTIAL));
-    if (result_set->forces.size() != result_set->few.size()) throw DataError("some potentials are missing");
-  }
-  return result_set;
-}
-
-HttpResponse as_hdf5(const StepReader& reader, const Room& room, const ResultSet& result_set,
-                     const std::vector<Column>& fields) {
+SnapshotOptions hdf5_options(const StepReader& reader, const std::vector<Column>& fields, uint64_t count) {
   SnapshotOptions options = snapshot_options(reader);
   options.fields = {.coordinates = has(fields, "coordinates"),
                     .velocities = has(fields, "velocities"),
                     .masses = has(fields, "masses"),
                     .ids = has(fields, "ids"),
                     .potential = has(fields, "potential"),
-                    .residuals = result_set.count == reader.commit().tally().count()};
-  if (!result_set.file) {
-    SnapshotWriter writer(options);
-    writer.append(result_set.few, result_set.forces);
-    return {.content_type = kHdf5, .body = writer.finish()};
+                    .residuals = count == reader.commit().tally().count()};
+  options.durable = false;
+  return options;
+}
+
+// Fetches the selected particles into a ResultSet.
+class Fetcher {
+ public:
+  Fetcher(StepReader& reader, Room& room, const std::vector<Column>& fields, bool as_hdf5)
+      : reader_(reader), room_(room), fields_(fields), as_hdf5_(as_hdf5) {}
+
+  std::shared_ptr<const ResultSet> fetch(const pb::Selection& selection) {
+    const bool scans_all = selection.has_sample() && selection.ids().empty();
+    result_->physics = reader_.physics();
+    result_->ticket = scans_all ? room_.admit_wide(reader_, selection) : room_.admit_small(reader_.asker());
+    pb::Pick pick;
+    pick.set_without_positions(!has(fields_, "coordinates") && !has(fields_, "potential"));
+    pick.set_without_velocities(!has(fields_, "velocities"));
+    reader_.pick(selection, pick, std::bind_front(&Fetcher::make_room, this), std::bind_front(&Fetcher::store, this));
+
+    if (writer_) {
+      reader_.compute(kMaxInMemory, [&] { writer_->finish(); });
+      result_->file = std::make_shared<OpenFile>(path_);
+      std::filesystem::remove(path_);
+    }
+    reader_.compute(result_->few.size(), [&] { result_->few = sorted_by_id(result_->few); });
+    if (has(fields_, "potential")) add_potentials();
+    return result_;
   }
-  const std::filesystem::path path = unused_name(room.scratch_folder);
-  SnapshotWriter writer(path, options);
-  result_set.for_each([&](const Batch& part) { writer.append(part.particles); });
-  writer.finish();
-  auto file = std::make_shared<const OpenFile>(path);
-  std::filesystem::remove(path);
-  return stream_file(std::move(file), kHdf5, result_set.ticket);
+
+ private:
+  // The count is the first good estimate of a cutout's cost. Little has been spent on it so far.
+  void make_room(uint64_t total) {
+    result_->count = total;
+    if (total <= kMaxInMemory) return result_->few.reserve(total);
+    if (has(fields_, "potential")) {
+      throw HttpError(413,
+                      "that is {} particles, and potentials come for {} at a time; choose fewer, or use `driftwell "
+                      "export --forces`",
+                      total, kMaxInMemory);
+    }
+    check_room(room_.scratch_folder(), total);
+    result_->ticket.reset();
+    result_->ticket = room_.admit_bulk(reader_);
+    if (as_hdf5_) {
+      path_ = unused_name(room_.scratch_folder());
+      writer_.emplace(path_, hdf5_options(reader_, fields_, total));
+    } else {
+      result_->file = OpenFile::make_nameless(room_.scratch_folder());
+    }
+  }
+
+  void store(std::span<const Bytes> batch) {
+    constexpr size_t kPackedBytesPerParticle = 25;
+    uint64_t bytes = 0;
+    for (const Bytes& packed : batch) bytes += packed.size();
+    reader_.compute(bytes / kPackedBytesPerParticle, [&] {
+      for (const Bytes& packed : batch) {
+        if (writer_) {
+          writer_->append(unpack(packed));
+        } else if (result_->file) {
+          result_->file->append(packed);
+          result_->part_bytes.push_back(packed.size());
+        } else {
+          result_->few.append(unpack(packed));
+        }
+      }
+    });
+  }
+
+  // Steps are stored without them, and they cost every server about a force pass.
+  void add_potentials() {
+    result_->ticket.reset();
+    result_->ticket = room_.admit_bulk(reader_);
+    result_->forces = tree_potentials(result_->physics, reader_.field_at(result_->few, pb::FieldAt::TREE_POTENTIAL));
+    if (result_->forces.size() != result_->few.size()) throw DataError("some potentials are missing");
+  }
+
+  StepReader& reader_;
+  Room& room_;
+  const std::vector<Column>& fields_;
+  const bool as_hdf5_;
+  const std::shared_ptr<ResultSet> result_ = std::make_shared<ResultSet>();
+  std::filesystem::path path_;
+  std::optional<SnapshotWriter> writer_;  // Of an HDF5 file that is too large for memory.
+};
+
+HttpResponse as_hdf5(const StepReader& reader, const ResultSet& result_set, const std::vector<Column>& fields) {
+  if (result_set.file) return stream_file(result_set.file, kHdf5, result_set.ticket);
+  SnapshotWriter writer(hdf5_options(reader, fields, result_set.count));
+  writer.append(result_set.few, result_set.forces);
+  return {.content_type = kHdf5, .body = writer.finish()};
 }
 
 std::vector<Array> as_columns(const std::shared_ptr<const ResultSet>& result_set, const std::vector<Column>& fields) {
@@ -206,21 +246,27 @@ void send_frame(const BodySink& sink, ByteView frame) {
 Answerer ask_particles(Parameters& parameters) {
   return [selection = parameters.selection(), fields = read_fields(parameters),
           format = parameters.choice("format", {"hdf5", "npz", "npy", "json"})](StepReader& reader, Room& room) {
-    const auto result_set = fetch(reader, room, selection, fields);
-    HttpResponse response = format == "hdf5" ? as_hdf5(reader, room, *result_set, fields)
-                            : format == "npy"
-                                ? as_records(result_set, fields)
-                                : stream_arrays(with_provenance(reader, as_columns(result_set, fields)), format);
+    const auto result_set = Fetcher(reader, room, fields, format == "hdf5").fetch(selection);
+    HttpResponse response;
+    reader.compute(result_set->few.size(), [&] {
+      if (format == "hdf5") {
+        response = as_hdf5(reader, *result_set, fields);
+      } else if (format == "npy") {
+        response = as_records(result_set, fields);
+      } else {
+        response = stream_arrays(with_provenance(reader, as_columns(result_set, fields)), format);
+      }
+      if (!result_set->file) response = collect_body(std::move(response));
+    });
     response.headers["Driftwell-Count"] = std::to_string(result_set->count);
-    return result_set->file ? response : collect_body(std::move(response));
+    return response;
   };
 }
 
 // A whole step would not fit on one server's disk, so this alone is sent while it is fetched. It proves itself whole.
 Answerer ask_download(Parameters&) {
   return [](StepReader& reader, Room& room) {
-    const Slots::Ticket ticket = room.bulk.take(reader.user());
-    reader.set_urgency(pb::QueryTask::BULK);
+    const Admission::Ticket ticket = room.admit_bulk(reader);
     pb::StepHeader header;
     *header.mutable_run() = reader.run();
     *header.mutable_commit() = reader.commit();
@@ -228,10 +274,11 @@ Answerer ask_download(Parameters&) {
     return HttpResponse{.content_type = "application/octet-stream",
                         .stream = [reader, header, ticket](const BodySink& sink) {
                           send_frame(sink, header.SerializeAsString());
-                          run_serially([&] {
-                            StepReader(reader).pick(
-                                {}, {}, [](uint64_t) {}, [&](const Bytes& packed) { send_frame(sink, packed); });
-                          });
+                          const auto send_batch = [&](std::span<const Bytes> batch) {
+                            for (const Bytes& packed : batch) send_frame(sink, packed);
+                          };
+                          StepReader(reader).pick(
+                              {}, {}, [](uint64_t) {}, send_batch);
                         }};
   };
 }

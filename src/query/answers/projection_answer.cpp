@@ -134,21 +134,22 @@ Answerer ask_projection(Parameters& parameters) {
   if (low && high && *low >= *high) throw HttpError(400, "vmin must be below vmax");
 
   return [=, selection = parameters.selection()](StepReader& reader, Room& room) {
-    const Slots::Ticket ticket = room.large.take(reader.user());
-    reader.set_urgency(pb::QueryTask::LARGE);
+    const Admission::Ticket ticket = room.admit_wide(reader, selection, asked.columns * asked.rows);
     Camera camera = asked;
     if (camera.centre.empty() || !camera.width) frame(camera, reader, selection);
     std::vector<double> density = project(reader, selection, camera, by_count);
     const auto listed = [](const Vector& vector) { return std::vector(vector.begin(), vector.end()); };
-    HttpResponse response =
-        format == "png"
-            ? picture_response(density, camera.columns, low, high, grey)
-            : table_response(reader,
-                             {make_array("density", std::move(density), {camera.rows, camera.columns}),
-                              make_array("centre", camera.centre), make_scalar("width", *camera.width),
-                              make_scalar("height", camera.height()), make_array("right", listed(camera.right)),
-                              make_array("up", listed(camera.up))},
-                             format);
+    HttpResponse response;
+    if (format == "png") {
+      reader.compute(density.size(), [&] { response = picture_response(density, camera.columns, low, high, grey); });
+    } else {
+      response = table_response(reader,
+                                {make_array("density", std::move(density), {camera.rows, camera.columns}),
+                                 make_array("centre", camera.centre), make_scalar("width", *camera.width),
+                                 make_scalar("height", camera.height()), make_array("right", listed(camera.right)),
+                                 make_array("up", listed(camera.up))},
+                                format);
+    }
     response.headers["Driftwell-Centre"] = fmt::format("{}", fmt::join(camera.centre, ","));
     response.headers["Driftwell-Width"] = fmt::format("{}", *camera.width);
     return response;

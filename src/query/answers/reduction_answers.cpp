@@ -57,7 +57,7 @@ Answerer ask_sums(Parameters& parameters) {
   add_moment(binning, pb::QUANTITY_SPEED, pb::QUANTITY_SPEED);
   return [binning, selection = parameters.selection(), format = parameters.choice("format", {"json", "npz"})](
              StepReader& reader, Room& room) {
-    const Slots::Ticket ticket = room.small.take(reader.user());
+    const Admission::Ticket ticket = room.admit_wide(reader, selection);
     const Cells types(reader, selection, binning);
     const double mass = total(types.masses());
     const auto sum = [&](size_t which) {
@@ -99,7 +99,7 @@ Answerer ask_profile(Parameters& parameters) {
   if (selection.box().empty()) confine(selection, binning, {*outer, *outer, *outer});
 
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
-    const Slots::Ticket ticket = room.small.take(reader.user());
+    const Admission::Ticket ticket = room.admit_wide(reader, selection);
     const Cells shells(reader, selection, binning);
     const std::vector<double> edges = edges_of(binning.axes(0));
     const auto ball = [&](size_t edge) { return 4 * std::numbers::pi / 3 * edges[edge] * edges[edge] * edges[edge]; };
@@ -132,13 +132,15 @@ Answerer ask_histogram(Parameters& parameters) {
   if (format == "png" && shape.size() != 2) throw HttpError(400, "a picture needs both x and y");
 
   return [=, selection = parameters.selection()](StepReader& reader, Room& room) {
-    const Slots::Ticket ticket = (large ? room.large : room.small).take(reader.user());
-    reader.set_urgency(large ? pb::QueryTask::LARGE : pb::QueryTask::SMALL);
+    const Admission::Ticket ticket =
+        room.admit_wide(reader, selection, shape.size() == 2 ? 2 * shape[0] * shape[1] : 0);
     const Cells cells(reader, selection, binning);
     if (format == "png") {
-      const auto rows =
-          cells.each([&](size_t pixel) { return cells.mass(pixel % shape[0] * shape[1] + pixel / shape[0]); });
-      return picture_response(rows, shape[0], std::nullopt, std::nullopt);
+      const auto mass_at = [&](size_t pixel) { return cells.mass(pixel % shape[0] * shape[1] + pixel / shape[0]); };
+      HttpResponse picture;
+      reader.compute(shape[0] * shape[1],
+                     [&] { picture = picture_response(cells.each(mass_at), shape[0], std::nullopt, std::nullopt); });
+      return picture;
     }
     std::vector<Array> arrays{make_array("mass", cells.masses(), shape), make_array("count", cells.counts(), shape),
                               make_array("x_edges", edges_of(binning.axes(0)))};

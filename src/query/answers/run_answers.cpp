@@ -137,7 +137,8 @@ HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
   if (!view->history().empty()) json.update(commit_json(view->run(), view->history().newest()));
   json.update({{"leader", name_of(*view, view->leader)},
                {"server", name_of(*view, view->self)},
-               {"query_cpu_s", pool.budget.spent()},
+               {"query_cpu_s", pool.engine.usage().cpu_seconds},
+               {"query_cpu_from_run_s", pool.engine.usage().seconds_from_run},
                {"run", describe(view->run())},
                {"steps_per_hour", steps_per_hour(view->history())},
                {"waiting", view->waiting},
@@ -149,7 +150,7 @@ HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
                {"servers", describe_servers(*view, *reply)}});
   HttpResponse response = json_response(json);
   // The header promises that the step will last, which a server that has long been cut off cannot know.
-  if (!view->history().empty() && pool.commands.will_stay(Step{view->history().newest().step()})) {
+  if (!view->history().empty() && pool.commands.will_stay({view->selected, Step{view->history().newest().step()}})) {
     response.headers[kStepHeader] = std::to_string(view->history().newest().step());
   }
   return response;
@@ -211,15 +212,17 @@ HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request
 
 HttpResponse answer_step(const PoolAccess& pool, const HttpRequest& request) {
   Parameters(request).finish();
-  return about_step(Json::object(), StepReader(pool, request.captures.at("step"), request.caller.name));
+  StepReader reader(pool, run_of(pool, request), request.captures.at("step"), asker_of(request));
+  reader.map();  // Throws a 503 unless the whole step is within reach.
+  return about_step(Json::object(), reader);
 }
 
 HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   Parameters parameters(request);
   const std::chrono::seconds duration(parameters.whole("seconds", 1, kLongestPinSeconds).value_or(600));
   parameters.finish();
-  const StepReader reader(pool, request.captures.at("step"), request.caller.name);
-  pool.commands.pin(reader.step(), duration, request.caller.name);
+  const StepReader reader(pool, run_of(pool, request), request.captures.at("step"), asker_of(request));
+  pool.commands.pin(reader.key(), duration, request.caller.name);
   return about_step({{"pinned_s", duration.count()}}, reader);
 }
 

@@ -1,7 +1,7 @@
 // Answers about the run and the pool, which touch no particles.
 #pragma once
 
-#include "query/pool/step_reader.h"
+#include "query/answers/step_reader.h"
 
 namespace driftwell {
 

@@ -8,8 +8,9 @@
 #include "cluster/common/quorum.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
+#include "query/engine/step_map.h"
 #include "query/json.h"
-#include "query/pool/step_map.h"
+#include "query/params.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -53,26 +54,21 @@ bool is_snapshot_name(const std::string& name) {
   return name.starts_with(kPrefix) && name.ends_with(kSuffix) && name.find('/') == std::string::npos;
 }
 
-pb::SubQuery make_sub_query(RunId run, Step step, Duration timeout) {
-  pb::SubQuery sub_query;
-  *sub_query.mutable_task()->mutable_version() = to_wire(Version{run, step});
-  sub_query.mutable_task()->set_user(kUser);
-  sub_query.set_timeout(4 * Peers::Calls::kUsualTimeout);
-  sub_query.set_timeout_us(timeout.count());
-  return sub_query;
-}
-
 }  // namespace
 
 bool snapshots_pending(const PoolView& view) {
   return every(view.run()) > 0 && !view.history().empty() && next_due(view).value <= view.history().newest().step();
 }
 
-Snapshots::Snapshots(const PoolAccess& pool, fs::path folder) : pool_(pool), folder_(std::move(folder)) {}
+Snapshots::Snapshots(const PoolAccess& pool, net::TreeReduce& tree, fs::path folder)
+    : pool_(pool), folder_(std::move(folder)) {
+  tree.serve(pb::METHOD_SNAPSHOT, appending_service(std::bind_front(&Snapshots::take_task, this)));
+}
 
 void Snapshots::join() {
   const std::lock_guard lock(mutex_);
   if (leading_.joinable()) leading_.join();
+  tasks_.clear();
 }
 
 void Snapshots::notice(const PoolView& view) {
@@ -103,9 +99,9 @@ void Snapshots::write_due(const PoolView& view) {
          ++ahead) {
       const Step later = due + ahead * period;
       if (!steps_held_for(*view.config, view.selected, {pb::Hold::PIN}, later + 1).contains(later))
-        pool_.commands.pin(later, kWritingTime);
+        pool_.commands.pin({view.selected, later}, kWritingTime);
     }
-    write_step(due);
+    write_step({view.selected, due});
     spdlog::info("wrote the snapshot of step {}", due.value);
   } catch (const HttpError& error) {
     if (error.status != 410 && error.status != 507) throw;
@@ -120,31 +116,34 @@ void Snapshots::write_due(const PoolView& view) {
 }
 
 // A file whose writer fails goes to any other server, which fetches the slices from whoever holds them.
-void Snapshots::write_step(Step step) {
-  StepReader reader(pool_, std::to_string(step.value), kUser);
+void Snapshots::write_step(const StepKey& step) {
+  StepReader reader(pool_, step.run, std::to_string(step.step.value), {kUser});
   reader.set_urgency(pb::QueryTask::BULK);
   const std::array<uint64_t, kTypes> type_counts = reader.count_types();
-  const std::vector<pb::Share> files = first_holders(reader.map());
+  std::vector<pb::Share> files;
   std::map<ServerId, uint32_t> writers;
-  for (uint32_t file = 0; file < files.size(); ++file) writers[files[file].server()] = file;
+  for (const auto& [server, share] : first_holders(reader.map())) {
+    writers[server] = files.size();
+    files.push_back(share);
+  }
 
   std::set<ServerId> failed;
   for (int round = 0; round < kRounds; ++round) {
-    pb::SubQuery sub_query = make_sub_query(reader.run().id(), step, kWritingTime);
-    *sub_query.mutable_task()->mutable_version() = reader.map().version();
-    pb::SnapshotFiles& task = *sub_query.mutable_task()->mutable_write_snapshot();
+    pb::SnapshotTask task;
+    *task.mutable_version() = reader.map().version();
     task.mutable_type_counts()->Assign(type_counts.begin(), type_counts.end());
     task.set_files(files.size());
     task.mutable_file_of_server()->insert(writers.begin(), writers.end());
-    for (const auto& [server, file] : writers) (*sub_query.add_shares() = files[file]).set_server(server);
+    net::TreeTargets targets;
+    for (const auto& [server, file] : writers) targets[server].task = files[file].SerializeAsString();
 
-    const pb::PartialResult partial_result = pool_.scatter_gather.gather(sub_query);
-    if (partial_result.failures().empty()) return;
+    const net::TreeResult result =
+        pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets, kWritingTime);
     std::vector<uint32_t> unwritten;
-    for (const auto& failure : partial_result.failures()) {
-      failed.insert(failure.share().server());
-      unwritten.push_back(writers.at(failure.share().server()));
-    }
+    for (const ServerId server : result.failed) unwritten.push_back(writers.at(server));
+    for (const ServerId server : result.unasked) unwritten.push_back(writers.at(server));
+    if (unwritten.empty()) return;
+    failed.insert(result.failed.begin(), result.failed.end());
     writers.clear();
     const ViewPtr view = pool_.watch.view();
     for (const auto& [server, parent] : view->plan->parents) {
@@ -154,35 +153,48 @@ void Snapshots::write_step(Step step) {
     if (writers.size() < unwritten.size()) break;
   }
   if (++failures_in_a_row_ == kRounds) throw HttpError(507, "its files cannot be written; see the servers' logs");
-  throw Error("some files of step {} could not be written", step.value);
+  throw Error("some files of step {} could not be written", step.step.value);
 }
 
-pb::PartialResult Snapshots::work(const pb::QueryTask& task, const pb::Share& share) {
-  pb::PartialResult partial_result;
-  const ViewPtr view = pool_.watch.view();
-  const fs::path folder = folder_of(view->run());
-  if (task.has_list_snapshots()) {
-    std::error_code missing;
-    for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
-      if (!is_snapshot_name(entry.path().filename())) continue;
-      pb::PartialResult::File& file = *partial_result.add_files();
-      file.set_server(view->self);
-      file.set_name(entry.path().filename());
-      file.set_bytes(entry.file_size());
+void Snapshots::take_task(const net::TreeTask& request, const net::Responder& responder) {
+  tasks_.remove_if([](const std::future<void>& task) { return task.wait_for(0s) == std::future_status::ready; });
+  const auto work = [this, task = parse<pb::SnapshotTask>(*request.question), slices = parse<pb::Share>(request.task),
+                     responder] {
+    try {
+      if (!task.list()) run_serially([&] { write_file(task, slices); });
+      responder.respond(share(task.list() ? list_files(task.version().run()).SerializeAsString() : Bytes()));
+    } catch (const std::exception& error) {
+      spdlog::info("cannot do its part for a snapshot of step {}: {}", task.version().step(), error.what());
+      responder.refuse(error.what());
     }
-    return partial_result;
-  }
+  };
+  tasks_.push_back(std::async(std::launch::async, work));
+}
 
-  const pb::SnapshotFiles& files = task.write_snapshot();
-  const auto number = files.file_of_server().find(view->self);
-  if (number == files.file_of_server().end() || files.type_counts_size() != kTypes)
+pb::SnapshotFiles Snapshots::list_files(RunId run) const {
+  pb::SnapshotFiles files;
+  std::error_code missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(run), missing)) {
+    if (!is_snapshot_name(entry.path().filename())) continue;
+    pb::SnapshotFiles::File& file = *files.add_files();
+    file.set_server(pool_.watch.view()->self);
+    file.set_name(entry.path().filename());
+    file.set_bytes(entry.file_size());
+  }
+  return files;
+}
+
+void Snapshots::write_file(const pb::SnapshotTask& task, const pb::Share& share) {
+  const auto number = task.file_of_server().find(pool_.watch.view()->self);
+  if (number == task.file_of_server().end() || task.type_counts_size() != kTypes)
     throw DataError("a bad snapshot task");
-  StepReader reader(pool_, std::to_string(task.version().step()), kUser);
+  const fs::path folder = folder_of(task.version().run());
+  StepReader reader(pool_, task.version().run(), std::to_string(task.version().step()), {kUser});
   reader.set_urgency(pb::QueryTask::BULK);
-  reader.restrict_to(task.version(), {share.slices().begin(), share.slices().end()});
+  reader.restrict_to(task.version(), share);
   SnapshotOptions options = snapshot_options(reader);
-  options.whole = {.files = files.files(), .digest = from_wire(reader.commit().tally()).state};
-  std::copy(files.type_counts().begin(), files.type_counts().end(), options.whole->totals.begin());
+  options.whole = {.files = task.files(), .digest = from_wire(reader.commit().tally()).state};
+  std::copy(task.type_counts().begin(), task.type_counts().end(), options.whole->totals.begin());
 
   fs::create_directories(folder);
   SnapshotWriter writer(folder / fmt::format("{}{:06}.{}{}", kPrefix, reader.step().value, number->second, kSuffix),
@@ -191,24 +203,28 @@ pb::PartialResult Snapshots::work(const pb::QueryTask& task, const pb::Share& sh
     if (count * kBytesPerParticle > fs::space(folder).available / kDiskShare)
       throw DiskError("{} is too full", folder.string());
   };
-  reader.pick({}, {}, check_room, [&](const Bytes& packed) { writer.append(unpack(packed)); });
+  reader.pick({}, {}, check_room, [&](std::span<const Bytes> batch) {
+    reader.compute(query_params::kParticlesInLaterScan, [&] {
+      for (const Bytes& packed : batch) writer.append(unpack(packed));
+    });
+  });
   writer.finish();
-  return partial_result;
 }
 
-fs::path Snapshots::folder_of(const pb::Run& run) const { return folder_ / fmt::format("run-{:016x}", run.id()); }
+fs::path Snapshots::folder_of(RunId run) const { return folder_ / fmt::format("run-{:016x}", run); }
 
 HttpResponse Snapshots::answer_list(const HttpRequest& request) {
   Parameters(request).finish();
   const ViewPtr view = pool_.watch.trusted_view();
-  pb::SubQuery sub_query = make_sub_query(view->run().id(), Step{}, kListingTime);
-  sub_query.mutable_task()->set_list_snapshots(true);
-  for (const auto& member : view->config->members())
-    sub_query.add_shares()->set_server(server_id(member.server().name()));
-  const pb::PartialResult partial_result = pool_.scatter_gather.gather(sub_query);
+  pb::SnapshotTask task;
+  task.mutable_version()->set_run(run_of(pool_, request));
+  task.set_list(true);
+  const net::TreeResult result = pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(),
+                                                  targets_of(*view, Audience::everyone), kListingTime);
+  const auto listed = parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
 
   std::map<std::string, Json> files;  // Servers that share a folder all list the same.
-  for (const pb::PartialResult::File& file : partial_result.files()) {
+  for (const pb::SnapshotFiles::File& file : listed.files()) {
     const pb::MemberEntry* member = find_member(*view->config, file.server());
     if (member == nullptr) continue;
     files[file.name()] = {{"name", file.name()},
@@ -216,7 +232,7 @@ HttpResponse Snapshots::answer_list(const HttpRequest& request) {
                           {"url", member->server().url() + "/v1/snapshots/" + file.name()}};
   }
   Json json{{"pending", snapshots_pending(*view)},
-            {"silent_servers", partial_result.failures_size()},
+            {"silent_servers", result.failed.size() + result.unasked.size()},
             {"files", Json::array()}};
   for (auto& [name, file] : files) json["files"].push_back(std::move(file));
   return json_response(json);
@@ -224,7 +240,7 @@ HttpResponse Snapshots::answer_list(const HttpRequest& request) {
 
 HttpResponse Snapshots::answer_file(const HttpRequest& request) const {
   const std::string& name = request.captures.at("name");
-  const fs::path path = folder_of(pool_.watch.trusted_view()->run()) / name;
+  const fs::path path = folder_of(run_of(pool_, request)) / name;
   if (!is_snapshot_name(name) || !fs::is_regular_file(path)) {
     throw HttpError(404, "this server has no such file; /v1/snapshots says where each is");
   }

@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kMaxTrackSteps = 256;
 constexpr size_t kMaxTrackPoints = 1'000'000;
+constexpr size_t kMaxSmallTrackPoints = 10'000;
 constexpr size_t kMaxProbes = 10'000;
 constexpr std::chrono::minutes kDirectSumPin(10);
 
@@ -21,13 +22,13 @@ pb::Selection by_ids(const Particles& particles) {
   return selection;
 }
 
-std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view) {
+std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view, const std::function<Step()>& latest) {
   std::vector<uint64_t> steps = parameters.wholes("steps", 0, UINT64_MAX);
   const uint64_t first = parameters.whole("from", 0, UINT64_MAX).value_or(0);
   const uint64_t last = parameters.whole("to", 0, UINT64_MAX).value_or(UINT64_MAX);
   if (steps.empty() && !view.history().empty()) {
     steps = kept_step_numbers(*view.config, view.run(), view.histories);
-    steps.push_back(view.history().newest().step());
+    steps.push_back(latest().value);
   }
   std::erase_if(steps, [&](uint64_t step) { return step < first || step > last; });
   std::sort(steps.begin(), steps.end());
@@ -41,7 +42,7 @@ void append(std::vector<double>& all, const std::vector<double>& more) {
 }
 
 StepReader successor_of(const StepReader& reader) try {
-  return {reader.pool(), std::to_string(reader.step().value + 1), reader.user()};
+  return {reader.pool(), reader.run().id(), std::to_string(reader.step().value + 1), reader.asker()};
 } catch (const HttpError& error) {
   throw HttpError(error.status, "the forces of step {} are read from the next one, but {}", reader.step().value,
                   error.what());
@@ -80,7 +81,9 @@ std::vector<Array> compare_forces(const Physics& physics, const Particles& befor
 HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest& request) {
   Parameters parameters(request);
   const pb::Selection selection = parameters.selection();
-  const std::vector<uint64_t> steps = read_steps(parameters, *pool.watch.trusted_view());
+  const RunId run = run_of(pool, request);
+  const std::vector<uint64_t> steps = read_steps(parameters, pool.watch.trusted_view()->for_run(run),
+                                                 [&] { return pool.engine.latest(run, *request.cancellation); });
   const std::string format = parameters.choice("format", {"json", "npz"});
   parameters.finish();
   if (selection.ids().empty() || !selection.sphere().empty() || !selection.box().empty()) {
@@ -91,26 +94,29 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
                     kMaxTrackSteps, kMaxTrackPoints);
   }
 
-  const Slots::Ticket ticket = room.bulk.take(request.caller.name);
+  std::vector<StepReader> readers;
+  for (const uint64_t step : steps) readers.emplace_back(pool, run, std::to_string(step), asker_of(request));
+  const bool is_small = steps.size() * selection.ids_size() <= kMaxSmallTrackPoints;
+  const Admission::Ticket ticket = is_small ? room.admit_small(asker_of(request)) : room.admit_bulk(readers.front());
+  const std::vector<Particles> found = StepReader::pick_all(readers, selection);
+
+  const Particles& particles = found.back();
   std::vector<double> times, coordinates, velocities;
-  std::optional<StepReader> reader;
-  Particles particles;
-  for (const uint64_t step : steps) {
-    const RunId run = reader ? reader->run().id() : 0;
-    reader.emplace(pool, std::to_string(step), request.caller.name);
-    if (run != 0 && run != reader->run().id()) throw VersionChanged();
-    reader->set_urgency(pb::QueryTask::BULK);
-    particles = reader->pick_all(selection);
-    times.push_back(reader->time());
-    append(coordinates, coordinates_of(reader->physics().grid, particles));
-    append(velocities, velocities_of(reader->physics().grid, particles));
+  for (size_t index = 0; index < readers.size(); ++index) {
+    if (found[index].id != particles.id)
+      throw HttpError(400, "the run does not have the same particles in all those steps");
+    times.push_back(readers[index].time());
+    append(coordinates, coordinates_of(readers[index].physics().grid, found[index]));
+    append(velocities, velocities_of(readers[index].physics().grid, found[index]));
   }
+  pool.commands.keep_askable(readers.back().key());
   const std::vector<uint64_t> shape{steps.size(), particles.size(), 3};
-  HttpResponse response = stream_arrays(
-      with_provenance(*reader, {make_array("steps", steps), make_array("times", times), make_array("ids", particles.id),
-                                make_array("coordinates", std::move(coordinates), shape),
-                                make_array("velocities", std::move(velocities), shape)}),
-      format);
+  HttpResponse response =
+      stream_arrays(with_provenance(readers.back(), {make_array("steps", steps), make_array("times", times),
+                                                     make_array("ids", particles.id),
+                                                     make_array("coordinates", std::move(coordinates), shape),
+                                                     make_array("velocities", std::move(velocities), shape)}),
+                    format);
   response.headers[kStepHeader] = std::to_string(steps.back());
   return response;
 }
@@ -120,9 +126,9 @@ Answerer ask_force_check(Parameters& parameters) {
   const auto count = parameters.whole("count", 1, kMaxProbes);
   if (static_cast<size_t>(selection.ids_size()) > kMaxProbes) throw HttpError(413, "give at most {} IDs", kMaxProbes);
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
-    const Slots::Ticket ticket = room.bulk.take(reader.user());
+    const Admission::Ticket ticket = room.admit_bulk(reader);
     StepReader next = successor_of(reader);
-    reader.pool().commands.pin(reader.step(), kDirectSumPin);
+    reader.pool().commands.pin(reader.key(), kDirectSumPin);
     reader.set_urgency(pb::QueryTask::UNMETERED);
     next.set_urgency(pb::QueryTask::UNMETERED);
     const Particles before =

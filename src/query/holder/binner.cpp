@@ -39,6 +39,25 @@ void place_along(const pb::Binning::Axis& axis, const Stretch& stretch, std::spa
 
 pb::Quantity along(pb::Quantity first, int axis) { return static_cast<pb::Quantity>(first + axis % 3); }
 
+void place_along(const pb::Binning::Axis& axis, std::span<const double> values, int32_t* cell) {
+  const auto logarithm = [](double value) { return portable::log(value); };
+  axis.logarithmic() ? place_along(axis, logarithm, values, cell) : place_along(axis, std::identity(), values, cell);
+}
+
+bool is_velocity_dependent(pb::Quantity quantity) {
+  return quantity > pb::QUANTITY_Z && quantity != pb::QUANTITY_R && quantity != pb::QUANTITY_TYPE;
+}
+
+double component(const google::protobuf::RepeatedField<double>& vector, int axis) {
+  return axis < vector.size() ? vector[axis] : 0.0;
+}
+
+// A mass, in units of the first word, as a whole number for each word.
+int64_t coarse_part(double scaled_mass) { return static_cast<int64_t>(scaled_mass); }
+int64_t fine_part(double scaled_mass) {
+  return static_cast<int64_t>((scaled_mass - static_cast<double>(coarse_part(scaled_mass))) * kFineSteps);
+}
+
 template <class Formula>
 void fill(double* out, size_t size, const Formula& formula) {
   vectorized([=] {
@@ -84,26 +103,124 @@ double BinLayout::mass(const Sums& sums, size_t cell) const {
   return (static_cast<double>(words[0]) + fine) * mass_quantum_;
 }
 
-Binner::Binner(const pb::Binning& binning, const Grid& grid)
+Binner::Binner(const pb::Binning& binning, const Grid& grid, std::vector<uint64_t>& words)
     : binning_(binning),
       grid_(grid),
       layout_(binning, grid),
-      sums_(layout_.empty_sums()),
-      columns_(pb::Quantity_ARRAYSIZE) {}
+      words_(words),
+      moments_(layout_.cells() * layout_.moments_),
+      columns_(pb::Quantity_ARRAYSIZE) {
+  if (words_.size() < layout_.words()) words_.resize(layout_.words());
+  for (const auto& axis : binning.axes()) needs_velocities_ |= is_velocity_dependent(axis.quantity());
+  for (const auto& moment : binning.moments()) {
+    needs_velocities_ |= is_velocity_dependent(moment.first()) || is_velocity_dependent(moment.second());
+  }
+}
 
-void Binner::add(const Particles& particles, IndexSpan indices) {
+Binner::~Binner() {
+  if (!is_empty())
+    std::fill_n(words_.data() + first_cell_ * layout_.stride_, (end_cell_ - first_cell_) * layout_.stride_, 0);
+}
+
+Bytes Binner::encode_sums() const {
+  const size_t first = is_empty() ? 0 : first_cell_ * layout_.stride_;
+  return driftwell::encode_sums(std::span(words_).first(layout_.words()), first, end_cell_ * layout_.stride_, moments_);
+}
+
+bool Binner::needs(ColumnGroup group) const {
+  return group == ColumnGroup::positions || (group == ColumnGroup::velocities && needs_velocities_);
+}
+
+// The same arithmetic as for a particle, on the box's extremes. Empty if the box does not bound the axis's quantity.
+std::optional<Binner::Interval> Binner::values_within(const pb::Binning::Axis& axis, const GridBox& box) const {
+  const bool is_direction = axis.direction_size() == 3;
+  if (!is_direction && axis.quantity() != pb::QUANTITY_R) {
+    const int along = axis.quantity() - pb::QUANTITY_X;
+    if (along < 0 || along >= 3) return std::nullopt;
+    const double centre = component(binning_.centre(), along);
+    return Interval{grid_.position(along, box.low[along]) - centre, grid_.position(along, box.high[along]) - centre};
+  }
+  Interval sum{0, 0};
+  for (int along = 0; along < 3; ++along) {
+    const double low = grid_.position(along, box.low[along]) - component(binning_.centre(), along);
+    const double high = grid_.position(along, box.high[along]) - component(binning_.centre(), along);
+    if (is_direction) {
+      sum.low += std::min(axis.direction(along) * low, axis.direction(along) * high);
+      sum.high += std::max(axis.direction(along) * low, axis.direction(along) * high);
+    } else {
+      const double nearest = std::max({low, -high, 0.0}), furthest = std::max(-low, high);
+      sum.low += nearest * nearest;
+      sum.high += furthest * furthest;
+    }
+  }
+  return is_direction ? sum : Interval{std::sqrt(sum.low), std::sqrt(sum.high)};
+}
+
+bool Binner::take_block(uint8_t, const IndexedBlock& block, uint32_t whole_types) {
+  constexpr double kMargin = 1e-12;  // The rounding of a logarithm may reverse the order of two very close values.
+  bool is_summed = whole_types != 0 && binning_.moments().empty();
+  // For each type, the cells of the least and of the greatest values that its particles can have.
+  std::array<int32_t, 2 * kTypes> cells{};
+  for (const auto& axis : binning_.axes()) {
+    const std::optional<Interval> within = values_within(axis, block.box);
+    if (within && (within->high < axis.low() || within->low >= axis.high())) return true;
+    is_summed &= within || axis.quantity() == pb::QUANTITY_TYPE;
+    if (!is_summed) continue;
+    std::array<double, 2 * kTypes> values;
+    for (int type = 0; type < kTypes; ++type) {
+      values[2 * type] = within ? within->low - kMargin * std::abs(within->low) : type;
+      values[2 * type + 1] = within ? within->high + kMargin * std::abs(within->high) : type;
+    }
+    place_along(axis, values, cells.data());
+  }
+  const auto count_of = [&](int type) { return uint64_t{whole_types >> type & 1} * block.type_counts[type]; };
+  for (int type = 0; type < kTypes; ++type) {
+    const bool has_mass = layout_.mass_words_ == 0 || block.type_masses[type] != IndexedBlock::kMixedMasses;
+    is_summed &= count_of(type) == 0 || (has_mass && cells[2 * type] >= 0 && cells[2 * type] == cells[2 * type + 1]);
+  }
+  if (!is_summed) return false;
+
+  for (int type = 0; type < kTypes; ++type) {
+    if (count_of(type) == 0) continue;
+    const int32_t cell = cells[2 * type];
+    first_cell_ = std::min(first_cell_, cell);
+    end_cell_ = std::max(end_cell_, cell + 1);
+    uint64_t* word = words_.data() + cell * layout_.stride_;
+    const double scaled_mass = block.type_masses[type] * (1 / layout_.mass_quantum_);
+    if (layout_.count_words_ > 0) *word++ += count_of(type);
+    if (layout_.mass_words_ > 0) *word++ += count_of(type) * coarse_part(scaled_mass);
+    if (layout_.mass_words_ > 1) *word += count_of(type) * fine_part(scaled_mass);
+  }
+  return true;
+}
+
+void Binner::take(uint8_t, const Particles& particles, IndexSpan indices) {
   particles_ = &particles;
   indices_ = indices;
   computed_ = 0;
   is_run_ = indices.back() - indices.front() + 1 == indices.size();
   std::fill_n(cell_.begin(), indices.size(), 0);
   for (const auto& axis : binning_.axes()) place(axis);
+
+  const auto [first, last] = vectorized([cell = cell_.data(), size = indices.size()] {
+    uint32_t least = UINT32_MAX;  // Unsigned, so that the particles outside count as the greatest.
+    int32_t greatest = kOutside;
+    for (size_t i = 0; i < size; ++i) {
+      least = std::min(least, static_cast<uint32_t>(cell[i]));
+      greatest = std::max(greatest, cell[i]);
+    }
+    return std::pair(static_cast<int32_t>(least), greatest);
+  });
+  if (last == kOutside) return;
+  first_cell_ = std::min(first_cell_, first);
+  end_cell_ = std::max(end_cell_, last + 1);
+
   using Adder = void (Binner::*)();
   constexpr std::array<std::array<Adder, 3>, 2> kAdders{
       {{&Binner::add_words<0, 0>, &Binner::add_words<0, 1>, &Binner::add_words<0, 2>},
        {&Binner::add_words<1, 0>, &Binner::add_words<1, 1>, &Binner::add_words<1, 2>}}};
   (this->*kAdders[layout_.count_words_][layout_.mass_words_])();
-  if (!binning_.moments().empty()) add_moments();
+  if (!binning_.moments().empty()) add_moments(first, last + 1);
 }
 
 const Binner::Column& Binner::column(pb::Quantity quantity) {
@@ -129,7 +246,6 @@ void Binner::compute(pb::Quantity quantity, Column& out) {
       return ax[i] * bx[i] + ay[i] * by[i] + az[i] * bz[i];
     };
   };
-  const auto origin = [](const auto& vector, int axis) { return axis < vector.size() ? vector[axis] : 0.0; };
 
   if (quantity == pb::QUANTITY_ONE) {
     std::fill_n(out.begin(), size, 1.0);
@@ -137,12 +253,12 @@ void Binner::compute(pb::Quantity quantity, Column& out) {
     const int axis = quantity - pb::QUANTITY_X;
     fill(out.data(), size,
          [=, grid = grid_, from = gather(particles_->position[axis], integers),
-          centre = origin(binning_.centre(), axis)](size_t i) { return grid.position(axis, from[i]) - centre; });
+          centre = component(binning_.centre(), axis)](size_t i) { return grid.position(axis, from[i]) - centre; });
   } else if (quantity <= pb::QUANTITY_VZ) {
     const int axis = quantity - pb::QUANTITY_VX;
     fill(out.data(), size,
          [=, grid = grid_, from = gather(particles_->velocity[axis], integers),
-          frame = origin(binning_.velocity(), axis)](size_t i) { return grid.velocity(from[i]) - frame; });
+          frame = component(binning_.velocity(), axis)](size_t i) { return grid.velocity(from[i]) - frame; });
   } else if (quantity <= pb::QUANTITY_LZ) {
     const int axis = quantity - pb::QUANTITY_LX;
     fill(out.data(), size,
@@ -170,13 +286,7 @@ void Binner::place(const pb::Binning::Axis& axis) {
   }
   const auto values =
       std::span(axis.direction_size() == 3 ? projected : column(axis.quantity())).first(indices_.size());
-  if (axis.logarithmic()) {
-    place_along(
-        axis, [](double value) { return portable::log(value); }, values, cell_.data());
-  } else {
-    place_along(
-        axis, [](double value) { return value; }, values, cell_.data());
-  }
+  place_along(axis, values, cell_.data());
 }
 
 // A particle outside every bin adds zeros to the first, since a branch for it would be mispredicted half of the time.
@@ -189,12 +299,12 @@ void Binner::add_words() {
     vectorized([&whole, &fine, size, mass = gather(particles_->mass, masses), scale = 1 / layout_.mass_quantum_] {
 #pragma omp simd
       for (size_t i = 0; i < size; ++i) {
-        whole[i] = static_cast<int64_t>(mass[i] * scale);
-        fine[i] = static_cast<int64_t>((mass[i] * scale - static_cast<double>(whole[i])) * kFineSteps);
+        whole[i] = coarse_part(mass[i] * scale);
+        if constexpr (kMassWords > 1) fine[i] = fine_part(mass[i] * scale);
       }
     });
   }
-  uint64_t* const all_words = sums_.words.data();
+  uint64_t* const all_words = words_.data();
   for (size_t i = 0; i < size; ++i) {
     const int64_t inside = ~(cell_[i] >> 31);
     uint64_t* words = all_words + (cell_[i] & inside) * (kCountWords + kMassWords);
@@ -205,21 +315,28 @@ void Binner::add_words() {
 }
 
 // ReproducibleSum takes its terms in runs, so the block is first sorted by cell.
-void Binner::add_moments() {
-  std::vector<uint32_t> starts(layout_.cells() + 2);  // The particles outside come first.
-  for (size_t i = 0; i < indices_.size(); ++i) ++starts[cell_[i] + 2];
+void Binner::add_moments(int32_t first_cell, int32_t end_cell) {
+  const size_t size = indices_.size();
+  const auto group_of = [&](size_t i) { return std::max(cell_[i] - first_cell + 1, 0); };  // 0 for those outside.
+  std::vector<uint32_t> starts(end_cell - first_cell + 2);
+  for (size_t i = 0; i < size; ++i) ++starts[group_of(i) + 1];
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   std::array<uint32_t, kSelectionBlock> rank;
-  for (size_t i = 0; i < indices_.size(); ++i) rank[i] = starts[cell_[i] + 1]++;
+  for (size_t i = 0; i < size; ++i) rank[i] = starts[group_of(i)]++;
 
-  Column terms;
+  Column masses, unsorted, terms;
+  const double* const mass = gather(particles_->mass, masses);
+  const bool is_sorted = starts[0] == 0 && end_cell - first_cell == 1;
   for (int which = 0; which < binning_.moments_size(); ++which) {
-    const Column& first = column(binning_.moments(which).first());
-    const Column& second = column(binning_.moments(which).second());
-    for (size_t i = 0; i < indices_.size(); ++i) terms[rank[i]] = particles_->mass[indices_[i]] * first[i] * second[i];
-    for (size_t cell = 0; cell < layout_.cells(); ++cell) {
-      const auto run = std::span(terms).subspan(starts[cell], starts[cell + 1] - starts[cell]);
-      if (!run.empty()) sums_.moments[cell * layout_.moments_ + which] += ReproducibleSum::of(run);
+    fill(is_sorted ? terms.data() : unsorted.data(), size,
+         [mass, first = column(binning_.moments(which).first()).data(),
+          second = column(binning_.moments(which).second()).data()](size_t i) {
+           return mass[i] * first[i] * second[i];
+         });
+    for (size_t i = 0; i < size && !is_sorted; ++i) terms[rank[i]] = unsorted[i];
+    for (int32_t cell = first_cell; cell < end_cell; ++cell) {
+      const std::span run(terms.data() + starts[cell - first_cell], terms.data() + starts[cell - first_cell + 1]);
+      if (!run.empty()) moments_[cell * layout_.moments_ + which] += ReproducibleSum::of(run);
     }
   }
 }

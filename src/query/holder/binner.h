@@ -22,6 +22,7 @@ class BinLayout {
   BinLayout(const pb::Binning& binning, const Grid& grid);
 
   size_t cells() const { return cells_; }
+  size_t words() const { return cells_ * stride_; }
   Sums empty_sums() const;
 
   uint64_t count(const Sums& sums, size_t cell) const { return sums.words[cell * stride_]; }
@@ -41,18 +42,31 @@ class BinLayout {
   double mass_quantum_;  // Of the first word.
 };
 
-class Binner {
+// Sums the particles that a scan selects. A block that lies in a single cell, or outside all of them, is taken from its
+// entry in the directory where that gives the same bits.
+class Binner final : public ScanVisitor {
  public:
-  // Keeps both references. Throws DataError on nonsense.
-  Binner(const pb::Binning& binning, const Grid& grid);
+  // Keeps all three references. `words` must be empty or all zero, and is left so. Throws DataError on nonsense.
+  Binner(const pb::Binning& binning, const Grid& grid, std::vector<uint64_t>& words);
+  Binner(const Binner&) = delete;
+  ~Binner() override;
 
-  // From 1 to kSelectionBlock at a time, rising.
-  void add(const Particles& particles, IndexSpan indices);
-  const Sums& sums() const { return sums_; }
+  bool needs(ColumnGroup group) const override;
+  bool take_block(uint8_t number, const IndexedBlock& block, uint32_t whole_types) override;
+  void take(uint8_t number, const Particles& particles, IndexSpan indices) override;
+
+  bool is_empty() const { return first_cell_ >= end_cell_; }
+  // For Sums::add.
+  Bytes encode_sums() const;
 
  private:
   using Column = std::array<double, kSelectionBlock>;
+  struct Interval {
+    double low;
+    double high;
+  };
 
+  std::optional<Interval> values_within(const pb::Binning::Axis& axis, const GridBox& box) const;
   const Column& column(pb::Quantity quantity);
   void compute(pb::Quantity quantity, Column& out);
   template <class T>
@@ -60,12 +74,17 @@ class Binner {
   void place(const pb::Binning::Axis& axis);
   template <size_t kCountWords, size_t kMassWords>
   void add_words();
-  void add_moments();
+  void add_moments(int32_t first_cell, int32_t end_cell);
 
   const pb::Binning& binning_;
   const Grid& grid_;
   const BinLayout layout_;
-  Sums sums_;
+  bool needs_velocities_ = false;
+  std::vector<uint64_t>& words_;
+  std::vector<ReproducibleSum> moments_;
+  // A slice usually covers a few rows of a picture. Only the cells in this range are sent, and cleared afterwards.
+  int32_t first_cell_ = INT32_MAX;
+  int32_t end_cell_ = 0;
 
   // Of the block in hand.
   const Particles* particles_ = nullptr;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <unordered_map>
 
 #include "dynamics/motion.h"
 #include "gravity/direct.h"
@@ -9,7 +10,6 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kProbesAtOnce = 256;
 constexpr int kPotentialBits = 62;
 
 Particles at_mid_step(const Physics& physics, Particles particles) {
@@ -26,44 +26,46 @@ double potential_quantum(const Physics& physics) {
   return -std::ldexp(physics.G * physics.grid.mass_scale / least / force_units(physics).potential, -kPotentialBits);
 }
 
-}  // namespace
-
-void add_direct_field(const Physics& physics, const CachedSlice& slice, const Particles& targets, Sums& sums,
-                      const std::function<void()>& carry_on) {
-  const Particles sources = at_mid_step(physics, slice.particles()), moved = at_mid_step(physics, targets);
+Sums direct_sums(const Physics& physics, Particles slice, const Particles& targets) {
+  const Particles sources = at_mid_step(physics, std::move(slice)), moved = at_mid_step(physics, targets);
   std::vector<Probe> probes;
   for (size_t i = 0; i < moved.size(); ++i) probes.push_back(probe_of(physics, moved.get(i)));
-  sums.moments.resize(kFieldTerms * probes.size());
-  auto sum = sums.moments.begin();
-  for (size_t begin = 0; begin < probes.size(); begin += kProbesAtOnce) {
-    carry_on();
-    const auto some = std::span(probes).subspan(begin, std::min(kProbesAtOnce, probes.size() - begin));
-    for (const Field& field : direct_field(physics, sources, some)) {
-      for (const double& component : field.acceleration) *sum++ += ReproducibleSum::of({&component, 1});
-      *sum++ += ReproducibleSum::of({&field.potential, 1});
-    }
+  Sums sums;
+  for (const Field& field : direct_field(physics, sources, probes)) {
+    for (const double& component : field.acceleration) sums.moments.push_back(ReproducibleSum::of({&component, 1}));
+    sums.moments.push_back(ReproducibleSum::of({&field.potential, 1}));
   }
+  return sums;
 }
 
 // A target that is in the slice stands for itself, so that it does not feel its own mass. The others join as tracers.
-void add_tree_potential(const Physics& physics, const CachedSlice& slice, const Particles& targets, Sums& sums) {
-  Particles together = slice.particles();
-  const std::vector<uint32_t> own = slice.find(targets.id);
-  std::vector<size_t> places;
-  auto next_own = own.begin();
-  for (size_t i = 0; i < targets.size(); ++i) {
-    if (next_own != own.end() && together.id[*next_own] == targets.id[i]) {
-      places.push_back(*next_own++);
-      continue;
-    }
-    places.push_back(together.size());
-    together.push_back(targets.get(i));
-    together.mass.back() = 0;
+Sums tree_potential_sums(const Physics& physics, Particles slice, const Particles& targets) {
+  constexpr size_t kAbsent = SIZE_MAX;
+  std::unordered_map<uint64_t, size_t> places;
+  for (const uint64_t id : targets.id) places[id] = kAbsent;
+  for (size_t i = 0; i < slice.size(); ++i) {
+    if (const auto target = places.find(slice.id[i]); target != places.end()) target->second = i;
   }
-  const std::vector<Force> forces = compute_forces(physics, together);
+  for (size_t i = 0; i < targets.size(); ++i) {
+    size_t& place = places[targets.id[i]];
+    if (place != kAbsent) continue;
+    place = slice.size();
+    slice.push_back(targets.get(i));
+    slice.mass.back() = 0;
+  }
+  const std::vector<Force> forces = compute_forces(physics, slice);
   const double quantum = potential_quantum(physics);
-  sums.words.resize(targets.size());
-  for (size_t i = 0; i < targets.size(); ++i) sums.words[i] += std::llround(forces[places[i]].potential / quantum);
+  Sums sums;
+  for (const uint64_t id : targets.id) sums.words.push_back(std::llround(forces[places[id]].potential / quantum));
+  return sums;
+}
+
+}  // namespace
+
+Sums field_of_slice(const Physics& physics, Particles slice, const pb::FieldAt& task) {
+  const Particles targets = unpack(task.targets());
+  if (task.method() == pb::FieldAt::TREE_POTENTIAL) return tree_potential_sums(physics, std::move(slice), targets);
+  return direct_sums(physics, std::move(slice), targets);
 }
 
 std::vector<Force> tree_potentials(const Physics& physics, const Sums& sums) {

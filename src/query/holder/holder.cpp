@@ -1,138 +1,325 @@
 #include "query/holder/holder.h"
 
-#include "dynamics/migration.h"
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
 #include "query/holder/binner.h"
 #include "query/holder/fields.h"
+#include "query/holder/picker.h"
+#include "query/params.h"
 #include "store/wire.h"
 
 namespace driftwell {
+
+using namespace query_params;
+
 namespace {
 
-constexpr uint64_t kReductionsShare = 16;  // One part in so many of the memory.
-constexpr std::chrono::seconds kReductionsLast(10);
+uint64_t particles_in(const Store& store, const SliceKey& key) {
+  for (const SliceInfo& info : store.slices(key.version)) {
+    if (info.slice == key.slice) return info.tally.count;
+  }
+  return 0;
+}
 
-// The same for two requests that must have the same findings.
-std::string key_of(pb::QueryTask task, const pb::Share& share) {
-  task.clear_user();
-  task.clear_lasting();
-  task.clear_urgency();
-  return task.SerializeAsString() + share.SerializeAsString();
+Bytes add_up_sums(const std::vector<SharedBytes>& answers) {
+  pb::PartialResult merged;
+  Sums total;
+  for (const SharedBytes& answer : answers) {
+    const auto part = parse<pb::PartialResult>(*answer);
+    merged.mutable_scanned()->MergeFrom(part.scanned());
+    for (const Bytes& encoded : part.sums()) total.add(encoded);
+  }
+  merged.add_sums(total.encode());
+  return merged.SerializeAsString();
 }
 
 }  // namespace
 
-Holder::Holder(const ViewWatch& watch, Store& store, Budget& budget, uint64_t memory_bytes)
-    : watch_(watch),
-      store_(store),
-      budget_(budget),
-      slices_(watch, store, memory_bytes - memory_bytes / kReductionsShare),
-      reductions_(watch, memory_bytes / kReductionsShare, [](const auto& kept) { return kept.SpaceUsedLong(); }) {}
-
-pb::PartialResult Holder::work(const pb::QueryTask& task, const pb::Share& share, Instant deadline) {
-  const ViewPtr view = watch_.view();
-  if (view->run().id() != task.version().run()) throw DataError("this server knows another run");
-  if (task.has_inventory()) return answer_inventory(*view, task);
-
-  const Job job{task, share, deadline, from_wire(view->run().physics())};
-  if (task.has_prepare()) return prepare(job);
-  if (task.has_pick()) return pick(job);
-  if (task.has_binning()) return *reductions_.get(key_of(task, share), kReductionsLast, [&] { return bin(job); });
-  if (task.has_field_at()) return find_field(job);
-  throw DataError("the task is of a kind that this version does not know");
-}
-
-bool Holder::sweep() {
-  const bool slices_left = slices_.sweep();
-  return reductions_.sweep(kReductionsLast) || slices_left;
-}
-
-// Even an old disk's slices are of use, since they are checked against the commit. Its vote is not.
-pb::PartialResult Holder::answer_inventory(const PoolView& view, const pb::QueryTask& task) {
-  pb::PartialResult partial_result;
-  if (task.inventory().has_proposal() && view.caught_up) {
-    *partial_result.add_votes() = voter_.vote(task.version(), task.inventory().proposal(), watch_.now());
+// A task with all that its parts share. It never changes, so any thread may use it.
+struct Holder::ParsedTask {
+  // Throws DataError.
+  ParsedTask(SharedBytes question, const PoolView& view)
+      : bytes(std::move(question)), task(parse<pb::QueryTask>(*bytes)) {
+    for (const pb::Version& version : task.versions()) {
+      const pb::Run* run = find_run(*view.config, version.run());
+      if (run == nullptr) throw DataError("this server does not know the run");
+      if (!physics.contains(run->id())) physics.emplace(run->id(), from_wire(run->physics()));
+    }
+    if (physics.empty()) throw DataError("the task names no step");
   }
-  if (!task.inventory().holdings()) return partial_result;
-  pb::PartialResult::Holdings& holdings = *partial_result.add_holdings();
-  holdings.set_server(view.self);
-  for (const Version& version : store_.versions(task.version().run())) {
-    if (version.step.value != task.version().step()) continue;
-    for (const SliceInfo& info : store_.slices(version)) *holdings.add_slices() = to_wire(info);
-  }
-  return partial_result;
-}
 
-uint64_t Holder::for_slices(const Job& job, const std::function<void(SliceId, const CachedSlice&)>& visit) {
-  uint64_t particles = 0;
-  for (const SliceId id : job.share.slices()) {
-    budget_.take_turn(job.task.user(), job.task.urgency(), job.deadline, [&] {
-      const auto slice = slices_.get(job.physics, id, from_wire(job.task.version()),
-                                     job.task.lasting() ? SliceCache::Use::lasting : SliceCache::Use::passing);
-      visit(id, *slice);
-      particles += slice->particles().size();
+  SliceKey key_of(const pb::Part& part) const {
+    if (part.version() >= static_cast<uint32_t>(task.versions_size())) throw DataError("a part names no step");
+    return {from_wire(task.versions(static_cast<int>(part.version()))), part.slice()};
+  }
+
+  WorkClass work_class() const {
+    return task.has_pick() && task.urgency() == pb::QueryTask::SMALL ? WorkClass::small : WorkClass::wide;
+  }
+  Duration patience() const { return work_class() == WorkClass::small ? kSmallPatience : kWidePatience; }
+  // The other kinds of work are slow on any server, or must be done on this one.
+  bool is_worth_helping() const { return task.has_pick() || task.has_binning(); }
+
+  // Blocks, and throws as ServedSlice does.
+  Bytes scan(const pb::Part& part, const ServedSlice& slice, std::vector<uint64_t>& cells) const {
+    const Physics& its_physics = physics.at(key_of(part).version.run);
+    const Selector selector(task.selection(), its_physics.grid);
+    const BlockRange range{part.first_block(), part.end_block() == 0 ? kMaxIndexedBlocks : part.end_block()};
+    pb::PartialResult result;
+    result.add_scanned(slice.count());
+    if (task.has_pick()) {
+      pb::PartialResult::Picked picked = pick_particles(slice, range, selector, task.pick());
+      *picked.mutable_part() = part;
+      if (picked.count() > 0) *result.add_picked() = std::move(picked);
+    } else if (task.has_binning()) {
+      Binner binner(task.binning(), its_physics.grid, cells);
+      selector.scan(slice, range, binner);
+      if (!binner.is_empty()) result.add_sums(binner.encode_sums());
+    } else if (task.has_field_at()) {
+      result.add_sums(field_of_slice(its_physics, slice.read_all(), task.field_at()).encode());
+    } else if (task.has_publish()) {
+      slice.id_index();
+    } else {
+      throw DataError("the task is of a kind that this version does not know");
+    }
+    return result.SerializeAsString();
+  }
+
+  const SharedBytes bytes;
+  const pb::QueryTask task;
+  std::map<RunId, Physics> physics;
+};
+
+// One share. The request's cancellation keeps it alive, and so does any of its work that is waiting or running.
+class Holder::Job : public std::enable_shared_from_this<Job> {
+ public:
+  Job(Holder& holder, std::shared_ptr<const ParsedTask> task, const pb::Share& share, net::Responder responder)
+      : holder_(holder), task_(std::move(task)), responder_(std::move(responder)) {
+    for (const pb::Part& part : share.parts()) parts_.push_back({part, task_->key_of(part)});
+  }
+
+  void start(net::Cancellation& cancellation) {
+    cancellation.on_cancel([self = shared_from_this()] { self->end(); });
+    // If work is queueing here already, there is no point in waiting as long again.
+    const Duration patience = task_->patience() - holder_.scheduler_.delay(task_->work_class());
+    for (size_t index = 0; index < parts_.size(); ++index) scan(index, holder_.slices_.find(parts_[index].key));
+    answer_if_complete();
+    if (!task_->is_worth_helping()) return;
+    holder_.clock_.after(std::max(patience, Duration{}), [weak = weak_from_this()] {
+      const auto self = weak.lock();
+      for (size_t index = 0; self && index < self->parts_.size(); ++index) self->ask_for_help(index, true);
     });
   }
-  return particles;
-}
 
-// A slice that has just come to this server shows no demand, so all are taken if most are in demand.
-pb::PartialResult Holder::prepare(const Job& job) {
-  std::vector<SliceId> wanted(job.share.slices().begin(), job.share.slices().end());
-  const auto is_idle = [&](SliceId id) { return !slices_.is_in_demand(id); };
-  if (2 * std::count_if(wanted.begin(), wanted.end(), is_idle) >= std::ssize(wanted)) std::erase_if(wanted, is_idle);
-  for (const SliceId id : wanted) {
-    budget_.take_turn(job.task.user(), job.task.urgency(), job.deadline,
-                      [&] { slices_.prepare(job.physics, id, from_wire(job.task.version())); });
-  }
-  return {};
-}
+  bool is_over() const { return is_over_; }
 
-pb::PartialResult Holder::pick(const Job& job) {
-  const Selector selector(job.task.selection(), job.physics.grid);
-  const pb::Pick& pick = job.task.pick();
-  pb::PartialResult partial_result;
-  partial_result.add_scanned(for_slices(job, [&](SliceId id, const CachedSlice& slice) {
-    std::vector<uint32_t> indices;
-    selector.scan(slice, [&](IndexSpan block) { indices.insert(indices.end(), block.begin(), block.end()); });
-    if (indices.empty()) return;
-    pb::PartialResult::Picked& picked = *partial_result.add_picked();
-    picked.set_slice(id);
-    picked.set_count(indices.size());
-    if (indices.size() > pick.most_per_slice()) return;
-    Particles particles = gather(slice.particles(), indices);
-    if (pick.without_positions()) blank(particles.position);
-    if (pick.without_velocities()) blank(particles.velocity);
-    picked.set_particles(pack(particles));
-  }));
-  return partial_result;
-}
-
-pb::PartialResult Holder::bin(const Job& job) {
-  const Selector selector(job.task.selection(), job.physics.grid);
-  std::optional<Binner> binner;  // Large, so not made while waiting for the first turn.
-  pb::PartialResult partial_result;
-  partial_result.add_scanned(for_slices(job, [&](SliceId, const CachedSlice& slice) {
-    if (!binner) binner.emplace(job.task.binning(), job.physics.grid);
-    selector.scan(slice, [&](IndexSpan block) { binner->add(slice.particles(), block); });
-  }));
-  if (binner) partial_result.add_sums(binner->sums().encode());
-  return partial_result;
-}
-
-pb::PartialResult Holder::find_field(const Job& job) {
-  const Particles targets = unpack(job.task.field_at().targets());
-  const auto carry_on = [&] {
-    if (watch_.stopped() || watch_.now() > job.deadline) throw Error("the direct sum ran out of time");
+ private:
+  struct PartState {
+    pb::Part part;
+    SliceKey key;
+    SharedBytes result;
+    bool failed_here = false;
+    std::optional<net::Handle> help;  // The call to the other holder, while it lasts.
   };
-  Sums sums;
-  pb::PartialResult partial_result;
-  partial_result.add_scanned(for_slices(job, [&](SliceId, const CachedSlice& slice) {
-    if (job.task.field_at().method() == pb::FieldAt::TREE_POTENTIAL)
-      return add_tree_potential(job.physics, slice, targets, sums);
-    add_direct_field(job.physics, slice, targets, sums, carry_on);
-  }));
-  partial_result.add_sums(sums.encode());
-  return partial_result;
+  struct Scanned {
+    std::shared_ptr<ServedSlice> slice;
+    SharedBytes result;  // Null if the slice must be indexed first.
+  };
+
+  bool is_wanted(size_t index) const { return !is_over_ && !parts_[index].result; }
+
+  // `slice` is null if it has yet to be opened.
+  void scan(size_t index, std::shared_ptr<ServedSlice> slice, bool may_build = true) {
+    const PartState& state = parts_[index];
+    const auto scanned = std::make_shared<Scanned>(Scanned{std::move(slice)});
+    const auto run = [scanned, task = task_, part = state.part, key = state.key, &store = holder_.store_,
+                      cells = holder_.cells_]() -> uint64_t {
+      try {
+        if (!scanned->slice) scanned->slice = ServedSlice::open(store, key);
+        if (scanned->slice) scanned->result = share(task->scan(part, *scanned->slice, *cells));
+      } catch (const std::exception& error) {
+        spdlog::debug("cannot read slice {} of step {}: {}", key.slice, key.version.step.value, error.what());
+      }
+      return scanned->result ? scanned->result->size() : 0;
+    };
+    const bool is_small = task_->work_class() == WorkClass::small;
+    const auto particles = static_cast<double>(is_small ? 0 : particles_in(holder_.store_, state.key));
+    const double per_particle = task_->task.has_field_at() ? kSecondsPerParticleIndexed : kSecondsPerParticleScanned;
+    const auto self = shared_from_this();
+    holder_.scheduler_.submit({.work_class = task_->work_class(),
+                               .user = task_->task.user(),
+                               .estimated_seconds = kSecondsPerSmallPiece + particles * per_particle,
+                               .metered = task_->task.urgency() != pb::QueryTask::UNMETERED,
+                               .is_wanted = [self, index] { return self->is_wanted(index); },
+                               .run = run,
+                               .done = [=] { self->take_scanned(index, *scanned, may_build); }});
+  }
+
+  // A slice that could not be read is rebuilt. That checks it, so the store learns of it if the copy is damaged.
+  void take_scanned(size_t index, const Scanned& scanned, bool may_build) {
+    const SliceKey& key = parts_[index].key;
+    if (scanned.result) {
+      holder_.slices_.put(key, scanned.slice, task_->task.selection().ids().empty());
+      return take_result(index, scanned.result);
+    }
+    if (scanned.slice) holder_.slices_.erase(key);
+    if (!is_wanted(index)) return;
+    if (!may_build) return fail_here(index);
+    holder_.build(key, *task_, shared_from_this(), [this, index](std::shared_ptr<ServedSlice> built) {
+      if (!is_wanted(index)) return;
+      built ? scan(index, std::move(built), false) : fail_here(index);
+    });
+  }
+
+  void fail_here(size_t index) {
+    parts_[index].failed_here = true;
+    ask_for_help(index, false);
+    refuse_if_hopeless(index);
+  }
+
+  void ask_for_help(size_t index, bool only_if_free) {
+    PartState& state = parts_[index];
+    if (!is_wanted(index) || state.help || state.part.other_holder() == 0) return;
+    holder_.net_.overlay.event("asked another holder to help with a scan");
+    pb::HelpRequest request;
+    request.set_task(*task_->bytes);
+    *request.mutable_part() = state.part;
+    request.set_only_if_free(only_if_free);
+    state.help =
+        holder_.net_.rpc.call(state.part.other_holder(), pb::METHOD_HELP_SCAN, share(request.SerializeAsString()),
+                              {.lane = Lane::query, .timeout = kBulkScanTimeout},
+                              [self = shared_from_this(), index](const net::CallResult& result) {
+                                self->parts_[index].help.reset();
+                                result.body ? self->take_result(index, result.body) : self->refuse_if_hopeless(index);
+                              });
+  }
+
+  void take_result(size_t index, SharedBytes result) {
+    if (!is_wanted(index)) return;
+    parts_[index].result = std::move(result);
+    parts_[index].help.reset();
+    answer_if_complete();
+  }
+
+  void answer_if_complete() {
+    if (std::any_of(parts_.begin(), parts_.end(), [](const PartState& state) { return !state.result; })) return;
+    std::vector<SharedBytes> results;
+    for (const PartState& state : parts_) results.push_back(state.result);
+    end();
+    holder_.merge(*task_, std::move(results), responder_);
+  }
+
+  void refuse_if_hopeless(size_t index) {
+    if (!is_wanted(index) || !parts_[index].failed_here || parts_[index].help) return;
+    end();
+    responder_.refuse(fmt::format("it cannot read slice {}", parts_[index].key.slice));
+  }
+
+  void end() {
+    is_over_ = true;
+    for (PartState& state : parts_) state.help.reset();
+  }
+
+  Holder& holder_;
+  const std::shared_ptr<const ParsedTask> task_;
+  const net::Responder responder_;
+  std::vector<PartState> parts_;
+  bool is_over_ = false;
+};
+
+Holder::Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, const ViewPtr& view, uint64_t memory_bytes)
+    : net_(net),
+      clock_(net.overlay.clock()),
+      store_(store),
+      scheduler_(scheduler),
+      view_(view),
+      slices_(clock_, memory_bytes) {
+  const auto merge_answers = [this](const net::TreeTask& request, std::vector<SharedBytes> answers,
+                                    const net::Responder& responder) {
+    for (const SharedBytes& answer : answers) scheduler_.charge(0, answer->size());
+    merge(ParsedTask(request.question, *view_), std::move(answers), responder);
+  };
+  net_.tree.serve(pb::METHOD_SCAN, {std::bind_front(&Holder::take_share, this), merge_answers});
+  net_.rpc.serve(pb::METHOD_HELP_SCAN, std::bind_front(&Holder::take_help_request, this));
+}
+
+void Holder::take_share(const net::TreeTask& request, const net::Responder& responder) {
+  const auto task = std::make_shared<const ParsedTask>(request.question, *view_);
+  std::make_shared<Job>(*this, task, parse<pb::Share>(request.task), responder)->start(*request.cancellation);
+}
+
+// When all servers are late, helping one another would only add to their work.
+void Holder::take_help_request(const net::Request& request, const net::Responder& responder) {
+  auto help = parse<pb::HelpRequest>(*request.body);
+  const auto task = std::make_shared<const ParsedTask>(share(std::move(*help.mutable_task())), *view_);
+  const bool is_open = slices_.find(task->key_of(help.part())) != nullptr;
+  const bool is_free = scheduler_.delay(task->work_class()) < task->patience() / 2 && (is_open || building_.empty());
+  if (help.only_if_free() && !is_free) return responder.refuse("it is busy too");
+  pb::Share share;
+  *share.add_parts() = help.part();
+  share.mutable_parts(0)->clear_other_holder();
+  std::make_shared<Job>(*this, task, share, responder)->start(*request.cancellation);
+}
+
+// Sums are added up only when that must make them smaller. The slices of a large picture mostly cover different pixels.
+void Holder::merge(const ParsedTask& task, std::vector<SharedBytes> answers, const net::Responder& responder) {
+  size_t bytes = 0;
+  for (const SharedBytes& answer : answers) bytes += answer->size();
+  const bool overlap =
+      task.task.has_field_at() || (task.task.has_binning() && bytes > BinLayout(task.task.binning(), {}).words());
+  if (answers.size() < 2 || !overlap) return responder.respond(append_all(answers));
+
+  const auto run = [answers = std::move(answers), responder]() -> uint64_t {
+    try {
+      responder.respond(share(add_up_sums(answers)));
+    } catch (const std::exception& error) {
+      responder.refuse(error.what());
+    }
+    return 0;
+  };
+  scheduler_.submit({.work_class = bytes < kSmallMergeBytes ? WorkClass::small : WorkClass::wide,
+                     .user = task.task.user(),
+                     .estimated_seconds = static_cast<double>(bytes) * kSecondsPerByteSent,
+                     .run = run});
+}
+
+void Holder::build(const SliceKey& key, const ParsedTask& task, const std::shared_ptr<Job>& job, SliceCallback done) {
+  if (auto built = slices_.find(key)) return done(std::move(built));
+  std::vector<Waiter>& waiters = building_[key];
+  waiters.push_back({job, std::move(done)});
+  if (waiters.size() > 1) return;
+
+  // Once a step is being published, its slices are needed whether or not the leader goes on waiting for them.
+  const auto is_wanted = [this, key, publish = task.task.has_publish()] {
+    const auto is_waiting = [](const Waiter& waiter) { return !waiter.job->is_over(); };
+    if (publish || std::any_of(building_.at(key).begin(), building_.at(key).end(), is_waiting)) return true;
+    building_.erase(key);
+    return false;
+  };
+  const auto built = std::make_shared<std::shared_ptr<ServedSlice>>();
+  const auto run = [built, key, &store = store_, physics = task.physics.at(key.version.run),
+                    publish = task.task.has_publish()]() -> uint64_t {
+    try {
+      *built = ServedSlice::build(store, physics, key, publish);
+    } catch (const std::exception& error) {
+      spdlog::debug("cannot index slice {} of step {}: {}", key.slice, key.version.step.value, error.what());
+    }
+    return 0;
+  };
+  const auto finish = [this, key, built] {
+    if (*built) slices_.put(key, *built, true);
+    const std::vector<Waiter> waiting = std::move(building_.extract(key).mapped());
+    for (const Waiter& waiter : waiting) waiter.done(*built);
+  };
+  scheduler_.submit({.work_class = WorkClass::indexing,
+                     .user = task.task.user(),
+                     .estimated_seconds = static_cast<double>(particles_in(store_, key)) * kSecondsPerParticleIndexed,
+                     .metered = task.task.urgency() != pb::QueryTask::UNMETERED,
+                     .is_wanted = is_wanted,
+                     .run = run,
+                     .done = finish});
 }
 
 }  // namespace driftwell

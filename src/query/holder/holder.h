@@ -1,46 +1,48 @@
-// Does this server's share of a task, on the slices that its own store holds.
+// Does this server's share of a scan, on the slices in its own store, and merges the answers that pass through it.
+//
+// Each part of a share is a piece of work for the scheduler. If a part is late or fails here, its other holder is
+// asked to scan it too, and the first result counts. So a slow CPU or disk holds up a query only briefly, and every
+// part is in the answer exactly once.
 #pragma once
 
-#include "query/budget.h"
+#include "query/engine/common.h"
 #include "query/holder/slice_cache.h"
-#include "query/latest.h"
-#include "query/memo.h"
+#include "query/scheduler.h"
 
 namespace driftwell {
 
-// Any thread.
+// Used on the loop. It serves METHOD_SCAN and METHOD_HELP_SCAN.
 class Holder {
  public:
-  Holder(const ViewWatch& watch, Store& store, Budget& budget, uint64_t memory_bytes);
-
-  // Blocks. Does all of the share or throws.
-  pb::PartialResult work(const pb::QueryTask& task, const pb::Share& share, Instant deadline);
-
-  // Frees what has not been used lately, and returns whether anything is left.
-  bool sweep();
+  // Keeps the references. `view` is always the newest.
+  Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, const ViewPtr& view, uint64_t memory_bytes);
 
  private:
-  struct Job {
-    const pb::QueryTask& task;
-    const pb::Share& share;
-    Instant deadline;
-    Physics physics;
-  };
+  struct ParsedTask;
+  class Job;
+  using SliceCallback = std::function<void(std::shared_ptr<ServedSlice>)>;
 
-  pb::PartialResult answer_inventory(const PoolView& view, const pb::QueryTask& task);
-  pb::PartialResult prepare(const Job& job);
-  pb::PartialResult pick(const Job& job);
-  pb::PartialResult bin(const Job& job);
-  pb::PartialResult find_field(const Job& job);
-  // Takes a turn for each slice, so that a small query never waits for all of a large one. Returns their particles.
-  uint64_t for_slices(const Job& job, const std::function<void(SliceId, const CachedSlice&)>& visit);
+  void take_share(const net::TreeTask& request, const net::Responder& responder);
+  void take_help_request(const net::Request& request, const net::Responder& responder);
+  void merge(const ParsedTask& task, std::vector<SharedBytes> answers, const net::Responder& responder);
 
-  const ViewWatch& watch_;
+  // Indexes the slice once, however many jobs need it. `done` gets null if that fails.
+  void build(const SliceKey& key, const ParsedTask& task, const std::shared_ptr<Job>& job, SliceCallback done);
+
+  net::Endpoint& net_;
+  Clock& clock_;
   Store& store_;
-  Budget& budget_;
+  QueryScheduler& scheduler_;
+  const ViewPtr& view_;
   SliceCache slices_;
-  Memo<pb::PartialResult> reductions_;
-  LatestVoter voter_;
+
+  struct Waiter {
+    std::shared_ptr<Job> job;
+    SliceCallback done;
+  };
+  std::map<SliceKey, std::vector<Waiter>> building_;
+  // Zeroed room for the cells of a reduction. Only wide work uses it, and that runs one piece at a time.
+  const std::shared_ptr<std::vector<uint64_t>> cells_ = std::make_shared<std::vector<uint64_t>>();
 };
 
 }  // namespace driftwell

@@ -2,64 +2,64 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+
+#include "world/vectorized.h"
 
 namespace driftwell {
 namespace {
 
-// The first integer whose position is at least `value`; one past the last if there is none. Positions never fall as
-// the integer rises, rounding included.
-__int128_t first_at_least(const Grid& grid, int axis, double value) {
-  __int128_t low = INT64_MIN, high = __int128_t{INT64_MAX} + 1;
-  while (low < high) {
-    const __int128_t middle = (low + high) >> 1;
-    if (grid.position(axis, static_cast<int64_t>(middle)) >= value) {
-      high = middle;
-    } else {
-      low = middle + 1;
-    }
-  }
-  return low;
-}
+using Corner = std::array<double, 3>;
+constexpr uint32_t kAllTypes = (1 << kTypes) - 1;
 
-GridBox bounds_of(const pb::Selection& selection, const Grid& grid) {
-  GridBox bounds;
+bool may_touch(const pb::Selection& selection, const Corner& low, const Corner& high) {
+  double squared = 0;
   for (int axis = 0; axis < 3; ++axis) {
-    double low = -INFINITY, high = INFINITY;
-    if (!selection.sphere().empty()) {
-      const double centre = selection.sphere(axis);
-      const double reach = selection.sphere(3) + 1e-12 * (selection.sphere(3) + std::abs(centre));
-      low = centre - reach;
-      high = std::nextafter(centre + reach, INFINITY);
-    }
-    if (!selection.box().empty()) {
-      low = std::max(low, selection.box(axis));
-      high = std::min(high, selection.box(3 + axis));
-    }
-    const __int128_t first = first_at_least(grid, axis, low), end = first_at_least(grid, axis, high);
-    if (first >= end) return {};
-    bounds.low[axis] = static_cast<int64_t>(first);
-    bounds.high[axis] = static_cast<int64_t>(end - 1);
+    const bool has_box = !selection.box().empty();
+    if (has_box && (high[axis] < selection.box(axis) || low[axis] >= selection.box(3 + axis))) return false;
+    if (selection.sphere().empty()) continue;
+    const double gap = std::max({low[axis] - selection.sphere(axis), selection.sphere(axis) - high[axis], 0.0});
+    squared += gap * gap;
   }
-  return bounds;
+  return selection.sphere().empty() || squared <= selection.sphere(3) * selection.sphere(3);
 }
 
-// Spreads IDs evenly, whatever pattern they have (the finaliser of SplitMix64). Subsamples depend on it.
-constexpr uint64_t scatter_id(uint64_t id) {
-  id += 0x9e3779b97f4a7c15;
-  id = (id ^ id >> 30) * 0xbf58476d1ce4e5b9;
-  id = (id ^ id >> 27) * 0x94d049bb133111eb;
-  return id ^ id >> 31;
+bool encloses(const pb::Selection& selection, const Corner& low, const Corner& high) {
+  double squared = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    const bool has_box = !selection.box().empty();
+    if (has_box && (low[axis] < selection.box(axis) || high[axis] >= selection.box(3 + axis))) return false;
+    if (selection.sphere().empty()) continue;
+    const double reach = std::max(selection.sphere(axis) - low[axis], high[axis] - selection.sphere(axis));
+    squared += reach * reach;
+  }
+  return selection.sphere().empty() || squared <= selection.sphere(3) * selection.sphere(3);
+}
+
+uint32_t types_in(const IndexedBlock& block) {
+  uint32_t types = 0;
+  for (int type = 0; type < kTypes; ++type) types |= block.type_counts[type] > 0 ? 1U << type : 0;
+  return types;
+}
+
+template <class Test>
+void keep_if(std::vector<uint8_t>& mask, const Test& test) {
+  vectorized([&test, passed = mask.data(), size = mask.size()] {
+    const Test local = test;  // So that the compiler knows that writing the mask does not change it.
+#pragma omp simd
+    for (size_t i = 0; i < size; ++i) passed[i] &= local(i) ? 1 : 0;
+  });
 }
 
 // Without a branch, since the outcome is as good as random.
-template <class Test>
-std::span<uint32_t> keep_if(std::span<uint32_t> indices, const Test& test) {
-  size_t kept = 0;
-  for (const uint32_t index : indices) {
-    indices[kept] = index;
-    kept += test(index) ? 1 : 0;
+void list_indices(const std::vector<uint8_t>& mask, std::vector<uint32_t>& indices) {
+  indices.resize(mask.size());
+  size_t count = 0;
+  for (uint32_t i = 0; i < mask.size(); ++i) {
+    indices[count] = i;
+    count += mask[i];
   }
-  return indices.first(kept);
+  indices.resize(count);
 }
 
 }  // namespace
@@ -69,62 +69,137 @@ Selector::Selector(const pb::Selection& selection, const Grid& grid) : selection
   if ((sphere != 0 && sphere != 4) || (box != 0 && box != 6) || !(selection.sample() >= 0)) {
     throw DataError("a selection is malformed");
   }
-  bounds_ = bounds_of(selection, grid);
 }
 
-void Selector::scan(const CachedSlice& slice, const std::function<void(IndexSpan)>& visit) const {
-  const Particles& particles = slice.particles();
-  const auto offer = [&](std::span<uint32_t> candidates) {
-    const IndexSpan selected = refine(particles, candidates);
-    if (!selected.empty()) visit(selected);
+uint32_t Selector::types() const { return selection_.types() == 0 ? kAllTypes : selection_.types(); }
+
+Selector::Overlap Selector::overlap(const GridBox& box) const {
+  Corner low, high;
+  for (int axis = 0; axis < 3; ++axis) {
+    low[axis] = grid_.position(axis, box.low[axis]);
+    high[axis] = grid_.position(axis, box.high[axis]);
+  }
+  if (!may_touch(selection_, low, high)) return Overlap::none;
+  return encloses(selection_, low, high) ? Overlap::whole : Overlap::part;
+}
+
+void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& visitor) const {
+  const bool by_id = !selection_.ids().empty();
+  const bool tests_ids = by_id || is_sampled();
+  const std::span<const uint64_t> ids(selection_.ids().data(), selection_.ids_size());
+  const std::vector<IdIndex::Hit> hits = by_id ? slice.id_index().find(ids) : std::vector<IdIndex::Hit>();
+  const auto hits_in = [&](size_t number) {
+    const auto is_earlier = [](const IdIndex::Hit& a, const IdIndex::Hit& b) { return a.block < b.block; };
+    const auto [begin, end] =
+        std::equal_range(hits.begin(), hits.end(), IdIndex::Hit{static_cast<uint8_t>(number), 0}, is_earlier);
+    return std::span(begin, end);
   };
-  if (!selection_.ids().empty()) {
-    std::vector<uint32_t> found = slice.find({selection_.ids().data(), static_cast<size_t>(selection_.ids_size())});
-    std::erase_if(found, [&](uint32_t index) { return !is_within(bounds_, particles, index); });
-    std::sort(found.begin(), found.end());
-    for (size_t begin = 0; begin < found.size(); begin += kSelectionBlock) {
-      offer(std::span(found).subspan(begin, std::min(kSelectionBlock, found.size() - begin)));
+
+  // First decide from the directory alone which blocks must be read, and which of their columns.
+  struct Candidate {
+    uint8_t number;
+    Overlap overlap;
+    bool tests_positions;
+  };
+  std::vector<Candidate> candidates;
+  std::array<std::vector<uint8_t>, kColumnGroups.size()> to_read;
+  for (size_t index = range.first; index < std::min(range.end, slice.blocks().size()); ++index) {
+    const auto number = static_cast<uint8_t>(index);
+    const IndexedBlock& block = slice.blocks()[number];
+    if ((by_id && hits_in(number).empty()) || (types_in(block) & types()) == 0) continue;
+    const Overlap found = overlap(block.box);
+    const uint32_t whole_types = found == Overlap::whole && !tests_ids ? types() : 0;
+    if (found == Overlap::none || visitor.take_block(number, block, whole_types)) continue;
+
+    const bool tests_positions = found == Overlap::part || (types_in(block) & ~types()) != 0;
+    candidates.push_back({number, found, tests_positions});
+    for (const ColumnGroup group : kColumnGroups) {
+      const bool is_tested = group == ColumnGroup::ids ? tests_ids : group == ColumnGroup::positions && tests_positions;
+      if (is_tested || visitor.needs(group)) to_read[static_cast<size_t>(group)].push_back(number);
     }
-    return;
   }
-  std::array<uint32_t, kSelectionBlock> block;
-  for (size_t begin = 0; begin < particles.size(); begin += kSelectionBlock) {
-    offer(std::span(block).first(slice.find(bounds_, begin, block.data())));
+  std::array<std::vector<ServedSlice::PackedGroup>, kColumnGroups.size()> packed;
+  for (size_t group = 0; group < packed.size(); ++group) {
+    packed[group] = slice.read(kColumnGroups[group], to_read[group], !by_id);
+  }
+
+  Particles particles;
+  Mask mask;
+  std::vector<uint32_t> indices;
+  for (const Candidate& candidate : candidates) {
+    particles.resize(slice.blocks()[candidate.number].count());
+    std::array<bool, kColumnGroups.size()> unpacked{};
+    const auto unpack_once = [&](ColumnGroup group) {
+      const auto index = static_cast<size_t>(group);
+      if (std::exchange(unpacked[index], true)) return;
+      const auto place = std::lower_bound(to_read[index].begin(), to_read[index].end(), candidate.number);
+      unpack_group(packed[index][place - to_read[index].begin()].bytes, group, particles);
+    };
+
+    mask.assign(particles.size(), by_id ? 0 : 1);
+    if (tests_ids) {
+      unpack_once(ColumnGroup::ids);
+      for (const IdIndex::Hit& hit : hits_in(candidate.number)) {
+        const auto found = std::find(particles.id.begin(), particles.id.end(), hit.id);
+        if (found != particles.id.end()) mask[found - particles.id.begin()] = 1;
+      }
+      test_sample(particles, mask);
+      if (std::memchr(mask.data(), 1, mask.size()) == nullptr) continue;
+    }
+    if (candidate.tests_positions) {
+      unpack_once(ColumnGroup::positions);
+      test_positions(particles, candidate.overlap, mask);
+    }
+    if (tests_ids || candidate.tests_positions) {
+      list_indices(mask, indices);
+    } else {
+      indices.resize(particles.size());
+      std::iota(indices.begin(), indices.end(), 0);
+    }
+    if (indices.empty()) continue;
+
+    for (const ColumnGroup group : kColumnGroups) {
+      if (visitor.needs(group)) unpack_once(group);
+    }
+    for (size_t begin = 0; begin < indices.size(); begin += kSelectionBlock) {
+      const size_t count = std::min(kSelectionBlock, indices.size() - begin);
+      visitor.take(candidate.number, particles, IndexSpan(indices).subspan(begin, count));
+    }
   }
 }
 
-std::span<uint32_t> Selector::refine(const Particles& particles, std::span<uint32_t> indices) const {
-  if (const uint32_t types = selection_.types(); types != 0) {
-    indices = keep_if(indices, [&](uint32_t index) { return (types >> particles.type[index] & 1) != 0; });
+void Selector::test_sample(const Particles& particles, Mask& mask) const {
+  if (!is_sampled()) return;
+  const auto limit = static_cast<uint64_t>(std::ldexp(selection_.sample(), 64));
+  keep_if(mask, [limit, id = particles.id.data()](size_t i) { return scatter_id(id[i]) < limit; });
+}
+
+void Selector::test_positions(const Particles& particles, Overlap overlap, Mask& mask) const {
+  if (types() != kAllTypes) {
+    keep_if(mask, [types = types(), type = particles.type.data()](size_t i) { return (types >> type[i] & 1) != 0; });
   }
-  if (selection_.has_sample() && selection_.sample() < 1) {
-    const auto limit = static_cast<uint64_t>(std::ldexp(selection_.sample(), 64));
-    indices = keep_if(indices, [&](uint32_t index) { return scatter_id(particles.id[index]) < limit; });
+  if (overlap == Overlap::whole) return;
+  for (int axis = 0; axis < selection_.box_size() / 2; ++axis) {
+    keep_if(mask, [axis, grid = grid_, low = selection_.box(axis), high = selection_.box(3 + axis),
+                   position = particles.position[axis].data()](size_t i) {
+      const double value = grid.position(axis, position[i]);
+      return (value >= low) & (value < high);
+    });
   }
-  if (selection_.sphere().empty()) return indices;
-  const std::array centre{selection_.sphere(0), selection_.sphere(1), selection_.sphere(2)};
-  const double radius = selection_.sphere(3);
-  return keep_if(indices, [&](uint32_t index) {
-    double squared = 0;
-    for (int axis = 0; axis < 3; ++axis) {
-      const double offset = grid_.position(axis, particles.position[axis][index]) - centre[axis];
-      squared += offset * offset;
-    }
-    return squared <= radius * radius;
+  if (selection_.sphere().empty()) return;
+  keep_if(mask, [grid = grid_, centre = Corner{selection_.sphere(0), selection_.sphere(1), selection_.sphere(2)},
+                 limit = selection_.sphere(3) * selection_.sphere(3), x = particles.position[0].data(),
+                 y = particles.position[1].data(), z = particles.position[2].data()](size_t i) {
+    const double dx = grid.position(0, x[i]) - centre[0];
+    const double dy = grid.position(1, y[i]) - centre[1];
+    const double dz = grid.position(2, z[i]) - centre[2];
+    return dx * dx + dy * dy + dz * dz <= limit;
   });
 }
 
 bool may_touch(const pb::Selection& selection, const pb::StepMap::Slice& slice) {
   if (slice.box_size() != 6) return true;
-  double squared = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    const double low = slice.box(axis), high = slice.box(3 + axis);
-    if (!selection.box().empty() && (high < selection.box(axis) || low >= selection.box(3 + axis))) return false;
-    if (selection.sphere().empty()) continue;
-    const double gap = std::max({low - selection.sphere(axis), selection.sphere(axis) - high, 0.0});
-    squared += gap * gap;
-  }
-  return selection.sphere().empty() || squared <= selection.sphere(3) * selection.sphere(3);
+  return may_touch(selection, {slice.box(0), slice.box(1), slice.box(2)}, {slice.box(3), slice.box(4), slice.box(5)});
 }
 
 void blank(std::array<std::vector<int64_t>, 3>& columns) {

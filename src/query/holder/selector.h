@@ -1,33 +1,62 @@
-// Decides which particles and slices a pb::Selection takes. Its tests are on the very doubles that an export holds.
+// Decides which particles, blocks and slices a pb::Selection takes. Its tests are made on the very doubles that an
+// export holds. Rounding never reverses an order, so the same arithmetic on a box's corners is exact for the whole box.
 #pragma once
 
 #include <functional>
 #include <span>
 
 #include "proto/query_tasks.pb.h"
-#include "query/holder/cached_slice.h"
+#include "query/holder/served_slice.h"
 
 namespace driftwell {
 
 using IndexSpan = std::span<const uint32_t>;
 
-constexpr size_t kSelectionBlock = CachedSlice::kBlock;
+// Small enough for a few columns of this length to stay in the CPU's cache.
+constexpr size_t kSelectionBlock = 1024;
 
+// What a scan does with the particles that it selects.
+class ScanVisitor {
+ public:
+  virtual ~ScanVisitor() = default;
+
+  virtual bool needs(ColumnGroup group) const = 0;
+  // Returns true if the block's entry in the directory is enough, so that its particles need not be read.
+  // `whole_types` has a bit for each selected type if the selection takes all particles of those types, and is 0 if
+  // not.
+  virtual bool take_block(uint8_t /*number*/, const IndexedBlock& /*block*/, uint32_t /*whole_types*/) { return false; }
+  // Takes from 1 to kSelectionBlock of a block's particles, by rising index. Only the needed columns are filled.
+  virtual void take(uint8_t number, const Particles& particles, IndexSpan indices) = 0;
+};
+
+// The numbers of a slice's blocks from `first` up to `end`.
+struct BlockRange {
+  size_t first = 0;
+  size_t end = kMaxIndexedBlocks;
+};
+
+// Any thread.
 class Selector {
  public:
   // Keeps both references. Throws DataError on nonsense.
   Selector(const pb::Selection& selection, const Grid& grid);
 
-  // Calls `visit` with the selected particles in their order, at most kSelectionBlock at a time.
-  void scan(const CachedSlice& slice, const std::function<void(IndexSpan)>& visit) const;
+  // Blocks, and throws as ServedSlice does.
+  void scan(const ServedSlice& slice, BlockRange range, ScanVisitor& visitor) const;
 
  private:
-  // Keeps those of `indices` that pass at its front, and returns them.
-  std::span<uint32_t> refine(const Particles& particles, std::span<uint32_t> indices) const;
+  enum class Overlap { none, part, whole };
+  // Which of a block's particles have passed the tests so far.
+  using Mask = std::vector<uint8_t>;
+
+  Overlap overlap(const GridBox& box) const;
+  uint32_t types() const;
+  bool is_sampled() const { return selection_.has_sample() && selection_.sample() < 1; }
+  void test_sample(const Particles& particles, Mask& mask) const;
+  void test_positions(const Particles& particles, Overlap overlap, Mask& mask) const;
 
   const pb::Selection& selection_;
   const Grid& grid_;
-  GridBox bounds_;  // Exactly the box, and a little more than the sphere.
 };
 
 // False only if the slice certainly has none of the selected particles.

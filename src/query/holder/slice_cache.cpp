@@ -1,137 +1,62 @@
 #include "query/holder/slice_cache.h"
 
-#include <algorithm>
+#include "query/params.h"
 
 namespace driftwell {
-namespace {
 
-constexpr std::chrono::seconds kKeptUnused(30);
-constexpr std::chrono::seconds kInDemandFor(8);
-constexpr uint64_t kBytesPerParticle = 80;  // The columns, and the aids to searching.
-constexpr int kMaxVersions = 4;             // Of one slice.
-constexpr size_t kCheapToCopy = 20000;      // Particles.
+std::shared_ptr<ServedSlice> SliceCache::find(const SliceKey& key) const {
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? nullptr : found->second.slice;
+}
 
-}  // namespace
+void SliceCache::put(const SliceKey& key, std::shared_ptr<ServedSlice> slice, bool scanned) {
+  Entry& entry = entries_[key];
+  entry.slice = std::move(slice);
+  entry.used = clock_.now();
+  if (scanned || !entry.slice->is_in_store()) entry.scanned = entry.used;
+  while (free_one()) continue;
+  sweep_later();
+}
 
-SliceCache::SliceCache(const ViewWatch& watch, Store& store, uint64_t most_bytes)
-    : watch_(watch), store_(store), most_bytes_(most_bytes) {}
-
-std::shared_ptr<const CachedSlice> SliceCache::get(const Physics& physics, SliceId slice, const Version& version,
-                                                   Use use) {
-  const Name name{slice, version};
-  std::unique_lock lock(mutex_);
-  loaded_.wait(lock, [&] { return entries_.contains(name) || !loading_.contains(slice); });
-  if (entries_.contains(name)) return lend(name, use);
-  if (!store_.holds(slice, version)) throw DataError("slice {} is not held", slice);
-
-  loading_.insert(slice);
-  std::shared_ptr<CachedSlice> loaded;
-  std::exception_ptr failure;
-  try {
-    std::optional<SliceState> start = take_start(name, use, lock);
-    loaded = std::make_shared<CachedSlice>(store_.load(physics, slice, version, std::move(start)));
-  } catch (...) {
-    failure = std::current_exception();
+bool SliceCache::free_one() {
+  constexpr uint64_t kEntryBytes = 1024;  // Bookkeeping, roughly.
+  uint64_t index_bytes = 0;
+  uint64_t block_bytes = 0;
+  auto least_used = entries_.begin();
+  auto least_scanned = entries_.end();  // Of those that have blocks in memory.
+  for (auto at = entries_.begin(); at != entries_.end(); ++at) {
+    const Entry& entry = at->second;
+    index_bytes += kEntryBytes + entry.slice->index_bytes();
+    block_bytes += entry.slice->block_bytes();
+    if (entry.used < least_used->second.used) least_used = at;
+    if (entry.slice->block_bytes() == 0) continue;
+    if (least_scanned == entries_.end() || entry.scanned < least_scanned->second.scanned) least_scanned = at;
   }
-  if (!lock) lock.lock();
-  loading_.erase(slice);
-  loaded_.notify_all();
-  if (failure) std::rethrow_exception(failure);
-  entries_[name].slice = std::move(loaded);
-  auto lent = lend(name, use);
-  make_room(slice);
-  return lent;
+  if (index_bytes + block_bytes <= max_bytes_) return false;
+
+  if (index_bytes > max_bytes_ / 4 * 3 || least_scanned == entries_.end()) {
+    entries_.erase(least_used);
+  } else if (least_scanned->second.slice->is_in_store()) {
+    least_scanned->second.slice->release_blocks();
+  } else {
+    entries_.erase(least_scanned);
+  }
+  return true;
 }
 
-// The entry stays while it has readers. They give it back under the lock, so it is then safe to use up.
-std::shared_ptr<const CachedSlice> SliceCache::lend(const Name& name, Use use) {
-  Entry& entry = entries_.at(name);
-  if (use != Use::ahead || entry.use == Use::ahead) entry.used = watch_.now();
-  entry.use = std::max(entry.use, use);
-  ++entry.readers;
-  return {entry.slice.get(), [this, &entry](const CachedSlice*) {
-            const std::lock_guard lock(mutex_);
-            --entry.readers;
-          }};
-}
-
-bool SliceCache::is_in_demand(SliceId slice) {
-  const std::lock_guard lock(mutex_);
-  return std::any_of(entries_.begin(), entries_.end(), [&](const auto& named) {
-    return named.first.first == slice && named.second.use != Use::ahead &&
-           watch_.now() < named.second.used + kInDemandFor;
-  });
-}
-
-void SliceCache::prepare(const Physics& physics, SliceId slice, const Version& version) {
-  std::unique_lock lock(mutex_);
-  std::shared_ptr<const CachedSlice> current;
-  if (const auto before = predecessor({slice, version}); before != entries_.end()) {
-    current = lend(before->first, Use::ahead);
-    const Version newer = before->first.second;
+// The timer runs only while there is something to free, so a server without queries spends nothing on them.
+void SliceCache::sweep_later() {
+  if (entries_.empty() || std::exchange(sweep_due_, true)) return;
+  clock_.after(query_params::kSweepEvery, lifetime_.guard([this] {
+    sweep_due_ = false;
+    const Instant now = clock_.now();
     std::erase_if(entries_, [&](const auto& named) {
-      return named.first.first == slice && named.first.second < newer && named.second.use != Use::lasting &&
-             named.second.readers == 0;
+      const Entry& entry = named.second;
+      return now - entry.used >
+             (entry.slice->is_in_store() ? query_params::kUnusedSliceLasts : query_params::kUnusedCopyLasts);
     });
-  }
-  const bool has_room = bytes_held() + (current ? current->particles().size() * kBytesPerParticle : 0) <= most_bytes_;
-  lock.unlock();
-  if (!has_room) return;
-  const auto next = get(physics, slice, version, Use::ahead);
-  if (current) next->make_aids_like(*current);
-}
-
-// The same slice at the nearest earlier step, or the end.
-SliceCache::Entries::iterator SliceCache::predecessor(const Name& name) {
-  const auto after = entries_.lower_bound({name.first, Version{name.second.run, name.second.step}});
-  return after == entries_.lower_bound({name.first, Version{name.second.run}}) ? entries_.end() : std::prev(after);
-}
-
-uint64_t SliceCache::bytes_held() const {
-  uint64_t bytes = 0;
-  for (const auto& [name, entry] : entries_) bytes += entry.slice->particles().size() * kBytesPerParticle;
-  return bytes;
-}
-
-// Returns with `lock` released.
-std::optional<SliceState> SliceCache::take_start(const Name& name, Use use, std::unique_lock<std::mutex>& lock) {
-  const auto before = predecessor(name);
-  if (before == entries_.end()) {
-    lock.unlock();
-    return std::nullopt;
-  }
-  const std::shared_ptr<CachedSlice> slice = before->second.slice;
-  // Only the next latest step supersedes one.
-  const bool use_up = use == Use::passing && before->second.use != Use::lasting && before->second.readers == 0 &&
-                      slice->particles().size() > kCheapToCopy;
-  if (use_up) entries_.erase(before);
-  lock.unlock();
-  if (use_up) return std::move(slice->state_);
-  return slice->state_;
-}
-
-void SliceCache::make_room(SliceId newcomer) {
-  while (true) {
-    const uint64_t bytes = bytes_held();
-    const auto versions = std::count_if(entries_.begin(), entries_.end(),
-                                        [&](const auto& named) { return named.first.first == newcomer; });
-    auto victim = entries_.end();
-    for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
-      const bool excess = versions > kMaxVersions ? entry->first.first == newcomer : bytes > most_bytes_;
-      if (!excess || entry->second.readers > 0) continue;
-      if (victim == entries_.end() || entry->second.used < victim->second.used) victim = entry;
-    }
-    if (victim == entries_.end()) return;
-    entries_.erase(victim);
-  }
-}
-
-bool SliceCache::sweep() {
-  const std::lock_guard lock(mutex_);
-  std::erase_if(entries_, [&](const auto& named) {
-    return named.second.readers == 0 && watch_.now() > named.second.used + kKeptUnused;
-  });
-  return !entries_.empty();
+    sweep_later();
+  }));
 }
 
 }  // namespace driftwell

@@ -1,62 +1,45 @@
-// Slices of committed steps, rebuilt from the store and kept in memory while they are being asked about. A later step
-// is rolled forward from an earlier one that is here, which is far cheaper than starting from the base.
+// The slices that this server has open for queries, within a limit on their memory.
+//
+// Every list of IDs needs the ID index of every slice of its step, while blocks can be read again a few at a time. So
+// blocks are freed first, for as long as the indexes take no more than three quarters of the memory.
 #pragma once
 
-#include <condition_variable>
 #include <map>
-#include <memory>
-#include <mutex>
-#include <set>
 
-#include "query/holder/cached_slice.h"
-#include "query/watch.h"
+#include "env/lifetime.h"
+#include "env/runtime.h"
+#include "query/holder/served_slice.h"
 
 namespace driftwell {
 
-// Any thread.
+// Used on the loop.
 class SliceCache {
  public:
-  SliceCache(const ViewWatch& watch, Store& store, uint64_t most_bytes);
+  SliceCache(Clock& clock, uint64_t max_bytes) : clock_(clock), max_bytes_(max_bytes) {}
 
-  enum class Use {
-    ahead,    // Nobody has asked for it yet.
-    passing,  // It may be used up to roll a later step forward.
-    lasting,  // It is copied instead.
-  };
-  // Blocks, and throws as Store::load does.
-  std::shared_ptr<const CachedSlice> get(const Physics& physics, SliceId slice, const Version& version, Use use);
-
-  bool is_in_demand(SliceId slice);
-  // Gets a version ready beside the one that is being asked about, if there is room. Blocks.
-  void prepare(const Physics& physics, SliceId slice, const Version& version);
-
-  // Forgets slices that have not been used lately, and returns whether any are left.
-  bool sweep();
+  // Null unless the slice is open.
+  std::shared_ptr<ServedSlice> find(const SliceKey& key) const;
+  // Notes that the slice has been used, and frees others if it has grown. `scanned` says that its blocks were needed
+  // in bulk, and not just for a few IDs.
+  void put(const SliceKey& key, std::shared_ptr<ServedSlice> slice, bool scanned);
+  void erase(const SliceKey& key) { entries_.erase(key); }
 
  private:
-  using Name = std::pair<SliceId, Version>;
   struct Entry {
-    std::shared_ptr<CachedSlice> slice;
+    std::shared_ptr<ServedSlice> slice;
     Instant used{};
-    Use use = Use::ahead;  // The strongest so far.
-    unsigned readers = 0;
+    Instant scanned{};
   };
 
-  using Entries = std::map<Name, Entry>;
+  // Returns false if the slices fit already.
+  bool free_one();
+  void sweep_later();
 
-  std::shared_ptr<const CachedSlice> lend(const Name& name, Use use);
-  Entries::iterator predecessor(const Name& name);
-  uint64_t bytes_held() const;
-  std::optional<SliceState> take_start(const Name& name, Use use, std::unique_lock<std::mutex>& lock);
-  void make_room(SliceId newcomer);
-
-  const ViewWatch& watch_;
-  Store& store_;
-  const uint64_t most_bytes_;
-  std::mutex mutex_;
-  std::condition_variable loaded_;
-  Entries entries_;
-  std::set<SliceId> loading_;
+  Clock& clock_;
+  const uint64_t max_bytes_;
+  std::map<SliceKey, Entry> entries_;
+  bool sweep_due_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace driftwell

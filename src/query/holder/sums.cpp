@@ -71,11 +71,11 @@ class WordEncoder {
   unsigned misses_ = 0;
 };
 
-Bytes encode_words(const std::vector<uint64_t>& words) {
-  const auto zeros = static_cast<size_t>(std::count(words.begin(), words.end(), 0));
-  const auto space = std::make_unique_for_overwrite<char[]>((words.size() - zeros) * kMaxEntryBytes);
+Bytes encode_words(std::span<const uint64_t> words, size_t first, size_t end) {
+  const auto zeros = static_cast<size_t>(std::count(words.data() + first, words.data() + end, 0));
+  const auto space = std::make_unique_for_overwrite<char[]>((end - first - zeros) * kMaxEntryBytes);
   WordEncoder encoder(space.get());
-  for (size_t index = 0, after_last = 0; index < words.size(); ++index) {
+  for (size_t index = first, after_last = 0; index < end; ++index) {
     if (words[index] == 0) continue;
     encoder.put(static_cast<uint32_t>(index - std::exchange(after_last, index + 1)), words[index]);
   }
@@ -109,14 +109,16 @@ void add_words(ByteView bytes, std::vector<uint64_t>& words) {
 
 }  // namespace
 
-Bytes Sums::encode() const {
+Bytes encode_sums(std::span<const uint64_t> words, size_t first, size_t end, std::span<const ReproducibleSum> moments) {
   ByteWriter out;
   out.put<uint64_t>(words.size());
   out.put<uint64_t>(moments.size());
   for (const ReproducibleSum& moment : moments) moment.encode(out);
-  out.put_bytes(encode_words(words));
+  out.put_bytes(encode_words(words, first, end));
   return out.take();
 }
+
+Bytes Sums::encode() const { return encode_sums(words, 0, words.size(), moments); }
 
 void Sums::add(ByteView encoded) {
   ByteReader in(encoded);

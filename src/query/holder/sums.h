@@ -17,4 +17,7 @@ struct Sums {
   void add(ByteView encoded);
 };
 
+// The same as Sums::encode, when all the words outside [first, end) are known to be zero.
+Bytes encode_sums(std::span<const uint64_t> words, size_t first, size_t end, std::span<const ReproducibleSum> moments);
+
 }  // namespace driftwell

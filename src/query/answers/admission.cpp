@@ -1,0 +1,55 @@
+#include "query/answers/admission.h"
+
+#include <algorithm>
+
+#include "query/answers/engine_client.h"
+#include "query/params.h"
+
+namespace driftwell {
+
+using namespace query_params;
+
+Admission::Ticket Admission::admit(const std::string& user, double cost, const Cancellation& cancellation) {
+  constexpr auto kCheckClientEvery = 100ms;
+  const auto deadline = std::chrono::steady_clock::now() + kAdmissionTime;
+  std::unique_lock lock(mutex_);
+  const auto is_own = [&](const Claim& claim) { return claim.user == user; };
+  const bool may_wait =
+      static_cast<size_t>(std::count_if(waiting_.begin(), waiting_.end(), is_own)) < kMaxWaitingOfUser;
+  const auto claim = waiting_.insert(waiting_.end(), {user, std::min(cost, kMaxShareOfUser)});
+  while (!may_enter(*claim) && may_wait && !cancellation.cancelled() && std::chrono::steady_clock::now() < deadline) {
+    changed_.wait_for(lock, kCheckClientEvery);
+  }
+  changed_.notify_all();
+  if (!may_enter(*claim)) {
+    waiting_.erase(claim);
+    if (cancellation.cancelled()) throw ClientGone();
+    throw HttpError(429, "too many queries like this one are under way here; try again shortly, or ask another server");
+  }
+  admitted_.splice(admitted_.end(), waiting_, claim);
+  return {this, [this, claim](void*) {
+            const std::lock_guard held(mutex_);
+            admitted_.erase(claim);
+            changed_.notify_all();
+          }};
+}
+
+double Admission::cost_of(const std::string& user) const {
+  double cost = 0;
+  for (const Claim& claim : admitted_) cost += claim.user == user ? claim.cost : 0;
+  return cost;
+}
+
+// Only the first in line may enter, so that cheap queries cannot keep a costly one out for ever.
+bool Admission::may_enter(const Claim& claim) const {
+  const Claim* first = nullptr;
+  for (const Claim& other : waiting_) {
+    if (cost_of(other.user) + other.cost > kMaxShareOfUser) continue;
+    if (first == nullptr || cost_of(other.user) < cost_of(first->user)) first = &other;
+  }
+  double total = claim.cost;
+  for (const Claim& other : admitted_) total += other.cost;
+  return first == &claim && total <= 1;
+}
+
+}  // namespace driftwell

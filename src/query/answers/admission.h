@@ -1,0 +1,39 @@
+// Lets queries in by their estimated cost, before any server works on them. A query that has been let in is finished:
+// the servers that it reaches queue its work, and never refuse it.
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "query/http.h"
+
+namespace driftwell {
+
+// A capacity of 1 that queries of one kind share. Any thread.
+class Admission {
+ public:
+  using Ticket = std::shared_ptr<void>;  // The capacity is free again when the last copy goes.
+
+  // Waits until `cost` fits. The user who has least under way goes first. Throws a 429 if the wait gets too long.
+  Ticket admit(const std::string& user, double cost, const Cancellation& cancellation);
+
+ private:
+  struct Claim {
+    std::string user;
+    double cost = 0;
+  };
+
+  double cost_of(const std::string& user) const;
+  bool may_enter(const Claim& claim) const;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::list<Claim> waiting_;  // Oldest first.
+  std::list<Claim> admitted_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,122 @@
+#include "query/answers/commands.h"
+
+#include "query/http.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kReplyTime = 3s;
+constexpr Duration kStatusTime = 700ms;  // Better the local view than a long wait.
+constexpr Duration kPromised = 35s;      // 30 s, and some for the answer to arrive.
+// A brief pin is renewed this long before it would no longer cover the promise.
+constexpr Duration kRenewEarlyBy = 7s;
+constexpr std::chrono::seconds kBriefPin = 60s;
+constexpr size_t kReplyBytes = 8 << 20;
+
+pb::Reply unavailable() {
+  pb::Reply reply;
+  reply.set_outcome(pb::Reply::UNAVAILABLE);
+  return reply;
+}
+
+pb::Reply await_reply(Clock& clock, const CommandSender& sender, pb::Command command, Duration longest) {
+  const auto promise = std::make_shared<std::promise<pb::Reply>>();
+  std::future<pb::Reply> reply = promise->get_future();
+  clock.after(Duration(0), [&sender, promise, command = std::move(command)] {
+    sender(command, [promise](pb::Reply given) { promise->set_value(std::move(given)); });
+  });
+  return reply.wait_for(longest) == std::future_status::ready ? reply.get() : unavailable();
+}
+
+pb::Command pin_command(const StepKey& step, std::chrono::seconds duration, const std::string& owner) {
+  pb::Command command;
+  command.set_run(step.run);
+  command.mutable_pin()->set_step(step.step.value);
+  command.mutable_pin()->set_seconds(static_cast<uint32_t>(duration.count()));
+  command.mutable_pin()->set_owner(owner);
+  return command;
+}
+
+bool is_kept(const PoolView& view, const StepKey& step) {
+  const auto& holds = view.config->retention().holds();
+  return std::any_of(holds.begin(), holds.end(), [&](const pb::Hold& hold) {
+    return hold.run() == step.run && hold.reason() == pb::Hold::KEPT && range_of(hold).contains(step.step);
+  });
+}
+
+}  // namespace
+
+Commands::Commands(Clock& clock, const ViewWatch& watch, CommandSender sender)
+    : clock_(clock),
+      watch_(watch),
+      sender_(std::move(sender)),
+      replies_(watch, kReplyBytes, [](const pb::Reply& reply) { return reply.SpaceUsedLong(); }) {}
+
+pb::Reply Commands::send(const pb::Command& command) {
+  if (command.has_status() && watch_.view()->leader == 0) return unavailable();
+  return await_reply(clock_, sender_, command, command.has_status() ? kStatusTime : kReplyTime);
+}
+
+std::shared_ptr<const pb::Reply> Commands::status(Duration max_age) {
+  return replies_.get("status", max_age, [&] {
+    pb::Command command;
+    command.set_status(true);
+    return send(command);
+  });
+}
+
+void Commands::pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner) {
+  const Instant asked = watch_.now();
+  const pb::Reply reply = send(pin_command(step, duration, owner));
+  if (reply.outcome() == pb::Reply::REFUSED) {
+    // If the step is still there, too many are pinned, or it is about to go.
+    const int status = watch_.view()->for_run(step.run).is_held(step.step) ? 429 : 410;
+    throw HttpError(status, "step {} cannot be kept: {}", step.step.value, reply.message());
+  }
+  if (reply.outcome() != pb::Reply::DONE) {
+    throw HttpError(503, "the pool has no leader to promise that step {} will be kept", step.step.value);
+  }
+  if (!owner.empty()) return;  // Its owner may end it early.
+  const std::lock_guard lock(mutex_);
+  std::erase_if(pinned_until_, [&](const auto& pinned) { return pinned.second < asked; });
+  Instant& until = pinned_until_[step];
+  until = std::max<Instant>(until, asked + duration);
+}
+
+Duration Commands::available_for(const StepKey& step) const {
+  const Instant now = watch_.now();
+  const Duration by_view = watch_.view()->for_run(step.run).available_for(step.step, now);
+  const std::lock_guard lock(mutex_);
+  const auto pinned = pinned_until_.find(step);
+  return pinned == pinned_until_.end() ? by_view : std::max(by_view, pinned->second - now);
+}
+
+bool Commands::will_stay(const StepKey& step) const { return available_for(step) >= kPromised; }
+
+void Commands::keep_askable(const StepKey& step) {
+  const Duration left = available_for(step);
+  if (left >= kPromised) {
+    if (left < kPromised + kRenewEarlyBy && !is_kept(*watch_.view(), step)) pin_in_background(step);
+    return;
+  }
+  replies_.sweep(kPromised);
+  replies_.get(fmt::format("pin {} {}", step.run, step.step.value), Duration(0), [&] {  // One for all who need it now.
+    pin(step, kBriefPin);
+    return pb::Reply();
+  });
+}
+
+void Commands::pin_in_background(const StepKey& step) {
+  const std::lock_guard lock(mutex_);
+  if (!being_pinned_.insert(step).second) return;
+  clock_.after({}, [this, step] {
+    sender_(pin_command(step, kBriefPin, ""), [this, step](const pb::Reply&) {
+      const std::lock_guard held(mutex_);
+      being_pinned_.erase(step);
+    });
+  });
+}
+
+}  // namespace driftwell

@@ -1,0 +1,118 @@
+#include "query/answers/engine_client.h"
+
+#include <future>
+
+namespace driftwell {
+namespace {
+
+// A stopped loop never answers.
+template <class Value>
+Value wait_for(std::future<Value> future, const ViewWatch& watch) {
+  while (future.wait_for(std::chrono::milliseconds(500)) != std::future_status::ready) watch.throw_if_stopped();
+  return future.get();
+}
+
+}  // namespace
+
+template <class Value>
+Value EngineClient::await(Cancellation& cancellation, std::function<net::Handle(QueryCallback<Value>)> start) {
+  using Result = std::optional<QueryOutcome<Value>>;  // Empty if the client has gone.
+  // Used on the loop.
+  struct Call {
+    void finish(Result result) {
+      if (!std::exchange(is_over, true)) promise.set_value(std::move(result));
+      work = {};
+    }
+
+    std::promise<Result> promise;
+    bool is_over = false;
+    net::Handle work;
+  };
+
+  if (cancellation.cancelled()) throw ClientGone();
+  auto call = std::make_shared<Call>();
+  std::future<Result> future = call->promise.get_future();
+  const std::weak_ptr weak = call;
+  clock_.after({}, [call = std::move(call), start = std::move(start)] {
+    net::Handle work = start([call](QueryOutcome<Value> outcome) { call->finish(std::move(outcome)); });
+    if (!call->is_over) call->work = std::move(work);
+  });
+  cancellation.on_cancel([&clock = clock_, weak] {
+    clock.after({}, [weak] {
+      if (const auto waiting = weak.lock()) waiting->finish(std::nullopt);
+    });
+  });
+
+  Result result = wait_for(std::move(future), watch_);
+  if (!result) throw ClientGone();
+  if (const auto* failure = std::get_if<QueryFailure>(&*result)) {
+    if (failure->kind == QueryFailure::Kind::version_changed) throw VersionChanged();
+    throw HttpError(503, "{}", failure->why);
+  }
+  return std::get<Value>(std::move(*result));
+}
+
+Step EngineClient::latest(RunId run, Cancellation& cancellation) {
+  return await<Step>(cancellation, [this, run](QueryCallback<Step> done) {
+    engine_.latest(run, std::move(done));
+    return net::Handle();
+  });
+}
+
+StepMaps EngineClient::locate(std::vector<StepKey> steps, bool fresh, Cancellation& cancellation) {
+  return await<StepMaps>(cancellation, [this, steps = std::move(steps), fresh](QueryCallback<StepMaps> done) {
+    engine_.locate(steps, fresh, std::move(done));
+    return net::Handle();
+  });
+}
+
+pb::PartialResult EngineClient::scan(ScanRequest request, Cancellation& cancellation) {
+  return await<pb::PartialResult>(cancellation,
+                                  [this, request = std::move(request)](QueryCallback<pb::PartialResult> done) mutable {
+                                    return engine_.scan(std::move(request), std::move(done));
+                                  });
+}
+
+net::TreeResult EngineClient::ask(pb::Method method, Bytes question, net::TreeTargets targets, Duration timeout) {
+  const net::TreeOptions options{
+      .call = {.lane = Lane::query, .timeout = timeout, .max_silence = 4 * net::kDefaultMaxSilence}};
+  Cancellation never;
+  return await<net::TreeResult>(never, [=, this, question = std::move(question),
+                                        targets = std::move(targets)](QueryCallback<net::TreeResult> done) {
+    return net_.tree.run(method, question, targets, options, std::move(done));
+  });
+}
+
+void EngineClient::compute(WorkClass work_class, const std::string& user, double estimated_seconds, const Task& work) {
+  // The work refers to the caller's stack, so it must not begin after the caller has given up, and must not be left.
+  struct Turn {
+    std::mutex mutex;
+    bool is_abandoned = false;
+    std::packaged_task<void()> task;
+  };
+  const auto turn = std::make_shared<Turn>();
+  turn->task = std::packaged_task<void()>(work);
+  std::future<void> future = turn->task.get_future();
+  const auto run = [turn]() -> uint64_t {
+    const std::lock_guard lock(turn->mutex);
+    if (!turn->is_abandoned) turn->task();
+    return 0;
+  };
+  clock_.after({}, [=, this] {
+    engine_.scheduler().submit(
+        {.work_class = work_class, .user = user, .estimated_seconds = estimated_seconds, .run = run});
+  });
+  try {
+    wait_for(std::move(future), watch_);
+  } catch (...) {
+    const std::lock_guard lock(turn->mutex);
+    turn->is_abandoned = true;
+    throw;
+  }
+}
+
+void EngineClient::charge(Duration cpu_time, uint64_t bytes_sent) {
+  clock_.after({}, [=, this] { engine_.scheduler().charge(seconds(cpu_time), bytes_sent); });
+}
+
+}  // namespace driftwell

@@ -1,0 +1,50 @@
+// Lets the thread of an HTTP request use the query engine, which runs on the loop. Each method blocks, and turns the
+// engine's failures into HTTP statuses. Work ends as soon as its client has gone.
+#pragma once
+
+#include "query/engine/engine.h"
+#include "query/http.h"
+#include "query/watch.h"
+
+namespace driftwell {
+
+// The step is now to be had only in another version, so the query must start again.
+struct VersionChanged : HttpError {
+  VersionChanged() : HttpError(503, "the step's slices were rearranged during the query; try again") {}
+};
+
+// Nobody reads this status. It is the one that web servers log for a client that has hung up.
+struct ClientGone : HttpError {
+  ClientGone() : HttpError(499, "the client has gone") {}
+};
+
+// Any thread but the loop. Methods throw a 503 if the pool cannot answer.
+class EngineClient {
+ public:
+  EngineClient(net::Endpoint& net, QueryEngine& engine, const ViewWatch& watch)
+      : net_(net), clock_(net.overlay.clock()), engine_(engine), watch_(watch) {}
+
+  Step latest(RunId run, Cancellation& cancellation);
+  StepMaps locate(std::vector<StepKey> steps, bool fresh, Cancellation& cancellation);
+  pb::PartialResult scan(ScanRequest request, Cancellation& cancellation);
+  // Puts a question of the caller's own to those servers.
+  net::TreeResult ask(pb::Method method, Bytes question, net::TreeTargets targets, Duration timeout);
+
+  // Runs `work` when it is that user's turn, within the queries' share of this server. Rethrows what it throws.
+  void compute(WorkClass work_class, const std::string& user, double estimated_seconds, const Task& work);
+  // Adds to that share's account what the calling thread has spent by itself. Does not block.
+  void charge(Duration cpu_time, uint64_t bytes_sent);
+  Duration thread_cpu_time() const { return clock_.thread_cpu_time(); }
+  QueryScheduler::Usage usage() const { return engine_.scheduler().usage(); }
+
+ private:
+  template <class Value>
+  Value await(Cancellation& cancellation, std::function<net::Handle(QueryCallback<Value>)> start);
+
+  net::Endpoint& net_;
+  Clock& clock_;
+  QueryEngine& engine_;
+  const ViewWatch& watch_;
+};
+
+}  // namespace driftwell

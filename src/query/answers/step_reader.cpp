@@ -1,0 +1,264 @@
+#include "query/answers/step_reader.h"
+
+#include <algorithm>
+#include <boost/sort/spreadsort/integer_sort.hpp>
+#include <charconv>
+
+#include "dynamics/migration.h"
+#include "query/engine/step_map.h"
+#include "query/holder/binner.h"
+#include "query/params.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using namespace query_params;
+
+constexpr int kAttemptsAtLeader = 3;
+constexpr Duration kShowingTakes = 300ms;  // Far longer than a commit takes to reach every server.
+constexpr Duration kLongestShowing = 2s;
+
+Step parse_step(const std::string& name) {
+  Step step;
+  const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), step.value);
+  if (error != std::errc() || end != name.data() + name.size()) {
+    throw HttpError(400, "'{}' is not a step; give its number, or 'latest'", name);
+  }
+  return step;
+}
+
+bool has_shown(const PoolView& view, RunId run, Step step) { return has_shown(view.for_run(run).for_step(step), step); }
+
+// The leader's status gives the newest step of this run alone.
+bool is_active(const PoolView& view, RunId run) { return active_run(*view.config).id() == run; }
+
+// Waits briefly for a step that another server has shown to reach this one, if there is a leader to bring it.
+ViewPtr view_with(const ViewWatch& watch, RunId run, Step step) {
+  ViewPtr view =
+      watch.wait(kLongestShowing, [&](const PoolView& now) { return has_shown(now, run, step) || now.leader == 0; });
+  if (!has_shown(*view, run, step)) throw HttpError(503, "step {} has not reached this server yet", step.value);
+  return view;
+}
+
+// Another server may have shown the step a moment ago, so only the leader's own word justifies a 404.
+ViewPtr await_step(const PoolAccess& pool, RunId run, Step step) {
+  for (int attempt = 0; attempt < kAttemptsAtLeader; ++attempt) {
+    ViewPtr view = pool.watch.wait(kShowingTakes, [&](const PoolView& now) { return has_shown(now, run, step); });
+    if (has_shown(*view, run, step)) return view;
+    const auto status = pool.commands.status(Duration(0));
+    if (status->outcome() != pb::Reply::DONE) continue;
+    if (is_active(*view, run) && status->has_step() && status->step() >= step.value) return view_with(pool.watch, run, step);
+    throw HttpError(404, "step {} has not been committed yet", step.value);
+  }
+  throw HttpError(503, "this server is out of touch with the pool, and knows of no step {}", step.value);
+}
+
+Step resolve(const PoolAccess& pool, const pb::Run& run, const std::string& name, Cancellation& cancellation) {
+  if (name != "latest" && name != "newest") return parse_step(name);
+  const ViewPtr view = await_step(pool, run.id(), Step{run.first_step()});
+  if (name == "latest") return pool.engine.latest(run.id(), cancellation);
+  const Step known = newest_or_first(run, history_of(view->histories, run.id()));
+  return is_active(*view, run.id()) ? std::max(known, Step{pool.commands.status(Duration(0))->step()}) : known;
+}
+
+}  // namespace
+
+RunId run_of(const PoolAccess& pool, const HttpRequest&) { return pool.watch.trusted_view()->run().id(); }
+
+StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& name, Asker asker)
+    : pool_(pool), asker_(std::move(asker)) {
+  const PoolView known = pool_.watch.trusted_view()->for_run(run_id);
+  if (known.run().id() == 0) throw HttpError(404, "the pool has no run yet");
+  const Step step = resolve(pool_, known.run(), name, *asker_.cancellation);
+  const ViewPtr shown = name == "latest" ? view_with(pool_.watch, run_id, step) : await_step(pool_, run_id, step);
+  view_ = std::make_shared<const PoolView>(shown->for_run(run_id).for_step(step));
+  const pb::Commit* commit = view_->history().find(step);
+  if (commit == nullptr || !view_->is_held(step)) {
+    throw HttpError(410, "step {} is no longer kept; /v1/steps lists those that are", step.value);
+  }
+  commit_ = *commit;
+  physics_ = from_wire(run().physics());
+  pool_.commands.keep_askable(key());
+}
+
+const pb::StepMap& StepReader::map() {
+  if (!map_) map_ = pool_.engine.locate({key()}, false, *asker_.cancellation).front();
+  return *map_;
+}
+
+void StepReader::restrict_to(const pb::Version& version, const pb::Share& slices) {
+  const auto is_right_map = [&] { return from_wire(version) == from_wire(map().version()); };
+  if (!is_right_map()) map_ = pool_.engine.locate({key()}, true, *asker_.cancellation).front();
+  if (!is_right_map()) throw VersionChanged();
+  for (const pb::Part& part : slices.parts()) {
+    if (part.version() != 0 || find_slice(*map_, part.slice()) == nullptr)
+      throw DataError("the step has no such slice");
+  }
+  only_.emplace(slices.parts().begin(), slices.parts().end());
+}
+
+std::vector<pb::Part> StepReader::touched_by(const pb::Selection& selection) {
+  map();
+  return only_ ? *only_ : parts_touched({map_}, selection);
+}
+
+double StepReader::estimate_seconds(const pb::Selection& selection) {
+  double particles = 0;
+  std::set<ServerId> servers;
+  for (const pb::StepMap::Slice& slice : map().slices()) {
+    if (!may_touch(selection, slice)) continue;
+    particles += static_cast<double>(slice.count());
+    servers.insert(slice.holders(0));
+  }
+  return servers.empty() ? 0 : particles / static_cast<double>(servers.size()) * kSecondsPerParticleScanned;
+}
+
+void StepReader::compute(uint64_t items, const Task& work) const {
+  if (asker_.cancellation->cancelled()) throw ClientGone();
+  if (items < kMinItemsToSchedule) return work();
+  const WorkClass work_class = urgency_ == pb::QueryTask::SMALL ? WorkClass::small : WorkClass::wide;
+  pool_.engine.compute(work_class, asker_.user, static_cast<double>(items) * kSecondsPerItemEncoded, work);
+}
+
+pb::PartialResult StepReader::scan(pb::QueryTask task, std::vector<pb::Part> parts) {
+  pool_.commands.keep_askable(key());
+  task.set_user(asker_.user);
+  task.set_urgency(urgency_);
+  return pool_.engine.scan({{map_}, std::move(task), std::move(parts)}, *asker_.cancellation);
+}
+
+Sums StepReader::reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums) {
+  const pb::PartialResult result = scan(task, touched_by(task.selection()));
+  uint64_t bytes = 0;
+  for (const Bytes& encoded : result.sums()) bytes += encoded.size();
+  Sums sums;
+  compute(bytes / sizeof(uint64_t), [&] {
+    sums = empty_sums();
+    for (const Bytes& encoded : result.sums()) sums.add(encoded);
+  });
+  pool_.engine.charge({}, bytes);
+  return sums;
+}
+
+Sums StepReader::bin(const pb::Selection& selection, const pb::Binning& binning) {
+  pb::QueryTask task;
+  *task.mutable_selection() = selection;
+  *task.mutable_binning() = binning;
+  const BinLayout layout(binning, physics_.grid);
+  return reduce(task, [&] { return layout.empty_sums(); });
+}
+
+std::array<uint64_t, kTypes> StepReader::count_types() {
+  pb::Binning binning;
+  binning.set_count(true);
+  *binning.add_axes() = type_axis();
+  std::array<uint64_t, kTypes> counts{};
+  std::copy_n(bin({}, binning).words.begin(), kTypes, counts.begin());
+  return counts;
+}
+
+Sums StepReader::field_at(Particles targets, pb::FieldAt::Method method) {
+  if (targets.empty()) return {};
+  if (method == pb::FieldAt::TREE_POTENTIAL) blank(targets.velocity);
+  pb::QueryTask task;
+  task.mutable_field_at()->set_targets(pack(targets));
+  task.mutable_field_at()->set_method(method);
+  return reduce(task, [] { return Sums(); });
+}
+
+// The first scan counts everything and brings whatever is small. What it leaves is then fetched a few pieces at a time.
+void StepReader::pick(const pb::Selection& selection, pb::Pick pick, const std::function<void(uint64_t)>& on_total,
+                      const PackedSink& on_packed) {
+  std::vector<pb::Part> touched = touched_by(selection);
+  const uint64_t even_share = std::clamp(kParticlesInFirstScan / (touched.size() + 1), kMinPerPart, kPieceParticles);
+  pick.set_max_per_part(selection.ids().empty() ? even_share : UINT64_MAX);
+  pb::QueryTask task;
+  *task.mutable_selection() = selection;
+  *task.mutable_pick() = pick;
+  pb::PartialResult result = scan(task, std::move(touched));
+
+  struct Piece {
+    pb::Part part;
+    uint64_t about_count;
+  };
+  std::vector<Piece> pieces;
+  uint64_t total = 0;
+  for (const pb::PartialResult::Picked& picked : result.picked()) {
+    total += picked.count();
+    pb::Part part = picked.part();
+    if (part.version() != 0 || find_slice(*map_, part.slice()) == nullptr) throw DataError("a holder named no slice");
+    for (const uint32_t end : picked.piece_ends()) {
+      part.set_first_block(part.end_block());
+      part.set_end_block(end);
+      pieces.push_back({part, picked.count() / picked.piece_ends_size()});
+    }
+  }
+  on_total(total);
+
+  task.mutable_pick()->set_max_per_part(UINT64_MAX);
+  uint64_t delivered = 0;
+  for (auto next = pieces.begin();;) {
+    std::vector<Bytes> batch;
+    uint64_t bytes = 0;
+    for (pb::PartialResult::Picked& picked : *result.mutable_picked()) {
+      if (picked.particles().empty()) continue;
+      delivered += picked.count();
+      bytes += batch.emplace_back(std::move(*picked.mutable_particles())).size();
+    }
+    pool_.engine.charge({}, bytes);
+    on_packed(batch);
+    if (next == pieces.end()) break;
+
+    std::vector<pb::Part> parts;
+    for (uint64_t count = 0; next != pieces.end() && count < kParticlesInLaterScan; ++next) {
+      parts.push_back(next->part);
+      count += next->about_count;
+    }
+    result = scan(task, std::move(parts));
+  }
+  if (delivered != total) throw HttpError(503, "the pieces of the answer do not add up; try again");
+}
+
+Particles StepReader::pick_all(const pb::Selection& selection) {
+  Particles all;
+  const auto append = [&](std::span<const Bytes> batch) {
+    for (const Bytes& packed : batch) all.append(unpack(packed));
+  };
+  pick(
+      selection, {}, [&](uint64_t total) { all.reserve(total); }, append);
+  return sorted_by_id(all);
+}
+
+std::vector<Particles> StepReader::pick_all(std::span<StepReader> readers, const pb::Selection& selection) {
+  const StepReader& first = readers.front();
+  std::vector<StepKey> keys;
+  for (const StepReader& reader : readers) keys.push_back(reader.key());
+  ScanRequest request{.maps = first.pool_.engine.locate(keys, false, *first.asker_.cancellation)};
+  request.parts = parts_touched(request.maps, selection);
+  *request.task.mutable_selection() = selection;
+  request.task.mutable_pick()->set_max_per_part(UINT64_MAX);
+  request.task.set_user(first.asker_.user);
+  request.task.set_urgency(first.urgency_);
+  const pb::PartialResult result = first.pool_.engine.scan(std::move(request), *first.asker_.cancellation);
+
+  std::vector<Particles> found(readers.size());
+  for (const pb::PartialResult::Picked& picked : result.picked()) {
+    found.at(picked.part().version()).append(unpack(picked.particles()));
+  }
+  for (Particles& particles : found) particles = sorted_by_id(particles);
+  return found;
+}
+
+Particles sorted_by_id(const Particles& particles) {
+  std::vector<std::pair<uint64_t, uint32_t>> keyed(particles.size());
+  for (uint32_t i = 0; i < keyed.size(); ++i) keyed[i] = {particles.id[i], i};
+  boost::sort::spreadsort::integer_sort(
+      keyed.begin(), keyed.end(), [](const auto& one, unsigned shift) { return one.first >> shift; },
+      [](const auto& a, const auto& b) { return a.first < b.first; });
+  std::vector<uint32_t> order(keyed.size());
+  std::transform(keyed.begin(), keyed.end(), order.begin(), [](const auto& one) { return one.second; });
+  return gather(particles, order);
+}
+
+}  // namespace driftwell

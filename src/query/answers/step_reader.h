@@ -1,0 +1,101 @@
+// Reads one version of one committed step for one request. It returns a result only if every slice that the result
+// could depend on has been scanned exactly once.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "query/answers/commands.h"
+#include "query/answers/engine_client.h"
+#include "query/holder/sums.h"
+#include "query/records.h"
+#include "world/physics.h"
+
+namespace driftwell {
+
+// Names the step of every answer that is about one.
+constexpr const char* kStepHeader = "Driftwell-Step";
+
+// The parts of the service through which a request reaches the pool.
+struct PoolAccess {
+  const ViewWatch& watch;
+  EngineClient& engine;
+  Commands& commands;
+};
+
+// The run that a request is about. Its ID is 0 if the pool has none.
+RunId run_of(const PoolAccess& pool, const HttpRequest& request);
+
+// For whom a query is made.
+struct Asker {
+  std::string user;
+  std::shared_ptr<Cancellation> cancellation = std::make_shared<Cancellation>();
+};
+inline Asker asker_of(const HttpRequest& request) { return {request.caller.name, request.cancellation}; }
+
+// One thread. Methods block, and throw a 503 if they cannot give a whole result.
+class StepReader {
+ public:
+  using Urgency = pb::QueryTask::Urgency;
+  // Takes some of the selected particles, packed in several parts.
+  using PackedSink = std::function<void(std::span<const Bytes>)>;
+
+  // `name` is a number, "latest" or "newest". Also throws 400, 404 and 410.
+  StepReader(const PoolAccess& pool, RunId run, const std::string& name, Asker asker);
+
+  Step step() const { return Step{commit_.step()}; }
+  StepKey key() const { return {run().id(), step()}; }
+  double time() const { return time_of(run(), step()); }
+  // The run that stores the step. For an early step of a branch, that is its parent.
+  const pb::Run& run() const { return view_->run(); }
+  const pb::Commit& commit() const { return commit_; }
+  const Physics& physics() const { return physics_; }
+  Units units() const { return units_of(run()); }
+  const pb::StepMap& map();
+  const PoolAccess& pool() const { return pool_; }
+  const Asker& asker() const { return asker_; }
+
+  // Applies to what follows. Without it a query is small.
+  void set_urgency(Urgency urgency) { urgency_ = urgency; }
+  // From here on, only these slices of this version are read. Throws VersionChanged if it is not the map's.
+  void restrict_to(const pb::Version& version, const pb::Share& slices);
+
+  // About how much of its CPU a scan of the selection would take from each server that it reaches.
+  double estimate_seconds(const pb::Selection& selection);
+  // Runs `work`, which turns about this many particles or pixels into an answer, within the queries' share.
+  void compute(uint64_t items, const Task& work) const;
+
+  Sums bin(const pb::Selection& selection, const pb::Binning& binning);
+  std::array<uint64_t, kTypes> count_types();
+  // query/holder/fields.h says what the sums are.
+  Sums field_at(Particles targets, pb::FieldAt::Method method);
+
+  // Calls `on_total` with the number of selected particles, which may throw, and then `on_packed` with all of them, a
+  // bounded number at a time.
+  void pick(const pb::Selection& selection, pb::Pick pick, const std::function<void(uint64_t)>& on_total,
+            const PackedSink& on_packed);
+  // For a selection that is known to be small. Sorted by ID.
+  Particles pick_all(const pb::Selection& selection);
+  // The same for a list of IDs in each of several steps, in a single scan.
+  static std::vector<Particles> pick_all(std::span<StepReader> readers, const pb::Selection& selection);
+
+ private:
+  std::vector<pb::Part> touched_by(const pb::Selection& selection);
+  Sums reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums);
+  pb::PartialResult scan(pb::QueryTask task, std::vector<pb::Part> parts);
+
+  PoolAccess pool_;
+  Asker asker_;
+  Urgency urgency_ = pb::QueryTask::SMALL;
+  ViewPtr view_;
+  pb::Commit commit_;
+  Physics physics_;
+  StepMapPtr map_;  // Null until it is needed.
+  std::optional<std::vector<pb::Part>> only_;
+};
+
+Particles sorted_by_id(const Particles& particles);
+
+}  // namespace driftwell

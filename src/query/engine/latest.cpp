@@ -1,0 +1,135 @@
+#include "query/engine/latest.h"
+
+#include "cluster/common/quorum.h"
+#include "query/params.h"
+#include "store/wire.h"
+
+namespace driftwell {
+
+using namespace query_params;
+
+LatestRegister::LatestRegister(net::Endpoint& net, const ViewPtr& view, std::function<void(RunId)> on_demand)
+    : net_(net), view_(view), on_demand_(std::move(on_demand)) {
+  net_.tree.serve(pb::METHOD_LATEST,
+                  appending_service([this](const net::TreeTask& task, const net::Responder& responder) {
+                    responder.respond(share(vote(parse<pb::LatestProposal>(*task.question)).SerializeAsString()));
+                  }));
+}
+
+void LatestRegister::notice_view() {
+  if (!view_->caught_up) return;
+  std::erase_if(runs_,
+                [&](const auto& entry) { return !entry.second.reading && !find_run(*view_->config, entry.first); });
+  const Instant now = net_.overlay.clock().now();
+  for (const pb::Run& run : view_->config->runs()) {
+    const Step newest = newest_or_first(run, history_of(view_->histories, run.id()));
+    const RunState first_state{.first_seen = newest, .newest = newest};
+    RunState& state = runs_.try_emplace(run.id(), first_state).first->second;
+    if (std::exchange(state.newest, newest) != newest) state.newest_seen = now;
+  }
+}
+
+void LatestRegister::read(RunId run, QueryCallback<Step> done) {
+  const auto state = runs_.find(run);
+  if (state == runs_.end()) return done(QueryFailure{.why = "this server does not know the run"});
+  state->second.next_readers.push_back(std::move(done));
+  if (!state->second.reading) begin_read(run);
+}
+
+void LatestRegister::begin_read(RunId run) {
+  RunState& state = runs_.at(run);
+  state.reading = !state.next_readers.empty();
+  if (!state.reading) return;
+  Attempt attempt;
+  attempt.proposal.set_run(run);
+  attempt.proposal.set_step(step_to_propose(run).value);
+  attempt.proposal.set_for_client(true);
+  propose(attempt, [this, run, readers = std::exchange(state.next_readers, {})](const QueryOutcome<Step>& outcome) {
+    for (const QueryCallback<Step>& reader : readers) reader(outcome);
+    begin_read(run);
+  });
+}
+
+void LatestRegister::raise(const StepKey& step, Task done) {
+  Attempt attempt{.is_write_back = true};
+  attempt.proposal.set_run(step.run);
+  attempt.proposal.set_step(step.step.value);
+  propose(attempt, [done = std::move(done)](const QueryOutcome<Step>&) { done(); });
+}
+
+Step LatestRegister::step_to_propose(RunId run) const {
+  const RunState& state = runs_.at(run);
+  const PoolView view = view_->for_run(run);
+  if (!state.latest) return state.newest;
+  const bool is_usable = !latest_is_newest(view) && lag(run) <= kMaxLag && view.is_held(*state.latest);
+  return is_usable ? *state.latest : std::max(*state.latest, state.newest);
+}
+
+Duration LatestRegister::lag(RunId run) const {
+  const auto found = runs_.find(run);
+  if (found == runs_.end()) return {};
+  const RunState& state = found->second;
+  const Step known = state.latest.value_or(state.newest);
+  if (known >= state.newest) return {};
+  Duration lag = net_.overlay.clock().now() - state.newest_seen;
+  for (Step step = state.newest; step > known + 1 && lag <= kMaxLag; step = step - 1) {
+    const pb::Commit* commit = history_of(view_->histories, run).find(step);
+    const double interval_s = commit == nullptr ? seconds(kMaxLag) : std::min(commit->interval_s(), seconds(kMaxLag));
+    lag += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(interval_s));
+  }
+  return lag;
+}
+
+void LatestRegister::propose(Attempt attempt, QueryCallback<Step> done) {
+  const auto count_votes = [this, attempt, done = std::move(done)](const net::TreeResult& result) mutable {
+    pb::LatestVotes votes;
+    if (result.answer && !votes.ParseFromString(*result.answer)) votes.Clear();
+    uint64_t highest = attempt.proposal.step();
+    for (const uint64_t step : votes.later_steps()) highest = std::max(highest, step);
+
+    if (is_majority(*view_->config, {votes.servers().begin(), votes.servers().end()})) {
+      if (attempt.is_write_back || highest == attempt.proposal.step()) return done(Step{attempt.proposal.step()});
+      attempt.is_write_back = true;
+    } else if (attempt.audience == Audience::working) {
+      attempt.audience = Audience::everyone;
+      const auto state = runs_.find(attempt.proposal.run());
+      if (votes.abstained() && state != runs_.end()) highest = std::max(highest, state->second.newest.value);
+    } else {
+      return done(QueryFailure{
+          .why = "this server cannot reach a majority of the pool, so it cannot tell which step is the latest"});
+    }
+    attempt.proposal.set_step(highest);
+    propose(attempt, std::move(done));
+  };
+  const net::TreeOptions options{.call = {.lane = Lane::query, .timeout = kPollTimeout},
+                                 .wait_for_suspects = attempt.audience == Audience::everyone};
+  net_.tree
+      .run(pb::METHOD_LATEST, attempt.proposal.SerializeAsString(), targets_of(*view_, attempt.audience), options,
+           count_votes)
+      .detach();
+}
+
+pb::LatestVotes LatestRegister::vote(const pb::LatestProposal& proposal) {
+  pb::LatestVotes votes;
+  const auto found = runs_.find(proposal.run());
+  if (found == runs_.end()) return votes;
+  RunState& state = found->second;
+  const Step proposed{proposal.step()};
+  if (state.latest > proposed) votes.add_later_steps(state.latest->value);
+  state.latest = std::max(state.latest.value_or(proposed), proposed);
+  if (proposed >= state.first_seen) {
+    votes.add_servers(view_->self);
+  } else {
+    votes.set_abstained(true);
+  }
+  if (proposal.for_client()) on_demand_(proposal.run());
+  return votes;
+}
+
+bool latest_is_newest(const PoolView& view) {
+  if (is_at_rest(view) || view.history().empty() || active_run(*view.config).id() != view.run().id()) return true;
+  const auto servers = static_cast<double>(std::max<size_t>(view.plan->parents.size(), 1));
+  return static_cast<double>(view.history().newest().tally().count()) <= servers * kSmallRunParticlesPerServer;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,60 @@
+// Says which step of a run is `latest`. To store every step for reading would slow a large run, so one step stays the
+// latest for up to 15 s. It never goes backward, even from one server to another, and a minority has none to offer.
+//
+// Each server remembers the highest step that it has been told. To read `latest`, a server tells its own choice to a
+// majority. If one of them has a later step, it tells a majority that one. Any two majorities share a server, so no
+// later read can give an earlier step. This is the register of Attiya, Bar-Noy and Dolev (1995), and needs no leader,
+// no lease and no clock. A server that restarts forgets, so it abstains for steps from before its start.
+#pragma once
+
+#include "query/engine/common.h"
+
+namespace driftwell {
+
+// Used on the loop. It serves METHOD_LATEST.
+class LatestRegister {
+ public:
+  // Keeps the references. `view` is always the newest. `on_demand` is told of every read by a client, on any server.
+  LatestRegister(net::Endpoint& net, const ViewPtr& view, std::function<void(RunId)> on_demand);
+
+  // To be called whenever `view` has changed.
+  void notice_view();
+
+  // The run must have committed a step. The answer may be a step that this server has not been shown yet.
+  void read(RunId run, QueryCallback<Step> done);
+  // Makes a committed step the latest, unless a later one is.
+  void raise(const StepKey& step, Task done);
+
+  // For how long the latest step has no longer been the newest, as far as this server knows.
+  Duration lag(RunId run) const;
+
+ private:
+  struct RunState {
+    std::optional<Step> latest;  // The highest that this process has been told.
+    Step first_seen;             // The newest step when this process first knew of the run.
+    Step newest;
+    Instant newest_seen{};
+    bool reading = false;
+    std::vector<QueryCallback<Step>> next_readers;  // A read must begin after they asked, so they wait for the next.
+  };
+  struct Attempt {
+    pb::LatestProposal proposal;
+    Audience audience = Audience::working;
+    bool is_write_back = false;  // The step came from a majority, so later ones no longer matter.
+  };
+
+  void begin_read(RunId run);
+  Step step_to_propose(RunId run) const;
+  void propose(Attempt attempt, QueryCallback<Step> done);
+  pb::LatestVotes vote(const pb::LatestProposal& proposal);
+
+  net::Endpoint& net_;
+  const ViewPtr& view_;
+  const std::function<void(RunId)> on_demand_;
+  std::map<RunId, RunState> runs_;
+};
+
+// Whether `latest` is simply the selected run's newest step: the run is small, or is not advancing.
+bool latest_is_newest(const PoolView& view);
+
+}  // namespace driftwell

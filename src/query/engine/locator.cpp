@@ -1,0 +1,143 @@
+#include "query/engine/locator.h"
+
+#include "query/engine/step_map.h"
+#include "query/params.h"
+#include "store/wire.h"
+
+namespace driftwell {
+
+using namespace query_params;
+
+namespace {
+
+Bytes locate_request(const StepKey& key, bool fresh) {
+  pb::Locate request;
+  request.set_run(key.run);
+  request.set_step(key.step.value);
+  request.set_fresh(fresh);
+  return request.SerializeAsString();
+}
+
+}  // namespace
+
+Locator::Locator(net::Endpoint& net, const Store& store, const ViewPtr& view) : net_(net), store_(store), view_(view) {
+  net_.tree.serve(pb::METHOD_INVENTORY,
+                  appending_service([this](const net::TreeTask& task, const net::Responder& responder) {
+                    responder.respond(share(own_inventory(parse<pb::Locate>(*task.question)).SerializeAsString()));
+                  }));
+  net_.rpc.serve(pb::METHOD_LOCATE, [this](const net::Request& request, const net::Responder& responder) {
+    if (view_->leader != view_->self) return responder.refuse("it is not the leader");
+    const auto asked = parse<pb::Locate>(*request.body);
+    locate_one({asked.run(), Step{asked.step()}}, asked.fresh(), [responder](const QueryOutcome<StepMapPtr>& outcome) {
+      const StepMapPtr* map = std::get_if<StepMapPtr>(&outcome);
+      responder.respond(share(map != nullptr ? (*map)->SerializeAsString() : Bytes()));
+    });
+  });
+}
+
+void Locator::locate(const std::vector<StepKey>& steps, bool fresh, QueryCallback<StepMaps> done) {
+  struct Gathering {
+    StepMaps maps;
+    size_t missing = 0;
+    QueryCallback<StepMaps> done;  // Empty once it has run.
+  };
+  DW_CHECK(!steps.empty());
+  const auto gathering = std::make_shared<Gathering>(Gathering{StepMaps(steps.size()), steps.size(), std::move(done)});
+  for (size_t index = 0; index < steps.size(); ++index) {
+    locate_one(steps[index], fresh, [gathering, index](const QueryOutcome<StepMapPtr>& outcome) {
+      if (!gathering->done) return;
+      if (const auto* failure = std::get_if<QueryFailure>(&outcome))
+        return std::exchange(gathering->done, {})(*failure);
+      gathering->maps[index] = std::get<StepMapPtr>(outcome);
+      if (--gathering->missing == 0) std::exchange(gathering->done, {})(std::move(gathering->maps));
+    });
+  }
+}
+
+void Locator::locate_one(const StepKey& key, bool fresh, QueryCallback<StepMapPtr> done) {
+  const pb::Commit* commit = commit_of(key);
+  if (commit == nullptr)
+    return done(QueryFailure{.why = fmt::format("this server does not know step {}", key.step.value)});
+  if (const auto known = maps_.find(key); known != maps_.end()) {
+    Entry& entry = known->second;
+    entry.used = net_.overlay.clock().now();
+    const bool is_right = from_wire(entry.map->tally()) == from_wire(commit->tally());
+    if (is_right && (!fresh || entry.used - entry.made <= kMapIsFreshFor)) return done(entry.map);
+  }
+  std::vector<QueryCallback<StepMapPtr>>& waiting = waiting_[key];
+  waiting.push_back(std::move(done));
+  if (waiting.size() > 1) return;
+  const ServerId leader = view_->leader;
+  const bool has_other_leader = leader != 0 && leader != view_->self && !net_.overlay.health().is_suspect(leader);
+  has_other_leader ? ask_leader(key, fresh) : take_inventory(key, Audience::working);
+}
+
+// An empty response means that the leader has found no whole version.
+void Locator::ask_leader(const StepKey& key, bool fresh) {
+  const auto take_map = [this, key](const net::CallResult& result) {
+    if (result.body && result.body->empty()) return finish(key, nullptr);
+    const auto map = std::make_shared<pb::StepMap>();
+    const pb::Commit* commit = commit_of(key);
+    const bool is_sound = result.body && map->ParseFromString(*result.body) && commit && is_map_of(*map, key, *commit);
+    is_sound ? finish(key, map) : take_inventory(key, Audience::working);
+  };
+  net_.rpc
+      .call(view_->leader, pb::METHOD_LOCATE, share(locate_request(key, fresh)),
+            {.lane = Lane::query, .timeout = 2 * kPollTimeout}, take_map)
+      .detach();
+}
+
+// The working servers are asked first, so that one that is dead does not hold up every inventory.
+void Locator::take_inventory(const StepKey& key, Audience audience) {
+  const auto make_map = [this, key, audience](const net::TreeResult& result) {
+    std::optional<pb::StepMap> map;
+    try {
+      const pb::Commit* commit = commit_of(key);
+      if (commit && result.answer)
+        map = map_step(view_->for_run(key.run), *commit, parse<pb::Inventory>(*result.answer));
+    } catch (const DataError&) {
+      map.reset();
+    }
+    // Those beneath a relay that failed may well be healthy, and a map without them would leave slices one holder.
+    if ((!map || !result.unasked.empty()) && audience == Audience::working)
+      return take_inventory(key, Audience::everyone);
+    finish(key, map ? std::make_shared<const pb::StepMap>(std::move(*map)) : nullptr);
+  };
+  const net::TreeOptions options{.call = {.lane = Lane::query, .timeout = kPollTimeout}};
+  net_.tree.run(pb::METHOD_INVENTORY, locate_request(key, false), targets_of(*view_, audience), options, make_map)
+      .detach();
+}
+
+void Locator::finish(const StepKey& key, StepMapPtr map) {
+  QueryOutcome<StepMapPtr> outcome = QueryFailure{
+      .why = fmt::format("the servers that answer do not hold all of step {} between them", key.step.value)};
+  if (map) {
+    const Instant now = net_.overlay.clock().now();
+    maps_[key] = {map, now, now};
+    outcome = std::move(map);
+  }
+  if (maps_.size() > kMaxMaps) {
+    const auto is_less_used = [](const auto& a, const auto& b) { return a.second.used < b.second.used; };
+    maps_.erase(std::min_element(maps_.begin(), maps_.end(), is_less_used));
+  }
+  const std::vector<QueryCallback<StepMapPtr>> waiting = std::move(waiting_.extract(key).mapped());
+  for (const QueryCallback<StepMapPtr>& done : waiting) done(outcome);
+}
+
+const pb::Commit* Locator::commit_of(const StepKey& key) const {
+  return history_of(view_->histories, key.run).find(key.step);
+}
+
+// Even a server that has not caught up answers. An old disk's slices are of use, since the map is checked.
+pb::Inventory Locator::own_inventory(const pb::Locate& request) const {
+  pb::Inventory inventory;
+  pb::Inventory::Holdings& holdings = *inventory.add_holdings();
+  holdings.set_server(net_.overlay.self());
+  for (const Version& version : store_.versions(request.run())) {
+    if (version.step.value != request.step()) continue;
+    for (const SliceInfo& info : store_.slices(version)) *holdings.add_slices() = to_wire(info);
+  }
+  return inventory;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,49 @@
+#include "query/engine/publisher.h"
+
+#include "query/params.h"
+
+namespace driftwell {
+
+using namespace query_params;
+
+void Publisher::notice_demand(RunId run) {
+  if (view_->leader != view_->self || latest_is_newest(view_->for_run(run))) return;
+  in_demand_ = run;
+  if (stage_ == Stage::idle) wait();
+}
+
+void Publisher::wait() {
+  const PoolView view = view_->for_run(in_demand_.value_or(0));
+  if (!in_demand_ || view.leader != view.self || latest_is_newest(view)) {
+    stage_ = Stage::idle;
+  } else if (latest_.lag(*in_demand_) < kPublishAtLag) {
+    stage_ = Stage::waiting;
+    net_.overlay.clock().after(kCheckLagEvery, lifetime_.guard([this] { wait(); }));
+  } else {
+    index({*std::exchange(in_demand_, std::nullopt), Step{view.history().newest().step()}});
+  }
+}
+
+// The step becomes the latest after a fixed time, whether the holders are ready sooner or later. Any that is not
+// ready finishes when it is asked.
+void Publisher::index(const StepKey& step) {
+  stage_ = Stage::indexing;
+  net_.overlay.event("published a step for queries");
+  if (hold_) hold_(step);
+  net_.overlay.clock().after(kPublishingTime, lifetime_.guard([this, step] { raise(step); }));
+  locator_.locate({step}, false, [this](const QueryOutcome<StepMaps>& outcome) {
+    const auto* maps = std::get_if<StepMaps>(&outcome);
+    if (maps == nullptr) return;
+    ScanRequest request{.maps = *maps, .parts = parts_touched(*maps, {})};
+    request.task.set_publish(true);
+    request.task.set_urgency(pb::QueryTask::WIDE);
+    indexing_ = start_scan(net_, locator_, view_, std::move(request), [](const auto&) {});
+  });
+}
+
+void Publisher::raise(const StepKey& step) {
+  stage_ = Stage::raising;
+  latest_.raise(step, [this] { wait(); });
+}
+
+}  // namespace driftwell

@@ -1,0 +1,41 @@
+// Moves `latest` on without making any query wait. Shortly before the latest step would lag too much, the leader has
+// the newest one stored for reading, and then makes it the latest. It does so only if a client has asked for `latest`
+// since the last time, so a pool that nobody queries spends nothing. Without it, the next read chooses the newest step.
+#pragma once
+
+#include "query/engine/latest.h"
+#include "query/engine/scan.h"
+
+namespace driftwell {
+
+// Used on the loop.
+class Publisher {
+ public:
+  // Keeps the references. `view` is always the newest. `hold` is asked to keep each step that is being published.
+  Publisher(net::Endpoint& net, LatestRegister& latest, Locator& locator, const ViewPtr& view,
+            std::function<void(const StepKey&)> hold)
+      : net_(net), latest_(latest), locator_(locator), view_(view), hold_(std::move(hold)) {}
+
+  // A client has read the run's latest step.
+  void notice_demand(RunId run);
+
+ private:
+  enum class Stage { idle, waiting, indexing, raising };
+
+  void wait();
+  void index(const StepKey& step);
+  void raise(const StepKey& step);
+
+  net::Endpoint& net_;
+  LatestRegister& latest_;
+  Locator& locator_;
+  const ViewPtr& view_;
+  const std::function<void(const StepKey&)> hold_;
+
+  Stage stage_ = Stage::idle;
+  std::optional<RunId> in_demand_;
+  net::Handle indexing_;
+  Lifetime lifetime_;
+};
+
+}  // namespace driftwell

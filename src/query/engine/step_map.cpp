@@ -1,0 +1,131 @@
+#include "query/engine/step_map.h"
+
+#include <algorithm>
+#include <cfloat>
+#include <cmath>
+#include <unordered_map>
+
+#include "query/params.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+struct Copies {
+  SliceInfo info;
+  std::vector<ServerId> holders;
+};
+using Slices = std::map<SliceId, Copies>;
+
+std::map<Version, Slices> by_version(const pb::Inventory& inventory, RunId run, Step step) {
+  std::map<Version, Slices> versions;
+  for (const auto& holdings : inventory.holdings()) {
+    for (const pb::SliceInfo& wire : holdings.slices()) {
+      const SliceInfo info = from_wire(wire);
+      if (info.version.run != run || info.version.step != step || info.tally.count == 0) continue;
+      Copies& copies = versions[info.version].try_emplace(info.slice, Copies{info}).first->second;
+      if (copies.info.tally == info.tally) copies.holders.push_back(holdings.server());
+    }
+  }
+  return versions;
+}
+
+// The copies of the slice that has fewest. It is 0 unless the slices are the whole world.
+size_t fewest_copies(const Slices& slices, const Tally& whole) {
+  Tally sum;
+  size_t fewest = SIZE_MAX;
+  for (const auto& [id, copies] : slices) {
+    sum += copies.info.tally;
+    fewest = std::min(fewest, copies.holders.size());
+  }
+  return sum == whole ? fewest : 0;
+}
+
+// A float that is certainly no further from `toward` than the value is.
+float round_outward(double value, float toward) {
+  return std::nextafter(static_cast<float>(std::clamp<double>(value, -FLT_MAX, FLT_MAX)), toward);
+}
+
+// Puts first the holder that is to serve each slice. That is a backup where it can be: a server owns one region, and
+// would get all the queries about a dense one, while it backs up slices from all over. The balancer has given each
+// server particles in proportion to its speed, so those that it owns tell how many it can serve.
+void choose_holders(const Plan& plan, Slices& slices) {
+  struct Load {
+    double owned = 0;
+    double served = 0;
+  };
+  std::unordered_map<SliceId, ServerId> owners;
+  std::unordered_map<ServerId, Load> loads;
+  for (const SlicePlan& slice : plan.slices) {
+    owners[slice.id] = slice.owner;
+    const auto found = slices.find(slice.id);
+    if (found != slices.end()) loads[slice.owner].owned += static_cast<double>(found->second.info.tally.count);
+  }
+  for (auto& [id, copies] : slices) {
+    const auto count = static_cast<double>(copies.info.tally.count);
+    const auto rank = [&, owner = owners[id]](ServerId server) {
+      const Load& load = loads[server];
+      const double strain = (load.served + count) / std::max(load.owned, 1.0);
+      return std::tuple(std::max(strain, query_params::kMaxServedOverOwned), server == owner, server);
+    };
+    std::sort(copies.holders.begin(), copies.holders.end(), [&](ServerId a, ServerId b) { return rank(a) < rank(b); });
+    loads[copies.holders.front()].served += count;
+  }
+}
+
+void describe(const Copies& copies, const Grid& grid, pb::StepMap::Slice& slice) {
+  slice.set_id(copies.info.slice);
+  slice.set_count(copies.info.tally.count);
+  const GridBox& box = copies.info.box;
+  for (int axis = 0; axis < 3; ++axis) slice.add_box(round_outward(grid.position(axis, box.low[axis]), -INFINITY));
+  for (int axis = 0; axis < 3; ++axis) slice.add_box(round_outward(grid.position(axis, box.high[axis]), INFINITY));
+  slice.mutable_holders()->Assign(copies.holders.begin(), copies.holders.end());
+}
+
+}  // namespace
+
+std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& commit, const pb::Inventory& inventory) {
+  std::map<Version, Slices> versions = by_version(inventory, view.run().id(), Step{commit.step()});
+  auto best = versions.end();
+  size_t best_copies = 1;
+  for (auto version = versions.begin(); version != versions.end(); ++version) {
+    const size_t copies = fewest_copies(version->second, from_wire(commit.tally()));
+    if (copies < best_copies) continue;
+    best = version;
+    best_copies = copies;
+  }
+  if (best == versions.end()) return std::nullopt;
+
+  choose_holders(*view.plan, best->second);
+  const Grid grid = from_wire(view.run().physics()).grid;
+  pb::StepMap map;
+  *map.mutable_version() = to_wire(best->first);
+  *map.mutable_tally() = commit.tally();
+  for (const auto& [id, copies] : best->second) describe(copies, grid, *map.add_slices());
+  return map;
+}
+
+bool is_map_of(const pb::StepMap& map, const StepKey& key, const pb::Commit& commit) {
+  uint64_t particles = 0;
+  for (int index = 0; index < map.slices_size(); ++index) {
+    const pb::StepMap::Slice& slice = map.slices(index);
+    if (slice.holders().empty() || (index > 0 && map.slices(index - 1).id() >= slice.id())) return false;
+    particles += slice.count();
+  }
+  return StepKey{map.version().run(), Step{map.version().step()}} == key && particles == commit.tally().count() &&
+         from_wire(map.tally()) == from_wire(commit.tally());
+}
+
+const pb::StepMap::Slice* find_slice(const pb::StepMap& map, SliceId id) {
+  const auto found = std::partition_point(map.slices().begin(), map.slices().end(),
+                                          [&](const pb::StepMap::Slice& slice) { return slice.id() < id; });
+  return found == map.slices().end() || found->id() != id ? nullptr : &*found;
+}
+
+std::map<ServerId, pb::Share> first_holders(const pb::StepMap& map) {
+  std::map<ServerId, pb::Share> shares;
+  for (const pb::StepMap::Slice& slice : map.slices()) shares[slice.holders(0)].add_parts()->set_slice(slice.id());
+  return shares;
+}
+
+}  // namespace driftwell

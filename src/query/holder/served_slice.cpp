@@ -1,0 +1,125 @@
+#include "query/holder/served_slice.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "query/params.h"
+
+namespace driftwell {
+
+std::shared_ptr<ServedSlice> ServedSlice::open(const Store& store, const SliceKey& key) {
+  const std::optional<Bytes> start = store.read_base(key.slice, key.version, 0, kMaxDirectoryBytes);
+  if (!start || !is_indexed(*start)) return nullptr;
+  return std::make_shared<ServedSlice>(&store, key, *start, nullptr);
+}
+
+std::shared_ptr<ServedSlice> ServedSlice::build(Store& store, const Physics& physics, const SliceKey& key,
+                                                bool publish) {
+  SliceState state = store.load(physics, key.slice, key.version);
+  const SharedBytes payload = share(pack_indexed(std::exchange(state.particles, {})));
+  bool is_stored = state.info.tally.count >= query_params::kMinParticlesToStore &&
+                   (publish || store.read_base(key.slice, key.version, 0, 0).has_value());
+  try {
+    if (is_stored) store.write({{state.info, std::nullopt, payload}});
+  } catch (const DiskError& error) {
+    spdlog::debug("a slice is served from memory alone: {}", error.what());
+    is_stored = false;
+  }
+  return std::make_shared<ServedSlice>(is_stored ? &store : nullptr, key, *payload, payload);
+}
+
+ServedSlice::ServedSlice(const Store* store, const SliceKey& key, ByteView directory, const SharedBytes& payload)
+    : store_(store), key_(key), blocks_(read_directory(directory)), block_bytes_(payload ? payload->size() : 0) {
+  for (const IndexedBlock& block : blocks_) {
+    count_ += block.count();
+    for (size_t group = 0; group < in_memory_.size(); ++group) {
+      const IndexedBlock::Extent& extent = block.extents[group];
+      in_memory_[group].push_back({payload, payload ? ByteView(*payload).substr(extent.offset, extent.size) : ""});
+    }
+  }
+}
+
+std::vector<ServedSlice::PackedGroup> ServedSlice::read(ColumnGroup group, std::span<const uint8_t> numbers,
+                                                        bool keep) const {
+  std::vector<PackedGroup>& in_memory = in_memory_[static_cast<size_t>(group)];
+  std::vector<PackedGroup> found;
+  std::unique_lock lock(mutex_);
+  for (const uint8_t number : numbers) found.push_back(in_memory.at(number));
+  lock.unlock();
+
+  // Blocks that are missing and lie close together come in one read.
+  constexpr int kMaxSkippedBlocks = 3;
+  for (size_t begin = 0, end = 1; begin < found.size(); begin = end++) {
+    if (found[begin].owner) continue;
+    while (end < found.size() && !found[end].owner && numbers[end] - numbers[end - 1] <= kMaxSkippedBlocks + 1) ++end;
+    read_run(group, numbers.subspan(begin, end - begin), std::span(found).subspan(begin, end - begin));
+    if (!keep) continue;
+    const std::lock_guard held(mutex_);
+    for (size_t i = begin; i < end; ++i) in_memory[numbers[i]] = found[i];
+    block_bytes_ += found[begin].owner->size();
+  }
+  return found;
+}
+
+void ServedSlice::read_run(ColumnGroup group, std::span<const uint8_t> numbers, std::span<PackedGroup> found) const {
+  DW_CHECK(is_in_store());
+  const uint64_t start = blocks_[numbers.front()].extent(group).offset;
+  const IndexedBlock::Extent& last = blocks_[numbers.back()].extent(group);
+  std::optional<Bytes> read = store_->read_base(key_.slice, key_.version, start, last.offset + last.size - start);
+  if (!read) throw DataError("slice {} of step {} is no longer stored", key_.slice, key_.version.step.value);
+  const SharedBytes run = share(std::move(*read));
+  for (size_t i = 0; i < numbers.size(); ++i) {
+    const IndexedBlock& block = blocks_[numbers[i]];
+    ByteReader in(*run);
+    in.take(block.extent(group).offset - start);
+    found[i] = {run, in.take(block.extent(group).size)};
+    block.check(group, found[i].bytes);
+  }
+}
+
+std::vector<uint8_t> ServedSlice::all_numbers() const {
+  std::vector<uint8_t> numbers(blocks_.size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  return numbers;
+}
+
+Particles ServedSlice::read_all() const {
+  std::vector<std::vector<PackedGroup>> packed;
+  for (const ColumnGroup group : kColumnGroups) packed.push_back(read(group, all_numbers(), false));
+  Particles all, members;
+  all.reserve(count_);
+  for (size_t number = 0; number < blocks_.size(); ++number) {
+    members.resize(blocks_[number].count());
+    for (size_t group = 0; group < packed.size(); ++group) {
+      unpack_group(packed[group][number].bytes, kColumnGroups[group], members);
+    }
+    all.append(members);
+  }
+  return all;
+}
+
+const IdIndex& ServedSlice::id_index() const {
+  const std::lock_guard lock(id_index_mutex_);
+  if (id_index_) return *id_index_;
+  auto index = std::make_unique<IdIndex>(count_);
+  const std::vector<PackedGroup> packed = read(ColumnGroup::ids, all_numbers(), false);
+  Particles members;
+  for (size_t number = 0; number < blocks_.size(); ++number) {
+    members.resize(blocks_[number].count());
+    unpack_group(packed[number].bytes, ColumnGroup::ids, members);
+    index->add(members.id, static_cast<uint8_t>(number));
+  }
+  id_index_bytes_ = index->bytes();
+  id_index_ = std::move(index);
+  return *id_index_;
+}
+
+void ServedSlice::release_blocks() {
+  DW_CHECK(is_in_store());
+  const std::lock_guard lock(mutex_);
+  for (std::vector<PackedGroup>& groups : in_memory_) groups.assign(groups.size(), {});
+  block_bytes_ = 0;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,75 @@
+// One slice of one committed step, open for reading: the directory of its indexed base (store/indexed_slice.h), the
+// blocks that have been read lately, and an index of its IDs once someone has asked for any.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <span>
+
+#include "query/holder/id_index.h"
+#include "store/indexed_slice.h"
+#include "store/store.h"
+
+namespace driftwell {
+
+struct SliceKey {
+  Version version;
+  SliceId slice = 0;
+
+  auto operator<=>(const SliceKey&) const = default;
+};
+
+// Any thread. Methods marked "blocks" use the disk. They throw DiskError, or DataError if the copy is damaged or gone.
+class ServedSlice {
+ public:
+  // The packed bytes of one group of a block's columns.
+  struct PackedGroup {
+    SharedBytes owner;
+    ByteView bytes;
+  };
+
+  // Blocks, briefly. Null if the store has no indexed base of the slice.
+  static std::shared_ptr<ServedSlice> open(const Store& store, const SliceKey& key);
+  // Blocks. Rebuilds the slice from the store, checks it against its digest, and indexes it in memory. It is written to
+  // the store too if `publish` is set, or if it takes the place of a plain base there.
+  static std::shared_ptr<ServedSlice> build(Store& store, const Physics& physics, const SliceKey& key, bool publish);
+
+  // `store` is null if the slice exists only in `payload`. Without a payload, `directory` has the start of one.
+  ServedSlice(const Store* store, const SliceKey& key, ByteView directory, const SharedBytes& payload);
+
+  const std::vector<IndexedBlock>& blocks() const { return blocks_; }
+  uint64_t count() const { return count_; }
+  bool is_in_store() const { return store_ != nullptr; }
+
+  // Blocks. Gives one group for each of these blocks, whose numbers rise. If `keep` is set they stay in memory.
+  std::vector<PackedGroup> read(ColumnGroup group, std::span<const uint8_t> numbers, bool keep) const;
+  // Blocks.
+  Particles read_all() const;
+  // Blocks the first time, to read the slice's IDs.
+  const IdIndex& id_index() const;
+
+  uint64_t block_bytes() const { return block_bytes_; }
+  uint64_t index_bytes() const { return blocks_.size() * sizeof(IndexedBlock) + id_index_bytes_; }
+  // Frees the blocks, which must be in the store.
+  void release_blocks();
+
+ private:
+  void read_run(ColumnGroup group, std::span<const uint8_t> numbers, std::span<PackedGroup> found) const;
+  std::vector<uint8_t> all_numbers() const;
+
+  const Store* const store_;
+  const SliceKey key_;
+  const std::vector<IndexedBlock> blocks_;
+  uint64_t count_ = 0;
+
+  mutable std::mutex mutex_;  // Guards `in_memory_`. Never held while the disk is used.
+  mutable std::array<std::vector<PackedGroup>, kColumnGroups.size()> in_memory_;
+  mutable std::atomic<uint64_t> block_bytes_ = 0;
+
+  mutable std::mutex id_index_mutex_;
+  mutable std::unique_ptr<const IdIndex> id_index_;
+  mutable std::atomic<uint64_t> id_index_bytes_ = 0;
+};
+
+}  // namespace driftwell

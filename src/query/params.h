@@ -1,0 +1,93 @@
+// The tuned constants of the query engine, with where each came from. journal/stored-for-reading.md and
+// journal/scheduling-queries.md have the figures.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "env/runtime.h"
+
+namespace driftwell::query_params {
+
+using namespace std::chrono_literals;
+
+// ---- The latest step ----
+
+// Each step that becomes the latest is stored twice for as long as anyone stays on it, so it should last as long as
+// the API allows: `latest` lags by at most 15 s.
+constexpr Duration kMaxLag = 14500ms;
+// At this lag the leader has the newest step stored for reading, which takes a server a second or two.
+constexpr Duration kPublishAtLag = 11500ms;
+constexpr Duration kPublishingTime = 2500ms;
+constexpr Duration kCheckLagEvery = 250ms;
+// With no more particles than this on each server, indexing a step takes milliseconds, so `latest` is the newest step.
+constexpr double kSmallRunParticlesPerServer = 1e5;
+static_assert(kPublishAtLag + kCheckLagEvery + kPublishingTime < kMaxLag);
+
+// ---- Finding and asking the holders ----
+
+// For questions that need no work: votes and inventories. Silent servers are given up far sooner.
+constexpr Duration kPollTimeout = 4s;
+constexpr Duration kMapIsFreshFor = 300ms;
+constexpr size_t kMaxMaps = 256;
+// A backup serves a slice unless it would then serve this many times the particles that it owns.
+constexpr double kMaxServedOverOwned = 1.5;
+// Ask one holder, then the other, and then whoever a new inventory finds. A failed relay can cost one more round.
+constexpr int kScanRounds = 4;
+constexpr Duration kScanTimeout = 25s;  // Clients give up after about 30 s.
+constexpr Duration kBulkScanTimeout = 30min;
+// A holder that has not scanned a part by then asks the other holder to help. A small scan usually takes a few
+// milliseconds, and a wide one a few dozen.
+constexpr Duration kSmallPatience = 200ms;
+constexpr Duration kWidePatience = 600ms;
+// A large cutout travels in pieces of about a megabyte, each of which costs about 10 ms to send.
+constexpr uint64_t kPieceParticles = 32768;
+// The first scan of a cutout may bring about this many particles, shared among its slices. Later ones bring fewer,
+// since the server that puts the answer together takes them in at once, while the step may be computing.
+constexpr uint64_t kParticlesInFirstScan = 1'000'000;
+constexpr uint64_t kMinPerPart = 200;
+constexpr uint64_t kParticlesInLaterScan = 4 * kPieceParticles;
+
+// ---- A holder's memory and disk ----
+
+constexpr Duration kUnusedSliceLasts = 5min;
+// A step that is indexed only in memory is usually one that a single client has asked for by number.
+constexpr Duration kUnusedCopyLasts = 30s;
+constexpr Duration kSweepEvery = 10s;
+// To index a smaller slice again is cheaper than to sync it to the disk.
+constexpr uint64_t kMinParticlesToStore = 10'000;
+
+// ---- The queries' share of a server ----
+
+// TLS and the kernel took about 10 ms a megabyte on one-core virtual machines, at each end.
+constexpr double kSecondsPerByteSent = 10e-9;
+// For ordering and admitting work before it has run: about what bench/query_bench.cpp gives for each particle.
+constexpr double kSecondsPerParticleScanned = 5e-9;
+constexpr double kSecondsPerParticleIndexed = 100e-9;
+constexpr double kSecondsPerItemEncoded = 30e-9;  // For a particle or a pixel of an answer.
+constexpr double kSecondsPerSmallPiece = 100e-6;
+// To encode fewer items takes less than a millisecond, which is not worth a turn in a queue.
+constexpr uint64_t kMinItemsToSchedule = 20'000;
+// Every server waits for the slowest in each step, so wide work may save up only a fraction of a step. Small work
+// may save up more, since a researcher is waiting for it. Both are for each compute thread.
+constexpr double kWideBurstSeconds = 0.02;
+constexpr double kSmallBurstSeconds = 0.3;
+// While work waits for its share, this is how often the scheduler looks whether the step has begun to wait too.
+constexpr Duration kRecheckEvery = 10ms;
+// Merging fewer bytes of sums than this counts as small work.
+constexpr size_t kSmallMergeBytes = 256 << 10;
+
+// ---- Admission, on the server that takes a query from its client ----
+
+// How many small queries, and how many answers that pass through the disk, one server works on at a time.
+constexpr double kMaxSmallQueries = 32;
+constexpr double kMaxBulkQueries = 4;
+// The wide queries that one server has under way may together take this much of the CPU of each server that they reach.
+constexpr double kMaxWideSeconds = 0.5;
+// No user gets more than this share of any of those.
+constexpr double kMaxShareOfUser = 0.75;
+// A query waits this long for its turn before it is refused. Only so many of a user's queries may wait.
+constexpr Duration kAdmissionTime = 10s;
+constexpr size_t kMaxWaitingOfUser = 16;
+
+}  // namespace driftwell::query_params
