@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <deque>
 #include <map>
 #include <set>
 
@@ -36,11 +35,11 @@ class TestPool : public Clock {
   }
 
   ServerId size() const { return static_cast<ServerId>(ports_.size()); }
-  Endpoint& operator[](ServerId server) { return ports_.at(server - 1).endpoint; }
+  Endpoint& operator[](ServerId server) { return ports_.at(server).endpoint; }
 
-  ServerId add(const std::string& lab) {
-    const ServerId id = size() + 1;
-    ports_.emplace_back(*this, id);
+  ServerId add(const std::string& lab) { return add(lab, size() + 1); }
+  ServerId add(const std::string& lab, ServerId id) {
+    ports_.try_emplace(id, *this, id);
     members_.push_back({id, lab});
     active.push_back(id);
     return id;
@@ -48,7 +47,7 @@ class TestPool : public Clock {
 
   // Tells every server of the members, and of who is active.
   void announce() {
-    for (Port& port : ports_) {
+    for (auto& [id, port] : ports_) {
       port.endpoint.overlay.set_members(members_);
       port.endpoint.overlay.set_active(active, {});
     }
@@ -87,14 +86,14 @@ class TestPool : public Clock {
     if (silent.contains(from) || silent.contains(to) || dead_links.contains({from, to})) return;
     if (pb::Frame frame; filter && frame.ParseFromString(packet.head) && !filter(from, to, frame, packet.body)) return;
     after(latency, [this, from, to, lane, packet = std::move(packet)] {
-      ports_.at(to - 1).handlers[static_cast<size_t>(lane)](from, packet);
+      ports_.at(to).handlers[static_cast<size_t>(lane)](from, packet);
     });
   }
 
   Instant now_ = 1h;
   std::multimap<Instant, Task> tasks_;
   std::vector<Member> members_;
-  std::deque<Port> ports_;
+  std::map<ServerId, Port> ports_;
 };
 
 }  // namespace driftwell::net

@@ -146,7 +146,9 @@ class Server {
     QueryConfig query{
         .threads = config_.threads, .scratch_folder = config_.dir / "scratch", .snapshot_folder = config_.snapshot_dir};
     // The run may fill most of an owner's limit, but seldom most of a machine.
-    query.memory_bytes = config_.memory_bytes > 0 ? config_.memory_bytes / kQueryShareOfLimit : std::min(available_memory_bytes() / kQueryShareOfMachine, kMaxQueryMemoryBytes);
+    query.memory_bytes = config_.memory_bytes > 0
+                             ? config_.memory_bytes / kQueryShareOfLimit
+                             : std::min(available_memory_bytes() / kQueryShareOfMachine, kMaxQueryMemoryBytes);
     if (config_.query_share) query.cpu_share = *config_.query_share;
     return query;
   }

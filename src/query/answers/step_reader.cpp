@@ -48,7 +48,8 @@ ViewPtr await_step(const PoolAccess& pool, RunId run, Step step) {
     if (has_shown(*view, run, step)) return view;
     const auto status = pool.commands.status(Duration(0));
     if (status->outcome() != pb::Reply::DONE) continue;
-    if (is_active(*view, run) && status->has_step() && status->step() >= step.value) return view_with(pool.watch, run, step);
+    if (is_active(*view, run) && status->has_step() && status->step() >= step.value)
+      return view_with(pool.watch, run, step);
     throw HttpError(404, "step {} has not been committed yet", step.value);
   }
   throw HttpError(503, "this server is out of touch with the pool, and knows of no step {}", step.value);

@@ -1,0 +1,220 @@
+#include <gtest/gtest.h>
+
+#include "query/engine/test_engines.h"
+#include "query/holder/binner.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kParticles = 20000;
+constexpr size_t kLargeRun = 330'000;  // On three servers.
+
+pb::QueryTask sums_task() {
+  pb::QueryTask task;
+  pb::Binning& binning = *task.mutable_binning();
+  *binning.add_axes() = type_axis();
+  binning.set_count(true);
+  binning.set_mass_words(2);
+  binning.add_moments()->set_first(pb::QUANTITY_LZ);
+  return task;
+}
+
+pb::QueryTask pick_task() {
+  pb::QueryTask task;
+  task.mutable_pick()->set_max_per_part(UINT64_MAX);
+  return task;
+}
+
+// Empty if the scan fails.
+Bytes sums(TestEngines& pool, size_t server, uint64_t step = 0) {
+  const auto result = pool.scan(server, step, sums_task());
+  if (!result) return {};
+  Sums total;
+  for (const Bytes& encoded : result->sums()) total.add(encoded);
+  return total.encode();
+}
+
+Particles picked(TestEngines& pool, size_t server, const pb::QueryTask& task = pick_task()) {
+  Particles all;
+  const pb::PartialResult result = pool.scan(server, 0, task).value();
+  for (const auto& part : result.picked()) all.append(unpack(part.particles()));
+  return all;
+}
+
+Bytes sums_on_two_servers() {
+  TestEngines pool(2, kParticles);
+  Bytes expected = sums(pool, 1);
+  EXPECT_FALSE(expected.empty());
+  return expected;
+}
+
+size_t most_peers(const TestEngines& pool) {
+  size_t most = 0;
+  for (const auto& [server, peers] : pool.contacts) most = std::max(most, peers.size());
+  return most;
+}
+
+TEST(QueryEngine, AWideQueryGoesThroughTheTreeAndGivesTheSameBits) {
+  TestEngines pool(300, kParticles);
+  EXPECT_EQ(sums(pool, 299), sums_on_two_servers());
+  EXPECT_LT(most_peers(pool), 100U);
+}
+
+TEST(QueryEngine, NarrowQueriesAllOverALargePoolOpenNoLinks) {
+  constexpr size_t kServers = 300;
+  TestEngines pool(kServers, kParticles);
+  const size_t peers_before = most_peers(pool);
+  for (size_t i = 0; i < 2 * kServers; ++i) {
+    // One server asks about everywhere, and all servers about one place.
+    const Particle particle = pool.sample.particles(i % 2 == 0 ? i / 2 : 0).get(0);
+    pb::QueryTask task = pick_task();
+    for (int axis = 0; axis < 3; ++axis) {
+      task.mutable_selection()->add_sphere(pool.sample.physics().grid.position(axis, particle.position[axis]));
+    }
+    task.mutable_selection()->add_sphere(1e-6);
+    EXPECT_EQ(picked(pool, i % 2 == 0 ? 299 : i / 2, task).id, std::vector{particle.id});
+  }
+  EXPECT_EQ(most_peers(pool), peers_before);
+}
+
+TEST(QueryEngine, AServerThatHearsNobodyDoesNotCallEverybody) {
+  TestEngines pool(200, kParticles);
+  ASSERT_TRUE(pool.locate(199, 0));
+  pool.cut_off({199});
+  EXPECT_EQ(sums(pool, 199), "");
+  EXPECT_LE(most_peers(pool), 80U);
+}
+
+TEST(QueryEngine, RoutesAroundASilentLeaderAndRelays) {
+  TestEngines pool(100, kParticles);
+  ASSERT_TRUE(pool.locate(99, 0));
+  pool.cut_off({0, 2, 24, 29, 50});
+  EXPECT_EQ(sums(pool, 99), sums_on_two_servers());
+  EXPECT_EQ(sums(pool, 77), sums_on_two_servers());
+}
+
+TEST(QueryEngine, ASilentHolderCostsUnderASecond) {
+  TestEngines pool(20, kParticles);
+  picked(pool, 1);
+  pool.cut_off({7});
+  const Instant before = pool.now();
+  EXPECT_EQ(picked(pool, 1).size(), kParticles);
+  EXPECT_LT(pool.now() - before, 1s);
+}
+
+TEST(QueryEngine, TheOtherHolderHelpsASlowOne) {
+  TestEngines pool(20, kParticles);
+  pool.hosts[7].executor.job_time = 10s;
+  const Instant before = pool.now();
+  EXPECT_EQ(picked(pool, 1).size(), kParticles);
+  EXPECT_EQ(sums(pool, 1), sums_on_two_servers());
+  EXPECT_LT(pool.now() - before, 1s);
+}
+
+TEST(QueryEngine, LostPacketsChangeNoAnswer) {
+  TestEngines pool(50, kParticles);
+  std::mt19937_64 random(1);
+  pool.filter = [&](auto&&...) { return random() % 20 != 0; };
+  const Bytes expected = sums_on_two_servers();
+  for (const size_t server : {0, 3, 49}) EXPECT_EQ(sums(pool, server), expected);
+  const Particles all = picked(pool, 7);
+  EXPECT_EQ(std::set(all.id.begin(), all.id.end()).size(), kParticles);
+  EXPECT_EQ(all.size(), kParticles);
+}
+
+TEST(QueryEngine, RefusesRatherThanLeaveOutASlice) {
+  TestEngines pool(7, kParticles);
+  ASSERT_TRUE(pool.locate(0, 0));
+  pool.cut_off({3, 4});
+  EXPECT_EQ(sums(pool, 0), "");
+
+  pb::QueryTask task = pick_task();
+  task.mutable_selection()->add_ids(pool.sample.particles(1).id[5]);
+  EXPECT_EQ(picked(pool, 0, task).size(), 1U) << "an ID that has been found cannot be in the missing slice";
+  task.mutable_selection()->add_ids(pool.sample.particles(3).id[5]);
+  EXPECT_FALSE(pool.scan(0, 0, task));
+}
+
+TEST(QueryEngine, IgnoresAVersionThatIsNotWhole) {
+  TestEngines pool(3, kParticles);
+  SliceRecord stray = SampleRun(2, kParticles, 1).bases().front();
+  stray.info.version.epoch = Epoch{9};
+  for (TestEngines::Host& host : pool.hosts) host.store.write({stray});
+  EXPECT_EQ(sums(pool, 2), sums_on_two_servers());
+}
+
+TEST(QueryEngine, CannotSeeAStepThatIsStoredButNotShown) {
+  TestEngines pool(3, kParticles);
+  pool.step();
+  EXPECT_EQ(pool.latest(1), 0);
+  EXPECT_FALSE(pool.locate(1, 1));
+}
+
+TEST(QueryEngine, NeverServesADamagedBlock) {
+  TestEngines pool(3, 60'000, {.memory_bytes = 0});
+  const Tally whole = tally(picked(pool, 0));  // This replaces the plain bases by indexed ones.
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    pool.hosts[1].disk.corrupt(seed);
+    EXPECT_EQ(tally(picked(pool, 0)), whole);
+  }
+  EXPECT_GT(pool.hosts[1].store.losses(), 0U);
+}
+
+TEST(QueryEngine, StopsWorkThatIsCancelled) {
+  TestEngines pool(3, 60'000);
+  const StepMaps maps = pool.locate(0, 0).value();
+  for (TestEngines::Host& host : pool.hosts) host.executor.job_time = 100ms;
+  const uint64_t written = pool.hosts[1].disk.bytes_written();
+  {
+    const net::Handle scan =
+        pool.hosts[0].engine.scan({maps, sums_task(), parts_touched(maps, {})}, [](auto) { FAIL(); });
+    pool.run(50ms);
+  }
+  pool.run(10s);
+  EXPECT_EQ(pool.hosts[1].disk.bytes_written(), written) << "it went on to index its slice";
+}
+
+TEST(Latest, DoesNotGoBackOnAServerThatLags) {
+  TestEngines pool(5, kParticles);
+  pool.step();
+  pool.show(0, 1);
+  EXPECT_EQ(pool.latest(0), 1);
+  pool.cut_off({0});
+  EXPECT_EQ(pool.latest(3), 1);
+  EXPECT_EQ(pool.latest(0), std::nullopt);
+}
+
+TEST(Latest, ALargeRunMovesOnInTimeToAStepThatIsStoredForReading) {
+  TestEngines pool(3, kLargeRun);
+  const auto is_stored_for_reading = [&](uint64_t step) {
+    const Version version{SampleRun::kRun, {step}, Epoch{1}};
+    return ServedSlice::open(pool.hosts[1].store, {version, 0}) != nullptr;
+  };
+  std::set<uint64_t> steps{pool.latest(1).value()};
+  for (uint64_t newest = 1; newest <= 30; ++newest) {
+    pool.step();
+    pool.show(0, 3);
+    pool.run(1s);
+    const uint64_t latest = pool.latest(newest % 3).value();
+    EXPECT_GE(latest, *steps.rbegin());
+    EXPECT_LE(newest - latest, 15U);
+    EXPECT_TRUE(latest == 0 || is_stored_for_reading(latest));
+    steps.insert(latest);
+  }
+  EXPECT_EQ(steps.size(), 3U);
+
+  TestEngines unasked(3, kLargeRun);
+  for (uint64_t step = 0; step < *steps.rbegin(); ++step) {
+    unasked.step();
+    unasked.show(0, 3);
+    const uint64_t written = unasked.hosts[1].disk.bytes_written();
+    unasked.run(1s);
+    EXPECT_EQ(unasked.hosts[1].disk.bytes_written(), written);
+  }
+  EXPECT_EQ(sums(pool, 2, *steps.rbegin()), sums(unasked, 0, *steps.rbegin()));
+}
+
+}  // namespace
+}  // namespace driftwell

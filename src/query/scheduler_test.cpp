@@ -1,0 +1,71 @@
+#include "query/scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "net/test_pool.h"
+#include "query/params.h"
+#include "query/test_executor.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SchedulerTest : public testing::Test {
+ protected:
+  // Virtual time has no CPU clock, so the work's whole cost is in the bytes that it sends.
+  void submit(const std::string& user, WorkClass work_class, double seconds, std::function<bool()> is_wanted = {}) {
+    scheduler.submit({.work_class = work_class,
+                      .user = user,
+                      .estimated_seconds = seconds,
+                      .is_wanted = std::move(is_wanted),
+                      .run = [=] { return static_cast<uint64_t>(seconds / query_params::kSecondsPerByteSent); },
+                      .done = [this, user] { finished.push_back(user); }});
+  }
+
+  net::TestPool clock{{}};
+  TestExecutor executor{clock};
+  QueryScheduler scheduler{clock, executor, 1, 0.1};
+  std::vector<std::string> finished;
+};
+
+TEST_F(SchedulerTest, TakesOnlyItsShareFromTheStepButAllTheIdleTime) {
+  executor.is_computing = true;
+  for (int piece = 0; piece < 1000; ++piece) submit("ada", WorkClass::wide, 0.01);
+  clock.run(10s);
+  EXPECT_NEAR(scheduler.usage().seconds_from_run, 1, 0.05);
+  executor.is_computing = false;
+  clock.run(1s);
+  EXPECT_EQ(finished.size(), 1000U);
+  EXPECT_NEAR(scheduler.usage().seconds_from_run, 1, 0.05);
+}
+
+TEST_F(SchedulerTest, ForgivesNoDebtAndStillLetsSmallWorkPass) {
+  executor.is_computing = true;
+  submit("mallory", WorkClass::wide, 2);
+  submit("mallory", WorkClass::wide, 2);
+  clock.run(1s);
+  submit("ada", WorkClass::small, 0.001);
+  clock.run(18s);
+  EXPECT_EQ(finished, (std::vector<std::string>{"mallory", "ada"}));
+  clock.run(2s);
+  EXPECT_EQ(finished.size(), 3U);
+}
+
+TEST_F(SchedulerTest, OneUsersQueueDoesNotHoldUpAnother) {
+  for (int piece = 0; piece < 100; ++piece) submit("mallory", WorkClass::wide, 0.01);
+  submit("ada", WorkClass::wide, 0.01);
+  clock.run(3ms);
+  EXPECT_EQ(std::count(finished.begin(), finished.end(), "ada"), 1);
+}
+
+TEST_F(SchedulerTest, DropsWorkThatNobodyWants) {
+  submit("ada", WorkClass::wide, 0.01);
+  submit("gone", WorkClass::wide, 0.01, [] { return false; });
+  clock.run(1s);
+  EXPECT_EQ(finished, std::vector<std::string>{"ada"});
+  EXPECT_EQ(scheduler.delay(WorkClass::wide), Duration{});
+}
+
+}  // namespace
+}  // namespace driftwell

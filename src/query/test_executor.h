@@ -1,0 +1,35 @@
+// An Executor in virtual time, for unit tests.
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "env/runtime.h"
+
+namespace driftwell {
+
+// Each job takes `job_time`.
+class TestExecutor final : public Executor {
+ public:
+  explicit TestExecutor(Clock& clock) : clock_(clock) {}
+
+  void submit(Queue queue, Task job, Task done) override {
+    Instant& free_at = free_at_[static_cast<size_t>(queue)];
+    free_at = std::max(free_at, clock_.now()) + job_time;
+    clock_.after(free_at - clock_.now(), [job = std::move(job), done = std::move(done)] {
+      job();
+      done();
+    });
+  }
+  bool is_busy(Queue queue) const override { return queue == Queue::compute && is_computing; }
+  void cpu_probe(Duration, std::function<void(double)>) override {}
+
+  Duration job_time = std::chrono::milliseconds(1);
+  bool is_computing = false;
+
+ private:
+  Clock& clock_;
+  std::array<Instant, kQueues> free_at_{};
+};
+
+}  // namespace driftwell
