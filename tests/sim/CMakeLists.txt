@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(driftwell_sim ${sources})
 target_include_directories(driftwell_sim PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(driftwell_sim PRIVATE driftwell_cluster)
+target_link_libraries(driftwell_sim PRIVATE driftwell_query)
 
 # 2,000 seeds, in shards that CTest runs side by side.
 foreach(shard RANGE 15)

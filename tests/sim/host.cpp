@@ -7,6 +7,9 @@ World::World(uint64_t seed, const Options& options)
       scenario(timeline.chance, options),
       fabric(timeline, scenario.between_labs),
       etcd_clusters(timeline, fabric) {
+  // Half of the runs count as large, so that `latest` lags, and in half of them the caches hold nothing.
+  if (seed / 4 % 2 == 0) query_options.small_run_particles_per_server = 0;
+  if (seed / 8 % 2 == 0) query_options.memory_bytes = 0;
   if (scenario.slowest_first_contact) fabric.contacts.emplace(timeline, *scenario.slowest_first_contact);
   for (const pb::Server& server : scenario.servers) hosts.emplace_back(*this, server);
 }
@@ -18,7 +21,8 @@ Host::Process::Process(World& world, Host& host)
       port(world.fabric, host.id, runtime),
       net(runtime, port, host.overlay_options()),
       seat(world.etcd_clusters, host.id, runtime),
-      store(host.disk, world.scenario.store) {}
+      store(host.disk, world.scenario.store),
+      queries(net, runtime, store, world.query_options) {}
 
 Host::Host(World& world, const pb::Server& description) : server(description), id(server_id(name())), world_(world) {
   world_.fabric.place(id, server.lab(), server.address());
@@ -46,6 +50,7 @@ NodeOptions Host::config() {
   config.on_view = [this](const std::shared_ptr<const PoolView>& view) {
     if (view->caught_up) note_membership(*view->config);
     world_.on_view(*this, *view);
+    process_->queries.update(view);
   };
   config.seen_config = seen_config_;
   config.on_event = [this, &timeline](const char* event) {

@@ -1,10 +1,12 @@
-// One simulated server: a disk that lasts, and a process, running the product's Node and Store, that comes and goes.
+// One simulated server: a disk that lasts, and a process, running the product's Node, Store and QueryEngine, that comes
+// and goes.
 #pragma once
 
 #include <deque>
 #include <memory>
 
 #include "env/memory_disk.h"
+#include "query/engine/engine.h"
 #include "tests/sim/etcd_clusters.h"
 #include "tests/sim/scenario.h"
 
@@ -24,6 +26,7 @@ struct World {
   Fabric fabric;
   EtcdClusters etcd_clusters;
   std::deque<Host> hosts;
+  QueryEngineOptions query_options;
 
   std::function<void(Host&)> on_start;
   std::function<void(Host&)> on_exit;  // A while after the pool dismissed it.
@@ -40,6 +43,8 @@ class Host {
   bool responsive() const { return up() && !process_->runtime.paused(); }
   // Null while it is down.
   std::shared_ptr<const PoolView> view() const { return up() ? process_->node->view() : nullptr; }
+  // Only while it is responsive. Callbacks are lost if its process ends.
+  QueryEngine& queries() { return process_->queries; }
 
   // Returns whether the record is now durable here.
   bool upload(const SliceRecord& record);
@@ -75,6 +80,7 @@ class Host {
     net::Endpoint net;
     EtcdClusters::Seat seat;
     Store store;
+    QueryEngine queries;
     std::unique_ptr<Node> node;
   };
 

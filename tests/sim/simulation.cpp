@@ -3,6 +3,7 @@
 #include "tests/sim/drill.h"
 #include "tests/sim/faults.h"
 #include "tests/sim/operator.h"
+#include "tests/sim/researchers.h"
 #include "tests/sim/wiretap.h"
 
 namespace driftwell::sim {
@@ -10,6 +11,7 @@ namespace {
 
 // Far longer than any recovery should take, even with the most patient time-outs: this is about getting stuck.
 constexpr Duration kTimeToRecover = 150s;
+constexpr uint64_t kSeedsPerQueriedSeed = 4;
 
 class Simulation {
  public:
@@ -18,7 +20,9 @@ class Simulation {
         world_(seed, options),
         referee_(world_, options),
         faults_(world_, referee_),
-        operator_(world_, referee_) {}
+        operator_(world_, referee_) {
+    if (seed % kSeedsPerQueriedSeed == 0) researchers_.emplace(world_, seed);
+  }
 
   Outcome run() {
     Outcome outcome;
@@ -43,6 +47,7 @@ class Simulation {
   Timeline& timeline() { return world_.timeline; }
 
   void suffer_and_recover() {
+    if (researchers_) researchers_->start();
     storm();
     faults_.heal();
     if (!referee_.promises_apply()) {
@@ -52,6 +57,7 @@ class Simulation {
     }
     require_progress(4, "after everything healed");
     for (const Host* host : members()) operator_.check_notes(*host->view()->config);
+    if (researchers_) researchers_->require_answers(members());
     if (!referee_.all_repaired() || timeline().chance.happens(0.5)) return;
     const Duration ordinary_step = referee_.longest_gap(referee_.shown() - 3);
     const uint64_t before = referee_.shown();
@@ -138,6 +144,7 @@ class Simulation {
   Referee referee_;
   Faults faults_;
   Operator operator_;
+  std::optional<Researchers> researchers_;
 };
 
 }  // namespace

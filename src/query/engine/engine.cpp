@@ -8,7 +8,7 @@ QueryEngine::QueryEngine(net::Endpoint& net, Executor& executor, Store& store, c
       scheduler_(net.overlay.clock(), executor, options.threads, options.cpu_share),
       holder_(net, store, scheduler_, view_, options.memory_bytes),
       locator_(net, store, view_),
-      latest_(net, view_, [this](RunId run) { publisher_.notice_demand(run); }),
+      latest_(net, view_, options.small_run_particles_per_server, [this](RunId run) { publisher_.notice_demand(run); }),
       publisher_(net, latest_, locator_, view_, options.hold) {}
 
 void QueryEngine::update(ViewPtr view) {

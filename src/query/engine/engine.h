@@ -7,6 +7,7 @@
 
 #include "query/engine/publisher.h"
 #include "query/holder/holder.h"
+#include "query/params.h"
 
 namespace driftwell {
 
@@ -14,6 +15,7 @@ struct QueryEngineOptions {
   unsigned threads = 1;                // The server's compute threads,
   double cpu_share = 0.1;              // and the share of them that queries may take while the step computes.
   uint64_t memory_bytes = 512U << 20;  // For the slices that are open.
+  double small_run_particles_per_server = query_params::kSmallRunParticlesPerServer;
   // Asks the leader to keep a step that is about to become the latest. Runs on the loop, and may be unset.
   std::function<void(const StepKey&)> hold;
 };

@@ -8,8 +8,12 @@ namespace driftwell {
 
 using namespace query_params;
 
-LatestRegister::LatestRegister(net::Endpoint& net, const ViewPtr& view, std::function<void(RunId)> on_demand)
-    : net_(net), view_(view), on_demand_(std::move(on_demand)) {
+LatestRegister::LatestRegister(net::Endpoint& net, const ViewPtr& view, double small_run_particles_per_server,
+                               std::function<void(RunId)> on_demand)
+    : net_(net),
+      view_(view),
+      small_run_particles_per_server_(small_run_particles_per_server),
+      on_demand_(std::move(on_demand)) {
   net_.tree.serve(pb::METHOD_LATEST,
                   appending_service([this](const net::TreeTask& task, const net::Responder& responder) {
                     responder.respond(share(vote(parse<pb::LatestProposal>(*task.question)).SerializeAsString()));
@@ -61,7 +65,7 @@ Step LatestRegister::step_to_propose(RunId run) const {
   const RunState& state = runs_.at(run);
   const PoolView view = view_->for_run(run);
   if (!state.latest) return state.newest;
-  const bool is_usable = !latest_is_newest(view) && lag(run) <= kMaxLag && view.is_held(*state.latest);
+  const bool is_usable = !is_always_newest(run) && lag(run) <= kMaxLag && view.is_held(*state.latest);
   return is_usable ? *state.latest : std::max(*state.latest, state.newest);
 }
 
@@ -126,10 +130,11 @@ pb::LatestVotes LatestRegister::vote(const pb::LatestProposal& proposal) {
   return votes;
 }
 
-bool latest_is_newest(const PoolView& view) {
+bool LatestRegister::is_always_newest(RunId run) const {
+  const PoolView view = view_->for_run(run);
   if (is_at_rest(view) || view.history().empty() || active_run(*view.config).id() != view.run().id()) return true;
   const auto servers = static_cast<double>(std::max<size_t>(view.plan->parents.size(), 1));
-  return static_cast<double>(view.history().newest().tally().count()) <= servers * kSmallRunParticlesPerServer;
+  return static_cast<double>(view.history().newest().tally().count()) <= servers * small_run_particles_per_server_;
 }
 
 }  // namespace driftwell

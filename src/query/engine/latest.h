@@ -15,7 +15,8 @@ namespace driftwell {
 class LatestRegister {
  public:
   // Keeps the references. `view` is always the newest. `on_demand` is told of every read by a client, on any server.
-  LatestRegister(net::Endpoint& net, const ViewPtr& view, std::function<void(RunId)> on_demand);
+  LatestRegister(net::Endpoint& net, const ViewPtr& view, double small_run_particles_per_server,
+                 std::function<void(RunId)> on_demand);
 
   // To be called whenever `view` has changed.
   void notice_view();
@@ -27,6 +28,8 @@ class LatestRegister {
 
   // For how long the latest step has no longer been the newest, as far as this server knows.
   Duration lag(RunId run) const;
+  // Whether `latest` is simply the run's newest step, because the run is small or is not advancing.
+  bool is_always_newest(RunId run) const;
 
  private:
   struct RunState {
@@ -50,11 +53,9 @@ class LatestRegister {
 
   net::Endpoint& net_;
   const ViewPtr& view_;
+  const double small_run_particles_per_server_;
   const std::function<void(RunId)> on_demand_;
   std::map<RunId, RunState> runs_;
 };
-
-// Whether `latest` is simply the selected run's newest step: the run is small, or is not advancing.
-bool latest_is_newest(const PoolView& view);
 
 }  // namespace driftwell

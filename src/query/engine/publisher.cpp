@@ -7,14 +7,14 @@ namespace driftwell {
 using namespace query_params;
 
 void Publisher::notice_demand(RunId run) {
-  if (view_->leader != view_->self || latest_is_newest(view_->for_run(run))) return;
+  if (view_->leader != view_->self || latest_.is_always_newest(run)) return;
   in_demand_ = run;
   if (stage_ == Stage::idle) wait();
 }
 
 void Publisher::wait() {
   const PoolView view = view_->for_run(in_demand_.value_or(0));
-  if (!in_demand_ || view.leader != view.self || latest_is_newest(view)) {
+  if (!in_demand_ || view.leader != view.self || latest_.is_always_newest(*in_demand_)) {
     stage_ = Stage::idle;
   } else if (latest_.lag(*in_demand_) < kPublishAtLag) {
     stage_ = Stage::waiting;
