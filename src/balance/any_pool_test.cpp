@@ -56,8 +56,12 @@ void disturb(PoolModel& pool, std::mt19937_64& random) {
       server.traits.disk_bytes = pick<uint64_t>(random, {0, 1, 1 << 28});
       return;
     case 7:
-      return pool.balancer().slowed(server.traits.id, 0.1);
+      server.traits.store_limit_bytes = pick(random, {0.0, 1e-300, 1.0, 1e6});
+      server.traits.other_cpu_s = pick(random, {0.0, 0.01, 1e3});
+      return;
     case 8:
+      return pool.balancer().slowed(server.traits.id, 0.1);
+    case 9:
       return pool.scale_cost(0.3, 0.4, pick(random, {0.0, 0.03, 30.0}));
     default:
       return;

@@ -1,162 +1,105 @@
 #include "balance/balancer.h"
 
 #include <algorithm>
-#include <bit>
-#include <deque>
-#include <iterator>
 #include <random>
 #include <utility>
 
-#include "balance/backups.h"
-#include "balance/hot_spots.h"
-#include "balance/opening.h"
-#include "balance/relay_tree.h"
-#include "balance/sampled_partition.h"
+#include "balance/estimate/hot_regions.h"
+#include "balance/partition/hot_bins.h"
+#include "balance/partition/opening.h"
+#include "balance/partition/partition.h"
+#include "balance/partition/sampled_partition.h"
+#include "balance/replicas/backups.h"
+#include "balance/replicas/relay_tree.h"
 #include "balance/scramble.h"
-#include "balance/seats.h"
-#include "balance/shifts.h"
-#include "balance/slicing.h"
-#include "balance/swaps.h"
-#include "balance/work.h"
+#include "balance/transfer/transfer.h"
 
 namespace driftwell {
 
 using namespace balance;
 
-namespace {
-
-constexpr size_t kPiecesInAll = 60000;  // About 0.6 MB for the leader to take in.
-constexpr size_t kMinPieces = 4;
-constexpr size_t kMaxPieces = 64;
-constexpr int kMaxStepsAhead = 6;
-
-// In one step. On 64 real machines a merger had 0.003, and a collapse this much 60 steps before its densest moment.
-constexpr double kGreatUpheaval = 0.03;
-// Enough to get past a step that was given up, from the last commit before it.
-constexpr int kWarySteps = 8;
-// A server's particles, over those meant for it. The usual planning sets less than this right by itself.
-constexpr double kUsualMiss = 1.25;
-
-// More than the plans that can be made beyond the last commit.
-constexpr size_t kPlansRemembered = 12;
-
-uint64_t fingerprint(const Plan& plan) {
-  constexpr uint64_t kPrime = 0x100000001b3;  // FNV's.
-  uint64_t hash = 0;
-  for (const SlicePlan& slice : plan.slices) {
-    hash = (hash ^ slice.id) * kPrime;
-    for (const uint64_t word : slice.from.words) hash = std::rotl(hash ^ word, 31) * kPrime;
-  }
-  return hash;
-}
-
-}  // namespace
-
 struct Balancer::State {
   BalanceMode mode;
   std::mt19937_64 random;
   Speeds speeds;
-  CostProfile cost_profile;
-  HotSpots hot_spots;
-  Seats seats;
-  // Those of the last plans, newest first, with the fingerprints of their cuts. An epoch goes back to one of them.
-  std::deque<std::pair<uint64_t, Seats>> past_seats;
+  CostProfile costs;
+  HotRegions hot_regions;
+  Partition partition;
   SliceIds ids;
-  int steps_ahead = 0;               // Of the newest plan made, beyond the newest step observed.
-  bool split_due = false;            // In the fixed mode: the seats have not been sized for the present worker set.
-  int wary_steps = 0;                // For which previews are still wanted.
-  bool in_step = false;              // The cost profile is that of the step before the next to be observed.
-  std::map<ServerId, double> meant;  // Each server's particles, in the newest plan.
+  uint64_t revisions = 0;
+  int steps_ahead = 0;     // Of the newest plan, beyond the newest step observed.
+  int preview_steps = 0;   // For which previews are still wanted.
+  bool observed = false;   // The costs are those of this epoch's latest observed step.
+  bool moving = false;     // Particles are still on their way to the domains, which must stand still meanwhile.
+  bool split_due = false;  // In the fixed mode, the domains have not been sized for the present servers.
+  size_t servers = 0;      // In the newest plan.
+  std::map<ServerId, double> planned_counts;
 
   double count() const {
     double sum = 0;
-    for (const Cell& cell : cost_profile.cells()) sum += cell.count;
+    for (const Bin& bin : costs.bins()) sum += bin.count;
     return sum;
   }
 
-  bool knows_speeds() const { return mode == BalanceMode::adaptive && speeds.acquainted(); }
+  bool knows_loads() const { return mode == BalanceMode::adaptive && speeds.measured() && costs.measured(); }
 
-  Draft new_draft(const WorkerSet& worker_set) {
-    if (mode == BalanceMode::adaptive) return {worker_set, speeds.rate(worker_set)};
-    return {worker_set, std::vector<Rating>(worker_set.servers.size(), {kThreadSpeed, kThreadSpeed})};
+  Draft new_draft(const WorkerSet& worker_set) const {
+    if (mode == BalanceMode::adaptive) return {worker_set, speeds.estimates(worker_set)};
+    return {worker_set, std::vector<SpeedEstimate>(worker_set.servers.size())};
   }
 
-  // The cost profile, divided at every key that the next plan may need.
-  std::vector<Cell> cells_for(const Plan& plan) {
-    std::vector<Key> cuts;
-    for (const SlicePlan& slice : plan.slices) cuts.push_back(slice.from);
-    const std::vector<Key> others =
-        mode == BalanceMode::scrambled ? arbitrary_cuts(cost_profile.cells(), random) : seats.starts();
-    std::vector<Key> all;
-    std::merge(cuts.begin(), cuts.end(), others.begin(), others.end(), std::back_inserter(all));
-    std::vector<Cell> cells = divided(cost_profile.cells(), all);
-    if (mode == BalanceMode::fixed) {
-      for (Cell& cell : cells) cell.work = cell.count * (kGravityWork + kOwnerWork);
+  // The first stage: loads the plan with the costs that its bins will have, divided at every key that may become a cut.
+  void estimate(Draft& draft, const Plan& plan) {
+    std::vector<Key> cuts = mode == BalanceMode::scrambled ? arbitrary_cuts(costs.bins(), random) : std::vector<Key>();
+    for (const SlicePlan& slice : plan.slices) {
+      ids.note(slice.id);
+      cuts.push_back(slice.from);
     }
-    return cells;
+    for (const Domain& domain : partition.domains) cuts.push_back(domain.from);
+    std::ranges::sort(cuts);
+    std::vector<Bin> bins = divided(costs.bins(), cuts);
+    if (mode == BalanceMode::fixed) {
+      for (Bin& bin : bins) bin.work = bin.count * (kGravityWork + kOwnerWork);
+    }
+    draft.load(plan, bins);
+    hot_regions.predict(draft, steps_ahead);
   }
 
-  Plan finish(const Draft& draft, const Plan& current) {
-    meant.clear();
-    for (const DraftCell& cell : draft.cells) meant[draft.workers[cell.owner].id] += cell.count;
+  // The second and third stages.
+  void rebalance(Draft& draft) {
+    split_due = split_due || draft.workers.size() != servers || !partition.loans.empty();
+    // A new leader that resized before it knew the speeds would undo its predecessor's work, and then do it again.
+    const bool resize = observed && !moving && (mode == BalanceMode::fixed ? split_due : knows_loads());
+    const bool resized = assign_bins(draft, partition, {.lend = knows_loads(), .resize = resize});
+    if (resize) split_due = resized;
+    deal_hot_bins(draft);
+    moving = !transfer(draft, ids, ++revisions % kTidySteps == 0 ? Tidying::on : Tidying::off);
+  }
+
+  // The fourth stage.
+  Plan place_replicas(Draft& draft, Replace replace, const Plan& current) {
+    place_backups(draft, replace, random);
+    servers = draft.workers.size();
+    planned_counts.clear();
+    for (const DraftSlice& slice : draft.slices) planned_counts[draft.workers[slice.owner].id] += slice.count;
     if (mode == BalanceMode::scrambled) return {draft.slice_plans(), scrambled_tree(draft, current.parents, random)};
-    Plan plan{draft.slice_plans(), relay_tree(draft, seats.order(draft), current.parents)};
-    past_seats.emplace_front(fingerprint(plan), seats);
-    if (past_seats.size() > kPlansRemembered) past_seats.pop_back();
-    return plan;
-  }
-
-  // Those that stand in for others only seem late until their speeds are known.
-  void meet_emergencies(Draft& draft) const {
-    if (knows_speeds()) seats.mark_homes(draft);
-    relieve(draft);
+    return {draft.slice_plans(), relay_tree(draft, current.parents)};
   }
 
   Plan open_epoch(Draft& draft, const Opening& opening, const Plan& previous) {
-    const auto same_cuts = [cuts = fingerprint(opening.plan)](const auto& past) { return past.first == cuts; };
-    const auto past = std::find_if(past_seats.begin(), past_seats.end(), same_cuts);
-    const bool continues = past != past_seats.end();
-    if (!continues || !cost_profile.measured()) {
-      cost_profile = CostProfile(opening.plan, opening.counts);
-      hot_spots = {};
+    if (!opening.continues || !costs.measured()) {
+      costs = CostProfile(opening.plan, opening.counts);
+      hot_regions = {};
+      partition = partition_of(opening.former_plan, draft);
     }
-    seats = continues ? past->second : Seats(opening.seating, draft);
-    if (!continues && previous.slices.empty()) seats.mark_as_guess();
     steps_ahead = 0;  // This plan is for a step that has been taken.
-    in_step = false;
+    observed = false;
     split_due = true;
-    draft.load(opening.plan, cells_for(opening.plan));
-    evacuate(draft);
-    if (mode == BalanceMode::adaptive) {
-      hot_spots.predict(draft, steps_ahead + 1);
-      meet_emergencies(draft);
-    }
-    complete_backups(draft, random);
-    return finish(draft, previous);
-  }
-
-  // Free moves come first, then those in the background, and last those that the step has to wait for.
-  void rebalance(Draft& draft) {
-    hot_spots.predict(draft, steps_ahead);
-    if (mode == BalanceMode::adaptive) meet_emergencies(draft);
-    if (!seats.under_way()) review_seats(draft);
-    if (seats.under_way()) {
-      seats.stride(draft);
-    } else {
-      shift_home(draft);
-    }
-    deal_hot_cells(draft);
-    reslice(draft, ids);
-  }
-
-  void review_seats(Draft& draft) {
-    // A new leader would otherwise undo its predecessor's work, and do it again two steps later.
-    const bool may_resize = knows_speeds() || mode == BalanceMode::fixed;
-    if (may_resize) split_due = seats.update_members(draft) || split_due;
-    seats.mark_homes(draft);
-    return_home(draft);
-    name_heirs(draft);
-    if (may_resize && (knows_speeds() || split_due)) split_due = seats.resize(draft);
+    estimate(draft, opening.plan);
+    assign_bins(draft, partition, {.lend = knows_loads()});
+    promote_backups(draft);
+    for (const DraftSlice& slice : draft.slices) draft.assign(slice, slice.owner);
+    return place_replicas(draft, Replace::unsafe_backups, previous);
   }
 };
 
@@ -165,94 +108,89 @@ Balancer::Balancer(BalanceMode mode, uint64_t seed) : state_(new State{mode, std
 Balancer::~Balancer() = default;
 
 Plan Balancer::first_plan(const WorkerSet& worker_set, const std::vector<Key>& sample, uint64_t count) {
-  state_->speeds.hear(worker_set);
+  state_->speeds.adopt_stated_speeds(worker_set);
   Draft draft = state_->new_draft(worker_set);
   return state_->open_epoch(draft, divide_sample(draft, sample, count, state_->ids), {});
 }
 
 Plan Balancer::recover(const WorkerSet& worker_set, const std::vector<FoundSlice>& found, const Plan& previous) {
-  for (const FoundSlice& slice : found) state_->ids.note(slice.id);
   for (const SlicePlan& slice : previous.slices) state_->ids.note(slice.id);
-  state_->speeds.hear(worker_set);
+  state_->speeds.adopt_stated_speeds(worker_set);
   Draft draft = state_->new_draft(worker_set);
   return state_->open_epoch(draft, adopt_found(draft, found, previous), previous);
 }
 
 void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
-  state_->steps_ahead = std::max(state_->steps_ahead - 1, 0);
-  // A run's first step is cold, and mostly spent on moving particles to their slices.
-  const bool warm = state_->cost_profile.measured();
-  const std::vector<Cell> before = state_->cost_profile.cells();
-  const std::vector<Account> accounts = state_->cost_profile.observe(plan, loads);
-  const bool comparable = std::exchange(state_->in_step, !accounts.empty());
-  if (accounts.empty()) return;
-  if (warm) state_->speeds.observe(accounts);
-  if (state_->mode != BalanceMode::adaptive) return;
-  state_->hot_spots.observe(state_->cost_profile.cells(), plan.parents.size());
-  if (comparable && upheaval(before, state_->cost_profile.cells(), plan) > kGreatUpheaval)
-    state_->wary_steps = kWarySteps;
+  State& state = *state_;
+  state.steps_ahead = std::max(state.steps_ahead - 1, 0);
+  // A run's first step says little about speeds, as it is mostly spent on moving particles to their slices.
+  const bool warm = state.costs.measured();
+  const std::vector<Bin> before = state.costs.bins();
+  const std::vector<Sample> samples = state.costs.observe(plan, loads);
+  const bool consecutive = std::exchange(state.observed, !samples.empty());
+  if (samples.empty()) return;
+  if (warm) state.speeds.observe(samples);
+  if (state.mode != BalanceMode::adaptive) return;
+  state.hot_regions.observe(state.costs.bins(), plan.parents.size());
+  if (consecutive && net_churn(before, state.costs.bins(), plan) > kPreviewChurn) surprised();
 }
 
-void Balancer::surprised() { state_->wary_steps = kWarySteps; }
+Plan Balancer::revise(const WorkerSet& worker_set, const Plan& current) {
+  State& state = *state_;
+  ++state.steps_ahead;
+  Draft draft = state.new_draft(worker_set);
+  if (current.slices.empty()) return {{}, relay_tree(draft, current.parents)};
+  DW_CHECK(!state.partition.domains.empty());
 
-double Balancer::preview_share() const {
-  return state_->wary_steps > 0 ? share_to_preview(state_->count(), std::max<size_t>(state_->meant.size(), 1)) : 0;
+  state.estimate(draft, current);
+  if (state.mode != BalanceMode::scrambled && state.costs.measured()) {
+    state.rebalance(draft);
+  } else {
+    evacuate(draft);
+    promote_backups(draft);
+    if (state.mode == BalanceMode::scrambled) scramble(draft, state.ids, state.random);
+  }
+  return state.place_replicas(draft, Replace::poor_backups, current);
 }
 
 Plan Balancer::revise_with_preview(const WorkerSet& worker_set, const Plan& current, const std::vector<Key>& preview) {
   State& state = *state_;
-  state.steps_ahead = std::min(state.steps_ahead + 1, kMaxStepsAhead);
-  state.wary_steps = std::max(state.wary_steps - 1, 0);
+  ++state.steps_ahead;
+  state.preview_steps = std::max(state.preview_steps - 1, 0);
   for (const SlicePlan& slice : current.slices) state.ids.note(slice.id);
   Draft draft = state.new_draft(worker_set);
   // Every particle may well be an arrival.
   for (Worker& worker : draft.workers)
-    worker.most_owned *= kMemoryBytesOwned / (kMemoryBytesOwned + kMemoryBytesArrived);
-  const Opening foreseen = foresee(draft, current, preview, state.count(), state.ids);
-  draft.load(foreseen.plan, CostProfile(foreseen.plan, foreseen.counts).cells());
-  state.seats = Seats(foreseen.seating, draft);
-  state.seats.mark_as_guess();
-  if (state.knows_speeds()) spare_relays(draft, current.parents);
+    worker.max_owned *= kMemoryBytesOwned / (kMemoryBytesOwned + kMemoryBytesArrived);
+  const Opening sampled = partition_preview(draft, current, preview, state.count(), state.ids);
+  draft.load(sampled.plan, CostProfile(sampled.plan, sampled.counts).bins());
+  state.partition = partition_of(sampled.former_plan, draft);
   evacuate(draft);
-  improve_backups(draft, state.random);
-  return state.finish(draft, current);
+  promote_backups(draft);
+  return state.place_replicas(draft, Replace::poor_backups, current);
+}
+
+void Balancer::slowed(ServerId server, double factor) { state_->speeds.slowed(server, factor); }
+
+void Balancer::surprised() { state_->preview_steps = kPreviewSteps; }
+
+double Balancer::preview_share() const {
+  const double keys = std::min(kPreviewKeysEach * static_cast<double>(state_->servers), kMaxPreviewKeys);
+  return state_->preview_steps > 0 ? keys / std::max(state_->count(), keys) : 0;
 }
 
 Allowance Balancer::allowance(const ServerTraits& server) const {
-  const auto meant = state_->meant.find(server.id);
-  return {meant == state_->meant.end() ? 0 : meant->second, server.memory_bytes};
+  const auto planned = state_->planned_counts.find(server.id);
+  return {planned == state_->planned_counts.end() ? 0 : planned->second, server.memory_bytes};
 }
+
+double Balancer::speed(ServerId server) const { return state_->speeds.speed(server); }
 
 bool Allowance::admits(uint64_t kept, uint64_t arrivals) const {
   const double owned = static_cast<double>(kept) + static_cast<double>(arrivals);
   const double bytes = owned * kMemoryBytesOwned + static_cast<double>(arrivals) * kMemoryBytesArrived;
   return memory_bytes == 0 || bytes <= static_cast<double>(memory_bytes) || owned <= kUsualMiss * count;
 }
-
-void Balancer::slowed(ServerId server, double factor) { state_->speeds.slowed(server, factor); }
-
-Plan Balancer::revise(const WorkerSet& worker_set, const Plan& current) {
-  State& state = *state_;
-  state.steps_ahead = std::min(state.steps_ahead + 1, kMaxStepsAhead);
-  Draft draft = state.new_draft(worker_set);
-  if (current.slices.empty()) return {{}, relay_tree(draft, {}, current.parents)};
-
-  for (const SlicePlan& slice : current.slices) state.ids.note(slice.id);
-  if (state.cost_profile.cells().empty())
-    state.cost_profile = CostProfile(current, std::vector<double>(current.slices.size()));
-  draft.load(current, state.cells_for(current));
-  if (state.knows_speeds()) spare_relays(draft, current.parents);
-  evacuate(draft);
-  if (state.mode == BalanceMode::scrambled) {
-    scramble(draft, state.ids, state.random);
-  } else if (state.cost_profile.measured()) {
-    state.rebalance(draft);
-  }
-  improve_backups(draft, state.random);
-  return state.finish(draft, current);
-}
-
-double Balancer::speed(ServerId server) const { return state_->speeds.speed(server); }
 
 size_t profile_pieces(const Plan& plan) {
   return std::clamp(kPiecesInAll / std::max<size_t>(plan.slices.size(), 1), kMinPieces, kMaxPieces);

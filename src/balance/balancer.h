@@ -1,4 +1,12 @@
-// Costs and speeds in, a plan out. Deterministic, with no clock of its own.
+// The balancer turns measurements of past steps into the plan of a coming one. It decides only who does the work, so it
+// can never change a result. It is deterministic, and has no clock or I/O. Use it on one thread at a time.
+//
+// Each plan is made in four stages, one in each folder here (see docs/balancing.md):
+//
+//   estimate    what each part of the curve costs, and how fast each server is
+//   partition   which server should own each part
+//   transfer    how much of that change happens in this step, and by which way
+//   replicas    which servers back up each slice, and which relay the leader's messages
 #pragma once
 
 #include <memory>
@@ -17,8 +25,8 @@ struct ServerTraits {
   uint64_t memory_bytes = 0;  // Limits; 0 for none.
   uint64_t disk_bytes = 0;
   bool voter = false;
-  bool draining = false;   // Takes part, but must be relieved of all slices and relaying, soon.
-  double force_speed = 0;  // By its own account as the epoch opened, or 0. Only its ratio to the others' counts.
+  bool draining = false;   // It takes part, but must soon have no slices and relay for nobody.
+  double force_speed = 0;  // As it stated when the epoch opened, or 0. Only its ratio to the others' counts.
   // The most bytes that it should be asked to store in a step, for its own slices and its backups together, or 0 for no
   // limit. It gives up its backups first, and then its own slices.
   double store_limit_bytes = 0;
@@ -40,7 +48,7 @@ struct SliceLoad {
   uint64_t migrants = 0;  // Departures and arrivals.
 };
 
-// One server's account of one step.
+// One server's report of one step.
 struct ServerLoad {
   ServerId id = 0;
   double busy_s = 0;  // Wall time in which it had work for the step, so longer if other duties took its cores.
@@ -76,7 +84,7 @@ class Balancer {
   Balancer(BalanceMode mode, uint64_t seed);
   ~Balancer();
 
-  // A plan for `count` particles that do not exist yet, of which `sample` is a fair sample, sorted.
+  // A plan for `count` particles that do not exist yet, of which `sample` is a sorted random sample.
   Plan first_plan(const WorkerSet& worker_set, const std::vector<Key>& sample, uint64_t count);
 
   // A plan that keeps exactly the `found` slices (sorted by `from`), each owned by one of its holders, and that copies
@@ -98,9 +106,9 @@ class Balancer {
   // If not 0, the particles move so fast that the plan after the newest should come from `revise_with_preview`, with
   // this share of them.
   double preview_share() const;
-  // As `revise`. `preview` holds, sorted, the keys that a fair sample of the particles will have in that step.
+  // As `revise`. `preview` holds, sorted, the keys that a random sample of the particles will have in that step.
   Plan revise_with_preview(const WorkerSet& worker_set, const Plan& current, const std::vector<Key>& preview);
-  // A step had to be given up, as it broke an allowance. The next plans want previews, in any mode.
+  // A step had to be given up, because it broke an allowance. The next plans wait for previews, in any mode.
   void surprised();
   // For the newest plan.
   Allowance allowance(const ServerTraits& server) const;

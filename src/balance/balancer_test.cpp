@@ -5,6 +5,7 @@
 #include <functional>
 #include <set>
 
+#include "balance/params.h"
 #include "support/pool_model.h"
 
 namespace driftwell::balance {
@@ -271,6 +272,63 @@ TEST(Balancer, RespectsLimitsOnMemoryAndDisk) {
   EXPECT_LE(pool.owned(id_of(pool, 2)), 500'000);
   EXPECT_GT(pool.owned(id_of(pool, 2)), 300'000);
   EXPECT_LE(pool.held(id_of(pool, 4)), 1'500'000);
+}
+
+TEST(Balancer, ALimitOnStoredBytesTakesBackupsFirstAndHoldsInTheNextPlan) {
+  for (const size_t servers : {4, 80}) {
+    PoolModel pool({.servers = servers, .labs = 4});
+    run(pool, 30);
+    const ServerId slow = id_of(pool, 2);
+    const double owned = pool.owned(slow);
+    for (const double share : {1.2, 0.4}) {
+      pool.servers()[2].traits.store_limit_bytes = share * owned * kStoredBytes;
+      run(pool, 2);  // Planned already.
+      for (int step = 0; step < 40; ++step) {
+        run(pool, 1);
+        EXPECT_LE(pool.held(slow), share * owned) << servers << " servers, step " << step;
+        EXPECT_GT(pool.owned(slow), std::min(0.9, share / 2) * owned);
+      }
+    }
+    pool.servers()[2].traits.store_limit_bytes = 0;
+    run(pool, 20);
+    EXPECT_GT(pool.owned(slow), 0.65 * owned);
+    EXPECT_GT(pool.held(slow), 1.2 * owned);
+  }
+}
+
+TEST(Balancer, LeavesTimeForOtherDuties) {
+  PoolModel pool({.servers = 24, .labs = 4});
+  run(pool, 30);
+  const double owned = pool.owned(id_of(pool, 5));
+  pool.servers()[5].traits.other_cpu_s = pool.step().ideal_s / 2;
+  run(pool, 4);
+  EXPECT_NEAR(pool.owned(id_of(pool, 5)), owned / 2, owned / 6);
+}
+
+TEST(Balancer, RecoversWithinTenStepsWhenAThirdOfTheServersSlowDown) {
+  PoolModel pool({.servers = 81, .labs = 40, .particles_each = 5e5});
+  run(pool, 40);
+  const double before = run(pool, 20).time_s;
+  for (size_t i = 1; i < 81; i += 3) pool.servers()[i].speed = 0.5;
+  EXPECT_LT(run(pool, 9).moved, 0.01);  // Moving the cuts the whole way would move most particles.
+  for (int step = 0; step < 10; ++step) EXPECT_LT(run(pool, 1).time_s, 1.15 * before) << "in step " << step;
+}
+
+TEST(Balancer, SlowServersBackUpLessAndDoNotRelay) {
+  PoolModel pool({.servers = 80, .labs = 40, .particles_each = 5e5, .working_day_speeds = true});
+  run(pool, 40);
+  std::map<double, double> backed_up;
+  for (const ModelServer& server : pool.servers()) {
+    backed_up[server.speed] += pool.held(server.traits.id) - pool.owned(server.traits.id);
+  }
+  EXPECT_EQ(backed_up[0.1], 0);
+  EXPECT_LT(backed_up[0.5] / 24, 0.55 * backed_up[1] / 40);
+  size_t under_slow_relays = 0;
+  for (const ModelServer& server : pool.servers()) {
+    for (const auto& link : pool.plan().parents)
+      under_slow_relays += link.second == server.traits.id && server.speed < 1;
+  }
+  EXPECT_LT(under_slow_relays, 10U);  // A group may have no fast server.
 }
 
 TEST(Balancer, FollowsAMovingHotRegion) {

@@ -1,16 +1,12 @@
 #include "balance/draft.h"
 
+#include <cmath>
 #include <map>
 #include <string_view>
 #include <tuple>
 
-#include "balance/work.h"
-
 namespace driftwell::balance {
 namespace {
-
-constexpr double kCopiedShare = 0.3;  // Of a server's particles, in one step.
-constexpr double kMinRoom = 1.1;      // The limits of all servers together, over what they must hold.
 
 std::map<std::string_view, uint32_t> numbered(const WorkerSet& worker_set, std::string ServerTraits::*name) {
   std::map<std::string_view, uint32_t> numbers;
@@ -20,26 +16,28 @@ std::map<std::string_view, uint32_t> numbered(const WorkerSet& worker_set, std::
   return numbers;
 }
 
-double particles_in(uint64_t limit_bytes, double bytes_each) {
-  return limit_bytes == 0 ? std::numeric_limits<double>::infinity() : static_cast<double>(limit_bytes) / bytes_each;
+double particles_in(double limit_bytes, double bytes_each) {
+  return limit_bytes > 0 ? std::max(limit_bytes / bytes_each, 1e-3) : HUGE_VAL;
 }
 
 }  // namespace
 
-double Worker::duties() const { return kStepWork + followed * kBackupWork; }
-
-Draft::Draft(const WorkerSet& worker_set, const std::vector<Rating>& ratings) {
+Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& speeds) {
   const auto lab_numbers = numbered(worker_set, &ServerTraits::lab);
   const auto machine_numbers = numbered(worker_set, &ServerTraits::machine);
   labs = static_cast<uint32_t>(lab_numbers.size());
   copies = std::min(std::max(worker_set.copies, 2U), static_cast<uint32_t>(machine_numbers.size()));
   for (size_t i = 0; i < worker_set.servers.size(); ++i) {
     const ServerTraits& server = worker_set.servers[i];
-    Worker worker{ratings[i], server.id, lab_numbers.at(server.lab), machine_numbers.at(server.machine)};
+    Worker worker{speeds[i], server.id, lab_numbers.at(server.lab), machine_numbers.at(server.machine)};
     worker.voter = server.voter;
     worker.draining = server.draining;
-    worker.most_held = particles_in(server.disk_bytes, kDiskBytesHeld);
-    worker.most_owned = std::min(particles_in(server.memory_bytes, kMemoryBytesOwned), worker.most_held / copies);
+    const double in_memory = particles_in(static_cast<double>(server.memory_bytes), kMemoryBytesOwned);
+    const double on_disk = particles_in(static_cast<double>(server.disk_bytes), kDiskBytesHeld);
+    worker.max_held = std::min(on_disk, particles_in(server.store_limit_bytes, kStoredBytes));
+    worker.max_owned = std::min({in_memory, on_disk / copies, worker.max_held});
+    const double other_s = std::isnormal(server.other_cpu_s) ? std::max(server.other_cpu_s, 0.0) : 0;
+    worker.fixed_work = kStepWork + other_s / std::max(server.threads, 1U) * worker.speed;
     workers.push_back(worker);
   }
   std::sort(workers.begin(), workers.end(), [](const Worker& a, const Worker& b) {
@@ -49,66 +47,69 @@ Draft::Draft(const WorkerSet& worker_set, const std::vector<Rating>& ratings) {
   leader = find(worker_set.leader);
   DW_CHECK(leader != kNobody);
 
-  // Somebody has to do the work: first the slow, and failing them those who wish to leave.
-  for (bool Worker::*excuse : std::initializer_list<bool Worker::*>{&Worker::benched, &Worker::draining}) {
-    if (std::any_of(workers.begin(), workers.end(), [](const Worker& worker) { return worker.may_own(); })) break;
-    for (Worker& worker : workers) worker.*excuse = false;
+  // Somebody has to do the work: first the slow servers, and failing them those that are leaving.
+  if (std::ranges::none_of(workers, &Worker::may_own)) {
+    for (Worker& worker : workers) worker.fitness = Fitness::fit;
+  }
+  if (std::ranges::none_of(workers, &Worker::may_own)) {
+    for (Worker& worker : workers) worker.draining = false;
   }
 }
 
-void Draft::load(const Plan& plan, const std::vector<Cell>& cost_profile) {
-  cells.reserve(cost_profile.size());
+void Draft::load(const Plan& plan, const std::vector<Bin>& profile) {
+  bins.reserve(profile.size());
   for (size_t i = 0; i < plan.slices.size(); ++i) {
-    DraftSlice slice{.id = plan.slices[i].id, .begin = cells.size(), .owner = find(plan.slices[i].owner)};
+    DraftSlice slice{.id = plan.slices[i].id, .begin = bins.size(), .owner = find(plan.slices[i].owner)};
     DW_CHECK(slice.owner != kNobody);
     const bool is_last = i + 1 == plan.slices.size();
-    while (cells.size() < cost_profile.size() &&
-           (is_last || cost_profile[cells.size()].from < plan.slices[i + 1].from)) {
-      cells.push_back({cost_profile[cells.size()], slice.owner});
+    while (bins.size() < profile.size() && (is_last || profile[bins.size()].from < plan.slices[i + 1].from)) {
+      bins.push_back({profile[bins.size()], slice.owner});
     }
-    slice.end = cells.size();
+    slice.end = bins.size();
     for (const ServerId id : plan.slices[i].backups) {
       const WorkerIndex backup = find(id);
       if (backup == kNobody || shares_machine(slice, backup)) continue;
       slice.backups.push_back(backup);
-      introduce(slice.owner, backup);
+      make_partners(slice.owner, backup);
     }
     slices.push_back(std::move(slice));
   }
   recount();
 
-  double count = 0;
-  double owners = 0;
+  const auto owners = static_cast<double>(std::ranges::count_if(workers, &Worker::may_own));
   for (const Worker& worker : workers) {
-    count += worker.owned;
-    owners += worker.may_own() ? 1 : 0;
+    mean_owned += worker.owned / owners;
+    mean_work += worker.work / owners;
   }
-  mean_owned = count / owners;
-  loosen_limits(count);
+  loosen_limits(&Worker::max_owned, mean_owned * owners);
+  loosen_limits(&Worker::max_held, mean_owned * owners * copies);
+  const double leading = kLeaderWorkPerServer * static_cast<double>(workers.size()) * mean_work;
+  workers[leader].fixed_work += std::min(leading, kMaxLeaderShare * ideal_s() * workers[leader].speed);
 }
 
-// If the particles do not fit, every limit is overstepped by the same factor.
-void Draft::loosen_limits(double count) {
+// If the particles do not fit, every server's limit is exceeded by the same factor.
+void Draft::loosen_limits(double Worker::*limit, double needed) {
   double room = 0;
-  for (const Worker& worker : workers) room += worker.may_own() ? worker.most_owned : 0;
-  const double factor = std::max(1.0, kMinRoom * count / room);
-  for (Worker& worker : workers) {
-    worker.most_owned *= factor;
-    worker.most_held *= factor;
-  }
+  for (const Worker& worker : workers) room += worker.may_own() ? worker.*limit : 0;
+  for (Worker& worker : workers) worker.*limit *= std::max(1.0, kMinRoom * needed / room);
+}
+
+void Draft::count_bin(const DraftBin& bin, double sign) {
+  Worker& worker = workers[bin.assignee];
+  (bin.hot ? worker.hot_work : worker.work) += sign * bin.work;
+  worker.owned += sign * bin.count;
 }
 
 void Draft::recount() {
-  for (Worker& worker : workers) worker.work = worker.owned = worker.followed = 0;
+  for (Worker& worker : workers) worker.work = worker.hot_work = worker.owned = worker.backed_up = 0;
   for (DraftSlice& slice : slices) {
     slice.count = slice.work = 0;
-    for (size_t c = slice.begin; c < slice.end; ++c) {
-      slice.count += cells[c].count;
-      slice.work += cells[c].work;
+    for (size_t b = slice.begin; b < slice.end; ++b) {
+      count_bin(bins[b], 1);
+      slice.count += bins[b].count;
+      slice.work += bins[b].hot ? 0 : bins[b].work;
     }
-    workers[slice.owner].owned += slice.count;
-    workers[slice.owner].work += slice.work;
-    for (const WorkerIndex backup : slice.backups) workers[backup].followed += slice.count;
+    for (const WorkerIndex backup : slice.backups) workers[backup].backed_up += slice.count;
   }
 }
 
@@ -116,28 +117,37 @@ std::vector<SlicePlan> Draft::slice_plans() const {
   std::vector<SlicePlan> plans;
   plans.reserve(slices.size());
   for (const DraftSlice& slice : slices) {
-    plans.push_back({slice.id, cells[slice.begin].from, workers[slice.owner].id});
+    plans.push_back({slice.id, bins[slice.begin].from, workers[slice.owner].id});
     for (const WorkerIndex backup : slice.backups) plans.back().backups.push_back(workers[backup].id);
   }
   return plans;
 }
 
-WorkerIndex Draft::find(ServerId server) const {
-  const auto entry = indices_.find(server);
-  return entry == indices_.end() ? kNobody : entry->second;
+void Draft::assign(DraftBin& bin, WorkerIndex to) {
+  if (bin.assignee == to) return;
+  count_bin(bin, -1);
+  bin.assignee = to;
+  count_bin(bin, 1);
 }
 
-void Draft::swap_owner(DraftSlice& slice, WorkerIndex backup) {
-  for (size_t c = slice.begin; c < slice.end; ++c) move_cell(cells[c], backup);
-  workers[backup].followed -= slice.count;
-  workers[slice.owner].followed += slice.count;
-  std::swap(*std::find(slice.backups.begin(), slice.backups.end(), backup), slice.owner);
+void Draft::assign(const DraftSlice& slice, WorkerIndex to) {
+  for (size_t b = slice.begin; b < slice.end; ++b) assign(bins[b], to);
+}
+
+void Draft::promote(DraftSlice& slice, WorkerIndex backup) {
+  for (size_t b = slice.begin; b < slice.end; ++b) {
+    if (bins[b].assignee == slice.owner) assign(bins[b], backup);
+  }
+  workers[backup].backed_up -= slice.count;
+  workers[slice.owner].backed_up += slice.count;
+  std::swap(*std::ranges::find(slice.backups, backup), slice.owner);
+  slice.in_transit = true;
 }
 
 void Draft::add_backup(DraftSlice& slice, WorkerIndex backup) {
   slice.backups.push_back(backup);
-  introduce(slice.owner, backup);
-  workers[backup].followed += slice.count;
+  make_partners(slice.owner, backup);
+  workers[backup].backed_up += slice.count;
   if (slice.fresh) return;
   workers[backup].copied += slice.count;
   workers[slice.owner].copied += slice.count;
@@ -145,22 +155,17 @@ void Draft::add_backup(DraftSlice& slice, WorkerIndex backup) {
 
 void Draft::drop_backup(DraftSlice& slice, WorkerIndex backup) {
   std::erase(slice.backups, backup);
-  workers[backup].followed -= slice.count;
+  workers[backup].backed_up -= slice.count;
 }
 
-void Draft::move_cell(DraftCell& cell, WorkerIndex to) {
-  workers[cell.owner].work -= cell.work;
-  workers[cell.owner].owned -= cell.count;
-  cell.owner = to;
-  workers[to].work += cell.work;
-  workers[to].owned += cell.count;
+WorkerIndex Draft::find(ServerId server) const {
+  const auto entry = indices_.find(server);
+  return entry == indices_.end() ? kNobody : entry->second;
 }
 
-bool Draft::are_partners(WorkerIndex a, WorkerIndex b) const {
-  return std::find(workers[a].partners.begin(), workers[a].partners.end(), b) != workers[a].partners.end();
-}
+bool Draft::are_partners(WorkerIndex a, WorkerIndex b) const { return std::ranges::count(workers[a].partners, b) > 0; }
 
-void Draft::introduce(WorkerIndex a, WorkerIndex b) {
+void Draft::make_partners(WorkerIndex a, WorkerIndex b) {
   if (are_partners(a, b)) return;
   workers[a].partners.push_back(b);
   workers[b].partners.push_back(a);
@@ -170,28 +175,22 @@ bool Draft::shares_machine(const DraftSlice& slice, WorkerIndex worker, WorkerIn
   const auto clashes = [&](WorkerIndex holder) {
     return holder != except && workers[holder].machine == workers[worker].machine;
   };
-  return clashes(slice.owner) || std::any_of(slice.backups.begin(), slice.backups.end(), clashes);
+  return clashes(slice.owner) || std::ranges::any_of(slice.backups, clashes);
 }
 
 bool Draft::can_copy(const DraftSlice& slice, WorkerIndex to) const {
   const auto has_time = [&](const Worker& worker) {
-    return worker.copied == 0 || worker.copied + slice.count <= kCopiedShare * std::max(worker.owned, mean_owned);
+    return worker.copied == 0 || worker.copied + slice.count <= kCopyBudget * std::max(worker.owned, mean_owned);
   };
   return has_time(workers[slice.owner]) && has_time(workers[to]);
-}
-
-std::vector<double> Draft::hot_work() const {
-  std::vector<double> work(workers.size());
-  for (const DraftCell& cell : cells) work[cell.owner] += cell.hot ? cell.work : 0;
-  return work;
 }
 
 double Draft::ideal_s() const {
   double work = 0;
   double speed = 0;
   for (const Worker& worker : workers) {
-    work += worker.work + (worker.may_own() ? worker.duties() : 0);
-    speed += worker.may_own() ? worker.speed_now : 0;
+    work += worker.work + worker.hot_work + (worker.may_own() ? worker.overhead() : 0);
+    speed += worker.may_own() ? worker.speed : 0;
   }
   return work / speed;
 }

@@ -1,4 +1,4 @@
-// A plan while it is being worked on, with the load that it would put on each server.
+// A plan while the stages work on it, with the load that it would put on each server.
 #pragma once
 
 #include <algorithm>
@@ -6,8 +6,9 @@
 #include <unordered_map>
 #include <vector>
 
-#include "balance/cost_profile.h"
-#include "balance/speeds.h"
+#include "balance/estimate/cost_profile.h"
+#include "balance/estimate/speeds.h"
+#include "balance/params.h"
 
 namespace driftwell::balance {
 
@@ -15,48 +16,50 @@ namespace driftwell::balance {
 using WorkerIndex = uint32_t;
 inline constexpr WorkerIndex kNobody = std::numeric_limits<WorkerIndex>::max();
 
-struct Worker : Rating {
+struct Worker : SpeedEstimate {
   ServerId id = 0;
   uint32_t lab = 0;  // Labs and machines are numbered in the order of their names.
   uint32_t machine = 0;
   bool voter = false;
   bool draining = false;
-  bool stands_in = false;  // It owns cells of a seat whose server cannot.
-  double most_owned = 0;   // Particles.
-  double most_held = 0;
+  double max_owned = 0;   // Particles.
+  double max_held = 0;    // Particles, owned and backed up.
+  double fixed_work = 0;  // What it has to do even without slices.
 
-  double work = 0;  // Of the cells that it owns.
+  // Of the bins that are assigned to it.
+  double work = 0;  // Without those of hot regions.
+  double hot_work = 0;
   double owned = 0;
-  double followed = 0;
-  double copied = 0;  // Sent and received for new backups, in this step.
 
-  std::vector<WorkerIndex> partners;  // Those that it followed, or that followed it, in the plan loaded or since.
+  double backed_up = 0;               // Particles.
+  double copied = 0;                  // Particles sent and received for new backups, in this step.
+  std::vector<WorkerIndex> partners;  // Those that it backs up, or that back it up, in the loaded plan or since.
 
-  bool may_own() const { return !draining && !benched; }
-  bool faltering() const { return speed_now < speed; }
-  // Its work apart from the cells that it owns.
-  double duties() const;
-  // When it would finish the step, with this much more work.
-  double finish_s(double more = 0) const { return (duties() + work + more) / speed_now; }
+  bool may_own() const { return !draining && fitness != Fitness::resting; }
+  bool has_room_for(double count) const { return owned + count <= max_owned; }
+  // Its work apart from its bins.
+  double overhead() const { return fixed_work + backed_up * kBackupWork; }
+  // When it would finish the step with this much more work, but without any hot work.
+  double finish_s(double more = 0) const { return (overhead() + work + more) / speed; }
 };
 
-struct DraftCell : Cell {
-  WorkerIndex owner = kNobody;  // If not its slice's owner, the cell is to move: see `reslice`.
-  WorkerIndex home = kNobody;   // Whose seat it lies in. Nobody's, if it is to stay where it is.
-  bool hot = false;
-  bool rescued = false;  // Just taken from a slow server. Moving it now would leave the packing to that one.
+struct DraftBin : Bin {
+  WorkerIndex assignee = kNobody;  // If this is not its slice's owner, the bin has to move.
+  bool hot = false;                // It lies in a hot region.
 };
 
 struct DraftSlice {
   SliceId id = 0;
-  size_t begin = 0;  // Its cells.
+  size_t begin = 0;  // Its bins.
   size_t end = 0;
   double count = 0;
-  double work = 0;
+  double work = 0;  // Without hot bins.
   WorkerIndex owner = kNobody;
   std::vector<WorkerIndex> backups;
-  WorkerIndex heir = kNobody;  // A backup beyond the usual number, who is to own it next.
-  bool fresh = false;          // It starts empty, so a backup needs no copy.
+  WorkerIndex next_owner = kNobody;  // A backup beyond the usual number, which is to own it in the next step.
+  bool lent = false;                 // It lies in another server's domain, and moves only as a whole.
+  bool in_transit = false;           // It is changing owner, so it must not be split or merged.
+  bool fresh = false;                // It starts empty, so a backup needs no copy.
 };
 
 // Gives out IDs that no recent plan has used.
@@ -69,44 +72,47 @@ class SliceIds {
   SliceId last_ = 0;
 };
 
+// The methods keep the workers' sums up to date. Call `recount` after changing bins or slices directly.
 struct Draft {
-  // Without slices. `ratings` are in the order of the worker set.
-  Draft(const WorkerSet& worker_set, const std::vector<Rating>& ratings);
+  // A draft without slices. `speeds` are in the order of the worker set.
+  Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& speeds);
 
-  // Takes the slices of `plan`, without any backups that have left. Each of its cuts must start one of `cost_profile`.
-  void load(const Plan& plan, const std::vector<Cell>& cost_profile);
-  // Sums up the slices and the workers anew, from the cells.
+  // Takes the slices of `plan`, without any backups that have left. Each of its cuts must start a bin of `profile`.
+  void load(const Plan& plan, const std::vector<Bin>& profile);
   void recount();
   std::vector<SlicePlan> slice_plans() const;
 
-  WorkerIndex find(ServerId server) const;
-  // Makes a backup the owner, and the owner a backup.
-  void swap_owner(DraftSlice& slice, WorkerIndex backup);
+  void assign(DraftBin& bin, WorkerIndex to);
+  void assign(const DraftSlice& slice, WorkerIndex to);
+  // Makes a backup the owner, and the owner a backup. The bins that were assigned to the owner go with the slice.
+  void promote(DraftSlice& slice, WorkerIndex backup);
   void add_backup(DraftSlice& slice, WorkerIndex backup);
   void drop_backup(DraftSlice& slice, WorkerIndex backup);
-  void move_cell(DraftCell& cell, WorkerIndex to);
 
+  // Returns kNobody if the server is not in the worker set.
+  WorkerIndex find(ServerId server) const;
   bool are_partners(WorkerIndex a, WorkerIndex b) const;
   // Whether a holder of the slice, other than `except`, is on the worker's machine.
   bool shares_machine(const DraftSlice& slice, WorkerIndex worker, WorkerIndex except = kNobody) const;
-  // Whether the owner can send, and `to` receive, a copy of the slice in this step without delaying its commit much.
+  // Whether the owner can send, and `to` can receive, a copy of the slice in this step within the budget.
   bool can_copy(const DraftSlice& slice, WorkerIndex to) const;
   // When all would finish, if the work were perfectly shared.
   double ideal_s() const;
-  // For each worker.
-  std::vector<double> hot_work() const;
 
   std::vector<Worker> workers;  // Lab by lab.
-  std::vector<DraftCell> cells;
+  std::vector<DraftBin> bins;
   std::vector<DraftSlice> slices;
   WorkerIndex leader = kNobody;
   uint32_t copies = 2;
   uint32_t labs = 0;
-  double mean_owned = 0;  // Particles for each server that may own some.
+  // For each server that may own slices.
+  double mean_owned = 0;
+  double mean_work = 0;
 
  private:
-  void introduce(WorkerIndex a, WorkerIndex b);
-  void loosen_limits(double count);
+  void count_bin(const DraftBin& bin, double sign);
+  void make_partners(WorkerIndex a, WorkerIndex b);
+  void loosen_limits(double Worker::*limit, double needed);
 
   std::unordered_map<ServerId, WorkerIndex> indices_;
 };

@@ -42,7 +42,7 @@ void validate(const Plan& plan);
 // Throws DataError if `next` may not follow `current`, by the rules above.
 void validate_transition(const Plan& current, const Plan& next);
 
-// Whether `server` owns or follows the slice.
+// Whether `server` owns or backs up the slice.
 bool holds(const SlicePlan& slice, ServerId server);
 
 }  // namespace driftwell

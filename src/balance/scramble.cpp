@@ -19,30 +19,30 @@ WorkerIndex any_owner(const Draft& draft, std::mt19937_64& random) {
 void scramble_holders(Draft& draft, DraftSlice& slice, std::mt19937_64& random) {
   if (slice.backups.empty()) return;
   const WorkerIndex backup = slice.backups[random() % slice.backups.size()];
-  if (one_in(4, random) && draft.workers[backup].may_own()) draft.swap_owner(slice, backup);
+  if (one_in(4, random) && draft.workers[backup].may_own()) draft.promote(slice, backup);
   if (one_in(6, random)) draft.drop_backup(slice, slice.backups.front());
   const WorkerIndex extra = any_owner(draft, random);
   if (one_in(6, random) && !draft.shares_machine(slice, extra)) {
     draft.add_backup(slice, extra);
-    if (slice.backups.size() == draft.copies) slice.heir = extra;
+    if (slice.backups.size() == draft.copies) slice.next_owner = extra;
   }
 }
 
 }  // namespace
 
-std::vector<Key> arbitrary_cuts(const std::vector<Cell>& cells, std::mt19937_64& random) {
+std::vector<Key> arbitrary_cuts(const std::vector<Bin>& bins, std::mt19937_64& random) {
   std::vector<Key> cuts;
-  for (size_t c = 0; c < cells.size(); ++c) {
-    const Key& end = c + 1 < cells.size() ? cells[c + 1].from : kLastKey;
-    if (cells[c].from == end || !one_in(2, random)) continue;
+  for (size_t c = 0; c < bins.size(); ++c) {
+    const Key& end = c + 1 < bins.size() ? bins[c + 1].from : kLastKey;
+    if (bins[c].from == end || !one_in(2, random)) continue;
 
-    Key cut = one_in(2, random) ? cells[c].from : roundest_between(cells[c].from, end);
+    Key cut = one_in(2, random) ? bins[c].from : roundest_between(bins[c].from, end);
     const size_t word =
         std::mismatch(cut.words.begin(), cut.words.end() - 1, end.words.begin()).first - cut.words.begin();
     const uint64_t span = end.words[word] - cut.words[word];
     cut.words[word] += span == 0 ? 0 : random() % span;
     for (size_t later = word + 1; later < cut.words.size(); ++later) cut.words[later] = random();
-    if (cut > cells[c].from && cut < end) cuts.push_back(cut);
+    if (cut > bins[c].from && cut < end) cuts.push_back(cut);
   }
   return cuts;
 }
@@ -70,6 +70,7 @@ void scramble(Draft& draft, SliceIds& ids, std::mt19937_64& random) {
     slices.push_back(std::move(slice));
   }
   draft.slices = std::move(slices);
+  for (const DraftSlice& slice : draft.slices) draft.assign(slice, slice.owner);
   draft.recount();
 }
 

@@ -11,8 +11,8 @@ namespace driftwell::balance {
 // Slices may be left short of backups.
 void scramble(Draft& draft, SliceIds& ids, std::mt19937_64& random);
 
-// Some keys inside cells, sorted, at which `scramble` may then cut.
-std::vector<Key> arbitrary_cuts(const std::vector<Cell>& cells, std::mt19937_64& random);
+// Some keys inside bins, sorted, at which `scramble` may then cut.
+std::vector<Key> arbitrary_cuts(const std::vector<Bin>& bins, std::mt19937_64& random);
 
 // A narrow, deep tree of all workers, which changes now and then.
 std::map<ServerId, ServerId> scrambled_tree(const Draft& draft, const std::map<ServerId, ServerId>& current,

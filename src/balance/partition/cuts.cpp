@@ -1,6 +1,7 @@
-#include "balance/cuts.h"
+#include "balance/partition/cuts.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace driftwell::balance {
 namespace {
@@ -42,6 +43,16 @@ std::vector<double> with_gaps_at_least(const std::vector<double>& places, const 
   }
   result.push_back(places.back());
   return result;
+}
+
+double time_to_do(double work, const std::function<double(double)>& work_done_by) {
+  double low = 1e-9;
+  double high = 1e9;
+  for (int i = 0; i < 40; ++i) {
+    const double middle = std::sqrt(low * high);
+    (work_done_by(middle) < work ? low : high) = middle;
+  }
+  return high;
 }
 
 }  // namespace driftwell::balance

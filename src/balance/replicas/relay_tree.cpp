@@ -1,24 +1,11 @@
-#include "balance/relay_tree.h"
+#include "balance/replicas/relay_tree.h"
 
+#include <numeric>
 #include <span>
 #include <tuple>
 
 namespace driftwell::balance {
 namespace {
-
-// The leader has this many children in any large pool, so its load does not grow with the pool.
-constexpr size_t kFanOut = 16;
-constexpr size_t kFlatFanOut = 24;  // So many are still not worth another level.
-constexpr size_t kMaxFanOut = 32;
-// The least, over that of the fastest in its subtree. A new relay means new links, so like machines all pass.
-constexpr double kRelaySpeed = 0.33;
-
-// A relay keeps this share of its time free for each server beneath it. That is a millisecond of a usual step, in which
-// it merges and forwards their reports, and the leader plans, while everyone waits.
-constexpr double kSpareShare = 1.0 / 800;
-constexpr double kMaxSpare = 0.75;
-// A new leader is to shed its work bit by bit, and not look like an emergency.
-constexpr double kMaxFeignedLateness = 1.2;
 
 using Members = std::span<const WorkerIndex>;
 
@@ -43,7 +30,9 @@ class TreeBuilder {
     }
   }
 
-  Parents build(std::vector<WorkerIndex> members) {
+  Parents build() {
+    std::vector<WorkerIndex> members(draft_.workers.size());
+    std::iota(members.begin(), members.end(), 0);
     std::erase(members, draft_.leader);
     attach(draft_.leader, members, 1);
     Parents tree;
@@ -115,7 +104,7 @@ class TreeBuilder {
   }
 
   bool can_relay(WorkerIndex worker) const {
-    return draft_.workers[worker].may_own() && !draft_.workers[worker].faltering();
+    return !draft_.workers[worker].draining && draft_.workers[worker].fitness == Fitness::fit;
   }
 
   WorkerIndex choose_head(Members group, size_t level) const {
@@ -139,39 +128,8 @@ class TreeBuilder {
   std::vector<bool> was_relay_;
 };
 
-// Everyone, lab by lab, and otherwise as in `order`.
-std::vector<WorkerIndex> complete_order(const Draft& draft, std::vector<WorkerIndex> order) {
-  std::vector<bool> listed(draft.workers.size());
-  for (const WorkerIndex worker : order) listed[worker] = true;
-  for (WorkerIndex worker = 0; worker < draft.workers.size(); ++worker) {
-    if (!listed[worker]) order.push_back(worker);
-  }
-  std::vector<size_t> lab_places(draft.labs);
-  for (size_t i = order.size(); i-- > 0;) lab_places[draft.workers[order[i]].lab] = i;
-  std::stable_sort(order.begin(), order.end(), [&](WorkerIndex a, WorkerIndex b) {
-    return lab_places[draft.workers[a].lab] < lab_places[draft.workers[b].lab];
-  });
-  return order;
-}
-
 }  // namespace
 
-void spare_relays(Draft& draft, const Parents& tree) {
-  std::unordered_map<ServerId, double> beneath;
-  for (const auto& link : tree) {
-    for (const ServerId relay : path_up(tree, link.second)) ++beneath[relay];
-  }
-  const double ideal_s = draft.ideal_s();
-  for (Worker& worker : draft.workers) {
-    const double aim = 1 - std::min(kSpareShare * beneath[worker.id], kMaxSpare);
-    const double usable = std::clamp(worker.finish_s() / (kMaxFeignedLateness * ideal_s), aim, 1.0);
-    worker.speed *= usable;
-    worker.speed_now *= usable;
-  }
-}
-
-Parents relay_tree(const Draft& draft, const std::vector<WorkerIndex>& order, const Parents& current) {
-  return TreeBuilder(draft, current).build(complete_order(draft, order));
-}
+Parents relay_tree(const Draft& draft, const Parents& current) { return TreeBuilder(draft, current).build(); }
 
 }  // namespace driftwell::balance

@@ -1,4 +1,4 @@
-#include "balance/sampled_partition.h"
+#include "balance/partition/sampled_partition.h"
 
 #include <cmath>
 #include <map>
@@ -6,16 +6,7 @@
 namespace driftwell::balance {
 namespace {
 
-constexpr double kChanceDeviations = 3;
-
-// A share is then right within 3%, or 6% in a pool of 600.
-constexpr double kKeysForAServer = 1024;
-constexpr double kMaxKeys = 160000;  // About 1 MB for the leader to take in, while all wait.
-
-// New cuts move most particles, which takes longer than waiting for a server with this much over its share.
-constexpr double kBearableExcess = 1.2;
-
-// How many particles lie before a key, as far as the cells tell.
+// How many particles lie before a key, as far as the bins tell.
 class Ranks {
  public:
   struct Bounds {
@@ -23,22 +14,22 @@ class Ranks {
     double most = 0;
   };
 
-  explicit Ranks(const std::vector<Cell>& cells) : cells_(cells) {
-    for (const Cell& cell : cells) sums_.push_back(sums_.back() + cell.count);
+  explicit Ranks(const std::vector<Bin>& bins) : bins_(bins) {
+    for (const Bin& bin : bins) sums_.push_back(sums_.back() + bin.count);
   }
 
   double total() const { return sums_.back(); }
   Bounds of_start(const Plan& plan, size_t slice) const {
     if (slice == plan.slices.size()) return {total(), total()};
     const Key& key = plan.slices[slice].from;
-    const auto next = std::partition_point(cells_.begin(), cells_.end(), [&](const Cell& c) { return c.from < key; });
-    const size_t index = next - cells_.begin();
-    const bool exact = index == 0 || (next != cells_.end() && next->from == key);
+    const auto next = std::partition_point(bins_.begin(), bins_.end(), [&](const Bin& c) { return c.from < key; });
+    const size_t index = next - bins_.begin();
+    const bool exact = index == 0 || (next != bins_.end() && next->from == key);
     return {sums_[exact ? index : index - 1], sums_[index]};
   }
 
  private:
-  const std::vector<Cell>& cells_;
+  const std::vector<Bin>& bins_;
   std::vector<double> sums_{0};
 };
 
@@ -57,9 +48,8 @@ bool is_bearable(const Draft& draft, const Opening& kept, double count) {
   for (size_t i = 0; i < kept.counts.size(); ++i) owned.at(draft.find(kept.plan.slices[i].owner)) += kept.counts[i];
   const std::vector<double> fair = fair_counts(draft, std::max(count, 1.0));
   for (size_t i = 0; i < owned.size(); ++i) {
-    const Worker& worker = draft.workers[i];
-    const double usual = fair[i] * worker.speed / worker.speed_now;  // One slow step is no reason for new cuts.
-    if (owned[i] > std::min(kBearableExcess * usual, std::max(fair[i], worker.most_owned))) return false;
+    const double limit = std::min(kBearableExcess * fair[i], std::max(fair[i], draft.workers[i].max_owned));
+    if (owned[i] > limit) return false;
   }
   return true;
 }
@@ -90,7 +80,7 @@ void inherit(const Plan& current, const std::vector<Key>& preview, Plan& plan) {
 
 }  // namespace
 
-double upheaval(const std::vector<Cell>& before, const std::vector<Cell>& after, const Plan& plan) {
+double net_churn(const std::vector<Bin>& before, const std::vector<Bin>& after, const Plan& plan) {
   const Ranks then(before);
   const Ranks now(after);
   double change = 0;
@@ -100,18 +90,15 @@ double upheaval(const std::vector<Cell>& before, const std::vector<Cell>& after,
     const Ranks::Bounds first = then.of_start(plan, begin);
     const Ranks::Bounds last = then.of_start(plan, end);
     const double certain = std::max(count - (last.most - first.least), (last.least - first.most) - count);
-    change += std::max(0.0, certain - kChanceDeviations * std::sqrt(count + 1));
+    // Chance explains up to three standard deviations.
+    change += std::max(0.0, certain - 3 * std::sqrt(count + 1));
   }
   return change / std::max(now.total(), 1.0);
 }
 
-double share_to_preview(double count, size_t servers) {
-  const double keys = std::min(kKeysForAServer * static_cast<double>(servers), kMaxKeys);
-  return keys / std::max(count, keys);
-}
-
-Opening foresee(const Draft& draft, const Plan& current, const std::vector<Key>& preview, double count, SliceIds& ids) {
-  Opening kept{.plan = current, .seating = current};
+Opening partition_preview(const Draft& draft, const Plan& current, const std::vector<Key>& preview, double count,
+                          SliceIds& ids) {
+  Opening kept{.plan = current, .former_plan = current};
   const std::vector<size_t> firsts = first_keys(current, preview);
   const double weight = count / std::max(static_cast<double>(preview.size()), 1.0);
   for (size_t i = 0; i < current.slices.size(); ++i) {

@@ -1,19 +1,14 @@
-#include "balance/opening.h"
+#include "balance/partition/opening.h"
 
 #include <cmath>
 #include <optional>
 #include <tuple>
 
 #include "balance/keys.h"
-#include "balance/partition.h"
-#include "balance/slicing.h"
+#include "balance/partition/cuts.h"
 
 namespace driftwell::balance {
 namespace {
-
-// A cut may miss its place by this share of a slice, for the sake of falling between large nodes of the tree.
-constexpr double kCutLeeway = 1.0 / 16;
-constexpr double kFullness = 0.9;  // Of a server's limit, since the sample is only a sample.
 
 // A round key with about `rank` of the sample before it, or nothing if the sample has no gap there.
 std::optional<Key> cut_near(const std::vector<Key>& sample, double rank, double leeway) {
@@ -51,12 +46,12 @@ ptrdiff_t held_nearby(const std::vector<FoundSlice>& found, size_t slice, Server
 
 std::vector<double> fair_counts(const Draft& draft, double count) {
   double room = 0;
-  for (const Worker& worker : draft.workers) room += worker.may_own() ? kFullness * worker.most_owned : 0;
+  for (const Worker& worker : draft.workers) room += worker.may_own() ? kFullness * worker.max_owned : 0;
   const double stretch = std::max(1.0, count / room);
   const auto taken = [&](const Worker& worker, double time_s) {
-    return worker.may_own() ? std::min(time_s * worker.speed_now, stretch * kFullness * worker.most_owned) : 0;
+    return worker.may_own() ? std::min(time_s * worker.speed, stretch * kFullness * worker.max_owned) : 0;
   };
-  const double level = level_s(count, [&](double time_s) {
+  const double level = time_to_do(count, [&](double time_s) {
     double sum = 0;
     for (const Worker& worker : draft.workers) sum += taken(worker, time_s);
     return sum;
@@ -76,7 +71,8 @@ Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64
   std::vector<SlicePlan>& slices = opening.plan.slices;
   double rank = 0;
   for (size_t i = 0; i < counts.size(); ++i) {
-    const size_t pieces = counts[i] > 0 ? slices_for(counts[i]) : 0;
+    const size_t pieces =
+        counts[i] > 0 ? static_cast<size_t>(std::clamp<double>(counts[i] / kMinSliceCount, 1, kSlicesPerServer)) : 0;
     for (size_t piece = 0; piece < pieces; ++piece) {
       const double share = counts[i] / total / static_cast<double>(pieces);
       const double width = share * static_cast<double>(sample.size());
@@ -89,7 +85,7 @@ Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64
       rank += width;
     }
   }
-  opening.seating = opening.plan;
+  opening.former_plan = opening.plan;
   return opening;
 }
 
@@ -117,7 +113,7 @@ Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, co
         const Worker& worker = draft.workers.at(draft.find(holder));
         const double count = owned[holder] + opening.counts[i];
         const ptrdiff_t nearby = before[i] == 0 ? held_nearby(found, i, holder) : 0;
-        return std::tuple(!worker.may_own(), count > worker.most_owned, -nearby, count / worker.speed_now);
+        return std::tuple(!worker.may_own(), count > worker.max_owned, -nearby, count / worker.speed);
       };
       DW_CHECK(!slice.backups.empty());
       slice.owner = *std::min_element(slice.backups.begin(), slice.backups.end(),
@@ -126,10 +122,11 @@ Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, co
       owned[slice.owner] += opening.counts[i];
     }
   }
-  opening.seating = opening.plan;
+  opening.former_plan = opening.plan;
   for (size_t i = 0; i < found.size(); ++i) {
-    if (before[i] != 0) opening.seating.slices[i].owner = before[i];
+    if (before[i] != 0) opening.former_plan.slices[i].owner = before[i];
   }
+  opening.continues = 2 * static_cast<size_t>(std::ranges::count(before, 0)) < found.size();
   return opening;
 }
 

@@ -1,4 +1,4 @@
-#include "balance/cuts.h"
+#include "balance/partition/cuts.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,10 +1,10 @@
-#include "balance/cost_profile.h"
+#include "balance/estimate/cost_profile.h"
 
 #include <algorithm>
 #include <unordered_map>
 
 #include "balance/keys.h"
-#include "balance/work.h"
+#include "balance/params.h"
 
 namespace driftwell::balance {
 namespace {
@@ -17,15 +17,15 @@ Key end_of(const Plan& plan, size_t slice) {
   return slice + 1 < plan.slices.size() ? plan.slices[slice + 1].from : kLastKey;
 }
 
-// A piece that is out of order or out of range joins the one before, so that the cells always rise.
+// A piece that is out of order or out of range joins the one before, so that the bins always rise.
 void append_profile(const std::vector<Piece>& profile, const Key& from, const Key& end, double churn,
-                    std::vector<Cell>& cells) {
-  cells.push_back({.from = from, .churn = churn});
+                    std::vector<Bin>& bins) {
+  bins.push_back({.from = from, .churn = churn});
   for (const Piece& piece : profile) {
-    if (piece.from > cells.back().from && piece.from < end) cells.push_back({.from = piece.from, .churn = churn});
+    if (piece.from > bins.back().from && piece.from < end) bins.push_back({.from = piece.from, .churn = churn});
     const auto count = static_cast<double>(piece.count);
-    cells.back().count += count;
-    cells.back().work += piece.cost + count * (kOwnerWork + churn * (kMigrantWork + kMigrantWait));
+    bins.back().count += count;
+    bins.back().work += piece.cost + count * (kOwnerWork + churn * (kMigrantWork + kMigrantWait));
   }
 }
 
@@ -42,16 +42,16 @@ Piece total_of(const std::vector<Piece>& profile) {
 
 CostProfile::CostProfile(const Plan& plan, const std::vector<double>& counts) : last_plan_(plan) {
   for (size_t i = 0; i < counts.size(); ++i) {
-    cells_.push_back({plan.slices[i].from, counts[i], counts[i] * (kGravityWork + kOwnerWork)});
+    bins_.push_back({plan.slices[i].from, counts[i], counts[i] * (kGravityWork + kOwnerWork)});
   }
 }
 
 double CostProfile::churn_at(const Key& key) const {
-  const auto after = std::partition_point(cells_.begin(), cells_.end(), [&](const Cell& c) { return c.from <= key; });
-  return after == cells_.begin() ? 0 : std::prev(after)->churn;
+  const auto after = std::partition_point(bins_.begin(), bins_.end(), [&](const Bin& c) { return c.from <= key; });
+  return after == bins_.begin() ? 0 : std::prev(after)->churn;
 }
 
-std::vector<Account> CostProfile::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
+std::vector<Sample> CostProfile::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
   std::unordered_map<SliceId, const SliceLoad*> reported;
   for (const ServerLoad& load : loads) {
     for (const SliceLoad& slice : load.slices) reported[slice.id] = &slice;
@@ -62,8 +62,8 @@ std::vector<Account> CostProfile::observe(const Plan& plan, const std::vector<Se
   std::unordered_map<SliceId, size_t> last_places;
   for (size_t i = 0; i < last_plan_.slices.size(); ++i) last_places[last_plan_.slices[i].id] = i;
 
-  std::unordered_map<ServerId, Account> accounts;
-  std::vector<Cell> cells;
+  std::unordered_map<ServerId, Sample> samples;
+  std::vector<Bin> bins;
   for (size_t i = 0; i < plan.slices.size(); ++i) {
     const SlicePlan& slice = plan.slices[i];
     const SliceLoad& load = *reported[slice.id];
@@ -76,45 +76,45 @@ std::vector<Account> CostProfile::observe(const Plan& plan, const std::vector<Se
     const SlicePlan* last = place == last_places.end() ? nullptr : &last_plan_.slices[place->second];
     const bool still = last && last->from == slice.from && end_of(last_plan_, place->second) == end_of(plan, i);
     const double churn = still && measured_ ? migrants / std::max(count, 1.0) : churn_at(slice.from);
-    append_profile(load.profile, slice.from, end_of(plan, i), churn, cells);
+    append_profile(load.profile, slice.from, end_of(plan, i), churn, bins);
 
     const double forced_migrants = std::max(0.0, migrants - churn * count);
-    accounts[slice.owner].work += total.cost + count * (kOwnerWork + churn * kMigrantWork);
-    accounts[slice.owner].moving += forced_migrants * kMigrantWork;
+    samples[slice.owner].work += total.cost + count * (kOwnerWork + churn * kMigrantWork);
+    samples[slice.owner].moving_work += forced_migrants * kMigrantWork;
     for (const ServerId backup : slice.backups) {
-      accounts[backup].work += count * kBackupWork;
+      samples[backup].work += count * kBackupWork;
       if (!last || holds(*last, backup)) continue;
-      accounts[backup].moving += count * kCopyWork;
-      accounts[slice.owner].moving += count * kCopyWork;
+      samples[backup].moving_work += count * kCopyWork;
+      samples[slice.owner].moving_work += count * kCopyWork;
     }
   }
-  cells_ = std::move(cells);
+  bins_ = std::move(bins);
   last_plan_ = plan;
   measured_ = true;
 
-  std::vector<Account> result;
+  std::vector<Sample> result;
   for (const ServerLoad& load : loads) {
-    const Account& account = accounts[load.id];
+    const Sample& sample = samples[load.id];
     if (load.busy_s <= 0 || load.slices.empty()) continue;
-    result.push_back({load.id, kStepWork + account.work + account.moving, account.moving,
+    result.push_back({load.id, kStepWork + sample.work + sample.moving_work, sample.moving_work,
                       std::clamp(load.busy_s, kShortestS, kLongestS)});
   }
   return result;
 }
 
-std::vector<Cell> divided(const std::vector<Cell>& cells, const std::vector<Key>& cuts) {
-  std::vector<Cell> result;
-  result.reserve(cells.size() + cuts.size());
+std::vector<Bin> divided(const std::vector<Bin>& bins, const std::vector<Key>& cuts) {
+  std::vector<Bin> result;
+  result.reserve(bins.size() + cuts.size());
   auto cut = cuts.begin();
-  for (size_t i = 0; i < cells.size(); ++i) {
-    const bool is_last = i + 1 == cells.size();
-    const Key& end = is_last ? kLastKey : cells[i + 1].from;
-    result.push_back(cells[i]);
+  for (size_t i = 0; i < bins.size(); ++i) {
+    const bool is_last = i + 1 == bins.size();
+    const Key& end = is_last ? kLastKey : bins[i + 1].from;
+    result.push_back(bins[i]);
     for (; cut != cuts.end() && (is_last || *cut < end); ++cut) {
-      Cell& head = result.back();
+      Bin& head = result.back();
       if (*cut <= head.from) continue;
       const double share = distance(*cut, end) / distance(head.from, end);
-      const Cell tail{*cut, head.count * share, head.work * share, head.churn};
+      const Bin tail{*cut, head.count * share, head.work * share, head.churn};
       head.count -= tail.count;
       head.work -= tail.work;
       result.push_back(tail);

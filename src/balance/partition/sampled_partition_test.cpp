@@ -1,4 +1,4 @@
-#include "balance/sampled_partition.h"
+#include "balance/partition/sampled_partition.h"
 
 #include <gtest/gtest.h>
 

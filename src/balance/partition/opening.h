@@ -10,13 +10,14 @@ namespace driftwell::balance {
 struct Opening {
   Plan plan;
   std::vector<double> counts;  // Of each slice.
-  Plan seating;                // The same slices, with the owners that they had, even those that have gone.
+  Plan former_plan;            // The same slices with the owners that they had, even those that have left.
+  bool continues = false;      // Most of the slices are those of the previous plan.
 };
 
 // The particles for each worker. If they do not fit, all limits are overstepped alike.
 std::vector<double> fair_counts(const Draft& draft, double count);
 
-// Shares out `count` particles, of which `sample` is a sorted fair sample, in proportion to speed.
+// Shares out `count` particles, of which `sample` is a sorted random sample, in proportion to speed.
 Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64_t count, SliceIds& ids);
 
 // Keeps the found slices and their holders. Each stays with its owner in `previous` if it can, and otherwise goes to

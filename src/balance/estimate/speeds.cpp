@@ -1,0 +1,137 @@
+#include "balance/estimate/speeds.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace driftwell::balance {
+namespace {
+
+double median(std::vector<double> values, double if_empty) {
+  if (values.empty()) return if_empty;
+  std::ranges::sort(values);
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
+double threads_of(const ServerTraits& server) { return std::max(server.threads, 1U); }
+
+bool states_speed(const ServerTraits& server) { return std::isnormal(server.force_speed) && server.force_speed > 0; }
+
+}  // namespace
+
+double Speeds::noise_of(const Record& record) const { return std::max(pool_noise_, std::sqrt(record.variance)); }
+
+void Speeds::update(Record& record, double speed, bool disturbed) const {
+  const double error = std::log(speed / record.mean);
+  const double jump = std::max(disturbed ? -std::log(kAlarmingSpeed) : kMinJump, kJumpOverNoise * noise_of(record));
+  const std::optional<double> outlier = std::exchange(record.outlier, std::nullopt);
+  if (std::abs(error) > jump / 2) record.outlier = speed;
+
+  const double last_error = std::log(outlier.value_or(record.mean) / record.mean);
+  if (record.outlier && error * last_error > 0 && std::abs(error + last_error) > 2 * jump) {
+    // If the two steps disagree, either may have been a stall, so take the milder one. The next step will tell.
+    const double milder = std::abs(error) < std::abs(last_error) ? error : last_error;
+    const bool agree = std::abs(error - last_error) < jump;
+    record.mean *= std::exp(agree ? (error + last_error) / 2 : milder);
+    record.samples = 2;
+    if (agree || milder == error) record.outlier.reset();
+  } else if (!disturbed && speed > kAlarmingSpeed * record.mean) {
+    const double clamped = std::clamp(error, -jump, jump);
+    record.variance += kNoiseGain * (clamped * clamped - record.variance);
+    record.samples = std::min(record.samples + 1, kSmoothedSteps);
+    record.mean *= std::exp(clamped / record.samples);
+  }
+}
+
+void Speeds::observe(const std::vector<Sample>& samples) {
+  ++steps_;
+  // What slows all servers alike, such as a busy network, says nothing about how to share the work.
+  std::vector<double> errors;
+  for (const Sample& sample : samples) {
+    if (speed(sample.server) > 0) errors.push_back(std::log(sample.work / sample.busy_s / speed(sample.server)));
+  }
+  const double common_error = median(errors, 0);
+  for (double& error : errors) error = std::abs(error - common_error);
+  // The spread of a normal distribution is 1.48 times its median error. Two servers are too few to measure it.
+  if (errors.size() > 2) pool_noise_ += kPoolGain * (1.48 * median(errors, 0) - pool_noise_);
+
+  for (const Sample& sample : samples) {
+    const double speed = sample.work / sample.busy_s / std::exp(common_error);
+    const bool disturbed = sample.moving_work > kDisturbedShare * sample.work;
+    if (const auto known = records_.find(sample.server); known != records_.end()) {
+      update(known->second, speed, disturbed);
+    } else if (!disturbed) {
+      records_[sample.server].mean = speed;
+    }
+  }
+  const double shift = std::exp(kPoolGain * common_error);
+  for (auto& [server, record] : records_) {
+    record.mean *= shift;
+    if (record.outlier) *record.outlier *= shift;
+  }
+}
+
+void Speeds::slowed(ServerId server, double factor) {
+  const auto entry = records_.find(server);
+  if (entry == records_.end() || !(factor > 0 && factor < 1)) return;
+  Record& record = entry->second;
+  record.outlier = std::min(record.mean * factor, record.outlier.value_or(HUGE_VAL));
+}
+
+double Speeds::speed(ServerId server) const {
+  const auto entry = records_.find(server);
+  if (entry == records_.end()) return 0;
+  const Record& record = entry->second;
+  return record.outlier && *record.outlier < kAlarmingSpeed * record.mean ? *record.outlier : record.mean;
+}
+
+double Speeds::typical_thread_speed(const WorkerSet& worker_set) const {
+  std::vector<double> thread_speeds;
+  for (const ServerTraits& server : worker_set.servers) {
+    if (speed(server.id) > 0) thread_speeds.push_back(speed(server.id) / threads_of(server));
+  }
+  return median(thread_speeds, kThreadSpeed);
+}
+
+void Speeds::adopt_stated_speeds(const WorkerSet& worker_set) {
+  std::vector<double> stated;
+  for (const ServerTraits& server : worker_set.servers) {
+    if (states_speed(server)) stated.push_back(server.force_speed / threads_of(server));
+  }
+  const double scale = typical_thread_speed(worker_set) / median(stated, 1);
+  for (const ServerTraits& server : worker_set.servers) {
+    if (!states_speed(server)) continue;
+    const double speed = scale * server.force_speed;
+    const double known = records_.try_emplace(server.id, Record{speed}).first->second.mean;
+    // A stated speed covers only a part of one step, so only a large drop counts.
+    if (speed < 2 * kAlarmingSpeed * known) slowed(server.id, speed / known);
+  }
+}
+
+std::vector<SpeedEstimate> Speeds::estimates(const WorkerSet& worker_set) const {
+  const double thread_speed = typical_thread_speed(worker_set);
+  const uint64_t rest = std::clamp(kRestStepsPerServer * worker_set.servers.size(), kMinRestSteps, kMaxRestSteps);
+  const bool trial = steps_ % (rest + kTrialSteps) >= rest;
+  double spare_speed = 0;
+  for (const ServerTraits& server : worker_set.servers) spare_speed += kMaxResting * speed(server.id);
+
+  std::vector<SpeedEstimate> result;
+  for (const ServerTraits& server : worker_set.servers) {
+    const auto entry = records_.find(server.id);
+    const Record record = entry == records_.end() ? Record{} : entry->second;
+    const double typical = thread_speed * threads_of(server);
+    SpeedEstimate estimate{.speed = entry == records_.end() ? typical : speed(server.id), .noise = noise_of(record)};
+    estimate.error = estimate.noise / std::sqrt(record.samples);
+    if (estimate.speed < std::min(kRestingSpeed * typical, spare_speed)) {
+      spare_speed -= estimate.speed;
+      estimate.speed *= kTrialLoad;
+      estimate.fitness = trial ? Fitness::on_trial : Fitness::resting;
+    }
+    // A step waits for the unluckiest server, so an unsteady one is rated below its mean.
+    estimate.speed *= std::exp(-estimate.noise);
+    result.push_back(estimate);
+  }
+  return result;
+}
+
+}  // namespace driftwell::balance

@@ -1,0 +1,162 @@
+// The balancer's tuned constants. "The model" is tests/support/pool_model.h, and journal/four-stage-balancer.md has the
+// measurements behind the values that come from it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace driftwell::balance {
+
+// ---- What things cost ----
+
+// Work is counted in the units of Piece::cost, which are nanoseconds of one fast core. These values come from the
+// phases of real steps, and from 7 ns for a byte sent and received. They need not be exact, because an error that stays
+// the same from step to step ends up in the measured speeds.
+inline constexpr double kGravityWork = 150;  // A particle's gravity, until it has been measured.
+inline constexpr double kOwnerWork = 45;     // The rest of a particle's step.
+inline constexpr double kBackupWork = 25;    // Receiving and storing a particle's step.
+inline constexpr double kMigrantWork = 130;  // A departure or an arrival.
+inline constexpr double kCopyWork = 70;      // Sending or receiving a particle for a new backup.
+inline constexpr double kStepWork = 2e6;     // Taking part in a step at all.
+inline constexpr double kThreadSpeed = 1e9;  // Work a second, until a speed has been measured.
+
+// These two include time that the whole pool waits. They come from traces of 268 machines.
+inline constexpr double kMigrantWait = 80;  // Added to kMigrantWork, for a particle that migrates by itself.
+inline constexpr double kMovedWork = 450;   // In all, for a departure or an arrival that a moved cut causes.
+
+// Shares of the mean server's work. A slice that lies apart from its owner's domain has a surface and peers of its own.
+inline constexpr double kLoanOverhead = 0.035;
+inline constexpr double kLeaderWorkPerServer = 1.0 / 800;  // About a millisecond, for reports and planning.
+inline constexpr double kMaxLeaderShare = 0.75;            // Of the leader's own time.
+
+// Bytes for each particle. With all of 2 million particles arriving in every step, servers peaked at 1.1 GB.
+inline constexpr double kMemoryBytesOwned = 200;
+inline constexpr double kMemoryBytesArrived = 300;  // In addition.
+inline constexpr double kDiskBytesHeld = 800;       // Bases, logs and kept steps.
+inline constexpr double kStoredBytes = 7;           // In each step, with the usual migration and the share of bases.
+inline constexpr double kFullness = 0.92;           // Servers are filled to this share of a limit, as counts drift.
+inline constexpr double kMinRoom = 1.1;             // The limits of all servers together, over what they must hold.
+static_assert(kFullness * kMinRoom > 1);
+
+// ---- Estimate ----
+
+inline constexpr size_t kPiecesInAll = 60000;  // In the profiles of one step: about 0.6 MB for the leader.
+inline constexpr size_t kMinPieces = 4;        // For each slice.
+inline constexpr size_t kMaxPieces = 64;
+
+inline constexpr int kSmoothedSteps = 16;      // Noise of 10% then leaves an error of about 2% in a speed.
+inline constexpr double kFirstNoise = 0.1;     // The spread of the logarithm of one step's speed, until it is measured.
+inline constexpr double kPoolGain = 0.25;      // The weight of the newest step in a running mean over the whole pool.
+inline constexpr double kNoiseGain = 0.05;     // The same, for the noise of one server.
+inline constexpr double kJumpOverNoise = 3;    // Two steps that are this far off on average show a new speed,
+inline constexpr double kMinJump = 0.15;       // if that is at least this much in its logarithm.
+inline constexpr double kAlarmingSpeed = 0.3;  // One step is enough if its speed is under this share of the estimate.
+inline constexpr double kDisturbedShare = 0.2;  // A step that spends more of its work on moves is a rough measurement.
+
+// A server whose threads are slower than this, over the typical thread, adds little and delays its peers. It rests.
+inline constexpr double kRestingSpeed = 0.25;
+inline constexpr double kMaxResting = 0.07;  // Of the pool's whole speed.
+// A trial delays the whole pool and wins back only a few servers, so a larger pool holds trials less often.
+inline constexpr uint64_t kRestStepsPerServer = 2;
+inline constexpr uint64_t kMinRestSteps = 12;
+inline constexpr uint64_t kMaxRestSteps = 256;
+inline constexpr uint64_t kTrialSteps = 4;
+inline constexpr double kTrialLoad = 0.5;  // Of the work that its measured speed would allow.
+
+// Work a particle, over the usual. Ordinary clustering makes up to 2.
+inline constexpr double kHotDensity = 5;
+inline constexpr double kStillHotDensity = 3.5;
+inline constexpr double kMinHotWork = 0.5;    // Of one server's share.
+inline constexpr double kBridgedGap = 0.125;  // A gap in a hot region, over the region's particles.
+inline constexpr int kHotSmoothedSteps = 6;
+static_assert(kStillHotDensity < kHotDensity);
+
+// The share of all particles that the servers gain and lose in a step, above which plans wait for previews. On 64
+// machines a merger had 0.003, and a collapse reached this value 60 steps before its densest moment.
+inline constexpr double kPreviewChurn = 0.03;
+inline constexpr int kPreviewSteps = 8;            // Enough to get from the last commit past a step that was given up.
+inline constexpr double kPreviewKeysEach = 1024;   // A server's share is then right within 3%.
+inline constexpr double kMaxPreviewKeys = 160000;  // About 1 MB for the leader, while all servers wait.
+// New cuts move most particles, which takes longer than waiting for a server with this much over its share.
+inline constexpr double kBearableExcess = 1.2;
+inline constexpr double kUsualMiss = 1.25;  // A server's particles, over those planned. Less is put right in time.
+
+// ---- Partition ----
+
+// Finishing times, over the ideal. A server that is later than the first lends slices until it meets the second. It
+// takes a slice back if it then still meets the second. The gap keeps slices from going back and forth.
+inline constexpr double kLendAbove = 1.18;
+inline constexpr double kLendUntil = 1.1;
+static_assert(kLendUntil < kLendAbove);
+
+// A pause or a restart is usually over within this many steps, so until then domains adjust only roughly to a loan.
+inline constexpr int kYoungLoanSteps = 24;
+// A loan that has lasted is expected to last this many times longer, beyond the horizon.
+inline constexpr double kLoanOutlook = 2;
+
+// How late a server may be left, over the ideal. Each is tried. A small tolerance moves cuts far, because every server
+// between a late one and an early one has to pass the difference on.
+inline constexpr double kTolerances[] = {0, 0.02, 0.04, 0.07, 0.11, 0.15, 0.2};
+inline constexpr double kYoungLoanTolerance = 0.15;
+// A move must be repaid within the horizon. After a large move the horizon starts short and grows by one each step,
+// because a pool that has just changed is likely to change again.
+inline constexpr int kMaxHorizonSteps = 100;
+inline constexpr int kMinHorizonSteps = 20;
+inline constexpr double kLargeMove = 0.1;     // Of all particles.
+inline constexpr double kMinGain = 0.003;     // Of a step.
+inline constexpr double kDoubtWeight = 0.7;   // How much of the gain that errors in the speeds can feign is discounted.
+inline constexpr double kNegligibleS = 2e-3;  // Nothing is moved to save less time than this.
+inline constexpr double kMinNoise = 0.02;
+
+// A server with less than the first share of the work that it could do gets more, whether that pays at once or not.
+inline constexpr double kIdleShare = 0.7;
+inline constexpr double kIdleGrowth = 0.2;  // In one step, over the mean server's work.
+
+// Shares of a step. Dealing out less hot work would give more servers more peers, and gain little.
+inline constexpr double kMinDeal = 0.06;
+inline constexpr double kDealOverfill = 0.02;  // The first takers use up the bins, so that small gaps stay unfilled.
+inline constexpr double kDealLateness = 0.04;  // Tolerated before a server gives hot bins away.
+
+// A first cut may miss its place by this share of a slice, in order to fall between large nodes of the tree.
+inline constexpr double kCutLeeway = 1.0 / 16;
+
+// ---- Transfer ----
+
+// The time that a server may spend on moved cuts in one step, over the ideal time of its other work.
+inline constexpr double kMoveBudget = 0.75;
+// A run that is at most this many times what the mean server moves in the step may go at once, to make fewer stretches.
+inline constexpr double kWholeRun = 1.5;
+inline constexpr double kMaxSent = 16e6;    // Particles from one server in a step: a message of half a gigabyte.
+inline constexpr double kWholeSlice = 0.8;  // A slice changes owner as a whole if this share of it is to go there.
+// The particles that a server may send and receive for new backups in one step, over those that it owns.
+inline constexpr double kCopyBudget = 0.3;
+
+// Each slice costs a record on two disks in every step, which is not worth it for fewer than a few buckets.
+inline constexpr double kMinSliceCount = 16384;
+// Sizes of slices, over the usual. A slice stops growing well before it would be split, because a split moves
+// particles that would not have moved otherwise.
+inline constexpr double kSliverSize = 0.4;
+inline constexpr double kMergedSize = 1.25;
+inline constexpr double kGrownSize = 1.5;
+inline constexpr double kSplitSize = 2.25;
+inline constexpr int kTidySteps = 16;  // All servers split and merge in the same steps, so that the pool waits once.
+static_assert(kMergedSize < kGrownSize && kGrownSize < kSplitSize);
+
+// ---- Place replicas ----
+
+// What speaks against a backup, in units of one server's fair share of backups.
+inline constexpr double kRepeatPenalty = 0.9;    // For each other slice of the same owner that it backs up.
+inline constexpr double kStrangerPenalty = 0.6;  // If it is no partner of the owner yet, both get one more peer.
+inline constexpr double kTakeoverPenalty = 5;    // For each step's time that it would gain by taking the slice over.
+inline constexpr double kWorthACopy = 0.35;
+// Looking at a few servers at random does nearly as well as looking at all servers of a large pool.
+inline constexpr size_t kRandomCandidates = 32;
+
+// The leader has this many children in any large pool, so its load does not grow with the pool.
+inline constexpr size_t kFanOut = 16;
+inline constexpr size_t kFlatFanOut = 24;  // So many children are still not worth another level.
+inline constexpr size_t kMaxFanOut = 32;
+inline constexpr double kRelaySpeed = 0.55;  // The least speed of a relay, over the fastest server beneath it.
+static_assert(kFanOut < kFlatFanOut && kFlatFanOut < kMaxFanOut);
+
+}  // namespace driftwell::balance
