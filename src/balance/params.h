@@ -85,14 +85,14 @@ inline constexpr double kUsualMiss = 1.25;  // A server's particles, over those 
 
 // Finishing times, over the ideal. A server that is later than the first lends slices until it meets the second. It
 // takes a slice back if it then still meets the second. The gap keeps slices from going back and forth.
-inline constexpr double kLendAbove = 1.18;
+inline constexpr double kLendAbove = 1.22;
 inline constexpr double kLendUntil = 1.1;
 static_assert(kLendUntil < kLendAbove);
 
 // A pause or a restart is usually over within this many steps, so until then domains adjust only roughly to a loan.
 inline constexpr int kYoungLoanSteps = 24;
 // A loan that has lasted is expected to last this many times longer, beyond the horizon.
-inline constexpr double kLoanOutlook = 2;
+inline constexpr double kLoanOutlook = 3;
 
 // How late a server may be left, over the ideal. Each is tried. A small tolerance moves cuts far, because every server
 // between a late one and an early one has to pass the difference on.
@@ -154,9 +154,9 @@ inline constexpr size_t kRandomCandidates = 32;
 
 // The leader has this many children in any large pool, so its load does not grow with the pool.
 inline constexpr size_t kFanOut = 16;
-inline constexpr size_t kFlatFanOut = 24;  // So many children are still not worth another level.
-inline constexpr size_t kMaxFanOut = 32;
+inline constexpr size_t kFlatFanOut = 24;    // So many children are still not worth another level.
+inline constexpr size_t kLowerFanOut = 4;    // For a relay with more servers than that beneath it.
 inline constexpr double kRelaySpeed = 0.55;  // The least speed of a relay, over the fastest server beneath it.
-static_assert(kFanOut < kFlatFanOut && kFlatFanOut < kMaxFanOut);
+static_assert(kLowerFanOut < kFanOut && kFanOut < kFlatFanOut);
 
 }  // namespace driftwell::balance
