@@ -32,6 +32,7 @@ before this code was written, and are not in the repository.
 
 ## Balancing
 
+- [The balancer in four stages](four-stage-balancer.md): which of the old passes mattered, and why slices are lent.
 - [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
 - [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap and are followed in strides.
 - [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.

@@ -62,6 +62,7 @@ struct Balancer::State {
       for (Bin& bin : bins) bin.work = bin.count * (kGravityWork + kOwnerWork);
     }
     draft.load(plan, bins);
+    if (mode == BalanceMode::adaptive) draft.charge_leader();
     hot_regions.predict(draft, steps_ahead);
   }
 
@@ -185,6 +186,15 @@ Allowance Balancer::allowance(const ServerTraits& server) const {
 }
 
 double Balancer::speed(ServerId server) const { return state_->speeds.speed(server); }
+
+std::set<ServerId> Balancer::too_slow(const WorkerSet& worker_set) const {
+  const std::vector<SpeedEstimate> estimates = state_->speeds.estimates(worker_set);
+  std::set<ServerId> slow;
+  for (size_t i = 0; i < estimates.size(); ++i) {
+    if (estimates[i].fitness != Fitness::fit) slow.insert(worker_set.servers[i].id);
+  }
+  return slow;
+}
 
 bool Allowance::admits(uint64_t kept, uint64_t arrivals) const {
   const double owned = static_cast<double>(kept) + static_cast<double>(arrivals);

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -115,6 +116,8 @@ class Balancer {
 
   // Cost units a second, or 0 if not known.
   double speed(ServerId server) const;
+  // The servers that are too slow to help, and get no duties apart from a trial now and then.
+  std::set<ServerId> too_slow(const WorkerSet& worker_set) const;
 
  private:
   struct State;

@@ -83,6 +83,9 @@ void Draft::load(const Plan& plan, const std::vector<Bin>& profile) {
   }
   loosen_limits(&Worker::max_owned, mean_owned * owners);
   loosen_limits(&Worker::max_held, mean_owned * owners * copies);
+}
+
+void Draft::charge_leader() {
   const double leading = kLeaderWorkPerServer * static_cast<double>(workers.size()) * mean_work;
   workers[leader].fixed_work += std::min(leading, kMaxLeaderShare * ideal_s() * workers[leader].speed);
 }

@@ -79,6 +79,8 @@ struct Draft {
 
   // Takes the slices of `plan`, without any backups that have left. Each of its cuts must start a bin of `profile`.
   void load(const Plan& plan, const std::vector<Bin>& profile);
+  // Adds the work of planning, and of taking in reports, to the leader's.
+  void charge_leader();
   void recount();
   std::vector<SlicePlan> slice_plans() const;
 

@@ -139,7 +139,7 @@ inline constexpr double kSliverSize = 0.4;
 inline constexpr double kMergedSize = 1.25;
 inline constexpr double kGrownSize = 1.5;
 inline constexpr double kSplitSize = 2.25;
-inline constexpr int kTidySteps = 16;  // All servers split and merge in the same steps, so that the pool waits once.
+inline constexpr int kTidySteps = 48;  // All servers split and merge in the same steps, so that the pool waits once.
 static_assert(kMergedSize < kGrownSize && kGrownSize < kSplitSize);
 
 // ---- Place replicas ----

@@ -10,7 +10,6 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kIdleFanOut = 16;
 // The first slices then differ by a few per cent, and a server's eight together by less.
 constexpr size_t kLandmarksPerServer = 2048;
 // A guess, which the balancer corrects when it next tries the server.
@@ -27,18 +26,7 @@ std::vector<Key> sample_of(const Model& model, const Grid& grid, size_t servers)
 // In a small worker set every server is needed, however slow.
 std::set<ServerId> very_slow_in(const WorkerSet& worker_set, const Balancer& balancer) {
   constexpr size_t kMinWorkerSet = 16;
-  constexpr double kVerySlow = 0.3;  // Of the median thread's speed.
-  std::vector<std::pair<double, ServerId>> speeds;
-  for (const ServerTraits& server : worker_set.servers) {
-    if (const double speed = balancer.speed(server.id); speed > 0)
-      speeds.emplace_back(speed / server.threads, server.id);
-  }
-  std::sort(speeds.begin(), speeds.end());
-  std::set<ServerId> slow;
-  for (const auto& [speed, server] : speeds) {
-    if (speeds.size() >= kMinWorkerSet && speed < kVerySlow * speeds[speeds.size() / 2].first) slow.insert(server);
-  }
-  return slow;
+  return worker_set.servers.size() < kMinWorkerSet ? std::set<ServerId>() : balancer.too_slow(worker_set);
 }
 
 std::vector<Key> merged(const std::vector<Bytes>& previews) {
@@ -62,29 +50,7 @@ Planned whole_plan(Plan plan) {
 }  // namespace
 
 Planned Planner::idle(const WorkerSet& worker_set, const Plan& previous) {
-  std::map<ServerId, std::vector<ServerId>> children;
-  for (const ServerTraits& server : worker_set.servers) {
-    const auto old = previous.parents.find(server.id);
-    if (old != previous.parents.end() && server.id != worker_set.leader) children[old->second].push_back(server.id);
-  }
-  std::vector<ServerId> order{worker_set.leader};
-  Plan plan;
-  plan.parents[worker_set.leader] = 0;
-  std::map<ServerId, size_t> fan_outs;
-  const auto hang = [&](ServerId server, ServerId parent) {
-    if (!plan.parents.emplace(server, parent).second) return;
-    order.push_back(server);
-    ++fan_outs[parent];
-  };
-  for (size_t i = 0; i < order.size(); ++i) {
-    for (const ServerId child : children[order[i]]) hang(child, order[i]);
-  }
-  size_t with_room = 0;
-  for (const ServerTraits& server : worker_set.servers) {
-    while (fan_outs[order[with_room]] >= kIdleFanOut) ++with_room;
-    hang(server.id, order[with_room]);
-  }
-  return whole_plan(std::move(plan));
+  return whole_plan(Balancer(BalanceMode::fixed, 0).revise(worker_set, {.parents = previous.parents}));
 }
 
 Planned Planner::open(const pb::Run& run, const WorkerSet& worker_set, const std::optional<WholeVersion>& found,

@@ -1,5 +1,5 @@
-// The leader's planning: the balancer, and the plans' wire form. It lasts as long as its leader, and is used on
-// Queue::plan alone.
+// Runs the balancer for the leader, and puts its plans into the form in which they are sent. A Planner lasts as long as
+// its leader, and is used only on Queue::plan.
 #pragma once
 
 #include <map>
@@ -40,7 +40,7 @@ class Planner {
  public:
   explicit Planner(uint64_t seed) : seed_(seed) {}
 
-  // A relay tree with as much of the previous one as is left, and no slices.
+  // A plan without slices, whose relay tree keeps the previous relays where it can.
   static Planned idle(const WorkerSet& worker_set, const Plan& previous);
   // Starts from `found`, or without it from the run's model.
   Planned open(const pb::Run& run, const WorkerSet& worker_set, const std::optional<WholeVersion>& found,
