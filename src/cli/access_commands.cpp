@@ -161,6 +161,9 @@ void revoke_token(RemotePool& pool, const Options& options) {
     throw InputError("there is no token named {}", options.name);
   }
   announce(pool, editor, pb::AccessRecord::TOKEN, options, editor.members());
+  pb::Command release_pins;
+  release_pins.mutable_unpin()->set_owner(options.name);
+  pool.command(release_pins);
 }
 
 // Revoked servers can never vote again, so they are also taken out of the membership.

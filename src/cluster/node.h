@@ -33,6 +33,14 @@ struct Timing {
   Duration inventory_every = std::chrono::seconds(30);
 };
 
+// Whether the leader may carry out a command.
+struct CommandVerdict {
+  pb::Reply::Outcome outcome = pb::Reply::DONE;  // Any other is the command's answer, and `why` is its message.
+  std::string why;
+  // If set, the leader commits this change of the cluster configuration with the command.
+  std::function<void(pb::ClusterConfig&)> amend;
+};
+
 struct NodeOptions {
   pb::Server self;
   uint64_t pool = 0;              // Its ID. A configuration of another pool is never taken.
@@ -44,6 +52,8 @@ struct NodeOptions {
   Timing timing;
   // Run by the leader on a server that wants to take part: why it is refused, or nothing. May be unset.
   std::function<std::string(const pb::Server&, const pb::ClusterConfig&)> admit;
+  // Run by the leader once on every command but a request for the status. If it is unset, all are allowed.
+  std::function<CommandVerdict(const pb::Command&, ServerId sender, const pb::ClusterConfig&)> authorize;
 
   // All of these run on the loop, and may be unset.
   std::function<void(std::shared_ptr<const PoolView>)> on_view;

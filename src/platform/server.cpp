@@ -162,6 +162,10 @@ class Server {
     node.admit = [this](const pb::Server& server, const pb::ClusterConfig& config) {
       return peer_authorizer_.admit(server, config);
     };
+    node.authorize = [this](const pb::Command& command, ServerId sender, const pb::ClusterConfig& config) {
+      return authorize_command(credentials_.access(), server_id(config_.name), command, sender, config,
+                               std::chrono::system_clock::now());
+    };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
     node.on_dismissed = [this](bool refused, const std::string& why) { exit(refused ? kRefusedStatus : 0, why); };
     node.on_event = [this](const char* event) { metrics_.count_event(event); };

@@ -24,6 +24,7 @@ enum class Role {
 struct Caller {
   std::string name;  // Servers are shared fairly between names.
   Role role = Role::anyone;
+  std::string signature;  // A key holder's Authorization header, with which other servers can check the request too.
 };
 
 using StringMap = std::map<std::string, std::string>;

@@ -1,7 +1,10 @@
 """Only an operator's key controls a pool, no secret of the operator's reaches a server, and revocation needs no leader."""
 
 import contextlib
+import hashlib
 import http.server
+import json
+import re
 import signal
 import threading
 
@@ -9,6 +12,7 @@ import pytest
 
 from support import signing
 from support.consortium import Consortium
+from support.hostile import HostileMember, quoted, server_id
 from support.pool import ask
 from support.program import driftwell, wait_until
 
@@ -179,3 +183,56 @@ def test_a_leader_that_does_not_answer_can_be_revoked(running):
     assert labs.servers.pop(leader).wait() in (0, 2)
     labs.wait_for_members(*others)
     labs.advance()
+
+
+def test_a_member_cannot_give_the_leader_an_order_or_repeat_one(labs):
+    labs.start("d", labs.invite("d"))
+    labs.start("e", labs.invite("e"))
+    labs.wait_for_members(*"abcde")
+    labs.operate("submit", "--ic", IC)
+    labs.advance()
+    pool = json.loads(labs.request("a", "/v1/admin/config").body)["pool"]
+
+    # The hostile server is sent a genuine command, which is later undone. Then the leader changes.
+    first_leader = labs.status()["leader"]
+    hostile = next(name for name in "de" if name != first_leader)
+    signature = signing.authorization(labs.pool, "POST", COMMANDS, PAUSE)
+    assert send(labs, hostile, COMMANDS, PAUSE, signature).status == 200
+    labs.operate("resume")
+    for name in first_leader, hostile:
+        labs.servers.pop(name).kill()
+    leader = wait_until(lambda: {labs.status().get("leader")} & set(labs.servers), "another leader").pop()
+    labs.advance()
+
+    genuine = f"signed_request {{ authorization: {quoted(signature.encode())} body: {quoted(PAUSE)} }}"
+    forged_token = quoted(b"o" + hashlib.sha256(b"mallory.00").digest())
+    attacks = [(f'note {{ key: "token/mallory" value: {forged_token} }}', "has not signed that record"),
+               ('note { key: "token/founder" }', "has not signed that record"),
+               ("set_state: STOPPED", "not signed with an operator's key"),
+               (f'remove: "{leader}"', "not signed with an operator's key"),
+               (f"set_state: STOPPED {genuine}", "not the command that was signed"),
+               (f"set_state: PAUSED {genuine}", "has been used before")]
+    with HostileMember(labs, hostile, leader, pool) as member:
+        for number, (command, reason) in enumerate(attacks, 1):
+            logged = len(labs.log(leader).read_text())
+            member.send_datagram(f"request {{ id: {number} from {{ server: {server_id(hostile)} }} "
+                                 f"command {{ {command} }} }}")
+            wait_until(lambda: re.search(f"{hostile} of the lab {hostile}.*{reason}",
+                                         labs.log(leader).read_text()[logged:]), f"the leader to refuse {command}")
+    labs.advance()
+    assert run_state(labs) == "running"
+    assert labs.request(leader, "/v1/status", token="mallory.00").status == 401
+    assert f"the operator @pool asks for {{set_state: PAUSED}}, through {hostile}" in labs.log(first_leader).read_text()
+
+
+def test_pins_end_with_their_token(running):
+    labs = running
+    token = labs.operate("token", "ada").stdout.strip()
+    wait_until(lambda: labs.request("a", "/v1/steps/latest/pin?seconds=3600", b"", token).status == 200, "a pin")
+
+    def owners():
+        return [hold.get("owner") for hold in json.loads(labs.request("a", "/v1/admin/config").body)["retention"]["holds"]]
+
+    wait_until(lambda: "ada" in owners(), "the pin to be listed")
+    labs.operate("revoke", "token", "ada")
+    wait_until(lambda: "ada" not in owners(), "the pin to end")

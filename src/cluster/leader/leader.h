@@ -105,6 +105,7 @@ class Leader {
   void dismiss(ServerId server, uint64_t incarnation, bool refused, const std::string& why);
 
   // leader_commands.cpp.
+  bool authorize(const pb::Request& request);
   void carry_out(const pb::Request& request);
   pb::Reply amend(const pb::Command& command);
   pb::Reply amend_run(const pb::Command& command);
@@ -143,7 +144,8 @@ class Leader {
   Instant statuses_since_{};
   int statuses_ = 0;
   std::map<uint64_t, pb::Request> requests_;
-  std::deque<pb::Response> responses_;  // The last few, for requests that come again.
+  std::map<uint64_t, CommandVerdict> verdicts_;  // Of those requests that have been carried out in some epoch.
+  std::deque<pb::Response> responses_;           // The last few, for requests that come again.
   Lifetime lifetime_;
 };
 

@@ -66,7 +66,27 @@ bool Leader::has_time_for_status() {
   return ++statuses_ <= kMaxInASecond;
 }
 
+// Answers the request if it is not allowed. The verdict is kept, because a signature can be used only once, and the
+// request may have to be carried out again in the next epoch.
+bool Leader::authorize(const pb::Request& request) {
+  if (!context_.options.authorize) return true;
+  if (!verdicts_.contains(request.id())) {
+    verdicts_[request.id()] = context_.options.authorize(request.command(), request.from().server(), config());
+  }
+  const CommandVerdict& verdict = verdicts_.at(request.id());
+  if (verdict.outcome == pb::Reply::DONE) {
+    if (verdict.amend) verdict.amend(leader_epoch_->replicator->amend());
+    return true;
+  }
+  pb::Reply reply;
+  reply.set_outcome(verdict.outcome);
+  reply.set_message(verdict.why);
+  respond(request, std::move(reply));
+  return false;
+}
+
 void Leader::carry_out(const pb::Request& request) {
+  if (!authorize(request)) return;
   pb::Reply reply = amend(request.command());
   if (reply.outcome() == pb::Reply::REFUSED) return respond(request, std::move(reply));
   if (request.command().has_drain() || request.command().has_remove()) return;  // `confirm` answers these.
@@ -94,6 +114,7 @@ void Leader::respond(const pb::Request& request, pb::Reply reply) {
   *datagram.mutable_response()->mutable_reply() = std::move(reply);
   const ServerId asker = request.from().server();
   context_.notify(asker, datagram);
+  verdicts_.erase(request.id());
   if (requests_.erase(request.id()) == 0) return;
   responses_.push_back(datagram.response());
   if (responses_.size() > kResponsesKept) responses_.pop_front();

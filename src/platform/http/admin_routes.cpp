@@ -17,10 +17,12 @@ constexpr size_t kMaxCommandBytes = 64 << 10;
 HttpResponse done(const std::string& message) { return {.body = nlohmann::json{{"message", message}}.dump()}; }
 
 HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
-  const auto command = from_json<pb::Command>(request.body);
+  auto command = from_json<pb::Command>(request.body);
   const auto* const kind = pb::Command::descriptor()->FindFieldByNumber(command.kind_case());
   if (!kind) throw InputError("the body names no command");
   spdlog::info("the operator {} asks for {}", request.caller.name, kind->name());
+  command.mutable_signed_request()->set_authorization(request.caller.signature);
+  command.mutable_signed_request()->set_body(request.body);
 
   const auto promise = std::make_shared<std::promise<pb::Reply>>();
   std::future<pb::Reply> answered = promise->get_future();

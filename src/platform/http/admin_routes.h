@@ -5,12 +5,11 @@
 #include <vector>
 
 #include "cluster/node.h"
+#include "platform/trust/command_authorizer.h"
 #include "query/http.h"
 
 namespace driftwell {
 
-// POST a pb::Command as JSON. The answer is {"message": ...}; a refusal is 409, and no leader is 503.
-constexpr const char* kCommandPath = "/v1/admin/commands";
 // GET the pb::Cluster configuration as JSON, with the keys of its notes but not their values.
 constexpr const char* kConfigPath = "/v1/admin/config";
 // POST one slice of the first step of an announced run, as made by `encode_upload`. It is durable when the answer

@@ -35,7 +35,7 @@ Authenticated Authenticator::by_signature(const RequestHead& head) {
   if (!used_signatures_.emplace(request.expires, request.nonce).second) {
     throw DataError("the signature has been used before");
   }
-  return {.caller = {request.signer, Role::key_holder},
+  return {.caller = {request.signer, Role::key_holder, head.authorization},
           .still_valid = [&access = access_, request] { return request.signer_is_valid(access); },
           .covers_body = [request](ByteView body) { return request.covers(body); }};
 }

@@ -1,0 +1,113 @@
+#include "platform/trust/command_authorizer.h"
+
+#include <google/protobuf/util/message_differencer.h>
+#include <spdlog/spdlog.h>
+
+#include "platform/proto_json.h"
+#include "platform/trust/signed_request.h"
+
+namespace driftwell {
+namespace {
+
+using std::chrono::system_clock;
+
+const pb::Server* server_in(const pb::ClusterConfig& config, ServerId id) {
+  for (const pb::MemberEntry& member : config.members()) {
+    if (server_id(member.server().name()) == id) return &member.server();
+  }
+  return nullptr;
+}
+
+std::string name_of(const pb::ClusterConfig& config, ServerId id) {
+  const pb::Server* const server = server_in(config, id);
+  if (server == nullptr) return fmt::format("the server {:08x}, which is not a member", id);
+  return fmt::format("{} of the lab {}", server->name(), server->lab());
+}
+
+// Names the command for the log. Text that a peer chose is quoted and cut short.
+std::string describe(const pb::Command& command) {
+  constexpr size_t kMaxLength = 80;
+  const auto* const kind = pb::Command::descriptor()->FindFieldByNumber(command.kind_case());
+  if (kind == nullptr) return "nothing";
+  if (command.has_note()) return fmt::format("the note {:?}", command.note().key().substr(0, kMaxLength));
+  if (command.has_submit()) return fmt::format("submit {:?}", command.submit().run().name().substr(0, kMaxLength));
+  pb::Command unsigned_part = command;
+  unsigned_part.clear_signed_request();
+  return fmt::format("{{{}}}", unsigned_part.ShortDebugString().substr(0, kMaxLength));
+}
+
+bool is_access_change(const pb::Command& command) { return command.has_note() && is_access_note(command.note().key()); }
+
+uint64_t serial_in(const AccessList& access, const pb::ClusterConfig& config, const std::string& key) try {
+  const auto note = config.notes().find(key);
+  return note == config.notes().end() ? 0 : access.verify(note->second).serial();
+} catch (const DataError&) {
+  return 0;
+}
+
+// The functions below throw DataError to refuse.
+
+void check_record(const AccessList& access, const pb::Command::Note& note, const pb::ClusterConfig& config) {
+  const pb::AccessRecord record = access.verify(note.value());
+  if (note_key(record.kind(), record.name()) != note.key()) throw DataError("the record is for another name");
+  if (record.serial() < serial_in(access, config, note.key())) throw DataError("the pool has a newer record");
+}
+
+void check_members_own(const pb::Command& command, ServerId sender, ServerId leader, const pb::ClusterConfig& config) {
+  const bool is_for_researchers = command.has_pin() || command.has_unpin();
+  const bool is_own_departure = command.has_drain() && server_id(command.drain()) == sender;
+  const bool is_leaders_note = command.has_note() && sender == leader;
+  if (server_in(config, sender) == nullptr || !(is_for_researchers || is_own_departure || is_leaders_note)) {
+    throw DataError("it is not signed with an operator's key");
+  }
+}
+
+VerifiedRequest check_signature(const AccessList& access, pb::Command command, WallTime now) {
+  const pb::Command::SignedRequest original = command.signed_request();
+  command.clear_signed_request();
+  VerifiedRequest request = verify_request(access, original.authorization(), "POST", kCommandPath, now);
+  if (!request.covers(original.body()) ||
+      !google::protobuf::util::MessageDifferencer::Equals(command, from_json<pb::Command>(original.body()))) {
+    throw DataError("it is not the command that was signed");
+  }
+  return request;
+}
+
+// An honest server meets this too, when it sends a command again to a new leader. Its client then signs anew.
+CommandVerdict use_once(const VerifiedRequest& request, const pb::ClusterConfig& config, WallTime now) {
+  if (config.used_signatures().contains(request.nonce)) {
+    return {.outcome = pb::Reply::UNAVAILABLE, .why = "the signature has been used before"};
+  }
+  const auto remember = [request, now](pb::ClusterConfig& draft) {
+    // A later leader's clock may be behind this one's.
+    const std::time_t forget_before = system_clock::to_time_t(now - kSignatureLifetime);
+    auto& used = *draft.mutable_used_signatures();
+    for (auto entry = used.begin(); entry != used.end();) {
+      entry = entry->second < forget_before ? used.erase(entry) : std::next(entry);
+    }
+    used[request.nonce] = system_clock::to_time_t(request.expires);
+  };
+  return {.amend = remember};
+}
+
+}  // namespace
+
+CommandVerdict authorize_command(const AccessList& access, ServerId leader, const pb::Command& command, ServerId sender,
+                                 const pb::ClusterConfig& config, WallTime now) try {
+  if (is_access_change(command)) check_record(access, command.note(), config);
+  if (!command.has_signed_request()) {
+    if (!is_access_change(command)) check_members_own(command, sender, leader, config);
+    return {};
+  }
+  const VerifiedRequest request = check_signature(access, command, now);
+  // Repeating a record changes nothing, so its signature need not take room in the configuration.
+  CommandVerdict verdict = is_access_change(command) ? CommandVerdict{} : use_once(request, config, now);
+  spdlog::info("the operator {} asks for {}, through {}{}", request.signer, describe(command), name_of(config, sender),
+               verdict.why.empty() ? "" : ", but " + verdict.why);
+  return verdict;
+} catch (const Error& error) {
+  spdlog::warn("refused {} from {}: {}", describe(command), name_of(config, sender), error.what());
+  return {.outcome = pb::Reply::REFUSED, .why = fmt::format("the leader refuses the command: {}", error.what())};
+}
+
+}  // namespace driftwell

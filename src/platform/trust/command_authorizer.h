@@ -1,0 +1,23 @@
+// Decides, on the leader, whether a command may be carried out. The leader does not rely on the server that passed the
+// command on, since any member can send it anything.
+//
+// - A member may ask for the status, pin and release steps for its researchers, and hand over its own work.
+// - A token or a revocation needs a record that the pool's key has signed, and that is not older than the one it
+// replaces.
+// - The leader may write other notes for itself.
+// - Everything else needs an operator's signed request. Each signature counts once, whoever leads.
+#pragma once
+
+#include "cluster/node.h"
+#include "platform/trust/access_list.h"
+
+namespace driftwell {
+
+// POST a pb::Command as JSON. The answer is {"message": ...}; a refusal is 409, and no leader is 503.
+constexpr const char* kCommandPath = "/v1/admin/commands";
+
+// For NodeOptions.authorize. It logs who sent each command that an operator has signed, and each that it refuses.
+CommandVerdict authorize_command(const AccessList& access, ServerId leader, const pb::Command& command, ServerId sender,
+                                 const pb::ClusterConfig& config, WallTime now);
+
+}  // namespace driftwell
