@@ -17,6 +17,7 @@ namespace {
 
 struct Options {
   std::string pool;
+  std::string run;
   std::string server;
   std::string dir;
   std::optional<uint64_t> steps;
@@ -37,33 +38,50 @@ CLI::App& add_simple(CLI::App& app, const std::shared_ptr<Options>& options, con
   return command;
 }
 
-Compose set_state(pb::Run::State state) {
-  return [state](pb::Command& command, const Options&) { command.set_set_state(state); };
+void set_state(RemotePool& pool, const ListedRun& run, pb::Run::State state) {
+  pb::Command command;
+  command.set_run(run.id);
+  command.set_set_state(state);
+  pool.command(command);
+}
+
+void halt(const Options& options, pb::Run::State state) {
+  RemotePool pool(options.pool);
+  const ListedRun run = pool.runs().to_halt(options.run);
+  set_state(pool, run, state);
+  spdlog::info("run {} is {}", run.name, state == pb::Run::PAUSED ? "paused" : "stopped");
+  const RunList runs = pool.runs();
+  if (const ListedRun* next = runs.at_work(); next && next->id != run.id) {
+    spdlog::info("the pool goes on with run {}", next->name);
+  }
 }
 
 // The leader would take any last step without a word, and the run would just stand still.
-void check_steps_left(RemotePool& pool, std::optional<uint64_t> new_last_step) {
-  const Json status = Json::parse(pool.request("GET", "/v1/status").body);
-  if (status.at("step").is_null()) return;
-  const auto step = status.at("step").get<uint64_t>();
-  if (new_last_step && *new_last_step < step) {
-    throw InputError("--steps {} is in the past: step {} is committed", *new_last_step, step);
+void check_steps_left(const ListedRun& run, std::optional<uint64_t> new_last_step) {
+  if (!run.step) return;
+  if (new_last_step && *new_last_step < *run.step) {
+    throw InputError("--steps {} is in the past: step {} is committed", *new_last_step, *run.step);
   }
-  if (!new_last_step && status.at("run").at("last_step") == step) {
-    spdlog::warn("the run is at its last step, {}: give a later one with --steps", step);
+  if (!new_last_step && run.last_step == run.step) {
+    spdlog::warn("the run is at its last step, {}: give a later one with --steps", *run.step);
   }
 }
 
 void resume(const Options& options) {
   RemotePool pool(options.pool);
-  check_steps_left(pool, options.steps);
-  pb::Command command;
+  const RunList runs = pool.runs();
+  const ListedRun& run = runs.to_resume(options.run);
+  check_steps_left(run, options.steps);
   if (options.steps) {
+    pb::Command command;
+    command.set_run(run.id);
     command.set_set_last_step(*options.steps);
     pool.command(command);
   }
-  command.set_set_state(pb::Run::RUNNING);
-  pool.command(command);
+  set_state(pool, run, pb::Run::RUNNING);
+  const ListedRun* ahead = runs.at_work();
+  if (ahead && ahead->id != run.id) return spdlog::info("run {} waits for its turn after {}", run.name, ahead->name);
+  spdlog::info("run {} is resumed", run.name);
 }
 
 // The leader answers when others have copies of all that the server stores, which can take longer than a request may
@@ -112,14 +130,21 @@ void leave(const Options& options) {
 
 void add_control_commands(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  add_simple(app, options, "pause", "Hold the run at a committed step", set_state(pb::Run::PAUSED));
-
-  CLI::App& resuming = *app.add_subcommand("resume", "Let a paused or stopped run go on");
-  add_pool_option(resuming, options->pool)->required();
-  resuming.add_option("--steps", options->steps, "A new last step")->check(whole_number(0, INT64_MAX));
-  resuming.callback([options] { resume(*options); });
-
-  add_simple(app, options, "stop", "End the run; it can still be queried", set_state(pb::Run::STOPPED));
+  const auto add_about_run = [&](const char* name, const char* help, const char* which) -> CLI::App& {
+    CLI::App& command = *app.add_subcommand(name, help);
+    add_pool_option(command, options->pool)->required();
+    add_run_option(command, options->run, fmt::format("The run (default: {})", which));
+    return command;
+  };
+  add_about_run("pause", "Hold a run at a committed step", "the one that the pool is working on").callback([options] {
+    halt(*options, pb::Run::PAUSED);
+  });
+  add_about_run("resume", "Let a paused or stopped run go on", "the one that is paused")
+      .callback([options] { resume(*options); })
+      ->add_option("--steps", options->steps, "A new last step")
+      ->check(whole_number(0, INT64_MAX));
+  add_about_run("stop", "End a run; it can still be queried", "the one that the pool is working on")
+      .callback([options] { halt(*options, pb::Run::STOPPED); });
 
   CLI::App& leaving = *app.add_subcommand("leave", "Make a server hand its work over and exit; it stays enrolled");
   add_pool_option(leaving, options->pool);

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "cli/pool_source.h"
+#include "cli/run_choice.h"
 #include "cli/step_export.h"
 
 namespace driftwell {
@@ -25,6 +26,7 @@ void add_export_command(CLI::App& app) {
   command.add_option("--from", options->from, "A run's folder, or a pool's URL with its token in DRIFTWELL_TOKEN")
       ->required();
   command.add_option("--out", options->out, "The GADGET HDF5 file to write")->required()->check(hdf5_file_name());
+  add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
   command.add_option("--step", options->step, "The step (default: the newest)")->check(whole_number(0, INT64_MAX));
   command.add_flag("--forces", options->forces, "Add accelerations and potentials");
   command.add_option("--force-batch", options->force_batch, "Particles in memory at a time, for --forces")

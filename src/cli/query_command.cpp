@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/pool_source.h"
+#include "cli/run_choice.h"
 #include "formats/destination.h"
 #include "platform/http/http_pool.h"
 
@@ -16,13 +17,14 @@ namespace {
 namespace fs = std::filesystem;
 
 const std::set<std::string> kAboutTheRun{"status", "history", "steps", "tracks", "snapshots"};
-const std::set<std::string> kAboutAStep{"particles",  "sums",    "profile", "histogram",
-                                        "projection", "centres", "pin",     "force-check"};
+const std::set<std::string> kAboutAStep{"particles", "sums", "profile", "histogram",  "projection",
+                                        "centres",   "pin",  "unpin",   "force-check"};
 
 struct QueryOptions {
   std::string kind;
   std::vector<std::string> parameters;
   std::string from;
+  std::string run;
   std::string step = "latest";
   fs::path ids_file;
   fs::path out;
@@ -41,14 +43,15 @@ std::string target_of(const QueryOptions& options) {
   }
   const bool binary_by_default = options.kind == "particles" || options.kind == "projection";
   if (binary_by_default && (options.out.empty() || extension == ".json")) parameters.emplace("format", "json");
-  const std::string folder = kAboutAStep.contains(options.kind) ? "/v1/steps/" + options.step + "/" : "/v1/";
-  return http_target(folder + options.kind, parameters);
+  const std::string folder = kAboutAStep.contains(options.kind) ? "/steps/" + options.step + "/" : "/";
+  return http_target(run_path(options.run) + folder + (options.kind == "unpin" ? "pin" : options.kind), parameters);
 }
 
 HttpResponse ask(const QueryOptions& options, std::ostream& out) {
   std::ostringstream ids;
   if (!options.ids_file.empty()) ids << std::ifstream(options.ids_file).rdbuf();
   const bool post = options.kind == "pin" || !options.ids_file.empty();
+  const char* const method = options.kind == "unpin" ? "DELETE" : post ? "POST" : "GET";
   HttpResponse response;
   const auto live = [&](const HttpClient& client) {
     bool begun = false;
@@ -58,8 +61,8 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
     };
     try {
       // A force check is silent until it is done.
-      response = request_patiently(client.with_timeout(std::chrono::hours(1)), post ? "POST" : "GET",
-                                   target_of(options), ids.str(), write);
+      response =
+          request_patiently(client.with_timeout(std::chrono::hours(1)), method, target_of(options), ids.str(), write);
     } catch (const ConnectionError& error) {
       if (!begun) throw;
       // Or the next server's answer would be written after this piece.
@@ -92,7 +95,8 @@ void query(const QueryOptions& options) {
     if (!file.flush()) throw Error("cannot write {}", options.out.string());
     fs::rename(partial, destination);
     const std::string& step = response.headers["driftwell-step"];
-    std::cerr << "wrote " << options.out.string() << (step.empty() ? "" : ", of step " + step) << '\n';
+    std::cerr << "wrote " << options.out.string() << (step.empty() ? "" : ", of step " + step) << " of run "
+              << response.headers["driftwell-run"] << '\n';
   } catch (...) {
     fs::remove(partial);
     throw;
@@ -110,6 +114,7 @@ void add_query_command(CLI::App& app) {
   command.add_option("parameters", options->parameters, "The query's parameters, each as NAME=VALUE");
   command.add_option("--from", options->from, "Any server's URL (token in DRIFTWELL_TOKEN), or a live run's folder")
       ->required();
+  add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
   command.add_option("--step", options->step, "A step's number")->capture_default_str();
   command.add_option("--ids", options->ids_file, "A file of particle IDs to select")->check(CLI::ExistingFile);
   command.add_option("--out", options->out,

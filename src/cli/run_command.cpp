@@ -12,9 +12,11 @@
 #include "cli/local/proxy.h"
 #include "cli/local/run_watch.h"
 #include "cli/physics_options.h"
+#include "cli/run_choice.h"
 #include "cli/run_options.h"
 #include "platform/machine.h"
 #include "platform/trust/authority.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -27,6 +29,7 @@ struct Options {
   PhysicsOptions physics;
   RunOptions run;
   std::string dir;
+  std::string resumed_run;
   std::optional<size_t> servers;
   std::optional<size_t> labs;
   std::optional<size_t> threads;
@@ -37,6 +40,12 @@ struct Options {
   bool no_tls = false;
   bool print_link = false;
   StepPrinter::Clock::time_point started = StepPrinter::Clock::now();
+};
+
+// A pool whose servers are ready to start, and the run that this command follows.
+struct Started {
+  MetadataRecord record;
+  RunId run = 0;
 };
 
 std::atomic<bool> interrupted = false;
@@ -80,34 +89,48 @@ void check_copies(const pb::Run& run, size_t servers) {
     throw InputError("{} servers cannot hold {} copies: lower --copies", servers, run.copies());
 }
 
-MetadataRecord found(const RunFolder& folder, const LocalPool& pool, const InitialConditions& ic,
-                     const pb::Run& settings) {
+Started found(const RunFolder& folder, const LocalPool& pool, const InitialConditions& ic, const pb::Run& settings) {
   folder.begin_founding();
   try {
     MetadataRecord metadata_record = found_pool(folder, pool.members(), ic, settings, [] {
       if (interrupted) throw Error("interrupted while loading the initial conditions");
     });
     folder.finish_founding();
-    return metadata_record;
+    const RunId run = metadata_record.run().id();
+    return {std::move(metadata_record), run};
   } catch (...) {
     folder.discard();
     throw;
   }
 }
 
-MetadataRecord resume(const RunFolder& folder, const LocalPool& pool, const RunOptions& options) {
-  return enrol_again(folder, pool.members(), [&](pb::Run& run, const History& history) {
-    options.apply(run);
-    check_copies(run, pool.members().size());
-    if (options.steps && !history.empty() && *options.steps < history.newest().step()) {
-      throw InputError("--steps {} is in the past: step {} is committed", *options.steps, history.newest().step());
-    }
-    if (run.physics().version() != kPhysicsVersion) {
-      throw InputError("this run has physics {}, and this program has {}", run.physics().version(), kPhysicsVersion);
-    }
-    run.set_state(pb::Run::RUNNING);
-    run.clear_failure();
+void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const RunOptions& options, size_t servers) {
+  const History& history = history_of(metadata_record.histories, run.id());
+  const pb::Run* namesake = options.name ? find_run(metadata_record.config, *options.name) : nullptr;
+  if (namesake && namesake != &run) throw InputError("the pool has a run named {} already", *options.name);
+  const pb::Run before = run;
+  options.apply(run);
+  change_holds(metadata_record.config, before, run, std::max(history.end(), Step{run.first_step()}));
+  check_copies(run, servers);
+  if (options.steps && !history.empty() && *options.steps < history.newest().step()) {
+    throw InputError("--steps {} is in the past: step {} is committed", *options.steps, history.newest().step());
+  }
+  if (run.physics().version() != kPhysicsVersion) {
+    throw InputError("this run has physics {}, and this program has {}", run.physics().version(), kPhysicsVersion);
+  }
+  run.set_state(pb::Run::RUNNING);
+  run.clear_failure();
+}
+
+// Without --run, it is the run that the pool was working on.
+Started resume(const RunFolder& folder, const LocalPool& pool, const Options& options) {
+  Started started;
+  started.record = enrol_again(folder, pool.members(), [&](MetadataRecord& record) {
+    started.run = RunList(run_list_json(record.config, record.histories)).to_halt(options.resumed_run).id;
+    prepare_to_resume(record, *find_run(record.config, started.run), options.run, pool.members().size());
+    return started.run;
   });
+  return started;
 }
 
 void announce(const RunFolder& folder, const LocalPool& pool, const PoolShape& shape, const std::optional<Proxy>& proxy,
@@ -137,12 +160,14 @@ void watch_to_the_end(RunWatch& watch, const Options& options) {
   if (!watch.finished()) spdlog::info("stopping: `driftwell run --dir {}` resumes", options.dir);
 }
 
-void serve(const Options& options, const RunFolder& folder, const LocalPool& pool,
-           const MetadataRecord& metadata_record, std::optional<Proxy>& proxy) {
-  const pb::Run& run = metadata_record.run();
-  StepLog log(folder.steps_file());
-  for (const pb::Commit* commit : metadata_record.history().since(Step{0})) log.append(run, *commit);
-  const Step first{metadata_record.history().empty() ? 0 : metadata_record.history().newest().step()};
+void serve(const Options& options, const RunFolder& folder, const LocalPool& pool, const Started& started,
+           std::optional<Proxy>& proxy) {
+  const pb::Run& run = *find_run(started.record.config, started.run);
+  const History& history = history_of(started.record.histories, run.id());
+  if (started.record.config.runs_size() > 1) spdlog::info("the pool has several runs; this follows {}", run.name());
+  StepLog log(step_log_file(folder, started.record.config, run.id()));
+  for (const pb::Commit* commit : history.since(Step{0})) log.append(run, *commit);
+  const Step first = newest_or_first(run, history);
 
   // Declared before the servers, so that it ends after them.
   const auto feed = std::make_shared<CommitFeed>(pool.urls(), folder.read_token(), run.id(), first);
@@ -156,7 +181,8 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
     });
   }
   StepPrinter::Options printing{options.json, run.start_time(), run.physics().dt(), options.run.steps, options.started};
-  if (const pb::Commit* one = metadata_record.history().find(Step{1}))
+  printing.start_step = run.start_time_step();
+  if (const pb::Commit* one = history.find(Step{run.first_step() + 1}))
     printing.first_energy = one->kinetic() + one->potential();
   RunWatch watch(folder, servers, *feed, log, printing);
   watch_to_the_end(watch, options);
@@ -178,12 +204,11 @@ void run(const Options& options) {
 
   const Descriptor lock = lock_folder(folder.root());
   catch_signals();
-  const MetadataRecord metadata_record =
-      is_new ? found(folder, pool, *ic, settings) : resume(folder, pool, options.run);
+  const Started started = is_new ? found(folder, pool, *ic, settings) : resume(folder, pool, options);
   ic.reset();
   announce(folder, pool, shape, proxy, options.print_link);
   try {
-    serve(options, folder, pool, metadata_record, proxy);
+    serve(options, folder, pool, started, proxy);
   } catch (const StartError&) {
     if (is_new) folder.discard();
     throw;
@@ -198,6 +223,8 @@ void add_run_command(CLI::App& app) {
       *app.add_subcommand("run", "Run a simulation on a pool of servers on this machine, or resume one");
   options->physics.add_to(command);
   command.add_option("--dir", options->dir, "The run's folder")->required();
+  add_run_option(command, options->resumed_run, "The run to resume (default: the one that the pool was working on)")
+      ->excludes("--ic");
   options->run.add_to(command);
   command.add_option("--servers", options->servers, "Server processes (default 3, or as before)")
       ->check(whole_number(2, kMaxServers));

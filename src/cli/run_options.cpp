@@ -5,7 +5,7 @@
 #include "balance/balancer.h"
 #include "base/errors.h"
 #include "cli/flags.h"
-#include "query/answers/snapshots.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -29,7 +29,7 @@ double within(double value, double least, double most, const char* flag) {
 void RunOptions::add_to(CLI::App& command) {
   command.add_option("--steps", steps, "Stop when this step is committed (default: never)")
       ->check(whole_number(0, kMaxSteps));
-  command.add_option("--name", name, "A name for the run, shown in its status");
+  command.add_option("--name", name, "A name for the run, by which commands and queries choose it");
   command.add_option("--copies", copies, "Machines that store each step (default 2)")
       ->check(whole_number(2, kMaxCopies));
   command.add_option("--keep-every", keep_every, "Keep every k-th step for queries and export")

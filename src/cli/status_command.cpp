@@ -4,6 +4,8 @@
 #include "cli/commands.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
+#include "cli/run_choice.h"
+#include "platform/http/http_pool.h"
 #include "query/records.h"
 
 namespace driftwell {
@@ -11,23 +13,23 @@ namespace {
 
 struct Options {
   std::string from;
+  std::string run;
   bool json = false;
 };
 
 // The same shape as /v1/status, as far as the folders can tell.
-Json status_of_folders(const RunFolder& folder) {
+Json status_of_folders(const RunFolder& folder, const std::string& name) {
   const StoppedPool pool(folder, {.read_only = true});
   const MetadataRecord metadata_record = pool.metadata_record();
-  pool.check_not_rolled_back(metadata_record.history());
   const pb::ClusterConfig& config = metadata_record.config;
-  const pb::Run& run = metadata_record.run();
+  const pb::Run& run = run_to_read(metadata_record, name);
+  const History& history = history_of(metadata_record.histories, run.id());
+  pool.check_not_rolled_back(metadata_record, run);
 
   Json status{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}, {"leader", nullptr}};
-  if (!metadata_record.history().empty()) status.update(commit_json(run, metadata_record.history().newest()));
-  status["run"] = {{"name", run.name()},
-                   {"state", run.state() == pb::Run::FAILED ? "failed" : "stopped"},
-                   {"failure", run.failure()},
-                   {"dt", run.physics().dt()}};
+  if (!history.empty()) status.update(commit_json(run, history.newest()));
+  status["run"] = run_json(config, metadata_record.histories, run);
+  status["run"]["state"] = status["run"]["stage"] = run.state() == pb::Run::FAILED ? "failed" : "stopped";
   status["kept"] = kept_step_numbers(config, run, metadata_record.histories);
   status["alerts"] = alert_texts(config);
   for (const pb::MemberEntry& member : config.members()) {
@@ -67,9 +69,12 @@ void print_run(const Json& status) {
   const Json run = field<Json>(status, "run");
   const std::string name = text(run, "name");
   std::string state = text(run, "state");
-  const Json last_step = field<Json>(run, "last_step");
-  if (state == "running" && !last_step.is_null() && status["step"] >= last_step) state = "at its last step";
+  if (text(run, "stage") == "finished") state = "at its last step";
+  if (text(run, "stage") == "queued") state = "queued";
   print_line("run", name.empty() ? state : fmt::format("{}, {}", name, state));
+  if (const Json parent = field<Json>(run, "parent"); !parent.is_null()) {
+    print_line("parent", fmt::format("{}, at step {}", text(parent, "name"), field<uint64_t>(parent, "step")));
+  }
   print_line("failure", text(run, "failure"));
   if (text(status, "digest").empty()) {
     print_line("step", "none is committed yet");
@@ -111,8 +116,10 @@ void show_status(const Options& options) {
   Json status;
   read_pool(
       options.from,
-      [&](const HttpClient& client) { status = Json::parse(expect_success(client.get("/v1/status")).body); },
-      [&](const RunFolder& folder) { status = status_of_folders(folder); });
+      [&](const HttpClient& client) {
+        status = Json::parse(expect_success(client.get(run_path(options.run) + "/status")).body);
+      },
+      [&](const RunFolder& folder) { status = status_of_folders(folder, options.run); });
   if (options.json) return fmt::print("{}\n", status.dump());
   print_run(status);
   print_servers(status);
@@ -127,6 +134,7 @@ void add_status_command(CLI::App& app) {
       .add_option("--from", options->from, "A run's or an operator's folder, or a URL with a token in DRIFTWELL_TOKEN")
       ->envname("DRIFTWELL_POOL")
       ->required();
+  add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
   command.add_flag("--json", options->json, "Print it as one line of JSON");
   command.callback([options] { show_status(*options); });
 }

@@ -56,9 +56,11 @@ class Export {
   std::optional<SpilledForces> forces_;
 };
 
-const pb::Commit& choose_commit(const ExportOptions& options, const StoppedPool& pool, const History& history) {
+const pb::Commit& choose_commit(const ExportOptions& options, const StoppedPool& pool,
+                                const MetadataRecord& metadata_record, const pb::Run& run) {
+  const History& history = history_of(metadata_record.histories, run.id());
   const bool known = options.step && !history.empty() && *options.step <= history.newest().step();
-  if (!known) pool.check_not_rolled_back(history);
+  if (!known) pool.check_not_rolled_back(metadata_record, run);
   if (history.empty()) throw InputError("no step has been committed yet");
   if (!options.step) return history.newest();
   if (!known) throw InputError("step {} is not committed: the newest is {}", *options.step, history.newest().step());
@@ -69,36 +71,43 @@ const pb::Commit& choose_commit(const ExportOptions& options, const StoppedPool&
 
 }  // namespace
 
-void export_live(const ExportOptions& options, const HttpClient& client) {
+pb::Commit export_live(const ExportOptions& options, const HttpClient& client) {
   std::optional<Export> out;
+  pb::Commit commit;
   download_step(
-      client, options.step ? std::optional(Step{*options.step}) : std::nullopt,
-      [&](const pb::StepHeader& header) { out.emplace(options, header.run(), header.commit()); },
+      client, options.run, options.step ? std::optional(Step{*options.step}) : std::nullopt,
+      [&](const pb::StepHeader& header) {
+        commit = header.commit();
+        out.emplace(options, header.run(), commit);
+      },
       [&](const Particles& slice) { out->add(slice); });
   out->finish();
+  return commit;
 }
 
 void export_stopped(const ExportOptions& options, const RunFolder& folder) {
   const StoppedPool pool(folder, {.read_only = true});
   const MetadataRecord metadata_record = pool.metadata_record();
   const pb::ClusterConfig& config = metadata_record.config;
-  const pb::Commit& commit = choose_commit(options, pool, metadata_record.history());
+  const pb::Run& chosen = run_to_read(metadata_record, options.run);
+  const pb::Run& run = options.step ? run_with_step(config, chosen, {*options.step}) : chosen;
+  const pb::Commit& commit = choose_commit(options, pool, metadata_record, run);
   const Step step{commit.step()};
-  const Physics physics = from_wire(metadata_record.run().physics());
+  const Physics physics = from_wire(run.physics());
 
-  for (const HeldVersion& held : pool.versions(metadata_record.run().id(), step)) {
+  for (const HeldVersion& held : pool.versions(run.id(), step)) {
     if (held.tally != from_wire(commit.tally())) continue;
     try {
-      Export out(options, metadata_record.run(), commit);
+      Export out(options, run, commit);
       for (const SliceInfo& info : held.slices) out.add(pool.load(physics, info).particles);
       return out.finish();
     } catch (const DataError& error) {
       spdlog::warn("{}", error.what());
     }
   }
-  const std::string loss = pool.describe_loss(config, metadata_record.run().id(), step, commit.tally().count());
-  const bool promised = &commit == &metadata_record.history().newest() ||
-                        steps_held_for(config, metadata_record.run().id(), {pb::Hold::KEPT}, step + 1).contains(step);
+  const std::string loss = pool.describe_loss(config, run.id(), step, commit.tally().count());
+  const bool promised = (&run == &chosen && &commit == &history_of(metadata_record.histories, run.id()).newest()) ||
+                        steps_held_for(config, run.id(), {pb::Hold::KEPT}, step + 1).contains(step);
   if (promised) throw DataError("{}", loss);
   throw InputError("step {} is no longer kept: {}", step.value, loss);
 }

@@ -6,19 +6,21 @@
 
 #include "cli/local/run_folder.h"
 #include "platform/http/http_client.h"
+#include "proto/pool.pb.h"
 
 namespace driftwell {
 
 struct ExportOptions {
   std::string out;
+  std::string run;               // A name or an ID, or empty for the default run.
   std::optional<uint64_t> step;  // The newest if unset.
   bool forces = false;
   size_t force_batch = 2'500'000;  // Particles in memory at a time: a little over what a small server owns.
   uint64_t particles_per_file = 0;
 };
 
-// On failure, both leave nothing behind.
-void export_live(const ExportOptions& options, const HttpClient& client);
+// On failure, both leave nothing behind. The first returns the commit of the step that it wrote.
+pb::Commit export_live(const ExportOptions& options, const HttpClient& client);
 void export_stopped(const ExportOptions& options, const RunFolder& folder);
 
 }  // namespace driftwell

@@ -17,11 +17,12 @@ class StepPrinter {
 
   struct Options {
     bool json = false;
-    double start_time = 0;  // Of step 0.
+    double start_time = 0;  // Of `start_step`.
     double dt = 0;
     std::optional<uint64_t> last_step;
     Clock::time_point started = Clock::now();  // When the command began.
     std::optional<double> first_energy;        // Of step 1, if that is not among the steps to print.
+    uint64_t start_step = 0;
   };
 
   explicit StepPrinter(const Options& options) : options_(options) {}

@@ -13,7 +13,6 @@
 #include "cli/scratch_folder.h"
 #include "cli/step_export.h"
 #include "cluster/state/runs.h"
-#include "platform/http/http_pool.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -28,6 +27,8 @@ struct Options {
   RunOptions run;
   std::optional<uint64_t> branch;
   bool replace = false;
+  std::string other_run;  // To branch from, or to replace.
+  bool json = false;
   fs::path scratch = ".";
 };
 
@@ -65,55 +66,97 @@ void apply_settings(const std::string& file, CLI::App& command) try {
   throw InputError("{}: {}", file, error.what());
 }
 
-// Puts the particles on the servers, unless they come from a model or from a step that the pool has.
-pb::Run prepare(RemotePool& pool, const pb::ClusterConfig& config, Options options) {
-  pb::Run settings = options.run.new_run();
-  if (options.branch) {
-    const Step step{*options.branch};
-    const pb::Run* parent = find_run(config, fetch_history(pool.client(), step, 0).run().id());
-    if (!parent) throw InputError("the pool has no run to branch from");
-    settings = branch_settings(*parent, step);
-    options.run.apply(settings);
-    if (auto run = branch_in_place(run_with_step(config, *parent, step), options.physics.choices, settings))
-      return *run;
-    spdlog::warn("step {} has to pass through this machine, since the new physics needs another grid", step.value);
-  }
-  std::optional<ScratchFolder> scratch;
-  if (!is_model(options.physics.ic)) scratch.emplace(options.scratch);
-  if (options.branch) {
-    options.physics.ic = scratch->path() / "branch.hdf5";
-    export_live({.out = options.physics.ic, .step = options.branch}, pool.client());
-  }
-  const InitialConditions ic = options.physics.resolve();
+// Puts the particles on the servers, unless they come from a model.
+pb::Run start_from(RemotePool& pool, const InitialConditions& ic, const pb::Run& settings, const Options& options) {
   pb::Run run = describe_run(ic, settings);
-  if (!ic.model) *run.mutable_initial() = to_wire(upload(pool, ic, run, scratch->path() / "slices"));
+  if (ic.model) return run;
+  const ScratchFolder scratch(options.scratch);
+  *run.mutable_initial() = to_wire(upload(pool, ic, run, scratch.path() / "slices"));
   return run;
+}
+
+pb::Run branch_from(RemotePool& pool, RunId parent_id, const Options& options) {
+  const Step step{*options.branch};
+  const pb::ClusterConfig config = pool.config();
+  const pb::Run* parent = find_run(config, parent_id);
+  if (!parent) throw InputError("the run to branch from has been deleted");
+  pb::Run settings = branch_settings(*parent, step);
+  options.run.apply(settings);
+  // The last step is inherited too, unless the branch would have nothing to compute.
+  if (!options.run.steps && parent->last_step() > step.value) settings.set_last_step(parent->last_step());
+  const pb::Run& source = run_with_step(config, *parent, step);
+  if (auto run = branch_in_place(source, options.physics.choices, settings)) return *run;
+
+  spdlog::warn("step {} has to pass through this machine, since the new physics needs another grid", step.value);
+  const ScratchFolder scratch(options.scratch);
+  PhysicsOptions physics = options.physics;
+  physics.ic = scratch.path() / "branch.hdf5";
+  const pb::Commit commit =
+      export_live({.out = physics.ic, .run = run_id_text(parent_id), .step = step.value}, pool.client());
+  *settings.mutable_parent_tally() = commit.tally();
+  return start_from(pool, physics.resolve(), settings, options);
+}
+
+// The leader checks this too, but only after an upload that may take an hour.
+void check_name_is_free(const RunList& runs, const Options& options, const ListedRun* replaced) {
+  for (const ListedRun& run : runs.all()) {
+    if (run.name == options.run.name && &run != replaced) {
+      throw InputError("the pool has a run named {} already: choose another --name, or replace that run", run.name);
+    }
+  }
 }
 
 void submit(const Options& options) {
   if (options.pool.empty()) throw InputError("--pool is required");
   if (options.branch && !options.physics.ic.empty()) throw InputError("give either --ic or --branch");
+  if (!options.other_run.empty() && !options.branch && !options.replace) {
+    throw InputError("--run names the run to branch from or to replace; the new run is named with --name");
+  }
   RemotePool pool(options.pool);
-  const pb::ClusterConfig config = pool.config();
+  pool.key();
+  const RunList runs = pool.runs();
+  const bool replaces = options.replace && !(runs.all().empty() && options.other_run.empty());
+  const ListedRun* replaced = replaces ? &runs.to_replace(options.other_run) : nullptr;
+  check_name_is_free(runs, options, replaced);
+
   pb::Command command;
-  command.mutable_submit()->set_replace(options.replace);
-  *command.mutable_submit()->mutable_run() = prepare(pool, config, options);
+  pb::Run& run = *command.mutable_submit()->mutable_run();
+  run = options.branch ? branch_from(pool, runs.to_read(options.other_run).id, options)
+                       : start_from(pool, options.physics.resolve(), options.run.new_run(), options);
+  if (replaced) {
+    spdlog::info("run {} will be replaced: {}", replaced->name, describe_contents(*replaced));
+    command.set_run(replaced->id);
+    command.mutable_submit()->set_replace(true);
+  }
   spdlog::info("{}", pool.command(command));
+
+  const RunList after = pool.runs();
+  if (const ListedRun* ahead = after.at_work();
+      ahead && ahead->id != run.id() && (!replaced || ahead->id != replaced->id)) {
+    spdlog::info("it waits for its turn while the pool works on run {}", ahead->name);
+  }
+  if (options.json) {
+    const auto added = std::ranges::find(after.all(), run.id(), &ListedRun::id);
+    const std::string name = added != after.all().end() ? added->name : run.name();
+    fmt::print("{}\n", Json{{"id", run_id_text(run.id())}, {"name", name}}.dump());
+  }
 }
 
 }  // namespace
 
 void add_submit_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = *app.add_subcommand("submit", "Start a run on a live pool");
+  CLI::App& command = *app.add_subcommand("submit", "Add a run to a live pool");
   command.add_option("settings", options->settings_file, "A TOML file whose keys are the names of these flags");
   add_pool_option(command, options->pool);
   options->physics.add_to(command);
   options->run.add_to(command);
-  command.add_option("--branch", options->branch, "Start from this kept step of the pool's run, and not from --ic")
+  command.add_option("--branch", options->branch, "Start from this kept step of a run, and not from --ic")
       ->check(whole_number(0, INT64_MAX));
-  command.add_flag("--replace", options->replace,
-                   "Stop the pool's run, and delete it once the new one has committed a step");
+  command.add_flag("--replace", options->replace, "Stop a run, and delete it once the new one has committed a step");
+  add_run_option(command, options->other_run,
+                 "The run to branch from (default: the default run) or to replace (default: the only one)");
+  command.add_flag("--json", options->json, "Print the new run's ID and name as one line of JSON");
   command.add_option("--scratch", options->scratch, "A folder with room for the particles of a file (default: .)");
   command.callback([options, &command] {
     if (!options->settings_file.empty()) apply_settings(options->settings_file, command);

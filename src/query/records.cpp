@@ -1,5 +1,9 @@
 #include "query/records.h"
 
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "cluster/state/holds.h"
+#include "cluster/state/runs.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -15,6 +19,24 @@ Json costs_json(const pb::Costs& costs) {
           {"slowest_busy_s", costs.slowest_busy_s()}, {"busiest_bytes", costs.busiest_bytes()},
           {"most_peers", costs.most_peers()},         {"migrants", costs.migrants()},
           {"most_particles", costs.most_particles()}, {"leader_messages", costs.leader_messages()}};
+}
+
+std::string state_text(const pb::Run& run) { return boost::algorithm::to_lower_copy(pb::Run::State_Name(run.state())); }
+
+// The state says what the operator asked for. The stage also says what has become of a running run.
+std::string stage_text(const pb::Run& run, const History& history) {
+  if (run.state() != pb::Run::RUNNING) return state_text(run);
+  if (!wants_steps(run, history)) return "finished";
+  return run.has_suspended_at() ? "queued" : "advancing";
+}
+
+Json parent_json(const pb::ClusterConfig& config, const pb::Run& run) {
+  if (run.parent_name().empty()) return nullptr;
+  const pb::Run* parent = find_run(config, run.parent());
+  return {{"name", run.parent_name()},
+          {"id", parent && !parent->hidden() ? Json(run_id_text(parent->id())) : Json()},
+          {"step", run.first_step()},
+          {"digest", from_wire(run.has_parent_tally() ? run.parent_tally() : run.initial()).state.hex()}};
 }
 
 }  // namespace
@@ -52,6 +74,60 @@ Json commit_json(const pb::Commit& commit, double time) {
 
 Json commit_json(const pb::Run& run, const pb::Commit& commit) {
   return commit_json(commit, time_of(run, Step{commit.step()}));
+}
+
+uint64_t snapshot_period(const pb::Run& run) {
+  const auto label = run.labels().find(kSnapshotEveryLabel);
+  return label == run.labels().end() ? 0 : std::strtoull(label->second.c_str(), nullptr, 10);
+}
+
+Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
+  if (run.id() == 0) return nullptr;
+  const Units units = units_of(run);
+  return {
+      {"id", run_id_text(run.id())},
+      {"name", run.name()},
+      {"model", run.model()},
+      {"state", state_text(run)},
+      {"stage", stage_text(run, history_of(histories, run.id()))},
+      {"failure", run.failure()},
+      {"parent", parent_json(config, run)},
+      {"first_step", run.first_step()},
+      {"last_step", run.has_last_step() ? Json(run.last_step()) : Json()},
+      {"start_time", run.start_time() - static_cast<double>(run.start_time_step()) * run.physics().dt()},
+      {"dt", run.physics().dt()},
+      {"G", run.physics().g()},
+      {"softening", run.physics().softening()},
+      {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},
+      {"accuracy", run.physics().accuracy()},
+      {"external", from_wire(run.physics()).external.texts()},
+      {"copies", copies_of(run)},
+      {"keep_every", run.keep_every()},
+      {"keep_bytes", run.keep_bytes()},
+      {"snapshot_every", snapshot_period(run)},
+      {"audit_share", run.audit_share()},
+      {"units", {{"length_cm", units.length_cm}, {"mass_g", units.mass_g}, {"velocity_cm_s", units.velocity_cm_s}}}};
+}
+
+Json run_list_json(const pb::ClusterConfig& config, const Histories& histories) {
+  Json runs = Json::array();
+  for (const pb::Run& run : config.runs()) {
+    if (run.hidden()) continue;
+    const History& history = history_of(histories, run.id());
+    Json json = run_json(config, histories, run);
+    json.update({{"default", run.id() == default_run(config, histories).id()},
+                 {"step", nullptr},
+                 {"time", nullptr},
+                 {"n", nullptr},
+                 {"digest", nullptr},
+                 {"kept_steps", steps_held_for(config, run.id(), {pb::Hold::KEPT}, history.end()).size()}});
+    if (!history.empty()) {
+      const Json newest = commit_json(run, history.newest());
+      for (const char* field : {"step", "time", "n", "digest"}) json[field] = newest[field];
+    }
+    runs.push_back(std::move(json));
+  }
+  return {{"runs", std::move(runs)}};
 }
 
 }  // namespace driftwell

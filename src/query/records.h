@@ -2,11 +2,17 @@
 #pragma once
 
 #include "base/ids.h"
+#include "cluster/state/history.h"
 #include "formats/units.h"
 #include "proto/pool.pb.h"
 #include "query/json.h"
 
 namespace driftwell {
+
+// The label of a run whose every k-th step is to be written as a snapshot, with k as its value.
+constexpr const char* kSnapshotEveryLabel = "snapshot_every";
+// That k, or 0.
+uint64_t snapshot_period(const pb::Run& run);
 
 double time_of(const pb::Run& run, Step step);
 Units units_of(const pb::Run& run);
@@ -17,5 +23,9 @@ bool has_diagnostics(const pb::Commit& commit);
 // docs/files.md lists the fields.
 Json commit_json(const pb::Commit& commit, double time);
 Json commit_json(const pb::Run& run, const pb::Commit& commit);
+
+// docs/api.md lists the fields. The first is null for a run whose ID is 0.
+Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
+Json run_list_json(const pb::ClusterConfig& config, const Histories& histories);
 
 }  // namespace driftwell

@@ -8,6 +8,7 @@
 #include "query/answers/run_answers.h"
 #include "query/answers/snapshots.h"
 #include "query/params.h"
+#include "query/run_routes.h"
 
 namespace driftwell {
 namespace {
@@ -66,8 +67,8 @@ struct QueryService::Parts {
   }
 
   // Equal requests share one answer.
-  HttpResponse answer_once(const Answerer& answerer, const HttpRequest& request) {
-    StepReader reader(pool, run_of(pool, request), request.captures.at("step"), asker_of(request));
+  HttpResponse answer_once(const PoolAccess& access, const Answerer& answerer, const HttpRequest& request) {
+    StepReader reader(access, access.run, request.captures.at("step"), asker_of(request));
     HttpResponse response =
         lend(answers.get(key_of(reader, request), kAnswersLast, [&] { return answerer(reader, room); }));
     commands.keep_askable(reader.key());
@@ -75,13 +76,13 @@ struct QueryService::Parts {
     return response;
   }
 
-  HttpResponse answer(Question question, const HttpRequest& request) {
+  HttpResponse answer(const PoolAccess& access, Question question, const HttpRequest& request) {
     Parameters parameters(request);
     const Answerer answerer = question(parameters);
     parameters.finish();
     for (bool is_first = true;; is_first = false) {
       try {
-        return metered(request, [&] { return answer_once(answerer, request); });
+        return metered(request, [&] { return answer_once(access, answerer, request); });
       } catch (const VersionChanged&) {
         if (!is_first) throw;
       } catch (const ClientGone&) {
@@ -158,27 +159,31 @@ std::vector<Route> QueryService::routes() {
   Parts& parts = *parts_;
   std::vector<Route> routes = embedded_routes();
   const auto add = [&](const char* method, const char* pattern, auto answer) {
-    routes.push_back({method, pattern, Role::researcher,
-                      [&parts, answer](const HttpRequest& request) { return answer(parts.pool, request); }});
+    add_run_route(routes, parts.pool, {method, pattern, Role::researcher}, answer);
   };
+  routes.push_back({"GET", "/v1/runs", Role::researcher,
+                    [&parts](const HttpRequest& request) { return answer_run_list(parts.pool, request); }});
   add("GET", "/v1/status", answer_status);
   add("GET", "/v1/history", answer_history);
   add("GET", "/v1/steps", answer_step_list);
   add("GET", "/v1/steps/{step}", answer_step);
   add("POST", "/v1/steps/{step}/pin", answer_pin);
+  add("DELETE", "/v1/steps/{step}/pin", answer_unpin);
   add("GET", "/v1/steps/{step}/download",
-      [&parts](auto&, auto& request) { return parts.answer(ask_download, request); });
-  add("GET", "/v1/snapshots", [&parts](auto&, auto& request) { return parts.snapshots.answer_list(request); });
-  add("GET", "/v1/snapshots/{name}", [&parts](auto&, auto& request) { return parts.snapshots.answer_file(request); });
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_download, request); });
+  add("GET", "/v1/snapshots",
+      [&parts](auto& pool, auto& request) { return parts.snapshots.answer_list(pool.view(), request); });
+  add("GET", "/v1/snapshots/{name}",
+      [&parts](auto& pool, auto& request) { return parts.snapshots.answer_file(pool.view(), request); });
 
   // Every GET that selects particles is also a POST, whose body is a list of IDs.
   const auto add_selecting = [&](const std::string& pattern, Role role, const auto& handler) {
-    routes.push_back({"GET", pattern, role, handler});
-    routes.push_back({"POST", pattern, role, handler, kMaxIdBytes});
+    add_run_route(routes, parts.pool, {"GET", pattern, role}, handler);
+    add_run_route(routes, parts.pool, {"POST", pattern, role, nullptr, kMaxIdBytes}, handler);
   };
   const auto add_question = [&](const std::string& name, Question question, Role role = Role::researcher) {
     add_selecting("/v1/steps/{step}/" + name, role,
-                  [&parts, question](const HttpRequest& request) { return parts.answer(question, request); });
+                  [&parts, question](auto& pool, auto& request) { return parts.answer(pool, question, request); });
   };
   add_question("particles", ask_particles);
   add_question("sums", ask_sums);
@@ -187,8 +192,8 @@ std::vector<Route> QueryService::routes() {
   add_question("projection", ask_projection);
   add_question("centres", ask_centres);
   add_question("force-check", ask_force_check, Role::administrator);
-  add_selecting("/v1/tracks", Role::researcher, [&parts](const HttpRequest& request) {
-    return parts.metered(request, [&] { return answer_tracks(parts.pool, parts.room, request); });
+  add_selecting("/v1/tracks", Role::researcher, [&parts](auto& pool, auto& request) {
+    return parts.metered(request, [&] { return answer_tracks(pool, parts.room, request); });
   });
   return routes;
 }

@@ -232,7 +232,7 @@ def test_openapi_lists_the_type_and_the_headers_of_each_answer(pool):
               "tracks": dict(ids=1)}
     for path, methods in paths.items():
         if "get" in methods and path.startswith("/v1/") and "{name}" not in path:
-            answer = fetch(pool, path.removeprefix("/v1/").format(step=2), **needed.get(path.split("/")[-1], {}))
+            answer = fetch(pool, path.removeprefix("/v1/").format(step=2, run="run-1"), **needed.get(path.split("/")[-1], {}))
             described = methods["get"]["responses"]["200"]
             assert answer.headers["Content-Type"] in described["content"], path
             assert {name for name in answer.headers if name.startswith("Driftwell-")} <= {*described.get("headers", ())}
@@ -247,7 +247,7 @@ def test_openapi_lists_the_parameters_that_each_query_takes(pool):
             parameters = [document["components"]["parameters"][p["$ref"].split("/")[-1]] if "$ref" in p else p
                           for p in operation.get("parameters", common)]
             if described := {p["name"] for p in parameters if p["in"] == "query"}:
-                url = f"{path.format(step='latest')}?{needed.get(path.split('/')[-1], '')}unknown=1"
+                url = f"{path.format(step='latest', run='run-1')}?{needed.get(path.split('/')[-1], '')}unknown=1"
                 body = b"1" if "requestBody" in operation else None
                 error = json.loads(pool.request(url, method=method.upper(), body=body).body)["error"]
                 assert set(error.partition("there are: ")[2].split(", ")) == described, path

@@ -14,6 +14,7 @@ pb::Run branch_settings(const pb::Run& parent, Step step) {
   settings.clear_name();
   settings.clear_model();
   settings.clear_initial();
+  settings.clear_parent_tally();
   settings.clear_state();
   settings.clear_failure();
   return settings;

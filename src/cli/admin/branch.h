@@ -9,7 +9,7 @@
 
 namespace driftwell {
 
-// The settings that a branch inherits from its parent: everything but the physics, the name and the last step.
+// The settings that a branch inherits from its parent: everything but the physics and the name.
 pb::Run branch_settings(const pb::Run& parent, Step step);
 
 // `source` is the run that computed the step. Returns nothing if the chosen physics needs another grid, so that the

@@ -131,6 +131,8 @@ std::string RemotePool::command(const pb::Command& command) {
   return nlohmann::json::parse(request("POST", kCommandPath, to_json(command)).body).value("message", "");
 }
 
+RunList RemotePool::runs() { return RunList(Json::parse(request("GET", "/v1/runs").body)); }
+
 void RemotePool::expect_run(RunId run) {
   pb::Command announcement;
   announcement.set_expect_run(run);

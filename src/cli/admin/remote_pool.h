@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "cli/run_choice.h"
 #include "platform/http/http_client.h"
 #include "proto/pool.pb.h"
 #include "proto/trust.pb.h"
@@ -46,6 +47,7 @@ class RemotePool {
   // From now on the servers take and keep the first step of this run.
   void expect_run(RunId run);
   pb::ClusterConfig config();
+  RunList runs();
 
  private:
   HttpClientConfig config_for(const std::string& url) const;

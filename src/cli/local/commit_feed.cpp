@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "cluster/state/runs.h"
 #include "platform/http/http_pool.h"
 
 namespace driftwell {
@@ -19,6 +20,23 @@ constexpr auto kPaceWithNews = 20ms;
 constexpr auto kPaceWithout = 100ms;
 // A server with no news may be cut off, so its word counts only when nobody has had any for this long.
 constexpr auto kQuiet = 500ms;
+
+// A run that has been deleted looks like one that has stopped and is hidden.
+std::optional<pb::HistoryPage> fetch(const HttpClient& client, RunId run, Step from) try {
+  try {
+    return fetch_history(client, run_id_text(run), from, kLongPollSeconds);
+  } catch (const HttpError& error) {
+    if (error.status != 404) throw;
+  }
+  pb::HistoryPage page;
+  page.set_pool_has_work(fetch_history(client, "", Step{UINT64_MAX}, 0).pool_has_work());
+  page.mutable_run()->set_id(run);
+  page.mutable_run()->set_state(pb::Run::STOPPED);
+  page.mutable_run()->set_hidden(true);
+  return page;
+} catch (const Error&) {
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -44,12 +62,7 @@ void CommitFeed::follow(size_t first_server, size_t stride) {
     const Step from = next_;
     const auto asked = Clock::now();
     lock.unlock();
-    std::optional<pb::HistoryPage> page;
-    try {
-      page = fetch_history(clients_[server], from, kLongPollSeconds);
-    } catch (const Error&) {
-      page.reset();
-    }
+    const std::optional<pb::HistoryPage> page = fetch(clients_[server], run_, from);
     lock.lock();
 
     const bool had_news = page && absorb(server, *page);
@@ -62,21 +75,21 @@ void CommitFeed::follow(size_t first_server, size_t stride) {
 bool CommitFeed::absorb(size_t server, const pb::HistoryPage& page) {
   last_answer_ = Clock::now();
   const Step before = next_;
-  const bool same_run = page.run().id() == run_;
   for (const pb::Commit& commit : page.commits()) {
-    if (!same_run || Step{commit.step()} < next_) continue;
+    if (Step{commit.step()} < next_) continue;
     *pending_.add_commits() = commit;
     next_ = Step{commit.step() + 1};
   }
   if (next_ > before) last_commit_ = last_answer_;
   if (next_ > before || last_answer_ - last_commit_ > kQuiet) {
     std::stable_partition(order_.begin(), order_.end(), [&](size_t other) { return other == server; });
-    if (same_run) *pending_.mutable_run() = page.run();
+    *pending_.mutable_run() = page.run();
     pending_.set_waiting(page.waiting());
     pending_.set_snapshots_pending(page.snapshots_pending());
+    pending_.set_pool_has_work(page.pool_has_work());
     changed_.notify_all();
   }
-  return same_run && !page.commits().empty();
+  return !page.commits().empty();
 }
 
 pb::HistoryPage CommitFeed::next(std::chrono::milliseconds timeout) {

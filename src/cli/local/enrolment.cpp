@@ -74,21 +74,21 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
     write_metadata_record(pool.open(folder.server_dir(member.name())).disk, metadata_record);
 }
 
-bool is_whole(const StoppedPool& pool, const MetadataRecord& metadata_record, Step step) {
-  const pb::Commit* commit = metadata_record.history().find(step);
-  const std::vector<HeldVersion> held = pool.versions(metadata_record.run().id(), step);
+bool is_whole(const StoppedPool& pool, const MetadataRecord& metadata_record, RunId run, Step step) {
+  const pb::Commit* commit = history_of(metadata_record.histories, run).find(step);
+  const std::vector<HeldVersion> held = pool.versions(run, step);
   return commit != nullptr && !held.empty() && held[0].tally == from_wire(commit->tally());
 }
 
 // With the checkpoint, or a model to make step 0 from, the pool can compute the newest commit again.
-void check_resumable(const StoppedPool& pool, const MetadataRecord& metadata_record) {
+void check_resumable(const StoppedPool& pool, const MetadataRecord& metadata_record, const pb::Run& run) {
+  const History& history = history_of(metadata_record.histories, run.id());
   const pb::ClusterConfig& config = metadata_record.config;
-  if (metadata_record.history().empty()) return;
-  const pb::Commit& newest = metadata_record.history().newest();
-  const pb::Run& run = metadata_record.run();
-  std::set<Step> sources = fallback_steps(config, run, metadata_record.history());
+  if (history.empty()) return;
+  const pb::Commit& newest = history.newest();
+  std::set<Step> sources = fallback_steps(config, run, history);
   sources.insert({newest.step()});
-  const auto is_stored = [&](Step step) { return is_whole(pool, metadata_record, step); };
+  const auto is_stored = [&](Step step) { return is_whole(pool, metadata_record, run.id(), step); };
   if (!run.model().empty() || std::ranges::any_of(sources, is_stored)) return;
   throw DataError("cannot resume: {}, and there is no whole checkpoint to compute it from",
                   pool.describe_loss(config, run.id(), Step{newest.step()}, newest.tally().count()));
@@ -116,6 +116,7 @@ MetadataRecord found_pool(const RunFolder& folder, const std::vector<pb::Server>
   MetadataRecord metadata_record;
   pb::Run& run = *metadata_record.config.add_runs() = describe_run(ic, settings);
   if (run.name().empty()) run.set_name("run-1");
+  run.set_number(1);
   metadata_record.config.set_runs_submitted(1);
   add_first_holds(metadata_record.config, run);
 
@@ -130,7 +131,7 @@ MetadataRecord found_pool(const RunFolder& folder, const std::vector<pb::Server>
 }
 
 MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server>& members,
-                           const std::function<void(pb::Run&, const History&)>& revise) {
+                           const std::function<RunId(MetadataRecord&)>& revise) {
   // A server that was started by hand may have outlived its run.
   std::vector<Descriptor> locks;
   std::vector<fs::path> surplus = folder.server_dirs();
@@ -140,9 +141,11 @@ MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server
 
   StoppedPool pool(folder, {});
   MetadataRecord metadata_record = pool.metadata_record();
-  pool.check_not_rolled_back(metadata_record.history());
-  check_resumable(pool, metadata_record);
-  revise(*find_run(metadata_record.config, metadata_record.run().id()), metadata_record.history());
+  const RunId resumed = revise(metadata_record);
+  for (const pb::Run& run : metadata_record.config.runs()) {
+    if (!run.hidden()) pool.check_not_rolled_back(metadata_record, run);
+    if (run.id() == resumed) check_resumable(pool, metadata_record, run);
+  }
 
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);
   gather_needed_steps(pool, metadata_record, recipients);

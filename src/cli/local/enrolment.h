@@ -17,9 +17,9 @@ namespace driftwell {
 MetadataRecord found_pool(const RunFolder& folder, const std::vector<pb::Server>& members, const InitialConditions& ic,
                           const pb::Run& settings, const std::function<void()>& poll);
 
-// `revise` may change the settings of the stopped run, given its commits, or throw. Nothing is changed before it
-// returns. The folders of servers that are no longer members are removed, last of all.
+// `revise` returns the run that must be able to go on, and may change its settings, or throw. No file is changed
+// before it returns. The folders of servers that are no longer members are removed, last of all.
 MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server>& members,
-                           const std::function<void(pb::Run&, const History&)>& revise);
+                           const std::function<RunId(MetadataRecord&)>& revise);
 
 }  // namespace driftwell

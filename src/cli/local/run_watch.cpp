@@ -79,12 +79,21 @@ void RunWatch::judge_end(const pb::HistoryPage& page) {
     running_ = Clock::now();
   }
   const bool stopped = Clock::now() - running_ > kLastCommitsAllowance;
-  if (stopped && run.state() == pb::Run::FAILED) {
+  if (stopped && run.state() == pb::Run::FAILED && !page.pool_has_work()) {
     if (!newest_) throw Error("the run failed before step 0: {}", run.failure());
     throw Error("the run stopped at step {}: {}", newest_->value, run.failure());
   }
   const bool at_last_step = run.has_last_step() && newest_ >= Step{run.last_step()};
-  finished_ = (stopped || at_last_step) && !page.snapshots_pending();
+  const bool has_ended = (stopped || at_last_step) && !page.snapshots_pending();
+  if (has_ended && page.pool_has_work() && Clock::now() - progressed_ > kLastCommitsAllowance &&
+      !std::exchange(told_of_others_, true)) {
+    printer_.clear_progress();
+    spdlog::info("this run has {}, and the pool goes on until its other runs end", run.hidden() ? "been deleted"
+                                                                                   : run.state() == pb::Run::FAILED
+                                                                                       ? "failed"
+                                                                                       : "ended");
+  }
+  finished_ = has_ended && !page.pool_has_work();
   if (finished_) printer_.clear_progress();
 }
 

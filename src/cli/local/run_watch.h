@@ -23,7 +23,7 @@ class RunWatch {
 
   // Takes in the news of a moment. Throws Error if the run has failed.
   void poll();
-  // Whether no more steps are to come, and their snapshots are written.
+  // Whether no more steps are to come, of this run or of another in the pool, and their snapshots are written.
   bool finished() const { return finished_; }
   std::optional<Step> newest() const { return newest_; }
 
@@ -46,6 +46,7 @@ class RunWatch {
   Clock::time_point running_ = Clock::now();  // When the run last looked as if it could advance.
   Clock::time_point warned_;
   std::string waiting_;
+  bool told_of_others_ = false;
   bool finished_ = false;
 };
 

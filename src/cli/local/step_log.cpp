@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/state/runs.h"
 #include "query/records.h"
 
 namespace driftwell {
@@ -28,6 +29,12 @@ LastLine find_last_line(const std::filesystem::path& file) {
 }
 
 }  // namespace
+
+std::filesystem::path step_log_file(const RunFolder& folder, const pb::ClusterConfig& config, RunId run) {
+  const pb::Run* found = find_run(config, run);
+  const bool is_first = found && found->number() <= 1;
+  return is_first ? folder.steps_file() : folder.root() / fmt::format("steps-{}.jsonl", run_id_text(run));
+}
 
 std::optional<Step> last_logged_step(const std::filesystem::path& file) { return find_last_line(file).step; }
 

@@ -7,9 +7,13 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "cli/local/run_folder.h"
 #include "proto/pool.pb.h"
 
 namespace driftwell {
+
+// steps.jsonl is the log of the run that the folder was made for. A later run has its ID in the name of its log.
+std::filesystem::path step_log_file(const RunFolder& folder, const pb::ClusterConfig& config, RunId run);
 
 std::optional<Step> last_logged_step(const std::filesystem::path& file);
 

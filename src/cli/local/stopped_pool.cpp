@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "cli/local/step_log.h"
+#include "cli/run_choice.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -50,7 +52,8 @@ MetadataRecord StoppedPool::metadata_record() const {
     best.promised = std::max(best.promised, one.promised);
     if (config_version(one.config) > config_version(best.config)) best.config = one.config;
   }
-  if (best.config.runs().empty()) throw DataError("no server's folder in {} knows of a run", run_.root().string());
+  if (best.config.runs().empty() && best.config.runs_submitted() == 0)
+    throw DataError("no server's folder in {} knows of a run", run_.root().string());
   for (const MetadataRecord& one : all) {
     for (const pb::Run& run : best.config.runs()) {
       History history = history_of(one.histories, run.id());
@@ -61,12 +64,14 @@ MetadataRecord StoppedPool::metadata_record() const {
   return best;
 }
 
-void StoppedPool::check_not_rolled_back(const History& history) const {
-  const std::optional<Step> logged = last_logged_step(run_.steps_file());
+void StoppedPool::check_not_rolled_back(const MetadataRecord& metadata_record, const pb::Run& run) const {
+  const History& history = history_of(metadata_record.histories, run.id());
+  const std::filesystem::path log = step_log_file(run_, metadata_record.config, run.id());
+  const std::optional<Step> logged = last_logged_step(log);
   if (!logged || newest_step(history) >= logged->value) return;
   throw DataError("step {} was committed, but the servers' folders know of {}: too many are missing or old. {}",
                   logged->value, history.empty() ? "no step" : fmt::format("none after {}", history.newest().step()),
-                  fmt::format("Restore them, or remove {} to accept the loss", run_.steps_file().string()));
+                  fmt::format("Restore them, or remove {} to accept the loss", log.string()));
 }
 
 std::vector<HeldVersion> StoppedPool::versions(RunId run, Step step) const {
@@ -117,6 +122,11 @@ std::string StoppedPool::describe_loss(const pb::ClusterConfig& config, RunId ru
                                  held.empty() ? 0 : held[0].tally.count, count, step.value);
   if (!absent.empty()) text += fmt::format(" (missing or empty folders: {})", fmt::join(absent, ", "));
   return text;
+}
+
+const pb::Run& run_to_read(const MetadataRecord& metadata_record, const std::string& name) {
+  const RunList runs(run_list_json(metadata_record.config, metadata_record.histories));
+  return *find_run(metadata_record.config, runs.to_read(name).id);
 }
 
 }  // namespace driftwell

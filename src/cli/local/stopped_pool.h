@@ -38,8 +38,8 @@ class StoppedPool {
   // The latest cluster configuration, the highest promise and the longest history of any folder. Throws DataError if
   // none has any.
   MetadataRecord metadata_record() const;
-  // Throws DataError if the run's own log shows a later commit than `history` does.
-  void check_not_rolled_back(const History& history) const;
+  // Throws DataError if the run's own log shows a later commit than the record does.
+  void check_not_rolled_back(const MetadataRecord& metadata_record, const pb::Run& run) const;
 
   // Those with the most particles first, and of those the latest.
   std::vector<HeldVersion> versions(RunId run, Step step) const;
@@ -53,5 +53,8 @@ class StoppedPool {
   Store::Options options_;
   std::vector<std::unique_ptr<ServerFolder>> folders_;
 };
+
+// The run with this name or ID, or the default run if it is empty. Throws InputError if there is none.
+const pb::Run& run_to_read(const MetadataRecord& metadata_record, const std::string& name);
 
 }  // namespace driftwell

@@ -110,12 +110,14 @@ std::set<Step> kept_steps(const pb::Retention& retention, RunId run, Step end) {
 void drop_one_kept_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end) {
   const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::KEPT);
   Hold& fine = **std::ranges::min_element(holds, {}, &Hold::stride);
-  if (holds.size() == 1) (*retention.add_holds() = fine).set_stride(2 * fine.stride());
+  // Each change of the run's schedule has left a stretch of steps with holds of its own.
+  const auto is_of_stretch = [last = range_of(fine).last](const Hold* hold) { return range_of(*hold).last == last; };
+  if (std::ranges::count_if(holds, is_of_stretch) == 1) (*retention.add_holds() = fine).set_stride(2 * fine.stride());
   const std::vector<Step> steps = steps_of(fine, end);
   const auto odd = std::ranges::find_if(steps, [&](Step step) { return step.value % (2 * fine.stride()) != 0; });
   if (odd == steps.end()) {
     return erase_holds(retention, [&, stride = fine.stride()](const Hold& hold) {
-      return hold.run() == run.id() && hold.reason() == Hold::KEPT && hold.stride() == stride;
+      return hold.run() == run.id() && hold.reason() == Hold::KEPT && hold.stride() == stride && is_of_stretch(&hold);
     });
   }
   fine.set_first(odd->value + 1);
@@ -248,7 +250,9 @@ uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInpu
 
 std::string describe_thinning(const pb::Retention& retention, const pb::Run& run) {
   uint64_t stride = 0;
-  for (const Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) stride = std::max(stride, hold->stride());
+  for (const Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) {
+    if (!hold->has_last()) stride = std::max(stride, hold->stride());
+  }
   if (stride <= run.keep_every()) return "";
   return fmt::format(
       "The kept steps of run {} outgrew their disk space, and are being thinned out evenly: one step in {} is sure to "

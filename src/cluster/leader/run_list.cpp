@@ -173,6 +173,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     if (const std::string name = fmt::format("run-{}", number); !find_run(config, name)) run.set_name(name);
   }
 
+  run.set_number(config.runs_submitted());
   run.set_suspended_at(0);
   run.set_replaces(old ? old->id() : 0);
   run.clear_hidden();

@@ -125,6 +125,22 @@ void add_first_holds(pb::ClusterConfig& config, const pb::Run& run) {
   add_kept_hold(config, run, run.first_step());
 }
 
+void change_holds(pb::ClusterConfig& config, const pb::Run& before, const pb::Run& run, Step next) {
+  const bool new_schedule = run.keep_every() != before.keep_every();
+  auto& holds = *config.mutable_retention()->mutable_holds();
+  const auto is_kept = [&](const pb::Hold& hold) { return hold.run() == run.id() && hold.reason() == pb::Hold::KEPT; };
+  const auto is_obsolete = [&](const pb::Hold& hold) {
+    return new_schedule && is_kept(hold) && hold.first() >= next.value;
+  };
+  holds.erase(std::remove_if(holds.begin(), holds.end(), is_obsolete), holds.end());
+  for (pb::Hold& hold : holds) {
+    if (!is_kept(hold)) continue;
+    hold.set_copies(copies_of(run));
+    if (new_schedule && !hold.has_last()) hold.set_last(next.value - 1);
+  }
+  if (new_schedule) add_kept_hold(config, run, next.value);
+}
+
 void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
   if (config.runs().empty() || config.has_retention()) return;
   pb::Run& run = *config.mutable_runs(0);

@@ -44,6 +44,8 @@ Retention store_retention(const pb::ClusterConfig& config, const Version& commit
 
 // Adds the holds with which every run starts: its first step, its recent steps, and every k-th.
 void add_first_holds(pb::ClusterConfig& config, const pb::Run& run);
+// Makes the holds follow a change of the run's settings. Steps before `next` that are kept stay kept.
+void change_holds(pb::ClusterConfig& config, const pb::Run& before, const pb::Run& run, Step next);
 // Turns what version 0.1 kept into holds. `floor` is its oldest recent step. Does nothing to a newer configuration.
 void upgrade_to_holds(pb::ClusterConfig& config, Step floor);
 

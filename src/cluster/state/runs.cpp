@@ -1,5 +1,7 @@
 #include "cluster/state/runs.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace driftwell {
@@ -30,6 +32,14 @@ const pb::Run* find_run(const pb::ClusterConfig& config, std::string_view name) 
   return found == config.runs().end() ? nullptr : &*found;
 }
 
+const pb::Run* find_run_by_name_or_id(const pb::ClusterConfig& config, std::string_view text) {
+  const pb::Run* by_id =
+      last_run_that(config, [&](const pb::Run& run) { return !run.hidden() && run_id_text(run.id()) == text; });
+  return by_id ? by_id : find_run(config, text);
+}
+
+std::string run_id_text(RunId id) { return fmt::format("{:016x}", id); }
+
 const pb::Run& active_run(const pb::ClusterConfig& config) {
   return or_none(last_run_that(config, [](const pb::Run& run) { return !run.has_suspended_at(); }));
 }
@@ -54,6 +64,20 @@ const pb::Run& run_with_step(const pb::ClusterConfig& config, const pb::Run& run
   const auto has_step = [&](const pb::Run* ancestor) { return ancestor->first_step() <= step.value; };
   const auto found = std::find_if(lineage.rbegin(), lineage.rend(), has_step);
   return found == lineage.rend() ? run : **found;
+}
+
+std::vector<const pb::Commit*> commits_since(const pb::ClusterConfig& config, const pb::Run& run,
+                                             const Histories& histories, Step from) {
+  std::vector<const pb::Commit*> commits = history_of(histories, run.id()).since(from);
+  uint64_t end = run.first_step();
+  const std::vector<const pb::Run*> lineage = lineage_of(config, run);
+  for (auto ancestor = lineage.rbegin() + 1; ancestor != lineage.rend() && from.value < end; ++ancestor) {
+    std::vector<const pb::Commit*> earlier = history_of(histories, (*ancestor)->id()).since(from);
+    std::erase_if(earlier, [&](const pb::Commit* commit) { return commit->step() >= end; });
+    commits.insert(commits.begin(), earlier.begin(), earlier.end());
+    end = std::min(end, (*ancestor)->first_step());
+  }
+  return commits;
 }
 
 std::vector<std::string> alert_texts(const pb::ClusterConfig& config) {

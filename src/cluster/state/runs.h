@@ -23,6 +23,9 @@ inline uint32_t copies_of(const pb::Run& run) { return std::max(run.copies(), 2U
 const pb::Run* find_run(const pb::ClusterConfig& config, RunId id);
 pb::Run* find_run(pb::ClusterConfig& config, RunId id);
 const pb::Run* find_run(const pb::ClusterConfig& config, std::string_view name);
+// Finds a run that is not hidden, by what a user calls it: its name, or its ID as `run_id_text` writes it.
+const pb::Run* find_run_by_name_or_id(const pb::ClusterConfig& config, std::string_view text);
+std::string run_id_text(RunId id);
 
 // These return a run whose ID is 0 if there is none.
 const pb::Run& active_run(const pb::ClusterConfig& config);
@@ -34,6 +37,10 @@ const pb::Run& run_with_step(const pb::ClusterConfig& config, const pb::Run& run
 
 // The run and those of its ancestors that the pool still has, the oldest first.
 std::vector<const pb::Run*> lineage_of(const pb::ClusterConfig& config, const pb::Run& run);
+
+// The run's commits from `from` on, with those that it shares with its ancestors. Rising.
+std::vector<const pb::Commit*> commits_since(const pb::ClusterConfig& config, const pb::Run& run,
+                                             const Histories& histories, Step from);
 
 std::vector<std::string> alert_texts(const pb::ClusterConfig& config);
 

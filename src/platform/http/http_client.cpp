@@ -125,11 +125,11 @@ class Transfer {
   SteadyClock::time_point last_progress_ = SteadyClock::now();
 };
 
-std::string escape(const std::string& text) {
+}  // namespace
+
+std::string url_escape(const std::string& text) {
   return CurlText(curl_easy_escape(nullptr, text.c_str(), static_cast<int>(text.size())), curl_free).get();
 }
-
-}  // namespace
 
 ServerUrl ServerUrl::parse(const std::string& text) {
   const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> url(curl_url(), curl_url_cleanup);
@@ -179,7 +179,7 @@ std::string http_target(const std::string& path, const StringMap& parameters) {
   std::string target = path;
   char separator = '?';
   for (const auto& [name, value] : parameters) {
-    target += std::exchange(separator, '&') + escape(name) + '=' + escape(value);
+    target += std::exchange(separator, '&') + url_escape(name) + '=' + url_escape(value);
   }
   return target;
 }

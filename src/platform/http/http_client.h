@@ -63,5 +63,7 @@ HttpResponse expect_success(HttpResponse response);
 
 // `path`, and the parameters escaped as a query string.
 std::string http_target(const std::string& path, const StringMap& parameters);
+// Makes any text fit to be one segment of a path, or a parameter.
+std::string url_escape(const std::string& text);
 
 }  // namespace driftwell

@@ -21,7 +21,8 @@ using SteadyClock = std::chrono::steady_clock;
 // The page turns to other servers when its own dies, so browsers may call from any origin. That gives a hostile site
 // nothing: the only credential is the token, which a browser never sends by itself.
 const StringMap kCrossOrigin{{"Access-Control-Allow-Origin", "*"}, {"Access-Control-Expose-Headers", "*"}};
-const StringMap kPreflight{{"Access-Control-Allow-Headers", "Authorization, Content-Type"},
+const StringMap kPreflight{{"Access-Control-Allow-Methods", "GET, POST, DELETE"},
+                           {"Access-Control-Allow-Headers", "Authorization, Content-Type"},
                            {"Access-Control-Max-Age", "3600"}};
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 

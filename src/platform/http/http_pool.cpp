@@ -24,8 +24,11 @@ void take_frames(Bytes& pending, const std::function<void(ByteView)>& on_frame) 
 
 }  // namespace
 
-pb::HistoryPage fetch_history(const HttpClient& client, Step from, double wait_s) {
-  const std::string target = fmt::format("/v1/history?format=protobuf&from={}&wait={}", from.value, wait_s);
+std::string run_path(const std::string& run) { return run.empty() ? "/v1" : "/v1/runs/" + url_escape(run); }
+
+pb::HistoryPage fetch_history(const HttpClient& client, const std::string& run, Step from, double wait_s) {
+  const std::string target =
+      fmt::format("{}/history?format=protobuf&from={}&wait={}", run_path(run), from.value, wait_s);
   return parse<pb::HistoryPage>(expect_success(client.get(target)).body);
 }
 
@@ -38,7 +41,7 @@ HttpResponse request_patiently(const HttpClient& client, const std::string& meth
   }
 }
 
-void download_step(const HttpClient& client, std::optional<Step> step,
+void download_step(const HttpClient& client, const std::string& run, std::optional<Step> step,
                    const std::function<void(const pb::StepHeader&)>& on_header,
                    const std::function<void(Particles)>& on_slice) {
   std::optional<Tally> expected;
@@ -54,7 +57,8 @@ void download_step(const HttpClient& client, std::optional<Step> step,
     expected = from_wire(header.commit().tally());
     on_header(header);
   };
-  const std::string target = fmt::format("/v1/steps/{}/download", step ? std::to_string(step->value) : "newest");
+  const std::string target =
+      fmt::format("{}/steps/{}/download", run_path(run), step ? std::to_string(step->value) : "newest");
   request_patiently(client, "GET", target, {}, [&](ByteView bytes) {
     pending += bytes;
     take_frames(pending, on_frame);

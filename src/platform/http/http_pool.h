@@ -11,9 +11,12 @@
 
 namespace driftwell {
 
+// The start of the paths about a run. Here and below, `run` is a name or an ID, or empty for the default run.
+std::string run_path(const std::string& run);
+
 // The commits from `from` on, in order; a long list comes in parts. If there is none yet, waits up to `wait_s` for one,
 // or for the run to stop or go on, or for its snapshots to be written.
-pb::HistoryPage fetch_history(const HttpClient& client, Step from, double wait_s);
+pb::HistoryPage fetch_history(const HttpClient& client, const std::string& run, Step from, double wait_s);
 
 // Repeats the request for a while if it is refused for now (429 and 503). Returns a 2xx response.
 HttpResponse request_patiently(const HttpClient& client, const std::string& method, const std::string& target,
@@ -21,7 +24,7 @@ HttpResponse request_patiently(const HttpClient& client, const std::string& meth
 
 // Passes a whole step on, slice by slice; the newest if `step` is empty. Returns only if the slices add up to the
 // commit's tally, and throws DataError if not.
-void download_step(const HttpClient& client, std::optional<Step> step,
+void download_step(const HttpClient& client, const std::string& run, std::optional<Step> step,
                    const std::function<void(const pb::StepHeader&)>& on_header,
                    const std::function<void(Particles)>& on_slice);
 

@@ -85,6 +85,14 @@ void Commands::pin(const StepKey& step, std::chrono::seconds duration, const std
   until = std::max<Instant>(until, asked + duration);
 }
 
+void Commands::unpin(const StepKey& step, const std::string& owner) {
+  pb::Command command;
+  command.set_run(step.run);
+  command.mutable_unpin()->set_step(step.step.value);
+  command.mutable_unpin()->set_owner(owner);
+  if (send(command).outcome() != pb::Reply::DONE) throw HttpError(503, "the pool has no leader to release the pin");
+}
+
 Duration Commands::available_for(const StepKey& step) const {
   const Instant now = watch_.now();
   const Duration by_view = watch_.view()->for_run(step.run).available_for(step.step, now);

@@ -23,6 +23,8 @@ class Commands {
   bool will_stay(const StepKey& step) const;
   // Both throw a 410 if the step is gone, a 429 if too many are pinned, and a 503 if there is no leader to ask.
   void pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner = "");
+  // Ends this owner's pin, if it has one. Throws a 503 if there is no leader to ask.
+  void unpin(const StepKey& step, const std::string& owner);
   // Makes sure that a step can be asked for for 30 s more. A kept step needs no pin for that. Another is pinned
   // briefly, and usually before it has to be, so that the query need not wait.
   void keep_askable(const StepKey& step);

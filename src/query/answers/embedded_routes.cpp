@@ -1,6 +1,7 @@
 #include <filesystem>
 
 #include "query/answers/embedded.h"
+#include "query/run_routes.h"
 
 namespace driftwell {
 namespace {
@@ -24,7 +25,8 @@ std::vector<Route> embedded_routes() {
   std::vector<Route> routes;
   for (const auto& [file, contents] : embedded_files()) {
     if (file.ends_with("/openapi.json")) {
-      routes.push_back(serve_file("/v1/openapi.json", Role::researcher, file, contents));
+      static const Bytes kDescription = describe_run_routes(contents);
+      routes.push_back(serve_file("/v1/openapi.json", Role::researcher, file, kDescription));
       continue;
     }
     routes.push_back(serve_file(file.substr(kPageFolder.size()), Role::anyone, file, contents));

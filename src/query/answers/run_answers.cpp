@@ -8,8 +8,6 @@
 #include "query/answers/parameters.h"
 #include "query/answers/snapshots.h"
 #include "query/records.h"
-#include "store/wire.h"
-#include "world/physics.h"
 
 namespace driftwell {
 namespace {
@@ -24,25 +22,29 @@ constexpr uint64_t kLongestPinSeconds = 3600;
 
 std::string lower(const std::string& name) { return boost::algorithm::to_lower_copy(name); }
 
-Json describe(const pb::Run& run) {
-  if (run.id() == 0) return nullptr;
-  const Units units = units_of(run);
-  return {
-      {"id", fmt::format("{:016x}", run.id())},
-      {"name", run.name()},
-      {"model", run.model()},
-      {"state", lower(pb::Run::State_Name(run.state()))},
-      {"failure", run.failure()},
-      {"last_step", run.has_last_step() ? Json(run.last_step()) : Json()},
-      {"start_time", run.start_time()},
-      {"dt", run.physics().dt()},
-      {"G", run.physics().g()},
-      {"softening", run.physics().softening()},
-      {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},
-      {"accuracy", run.physics().accuracy()},
-      {"external", from_wire(run.physics()).external.texts()},
-      {"keep_every", run.keep_every()},
-      {"units", {{"length_cm", units.length_cm}, {"mass_g", units.mass_g}, {"velocity_cm_s", units.velocity_cm_s}}}};
+Json describe_run(const PoolView& view) { return run_json(*view.config, view.histories, view.run()); }
+
+// `view.waiting` is about the active run, or about the whole pool if that has no leader.
+std::string why_waiting(const PoolView& view) {
+  const pb::Run& active = active_run(*view.config);
+  if (view.leader == 0 || active.id() == 0 || active.id() == view.selected) return view.waiting;
+  if (!wants_steps(view.run(), view.history())) return "";
+  if (!wants_steps(active, history_of(view.histories, active.id()))) return "it is about to start";
+  return fmt::format("it waits for its turn while the pool works on run {}", active.name());
+}
+
+// Whether a client that follows the run has news other than a commit.
+bool has_changed(const PoolView& before, const PoolView& now) {
+  const auto default_id = [](const PoolView& view) { return default_run(*view.config, view.histories).id(); };
+  return is_at_rest(now) != is_at_rest(before) || snapshots_pending(now) != snapshots_pending(before) ||
+         now.run().state() == pb::Run::FAILED || default_id(now) != default_id(before);
+}
+
+// Whether any run has steps to compute or snapshots to write.
+bool pool_has_work(const PoolView& view) {
+  return any_snapshots_pending(view) || std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) {
+           return wants_steps(run, history_of(view.histories, run.id()));
+         });
 }
 
 Json describe(const pb::Shortfall& shortfall) {
@@ -131,27 +133,27 @@ HttpResponse about_step(Json json, const StepReader& reader) {
 HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
   pool.watch.trusted_view();
   const auto reply = pool.commands.status(kStatusLasts);
-  const ViewPtr view = pool.watch.trusted_view();
-  const pb::ClusterConfig& config = *view->config;
+  const PoolView view = pool.view();
+  const pb::ClusterConfig& config = *view.config;
   Json json{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}};
-  if (!view->history().empty()) json.update(commit_json(view->run(), view->history().newest()));
-  json.update({{"leader", name_of(*view, view->leader)},
-               {"server", name_of(*view, view->self)},
+  if (!view.history().empty()) json.update(commit_json(view.run(), view.history().newest()));
+  json.update({{"leader", name_of(view, view.leader)},
+               {"server", name_of(view, view.self)},
                {"query_cpu_s", pool.engine.usage().cpu_seconds},
                {"query_cpu_from_run_s", pool.engine.usage().seconds_from_run},
-               {"run", describe(view->run())},
-               {"steps_per_hour", steps_per_hour(view->history())},
-               {"waiting", view->waiting},
-               {"waiting_for", view->waiting_for},
-               {"oldest", oldest_recent_step(config, view->selected).value},
-               {"kept", kept_step_numbers(config, view->run(), view->histories)},
+               {"run", describe_run(view)},
+               {"steps_per_hour", steps_per_hour(view.history())},
+               {"waiting", why_waiting(view)},
+               {"waiting_for", view.waiting_for},
+               {"oldest", oldest_recent_step(config, view.selected).value},
+               {"kept", kept_step_numbers(config, view.run(), view.histories)},
                {"alerts", alert_texts(config)},
                {"short_of_copies", describe(config.retention().shortfall())},
-               {"servers", describe_servers(*view, *reply)}});
+               {"servers", describe_servers(view, *reply)}});
   HttpResponse response = json_response(json);
   // The header promises that the step will last, which a server that has long been cut off cannot know.
-  if (!view->history().empty() && pool.commands.will_stay({view->selected, Step{view->history().newest().step()}})) {
-    response.headers[kStepHeader] = std::to_string(view->history().newest().step());
+  if (!view.history().empty() && pool.commands.will_stay({view.selected, Step{view.history().newest().step()}})) {
+    response.headers[kStepHeader] = std::to_string(view.history().newest().step());
   }
   return response;
 }
@@ -164,55 +166,63 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request) 
   const std::string format = parameters.choice("format", {"json", "protobuf"});
   parameters.finish();
 
-  const ViewPtr before = pool.watch.trusted_view();
+  const PoolView before = pool.view();
   const std::chrono::duration<double> longest(wait.empty() ? 0 : std::clamp(wait[0], 0.0, kLongestWaitSeconds));
-  const ViewPtr view = pool.watch.wait(std::chrono::duration_cast<Duration>(longest), [&](const PoolView& now) {
-    return has_shown(now, Step{from}) || is_at_rest(now) != is_at_rest(*before) ||
-           snapshots_pending(now) != snapshots_pending(*before) || now.run().state() == pb::Run::FAILED;
-  });
-  std::vector<const pb::Commit*> commits = view->history().since(Step{from});
+  const auto has_news = [&](const PoolView& newest) {
+    const PoolView now = newest.for_run(pool.run);
+    return has_shown(now.for_step(Step{from}), Step{from}) || has_changed(before, now);
+  };
+  const PoolView view = pool.watch.wait(std::chrono::duration_cast<Duration>(longest), has_news)->for_run(pool.run);
+  std::vector<const pb::Commit*> commits = commits_since(*view.config, view.run(), view.histories, Step{from});
   if (points) commits = thin_out(commits, *points);
   commits.resize(std::min<size_t>(commits.size(), kCommitsAPage));
 
-  const pb::Run& run = view->run();
+  const pb::Run& run = view.run();
   if (format == "json") {
     Json described = Json::array();
-    for (const pb::Commit* commit : commits) described.push_back(commit_json(run, *commit));
-    return json_response({{"run", describe(run)}, {"waiting", view->waiting}, {"commits", std::move(described)}});
+    for (const pb::Commit* commit : commits) {
+      described.push_back(commit_json(run_with_step(*view.config, run, {commit->step()}), *commit));
+    }
+    return json_response(
+        {{"run", describe_run(view)}, {"waiting", why_waiting(view)}, {"commits", std::move(described)}});
   }
   pb::HistoryPage page;
   *page.mutable_run() = run;
   for (const pb::Commit* commit : commits) *page.add_commits() = *commit;
-  page.set_waiting(view->waiting);
-  page.set_snapshots_pending(snapshots_pending(*view));
+  page.set_waiting(why_waiting(view));
+  page.set_pool_has_work(pool_has_work(view));
+  page.set_snapshots_pending(snapshots_pending(view));
   return {.content_type = "application/x-protobuf", .body = page.SerializeAsString()};
 }
 
 HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request) {
   Parameters(request).finish();
-  const ViewPtr view = pool.watch.trusted_view();
-  const pb::ClusterConfig& config = *view->config;
+  const PoolView view = pool.view();
+  const pb::ClusterConfig& config = *view.config;
   Json kept = Json::array();
-  for (const pb::Run* run : lineage_of(config, view->run())) {
-    const Step end = run == &view->run() ? view->history().end() : Step{view->run().first_step()};
+  for (const pb::Run* run : lineage_of(config, view.run())) {
+    const Step end = run == &view.run() ? view.history().end() : Step{view.run().first_step()};
     const std::set<Step> scheduled = steps_held_for(config, run->id(), {pb::Hold::KEPT}, end);
-    const std::set<Step> pinned = steps_held_for(config, run->id(), {pb::Hold::PIN}, end);
+    std::set<Step> pinned;  // By a client. The pool pins many steps briefly for its own promises.
+    for (const pb::Hold& hold : config.retention().holds()) {
+      if (hold.run() == run->id() && !hold.owner().empty()) pinned.insert({hold.first()});
+    }
     for (const Step step : lasting_steps(config, run->id(), end)) {
-      if (&run_with_step(config, view->run(), step) != run) continue;
+      if (&run_with_step(config, view.run(), step) != run) continue;
       kept.push_back({{"step", step.value},
                       {"time", time_of(*run, step)},
                       {"scheduled", scheduled.contains(step)},
                       {"pinned", pinned.contains(step)}});
     }
   }
-  return json_response({{"oldest", oldest_recent_step(config, view->selected).value},
-                        {"newest", view->history().empty() ? Json() : Json(view->history().newest().step())},
+  return json_response({{"oldest", oldest_recent_step(config, view.selected).value},
+                        {"newest", view.history().empty() ? Json() : Json(view.history().newest().step())},
                         {"kept", kept}});
 }
 
 HttpResponse answer_step(const PoolAccess& pool, const HttpRequest& request) {
   Parameters(request).finish();
-  StepReader reader(pool, run_of(pool, request), request.captures.at("step"), asker_of(request));
+  StepReader reader(pool, pool.run, request.captures.at("step"), asker_of(request));
   reader.map();  // Throws a 503 unless the whole step is within reach.
   return about_step(Json::object(), reader);
 }
@@ -221,9 +231,24 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   Parameters parameters(request);
   const std::chrono::seconds duration(parameters.whole("seconds", 1, kLongestPinSeconds).value_or(600));
   parameters.finish();
-  const StepReader reader(pool, run_of(pool, request), request.captures.at("step"), asker_of(request));
+  const StepReader reader(pool, pool.run, request.captures.at("step"), asker_of(request));
   pool.commands.pin(reader.key(), duration, request.caller.name);
   return about_step({{"pinned_s", duration.count()}}, reader);
+}
+
+HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
+  Parameters(request).finish();
+  const Step step = parse_step(request.captures.at("step"));
+  const PoolView view = pool.view();
+  if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet");
+  pool.commands.unpin({view.for_step(step).selected, step}, request.caller.name);
+  return json_response({{"step", step.value}, {"pinned_s", 0}});
+}
+
+HttpResponse answer_run_list(const PoolAccess& pool, const HttpRequest& request) {
+  Parameters(request).finish();
+  const PoolView view = pool.view();
+  return json_response(run_list_json(*view.config, view.histories));
 }
 
 }  // namespace driftwell

@@ -10,5 +10,7 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request);
 HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request);
 HttpResponse answer_step(const PoolAccess& pool, const HttpRequest& request);
 HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request);
+HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request);
+HttpResponse answer_run_list(const PoolAccess& pool, const HttpRequest& request);
 
 }  // namespace driftwell

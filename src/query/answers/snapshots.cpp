@@ -20,7 +20,8 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr const char* kUser = "scheduled snapshots";
-constexpr const char* kNextNote = "snapshot_next";  // "RUN STEP": all before that step have been dealt with.
+// Has a line "RUN STEP" for each run, which says that all snapshots before that step have been dealt with.
+constexpr const char* kNextNote = "snapshot_next";
 constexpr std::string_view kPrefix = "snapshot_", kSuffix = ".hdf5";
 constexpr auto kWritingTime = 10min;
 constexpr auto kListingTime = 5s;
@@ -30,25 +31,66 @@ constexpr uint64_t kMaxPinnedAhead = 16;
 constexpr uint64_t kBytesPerParticle = 80;
 constexpr uint64_t kDiskShare = 4;  // A file may take one part in so many of the free disk; the run needs the rest.
 
-uint64_t every(const pb::Run& run) {
-  const auto label = run.labels().find(kSnapshotEveryLabel);
-  return label == run.labels().end() ? 0 : std::strtoull(label->second.c_str(), nullptr, 10);
-}
-
-std::string note_prefix(const pb::Run& run) { return fmt::format("{:016x} ", run.id()); }
-
-Step next_due(const PoolView& view) {
-  const pb::ClusterConfig& config = *view.config;
-  const auto note = config.notes().find(kNextNote);
-  const std::string prefix = note_prefix(view.run());
-  const bool has_begun = note != config.notes().end() && note->second.starts_with(prefix);
-  const uint64_t next =
-      has_begun ? std::strtoull(note->second.c_str() + prefix.size(), nullptr, 10) : view.run().first_step();
-  const uint64_t period = std::max<uint64_t>(every(view.run()), 1);
+Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
+  uint64_t next = run.first_step();
+  if (const auto note = config.notes().find(kNextNote); note != config.notes().end()) {
+    const std::string start = run_id_text(run.id()) + " ";
+    const size_t line = note->second.find(start);
+    if (line != std::string::npos) next = std::strtoull(note->second.c_str() + line + start.size(), nullptr, 10);
+  }
+  const uint64_t period = std::max<uint64_t>(snapshot_period(run), 1);
   return Step{(next + period - 1) / period * period};
 }
 
-bool is_own_duty(const PoolView& view) { return view.leader == view.self && snapshots_pending(view); }
+std::string note_after(const pb::ClusterConfig& config, RunId written, Step step) {
+  std::string note;
+  for (const pb::Run& run : config.runs()) {
+    const Step next = run.id() == written ? step + 1 : next_due(config, run);
+    if (snapshot_period(run) > 0) note += fmt::format("{} {}\n", run_id_text(run.id()), next.value);
+  }
+  return note;
+}
+
+// A hidden run needs only the snapshots that its branches share.
+Step end_of_snapshots(const PoolView& view, const pb::Run& run) {
+  const Step end = history_of(view.histories, run.id()).end();
+  if (!run.hidden()) return end;
+  Step shared;
+  for (const pb::Run& other : view.config->runs()) {
+    if (other.parent() == run.id()) shared = std::max(shared, Step{other.first_step()});
+  }
+  return std::min(end, shared);
+}
+
+bool is_pending(const PoolView& view, const pb::Run& run) {
+  return snapshot_period(run) > 0 && next_due(*view.config, run) < end_of_snapshots(view, run);
+}
+
+// The runs take turns, so that one with a long backlog, or with a step that cannot be read, holds up no other.
+const pb::Run& next_pending_run(const PoolView& view, RunId last) {
+  std::map<RunId, const pb::Run*> pending;
+  for (const pb::Run& run : view.config->runs()) {
+    if (is_pending(view, run)) pending[run.id()] = &run;
+  }
+  DW_CHECK(!pending.empty());
+  const auto next = pending.upper_bound(last);
+  return *(next == pending.end() ? pending.begin() : next)->second;
+}
+
+bool is_own_duty(const PoolView& view) { return view.leader == view.self && any_snapshots_pending(view); }
+
+// The run that wrote a snapshot of the selected run. A branch and its parent both have the step at which they part, but
+// they split it into different files, so only one of them may count.
+const pb::Run& writer_of(const PoolView& view, const std::string& name) {
+  const Step step{std::strtoull(name.c_str() + kPrefix.size(), nullptr, 10)};
+  const std::vector<const pb::Run*> lineage = lineage_of(*view.config, view.run());
+  for (auto run = lineage.rbegin(); run != lineage.rend(); ++run) {
+    const uint64_t period = snapshot_period(**run);
+    const bool is_scheduled = period > 0 && step.value % period == 0;
+    if (step.value > (*run)->first_step() || (step.value == (*run)->first_step() && is_scheduled)) return **run;
+  }
+  return *lineage.front();
+}
 
 bool is_snapshot_name(const std::string& name) {
   return name.starts_with(kPrefix) && name.ends_with(kSuffix) && name.find('/') == std::string::npos;
@@ -57,7 +99,14 @@ bool is_snapshot_name(const std::string& name) {
 }  // namespace
 
 bool snapshots_pending(const PoolView& view) {
-  return every(view.run()) > 0 && !view.history().empty() && next_due(view).value <= view.history().newest().step();
+  return std::ranges::any_of(lineage_of(*view.config, view.run()), [&](const pb::Run* run) {
+    const bool is_shared = run == &view.run() || next_due(*view.config, *run).value < view.run().first_step();
+    return is_shared && is_pending(view, *run);
+  });
+}
+
+bool any_snapshots_pending(const PoolView& view) {
+  return std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) { return is_pending(view, run); });
 }
 
 Snapshots::Snapshots(const PoolAccess& pool, net::TreeReduce& tree, fs::path folder)
@@ -82,7 +131,9 @@ void Snapshots::lead() {
     try {
       pool_.watch.sleep(std::exchange(pause, {}));
       const ViewPtr view = pool_.watch.wait(1h, is_own_duty);
-      if (is_own_duty(*view)) write_due(*view);
+      if (!is_own_duty(*view)) continue;
+      pin_due_steps(*view);
+      write_due(*view, next_pending_run(*view, last_served_));
     } catch (const std::exception& error) {
       if (!pool_.watch.stopped()) spdlog::warn("a scheduled snapshot will be tried again: {}", error.what());
       pause = kAfterFailure;
@@ -90,29 +141,42 @@ void Snapshots::lead() {
   }
 }
 
-void Snapshots::write_due(const PoolView& view) {
-  const Step due = next_due(view);
-  const uint64_t period = every(view.run());
-  try {
-    // Those that came due while the last was being written must not expire while this one is.
-    for (uint64_t ahead = 1; ahead <= kMaxPinnedAhead && due.value + ahead * period <= view.history().newest().step();
-         ++ahead) {
-      const Step later = due + ahead * period;
-      if (!steps_held_for(*view.config, view.selected, {pb::Hold::PIN}, later + 1).contains(later))
-        pool_.commands.pin({view.selected, later}, kWritingTime);
+// Steps that wait for their turn must not expire while another is being written. The pins are renewed in good time.
+void Snapshots::pin_due_steps(const PoolView& view) {
+  for (const pb::Run& run : view.config->runs()) {
+    if (!is_pending(view, run)) continue;
+    const PoolView of_run = view.for_run(run.id());
+    Step step = next_due(*view.config, run);
+    for (uint64_t i = 0; i <= kMaxPinnedAhead && step < end_of_snapshots(view, run); ++i) {
+      try {
+        const bool is_safe = of_run.available_for(step, pool_.watch.now()) > kWritingTime / 2;
+        if (!is_safe && of_run.is_held(step)) pool_.commands.pin({run.id(), step}, kWritingTime);
+      } catch (const HttpError& error) {
+        if (error.status == 503) throw;
+        spdlog::warn("the snapshot of step {} of run {} may be missed: {}", step.value, run.name(), error.what());
+      }
+      step = step + snapshot_period(run);
     }
-    write_step({view.selected, due});
-    spdlog::info("wrote the snapshot of step {}", due.value);
+  }
+}
+
+void Snapshots::write_due(const PoolView& view, const pb::Run& run) {
+  const Step due = next_due(*view.config, run);
+  last_served_ = run.id();
+  try {
+    write_step({run.id(), due});
+    spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
   } catch (const HttpError& error) {
     if (error.status != 410 && error.status != 507) throw;
-    spdlog::error("the snapshot of step {} is skipped: {}", due.value, error.what());
+    spdlog::error("the snapshot of step {} of run {} is skipped: {}", due.value, run.name(), error.what());
   }
   failures_in_a_row_ = 0;
   pb::Command command;
   command.mutable_note()->set_key(kNextNote);
-  command.mutable_note()->set_value(note_prefix(view.run()) + std::to_string(due.value + 1));
+  command.mutable_note()->set_value(note_after(*pool_.watch.view()->config, run.id(), due));
   if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
-  pool_.watch.wait(kAfterFailure, [&](const PoolView& now) { return !is_own_duty(now) || next_due(now) != due; });
+  pool_.watch.wait(kAfterFailure,
+                   [&](const PoolView& now) { return !is_own_duty(now) || next_due(*now.config, run) != due; });
 }
 
 // A file whose writer fails goes to any other server, which fetches the slices from whoever holds them.
@@ -171,15 +235,20 @@ void Snapshots::take_task(const net::TreeTask& request, const net::Responder& re
   tasks_.push_back(std::async(std::launch::async, work));
 }
 
-pb::SnapshotFiles Snapshots::list_files(RunId run) const {
+pb::SnapshotFiles Snapshots::list_files(RunId id) const {
+  const PoolView view = pool_.watch.view()->for_run(id);
+  if (view.run().id() == 0) throw DataError("this server does not know that run");
   pb::SnapshotFiles files;
-  std::error_code missing;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(run), missing)) {
-    if (!is_snapshot_name(entry.path().filename())) continue;
-    pb::SnapshotFiles::File& file = *files.add_files();
-    file.set_server(pool_.watch.view()->self);
-    file.set_name(entry.path().filename());
-    file.set_bytes(entry.file_size());
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) {
+    std::error_code missing;
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(run->id()), missing)) {
+      const std::string name = entry.path().filename();
+      if (!is_snapshot_name(name) || &writer_of(view, name) != run) continue;
+      pb::SnapshotFiles::File& file = *files.add_files();
+      file.set_server(view.self);
+      file.set_name(name);
+      file.set_bytes(entry.file_size());
+    }
   }
   return files;
 }
@@ -213,35 +282,36 @@ void Snapshots::write_file(const pb::SnapshotTask& task, const pb::Share& share)
 
 fs::path Snapshots::folder_of(RunId run) const { return folder_ / fmt::format("run-{:016x}", run); }
 
-HttpResponse Snapshots::answer_list(const HttpRequest& request) {
+HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& request) {
   Parameters(request).finish();
-  const ViewPtr view = pool_.watch.trusted_view();
+  if (view.selected == 0) return json_response({{"pending", false}, {"silent_servers", 0}, {"files", Json::array()}});
   pb::SnapshotTask task;
-  task.mutable_version()->set_run(run_of(pool_, request));
+  task.mutable_version()->set_run(view.selected);
   task.set_list(true);
   const net::TreeResult result = pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(),
-                                                  targets_of(*view, Audience::everyone), kListingTime);
+                                                  targets_of(view, Audience::everyone), kListingTime);
   const auto listed = parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
 
   std::map<std::string, Json> files;  // Servers that share a folder all list the same.
   for (const pb::SnapshotFiles::File& file : listed.files()) {
-    const pb::MemberEntry* member = find_member(*view->config, file.server());
+    const pb::MemberEntry* member = find_member(*view.config, file.server());
     if (member == nullptr) continue;
     files[file.name()] = {{"name", file.name()},
                           {"bytes", file.bytes()},
-                          {"url", member->server().url() + "/v1/snapshots/" + file.name()}};
+                          {"url", fmt::format("{}/v1/runs/{}/snapshots/{}", member->server().url(),
+                                              run_id_text(view.selected), file.name())}};
   }
-  Json json{{"pending", snapshots_pending(*view)},
+  Json json{{"pending", snapshots_pending(view)},
             {"silent_servers", result.failed.size() + result.unasked.size()},
             {"files", Json::array()}};
   for (auto& [name, file] : files) json["files"].push_back(std::move(file));
   return json_response(json);
 }
 
-HttpResponse Snapshots::answer_file(const HttpRequest& request) const {
+HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& request) const {
   const std::string& name = request.captures.at("name");
-  const fs::path path = folder_of(run_of(pool_, request)) / name;
-  if (!is_snapshot_name(name) || !fs::is_regular_file(path)) {
+  const fs::path path = is_snapshot_name(name) ? folder_of(writer_of(view, name).id()) / name : fs::path();
+  if (!fs::is_regular_file(path)) {
     throw HttpError(404, "this server has no such file; /v1/snapshots says where each is");
   }
   return stream_file(std::make_shared<const OpenFile>(path), "application/x-hdf5");

@@ -12,11 +12,9 @@
 
 namespace driftwell {
 
-// The label of a run whose every k-th step is to be written, with k as its value.
-constexpr const char* kSnapshotEveryLabel = "snapshot_every";
-
-// Whether a committed step is due to be written.
+// Whether a committed step is due to be written: of the selected run or its ancestors, and of any run.
 bool snapshots_pending(const PoolView& view);
+bool any_snapshots_pending(const PoolView& view);
 
 // Any thread.
 class Snapshots {
@@ -29,15 +27,17 @@ class Snapshots {
   // Starts the leader's part when it is first needed. Cheap.
   void notice(const PoolView& view);
 
-  HttpResponse answer_list(const HttpRequest& request);
-  HttpResponse answer_file(const HttpRequest& request) const;
+  // Both are about the selected run, with the snapshots that it shares with its ancestors.
+  HttpResponse answer_list(const PoolView& view, const HttpRequest& request);
+  HttpResponse answer_file(const PoolView& view, const HttpRequest& request) const;
 
  private:
   void take_task(const net::TreeTask& request, const net::Responder& responder);
   pb::SnapshotFiles list_files(RunId run) const;
   void write_file(const pb::SnapshotTask& task, const pb::Share& share);
   void lead();
-  void write_due(const PoolView& view);
+  void pin_due_steps(const PoolView& view);
+  void write_due(const PoolView& view, const pb::Run& run);
   void write_step(const StepKey& step);
   std::filesystem::path folder_of(RunId run) const;
 
@@ -46,7 +46,8 @@ class Snapshots {
   std::mutex mutex_;
   std::thread leading_;
   std::list<std::future<void>> tasks_;  // Each blocks on a thread of its own. Used on the loop.
-  int failures_in_a_row_ = 0;           // Used by the leading thread alone.
+  int failures_in_a_row_ = 0;           // Used by the leading thread alone, as is the next.
+  RunId last_served_ = 0;
 };
 
 }  // namespace driftwell

@@ -19,19 +19,7 @@ constexpr int kAttemptsAtLeader = 3;
 constexpr Duration kShowingTakes = 300ms;  // Far longer than a commit takes to reach every server.
 constexpr Duration kLongestShowing = 2s;
 
-Step parse_step(const std::string& name) {
-  Step step;
-  const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), step.value);
-  if (error != std::errc() || end != name.data() + name.size()) {
-    throw HttpError(400, "'{}' is not a step; give its number, or 'latest'", name);
-  }
-  return step;
-}
-
 bool has_shown(const PoolView& view, RunId run, Step step) { return has_shown(view.for_run(run).for_step(step), step); }
-
-// The leader's status gives the newest step of this run alone.
-bool is_active(const PoolView& view, RunId run) { return active_run(*view.config).id() == run; }
 
 // Waits briefly for a step that another server has shown to reach this one, if there is a leader to bring it.
 ViewPtr view_with(const ViewWatch& watch, RunId run, Step step) {
@@ -48,8 +36,13 @@ ViewPtr await_step(const PoolAccess& pool, RunId run, Step step) {
     if (has_shown(*view, run, step)) return view;
     const auto status = pool.commands.status(Duration(0));
     if (status->outcome() != pb::Reply::DONE) continue;
-    if (is_active(*view, run) && status->has_step() && status->step() >= step.value)
-      return view_with(pool.watch, run, step);
+    const PoolView now = pool.watch.view()->for_run(run);
+    if (now.run().id() == 0) throw HttpError(404, "the run has been deleted");
+    if (status->run() == run) {
+      if (status->has_step() && status->step() >= step.value) return view_with(pool.watch, run, step);
+    } else if (!now.run().has_suspended_at() || step.value < now.run().suspended_at()) {
+      continue;  // The leader works on another run, and this server has yet to learn where this one stopped.
+    }
     throw HttpError(404, "step {} has not been committed yet", step.value);
   }
   throw HttpError(503, "this server is out of touch with the pool, and knows of no step {}", step.value);
@@ -60,18 +53,30 @@ Step resolve(const PoolAccess& pool, const pb::Run& run, const std::string& name
   const ViewPtr view = await_step(pool, run.id(), Step{run.first_step()});
   if (name == "latest") return pool.engine.latest(run.id(), cancellation);
   const Step known = newest_or_first(run, history_of(view->histories, run.id()));
-  return is_active(*view, run.id()) ? std::max(known, Step{pool.commands.status(Duration(0))->step()}) : known;
+  const auto status = pool.commands.status(Duration(0));
+  return status->run() == run.id() ? std::max(known, Step{status->step()}) : known;
 }
 
 }  // namespace
 
-RunId run_of(const PoolAccess& pool, const HttpRequest&) { return pool.watch.trusted_view()->run().id(); }
+Step parse_step(const std::string& text) {
+  Step step;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), step.value);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    throw HttpError(400, "'{}' is not a step; give its number, or 'latest'", text);
+  }
+  return step;
+}
 
 StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& name, Asker asker)
     : pool_(pool), asker_(std::move(asker)) {
   const PoolView known = pool_.watch.trusted_view()->for_run(run_id);
-  if (known.run().id() == 0) throw HttpError(404, "the pool has no run yet");
+  if (known.run().id() == 0)
+    throw HttpError(404, "{}", run_id == 0 ? "the pool has no run yet" : "the run has been deleted");
   const Step step = resolve(pool_, known.run(), name, *asker_.cancellation);
+  if (step.value < known.for_step(step).run().first_step()) {
+    throw HttpError(410, "step {} was deleted with the run that this one branched from", step.value);
+  }
   const ViewPtr shown = name == "latest" ? view_with(pool_.watch, run_id, step) : await_step(pool_, run_id, step);
   view_ = std::make_shared<const PoolView>(shown->for_run(run_id).for_step(step));
   const pb::Commit* commit = view_->history().find(step);

@@ -23,10 +23,14 @@ struct PoolAccess {
   const ViewWatch& watch;
   EngineClient& engine;
   Commands& commands;
+  RunId run = 0;  // The run that the request is about (run_routes.h), or 0 if the pool has none.
+
+  // The newest view, with that run selected. Throws a 503 if this server may not answer for the pool.
+  PoolView view() const { return watch.trusted_view()->for_run(run); }
 };
 
-// The run that a request is about. Its ID is 0 if the pool has none.
-RunId run_of(const PoolAccess& pool, const HttpRequest& request);
+// Throws a 400 unless the text is a step's number.
+Step parse_step(const std::string& text);
 
 // For whom a query is made.
 struct Asker {

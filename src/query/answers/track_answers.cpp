@@ -42,7 +42,7 @@ void append(std::vector<double>& all, const std::vector<double>& more) {
 }
 
 StepReader successor_of(const StepReader& reader) try {
-  return {reader.pool(), reader.run().id(), std::to_string(reader.step().value + 1), reader.asker()};
+  return {reader.pool(), reader.pool().run, std::to_string(reader.step().value + 1), reader.asker()};
 } catch (const HttpError& error) {
   throw HttpError(error.status, "the forces of step {} are read from the next one, but {}", reader.step().value,
                   error.what());
@@ -81,9 +81,9 @@ std::vector<Array> compare_forces(const Physics& physics, const Particles& befor
 HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest& request) {
   Parameters parameters(request);
   const pb::Selection selection = parameters.selection();
-  const RunId run = run_of(pool, request);
-  const std::vector<uint64_t> steps = read_steps(parameters, pool.watch.trusted_view()->for_run(run),
-                                                 [&] { return pool.engine.latest(run, *request.cancellation); });
+  const RunId run = pool.run;
+  const std::vector<uint64_t> steps =
+      read_steps(parameters, pool.view(), [&] { return pool.engine.latest(run, *request.cancellation); });
   const std::string format = parameters.choice("format", {"json", "npz"});
   parameters.finish();
   if (selection.ids().empty() || !selection.sphere().empty() || !selection.box().empty()) {
@@ -128,6 +128,10 @@ Answerer ask_force_check(Parameters& parameters) {
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     const Admission::Ticket ticket = room.admit_bulk(reader);
     StepReader next = successor_of(reader);
+    if (next.physics().grid != reader.physics().grid) {
+      throw HttpError(400, "the next step is on another grid, so the forces of step {} cannot be read from it",
+                      reader.step().value);
+    }
     reader.pool().commands.pin(reader.key(), kDirectSumPin);
     reader.set_urgency(pb::QueryTask::UNMETERED);
     next.set_urgency(pb::QueryTask::UNMETERED);

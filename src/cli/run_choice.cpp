@@ -1,0 +1,92 @@
+#include "cli/run_choice.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "cluster/state/runs.h"
+
+namespace driftwell {
+namespace {
+
+std::optional<uint64_t> number_or_none(const Json& value) {
+  return value.is_null() ? std::nullopt : std::optional(value.get<uint64_t>());
+}
+
+}  // namespace
+
+CLI::Option* add_run_option(CLI::App& command, std::string& run, const std::string& help) {
+  const auto is_given = [](const std::string& name) { return name.empty() ? "give the name of a run" : ""; };
+  return command.add_option("--run", run, help)->type_name("NAME")->check(is_given);
+}
+
+RunList::RunList(const Json& list) {
+  for (const Json& run : list.at("runs")) {
+    runs_.push_back({.id = std::stoull(run.at("id").get<std::string>(), nullptr, 16),
+                     .name = run.at("name"),
+                     .stage = run.at("stage"),
+                     .is_default = run.at("default"),
+                     .step = number_or_none(run.at("step")),
+                     .last_step = number_or_none(run.at("last_step")),
+                     .kept_steps = run.at("kept_steps")});
+  }
+}
+
+std::vector<const ListedRun*> RunList::at_stage(std::string_view stage) const {
+  std::vector<const ListedRun*> found;
+  for (const ListedRun& run : runs_) {
+    if (run.stage == stage) found.push_back(&run);
+  }
+  return found;
+}
+
+std::string RunList::names() const {
+  std::vector<std::string> names(runs_.size());
+  std::ranges::transform(runs_, names.begin(), &ListedRun::name);
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+const ListedRun* RunList::at_work() const {
+  for (const char* stage : {"advancing", "queued"}) {
+    if (const auto found = at_stage(stage); !found.empty()) return found.front();
+  }
+  return nullptr;
+}
+
+const ListedRun& RunList::to_read(const std::string& name) const {
+  if (runs_.empty()) throw InputError("the pool has no run");
+  auto found = std::ranges::find_if(
+      runs_, [&](const ListedRun& run) { return name.empty() ? run.is_default : run_id_text(run.id) == name; });
+  if (found == runs_.end()) found = std::ranges::find(runs_, name, &ListedRun::name);
+  if (found == runs_.end()) throw InputError("the pool has no run named {}; it has {}", name, names());
+  return *found;
+}
+
+const ListedRun& RunList::to_halt(const std::string& name) const {
+  if (!name.empty()) return to_read(name);
+  return at_work() ? *at_work() : to_resume("");
+}
+
+const ListedRun& RunList::to_resume(const std::string& name) const {
+  if (!name.empty()) return to_read(name);
+  const std::vector<const ListedRun*> paused = at_stage("paused");
+  if (paused.size() > 1)
+    throw InputError("several runs are paused, so choose one with --run; the pool has {}", names());
+  if (paused.size() == 1) return *paused.front();
+  return at_work() ? *at_work() : to_read("");
+}
+
+const ListedRun& RunList::to_replace(const std::string& name) const {
+  if (name.empty() && runs_.size() > 1) {
+    throw InputError("the pool has several runs, so name the one to replace with --run: {}", names());
+  }
+  return to_read(name);
+}
+
+std::string describe_contents(const ListedRun& run) {
+  if (!run.step) return "it has committed no step";
+  return fmt::format("it has reached step {}, and has {} kept steps", *run.step, run.kept_steps);
+}
+
+}  // namespace driftwell

@@ -1,0 +1,88 @@
+// `driftwell runs` and `driftwell delete`: list a pool's runs, and delete one.
+#include <spdlog/spdlog.h>
+
+#include "cli/admin/remote_pool.h"
+#include "cli/commands.h"
+#include "cli/local/stopped_pool.h"
+#include "cli/pool_source.h"
+#include "query/records.h"
+
+namespace driftwell {
+namespace {
+
+struct Options {
+  std::string pool;
+  std::string name;
+  bool json = false;
+};
+
+std::string number_text(const Json& value) { return value.is_null() ? "-" : value.dump(); }
+
+std::string origin_of(const Json& run) {
+  const Json& parent = run.at("parent");
+  if (!parent.is_null())
+    return fmt::format("step {} of {}", parent.at("step").dump(), parent.at("name").get<std::string>());
+  const std::string model = run.at("model");
+  return model.empty() ? "a file" : model;
+}
+
+void print_runs(const Json& runs) {
+  if (runs.empty()) return fmt::print("The pool has no run.\n");
+  constexpr const char* kRow = "{:<1} {:<20} {:<10} {:>9} {:>9} {:>11} {:>5}  {}\n";
+  fmt::print(kRow, "", "run", "stage", "step", "last step", "particles", "kept", "started from");
+  for (const Json& run : runs) {
+    fmt::print(kRow, run.at("default").get<bool>() ? "*" : "", run.at("name").get<std::string>(),
+               run.at("stage").get<std::string>(), number_text(run.at("step")), number_text(run.at("last_step")),
+               number_text(run.at("n")), number_text(run.at("kept_steps")), origin_of(run));
+  }
+  fmt::print("* is the default run, which queries mean when they name none.\n");
+}
+
+void list_runs(const Options& options) {
+  Json list;
+  read_pool(
+      options.pool, [&](const HttpClient& client) { list = Json::parse(expect_success(client.get("/v1/runs")).body); },
+      [&](const RunFolder& folder) {
+        const MetadataRecord record = StoppedPool(folder, {.read_only = true}).metadata_record();
+        list = run_list_json(record.config, record.histories);
+        for (Json& run : list["runs"]) {
+          if (run["stage"] == "advancing") run["stage"] = "queued";
+        }
+      });
+  options.json ? fmt::print("{}\n", list.dump()) : print_runs(list.at("runs"));
+}
+
+void delete_run(const Options& options) {
+  if (options.name.empty()) throw InputError("name the run to delete");
+  RemotePool pool(options.pool);
+  const ListedRun run = pool.runs().to_read(options.name);
+  spdlog::info("deleting run {}: {}", run.name, describe_contents(run));
+  pb::Command command;
+  command.set_run(run.id);
+  command.set_delete_run(true);
+  spdlog::info("{}", pool.command(command));
+}
+
+}  // namespace
+
+void add_runs_commands(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& listing = *app.add_subcommand("runs", "List the runs of a pool");
+  const auto take_pool = [options, &listing](const std::string& value) {
+    if (listing.parsed()) options->pool = value;
+  };
+  listing
+      .add_option_function<std::string>("--pool,--from", take_pool,
+                                        "An operator's or a run's folder, or a server's URL")
+      ->envname("DRIFTWELL_POOL")
+      ->required();
+  listing.add_flag("--json", options->json, "Print the list as one line of JSON");
+  listing.callback([options] { list_runs(*options); });
+
+  CLI::App& deleting = *app.add_subcommand("delete", "Delete a run and all of its stored steps");
+  deleting.add_option("name", options->name, "The run's name")->required();
+  add_pool_option(deleting, options->pool)->required();
+  deleting.callback([options] { delete_run(*options); });
+}
+
+}  // namespace driftwell

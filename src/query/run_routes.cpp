@@ -1,0 +1,82 @@
+#include "query/run_routes.h"
+
+#include <algorithm>
+#include <array>
+
+namespace driftwell {
+namespace {
+
+constexpr std::string_view kApiRoot = "/v1";
+constexpr std::string_view kRunPrefix = "/runs/{run}";
+// Another server may have confirmed a submission a moment before this one hears of it.
+constexpr std::chrono::milliseconds kNewRunArrives(500);
+
+// Returns a view with the request's run selected. Without a prefix, that is the default run or none.
+ViewPtr select_run(const ViewWatch& watch, const HttpRequest& request) {
+  ViewPtr view = watch.trusted_view();
+  const auto named = request.captures.find("run");
+  if (named == request.captures.end()) return view;
+  const auto find = [&](const PoolView& now) { return find_run_by_name_or_id(*now.config, named->second); };
+  view = watch.wait(kNewRunArrives, [&](const PoolView& now) { return find(now) != nullptr; });
+  if (const pb::Run* run = find(*view)) return std::make_shared<PoolView>(view->for_run(run->id()));
+  if (view->leader == 0) {
+    throw HttpError(503, "this server is out of touch with the pool, and knows of no run {}", named->second);
+  }
+  throw HttpError(404, "the pool has no run {}; /v1/runs lists its runs", named->second);
+}
+
+HttpResponse answer_about_run(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
+  const ViewPtr view = select_run(pool.watch, request);
+  const pb::Run& run = view->run();
+  HttpResponse response;
+  try {
+    response = handler({pool.watch, pool.engine, pool.commands, run.id()}, request);
+  } catch (const std::exception& error) {
+    response = error_response(error);
+  }
+  if (run.id() != 0) {
+    response.headers[kRunHeader] = run.name();
+    response.headers[kRunIdHeader] = run_id_text(run.id());
+  }
+  return response;
+}
+
+bool is_about_run(const std::string& path) {
+  constexpr std::array kStarts{"/v1/status", "/v1/history", "/v1/record", "/v1/steps", "/v1/tracks", "/v1/snapshots"};
+  return std::ranges::any_of(kStarts, [&](const char* start) { return path.starts_with(start); });
+}
+
+}  // namespace
+
+void add_run_route(std::vector<Route>& routes, const PoolAccess& pool, Route route, RunHandler handler) {
+  DW_CHECK(route.pattern.starts_with(kApiRoot));
+  route.handler = [&pool, handler = std::move(handler)](const HttpRequest& request) {
+    return answer_about_run(pool, handler, request);
+  };
+  routes.push_back(route);
+  route.pattern.insert(kApiRoot.size(), kRunPrefix);
+  routes.push_back(std::move(route));
+}
+
+Bytes describe_run_routes(ByteView openapi) {
+  const Json source = Json::parse(openapi);
+  Json document = source;
+  for (const auto& entry : source.at("paths").items()) {
+    if (!is_about_run(entry.key())) continue;
+    Json methods = entry.value();
+    for (Json& method : methods) {
+      if (!method.is_object()) continue;
+      for (const auto& response : method.at("responses").items()) {
+        if (response.key() == "default") continue;
+        response.value()["headers"][kRunHeader] = {{"$ref", "#/components/headers/run"}};
+        response.value()["headers"][kRunIdHeader] = {{"$ref", "#/components/headers/run_id"}};
+      }
+    }
+    document["paths"][entry.key()] = methods;
+    methods["parameters"].push_back({{"$ref", "#/components/parameters/run"}});
+    document["paths"][std::string(entry.key()).insert(kApiRoot.size(), kRunPrefix)] = std::move(methods);
+  }
+  return document.dump(1);
+}
+
+}  // namespace driftwell

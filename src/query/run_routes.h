@@ -1,0 +1,22 @@
+// Lets a request choose its run. Every route about a run exists twice: as /v1/runs/{run}/..., where {run} is a name or
+// an ID, and as /v1/..., which means the default run. The run is chosen once, so an answer is never about two.
+#pragma once
+
+#include "query/answers/step_reader.h"
+
+namespace driftwell {
+
+// Every answer about a run carries both, even a refusal. A name can be given to a later run, and an ID cannot.
+constexpr const char* kRunHeader = "Driftwell-Run";
+constexpr const char* kRunIdHeader = "Driftwell-Run-Id";
+
+// Its first argument names the request's run.
+using RunHandler = std::function<HttpResponse(const PoolAccess&, const HttpRequest&)>;
+
+// `route.pattern` is the form without the prefix. `pool` must outlive the routes.
+void add_run_route(std::vector<Route>& routes, const PoolAccess& pool, Route route, RunHandler handler);
+
+// The source of the API's description lists only the forms without the prefix. This adds the others, and the headers.
+Bytes describe_run_routes(ByteView openapi);
+
+}  // namespace driftwell
