@@ -37,7 +37,8 @@ set_source_files_properties(
   src/world/curve.cpp src/world/digest.cpp src/world/packing.cpp
   src/dynamics/diagnostics.cpp src/dynamics/external_field.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
   src/store/indexed_slice.cpp
-  src/query/holder/binner.cpp src/query/holder/selector.cpp src/query/holder/id_index.cpp src/query/holder/sums.cpp
+  src/query/holder/binner.cpp src/query/holder/quantities.cpp
+  src/query/holder/selector.cpp src/query/holder/id_index.cpp src/query/holder/sums.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
 
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES sanitize)

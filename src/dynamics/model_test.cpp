@@ -25,6 +25,8 @@ TEST(PortableMath, AgreesWithTheLibrary) {
   for (double x = -40; x < 40; x += 0.173) EXPECT_NEAR(portable::exp(x) / std::exp(x), 1, 1e-13);
   for (double turns = -2; turns < 2; turns += 0.0137) {
     EXPECT_NEAR(portable::direction(turns).cos, std::cos(2 * std::numbers::pi * turns), 1e-13);
+    const double x = std::cos(2 * std::numbers::pi * turns), y = std::sin(2 * std::numbers::pi * turns);
+    EXPECT_NEAR(portable::atan2(3 * y, 3 * x), std::atan2(y, x), 1e-14);
     EXPECT_NEAR(portable::direction(turns).sin, std::sin(2 * std::numbers::pi * turns), 1e-13);
   }
 }

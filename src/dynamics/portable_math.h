@@ -2,6 +2,7 @@
 // versions and CPUs, and a built-in model must give the same bits on every server. Good to about 1e-14.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cmath>
@@ -61,6 +62,20 @@ inline double exp(double x) {
 }
 
 inline double cbrt(double x) { return exp(log(x) / 3); }
+
+// The angle of the point (x, y), from -pi to pi. It is 0 at the origin.
+inline double atan2(double y, double x) {
+  using std::numbers::pi;
+  const double a = std::abs(x), b = std::abs(y), larger = std::max(a, b);
+  double tangent = larger > 0 ? std::min(a, b) / larger : 0;
+  // Halving the angle twice leaves a tangent below 0.2, for which a short series is enough.
+  tangent /= 1 + std::sqrt(1 + tangent * tangent);
+  tangent /= 1 + std::sqrt(1 + tangent * tangent);
+  constexpr std::array kSeries{1., 1. / 3, 1. / 5, 1. / 7, 1. / 9, 1. / 11, 1. / 13, 1. / 15, 1. / 17, 1. / 19};
+  const double in_octant = 4 * tangent * polynomial(kSeries, -tangent * tangent);
+  const double in_quadrant = b > a ? pi / 2 - in_octant : in_octant;
+  return std::copysign(x < 0 ? pi - in_quadrant : in_quadrant, y);
+}
 
 struct Direction {
   double cos;

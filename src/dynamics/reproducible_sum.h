@@ -20,6 +20,7 @@ class ReproducibleSum {
 
   ReproducibleSum& operator+=(const ReproducibleSum& other);
   double value() const;
+  bool operator==(const ReproducibleSum&) const = default;
 
   void encode(ByteWriter& out) const;
   static ReproducibleSum decode(ByteReader& in);  // Throws DataError.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <vector>
 
 #include "query/answers/step_reader.h"
@@ -35,6 +36,8 @@ class Cells {
   uint64_t count(size_t cell) const { return layout_.count(sums_, cell); }
   double mass(size_t cell) const { return layout_.mass(sums_, cell); }
   double moment(size_t cell, size_t which) const { return layout_.moment(sums_, cell, which); }
+  // The moment over the mass. It is NaN in a cell with no mass.
+  double mean(size_t cell, size_t which) const { return mass(cell) > 0 ? moment(cell, which) / mass(cell) : NAN; }
   std::vector<uint64_t> counts() const {
     return each([&](size_t cell) { return count(cell); });
   }

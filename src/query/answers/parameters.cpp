@@ -6,6 +6,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "dynamics/galaxy_ids.h"
+#include "query/answers/frames.h"
 #include "world/particles.h"
 
 namespace driftwell {
@@ -45,6 +47,12 @@ void check_option(const std::string& name, const std::string& word, const std::v
 
 }  // namespace
 
+double parse_finite(const std::string& name, const std::string& word) {
+  const auto value = parse_number<double>(word);
+  if (!value || !std::isfinite(*value)) throw HttpError(400, "{}: '{:.40}' is not a finite number", name, word);
+  return std::clamp(*value, -kLargestNumber, kLargestNumber);
+}
+
 std::optional<std::string> Parameters::text(const std::string& name) {
   known_.insert(name);
   const auto found = request_.parameters.find(name);
@@ -73,11 +81,7 @@ std::vector<std::string> Parameters::choices(const std::string& name, const std:
 
 std::vector<double> Parameters::numbers(const std::string& name, const std::string& form) {
   std::vector<double> values;
-  for (const std::string& word : words(name)) {
-    const auto value = parse_number<double>(word);
-    if (!value || !std::isfinite(*value)) throw HttpError(400, "{}: '{:.40}' is not a finite number", name, word);
-    values.push_back(std::clamp(*value, -kLargestNumber, kLargestNumber));
-  }
+  for (const std::string& word : words(name)) values.push_back(parse_finite(name, word));
   if (!values.empty() && values.size() != split(form, ",").size()) throw HttpError(400, "write {}={}", name, form);
   return values;
 }
@@ -113,6 +117,19 @@ std::vector<uint64_t> Parameters::ids() {
   return ids;
 }
 
+// A galaxy is a range of IDs too. If both are given and they do not overlap, the range is left empty.
+void Parameters::read_id_range(pb::Selection& selection) {
+  std::vector<uint64_t> range = wholes("id_range", 0, UINT64_MAX);
+  if (!range.empty() && (range.size() != 2 || range[0] > range[1])) throw HttpError(400, "write id_range=FIRST,LAST");
+  if (const auto galaxy = whole("galaxy", 1, galaxy_of(UINT64_MAX))) {
+    if (range.empty()) range = {0, UINT64_MAX};
+    range = {std::max(range[0], galaxy_id_base(*galaxy)), std::min(range[1], galaxy_id_base(*galaxy + 1) - 1)};
+  }
+  if (range.empty()) return;
+  selection.mutable_id_range()->set_first(range[0]);
+  selection.mutable_id_range()->set_last(range[1]);
+}
+
 pb::Selection Parameters::selection() {
   pb::Selection selection;
   for (const double value : numbers("sphere", "x,y,z,r")) selection.add_sphere(value);
@@ -127,6 +144,8 @@ pb::Selection Parameters::selection() {
     selection.set_sample(*sample);
   }
   for (const uint64_t id : ids()) selection.add_ids(id);
+  read_id_range(selection);
+  read_cuts(*this, selection);
   return selection;
 }
 

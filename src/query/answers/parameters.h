@@ -14,6 +14,9 @@ namespace driftwell {
 constexpr size_t kMaxIds = 100'000;
 constexpr size_t kMaxIdBytes = 24 * kMaxIds;  // As text, in a request's body.
 
+// `name` is the parameter that gave the word, for the message.
+double parse_finite(const std::string& name, const std::string& word);
+
 class Parameters {
  public:
   // Keeps the reference.
@@ -33,7 +36,7 @@ class Parameters {
   std::vector<uint64_t> wholes(const std::string& name, uint64_t least, uint64_t most);
   std::optional<uint64_t> whole(const std::string& name, uint64_t least, uint64_t most);
 
-  // From `sphere`, `box`, `types`, `sample`, and `ids` or the body.
+  // From `sphere`, `box`, `types`, `sample`, `galaxy`, `id_range`, `cut` with its frame, and `ids` or the body.
   pb::Selection selection();
 
   // Refuses any parameter that has not been asked for, since a misspelt one would otherwise be ignored in silence.
@@ -41,6 +44,7 @@ class Parameters {
 
  private:
   std::vector<uint64_t> ids();
+  void read_id_range(pb::Selection& selection);
 
   const HttpRequest& request_;
   std::set<std::string> known_;

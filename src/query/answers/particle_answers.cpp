@@ -116,7 +116,8 @@ class Fetcher {
       : reader_(reader), room_(room), fields_(fields), as_hdf5_(as_hdf5) {}
 
   std::shared_ptr<const ResultSet> fetch(const pb::Selection& selection) {
-    const bool scans_all = selection.has_sample() && selection.ids().empty();
+    const bool scans_all =
+        (selection.has_sample() || selection.has_id_range() || !selection.cuts().empty()) && selection.ids().empty();
     result_->physics = reader_.physics();
     result_->ticket = scans_all ? room_.admit_wide(reader_, selection) : room_.admit_small(reader_.asker());
     pb::Pick pick;

@@ -6,18 +6,19 @@
 
 #include "query/answers/answers.h"
 #include "query/answers/cells.h"
+#include "query/answers/frames.h"
 #include "query/answers/image.h"
 
 namespace driftwell {
 namespace {
 
-using Vector = std::array<double, 3>;
-
 constexpr uint64_t kFramingSample = 4096;
 constexpr double kFramedShare = 0.8;  // Of the particles, in a picture whose width is not given.
 constexpr uint64_t kMaxJsonPixels = 1 << 20;
 
+// Its directions are in the coordinates of the request's frame.
 struct Camera {
+  Vector toward_observer;
   Vector right;
   Vector up;
   std::vector<double> centre;  // Empty until it is known.
@@ -31,12 +32,7 @@ struct Camera {
 double dot(const Vector& a, const Vector& b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; }
 
 Vector unit_cross(const Vector& a, const Vector& b) {
-  Vector product{a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]};
-  const double largest = std::max({std::abs(product[0]), std::abs(product[1]), std::abs(product[2])});
-  for (double& component : product) component /= largest;
-  const double length = std::sqrt(dot(product, product));
-  for (double& component : product) component /= length;
-  return product;
+  return unit_vector({a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]});
 }
 
 // The camera stands far out along the axis, with z up. For "y" it stands on the other side, to have x to the right.
@@ -56,6 +52,7 @@ Camera read_camera(Parameters& parameters) {
   const Vector sight = read_axis(parameters);
   camera.right = unit_cross(sight[0] == 0 && sight[1] == 0 ? Vector{0, 1, 0} : Vector{0, 0, 1}, sight);
   camera.up = unit_cross(sight, camera.right);
+  camera.toward_observer = unit_vector(sight);
   const std::vector<uint64_t> pixels = parameters.wholes("pixels", 1, kMaxBins);
   if (pixels.size() > 2) throw HttpError(400, "write pixels=N, or pixels=COLUMNS,ROWS");
   camera.columns = pixels.empty() ? 512 : pixels.front();
@@ -71,7 +68,7 @@ double quantile(std::vector<double> values, double share) {
 }
 
 // Aims at the bulk of the particles, which a bounding box would not: one escaper makes that useless.
-void frame(Camera& camera, StepReader& reader, const pb::Selection& selection) {
+void aim(Camera& camera, const ReferenceFrame& frame, StepReader& reader, const pb::Selection& selection) {
   const std::vector<double> sample =
       coordinates_of(reader.physics().grid, draw_sample(reader, selection, kFramingSample));
   std::vector<double> values(sample.size() / 3);
@@ -80,11 +77,12 @@ void frame(Camera& camera, StepReader& reader, const pb::Selection& selection) {
     camera.centre.push_back((quantile(values, 1 - kFramedShare) + quantile(values, kFramedShare)) / 2);
   }
   if (camera.width) return;
+  const Vector right = frame.to_run_axes(camera.right), up = frame.to_run_axes(camera.up);
   const double aspect = static_cast<double>(camera.columns) / static_cast<double>(camera.rows);
   for (size_t i = 0; i < values.size(); ++i) {
     const Vector offset{sample[3 * i] - camera.centre[0], sample[3 * i + 1] - camera.centre[1],
                         sample[3 * i + 2] - camera.centre[2]};
-    values[i] = std::max(std::abs(dot(offset, camera.right)), aspect * std::abs(dot(offset, camera.up)));
+    values[i] = std::max(std::abs(dot(offset, right)), aspect * std::abs(dot(offset, up)));
   }
   const auto& softening = reader.physics().softening;
   camera.width = std::max(2.5 * quantile(values, kFramedShare), *std::max_element(softening.begin(), softening.end()));
@@ -99,21 +97,22 @@ pb::Binning::Axis screen_axis(const Vector& direction, uint64_t pixels, double l
   return axis;
 }
 
-std::vector<double> project(StepReader& reader, pb::Selection selection, const Camera& camera, bool by_count) {
-  pb::Binning binning;
+void set_screen(pb::Binning& binning, const Camera& camera) {
   binning.mutable_centre()->Assign(camera.centre.begin(), camera.centre.end());
   *binning.add_axes() = screen_axis(camera.up, camera.rows, camera.height());
   *binning.add_axes() = screen_axis(camera.right, camera.columns, *camera.width);
-  binning.set_count(by_count);
-  binning.set_mass_words(by_count ? 0 : 1);
+}
 
+Cells project(StepReader& reader, pb::Selection selection, const pb::Binning& binning) {
   Vector reach{INFINITY, INFINITY, INFINITY};
   for (const auto& axis : binning.axes()) {
     if (axis.direction().empty()) reach[axis.quantity() - pb::QUANTITY_X] = axis.high();
   }
-  if (selection.box().empty()) confine(selection, binning, reach);
+  if (selection.box().empty() && !ReferenceFrame::of(binning).is_rotated) confine(selection, binning, reach);
+  return {reader, selection, binning};
+}
 
-  const Cells pixels(reader, selection, binning);
+std::vector<double> surface_density(const Cells& pixels, const Camera& camera, bool by_count) {
   const double side = *camera.width / static_cast<double>(camera.columns), per_area = 1 / (side * side);
   return pixels.each([&](size_t pixel) {
     return (by_count ? static_cast<double>(pixels.count(pixel)) : pixels.mass(pixel)) * per_area;
@@ -133,22 +132,42 @@ Answerer ask_projection(Parameters& parameters) {
   const bool grey = parameters.choice("palette", {"colour", "grey"}) == "grey";
   if (low && high && *low >= *high) throw HttpError(400, "vmin must be below vmax");
 
-  return [=, selection = parameters.selection()](StepReader& reader, Room& room) {
-    const Admission::Ticket ticket = room.admit_wide(reader, selection, asked.columns * asked.rows);
+  pb::Binning unplaced = read_frame(parameters);  // It gets its centre and axes once the camera is aimed.
+  unplaced.mutable_orientation()->mutable_toward_observer()->Assign(asked.toward_observer.begin(),
+                                                                    asked.toward_observer.end());
+  const Means means(parameters, asked.columns * asked.rows, unplaced);
+  if (!means.empty() && (format == "png" || format == "npy")) throw HttpError(400, "mean needs format=npz or json");
+  unplaced.set_count(by_count);
+  unplaced.set_mass_words(by_count && means.empty() ? 0 : 1);
+  pb::Selection selection = parameters.selection();
+  if (!selection.cuts().empty()) *selection.mutable_orientation() = unplaced.orientation();
+
+  return [=](StepReader& reader, Room& room) {
+    const Admission::Ticket ticket =
+        room.admit_wide(reader, selection, means.weight_of_cell() * asked.columns * asked.rows);
+    const ReferenceFrame frame = ReferenceFrame::of(unplaced);
     Camera camera = asked;
-    if (camera.centre.empty() || !camera.width) frame(camera, reader, selection);
-    std::vector<double> density = project(reader, selection, camera, by_count);
-    const auto listed = [](const Vector& vector) { return std::vector(vector.begin(), vector.end()); };
+    if (camera.centre.empty() || !camera.width) aim(camera, frame, reader, selection);
+    pb::Binning binning = unplaced;
+    set_screen(binning, camera);
+    const Cells pixels = project(reader, selection, binning);
+    std::vector<double> density = surface_density(pixels, camera, by_count);
+    const auto listed = [&](const Vector& direction) {
+      const Vector in_run = frame.to_run_axes(direction);
+      return std::vector(in_run.begin(), in_run.end());
+    };
     HttpResponse response;
     if (format == "png") {
       reader.compute(density.size(), [&] { response = picture_response(density, camera.columns, low, high, grey); });
     } else {
-      response = table_response(reader,
-                                {make_array("density", std::move(density), {camera.rows, camera.columns}),
-                                 make_array("centre", camera.centre), make_scalar("width", *camera.width),
-                                 make_scalar("height", camera.height()), make_array("right", listed(camera.right)),
-                                 make_array("up", listed(camera.up))},
-                                format);
+      std::vector<Array> arrays{make_array("density", std::move(density), {camera.rows, camera.columns}),
+                                make_array("centre", camera.centre),
+                                make_scalar("width", *camera.width),
+                                make_scalar("height", camera.height()),
+                                make_array("right", listed(camera.right)),
+                                make_array("up", listed(camera.up))};
+      means.append(pixels, {camera.rows, camera.columns}, arrays);
+      response = table_response(reader, std::move(arrays), format);
     }
     response.headers["Driftwell-Centre"] = fmt::format("{}", fmt::join(camera.centre, ","));
     response.headers["Driftwell-Width"] = fmt::format("{}", *camera.width);

@@ -4,8 +4,10 @@
 #include <numbers>
 #include <numeric>
 
+#include "dynamics/portable_math.h"
 #include "query/answers/answers.h"
 #include "query/answers/cells.h"
+#include "query/answers/frames.h"
 #include "query/answers/image.h"
 
 namespace driftwell {
@@ -13,18 +15,11 @@ namespace {
 
 constexpr size_t kMaxSmallCells = 1 << 16;
 
-const std::map<std::string, pb::Quantity> kQuantities{
-    {"x", pb::QUANTITY_X},   {"y", pb::QUANTITY_Y},   {"z", pb::QUANTITY_Z},   {"vx", pb::QUANTITY_VX},
-    {"vy", pb::QUANTITY_VY}, {"vz", pb::QUANTITY_VZ}, {"lx", pb::QUANTITY_LX}, {"ly", pb::QUANTITY_LY},
-    {"lz", pb::QUANTITY_LZ}, {"r", pb::QUANTITY_R},   {"vr", pb::QUANTITY_VR}, {"speed", pb::QUANTITY_SPEED}};
+constexpr size_t kMaxProfileBins = 1024;
 
-// With counts and fine masses, from `centre` and `velocity`.
-pb::Binning read_frame(Parameters& parameters) {
-  pb::Binning binning;
-  for (const double value : parameters.numbers("centre", "x,y,z")) binning.add_centre(value);
-  for (const double value : parameters.numbers("velocity", "vx,vy,vz")) binning.add_velocity(value);
-  binning.mutable_centre()->Resize(3, 0);
-  binning.mutable_velocity()->Resize(3, 0);
+// With counts and fine masses, in the request's frame.
+pb::Binning start_binning(Parameters& parameters) {
+  pb::Binning binning = read_frame(parameters);
   binning.set_count(true);
   binning.set_mass_words(2);
   return binning;
@@ -46,10 +41,39 @@ void add_velocity_profiles(const Cells& cells, std::vector<Array>& arrays) {
       make_array("tangential_speed", cells.each([&](size_t cell) { return root(mean(cell, 2) - mean(cell, 1)); })));
 }
 
+// Indexed [ring][m]. The density in a ring is proportional to 1 + 2 sum(amplitude[m] cos(m (phi - phase[m]))).
+void add_fourier_terms(const Cells& rings, size_t bins, size_t first_moment, size_t harmonics,
+                       std::vector<Array>& arrays) {
+  std::vector<double> amplitudes, phases;
+  for (size_t ring = 0; ring < bins; ++ring) {
+    const bool has_mass = rings.mass(ring) > 0;
+    amplitudes.push_back(has_mass ? 1 : NAN);
+    phases.push_back(has_mass ? 0 : NAN);
+    for (size_t m = 1; m <= harmonics; ++m) {
+      const size_t moment = first_moment + 2 * (m - 1);
+      const double cosine = rings.mean(ring, moment), sine = rings.mean(ring, moment + 1);
+      amplitudes.push_back(has_mass ? std::sqrt(cosine * cosine + sine * sine) : NAN);
+      phases.push_back(has_mass ? portable::atan2(sine, cosine) / static_cast<double>(m) : NAN);
+    }
+  }
+  arrays.push_back(make_array("fourier_amplitude", std::move(amplitudes), {bins, harmonics + 1}));
+  arrays.push_back(make_array("fourier_phase", std::move(phases), {bins, harmonics + 1}));
+}
+
+// For shells this is the density, and for rings the surface density.
+Array density_profile(const Cells& cells, const std::vector<double>& edges, bool rings) {
+  const auto within = [&](size_t edge) {
+    const double r = edges[edge];
+    return rings ? std::numbers::pi * r * r : 4 * std::numbers::pi / 3 * r * r * r;
+  };
+  return make_array(rings ? "surface_density" : "density",
+                    cells.each([&](size_t bin) { return cells.mass(bin) / (within(bin + 1) - within(bin)); }));
+}
+
 }  // namespace
 
 Answerer ask_sums(Parameters& parameters) {
-  pb::Binning binning = read_frame(parameters);
+  pb::Binning binning = start_binning(parameters);
   *binning.add_axes() = type_axis();
   for (int quantity = pb::QUANTITY_X; quantity <= pb::QUANTITY_LZ; ++quantity) {
     add_moment(binning, static_cast<pb::Quantity>(quantity));
@@ -63,11 +87,15 @@ Answerer ask_sums(Parameters& parameters) {
     const auto sum = [&](size_t which) {
       return total(types.each([&](size_t type) { return types.moment(type, which); }));
     };
+    // The centre of mass and its velocity are given in the run's coordinates, so that they can define another frame.
+    const ReferenceFrame frame = ReferenceFrame::of(binning);
+    const Vector mass_moment = frame.to_run_axes({sum(0), sum(1), sum(2)});
+    const Vector run_momentum = frame.to_run_axes({sum(3), sum(4), sum(5)});
     std::vector<double> centre, velocity, momentum, angular_momentum;
     for (int axis = 0; axis < 3; ++axis) {
-      centre.push_back(binning.centre(axis) + sum(axis) / mass);
+      centre.push_back(frame.centre[axis] + mass_moment[axis] / mass);
+      velocity.push_back(frame.velocity[axis] + run_momentum[axis] / mass);
       momentum.push_back(sum(3 + axis));
-      velocity.push_back(binning.velocity(axis) + momentum.back() / mass);
       angular_momentum.push_back(sum(6 + axis));
     }
     return table_response(
@@ -81,40 +109,54 @@ Answerer ask_sums(Parameters& parameters) {
 }
 
 Answerer ask_profile(Parameters& parameters) {
-  pb::Binning binning = read_frame(parameters);
+  pb::Binning binning = start_binning(parameters);
   const auto outer = parameters.positive("rmax");
   if (!outer) throw HttpError(400, "give the profile's outer radius as rmax, and its centre as centre=x,y,z");
   const bool logarithmic = parameters.choice("scale", {"log", "linear"}) == "log";
   const std::vector<double> given = parameters.numbers("rmin", "NUMBER");
   const double inner = given.empty() ? (logarithmic ? *outer / 100 : 0) : given[0];
   if (inner < 0) throw HttpError(400, "rmin is negative");
-  const uint64_t bins = parameters.whole("bins", 1, kMaxCellsWithMoments).value_or(32);
-  *binning.add_axes() = make_axis(pb::QUANTITY_R, bins, inner, *outer, logarithmic);
-  if (parameters.choice("kinematics", {"false", "true"}) == "true") {
+  const uint64_t bins = parameters.whole("bins", 1, kMaxProfileBins).value_or(32);
+  const bool rings = parameters.choice("geometry", {"spherical", "cylindrical"}) == "cylindrical";
+  *binning.add_axes() =
+      make_axis(rings ? pb::QUANTITY_CYLINDRICAL_R : pb::QUANTITY_R, bins, inner, *outer, logarithmic);
+
+  const bool kinematics = parameters.choice("kinematics", {"false", "true"}) == "true";
+  if (kinematics && rings) throw HttpError(400, "kinematics is for shells; for rings, ask for mean=vR,vphi,vz");
+  if (kinematics) {
     add_moment(binning, pb::QUANTITY_VR);
     add_moment(binning, pb::QUANTITY_VR, pb::QUANTITY_VR);
     add_moment(binning, pb::QUANTITY_SPEED, pb::QUANTITY_SPEED);
   }
+  const Means means(parameters, bins, binning);
+  const size_t first_harmonic = binning.moments_size();
+  const uint64_t harmonics = parameters.whole("fourier", 1, kMaxHarmonic).value_or(0);
+  if (harmonics > 0 && !rings) throw HttpError(400, "fourier needs geometry=cylindrical");
+  for (int m = 1; m <= static_cast<int>(harmonics); ++m) {
+    add_moment(binning, cosine_of(m));
+    add_moment(binning, sine_of(m));
+  }
+
   pb::Selection selection = parameters.selection();
-  if (selection.box().empty()) confine(selection, binning, {*outer, *outer, *outer});
+  const bool is_tilted_cylinder = rings && ReferenceFrame::of(binning).is_rotated;
+  if (selection.box().empty() && !is_tilted_cylinder)
+    confine(selection, binning, {*outer, *outer, rings ? INFINITY : *outer});
 
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     const Admission::Ticket ticket = room.admit_wide(reader, selection);
-    const Cells shells(reader, selection, binning);
+    const Cells cells(reader, selection, binning);
     const std::vector<double> edges = edges_of(binning.axes(0));
-    const auto ball = [&](size_t edge) { return 4 * std::numbers::pi / 3 * edges[edge] * edges[edge] * edges[edge]; };
-    std::vector<Array> arrays{
-        make_array("edges", edges), make_array("count", shells.counts()), make_array("mass", shells.masses()),
-        make_array("density", shells.each([&](size_t bin) { return shells.mass(bin) / (ball(bin + 1) - ball(bin)); }))};
-    if (!binning.moments().empty()) add_velocity_profiles(shells, arrays);
+    std::vector<Array> arrays{make_array("edges", edges), make_array("count", cells.counts()),
+                              make_array("mass", cells.masses()), density_profile(cells, edges, rings)};
+    if (kinematics) add_velocity_profiles(cells, arrays);
+    means.append(cells, {bins}, arrays);
+    if (harmonics > 0) add_fourier_terms(cells, bins, first_harmonic, harmonics, arrays);
     return table_response(reader, std::move(arrays), format);
   };
 }
 
 Answerer ask_histogram(Parameters& parameters) {
-  pb::Binning binning = read_frame(parameters);
-  std::vector<std::string> names;
-  for (const auto& [name, quantity] : kQuantities) names.push_back(name);
+  pb::Binning binning = start_binning(parameters);
   std::vector<uint64_t> shape;
   for (const std::string side : {"x", "y"}) {
     const bool wanted = parameters.text(side).has_value();
@@ -123,17 +165,19 @@ Answerer ask_histogram(Parameters& parameters) {
     if (!wanted || range.empty())
       throw HttpError(400, "give a quantity and its range, as in {0}=vr&{0}range=-300,300", side);
     shape.push_back(parameters.whole(side + "bins", 1, kMaxBins).value_or(64));
-    *binning.add_axes() = make_axis(kQuantities.at(parameters.choice(side, names)), shape.back(), range[0], range[1],
+    *binning.add_axes() = make_axis(quantity_named(side, *parameters.text(side)), shape.back(), range[0], range[1],
                                     parameters.choice(side + "scale", {"linear", "log"}) == "log");
   }
   const bool large = shape.size() == 2 && shape[0] * shape[1] > kMaxSmallCells;
   if (large) binning.set_mass_words(1);
   const std::string format = parameters.choice("format", {"json", "npz", "npy", "png"});
   if (format == "png" && shape.size() != 2) throw HttpError(400, "a picture needs both x and y");
+  const Means means(parameters, shape[0] * (shape.size() == 2 ? shape[1] : 1), binning);
+  if (!means.empty() && (format == "png" || format == "npy")) throw HttpError(400, "mean needs format=npz or json");
 
   return [=, selection = parameters.selection()](StepReader& reader, Room& room) {
     const Admission::Ticket ticket =
-        room.admit_wide(reader, selection, shape.size() == 2 ? 2 * shape[0] * shape[1] : 0);
+        room.admit_wide(reader, selection, shape.size() == 2 ? (1 + means.weight_of_cell()) * shape[0] * shape[1] : 0);
     const Cells cells(reader, selection, binning);
     if (format == "png") {
       const auto mass_at = [&](size_t pixel) { return cells.mass(pixel % shape[0] * shape[1] + pixel / shape[0]); };
@@ -145,6 +189,7 @@ Answerer ask_histogram(Parameters& parameters) {
     std::vector<Array> arrays{make_array("mass", cells.masses(), shape), make_array("count", cells.counts(), shape),
                               make_array("x_edges", edges_of(binning.axes(0)))};
     if (shape.size() == 2) arrays.push_back(make_array("y_edges", edges_of(binning.axes(1))));
+    means.append(cells, shape, arrays);
     return table_response(reader, std::move(arrays), format);
   };
 }

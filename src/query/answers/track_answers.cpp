@@ -86,8 +86,8 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
       read_steps(parameters, pool.view(), [&] { return pool.engine.latest(run, *request.cancellation); });
   const std::string format = parameters.choice("format", {"json", "npz"});
   parameters.finish();
-  if (selection.ids().empty() || !selection.sphere().empty() || !selection.box().empty()) {
-    throw HttpError(400, "choose the particles with ids=1,2,3 or a POST body, and not by a region");
+  if (selection.ids().empty() || !selection.sphere().empty() || !selection.box().empty() || !selection.cuts().empty()) {
+    throw HttpError(400, "choose the particles with ids=1,2,3 or a POST body, and not by a region or a cut");
   }
   if (steps.size() > kMaxTrackSteps || steps.size() * selection.ids_size() > kMaxTrackPoints) {
     throw HttpError(413, "ask for at most {} steps, and {} steps times IDs; narrow them with from and to",

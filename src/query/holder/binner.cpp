@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "dynamics/portable_math.h"
+#include "query/holder/fill_column.h"
 #include "world/vectorized.h"
 
 namespace driftwell {
@@ -37,33 +38,15 @@ void place_along(const pb::Binning::Axis& axis, const Stretch& stretch, std::spa
   });
 }
 
-pb::Quantity along(pb::Quantity first, int axis) { return static_cast<pb::Quantity>(first + axis % 3); }
-
 void place_along(const pb::Binning::Axis& axis, std::span<const double> values, int32_t* cell) {
   const auto logarithm = [](double value) { return portable::log(value); };
   axis.logarithmic() ? place_along(axis, logarithm, values, cell) : place_along(axis, std::identity(), values, cell);
-}
-
-bool is_velocity_dependent(pb::Quantity quantity) {
-  return quantity > pb::QUANTITY_Z && quantity != pb::QUANTITY_R && quantity != pb::QUANTITY_TYPE;
-}
-
-double component(const google::protobuf::RepeatedField<double>& vector, int axis) {
-  return axis < vector.size() ? vector[axis] : 0.0;
 }
 
 // A mass, in units of the first word, as a whole number for each word.
 int64_t coarse_part(double scaled_mass) { return static_cast<int64_t>(scaled_mass); }
 int64_t fine_part(double scaled_mass) {
   return static_cast<int64_t>((scaled_mass - static_cast<double>(coarse_part(scaled_mass))) * kFineSteps);
-}
-
-template <class Formula>
-void fill(double* out, size_t size, const Formula& formula) {
-  vectorized([=] {
-#pragma omp simd
-    for (size_t i = 0; i < size; ++i) out[i] = formula(i);
-  });
 }
 
 }  // namespace
@@ -85,7 +68,7 @@ BinLayout::BinLayout(const pb::Binning& binning, const Grid& grid)
   bool sound = mass_words_ <= 2 && moments_ <= pb::Quantity_ARRAYSIZE;
   for (const auto& axis : binning.axes()) {
     cells_ *= axis.bins();
-    sound = sound && is_sound(axis) && cells_ <= (moments_ > 0 ? kMaxCellsWithMoments : kMaxCells);
+    sound = sound && is_sound(axis) && cells_ <= kMaxCells && cells_ * moments_ <= kMaxMomentsInAllCells;
   }
   for (const auto& moment : binning.moments()) {
     sound = sound && pb::Quantity_IsValid(moment.first()) && pb::Quantity_IsValid(moment.second());
@@ -109,7 +92,7 @@ Binner::Binner(const pb::Binning& binning, const Grid& grid, std::vector<uint64_
       layout_(binning, grid),
       words_(words),
       moments_(layout_.cells() * layout_.moments_),
-      columns_(pb::Quantity_ARRAYSIZE) {
+      columns_(ReferenceFrame::of(binning), grid) {
   if (words_.size() < layout_.words()) words_.resize(layout_.words());
   for (const auto& axis : binning.axes()) needs_velocities_ |= is_velocity_dependent(axis.quantity());
   for (const auto& moment : binning.moments()) {
@@ -133,17 +116,18 @@ bool Binner::needs(ColumnGroup group) const {
 
 // The same arithmetic as for a particle, on the box's extremes. Empty if the box does not bound the axis's quantity.
 std::optional<Binner::Interval> Binner::values_within(const pb::Binning::Axis& axis, const GridBox& box) const {
+  if (columns_.frame().is_rotated) return std::nullopt;
   const bool is_direction = axis.direction_size() == 3;
   if (!is_direction && axis.quantity() != pb::QUANTITY_R) {
     const int along = axis.quantity() - pb::QUANTITY_X;
     if (along < 0 || along >= 3) return std::nullopt;
-    const double centre = component(binning_.centre(), along);
+    const double centre = columns_.frame().centre[along];
     return Interval{grid_.position(along, box.low[along]) - centre, grid_.position(along, box.high[along]) - centre};
   }
   Interval sum{0, 0};
   for (int along = 0; along < 3; ++along) {
-    const double low = grid_.position(along, box.low[along]) - component(binning_.centre(), along);
-    const double high = grid_.position(along, box.high[along]) - component(binning_.centre(), along);
+    const double low = grid_.position(along, box.low[along]) - columns_.frame().centre[along];
+    const double high = grid_.position(along, box.high[along]) - columns_.frame().centre[along];
     if (is_direction) {
       sum.low += std::min(axis.direction(along) * low, axis.direction(along) * high);
       sum.high += std::max(axis.direction(along) * low, axis.direction(along) * high);
@@ -195,10 +179,7 @@ bool Binner::take_block(uint8_t, const IndexedBlock& block, uint32_t whole_types
 }
 
 void Binner::take(uint8_t, const Particles& particles, IndexSpan indices) {
-  particles_ = &particles;
-  indices_ = indices;
-  computed_ = 0;
-  is_run_ = indices.back() - indices.front() + 1 == indices.size();
+  columns_.load(particles, indices);
   std::fill_n(cell_.begin(), indices.size(), 0);
   for (const auto& axis : binning_.axes()) place(axis);
 
@@ -223,80 +204,24 @@ void Binner::take(uint8_t, const Particles& particles, IndexSpan indices) {
   if (!binning_.moments().empty()) add_moments(first, last + 1);
 }
 
-const Binner::Column& Binner::column(pb::Quantity quantity) {
-  if ((computed_ >> quantity & 1) == 0) compute(quantity, columns_[quantity]);
-  computed_ |= 1U << quantity;
-  return columns_[quantity];
-}
-
-// Apart from the arithmetic, which can then be vectorised without the CPU's own gathers. Those are slower than this.
-template <class T>
-const T* Binner::gather(const std::vector<T>& from, std::array<T, kSelectionBlock>& space) const {
-  if (is_run_) return &from[indices_.front()];
-  for (size_t i = 0; i < indices_.size(); ++i) space[i] = from[indices_[i]];
-  return space.data();
-}
-
-void Binner::compute(pb::Quantity quantity, Column& out) {
-  const size_t size = indices_.size();
-  std::array<int64_t, kSelectionBlock> integers;
-  const auto of = [&](pb::Quantity first, int axis = 0) { return column(along(first, axis)).data(); };
-  const auto dot = [&](pb::Quantity a, pb::Quantity b) {
-    return [ax = of(a, 0), ay = of(a, 1), az = of(a, 2), bx = of(b, 0), by = of(b, 1), bz = of(b, 2)](size_t i) {
-      return ax[i] * bx[i] + ay[i] * by[i] + az[i] * bz[i];
-    };
-  };
-
-  if (quantity == pb::QUANTITY_ONE) {
-    std::fill_n(out.begin(), size, 1.0);
-  } else if (quantity <= pb::QUANTITY_Z) {
-    const int axis = quantity - pb::QUANTITY_X;
-    fill(out.data(), size,
-         [=, grid = grid_, from = gather(particles_->position[axis], integers),
-          centre = component(binning_.centre(), axis)](size_t i) { return grid.position(axis, from[i]) - centre; });
-  } else if (quantity <= pb::QUANTITY_VZ) {
-    const int axis = quantity - pb::QUANTITY_VX;
-    fill(out.data(), size,
-         [=, grid = grid_, from = gather(particles_->velocity[axis], integers),
-          frame = component(binning_.velocity(), axis)](size_t i) { return grid.velocity(from[i]) - frame; });
-  } else if (quantity <= pb::QUANTITY_LZ) {
-    const int axis = quantity - pb::QUANTITY_LX;
-    fill(out.data(), size,
-         [a = of(pb::QUANTITY_X, axis + 1), b = of(pb::QUANTITY_X, axis + 2), va = of(pb::QUANTITY_VX, axis + 1),
-          vb = of(pb::QUANTITY_VX, axis + 2)](size_t i) { return a[i] * vb[i] - b[i] * va[i]; });
-  } else if (quantity == pb::QUANTITY_VR) {
-    fill(out.data(), size, [along_r = dot(pb::QUANTITY_X, pb::QUANTITY_VX), r = of(pb::QUANTITY_R)](size_t i) {
-      return r[i] > 0 ? along_r(i) / r[i] : 0;
-    });
-  } else if (quantity == pb::QUANTITY_TYPE) {
-    fill(out.data(), size, [this](size_t i) { return particles_->type[indices_[i]]; });
-  } else {
-    const pb::Quantity vector = quantity == pb::QUANTITY_R ? pb::QUANTITY_X : pb::QUANTITY_VX;
-    fill(out.data(), size, [squared = dot(vector, vector)](size_t i) { return std::sqrt(squared(i)); });
-  }
-}
-
 void Binner::place(const pb::Binning::Axis& axis) {
+  if (axis.direction_size() != 3) return place_along(axis, {columns_[axis.quantity()], columns_.size()}, cell_.data());
   Column projected;
-  if (axis.direction_size() == 3) {
-    fill(projected.data(), indices_.size(),
-         [x = column(pb::QUANTITY_X).data(), y = column(pb::QUANTITY_Y).data(), z = column(pb::QUANTITY_Z).data(),
-          a = axis.direction(0), b = axis.direction(1),
-          c = axis.direction(2)](size_t i) { return a * x[i] + b * y[i] + c * z[i]; });
-  }
-  const auto values =
-      std::span(axis.direction_size() == 3 ? projected : column(axis.quantity())).first(indices_.size());
-  place_along(axis, values, cell_.data());
+  fill_column(
+      projected.data(), columns_.size(),
+      [x = columns_[pb::QUANTITY_X], y = columns_[pb::QUANTITY_Y], z = columns_[pb::QUANTITY_Z], a = axis.direction(0),
+       b = axis.direction(1), c = axis.direction(2)](size_t i) { return a * x[i] + b * y[i] + c * z[i]; });
+  place_along(axis, std::span(projected).first(columns_.size()), cell_.data());
 }
 
 // A particle outside every bin adds zeros to the first, since a branch for it would be mispredicted half of the time.
 template <size_t kCountWords, size_t kMassWords>
 void Binner::add_words() {
-  const size_t size = indices_.size();
+  const size_t size = columns_.size();
   std::array<int64_t, kSelectionBlock> whole, fine;
   if constexpr (kMassWords > 0) {
     Column masses;
-    vectorized([&whole, &fine, size, mass = gather(particles_->mass, masses), scale = 1 / layout_.mass_quantum_] {
+    vectorized([&whole, &fine, size, mass = columns_.masses(masses), scale = 1 / layout_.mass_quantum_] {
 #pragma omp simd
       for (size_t i = 0; i < size; ++i) {
         whole[i] = coarse_part(mass[i] * scale);
@@ -314,29 +239,55 @@ void Binner::add_words() {
   }
 }
 
+// A counting sort suits a profile, whose cells are few. In a map, the same particles can span thousands of cells.
+void Binner::sort_by_cell(int32_t first_cell, int32_t end_cell) {
+  const auto size = static_cast<uint32_t>(columns_.size());
+  const auto cells = static_cast<size_t>(end_cell - first_cell);
+  if (cells > 4 * kSelectionBlock) {
+    order_.clear();
+    for (uint32_t i = 0; i < size; ++i) {
+      if (cell_[i] >= 0) order_.push_back(i);
+    }
+    std::ranges::sort(order_, {}, [&](uint32_t i) { return cell_[i]; });
+    return;
+  }
+  // The particles outside every bin go last, and are then dropped.
+  const auto group_of = [&](uint32_t i) {
+    return std::min<size_t>(static_cast<uint32_t>(cell_[i] - first_cell), cells);
+  };
+  std::vector<uint32_t> starts(cells + 2);
+  for (uint32_t i = 0; i < size; ++i) ++starts[group_of(i) + 1];
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  const uint32_t inside = starts[cells];
+  order_.resize(size);
+  for (uint32_t i = 0; i < size; ++i) order_[starts[group_of(i)]++] = i;
+  order_.resize(inside);
+}
+
 // ReproducibleSum takes its terms in runs, so the block is first sorted by cell.
 void Binner::add_moments(int32_t first_cell, int32_t end_cell) {
-  const size_t size = indices_.size();
-  const auto group_of = [&](size_t i) { return std::max(cell_[i] - first_cell + 1, 0); };  // 0 for those outside.
-  std::vector<uint32_t> starts(end_cell - first_cell + 2);
-  for (size_t i = 0; i < size; ++i) ++starts[group_of(i) + 1];
-  std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  std::array<uint32_t, kSelectionBlock> rank;
-  for (size_t i = 0; i < size; ++i) rank[i] = starts[group_of(i)]++;
+  sort_by_cell(first_cell, end_cell);
+  const bool is_sorted = order_.size() == columns_.size() && end_cell - first_cell == 1;
+  std::vector<uint32_t> run_ends;
+  for (uint32_t k = 1; k < order_.size() && !is_sorted; ++k) {
+    if (cell_[order_[k]] != cell_[order_[k - 1]]) run_ends.push_back(k);
+  }
+  run_ends.push_back(order_.size());
 
   Column masses, unsorted, terms;
-  const double* const mass = gather(particles_->mass, masses);
-  const bool is_sorted = starts[0] == 0 && end_cell - first_cell == 1;
+  const double* const mass = columns_.masses(masses);
   for (int which = 0; which < binning_.moments_size(); ++which) {
-    fill(is_sorted ? terms.data() : unsorted.data(), size,
-         [mass, first = column(binning_.moments(which).first()).data(),
-          second = column(binning_.moments(which).second()).data()](size_t i) {
-           return mass[i] * first[i] * second[i];
-         });
-    for (size_t i = 0; i < size && !is_sorted; ++i) terms[rank[i]] = unsorted[i];
-    for (int32_t cell = first_cell; cell < end_cell; ++cell) {
-      const std::span run(terms.data() + starts[cell - first_cell], terms.data() + starts[cell - first_cell + 1]);
-      if (!run.empty()) moments_[cell * layout_.moments_ + which] += ReproducibleSum::of(run);
+    const pb::Binning::Moment& moment = binning_.moments(which);
+    fill_column(is_sorted ? terms.data() : unsorted.data(), columns_.size(),
+                [mass, first = columns_[moment.first()], second = columns_[moment.second()]](size_t i) {
+                  return mass[i] * first[i] * second[i];
+                });
+    for (size_t k = 0; k < order_.size() && !is_sorted; ++k) terms[k] = unsorted[order_[k]];
+    uint32_t begin = 0;
+    for (const uint32_t end : run_ends) {
+      const size_t cell = cell_[order_[begin]];
+      moments_[cell * layout_.moments_ + which] += ReproducibleSum::of({terms.data() + begin, end - begin});
+      begin = end;
     }
   }
 }

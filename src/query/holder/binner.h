@@ -10,7 +10,6 @@
 namespace driftwell {
 
 constexpr size_t kMaxCells = 2048 * 2048;
-constexpr size_t kMaxCellsWithMoments = 1024;
 
 // A bin for each type.
 pb::Binning::Axis type_axis();
@@ -60,20 +59,17 @@ class Binner final : public ScanVisitor {
   Bytes encode_sums() const;
 
  private:
-  using Column = std::array<double, kSelectionBlock>;
+  using Column = QuantityColumns::Column;
   struct Interval {
     double low;
     double high;
   };
 
   std::optional<Interval> values_within(const pb::Binning::Axis& axis, const GridBox& box) const;
-  const Column& column(pb::Quantity quantity);
-  void compute(pb::Quantity quantity, Column& out);
-  template <class T>
-  const T* gather(const std::vector<T>& from, std::array<T, kSelectionBlock>& space) const;
   void place(const pb::Binning::Axis& axis);
   template <size_t kCountWords, size_t kMassWords>
   void add_words();
+  void sort_by_cell(int32_t first_cell, int32_t end_cell);
   void add_moments(int32_t first_cell, int32_t end_cell);
 
   const pb::Binning& binning_;
@@ -87,12 +83,10 @@ class Binner final : public ScanVisitor {
   int32_t end_cell_ = 0;
 
   // Of the block in hand.
-  const Particles* particles_ = nullptr;
-  IndexSpan indices_;
-  bool is_run_ = false;                        // The indices are consecutive.
+  QuantityColumns columns_;
   std::array<int32_t, kSelectionBlock> cell_;  // Negative outside every bin.
-  std::vector<Column> columns_;
-  uint32_t computed_ = 0;  // A bit for each quantity.
+  // For the moments: the particles that are inside, sorted by cell.
+  std::vector<uint32_t> order_;
 };
 
 }  // namespace driftwell

@@ -69,6 +69,9 @@ Selector::Selector(const pb::Selection& selection, const Grid& grid) : selection
   if ((sphere != 0 && sphere != 4) || (box != 0 && box != 6) || !(selection.sample() >= 0)) {
     throw DataError("a selection is malformed");
   }
+  for (const pb::Selection::Cut& cut : selection.cuts()) {
+    if (!pb::Quantity_IsValid(cut.quantity())) throw DataError("a selection cuts on an unknown quantity");
+  }
 }
 
 uint32_t Selector::types() const { return selection_.types() == 0 ? kAllTypes : selection_.types(); }
@@ -85,7 +88,8 @@ Selector::Overlap Selector::overlap(const GridBox& box) const {
 
 void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& visitor) const {
   const bool by_id = !selection_.ids().empty();
-  const bool tests_ids = by_id || is_sampled();
+  const bool tests_ids = by_id || is_sampled() || selection_.has_id_range();
+  const bool has_cuts = !selection_.cuts().empty();
   const std::span<const uint64_t> ids(selection_.ids().data(), selection_.ids_size());
   const std::vector<IdIndex::Hit> hits = by_id ? slice.id_index().find(ids) : std::vector<IdIndex::Hit>();
   const auto hits_in = [&](size_t number) {
@@ -108,14 +112,14 @@ void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& vis
     const IndexedBlock& block = slice.blocks()[number];
     if ((by_id && hits_in(number).empty()) || (types_in(block) & types()) == 0) continue;
     const Overlap found = overlap(block.box);
-    const uint32_t whole_types = found == Overlap::whole && !tests_ids ? types() : 0;
+    const uint32_t whole_types = found == Overlap::whole && !tests_ids && !has_cuts ? types() : 0;
     if (found == Overlap::none || visitor.take_block(number, block, whole_types)) continue;
 
     const bool tests_positions = found == Overlap::part || (types_in(block) & ~types()) != 0;
     candidates.push_back({number, found, tests_positions});
     for (const ColumnGroup group : kColumnGroups) {
       const bool is_tested = group == ColumnGroup::ids ? tests_ids : group == ColumnGroup::positions && tests_positions;
-      if (is_tested || visitor.needs(group)) to_read[static_cast<size_t>(group)].push_back(number);
+      if (is_tested || cuts_need(group) || visitor.needs(group)) to_read[static_cast<size_t>(group)].push_back(number);
     }
   }
   std::array<std::vector<ServedSlice::PackedGroup>, kColumnGroups.size()> packed;
@@ -124,6 +128,7 @@ void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& vis
   }
 
   Particles particles;
+  QuantityColumns columns(ReferenceFrame::of(selection_), grid_);
   Mask mask;
   std::vector<uint32_t> indices;
   for (const Candidate& candidate : candidates) {
@@ -143,7 +148,7 @@ void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& vis
         const auto found = std::find(particles.id.begin(), particles.id.end(), hit.id);
         if (found != particles.id.end()) mask[found - particles.id.begin()] = 1;
       }
-      test_sample(particles, mask);
+      test_ids(particles, mask);
       if (std::memchr(mask.data(), 1, mask.size()) == nullptr) continue;
     }
     if (candidate.tests_positions) {
@@ -155,6 +160,12 @@ void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& vis
     } else {
       indices.resize(particles.size());
       std::iota(indices.begin(), indices.end(), 0);
+    }
+    if (has_cuts && !indices.empty()) {
+      for (const ColumnGroup group : kColumnGroups) {
+        if (cuts_need(group)) unpack_once(group);
+      }
+      apply_cuts(particles, columns, indices);
     }
     if (indices.empty()) continue;
 
@@ -168,7 +179,37 @@ void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& vis
   }
 }
 
-void Selector::test_sample(const Particles& particles, Mask& mask) const {
+bool Selector::cuts_need(ColumnGroup group) const {
+  return std::ranges::any_of(selection_.cuts(), [group](const pb::Selection::Cut& cut) {
+    return group == ColumnGroup::positions ||
+           (group == ColumnGroup::velocities && is_velocity_dependent(cut.quantity()));
+  });
+}
+
+void Selector::apply_cuts(const Particles& particles, QuantityColumns& columns, std::vector<uint32_t>& indices) const {
+  size_t kept = 0;
+  Mask passed;
+  for (size_t begin = 0; begin < indices.size(); begin += kSelectionBlock) {
+    passed.assign(std::min(kSelectionBlock, indices.size() - begin), 1);
+    columns.load(particles, IndexSpan(indices).subspan(begin, passed.size()));
+    for (const pb::Selection::Cut& cut : selection_.cuts()) {
+      keep_if(passed, [values = columns[cut.quantity()], low = cut.low(), high = cut.high()](size_t i) {
+        return (values[i] >= low) & (values[i] < high);
+      });
+    }
+    for (size_t i = 0; i < passed.size(); ++i) {
+      indices[kept] = indices[begin + i];
+      kept += passed[i];
+    }
+  }
+  indices.resize(kept);
+}
+
+void Selector::test_ids(const Particles& particles, Mask& mask) const {
+  if (selection_.has_id_range()) {
+    keep_if(mask, [first = selection_.id_range().first(), last = selection_.id_range().last(),
+                   id = particles.id.data()](size_t i) { return (id[i] >= first) & (id[i] <= last); });
+  }
   if (!is_sampled()) return;
   const auto limit = static_cast<uint64_t>(std::ldexp(selection_.sample(), 64));
   keep_if(mask, [limit, id = particles.id.data()](size_t i) { return scatter_id(id[i]) < limit; });

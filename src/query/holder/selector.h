@@ -6,14 +6,10 @@
 #include <span>
 
 #include "proto/query_tasks.pb.h"
+#include "query/holder/quantities.h"
 #include "query/holder/served_slice.h"
 
 namespace driftwell {
-
-using IndexSpan = std::span<const uint32_t>;
-
-// Small enough for a few columns of this length to stay in the CPU's cache.
-constexpr size_t kSelectionBlock = 1024;
 
 // What a scan does with the particles that it selects.
 class ScanVisitor {
@@ -52,8 +48,10 @@ class Selector {
   Overlap overlap(const GridBox& box) const;
   uint32_t types() const;
   bool is_sampled() const { return selection_.has_sample() && selection_.sample() < 1; }
-  void test_sample(const Particles& particles, Mask& mask) const;
+  void test_ids(const Particles& particles, Mask& mask) const;
   void test_positions(const Particles& particles, Overlap overlap, Mask& mask) const;
+  bool cuts_need(ColumnGroup group) const;
+  void apply_cuts(const Particles& particles, QuantityColumns& columns, std::vector<uint32_t>& indices) const;
 
   const pb::Selection& selection_;
   const Grid& grid_;

@@ -8,7 +8,6 @@ namespace driftwell {
 namespace {
 
 constexpr uint64_t kMaxWords = 1 << 23;
-constexpr uint64_t kMaxMoments = 1 << 16;
 
 // Most pixels of a picture hold a few particles of one mass, so most words are small multiples of one unit. Each word
 // that is not zero gets a tag: the number of zeros before it, over a code. A longer run of zeros than the tag can hold
@@ -113,7 +112,13 @@ Bytes encode_sums(std::span<const uint64_t> words, size_t first, size_t end, std
   ByteWriter out;
   out.put<uint64_t>(words.size());
   out.put<uint64_t>(moments.size());
-  for (const ReproducibleSum& moment : moments) moment.encode(out);
+  ByteWriter used;  // A slice has particles in few of a map's cells.
+  for (size_t index = 0; index < moments.size(); ++index) {
+    if (moments[index] == ReproducibleSum()) continue;
+    used.put<uint32_t>(index);
+    moments[index].encode(used);
+  }
+  out.put_bytes(used.take());
   out.put_bytes(encode_words(words, first, end));
   return out.take();
 }
@@ -124,10 +129,14 @@ void Sums::add(ByteView encoded) {
   ByteReader in(encoded);
   const auto word_count = in.get<uint64_t>();
   const auto moment_count = in.get<uint64_t>();
-  if (word_count > kMaxWords || moment_count > kMaxMoments) throw DataError("too many sums");
+  if (word_count > kMaxWords || moment_count > kMaxMomentsInAllCells) throw DataError("too many sums");
   words.resize(std::max(words.size(), word_count));
   moments.resize(std::max(moments.size(), moment_count));
-  for (size_t i = 0; i < moment_count; ++i) moments[i] += ReproducibleSum::decode(in);
+  for (ByteReader used(in.get_bytes()); !used.done();) {
+    const auto index = used.get<uint32_t>();
+    if (index >= moment_count) throw DataError("a moment lies outside its array");
+    moments[index] += ReproducibleSum::decode(used);
+  }
   add_words(in.get_bytes(), words);
 }
 

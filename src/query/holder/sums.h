@@ -8,6 +8,8 @@
 
 namespace driftwell {
 
+constexpr size_t kMaxMomentsInAllCells = 1 << 18;  // They take 16 MiB.
+
 struct Sums {
   std::vector<uint64_t> words;  // Counts and fixed-point masses. Runs of zeros cost nothing to send.
   std::vector<ReproducibleSum> moments;

@@ -1,0 +1,143 @@
+#include "query/answers/frames.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMaxCuts = 8;
+constexpr size_t kMaxMeans = 6;
+
+const std::vector<std::pair<std::string, pb::Quantity>>& named_quantities() {
+  static const std::vector<std::pair<std::string, pb::Quantity>> quantities{
+      {"x", pb::QUANTITY_X},
+      {"y", pb::QUANTITY_Y},
+      {"z", pb::QUANTITY_Z},
+      {"vx", pb::QUANTITY_VX},
+      {"vy", pb::QUANTITY_VY},
+      {"vz", pb::QUANTITY_VZ},
+      {"lx", pb::QUANTITY_LX},
+      {"ly", pb::QUANTITY_LY},
+      {"lz", pb::QUANTITY_LZ},
+      {"r", pb::QUANTITY_R},
+      {"vr", pb::QUANTITY_VR},
+      {"speed", pb::QUANTITY_SPEED},
+      {"R", pb::QUANTITY_CYLINDRICAL_R},
+      {"phi", pb::QUANTITY_PHI},
+      {"vR", pb::QUANTITY_CYLINDRICAL_VR},
+      {"vphi", pb::QUANTITY_VPHI},
+      {"vlos", pb::QUANTITY_VLOS},
+  };
+  return quantities;
+}
+
+pb::Selection::Cut parse_cut(const std::string& text) {
+  const size_t first = text.find(':'), second = text.rfind(':');
+  if (std::ranges::count(text, ':') != 2) {
+    throw HttpError(400, "write cut=QUANTITY:LOW:HIGH, as in cut=z:-1:1,R:5: and not '{:.40}'", text);
+  }
+  const auto limit = [](const std::string& word, double absent) {
+    return word.empty() ? absent : parse_finite("cut", word);
+  };
+  pb::Selection::Cut cut;
+  cut.set_quantity(quantity_named("cut", text.substr(0, first)));
+  cut.set_low(limit(text.substr(first + 1, second - first - 1), -INFINITY));
+  cut.set_high(limit(text.substr(second + 1), INFINITY));
+  if (cut.low() > cut.high()) throw HttpError(400, "cut: the range in '{:.40}' must rise", text);
+  return cut;
+}
+
+}  // namespace
+
+pb::Quantity quantity_named(const std::string& parameter, const std::string& name) {
+  std::vector<std::string> names;
+  for (const auto& [known, quantity] : named_quantities()) {
+    if (known == name) return quantity;
+    names.push_back(known);
+  }
+  throw HttpError(400, "{}: '{:.40}' is not one of {}", parameter, name, fmt::join(names, ", "));
+}
+
+Vector unit_vector(const Vector& direction) {
+  const double largest = std::max({std::abs(direction[0]), std::abs(direction[1]), std::abs(direction[2])});
+  Vector unit{direction[0] / largest, direction[1] / largest, direction[2] / largest};  // So that no square underflows.
+  const double length = std::sqrt(unit[0] * unit[0] + unit[1] * unit[1] + unit[2] * unit[2]);
+  for (double& component : unit) component /= length;
+  return unit;
+}
+
+pb::Orientation read_orientation(Parameters& parameters) {
+  pb::Orientation orientation;
+  const std::vector<double> pole = parameters.numbers("pole", "x,y,z");
+  if (pole.empty()) return orientation;
+  if (pole == std::vector<double>(3)) throw HttpError(400, "pole: a direction cannot be 0,0,0");
+
+  // The rotation is about the line of nodes. If the pole is along z there is none, and the x axis takes its place.
+  const auto [x, y, z] = unit_vector({pole[0], pole[1], pole[2]});
+  const Vector nodes = x == 0 && y == 0 ? Vector{1, 0, 0} : unit_vector({-y, x, 0});
+  const double a = nodes[0], b = nodes[1];
+  const std::array axes{z + a * a * (1 - z), a * b * (1 - z), -x, a * b * (1 - z), z + b * b * (1 - z), -y, x, y, z};
+  orientation.mutable_axes()->Assign(axes.begin(), axes.end());
+  return orientation;
+}
+
+pb::Binning read_frame(Parameters& parameters) {
+  pb::Binning binning;
+  for (const double value : parameters.numbers("centre", "x,y,z")) binning.add_centre(value);
+  for (const double value : parameters.numbers("velocity", "vx,vy,vz")) binning.add_velocity(value);
+  binning.mutable_centre()->Resize(3, 0);
+  binning.mutable_velocity()->Resize(3, 0);
+  *binning.mutable_orientation() = read_orientation(parameters);
+  return binning;
+}
+
+void read_cuts(Parameters& parameters, pb::Selection& selection) {
+  const std::vector<std::string> cuts = parameters.words("cut");
+  if (cuts.empty()) return;
+  if (cuts.size() > kMaxCuts) throw HttpError(400, "give at most {} cuts", kMaxCuts);
+  for (const std::string& text : cuts) *selection.add_cuts() = parse_cut(text);
+  const pb::Binning frame = read_frame(parameters);
+  *selection.mutable_centre() = frame.centre();
+  *selection.mutable_velocity() = frame.velocity();
+  *selection.mutable_orientation() = frame.orientation();
+}
+
+Means::Means(Parameters& parameters, uint64_t cells, pb::Binning& binning)
+    : names_(parameters.words("mean")), first_moment_(binning.moments_size()) {
+  if (names_.size() > kMaxMeans) throw HttpError(400, "mean: give at most {} quantities", kMaxMeans);
+  for (const std::string& name : names_) {
+    if (std::ranges::count(names_, name) > 1) throw HttpError(400, "mean: '{:.40}' is given twice", name);
+    const pb::Quantity quantity = quantity_named("mean", name);
+    add_moment(binning, quantity);
+    add_moment(binning, quantity, quantity);
+  }
+  if (cells * binning.moments_size() > kMaxMomentsInAllCells) {
+    throw HttpError(413,
+                    "with mean, the number of cells times the number of quantities can be at most {}; for example, "
+                    "ask for 256 by 256 cells and two quantities",
+                    kMaxMomentsInAllCells / 2);
+  }
+}
+
+uint64_t Means::weight_of_cell() const {
+  constexpr uint64_t kWeightOfMoment = 4;  // A moment takes 64 bytes, and a plain cell 24.
+  return 1 + 2 * kWeightOfMoment * names_.size();
+}
+
+void Means::append(const Cells& cells, const std::vector<uint64_t>& shape, std::vector<Array>& arrays) const {
+  for (size_t k = 0; k < names_.size(); ++k) {
+    const size_t moment = first_moment_ + 2 * k;
+    const auto mean = [&](size_t cell) { return cells.mean(cell, moment); };
+    const auto dispersion = [&](size_t cell) {
+      const double variance = cells.mean(cell, moment + 1) - mean(cell) * mean(cell);
+      return std::sqrt(variance < 0 ? 0 : variance);
+    };
+    arrays.push_back(make_array("mean_" + names_[k], cells.each(mean), shape));
+    arrays.push_back(make_array("dispersion_" + names_[k], cells.each(dispersion), shape));
+  }
+}
+
+}  // namespace driftwell
