@@ -15,7 +15,7 @@ from support.program import driftwell, json_lines
 from support.snapshots import read_hdf5
 
 GYR_IN_TIME_UNIT = 0.977792
-SCALE, HEIGHT = 2.8, 0.504  # Those of the default disc.
+SCALE, HEIGHT = 3, 0.54  # Those of the default disc.
 RINGS_GYR, OUTPUTS = 0.25, 20
 
 

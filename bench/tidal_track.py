@@ -19,7 +19,7 @@ HOST_SPEED, ORBIT_RADIUS = 220, 40
 PERIOD = 2 * np.pi * ORBIT_RADIUS / HOST_SPEED
 PEAK_MASS = 1e-4  # Within the radius of the greatest circular speed.
 CROSSING_OVER_PERIOD = 0.9
-CUTOFF_IN_SCALES = 12.5
+CUTOFF_IN_SCALES = 10  # The default of the model.
 SOFTENING_OVER_PEAK_RADIUS = 0.008
 ORBITS, OUTPUTS = 5, 10
 

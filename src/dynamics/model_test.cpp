@@ -85,7 +85,7 @@ TEST(Model, AGalaxyHasTheSameBitsEverywhereAndInAnyOrderOfBlocks) {
   Particles reversed;
   for (size_t block = model->blocks(); block-- > 0;) model->generate(model->physics().grid, block, reversed);
   EXPECT_EQ(tally(reversed), tally(generate_all(*Model::parse(text))));
-  EXPECT_EQ(tally(reversed).state.hex(), "6d83a1e80e39da472c940ce00f490bf5");
+  EXPECT_EQ(tally(reversed).state.hex(), "1b35f711c409d8f96e133427d182726e");
 }
 
 TEST(Model, AnEncounterLabelsItsGalaxiesInTheIds) {
@@ -97,7 +97,7 @@ TEST(Model, AnEncounterLabelsItsGalaxiesInTheIds) {
     ++counts[galaxy_of(id)];
     low_words.insert(static_cast<uint32_t>(id));
   }
-  EXPECT_EQ(counts, (std::map<uint64_t, uint64_t>{{1, 400}, {2, 207}, {3, 393}}));
+  EXPECT_EQ(counts, (std::map<uint64_t, uint64_t>{{1, 400}, {2, 210}, {3, 390}}));
   EXPECT_EQ(low_words.size(), 1000);
 }
 

@@ -6,7 +6,7 @@ import pytest
 from support.discs import G, Disc
 from support.program import ROOT
 
-SCALE, HEIGHT = 2.8, 0.504
+SCALE, HEIGHT = 3, 0.54
 
 
 def galaxy_of(snapshot):
@@ -20,10 +20,10 @@ def centre_of_mass(snapshot):
 def test_the_default_is_like_the_milky_way(evolve):
     snapshot = evolve("galaxy:n=4e5,seed=11", 0, "--forces").snapshot()
     assert np.array_equal(snapshot.id, np.arange(1, 400_001))
-    assert [snapshot.mass[snapshot.type == type].sum() for type in (1, 2, 3)] == pytest.approx([100, 4.5, 0.9])
+    assert [snapshot.mass[snapshot.type == type].sum() for type in (1, 2, 3)] == pytest.approx([80, 5.5, 0.9])
     disc = Disc(snapshot)
     edges = SCALE * np.array([0, 0.5, 1, 1.5, 2, 3, 4, 6])
-    within = 4.5 * (1 - (1 + edges / SCALE) * np.exp(-edges / SCALE))
+    within = 5.5 * (1 - (1 + edges / SCALE) * np.exp(-edges / SCALE))
     assert disc.ring_masses(edges) == pytest.approx(np.diff(within), rel=0.02)
     assert disc.ring_means(np.abs(disc.z), edges[1:]) == pytest.approx(HEIGHT * np.log(2), rel=0.04)
     assert 220 < disc.circular_speed(8.2, HEIGHT)[0] < 245

@@ -13,12 +13,13 @@
 namespace driftwell::galaxy {
 namespace {
 
-constexpr double kStarFraction = 0.4;
+// The heavy halo particles stir the disc more than its own stars do, so most particles go to the halo.
+constexpr double kStarFraction = 0.25;
 
-// With a million particles, the Milky Way's softening is 60 pc, an eighth of its disc's height. The smallest of
+// With a million particles, the Milky Way's softening is 60 pc, a ninth of its disc's height. The smallest of
 // these limits applies.
 constexpr double kReferenceCount = 1e6;
-constexpr double kSofteningInDiscScales = 0.06 / 2.8;
+constexpr double kSofteningInDiscScales = 0.02;
 constexpr double kSofteningInDiscHeights = 0.2;
 constexpr double kSofteningInSmallestScales = 0.1;
 constexpr double kSofteningInSpheroidScales = 0.01;  // Of the outer spheroid, in a galaxy with no disc.

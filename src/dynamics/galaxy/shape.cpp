@@ -10,14 +10,14 @@
 namespace driftwell::galaxy {
 namespace {
 
-// Round numbers within the ranges of Bland-Hawthorn and Gerhard (2016). The circular speed at 8.2 kpc is near 230 km/s.
-constexpr double kHaloMass = 100;
+// Round numbers within the ranges of Bland-Hawthorn and Gerhard (2016). The circular speed at 8.2 kpc is 238 km/s.
+constexpr double kHaloMass = 80;
 constexpr double kNfwScale = 16;
-constexpr double kNfwCutoffInScales = 12.5;
-constexpr double kHernquistHaloScale = 30;  // Gives about the same rotation curve.
+constexpr double kNfwCutoffInScales = 10;
+constexpr double kHernquistHaloScale = 27;  // Gives about the same rotation curve.
 constexpr double kHernquistCutoffInScales = 20;
-constexpr double kDiscMass = 4.5;
-constexpr double kDiscScale = 2.8;
+constexpr double kDiscMass = 5.5;  // With the gas.
+constexpr double kDiscScale = 3;
 constexpr double kDiscHeightInScales = 0.18;
 constexpr double kToomreQ = 1.4;
 constexpr double kBulgeMass = 0.9;
