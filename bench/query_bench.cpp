@@ -4,6 +4,7 @@
 #include <benchmark/benchmark.h>
 
 #include "env/memory_disk.h"
+#include "query/answers/cells.h"
 #include "query/holder/binner.h"
 #include "query/holder/picker.h"
 #include "store/sample_run.h"
@@ -146,6 +147,19 @@ pb::Binning profile(bool kinematics) {
   return binning;
 }
 
+// In a turned frame, with the mean and dispersion of a quantity and this many Fourier terms.
+pb::Binning of_a_disc(pb::Binning binning, pb::Quantity averaged, int harmonics) {
+  for (const double component : {1.0, 0.0, 0.0, 0.0, 0.8, 0.6, 0.0, -0.6, 0.8})
+    binning.mutable_orientation()->add_axes(component);
+  add_moment(binning, averaged);
+  add_moment(binning, averaged, averaged);
+  for (int m = 1; m <= harmonics; ++m) {
+    add_moment(binning, cosine_of(m));
+    add_moment(binning, sine_of(m));
+  }
+  return binning;
+}
+
 // Over a sphere that holds most of the particles.
 void bin(benchmark::State& state, const pb::Binning& binning) {
   const pb::Selection selection = sphere(300);
@@ -170,6 +184,13 @@ BENCHMARK_CAPTURE(pick, id_list, id_list())->Apply(block_sizes);
 BENCHMARK_CAPTURE(bin, count, cells({}, true))->Apply(block_sizes);
 BENCHMARK_CAPTURE(bin, mass_profile, profile(false))->Apply(block_sizes);
 BENCHMARK_CAPTURE(bin, kinematic_profile, profile(true))->Apply(block_sizes);
+BENCHMARK_CAPTURE(bin, fourier_rings,
+                  of_a_disc(cells({axis(pb::QUANTITY_CYLINDRICAL_R, 64, 0, 300)}, true), pb::QUANTITY_VPHI, 6))
+    ->Apply(block_sizes);
+BENCHMARK_CAPTURE(bin, velocity_map,
+                  of_a_disc(cells({axis(pb::QUANTITY_Y, 256, -300, 300), axis(pb::QUANTITY_X, 256, -300, 300)}, false),
+                            pb::QUANTITY_VLOS, 0))
+    ->Apply(block_sizes);
 BENCHMARK_CAPTURE(bin, histogram,
                   cells({axis(pb::QUANTITY_R, 128, 0, 300), axis(pb::QUANTITY_VR, 128, -600, 600)}, true))
     ->Apply(block_sizes);

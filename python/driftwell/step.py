@@ -1,6 +1,7 @@
 """The queries about one committed step."""
 
 import contextlib
+import copy
 import io
 import json
 import os
@@ -31,6 +32,15 @@ def id_list(ids):
     return " ".join(map(str, ids if np.iterable(ids) else [ids]))
 
 
+def cut_list(cuts):
+    """Spells {quantity: (low, high)} as the API does. None or an infinity leaves that side open."""
+
+    def limit(value):
+        return "" if value is None or np.isinf(value) else str(value)
+
+    return [f"{quantity}:{limit(low)}:{limit(high)}" for quantity, (low, high) in cuts.items()] or None
+
+
 @contextlib.contextmanager
 def whole_file(path):
     """Opens a file that gets its name only once it is written in full."""
@@ -53,6 +63,12 @@ class Step:
         types=[2, 3]   GADGET's: 1 halo, 2 disc, 3 bulge
         sample=0.01    a share of the particles, the same ones in every step
         ids=[...]      up to 100,000 of them; unknown ones are left out
+        id_range=(first, last)
+        galaxy=2       one galaxy of an encounter
+        cut={"z": (-1, 1), "R": (5, None)}   ranges of any quantities
+
+    The quantities are x, y, z, vx, vy, vz, lx, ly, lz, r, vr, speed, the cylindrical R, phi, vR and vphi, and vlos along
+    the line of sight. They refer to the frame given by the keywords `centre`, `velocity` and `pole`: see `frame`.
     """
 
     def __init__(self, servers, step):
@@ -93,26 +109,44 @@ class Step:
         weakref.finalize(dataset, shutil.rmtree, folder, ignore_errors=True)
         return dataset
 
+    def frame(self, radius, **selection):
+        """The frame of a disc, as keywords for other queries: the `centre` and `velocity` of the selection's densest
+        point, and as the `pole` the direction of the angular momentum within `radius` of it."""
+        peak = self.centres(count=1, **selection)
+        if len(peak.centres) == 0:
+            raise BadRequest("the selection has too few particles to have a centre")
+        centre, velocity = peak.centres[0], peak.velocities[0]
+        same_step = copy.copy(self)
+        same_step.step = peak.step
+        spin = same_step.sums(centre, velocity, **dict(selection, sphere=(centre, radius))).angular_momentum
+        if not spin.any():
+            raise BadRequest("the selection has no angular momentum within that radius")
+        return dict(centre=centre, velocity=velocity, pole=spin / np.linalg.norm(spin))
+
     def sums(self, centre=None, velocity=None, **selection):
         """`count`, `mass`, `type_counts`, `type_masses`, `centre_of_mass`, `mean_velocity`, `momentum`,
-        `angular_momentum` and `kinetic_energy`; the last three in the frame of `centre` and `velocity`."""
+        `angular_momentum` and `kinetic_energy`; the last three in the frame of `centre`, `velocity` and `pole`."""
         return self._arrays("/sums", dict(selection, centre=centre, velocity=velocity))
 
     def profile(self, centre, rmax, rmin=None, bins=32, scale="log", kinematics=False, velocity=None, **selection):
         """`edges`, `count`, `mass` and `density` of shells. `kinematics` adds `radial_velocity`, `radial_dispersion`
-        and `tangential_speed`, relative to `velocity`."""
+        and `tangential_speed`, relative to `velocity`. `mean=["vphi"]` adds `mean_vphi` and `dispersion_vphi`.
+
+        With geometry="cylindrical" the bins are rings about `pole`, and have a `surface_density`. `fourier=6` then adds
+        `fourier_amplitude` and `fourier_phase`, indexed [ring, m]."""
         return self._arrays("/profile", dict(selection, centre=centre, rmax=rmax, rmin=rmin, bins=bins, scale=scale,
                                              kinematics=kinematics, velocity=velocity))
 
     def histogram(self, x, xrange, y=None, yrange=None, **options):
-        """`mass` and `count`, indexed [x, y], with `x_edges` and `y_edges`. `x` and `y` are each one of x, y, z, vx,
-        vy, vz, lx, ly, lz, r, vr and speed. Also takes xbins, ybins, xscale="log", yscale, centre and velocity."""
+        """`mass` and `count`, indexed [x, y], with `x_edges` and `y_edges`. `x` and `y` name quantities. Also takes
+        xbins, ybins, xscale="log", yscale, mean, centre, velocity and pole."""
         return self._arrays("/histogram", dict(options, x=x, xrange=xrange, y=y, yrange=yrange),
                             x_edges=AXES.get(x, NUMBER), y_edges=AXES.get(y, NUMBER))
 
     def projection(self, axis="z", centre=None, width=None, pixels=512, weight="mass", **selection):
         """Surface `density`, bottom row first, seen along "x", "y", "z" or any direction, with its `centre`, `width`,
-        `height`, and the directions `right` and `up`. `pixels` may be (columns, rows), and `weight` "count"."""
+        `height`, and the directions `right` and `up`. `pixels` may be (columns, rows), and `weight` "count".
+        `mean="vlos"` adds a velocity map, as `mean_vlos` and `dispersion_vlos`. With a `pole`, `axis` is in that frame."""
         parameters = dict(selection, axis=axis, centre=centre, width=width, pixels=pixels, weight=weight)
         return self._arrays("/projection", parameters, density=(-2, int(weight == "mass"), 0))
 
@@ -169,6 +203,8 @@ class Step:
 
     def _fetch(self, file, query, parameters, method="GET"):
         body = id_list(parameters.pop("ids", None))
+        if isinstance(parameters.get("cut"), dict):
+            parameters["cut"] = cut_list(parameters["cut"])
 
         def ask(step):
             return self._servers.fetch(file, f"/v1/steps/{step}{query}", parameters, method if body is None else "POST",

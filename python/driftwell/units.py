@@ -24,6 +24,7 @@ DIMENSIONS = {
     **dict.fromkeys(["density", "densities"], DENSITY),
     **dict.fromkeys(["kinetic_energy", "potential_energy", "energy"], ENERGY),
     **dict.fromkeys(["exact", "applied"], ACCELERATION),
+    "surface_density": (-2, 1, 0),
     "potential": (0, 0, 2),
     "momentum": (0, 1, 1),
     "angular_momentum": (1, 1, 1),
@@ -31,10 +32,11 @@ DIMENSIONS = {
 
 # By the quantity along a histogram's axis.
 AXES = {
-    **dict.fromkeys(["x", "y", "z", "r"], LENGTH),
-    **dict.fromkeys(["vx", "vy", "vz", "vr", "speed"], VELOCITY),
+    **dict.fromkeys(["x", "y", "z", "r", "R"], LENGTH),
+    **dict.fromkeys(["vx", "vy", "vz", "vr", "speed", "vR", "vphi", "vlos"], VELOCITY),
     **dict.fromkeys(["lx", "ly", "lz"], (1, 0, 1)),
 }
+DIMENSIONS.update({f"{kind}_{name}": AXES[name] for kind in ("mean", "dispersion") for name in AXES})
 
 
 def _name_of(size, known):

@@ -172,7 +172,7 @@ def test_the_bits_do_not_depend_on_the_split(pool, other_pool, frame):
     ("sums", dict(cut="R:1"), 400, "QUANTITY:LOW:HIGH"), ("sums", dict(cut="energy:0:1"), 400, "vphi"),
     ("sums", dict(cut="R:2:1"), 400, "must rise"), ("sums", dict(cut="R:nan:1"), 400, "finite"),
     ("sums", dict(pole=[0, 0, 0]), 400, "0,0,0"), ("sums", dict(galaxy=0), 400, "from 1"),
-    ("sums", dict(id_range=[5, 4]), 400, "FIRST,LAST"), ("particles", dict(pole=[0, 0, 1]), 400, "no parameter"),
+    ("sums", dict(id_range=[5, 4]), 400, "FIRST,LAST"), ("particles", dict(pole=[0, 0, 1]), 400, "only with cut"),
     ("profile", dict(rmax=5, fourier=2), 400, "cylindrical"), ("profile", dict(rmax=5, mean=["z", "z"]), 400, "twice"),
     ("profile", dict(rmax=5, geometry="cylindrical", kinematics="true"), 400, "mean=vR"),
     ("projection", dict(mean="vlos", pixels=64), 400, "format=npz"),

@@ -88,6 +88,21 @@ def judge_profile(exchange, query, particles):
     return compare_bins(exchange["answer"], [radius], [edges], particles["mass"])
 
 
+def judge_rings(exchange, query, particles):
+    """The pole is along y, so the frame's x, y and z are the run's x, -z and y."""
+    x, z, minus_y = (particles["position"] - numbers(query["centre"])).T
+    first, last = numbers(query["id_range"])
+    chosen = (particles["velocity"][:, 1] >= 0) & (first <= particles["id"]) & (particles["id"] <= last)
+    radius, turn, mass = np.hypot(x, minus_y)[chosen], np.arctan2(-minus_y, x)[chosen], particles["mass"][chosen]
+    edges = np.linspace(0, float(query["rmax"]), int(query["bins"]) + 1)
+    answer = {name: np.nan_to_num(np.array(exchange["answer"][name], float))
+              for name in ("count", "mass", "mean_z", "fourier_amplitude")}
+    answer.update(height=answer["mass"] * answer["mean_z"], bar=answer["mass"] * answer["fourier_amplitude"][:, 2])
+    return compare_bins(answer, [radius], [edges], mass) or compare(
+        answer, height=np.histogram(radius, edges, weights=mass * z[chosen])[0],
+        bar=np.abs(np.histogram(radius, edges, weights=mass * np.exp(2j * turn))[0]))
+
+
 def judge_histogram(exchange, query, particles):
     quantities = {"r": np.linalg.norm(particles["position"], axis=1), "vz": particles["velocity"][:, 2]}
     edges = [np.linspace(*numbers(query[side + "range"]), int(query[side + "bins"]) + 1) for side in "xy"]
@@ -104,7 +119,7 @@ def judge_projection(exchange, query, particles):
 # The subsample and the centres have no one right answer, and promises.py only demands that they never vary.
 JUDGES = {"cutout_hdf5": judge_file, "everything": judge_records, "cutout": judge_records, "id_list": judge_records,
           "tracks": judge_tracks, "sums": judge_sums, "profile": judge_profile, "histogram": judge_histogram,
-          "projection": judge_projection}
+          "projection": judge_projection, "rings": judge_rings}
 
 
 def parameters(exchange):

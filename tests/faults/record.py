@@ -30,7 +30,8 @@ RECORD_BYTES = 65  # Coordinates, velocities, mass, ID and type.
 LOW_IDS = 5000
 REPEATED_SHARE = 0.1  # Asked again, of any server.
 QUESTION_SHARES = {"cutout_hdf5": 20, "everything": 5, "cutout": 25, "id_list": 10, "subsample": 3, "tracks": 4,
-                   "sums": 7, "profile": 10, "histogram": 5, "projection": 5, "centres": 2, "history": 4}
+                   "sums": 7, "profile": 10, "histogram": 5, "projection": 5, "centres": 2, "history": 4,
+                   "rings": 4}
 
 _CLOCK_OFFSET = time.time() - time.monotonic()
 
@@ -207,6 +208,11 @@ class Researcher:
 
     def profile(self):
         return self.about_a_step(f"profile?centre={listed(*self.place())}&rmax={listed(self.size())}&bins=8"), keep_json
+
+    def rings(self):
+        frame = f"centre={listed(*self.place())}&pole=0,1,0&cut=vz:0:&id_range=100,{self.random.randint(100, 10**5)}"
+        bins = f"geometry=cylindrical&scale=linear&rmax={listed(self.size())}&bins=4&mean=z&fourier=2"
+        return self.about_a_step(f"profile?{frame}&{bins}"), keep_json
 
     def histogram(self):
         axes = f"x=r&xrange={listed(0, self.size())}&xbins=5&y=vz&yrange=-200,200&ybins=4"

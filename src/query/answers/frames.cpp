@@ -96,7 +96,14 @@ pb::Binning read_frame(Parameters& parameters) {
 
 void read_cuts(Parameters& parameters, pb::Selection& selection) {
   const std::vector<std::string> cuts = parameters.words("cut");
-  if (cuts.empty()) return;
+  if (cuts.empty()) {
+    // Ignoring a frame would let the client think that the answer's coordinates refer to it.
+    for (const char* name : {"centre", "velocity", "pole"}) {
+      if (!parameters.was_asked_for(name) && parameters.text(name))
+        throw HttpError(400, "{} is used here only with cut", name);
+    }
+    return;
+  }
   if (cuts.size() > kMaxCuts) throw HttpError(400, "give at most {} cuts", kMaxCuts);
   for (const std::string& text : cuts) *selection.add_cuts() = parse_cut(text);
   const pb::Binning frame = read_frame(parameters);

@@ -24,7 +24,8 @@ pb::Orientation read_orientation(Parameters& parameters);
 // A Binning with no axes or sums yet, in the frame of `centre`, `velocity` and `pole`.
 pb::Binning read_frame(Parameters& parameters);
 
-// Adds the parameter `cut`, and the frame to which it refers, to a selection.
+// Adds the parameter `cut`, and the frame to which it refers, to a selection. A query that uses a frame itself must
+// read it before its selection.
 void read_cuts(Parameters& parameters, pb::Selection& selection);
 
 // The mass-weighted means and dispersions that the parameter `mean` asks for.

@@ -39,6 +39,7 @@ class Parameters {
   // From `sphere`, `box`, `types`, `sample`, `galaxy`, `id_range`, `cut` with its frame, and `ids` or the body.
   pb::Selection selection();
 
+  bool was_asked_for(const std::string& name) const { return known_.contains(name); }
   // Refuses any parameter that has not been asked for, since a misspelt one would otherwise be ignored in silence.
   void finish() const;
 
