@@ -32,10 +32,17 @@ Member::Member(Environment environment, NodeOptions options)
   overlay.on_frame(pb::Frame::kDatagram, [this](const net::Arrival& arrival) {
     if (!dismissed_ && arrival.body) receive(arrival.from, parse<pb::Datagram>(*arrival.body));
   });
+  context_.net.rpc.serve(pb::METHOD_FAILURE_REPORT,
+                         [this](const net::Request& request, const net::Responder& responder) {
+                           if (leader_ && !stepping_down_)
+                             leader_->take(request.from, parse<pb::FailureReport>(*request.body));
+                           responder.respond(nullptr);
+                         });
   overlay.on_hangup([this](ServerId peer) {
     if (session_) session_->hangup(peer);
   });
-  context_.suspicion_timeout = context_.least_suspicion_timeout(metadata_.config()->members().size());
+  context_.suspicion_timeout =
+      least_suspicion_timeout(context_.options.timing.suspicion, metadata_.config()->members().size());
   draft_view_.self = context_.self;
   draft_view_.config = metadata_.config();
   draft_view_.plan = std::make_shared<const Plan>();
@@ -79,12 +86,12 @@ void Member::receive(ServerId from, pb::Datagram datagram) {
       return take(from, datagram.join_request());
     case pb::Datagram::kRedirect:
       return take(from, datagram.redirect());
-    case pb::Datagram::kFailureReport:
-      return leading ? leading->take(from, datagram.failure_report()) : void();
+    case pb::Datagram::kDelays:
+      return leading ? leading->take(from, datagram.delays()) : void();
     case pb::Datagram::kClose:
       return session_ && session_->epoch() == Epoch{datagram.close()} ? session_->close_if_parent(from) : void();
     case pb::Datagram::kLeadershipTransfer:
-      return succeed(from, {datagram.leadership_transfer()});
+      return succeed(from, datagram.leadership_transfer());
     case pb::Datagram::kDecommission:
       return take(datagram.decommission());
     case pb::Datagram::kRequest:
@@ -127,6 +134,8 @@ void Member::tick() {
 
   leader_client_.tick(dismissed_ ? 0 : leader());
   if (!dismissed_) {
+    step_pace_.observe(metadata_.history(), now);
+    link_watch_.observe(context_.net.overlay, context_.suspicion_timeout);
     metadata_.tick(was_paused);
     store_worker_.tick(was_paused);
     if (session_) session_->tick(was_paused);
@@ -150,8 +159,9 @@ void Member::start_session(Epoch epoch, ServerId leader) {
                              },
                              [this](const std::exception_ptr& failure) { disk_failed(failure); }};
   metadata_.promise(epoch);
-  session_ = std::make_unique<Session>(Session::Parts{context_, metadata_, store_worker_, local_domain_, auditor_},
-                                       epoch, leader, std::move(handlers));
+  session_ =
+      std::make_unique<Session>(Session::Parts{context_, metadata_, store_worker_, local_domain_, auditor_, step_pace_},
+                                epoch, leader, std::move(handlers));
 }
 
 void Member::accepted() {

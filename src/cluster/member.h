@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 
+#include "cluster/health/link_watch.h"
 #include "cluster/leader/leader.h"
 #include "cluster/server/auditor.h"
 #include "cluster/server/leader_client.h"
@@ -42,8 +43,8 @@ class Member {
   int64_t place_in_line() const;
   bool far_back() const;
   Duration turn_to_stand() const;
-  void stand(bool as_successor);
-  void succeed(ServerId from, Epoch epoch);
+  void stand(const std::optional<pb::Relief>& inherited);
+  void succeed(ServerId from, const pb::LeadershipTransfer& transfer);
   void lost(Campaign::Outcome outcome);
   void step_down();
 
@@ -64,6 +65,8 @@ class Member {
   Polls polls_;
   LeaderClient leader_client_;
   Auditor auditor_;
+  StepPace step_pace_;
+  LinkWatch link_watch_;
   RetentionWindow retention_window_{context_.options.timing.retention};
   std::unique_ptr<Session> session_;
   std::unique_ptr<Campaign> campaign_;
@@ -76,6 +79,7 @@ class Member {
   bool vouched_ = false;  // The session's prepare round began after this process did.
   bool trusted_ = false;  // Its journal has been brought up to date since it started.
   bool trust_disks_ = false;
+  Epoch succeeded_in_;       // A transfer comes in several copies, and only the first counts.
   Instant retired_until_{};  // It gave up the lead, and lets others take it.
   bool dismissed_ = false;
   std::vector<EtcdCluster> seats_;

@@ -34,8 +34,12 @@ Polls::Reply after_gauging(Context& context, Polls::Reply reply) {
 
 ServerId Member::leader() const {
   if (!session_ || session_->closed()) return 0;
-  return session_->open() || context_.now() - polled_ < kOpeningTime * context_.suspicion_timeout ? session_->leader()
-                                                                                                  : 0;
+  if (session_->open()) return session_->leader();
+  // It has answered a prepare round, and waits for the first plan. Soon it asks the leader, which must then answer.
+  const Duration waited = context_.now() - polled_;
+  const bool seems_gone =
+      waited > context_.suspicion_timeout && context_.net.overlay.health().is_suspect(session_->leader());
+  return seems_gone || waited >= kOpeningTime * context_.suspicion_timeout ? 0 : session_->leader();
 }
 
 pb::NodeStatus Member::node_status() const {
@@ -49,6 +53,7 @@ pb::NodeStatus Member::node_status() const {
   node_status.set_informed(metadata_.informed());
   node_status.set_caught_up(trusted_);
   node_status.set_unfit(unfit_);
+  for (const ServerId peer : link_watch_.stalled_links()) node_status.add_stalled_links(peer);
   node_status.set_force_speed(static_cast<float>(context_.straggler_detector.force_speed()));
   node_status.set_seen_config_epoch(context_.options.seen_config.first);
   node_status.set_seen_config_revision(context_.options.seen_config.second);
@@ -165,17 +170,21 @@ void Member::seek_leader() {
   }
   if (now >= next_join_request_) say_join_request();
   const bool eligible = unfit_.empty() && now >= retired_until_ && find_member(*metadata_.config(), context_.self);
-  if (eligible && !campaign_ && now >= next_campaign_) stand(false);
+  if (eligible && !campaign_ && now >= next_campaign_) stand(std::nullopt);
 }
 
-void Member::succeed(ServerId from, Epoch epoch) {
-  const bool follows = session_ && !session_->open() && session_->epoch() == epoch && session_->leader() == from;
-  if (follows && unfit_.empty() && !campaign_ && !leader_) stand(true);
+void Member::succeed(ServerId from, const pb::LeadershipTransfer& transfer) {
+  const bool follows = session_ && session_->epoch() <= Epoch{transfer.epoch()} && session_->leader() == from;
+  if (!follows || !unfit_.empty() || leader_ || std::exchange(succeeded_in_, session_->epoch()) == session_->epoch())
+    return;
+  stand(transfer.relief());
 }
 
-void Member::stand(bool as_successor) {
+// `inherited` is set if the last leader has asked this server to take over.
+void Member::stand(const std::optional<pb::Relief>& inherited) {
   Campaign::Options campaign_options{
-      .successor = as_successor, .trust_disks = trust_disks_, .blocked_reason = blocked_reason_};
+      .successor = inherited.has_value(), .trust_disks = trust_disks_, .blocked_reason = blocked_reason_};
+  if (inherited) campaign_options.suspected.insert(inherited->servers().begin(), inherited->servers().end());
   if (leader_hint_ != context_.self) campaign_options.suspected.insert(leader_hint_);
   for (const pb::MemberEntry& member : metadata_.config()->members()) {
     const ServerId id = id_of(member.server());
@@ -183,7 +192,7 @@ void Member::stand(bool as_successor) {
       campaign_options.suspected.insert(id);
   }
   campaign_ = std::make_unique<Campaign>(
-      context_, metadata_, polls_, std::move(campaign_options), [this](Campaign::Outcome outcome) {
+      context_, metadata_, polls_, std::move(campaign_options), [this, inherited](Campaign::Outcome outcome) {
         campaign_.reset();
         if (!outcome.won) return lost(std::move(outcome));
         const auto resign = [this](Campaign::Outcome defeat, bool retires) {
@@ -191,9 +200,9 @@ void Member::stand(bool as_successor) {
           step_down();
           lost(std::move(defeat));
         };
-        leader_ =
-            std::make_unique<Leader>(Leader::Parts{context_, metadata_, polls_, retention_window_, session_, resign},
-                                     std::move(outcome), draft_view_.plan);
+        leader_ = std::make_unique<Leader>(
+            Leader::Parts{context_, metadata_, polls_, retention_window_, step_pace_, session_, resign},
+            std::move(outcome), draft_view_.plan, inherited);
       });
 }
 

@@ -61,7 +61,7 @@ std::vector<const pb::Server*> Member::whom_to_ask() {
   const net::Overlay& overlay = context_.net.overlay;
   const std::vector<ServerId> linked = overlay.topology().links_of(context_.self);
   const auto is_connected = [&](ServerId server) { return overlay.is_connected(server); };
-  const bool asks_anyone = linked.empty() || (alone > kMaxSuspicionTimeout * context_.suspicion_timeout &&
+  const bool asks_anyone = linked.empty() || (alone > health::kMaxTimeoutUnits * context_.suspicion_timeout &&
                                               std::none_of(linked.begin(), linked.end(), is_connected));
   std::vector<const pb::Server*> known;
   for (const pb::Server& seed : seeds) {
@@ -105,6 +105,8 @@ void Member::take(ServerId from, const pb::Redirect& redirect) {
     session_->close();
   }
   context_.meet(redirect.leader());
+  if (redirect.on_probation())
+    context_.net.overlay.test_links_for(health::kProbationTimeouts * context_.suspicion_timeout);
   const bool is_news = std::exchange(leader_hint_, named) != named || sponsor_ == 0;
   if (from != named) {
     sponsor_ = from;

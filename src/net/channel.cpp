@@ -17,6 +17,15 @@ std::optional<Instant> Channel::Peer::owing_since() const {
   return oldest;
 }
 
+Duration Channel::Peer::overdue(Instant now) const {
+  Duration longest{};
+  for (size_t lane = 0; lane < static_cast<size_t>(Lane::background); ++lane) {
+    const std::deque<Sent>& waiting = streams[lane].unacknowledged;
+    if (!waiting.empty() && waiting.front().pinged) longest = std::max(longest, now - waiting.front().due);
+  }
+  return longest;
+}
+
 Channel::Channel(Overlay& overlay, uint64_t number, Handler handler)
     : overlay_(overlay), clock_(overlay.clock()), number_(number), handler_(std::move(handler)) {}
 
@@ -48,7 +57,9 @@ void Channel::send(ServerId to, Lane lane, Message message) {
   Stream& stream = peer.streams[static_cast<size_t>(lane)];
   transmit(to, peer, lane, stream.sent(), message);
   peer.unacknowledged_bytes += message.body->size();
-  stream.unacknowledged.push_back({std::move(message), clock_.now()});
+  const std::chrono::duration<double> transfer(static_cast<double>(message.body->size()) / kMinBytesPerSecond);
+  stream.all_due = std::max(stream.all_due, clock_.now()) + std::chrono::duration_cast<Duration>(transfer);
+  stream.unacknowledged.push_back({std::move(message), clock_.now(), stream.all_due});
 }
 
 void Channel::transmit(ServerId to, const Peer& peer, Lane lane, uint64_t number, const Message& message) {
@@ -92,6 +103,7 @@ void Channel::take_counts(Peer& peer, const pb::ChannelFrame& frame) {
       stream.unacknowledged.pop_front();
       peer.silent_since = clock_.now();
     }
+    if (stream.unacknowledged.empty()) stream.all_due = {};
   }
 }
 
@@ -151,6 +163,9 @@ void Channel::ping(ServerId server, Peer& peer) {
       overlay_.send(server, static_cast<Lane>(lane), std::move(check));
     }
     stream.sent_at_ping = stream.sent();
+    for (Sent& sent : stream.unacknowledged) {
+      if (!std::exchange(sent.pinged, true)) sent.due = std::max(sent.due, peer.pinged);
+    }
   }
 }
 
@@ -158,14 +173,20 @@ std::vector<Channel::Wait> Channel::tick() {
   std::vector<Wait> waits;
   for (auto& [server, peer] : peers_) {
     if (!peer.is_awaited()) continue;
-    waits.push_back({server, peer.watched, peer.established, clock_.now() - peer.silent_since});
+    waits.push_back(
+        {server, peer.watched, peer.established, clock_.now() - peer.silent_since, peer.overdue(clock_.now())});
     if (needs_ping(peer)) ping(server, peer);
   }
   return waits;
 }
 
 void Channel::restart_silences() {
-  for (auto& [server, peer] : peers_) peer.silent_since = clock_.now();
+  for (auto& [server, peer] : peers_) {
+    peer.silent_since = clock_.now();
+    for (Stream& stream : peer.streams) {
+      for (Sent& sent : stream.unacknowledged) sent.due = std::max(sent.due, clock_.now());
+    }
+  }
 }
 
 Instant Channel::last_answer(ServerId peer) const {

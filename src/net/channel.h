@@ -31,6 +31,9 @@ class Channel {
     bool watched = false;
     bool established = false;  // The route to it needed no new link, or it has been heard since.
     Duration silence{};        // Since it last answered within this channel.
+    // For how long its oldest message has been overdue. That counts from the first ping for the message, and allows for
+    // its size. Background messages are never overdue.
+    Duration overdue{};
   };
 
   Channel(Overlay& overlay, uint64_t number, Handler handler);
@@ -55,11 +58,14 @@ class Channel {
   struct Sent {
     Message message;
     Instant at{};
+    Instant due{};  // When it should have arrived, even on a slow link.
+    bool pinged = false;
   };
   // One lane between this server and one peer, in both directions.
   struct Stream {
     uint64_t acknowledged = 0;
     std::deque<Sent> unacknowledged;
+    Instant all_due{};
     uint64_t sent_at_ping = 0;
     uint64_t checks = 0;
     uint64_t checks_at_resend = 0;
@@ -82,6 +88,7 @@ class Channel {
     bool is_awaited() const;
     // When the oldest message that it has not acknowledged was sent.
     std::optional<Instant> owing_since() const;
+    Duration overdue(Instant now) const;
   };
 
   Peer& await(ServerId server);

@@ -153,6 +153,8 @@ void Overlay::forward(ServerId hop, Lane lane, pb::Frame frame, SharedBytes body
   const ServerId to = frame.destination();
   const bool is_first_forwarder = frame.origin() == 0;
   const ServerId next = is_first_forwarder ? route(to, hop) : to;
+  // A detour should need no new link, so a probe that tries one out goes over none.
+  if (frame.probe().first_hop() != 0 && !is_connected(next)) return;
   if (is_first_forwarder) {
     frame.set_origin(hop);
   } else {
@@ -229,13 +231,14 @@ bool Overlay::is_broken(ServerId server) const {
 }
 
 std::vector<ServerId> Overlay::broken_links(Duration silence) const {
-  const Instant now = clock_.now();
+  const Instant now = std::min(clock_.now(), last_tick_ + 2 * kTick);
   std::vector<ServerId> broken;
   for (const auto& [server, link] : links_) {
-    if (link.silence(now) <= silence || !active_since_.contains(server)) continue;
+    if (link.silence(now) <= silence || !is_active(server)) continue;
+    const Instant active_since = active_since_.empty() ? Instant{} : active_since_.at(server);
     // The peer may just have come back, and a first contact may be slow.
     const Duration allowance = link.heard == Instant{} ? kLinksWarmIn : Duration{};
-    if (now > std::max(active_since_.at(server), groups_settled_) + allowance + silence) broken.push_back(server);
+    if (now > std::max(active_since, groups_settled_) + allowance + silence) broken.push_back(server);
   }
   std::sort(broken.begin(), broken.end());
   return broken;
@@ -296,24 +299,31 @@ ServerId Overlay::usual_hop(ServerId to, ServerId forwarded_from) const {
 
 void Overlay::tick() {
   clock_.after(kTick, lifetime_.guard([this] { tick(); }));
+  // If this server has stood still, the answers to its probes may be waiting in its own queue.
+  if (clock_.now() - std::exchange(last_tick_, clock_.now()) > 2 * kTick + kProbeEvery) {
+    for (auto& [server, link] : links_) {
+      if (link.unanswered_since) link.unanswered_since = clock_.now();
+    }
+  }
   for (const ServerId server : health_.tick()) probe(server);
   std::erase_if(detours_, [&](const auto& entry) { return clock_.now() >= entry.second.expires; });
   for (const auto& [server, detour] : detours_) {
     if (links_.contains(server)) keep_warm(server, kProbeEvery);
   }
   if (clock_.now() >= links_due_) tend_links();
+  if (clock_.now() < testing_until_) test_links();
 }
 
 void Overlay::probe(ServerId server) {
   const ServerId hop = next_hop(server);
   send(server, Lane::control, plain_probe());
   if (hop == server) links_[server].note_probe(clock_.now());
-  if (!health_.is_suspect(server)) return;
-
   // The fault may be the forwarder's. If so, all that passes through it should move.
   if (hop != server && health_.silence(hop) == Duration{}) {
     send(hop, Lane::control, plain_probe(), nullptr, {.awaits_answer = true});
   }
+  if (!health_.is_suspect(server)) return;
+
   // A peer is never dialled just because it is silent: a leader that is only slow would be dialled by everyone.
   if (hop != server && links_.contains(server)) try_route(server, server);
   const auto suits = [&](ServerId other) { return other != server && other != hop && can_forward(other); };
@@ -389,6 +399,15 @@ void Overlay::keep_warm(ServerId server, Duration retry) {
   if (link.probed != Instant{} && now < due) return;
   link.note_probe(now);
   send(server, Lane::control, plain_probe(), nullptr, {.first_hop = server});
+}
+
+void Overlay::test_links() {
+  for (const ServerId server : group_and_gateways_) {
+    const auto link = links_.find(server);
+    if (link == links_.end() || clock_.now() - link->second.probed < kProbeEvery) continue;
+    link->second.note_probe(clock_.now());
+    send(server, Lane::control, plain_probe(), nullptr, {.first_hop = server});
+  }
 }
 
 void Overlay::tend_links() {

@@ -90,6 +90,9 @@ class Overlay {
   // The active servers whose direct links have answered nothing for so long.
   std::vector<ServerId> broken_links(Duration silence) const;
 
+  // Probes the links to its group and its gateways several times a second, so that `broken_links` shows brief stalls.
+  void test_links_for(Duration span) { testing_until_ = std::max(testing_until_, clock_.now() + span); }
+
   // What the channels have cost since the last call.
   struct Usage {
     std::set<ServerId> peers;  // To which their messages were handed.
@@ -136,6 +139,7 @@ class Overlay {
   void try_route(ServerId server, ServerId hop);
   void choose_wanted_links();
   void choose_bulk_peers();
+  void test_links();
   void tend_links();
   void keep_warm(ServerId server, Duration retry = kKeepaliveRetry);
 
@@ -158,7 +162,9 @@ class Overlay {
   std::vector<ServerId> bulk_peers_;
   std::map<ServerId, double> recent_bytes_;
   Instant bulk_peers_chosen_{};
+  Instant last_tick_ = clock_.now();
   Instant links_due_{};
+  Instant testing_until_{};
 
   std::unordered_map<ServerId, Link> links_;
   std::map<ServerId, LearnedRoute> detours_;                  // Found by this server's own probes.

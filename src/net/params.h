@@ -50,6 +50,8 @@ constexpr double kMinBulkBytes = 64 << 10;  // Of a count that is halved at each
 
 // In steps of about a second, nearly all acknowledgements ride on the messages of the next step.
 constexpr Duration kMaxAckDelay = 1350ms;
+// A message is not overdue before it could have been sent at this rate, a tenth of a gigabit link.
+constexpr double kMinBytesPerSecond = 12e6;
 // Unacknowledged messages of more than this size are worth a ping, to free their memory.
 constexpr size_t kBulkyBytes = 1 << 20;
 constexpr uint64_t kMaxEarlyMessages = 4096;

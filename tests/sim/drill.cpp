@@ -6,7 +6,6 @@
 namespace driftwell::sim {
 namespace {
 
-constexpr Duration kLongestDelay = 5s;  // Beyond two steps.
 constexpr size_t kMaxPeers = 128;
 constexpr Duration kLongAbsence = 12s;
 constexpr Duration kTimeToRejoin = 25s;
@@ -31,15 +30,18 @@ void Drill::run(const std::string& only) {
                             {"the leader's etcd dies", &Drill::kill_leaders_etcd},
                             {"a relay's lab is cut off", &Drill::cut_off_relays_lab},
                             {"the leader's lab is cut off", &Drill::cut_off_leaders_lab},
+                            {"a lab is mute", &Drill::mute_lab},
+                            {"a lab is deaf", &Drill::deafen_lab},
+                            {"a lab loses packets", &Drill::make_lab_lossy},
+                            {"the leader's lab loses packets", &Drill::make_leaders_lab_lossy},
                             {"a voter's link is dead", &Drill::cut_link_to_etcds_leader},
                             {"a relay's link is dead", &Drill::cut_link_to_relay},
-                            {"a three-way split", &Drill::split_three_ways, true},
+                            {"a three-way split", &Drill::split_three_ways, 5s, true},
                             {"a hang as an epoch opens", &Drill::hang_as_epoch_opens},
                             {"a disk lost in a prepare round", &Drill::lose_disk_in_prepare}};
   if (world_.hosts.size() > net::kMaxSingleGroup) {
     faults.push_back({"a lab fades away", &Drill::cut_off_other_lab_gradually});
-    // This one still misses the bound now and then, so it must be asked for.
-    if (!only.empty()) faults.push_back({"the leader's lab fades away", &Drill::cut_off_leaders_lab_gradually});
+    faults.push_back({"the leader's lab fades away", &Drill::cut_off_leaders_lab_gradually});
   }
   std::erase_if(faults, [&](const Fault& fault) { return !std::strstr(fault.name, only.c_str()); });
   require(!faults.empty(), "no fault has '{}' in its name", only);
@@ -76,6 +78,7 @@ void Drill::suffer(const Fault& fault) {
   (this->*fault.strike)();
   timeline_.run(absence_);
   const Instant healed = timeline_.now();
+  const double steps_lost = seconds(absence_) / seconds(step_) - static_cast<double>(referee_.shown() - before);
   const uint64_t goal = referee_.shown() + 1;
   await(fmt::format("recover when {}", fault.name), kTimeToRejoin,
         [&] { return all_at_work() && referee_.shown() >= goal; });
@@ -83,17 +86,18 @@ void Drill::suffer(const Fault& fault) {
   require(!yet_to_strike_, "the drill failed to stage {}", fault.name);
 
   const Duration delay = referee_.longest_gap(before) - 2 * step_ - (fault.stops_the_pool ? absence_ : 0s);
-  if (delay > kLongestDelay) misses_ += fmt::format(" {}: two steps and {:.1f} s;", fault.name, seconds(delay));
+  if (delay > fault.longest_delay) misses_ += fmt::format(" {}: two steps and {:.1f} s;", fault.name, seconds(delay));
   const auto whole_s = std::max<int64_t>(std::chrono::ceil<std::chrono::seconds>(delay).count(), 0);
   timeline_.count("drill", fmt::format("(gap) {}: two steps and up to {} s", fault.name, whole_s));
-  conclude(fault.name, fmt::format("gap {:.1f} s (two steps {:+.1f}), all back after {:.1f} s",
-                                   seconds(delay + 2 * step_), seconds(delay), seconds(timeline_.now() - healed)));
+  conclude(fault.name, fmt::format("gap {:.1f} s (two steps {:+.1f}), {:.1f} steps lost, all back after {:.1f} s{}",
+                                   seconds(delay + 2 * step_), seconds(delay), steps_lost,
+                                   seconds(timeline_.now() - healed), std::exchange(detail_, {})));
 }
 
 void Drill::conclude(const std::string& name, const std::string& figures) {
   if (peers_.value > kMaxPeers) misses_ += fmt::format(" {}: {} had {} peers;", name, peers_.server, peers_.value);
   if (report_) {
-    fmt::print("{:28} {}; {} epochs; most peers {} ({}), the leader's {}; most packets a second {} ({})\n", name,
+    fmt::print("{:31} {}; {} epochs; most peers {} ({}), the leader's {}; most packets a second {} ({})\n", name,
                figures, epochs_opened(timeline_) - epochs_before_, peers_.value, peers_.server, leaders_peers_,
                packets_.value, packets_.server);
   }

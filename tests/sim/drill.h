@@ -20,6 +20,7 @@ class Drill {
   struct Fault {
     const char* name;
     void (Drill::*strike)();
+    Duration longest_delay = 5s;  // Beyond two steps.
     bool stops_the_pool = false;  // Its gap counts from its end.
   };
   struct Peak {
@@ -37,6 +38,10 @@ class Drill {
   void cut_off_leaders_lab();
   void cut_off_other_lab_gradually();
   void cut_off_leaders_lab_gradually();
+  void mute_lab();
+  void deafen_lab();
+  void make_lab_lossy();
+  void make_leaders_lab_lossy();
   void cut_link_to_etcds_leader();
   void cut_link_to_relay();
   void split_three_ways();
@@ -57,6 +62,9 @@ class Drill {
   Host& relay();
   Host& leader() const { return host(leaders_view()->leader); }
   void cut_off_lab(const std::string& lab);
+  std::string other_lab();
+  Fabric::Cut outward_links(const std::string& lab);
+  void make_lossy(const std::string& lab);
   void cut_off_gradually(const std::string& lab);
   void cut_for_a_while(const Fabric::Cut& cut, Duration from, Duration until);
   void pause(Host& victim);
@@ -78,6 +86,7 @@ class Drill {
   Peak packets_;
   size_t leaders_peers_ = 0;
   uint64_t epochs_before_ = 0;
+  std::string detail_;  // Of the present fault, for the report.
   std::string misses_;
 };
 

@@ -56,14 +56,47 @@ void Drill::restart_later(Host& victim) {
   timeline_.after(absence_, [&victim] { victim.start(); });
 }
 
-void Drill::cut_off_lab(const std::string& lab) {
-  timeline_.trace("{} is cut off", lab);
+Fabric::Cut Drill::outward_links(const std::string& lab) {
   Fabric::Cut cut;
   for (const Host& each : world_.hosts) (each.server.lab() == lab ? cut.from : cut.to).insert(each.id);
   struck_.insert(cut.from.begin(), cut.from.end());
+  return cut;
+}
+
+std::string Drill::other_lab() {
+  const auto is_elsewhere = [&, lab = leader().server.lab()](const Plan&, ServerId server) {
+    return host(server).server.lab() != lab;
+  };
+  return choose(is_elsewhere).server.lab();
+}
+
+void Drill::cut_off_lab(const std::string& lab) {
+  timeline_.trace("{} is cut off", lab);
+  const Fabric::Cut cut = outward_links(lab);
   cut_for_a_while(cut, {}, absence_);
   cut_for_a_while({cut.to, cut.from}, {}, absence_);
 }
+
+void Drill::mute_lab() { cut_for_a_while(outward_links(other_lab()), {}, absence_); }
+
+void Drill::deafen_lab() {
+  const Fabric::Cut cut = outward_links(other_lab());
+  cut_for_a_while({cut.to, cut.from}, {}, absence_);
+}
+
+void Drill::make_lossy(const std::string& lab) {
+  const double share = timeline_.chance.among({0.1, 0.2, 0.3, 0.5});
+  detail_ = fmt::format(", {:.0f}% loss", 100 * share);
+  timeline_.trace("{}{}", lab, detail_);
+  const Fabric::Cut cut = outward_links(lab);
+  absence_ = 40s;
+  world_.fabric.set_loss(cut.from, cut.to, share);
+  timeline_.after(absence_, [this, cut] { world_.fabric.set_loss(cut.from, cut.to, 0); });
+}
+
+void Drill::make_lab_lossy() { make_lossy(other_lab()); }
+
+void Drill::make_leaders_lab_lossy() { make_lossy(leader().server.lab()); }
 
 void Drill::cut_for_a_while(const Fabric::Cut& cut, Duration from, Duration until) {
   timeline_.after(from, [this, cut, lasting = until - from] {
@@ -121,12 +154,7 @@ void Drill::cut_off_gradually(const std::string& lab) {
   absence_ += 2 * spread;
 }
 
-void Drill::cut_off_other_lab_gradually() {
-  const auto is_elsewhere = [&, lab = leader().server.lab()](const Plan&, ServerId server) {
-    return host(server).server.lab() != lab;
-  };
-  cut_off_gradually(choose(is_elsewhere).server.lab());
-}
+void Drill::cut_off_other_lab_gradually() { cut_off_gradually(other_lab()); }
 
 void Drill::cut_off_leaders_lab_gradually() { cut_off_gradually(leader().server.lab()); }
 

@@ -43,7 +43,8 @@ void Fabric::Port::send(ServerId to, Lane lane, Packet packet) {
   if (timeline.chance.happens(weather.repeated)) deliver_after(timeline.chance.skewed(1ms, 5s));
   if (timeline.chance.happens(weather.late)) return deliver_after(timeline.chance.skewed(1ms, 3s));
   Instant& arrival = last_arrival_[{to, lane}];
-  arrival = std::max(arrival, departure + fabric_.latency(self_, to));
+  arrival = std::max(
+      arrival, std::max(departure, fabric_.departure_despite_losses(self_, to, size)) + fabric_.latency(self_, to));
   deliver_after(arrival - timeline.now());
 }
 
@@ -91,6 +92,48 @@ void Fabric::mend(uint64_t handle) {
 void Fabric::mend_all() {
   cuts_.clear();
   cuts_by_link_.clear();
+  lossy_links_.clear();
+}
+
+void Fabric::set_loss(const std::set<ServerId>& side, const std::set<ServerId>& other_side, double share) {
+  for (const ServerId one : side) {
+    for (const ServerId other : other_side) {
+      for (const uint64_t key : {link(one, other), link(other, one)}) {
+        share > 0 ? void(lossy_links_[key].share = share) : void(lossy_links_.erase(key));
+      }
+    }
+  }
+  // A connection that is still stalled is replaced, so new packets do not wait behind it.
+  for (const auto& [server, site] : sites_) {
+    if (site.port && share == 0) site.port->last_arrival_.clear();
+  }
+}
+
+// As in Linux, the first retransmission comes after 200 ms and a round trip, and each further one takes twice as long.
+// Segments in the middle of a large packet are repaired within a round trip, unless the repair is lost too.
+Instant Fabric::departure_despite_losses(ServerId from, ServerId to, size_t bytes) {
+  constexpr size_t kSegmentBytes = 1448;
+  constexpr Duration kLongestTimeout = 3200ms;  // By then the transport has dialled again.
+  const Instant now = timeline_.now();
+  const auto found = lossy_links_.find(link(from, to));
+  if (found == lossy_links_.end()) return now;
+  LossyLink& lossy = found->second;
+  const auto retransmissions = [&] {
+    Duration stall{};
+    for (Duration timeout = 200ms + 2 * between_labs_; timeline_.chance.happens(lossy.share); timeout *= 2) {
+      timeout = std::min(timeout, kLongestTimeout);
+      stall += timeout;
+    }
+    return stall;
+  };
+  if (now >= lossy.stalled_until) {
+    lossy.stalled_until = std::max(now, lossy.batch_leaves);
+    lossy.batch_leaves = lossy.stalled_until + retransmissions();
+  }
+  for (size_t segment = 1; segment * kSegmentBytes < bytes; ++segment) {
+    if (timeline_.chance.happens(lossy.share)) lossy.batch_leaves += 2 * between_labs_ + retransmissions();
+  }
+  return lossy.batch_leaves;
 }
 
 bool Fabric::passes(ServerId from, ServerId to) const { return !cuts_by_link_.contains(link(from, to)); }

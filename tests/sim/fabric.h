@@ -62,6 +62,9 @@ class Fabric {
   uint64_t cut(Cut cut);
   void mend(uint64_t handle);
   void mend_all();
+  // TCP hides lost packets, but each loss stalls the connection until a retransmission gets through. This makes the
+  // links between the two sides lose that share of their packets, in both directions. A share of 0 ends it.
+  void set_loss(const std::set<ServerId>& side, const std::set<ServerId>& other_side, double share);
   bool passes(ServerId from, ServerId to) const;
   Duration latency(ServerId from, ServerId to);
   void arrive(ServerId from, ServerId to, Lane lane, Packet packet);
@@ -79,6 +82,13 @@ class Fabric {
     bool refusing = false;
   };
 
+  struct LossyLink {
+    double share = 0;
+    Instant stalled_until{};  // What was sent before this waits behind a retransmission,
+    Instant batch_leaves{};   // and then leaves together.
+  };
+
+  Instant departure_despite_losses(ServerId from, ServerId to, size_t bytes);
   void count_links(const Cut& cut, int change);
   void hint_hangup(ServerId gone, ServerId to);
 
@@ -87,6 +97,7 @@ class Fabric {
   std::map<ServerId, Site> sites_;
   std::map<uint64_t, Cut> cuts_;
   std::unordered_map<uint64_t, int> cuts_by_link_;
+  std::unordered_map<uint64_t, LossyLink> lossy_links_;
   uint64_t next_handle_ = 0;
 };
 

@@ -2,16 +2,9 @@
 
 #include <algorithm>
 
+#include "cluster/health/params.h"
+
 namespace driftwell {
-namespace {
-
-// Among 64 virtual machines one fell silent for over a second about twice a minute. Each such hiccup costs a new epoch
-// unless it is waited out, and they come more often the more servers there are.
-constexpr int64_t kServersPerUnitOfSuspicionTimeout = 300;
-// A recovery should take at most 5 s, and needs half of that once the failure is known.
-constexpr size_t kServersForFullSuspicionTimeout = 450;
-
-}  // namespace
 
 Context::Context(Environment environment, NodeOptions node_options)
     : Environment(environment),
@@ -86,16 +79,10 @@ void Context::attempt(Queue queue, Task job, std::function<void(const std::excep
       [failure, done = std::move(done)] { done(*failure); });
 }
 
-Duration Context::least_suspicion_timeout(size_t pool_size) const {
-  const Duration unit = options.timing.suspicion;
-  return unit + unit * static_cast<int64_t>(std::min(pool_size, kServersForFullSuspicionTimeout)) /
-                    kServersPerUnitOfSuspicionTimeout;
-}
-
 void Context::set_suspicion_timeout_ms(uint32_t milliseconds) {
   const Duration least = options.timing.suspicion;
   suspicion_timeout =
-      std::clamp<Duration>(std::chrono::milliseconds(milliseconds), least, kMaxSuspicionTimeout * least);
+      std::clamp<Duration>(std::chrono::milliseconds(milliseconds), least, health::kMaxTimeoutUnits * least);
 }
 
 uint32_t Context::suspicion_timeout_ms() const {

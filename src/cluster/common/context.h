@@ -45,7 +45,6 @@ struct Context : Environment {
   // Runs `job` on a queue, then `done` on the loop with the Error that it threw, or with null.
   void attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done);
 
-  Duration least_suspicion_timeout(size_t pool_size) const;
   // Adopts the suspicion timeout that a leader asks for.
   void set_suspicion_timeout_ms(uint32_t milliseconds);
   uint32_t suspicion_timeout_ms() const;
@@ -71,9 +70,6 @@ constexpr uint64_t kRunAheadSteps = 4;
 
 // Where to start when telling a server of the commits that it lacks: its last few may have been replaced.
 inline Step overlap_before(Step end) { return end - std::min(end.value, kRunAheadSteps); }
-
-// The suspicion timeout never grows past this many times Timing::suspicion.
-constexpr int kMaxSuspicionTimeout = 16;
 
 inline ServerId id_of(const pb::Server& server) { return server_id(server.name()); }
 std::vector<net::Member> members_of(const pb::ClusterConfig& config);

@@ -1,12 +1,10 @@
-// What one server tells the leader about one epoch: who is silent, and why it cannot go on. A notice may be lost, so
-// each failure report is repeated until the epoch ends.
+// What one server tells the leader about one epoch: which peers keep it waiting, and why it cannot go on.
 #pragma once
 
 #include <optional>
 #include <vector>
 
 #include "cluster/common/context.h"
-#include "cluster/server/metadata_log.h"
 
 namespace driftwell {
 
@@ -14,25 +12,26 @@ class FailureReports {
  public:
   FailureReports(Context& context, Epoch epoch, ServerId leader) : context_(context), epoch_(epoch), leader_(leader) {}
 
-  // Sends it, unless the same has been made before.
+  // Delivers the report reliably, unless one of the same kind has been made before.
   void make(pb::FailureReport failure_report);
-  // Says that this server has turned slow in a step. Only once: if it is lost, the balancer hears when the step ends.
+  // Says that this server has turned slow in a step.
   void mention_overdue(Step step);
-  // Sends them again if that is due, but for those about an etcd cluster that the cluster configuration no longer
-  // names.
-  void repeat(const MetadataLog& metadata);
-  // This server has long been stuck, and the leader has done nothing about it.
+  // Call this at every tick. Delays come and go, so the present ones are simply sent again every so often.
+  void report_delays(const pb::Delays& delays);
+  // Whether this server has long been stuck, and the leader has done nothing about it.
   bool unheard() const;
 
  private:
-  void send(const pb::FailureReport& failure_report);
+  net::Handle call(pb::FailureReport failure_report);
 
   Context& context_;
   const Epoch epoch_;
   const ServerId leader_;
-  std::vector<pb::FailureReport> made_;
-  Instant last_sent_{};
+  std::map<std::pair<pb::FailureReport::KindCase, uint64_t>, net::Handle> made_;
+  net::Handle overdue_;
   std::optional<Instant> stuck_since_;
+  pb::Delays last_delays_;
+  Instant delays_due_{};
 };
 
 }  // namespace driftwell

@@ -1,22 +1,14 @@
 #include "cluster/epoch/links.h"
 
+#include "cluster/health/params.h"
 #include "store/wire.h"
 
 namespace driftwell {
-namespace {
 
-// In units of the suspicion timeout. A dead server is found by its neighbours in the relay tree. Between others only a
-// broken route is left to find, and first contact can be slow, so both get more time.
-constexpr int kUnwatchedTimeouts = 3;
-constexpr int kFirstContactTimeouts = 6;
-
-}  // namespace
-
-Links::Links(Context& context, Epoch epoch, Handlers handlers)
+Links::Links(Context& context, Epoch epoch, Handler handler)
     : context_(context),
-      handlers_(std::move(handlers)),
-      channel_(context.net.overlay, epoch.value, std::bind_front(&Links::deliver, this)),
-      awake_since_(context.now()) {
+      handler_(std::move(handler)),
+      channel_(context.net.overlay, epoch.value, std::bind_front(&Links::deliver, this)) {
   context_.net.overlay.take_usage();
 }
 
@@ -37,8 +29,7 @@ void Links::send(std::span<const ServerId> to, Lane lane, const pb::Message& mes
 void Links::deliver(ServerId from, const net::Channel::Message& message) {
   ++traffic_.messages;
   const bool has_payload = !message.head.empty();
-  handlers_.message(from, parse<pb::Message>(has_payload ? message.head : *message.body),
-                    has_payload ? message.body : nullptr);
+  handler_(from, parse<pb::Message>(has_payload ? message.head : *message.body), has_payload ? message.body : nullptr);
 }
 
 Links::Traffic Links::take_traffic() {
@@ -49,27 +40,50 @@ Links::Traffic Links::take_traffic() {
   return std::exchange(traffic_, {});
 }
 
-void Links::tick(bool was_paused) {
-  if (was_paused) {
-    awake_since_ = context_.now();
-    channel_.restart_silences();
-  }
+pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
+  if (was_paused) channel_.restart_silences();
+  net::Overlay& overlay = context_.net.overlay;
   const Duration timeout = context_.suspicion_timeout;
-  channel_.set_ack_delay(timeout * 3 / 2);
+  const Duration noticeable = health::times(health::kReportDelayAfter, timeout);
+  pb::Delays delays;
+  const auto add_silent = [&](ServerId server, bool watched) {
+    pb::Delays::Silent& silent = *delays.add_silent();
+    silent.set_server(server);
+    silent.set_watched(watched);
+  };
+  for (const ServerId server : gone_) add_silent(server, true);
+
+  std::set<ServerId> slow;
+  channel_.set_ack_delay(steps_are_late ? net::kProbeEvery : std::max(net::kMaxAckDelay, timeout));
   for (const net::Channel::Wait& wait : channel_.tick()) {
-    const int timeouts = !wait.established ? kFirstContactTimeouts : wait.watched ? 1 : kUnwatchedTimeouts;
-    if (wait.silence > timeouts * timeout) handlers_.silent(wait.peer, timeouts > 1);
+    const int limit = !wait.established ? health::kFirstContactSilence
+                      : wait.watched    ? health::kWatchedSilence
+                                        : health::kUnwatchedSilence;
+    if (wait.silence > limit * timeout) {
+      add_silent(wait.peer, limit == health::kWatchedSilence);
+    } else if (wait.established && std::max(wait.overdue, wait.watched ? wait.silence : Duration{}) > noticeable) {
+      // A delay on a longer route could be anybody's fault, unless the first link is seen to stall.
+      const ServerId hop = overlay.next_hop(wait.peer);
+      if (hop == wait.peer || overlay.health().is_suspect(hop)) slow.insert(hop);
+    }
   }
+
   // This server forwards packets into its group, and those for a peer that it cannot reach are lost.
-  const net::Topology& topology = context_.net.overlay.topology();
-  if (topology.groups().size() < 2 || context_.now() - awake_since_ < timeout * 3 / 2) return;
-  for (const ServerId peer : context_.net.overlay.broken_links(kUnwatchedTimeouts * timeout)) {
-    if (&topology.group_of(peer) == &topology.group_of(context_.self)) handlers_.silent(peer, true);
+  const net::Topology& topology = overlay.topology();
+  for (const ServerId peer : overlay.broken_links(health::kUnwatchedSilence * timeout)) {
+    const bool same_group = &topology.group_of(peer) == &topology.group_of(context_.self);
+    if (same_group && topology.groups().size() > 1) add_silent(peer, false);
   }
+  // The state of this server's other links helps the leader to see what the delays have in common.
+  if (steps_are_late || !slow.empty() || !delays.silent().empty()) {
+    for (const ServerId peer : overlay.broken_links(noticeable)) slow.insert(peer);
+  }
+  if (!slow.empty() || !delays.silent().empty()) overlay.test_links_for(noticeable);
+  for (const pb::Delays::Silent& silent : delays.silent()) slow.erase(silent.server());
+  delays.mutable_slow()->Add(slow.begin(), slow.end());
+  return delays;
 }
 
-void Links::hangup(ServerId server) {
-  if (channel_.is_watched_and_heard(server)) handlers_.silent(server, false);
-}
+bool Links::hangup(ServerId server) { return channel_.is_watched_and_heard(server) && gone_.insert(server).second; }
 
 }  // namespace driftwell

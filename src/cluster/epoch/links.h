@@ -13,11 +13,8 @@ namespace driftwell {
 
 class Links {
  public:
-  struct Handlers {
-    std::function<void(ServerId from, pb::Message, SharedBytes payload)> message;
-    std::function<void(ServerId peer, bool for_long)> silent;
-  };
-  Links(Context& context, Epoch epoch, Handlers handlers);
+  using Handler = std::function<void(ServerId from, pb::Message, SharedBytes payload)>;
+  Links(Context& context, Epoch epoch, Handler handler);
   Links(const Links&) = delete;
 
   // A `payload` travels beside the message, and is never copied.
@@ -28,8 +25,10 @@ class Links {
 
   // These are pinged all the time, and are reported after one suspicion timeout.
   void watch(const std::set<ServerId>& servers) { channel_.watch(servers); }
-  void tick(bool was_paused);
-  void hangup(ServerId server);
+  // Returns the peers that keep this server waiting. While `steps_are_late`, it spends more pings on finding them.
+  pb::Delays tick(bool was_paused, bool steps_are_late);
+  // The peer's process may be gone. Returns whether the next tick will report it as silent.
+  bool hangup(ServerId server);
   Instant last_heard(ServerId server) const { return channel_.last_answer(server); }
 
   // What was sent since the last call.
@@ -46,9 +45,9 @@ class Links {
   void deliver(ServerId from, const net::Channel::Message& message);
 
   Context& context_;
-  Handlers handlers_;
+  Handler handler_;
   net::Channel channel_;
-  Instant awake_since_;
+  std::set<ServerId> gone_;
   Traffic traffic_;
 };
 

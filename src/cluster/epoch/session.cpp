@@ -34,10 +34,7 @@ Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
     : parts_(parts),
       leader_(leader),
       handlers_(std::move(handlers)),
-      epoch_context_{parts.context, epoch,
-                     Links(parts.context, epoch,
-                           {std::bind_front(&Session::dispatch, this),
-                            [this](ServerId server, bool for_long) { suspect(server, for_long); }}),
+      epoch_context_{parts.context, epoch, Links(parts.context, epoch, std::bind_front(&Session::dispatch, this)),
                      [this](const std::exception_ptr& failure) { fail(failure); }},
       relay_(epoch_context_, {[this](pb::Down down) {
                                 if (pipeline_) pipeline_->receive(std::move(down));
@@ -293,12 +290,10 @@ void Session::fail(const std::exception_ptr& failure) {
   complain(std::move(failure_report));
 }
 
-void Session::suspect(ServerId server, bool long_silence) {
-  pb::FailureReport failure_report;
-  failure_report.set_silent(server);
-  failure_report.set_long_silence(long_silence);
-  complain(std::move(failure_report));
-  close_if_parent(server);
+void Session::report_delays(bool was_paused) {
+  const pb::Delays delays = epoch_context_.links.tick(was_paused, parts_.step_pace.is_late(parts_.context.now()));
+  if (open()) failure_reports_.report_delays(delays);
+  for (const pb::Delays::Silent& silent : delays.silent()) close_if_parent(silent.server());
 }
 
 void Session::complain(pb::FailureReport failure_report) {
@@ -323,17 +318,16 @@ void Session::close() {
 }
 
 void Session::hangup(ServerId server) {
-  if (!closed_) epoch_context_.links.hangup(server);
+  if (!closed_ && epoch_context_.links.hangup(server)) report_delays(false);
 }
 
 void Session::tick(bool was_paused) {
   if (closed_) return;
-  epoch_context_.links.tick(was_paused);
+  report_delays(was_paused);
 
   if (pipeline_ && pipeline_->overdue(was_paused)) failure_reports_.mention_overdue(pipeline_->step());
   // If the leader cannot hear this one, it will hear of this server's silence.
-  if (failure_reports_.unheard()) return close();
-  failure_reports_.repeat(parts_.metadata);
+  if (failure_reports_.unheard()) close();
 }
 
 }  // namespace driftwell

@@ -9,6 +9,7 @@
 #include "cluster/epoch/failure_reports.h"
 #include "cluster/epoch/pipeline.h"
 #include "cluster/epoch/relay.h"
+#include "cluster/health/step_pace.h"
 #include "cluster/server/metadata_log.h"
 
 namespace driftwell {
@@ -27,6 +28,7 @@ class Session {
     StoreWorker& store_worker;
     LocalDomain& local_domain;
     Auditor& auditor;
+    const StepPace& step_pace;
   };
   Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers);
 
@@ -65,7 +67,7 @@ class Session {
   void announce_active_servers(const Layout& layout);
   void watch_neighbours();
   bool has_left(ServerId server) const;
-  void suspect(ServerId server, bool long_silence);
+  void report_delays(bool was_paused);
   void report(pb::Up up);
 
   Parts parts_;

@@ -4,7 +4,6 @@
 
 #include "cluster/leader/etcd_committer.h"
 #include "cluster/leader/holdings.h"
-#include "cluster/leader/lab_quarantine.h"
 #include "gravity/force_pass.h"
 #include "store/wire.h"
 
@@ -176,31 +175,6 @@ void Campaign::note_doubts(const pb::Answers& answers, bool has_quorum) {
     campaign_options_.suspected.erase(id_of(node_status.server()));
 }
 
-// While the leader's own lab is being cut off, its prepare rounds succeed for many seconds, each with fewer answers.
-bool Campaign::yields_to_successor(const pb::Poll::Question& question, const pb::Answers& answers) {
-  if (!campaign_options_.incumbent || !question.fast() || !answers.unasked().empty()) return false;
-  const pb::ClusterConfig& config = *metadata_.config();
-  const Participants present = willing_servers(context_, config, answers);
-  if (!own_lab_is_fading(config, context_.options.self.lab(), ids_of(present), campaign_options_.suspected))
-    return false;
-  const auto merit = [&](const auto& entry) {
-    return std::tuple(entry.second.server().lab() != context_.options.self.lab(), entry.second.caught_up(),
-                      is_voter(config.etcd_cluster(), entry.first));
-  };
-  const auto best =
-      std::max_element(present.begin(), present.end(), [&](auto& a, auto& b) { return merit(a) < merit(b); });
-  if (best == present.end() || !std::get<0>(merit(*best))) return false;
-  spdlog::warn("This lab seems to be cut off, so {} is asked to lead", best->second.server().name());
-  context_.event("leader named a successor");
-  pb::Datagram datagram;
-  datagram.set_leadership_transfer(epoch_.value);
-  // The surest way is the one by which it has just answered: through its gateway into this group.
-  for (const ServerId hop : context_.net.overlay.topology().group_of(context_.self)) {
-    context_.notify(best->first, datagram, Lane::control, {.first_hop = hop == context_.self ? best->first : hop});
-  }
-  return true;
-}
-
 // Each server that has answered can ask others in the next poll.
 bool Campaign::worth_another_try(const pb::Poll::Question& question, const pb::Answers& answers) {
   const bool grew = answers.servers_size() > most_answers_;
@@ -226,7 +200,9 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
     outbid |= Epoch{node_status.promised()} > epoch_ && !node_status.has_leader();
   }
 
-  if (yields_to_successor(question, answers)) return finish({.yielded = true});
+  const auto& yields = campaign_options_.yields;
+  if (yields && yields(willing_servers(context_, *metadata_.config(), answers), epoch_))
+    return finish({.yielded = true});
 
   // To learn a living leader's cluster configuration is to promise its epoch, which this server could then not join
   // without a pause.

@@ -34,6 +34,8 @@ class Campaign {
     std::set<ServerId> newcomers;  // Not enrolled yet, but sighted.
     std::set<ServerId> suspected;
     BlockedReason blocked_reason;
+    // Sees who has answered each prepare round, and may end the campaign by returning true. May be unset.
+    std::function<bool(const Participants& present, Epoch)> yields;
   };
   struct Outcome {
     bool won = false;
@@ -54,7 +56,6 @@ class Campaign {
   void ask(pb::Poll::Kind kind);
   PollTargets targets() const;
   void weigh(const pb::Poll::Question& question, pb::Answers answers);
-  bool yields_to_successor(const pb::Poll::Question& question, const pb::Answers& answers);
   void note_doubts(const pb::Answers& answers, bool has_quorum);
   bool worth_another_try(const pb::Poll::Question& question, const pb::Answers& answers);
   void sound_again_or_lose(const pb::Poll::Question& question, const pb::Answers& answers, const Participants& willing);

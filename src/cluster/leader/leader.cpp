@@ -13,13 +13,13 @@ constexpr Duration kFirstStallLimit = std::chrono::minutes(5);
 
 }  // namespace
 
-Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan)
+Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan,
+               const std::optional<pb::Relief>& inherited)
     : parts_(std::move(parts)),
       context_(parts_.context),
       planner_(std::make_shared<Planner>(context_.random())),
       disks_(context_.options.timing.retention),
-      suspicions_(context_),
-      lab_quarantine_(context_.options.self.lab()),
+      health_(context_, inherited),
       next_cpu_probe_(context_.now() + kCpuProbeRest * context_.suspicion_timeout),
       last_plan_(std::move(last_plan)),
       stall_limit_(kFirstStallLimit) {
@@ -28,7 +28,7 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
   open(std::move(won));
 }
 
-// Leaves out the benched and the departing, as far as the rest can do as much without them.
+// Leaves out the relieved and the departing, as far as the rest can do as much without them.
 Participants Leader::choose_worker_set(Participants present, RecoveryPoint& recovery_point) {
   const Duration waited = context_.now() - lacking_since_.value_or(context_.now());
   const auto recovery_point_for = [&](const Participants& participants) {
@@ -40,7 +40,8 @@ Participants Leader::choose_worker_set(Participants present, RecoveryPoint& reco
   };
   recovery_point = recovery_point_for(present);
   for (const ServerId id : ids_of(present)) {
-    const bool unwanted = id != context_.self && (benched(id) || (departing_.contains(id) && departing_.at(id).copied));
+    const bool unwanted = id != context_.self && (!health_.eligibility().may_work(id) ||
+                                                  (departing_.contains(id) && departing_.at(id).copied));
     if (!unwanted || !can_spare(present, id)) continue;
     auto spared = present.extract(id);
     RecoveryPoint without = recovery_point_for(present);
@@ -59,11 +60,9 @@ void Leader::open(Campaign::Outcome won) {
   epoch_ = won.epoch;
   ending_ = false;
   for (auto& [id, node_status] : won.present) {
-    suspicions_.sighted(id, node_status.incarnation());
     disks_.take(node_status.disk());
     if (node_status.disk().refuses_writes()) node_status.clear_slices();  // An owner must be able to write.
     pending_joins_.erase(id);
-    unfit_.erase(id);
     const auto departure = departing_.find(id);
     if (departure != departing_.end() && departure->second.incarnation != node_status.incarnation() &&
         !departure->second.for_good) {
@@ -71,14 +70,12 @@ void Leader::open(Campaign::Outcome won) {
     }
   }
 
-  review_labs(won.present);
+  health_.begin_epoch(config(), won.present);
   review_disks(won.present);
   auto leader_epoch = std::make_unique<LeaderEpoch>();
+  leader_epoch->answered = ids_of(won.present);
   leader_epoch->participants = choose_worker_set(std::move(won.present), leader_epoch->recovery_point);
-  for (auto& entry : leader_epoch->participants) {
-    entry.second.clear_slices();
-    lab_quarantine_.keep(entry.first);
-  }
+  for (auto& entry : leader_epoch->participants) entry.second.clear_slices();
   leader_epoch->seen = ids_of(leader_epoch->participants);
   leader_epoch->opened = context_.now();
   leader_epoch_ = std::move(leader_epoch);
@@ -155,26 +152,25 @@ void Leader::announce(Planned planned) {
   for (const auto& entry : std::map(requests_)) carry_out(entry.second);
 }
 
-void Leader::reopen(const std::string& why, ServerId suspected) {
-  if (suspected != 0) suspected_.insert(suspected);
+void Leader::reopen(const std::string& why, const std::set<ServerId>& suspected) {
+  suspected_.insert(suspected.begin(), suspected.end());
   if (std::exchange(ending_, true)) return;
   spdlog::info("Epoch {:x} ends: {}", epoch_.value, why);
   context_.event("epoch reopened");
-  for (const auto& [culprit, links] : leader_epoch_->broken_links.culprits(context_.self)) {
-    if (!participant(culprit)) continue;
-    spdlog::warn("{} is out of touch with {} of its peers", participant(culprit)->server().name(), links);
-    suspicions_.suspect(culprit, participant(culprit)->incarnation(), links);
-    suspected_.insert(culprit);
+  if (const auto relief = health_.own_lab_at_fault();
+      relief && transfer_leadership(*relief, leader_epoch_->participants, epoch_)) {
+    return resign({}, true);
   }
   // Parts of the leader's epoch state may be further up the stack.
   context_.clock.after({}, lifetime_.guard([this] {
     if (!leader_epoch_) return;
-    if (leader_epoch_->coordinator) {
-      last_plan_ = leader_epoch_->coordinator->latest().plan;
-      very_slow_ = leader_epoch_->coordinator->latest().very_slow;
-    }
+    if (leader_epoch_->coordinator) last_plan_ = leader_epoch_->coordinator->latest().plan;
     Campaign::Options campaign_options{
         .incumbent = true, .cpu_probes = leader_epoch_->held_up, .above = highest_promise_};
+    campaign_options.yields = [this](const Participants& present, Epoch epoch) {
+      const std::optional<pb::Relief> relief = health_.own_lab_at_fault(present);
+      return relief && transfer_leadership(*relief, present, epoch);
+    };
     campaign_options.suspected = std::exchange(suspected_, {});
     for (const pb::MemberEntry& member : config().members()) {
       const ServerId id = id_of(member.server());
@@ -207,15 +203,67 @@ void Leader::take(ServerId from, const pb::FailureReport& failure_report) {
     leader_epoch_->stragglers.add(from, {failure_report.step()}, context_.now());
   } else if (failure_report.has_stuck()) {
     reopen(fmt::format("{} says that {}", name(from), failure_report.stuck()));
-  } else if (participant(failure_report.silent())) {
-    out_of_touch_.insert({from, failure_report.silent()});
-    if (failure_report.long_silence())
-      return leader_epoch_->broken_links.add(from, failure_report.silent(), context_.now());
-    // One of the two must go if the link between them stays broken, and it cannot be the leader.
-    const ServerId suspect = failure_report.silent() == context_.self ? from : failure_report.silent();
-    suspicions_.suspect(suspect, participant(suspect)->incarnation(), 0);
-    reopen(fmt::format("{} hears nothing from {}", name(from), name(failure_report.silent())), suspect);
   }
+}
+
+void Leader::take(ServerId from, pb::Delays delays) {
+  if (ending_ || Epoch{delays.epoch()} != epoch_ || !participant(from)) return;
+  const auto is_irrelevant = [&](ServerId id) { return id == from || !participant(id); };
+  auto& slow = *delays.mutable_slow();
+  slow.erase(std::remove_if(slow.begin(), slow.end(), is_irrelevant), slow.end());
+  auto& silent = *delays.mutable_silent();
+  silent.erase(std::remove_if(silent.begin(), silent.end(), [&](auto& each) { return is_irrelevant(each.server()); }),
+               silent.end());
+  if (const auto verdict = health_.take_report(from, delays)) reopen(verdict->why, verdict->suspected);
+}
+
+void Leader::review_health() {
+  const auto can_spare = [this](const std::set<ServerId>& servers) {
+    // Those who were relieved before and are here all the same were needed for their slices. Until a step has been
+    // committed without that need, a new epoch would only take them again.
+    const auto was_needed = [&](ServerId id) { return participant(id) && !health_.eligibility().may_work(id); };
+    const std::optional<Version>& committed = leader_epoch_->replicator->committed_version();
+    const bool has_advanced = committed && committed->epoch == epoch_;
+    return can_spare_all(leader_epoch_->participants, servers) &&
+           (has_advanced || std::none_of(servers.begin(), servers.end(), was_needed));
+  };
+  const bool is_late = parts_.step_pace.is_late(context_.now());
+  if (const auto verdict = health_.tick(is_late, stepping() ? can_spare : HealthMonitor::CanSpare())) {
+    reopen(verdict->why, verdict->suspected);
+  }
+}
+
+// Asks one of the participants to take over, or returns false if none can. A voter is preferred, since it can commit at
+// once.
+bool Leader::transfer_leadership(const pb::Relief& relief, const Participants& participants, Epoch epoch) {
+  const std::set<ServerId> relieved(relief.servers().begin(), relief.servers().end());
+  std::set<ServerId> others;
+  for (const pb::MemberEntry& member : config().members()) {
+    if (!relieved.contains(id_of(member.server()))) others.insert(id_of(member.server()));
+  }
+  if (!is_majority(config(), others)) return false;
+  const pb::NodeStatus* successor = nullptr;
+  const auto merit = [&](const pb::NodeStatus& node_status) {
+    const ServerId id = id_of(node_status.server());
+    return std::pair(is_voter(config().etcd_cluster(), id), !context_.net.overlay.health().is_suspect(id));
+  };
+  for (const auto& [id, node_status] : participants) {
+    if (node_status.server().lab() == relief.lab() || shunned(id) || !health_.eligibility().may_work(id)) continue;
+    if (!successor || merit(node_status) > merit(*successor)) successor = &node_status;
+  }
+  if (!successor) return false;
+  spdlog::warn("{}, so {} is asked to lead", relief.reason(), successor->server().name());
+  context_.event("leader named a successor");
+  pb::Datagram datagram;
+  datagram.mutable_leadership_transfer()->set_epoch(epoch.value);
+  *datagram.mutable_leadership_transfer()->mutable_relief() = relief;
+  // Any one link may be stalled, so the message takes all that are open.
+  const ServerId to = id_of(successor->server());
+  context_.notify(to, datagram);
+  for (const ServerId hop : context_.net.overlay.topology().links_of(context_.self)) {
+    if (context_.net.overlay.is_connected(hop)) context_.notify(to, datagram, Lane::control, {.first_hop = hop});
+  }
+  return true;
 }
 
 void Leader::take(pb::Up report) {
@@ -330,13 +378,9 @@ void Leader::overflow(ServerId server, uint64_t count) {
 }
 
 void Leader::tick(bool was_paused) {
-  suspicions_.tick(config().members().size());
-  lab_quarantine_.tick(context_.now());
   if (ending_ || !leader_epoch_->replicator) return;
-  if (const auto& since = leader_epoch_->broken_links.since();
-      since && context_.now() - *since > context_.suspicion_timeout / 2) {
-    return reopen("some links are broken");
-  }
+  review_health();
+  if (ending_) return;
   leader_epoch_->committer->tick();
   if (context_.now() >= next_disk_review_) review_disks(leader_epoch_->participants);
   if (leader_epoch_->coordinator) leader_epoch_->coordinator->wait_for_room(disks_.outlook().full);

@@ -7,12 +7,12 @@
 #include <set>
 
 #include "cluster/common/stragglers.h"
+#include "cluster/health/health_monitor.h"
+#include "cluster/health/step_pace.h"
 #include "cluster/leader/campaign.h"
-#include "cluster/leader/lab_quarantine.h"
 #include "cluster/leader/recovery_point.h"
 #include "cluster/leader/step_coordinator.h"
 #include "cluster/leader/storage_manager.h"
-#include "cluster/leader/suspicions.h"
 
 namespace driftwell {
 
@@ -23,14 +23,18 @@ class Leader {
     MetadataLog& metadata;
     Polls& polls;
     RetentionWindow& retention_window;
+    const StepPace& step_pace;
     const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
     // The leader is destroyed after this, but not at once. `retires`: it must let others lead for a while.
     std::function<void(Campaign::Outcome lost, bool retires)> resign;
   };
-  Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan);
+  // `inherited` is set if the last leader handed over the lead, and names those whom it blamed.
+  Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan,
+         const std::optional<pb::Relief>& inherited);
 
   void take(ServerId from, const pb::JoinRequest& join_request);
   void take(ServerId from, const pb::FailureReport& failure_report);
+  void take(ServerId from, pb::Delays delays);
   void take(const pb::Request& request);
   void take(pb::Up report);
   // A dispute about some forces, or the verdict on it.
@@ -45,7 +49,8 @@ class Leader {
   // What lasts for one epoch. The step coordinator is absent while there is nothing to compute.
   struct LeaderEpoch {
     Participants participants;
-    std::set<ServerId> seen;  // Everyone who has had a part in this epoch.
+    std::set<ServerId> answered;  // The prepare round, even if they were then left out.
+    std::set<ServerId> seen;      // Everyone who has had a part in this epoch.
     // Those who have left the set of participants, with the last step that needs them. Its tree still counts on them.
     std::map<ServerId, std::pair<pb::NodeStatus, Step>> released;
     RecoveryPoint recovery_point;
@@ -54,7 +59,6 @@ class Leader {
     std::unique_ptr<StorageManager> storage;
     std::unique_ptr<StepCoordinator> coordinator;
     Stragglers stragglers;
-    BrokenLinks broken_links;
     Instant opened{};
     bool winding_down = false;  // A new epoch follows once the steps under way are committed.
     bool welcoming = false;
@@ -73,7 +77,9 @@ class Leader {
   void open(Campaign::Outcome won);
   Participants choose_worker_set(Participants present, RecoveryPoint& recovery_point);
   void announce(Planned planned);
-  void reopen(const std::string& why, ServerId suspected = 0);
+  void reopen(const std::string& why, const std::set<ServerId>& suspected = {});
+  bool transfer_leadership(const pb::Relief& relief, const Participants& participants, Epoch epoch);
+  void review_health();
   void resign(Campaign::Outcome lost, bool retires);
   void committed();
   void review_epoch();
@@ -87,14 +93,14 @@ class Leader {
   // leader_worker_set.cpp: servers coming and going.
   const pb::ClusterConfig& config() const;
   bool shunned(ServerId server) const;
-  bool benched(ServerId server) const;
-  void review_labs(const Participants& present);
+  bool may_join(ServerId server) const;
   void review_own_speed();
   bool unfit_to_vote(ServerId server) const;
   const pb::NodeStatus* participant(ServerId server) const;
   WorkerSet worker_set() const;
   WorkerSet next_worker_set(const Plan& current);
   bool can_spare(const Participants& participants, ServerId server) const;
+  bool can_spare_all(const Participants& participants, const std::set<ServerId>& servers) const;
   void welcome();
   void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
   void note_newcomers();
@@ -121,10 +127,7 @@ class Leader {
   std::shared_ptr<Planner> planner_;
   DiskPlanner disks_;
   Instant next_disk_review_{};
-  Suspicions suspicions_;
-  LabQuarantine lab_quarantine_;
-  std::set<ServerId> out_of_touch_;  // These two are of the epoch that is ending.
-  std::set<ServerId> very_slow_;
+  HealthMonitor health_;
   Instant next_cpu_probe_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<LeaderEpoch> leader_epoch_;
@@ -135,7 +138,6 @@ class Leader {
   Epoch highest_promise_;
   std::set<ServerId> suspected_;
   std::set<ServerId> pending_joins_;
-  std::map<ServerId, std::string> unfit_;
   std::map<ServerId, Departure> departing_;
   std::map<ServerId, Departure> dismissed_;
   std::optional<Instant> lacking_since_;

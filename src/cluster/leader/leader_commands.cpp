@@ -232,12 +232,12 @@ pb::Reply Leader::status() const {
     pb::ServerStatus& status = *reply.add_servers() = servers[id];
     status.set_name(member.server().name());
     status.set_voter(is_voter(config().etcd_cluster(), id));
-    status.set_why(unfit_.contains(id) ? unfit_.at(id) : member.barred());
+    status.set_why(member.barred());
     if (const pb::DiskReport* disk = disks_.report_of(id)) *status.mutable_disk() = *disk;
     if (disks_.full_servers().contains(id)) status.set_why("its disk is full");
     if (!leader_epoch_->participants.contains(id)) {
       status.set_state(pending_joins_.contains(id) ? pb::ServerStatus::CATCHING_UP : pb::ServerStatus::DOWN);
-      if (benched(id)) status.set_why("its links keep failing, so it is left out for a while");
+      if (!health_.eligibility().may_work(id)) status.set_why(health_.eligibility().explain(id, context_.now()));
     } else if (!leader_epoch_->replicator->committed_plan()->parents.contains(id)) {
       status.set_state(pb::ServerStatus::CATCHING_UP);
     } else if (!member.barred().empty()) {

@@ -43,19 +43,13 @@ void Leader::review_own_speed() {
                               }));
 }
 
-bool Leader::benched(ServerId server) const { return suspicions_.benched(server) || lab_quarantine_.contains(server); }
-
-void Leader::review_labs(const Participants& present) {
-  LabQuarantine::Losses losses{.out_of_touch = std::exchange(out_of_touch_, {})};
-  for (const auto& entry : last_plan_->parents) {
-    // The very slow are often late for a prepare round.
-    if (!present.contains(entry.first) && !very_slow_.contains(entry.first)) losses.missing.insert(entry.first);
-  }
-  if (const auto lab = lab_quarantine_.review(config(), *last_plan_, losses, context_.now())) {
-    spdlog::warn("Lab {} seems to be cut off, and is left out until all of it is heard again", *lab);
-    context_.event("lab went dark");
-    for (const ServerId id : losses.out_of_touch) suspicions_.pardon(id);
-  }
+// While the run waits for lost slices, even a relieved server is asked once what it holds.
+bool Leader::may_join(ServerId server) const {
+  if (departing_.contains(server)) return false;
+  const Eligibility::Entry* obstacle = health_.eligibility().obstacle(server);
+  if (!obstacle) return true;
+  return obstacle->state != Eligibility::State::unfit && leader_epoch_ &&
+         !leader_epoch_->recovery_point.blocked_reason.why.empty() && !leader_epoch_->answered.contains(server);
 }
 
 // Null unless the epoch depends on this server.
@@ -89,12 +83,16 @@ WorkerSet Leader::worker_set() const {
   return worker_set;
 }
 
-// Whether the rest are a majority, and on two machines if there is a run.
 bool Leader::can_spare(const Participants& participants, ServerId server) const {
+  return can_spare_all(participants, {server});
+}
+
+// Whether the rest are a majority, and on two machines if there is a run.
+bool Leader::can_spare_all(const Participants& participants, const std::set<ServerId>& servers) const {
   std::set<ServerId> rest;
   std::set<std::string> machines;
   for (const auto& [id, node_status] : participants) {
-    if (id == server) continue;
+    if (servers.contains(id)) continue;
     rest.insert(id);
     machines.insert(node_status.server().machine());
   }
@@ -128,12 +126,13 @@ void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
     dismissed_.erase(gone);
   }
   highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
-  suspicions_.sighted(from, node_status.incarnation());
-  lab_quarantine_.heard(from, context_.now());
+  health_.take_join_request(node_status, [this](ServerId id) { return leader_epoch_ && participant(id); });
 
   pb::Datagram datagram;
   *datagram.mutable_redirect()->mutable_leader() = context_.contact();
   datagram.mutable_redirect()->set_epoch(epoch_.value);
+  const Eligibility::Entry* obstacle = health_.eligibility().obstacle(from);
+  datagram.mutable_redirect()->set_on_probation(obstacle && obstacle->state == Eligibility::State::probation);
   if (!node_status.unfit().empty() && !ending_ && leader_epoch_->replicator && leader_epoch_->replicator->idle()) {
     pb::ClusterConfig& committed = *datagram.mutable_redirect()->mutable_config() = *parts_.metadata.config();
     committed.clear_members();
@@ -141,11 +140,6 @@ void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
   }
   context_.notify(from, datagram);
 
-  if (node_status.unfit().empty()) {
-    unfit_.erase(from);
-  } else if (std::exchange(unfit_[from], node_status.unfit()).empty()) {
-    spdlog::warn("{} gives up its work: {}", node_status.server().name(), node_status.unfit());
-  }
   const auto departure = departing_.find(from);
   if (departure != departing_.end() && departure->second.incarnation != node_status.incarnation()) {
     departure->second.incarnation = node_status.incarnation();
@@ -155,11 +149,10 @@ void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
   if (!ending_ && participant(from)) {
     const bool restarted = participant(from)->incarnation() != node_status.incarnation();
     const Epoch promised{node_status.promised()};
-    if (restarted || promised > epoch_ ||
-        (promised == epoch_ && join_request.orphaned() && !leader_epoch_->broken_links.since())) {
+    if (restarted || promised > epoch_ || (promised == epoch_ && join_request.orphaned())) {
       reopen(fmt::format("{} has dropped out", node_status.server().name()));
     }
-  } else if (node_status.unfit().empty() && !benched(from) && !departing_.contains(from)) {
+  } else if (may_join(from)) {
     pending_joins_.insert(from);
   }
 }
@@ -167,7 +160,7 @@ void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
 // Takes servers into the running epoch, with a prepare round of their own. The next plan gives them a place.
 void Leader::welcome() {
   LeaderEpoch& leader_epoch = *leader_epoch_;
-  std::erase_if(pending_joins_, [&](ServerId id) { return leader_epoch.participants.contains(id) || benched(id); });
+  std::erase_if(pending_joins_, [&](ServerId id) { return leader_epoch.participants.contains(id) || !may_join(id); });
   if (leader_epoch.welcoming || pending_joins_.empty() || !stepping()) return;
   for (const ServerId id : pending_joins_)
     leader_epoch.winding_down |= leader_epoch.seen.contains(id);  // Its links are used up.
@@ -197,6 +190,7 @@ void Leader::take_in(const std::set<ServerId>& asked, const pb::Answers& answers
     if (!asked.contains(id) || !leader_epoch.seen.insert(id).second) continue;
     spdlog::info("{} joins the running epoch", node_status.server().name());
     context_.event("server joined without a pause");
+    health_.add(node_status.server());
     leader_epoch.participants[id] = std::move(node_status);
   }
   note_newcomers();

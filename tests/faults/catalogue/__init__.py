@@ -13,7 +13,7 @@ GROUPS = {
     "partitions": [network.cut_off_leader, network.cut_off_lab, network.cut_off_etcd, network.split_by_lab,
                    network.kill_majority],
     "links": [network.deafen_leader, network.mute_anyone, network.cut_link_between_workers, network.cut_link_to_leader,
-              network.flap, network.lose_packets],
+              network.flap, network.lose_packets, network.make_lab_lossy],
     "disks": [disks.return_on_old_disk, disks.return_on_empty_disk, disks.return_on_damaged_disk,
               disks.damage_live_disk, disks.fill_disk, disks.break_disk],
     "outages": [outages.black_out, outages.black_out_during_recovery, outages.black_out_with_old_lab],

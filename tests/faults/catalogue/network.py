@@ -91,3 +91,16 @@ def lose_packets(stage):
     stage.links.block(itertools.permutations(stage.machines, 2), loss_percent=10)
     stage.linger(3, 5)
     stage.links.heal()
+
+
+def make_lab_lossy(stage):
+    """The lab is slow but alive, so the pool must find out by its progress that it is better off without it."""
+    lab = stage.lab_of(stage.anyone())
+    others = stage.others(lab)
+    stage.note("victims", names=lab)
+    pairs = [*itertools.product(lab, others), *itertools.product(others, lab)]
+    stage.links.block(pairs, loss_percent=stage.random.choice([10, 30, 50]))
+    for _ in range(3):
+        stage.linger(1, 3)
+        stage.expect_progress(others)
+    stage.links.heal()

@@ -1,0 +1,64 @@
+#include "cluster/health/delay_ledger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/health/params.h"
+
+namespace driftwell {
+namespace {
+
+constexpr double kNegligibleS = 0.005;
+
+template <class Key>
+void decay(std::map<Key, double>& weights, double factor) {
+  for (auto& [key, weight] : weights) weight *= factor;
+  std::erase_if(weights, [](const auto& entry) { return entry.second < kNegligibleS; });
+}
+
+}  // namespace
+
+void DelayLedger::report(ServerId accuser, std::vector<ServerId> accused, Instant now, Duration suspicion_timeout) {
+  // A new accusation has been true for a while before it is made.
+  const std::vector<ServerId>& before = reports_[accuser].accused;
+  for (const ServerId server : accused) {
+    if (std::find(before.begin(), before.end(), server) != before.end()) continue;
+    evidence_[{accuser, server}] += health::kReportDelayAfter * seconds(suspicion_timeout);
+  }
+  reports_[accuser] = {std::move(accused), now + health::times(2 * health::kReportEvery, suspicion_timeout)};
+}
+
+void DelayLedger::tick(Instant now, Duration suspicion_timeout, bool steps_are_late, const ServerPlaces& places) {
+  // If the leader itself has stood still, nobody is charged for that time.
+  const Duration longest_tick = health::times(health::kReportEvery, suspicion_timeout);
+  const double elapsed_s = seconds(std::min(now - std::exchange(ticked_, now), longest_tick));
+  const double kept = 1 - elapsed_s / (health::kEvidenceLasts * seconds(suspicion_timeout));
+  decay(evidence_, kept);
+  decay(held_up_s_, kept);
+
+  std::erase_if(reports_, [&](const auto& entry) { return now >= entry.second.expires; });
+  std::set<Party> involved;
+  for (const auto& [accuser, report] : reports_) {
+    for (const ServerId accused : report.accused) {
+      evidence_[{accuser, accused}] += elapsed_s;
+      for (const ServerId server : {accuser, accused}) {
+        if (places.contains(server)) involved.insert({{.server = server}, {.lab = places.at(server).lab}});
+      }
+    }
+  }
+  if (!steps_are_late) return;
+  for (const Party& party : involved) held_up_s_[party] += elapsed_s;
+}
+
+std::optional<Culprit> DelayLedger::worth_relieving(const ServerPlaces& places, ServerId leader,
+                                                    Duration suspicion_timeout) const {
+  const double limit_s = health::kDelayWorthARecovery * seconds(suspicion_timeout);
+  const auto is_over_limit = [&](const auto& entry) { return entry.second > limit_s; };
+  if (std::none_of(held_up_s_.begin(), held_up_s_.end(), is_over_limit)) return {};
+  const std::optional<Culprit> culprit = blame(evidence_, places, leader);
+  if (!culprit || culprit->share < health::kClearShare) return {};
+  const auto held_up = held_up_s_.find(culprit->party);
+  return held_up != held_up_s_.end() && is_over_limit(*held_up) ? culprit : std::nullopt;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,88 @@
+// The tuned constants by which the pool judges its servers and links, with where each came from. Most are counted in
+// suspicion timeouts, so that they all grow on a noisy network. journal/who-may-work.md has the figures.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "env/runtime.h"
+
+namespace driftwell::health {
+
+using namespace std::chrono_literals;
+
+// ---- The suspicion timeout: how long a silent server is waited for ----
+
+// Among 64 virtual machines, one fell silent for over a second about twice a minute. Such hiccups come more often the
+// more servers there are, so the timeout grows by Timing::suspicion for each so many servers.
+constexpr size_t kServersPerTimeoutUnit = 300;
+constexpr size_t kServersForFullTimeout = 450;  // It stops at 2.25 s, so that a recovery takes less than 5 s.
+constexpr int kMaxTimeoutUnits = 16;
+// One false alarm in this time is tolerated. Each further one makes the timeout grow, and it takes as long to shrink
+// back. So there are two in this time on a noisy network. Each costs about 1.5 s, which makes 0.7% of the time.
+constexpr Duration kFalseAlarmEvery = 420s;
+constexpr double kFalseAlarmBurst = 2;
+constexpr double kTimeoutGrowth = 4.0 / 3;
+// A suspected server that answers within this many timeouts was not worth a recovery.
+constexpr int kFalseAlarmTimeouts = 2;
+
+// ---- What a server reports, in suspicion timeouts ----
+
+constexpr double kReportDelayAfter = 1.0 / 3;
+constexpr double kReportEvery = 1.0 / 4;
+// A peer that is silent for this long ends the epoch. A dead server is found by its neighbours in the relay tree, which
+// watch it. Between others only a broken route is left to find, and a first contact can be slow.
+constexpr int kWatchedSilence = 1;
+constexpr int kUnwatchedSilence = 3;
+constexpr int kFirstContactSilence = 6;
+// A server names the links that have stalled within this time, when it answers an election or asks to join.
+constexpr int kTroubleRemembered = 2;
+
+// ---- When a step is late ----
+
+constexpr size_t kStepsForPace = 20;
+constexpr size_t kMinStepsForPace = 3;
+constexpr double kLateStep = 1.4;  // Times the usual step. Healthy steps on virtual machines varied by about a quarter.
+
+// ---- Blame ----
+
+// Evidence loses a factor e in this many timeouts. The stalls of a link that loses a tenth of its packets then add up,
+// and the hiccups of a healthy server do not.
+constexpr int kEvidenceLasts = 10;
+// A server or lab is relieved once it has held up late steps for this many timeouts, which is about what a recovery
+// costs. Waiting longer would cost more than acting.
+constexpr double kDelayWorthARecovery = 1.5;
+// With less of the evidence against one party, the whole pool is overloaded, and relieving somebody would not help.
+constexpr double kClearShare = 0.6;
+// A lab is blamed only if at least this share of the evidence against it is not about its worst machine.
+constexpr double kMinShareBeyondOneMachine = 0.25;
+// Nobody is relieved on a guess, or for mere delays, if more than one part in so many would then be left out.
+constexpr size_t kRelievedUpToOneIn = 3;
+// The lead must not be passed round and round an overloaded pool. From the third transfer in quick succession on, the
+// new leader keeps it for this long, and twice as long after each further one.
+constexpr Duration kMinTermAfterTransfers = 15s;
+constexpr unsigned kFreeTransfers = 2;
+constexpr Duration kQuickTransferWithin = 30s;
+
+// ---- Coming back ----
+
+// From its second strike on, a party rests for 2^strikes times Timing::suspicion, up to this many.
+constexpr int kLongestRestUnits = 32;
+// Each new try may hold up the whole pool. So the rest is longer by its own length for each so many servers that the
+// pool has for one of the party's.
+constexpr size_t kServersPerRest = 12;
+constexpr int kStrikesRememberedUnits = 128;
+// A party on probation returns once its links have not stalled for this many timeouts.
+constexpr int kProbationTimeouts = 3;
+// One stalled link says as much about its other end, so it takes this many to prolong a probation.
+constexpr size_t kStallsToFailProbation = 2;
+constexpr Duration kLongestProbation = 10min;
+
+static_assert(kReportDelayAfter < kWatchedSilence, "the leader should have all the evidence when an epoch must end");
+static_assert(kTroubleRemembered < kProbationTimeouts);
+
+inline Duration times(double factor, Duration duration) {
+  return std::chrono::duration_cast<Duration>(factor * duration);
+}
+
+}  // namespace driftwell::health

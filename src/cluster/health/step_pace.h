@@ -1,0 +1,28 @@
+// Knows how long a step usually takes, and whether the present one is late. It reads the committed history, so every
+// server, and a new leader too, has the same picture.
+#pragma once
+
+#include <optional>
+
+#include "cluster/view.h"
+
+namespace driftwell {
+
+class StepPace {
+ public:
+  // Call this at every tick.
+  void observe(const History& history, Instant now);
+
+  // The median of the last steps. Empty while there are too few.
+  std::optional<Duration> usual() const { return usual_; }
+  // Whether the step under way, or one of the last two, has taken much longer than usual.
+  bool is_late(Instant now) const;
+
+ private:
+  Step end_;
+  Instant last_commit_{};
+  std::optional<Duration> usual_;
+  Duration longest_recent_{};
+};
+
+}  // namespace driftwell
