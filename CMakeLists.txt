@@ -35,7 +35,7 @@ driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 # These rely on the compiler to vectorise their loops (world/vectorized.h). None of the flags changes a result.
 set_source_files_properties(
   src/world/curve.cpp src/world/digest.cpp src/world/packing.cpp
-  src/dynamics/diagnostics.cpp src/dynamics/external_field.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
+  src/dynamics/diagnostics.cpp src/dynamics/external_field.cpp src/dynamics/kick_codec.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
   src/store/indexed_slice.cpp
   src/query/holder/binner.cpp src/query/holder/quantities.cpp
   src/query/holder/selector.cpp src/query/holder/id_index.cpp src/query/holder/sums.cpp

@@ -58,6 +58,7 @@ void measure(double dt) {
   const auto pull = static_cast<float>(0.1 / force_units(physics).acceleration);
   const std::vector<Force> forces(kParticles, Force{{pull, -pull / 3, pull / 7}, -1});
 
+  std::vector<Bytes> last_kicks(kSlices);
   Stopwatch watch;
   double migrants = 0, change_bytes = 0, packed_bytes = 0;
   for (size_t step = 0; step < kSteps; ++step) {
@@ -78,7 +79,7 @@ void measure(double dt) {
       owners[i].forget(1);
       change_bytes += bytes[i].size();
     });
-    each_slice("apply_change", [&](size_t i) { apply_change(physics, bytes[i], backups[i]); });
+    each_slice("apply_change", [&](size_t i) { apply_change(physics, bytes[i], backups[i], last_kicks[i]); });
     each_slice("strays", [&](size_t i) { cuts.strays(backups[i], i); });
     each_slice("tally", [&](size_t i) { tally(backups[i]); });
     each_slice("pack", [&](size_t i) { packed_bytes += (bytes[i] = pack(backups[i])).size(); });

@@ -63,6 +63,7 @@ class ByteReader {
     return value;
   }
   ByteView get_bytes() { return take(get<uint64_t>()); }
+  ByteView rest() const { return rest_; }
   bool done() const { return rest_.empty(); }
 
  private:

@@ -1,8 +1,10 @@
 // A change is the slice's size before it, the places of the departed, the packed arrivals, and then the kicks.
 #include "dynamics/leapfrog.h"
 
+#include "dynamics/kick_codec.h"
 #include "dynamics/migration.h"
 #include "dynamics/motion.h"
+#include "dynamics/replay.h"
 #include "world/chunks.h"
 
 namespace driftwell {
@@ -43,15 +45,6 @@ struct Summary {
   }
 };
 
-// The start of a change, from a slice whose arrivals have not been kicked yet.
-Bytes encode_migration(const Indices& holes, size_t stayed, const Particles& slice) {
-  ByteWriter out;
-  out.put<uint64_t>(stayed + holes.size());
-  out.put_bytes(encode_holes(holes));
-  out.put_bytes(pack(slice, stayed, slice.size()));
-  return out.take();
-}
-
 }  // namespace
 
 std::array<double, 3> applied_acceleration(const Physics& physics, const Force& force) {
@@ -60,10 +53,15 @@ std::array<double, 3> applied_acceleration(const Physics& physics, const Force& 
   return acceleration;
 }
 
-SliceStepper::SliceStepper(const Physics& physics, Particles particles)
-    : physics_(physics), particles_(std::move(particles)) {}
+SliceStepper::SliceStepper(const Physics& physics, Particles particles, Bytes last_kicks)
+    : physics_(physics), particles_(std::move(particles)), oldest_kicks_(std::move(last_kicks)) {}
 
 const Particles& SliceStepper::particles() const { return particles_; }
+
+ByteView SliceStepper::last_kicks() const {
+  if (Motion(physics_).kick_bytes() != kCodedKickBytes) return {};
+  return finished_.empty() ? oldest_kicks_ : finished_.back().kicks;
+}
 
 std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional<size_t> home) {
   DW_CHECK(!unfinished_);
@@ -96,16 +94,23 @@ void SliceStepper::arrive(Particles arrivals) {
   admit_particles(particles_, arrivals);
 }
 
-SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces) {
+// All of a change but its kicks. The arrivals must not have been kicked yet.
+Bytes SliceStepper::encode_migration(const Undo& step) const {
+  const bool is_coded = Motion(physics_).kick_bytes() == kCodedKickBytes;
+  ByteWriter out;
+  out.put<uint64_t>((step.stayed + step.holes.size()) | (is_coded ? kKicksAreCoded : 0) |
+                    (last_kicks().empty() ? 0 : kKicksArePredicted));
+  out.put_bytes(encode_holes(step.holes));
+  out.put_bytes(pack(particles_, step.stayed, particles_.size()));
+  return out.take();
+}
+
+SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Record record) {
   DW_CHECK(unfinished_ && forces.size() == particles_.size());
   const Motion motion(physics_);
   Undo& undo = *unfinished_;
-  const auto change = std::make_shared<Bytes>(encode_migration(undo.holes, undo.stayed, particles_));
-  const size_t kick_bytes = forces.size() * motion.kick_bytes();
-  change->resize(change->size() + kick_bytes);
-  const std::span<char> kicks = std::span(*change).last(kick_bytes);
-  undo.change = change;
-  undo.kicks = {kicks.data(), kicks.size()};
+  Bytes change = record == Record::change ? encode_migration(undo) : Bytes();
+  undo.kicks.resize(forces.size() * motion.kick_bytes());
 
   const Summary summary = sum_chunks(particles_.size(), [&](Chunk chunk) {
     Summary sum;
@@ -113,7 +118,7 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces) {
       Diagnostics::Velocities before;
       for (int axis = 0; axis < 3; ++axis)
         std::copy_n(&particles_.velocity[axis][begin], end - begin, &before[axis][0]);
-      require_on_grid(motion.round_kicks(forces, begin, end, kicks), particles_, kTooFast);
+      require_on_grid(motion.round_kicks(forces, begin, end, undo.kicks), particles_, kTooFast);
       require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);
       sum.diagnostics += Diagnostics::measure(physics_, particles_, begin, end, forces, before);
       require_on_grid(motion.drift(particles_, begin, end, Direction::forward), particles_, kTooFar);
@@ -123,9 +128,14 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces) {
     return sum;
   });
 
+  if (record == Record::change && motion.kick_bytes() == kCodedKickBytes) {
+    encode_kicks(undo.kicks, predict_kicks(last_kicks(), undo.holes, particles_.size()), change);
+  } else if (record == Record::change) {
+    change += undo.kicks;
+  }
   finished_.push_back(std::move(undo));
   unfinished_.reset();
-  return {change, summary.tally, summary.box, summary.diagnostics};
+  return {share(std::move(change)), summary.tally, summary.box, summary.diagnostics};
 }
 
 std::vector<Key> SliceStepper::preview(double share) const {
@@ -166,7 +176,7 @@ void SliceStepper::rewind(size_t steps) {
 size_t SliceStepper::depth() const { return finished_.size(); }
 
 void SliceStepper::forget(size_t keep) {
-  while (finished_.size() > keep) finished_.pop_front();
+  for (; finished_.size() > keep; finished_.pop_front()) oldest_kicks_ = std::move(finished_.front().kicks);
 }
 
 }  // namespace driftwell

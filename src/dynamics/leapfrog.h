@@ -27,9 +27,13 @@ std::array<double, 3> applied_acceleration(const Physics& physics, const Force& 
 // A slice in its owner's memory. A step is `depart`, `arrive`, `finish`, in that order.
 class SliceStepper {
  public:
-  SliceStepper(const Physics& physics, Particles particles);
+  SliceStepper(const Physics& physics, Particles particles, Bytes last_kicks = {});
 
   const Particles& particles() const;
+  // Between steps: the kicks of the last one, against which the next change is coded. They are stored with the
+  // particles, so a slice that is loaded gives the same changes as one that stayed in memory. They are empty before the
+  // first step, and in a run whose kicks are too wide to code.
+  ByteView last_kicks() const;
 
   // Drifts half a step and gives up the particles that then lie outside range `home`, by their new range. With no
   // home the slice is being dissolved, and all of them go. Throws OffGridError, and is then of no further use.
@@ -42,8 +46,9 @@ class SliceStepper {
     GridBox box;
     Diagnostics diagnostics;
   };
+  enum class Record { change, nothing };
   // Kicks, and drifts the second half. Throws OffGridError, and is then of no further use.
-  Finished finish(std::span<const Force> forces);
+  Finished finish(std::span<const Force> forces, Record record = Record::change);
 
   // Between steps: the keys that about `share` of the particles will have after the next `depart`. They are picked by
   // ID, so they are the same ones in every step and on any server.
@@ -61,14 +66,15 @@ class SliceStepper {
     std::vector<uint32_t> holes;  // Where the departed were, rising.
     Particles departed;
     size_t stayed = 0;  // The arrivals follow these.
-    SharedBytes change;
-    ByteView kicks;  // The end of the change.
+    Bytes kicks;
   };
 
+  Bytes encode_migration(const Undo& step) const;
   void undo_migration(const Undo& undo);
 
   Physics physics_;
   Particles particles_;
+  Bytes oldest_kicks_;  // The last kicks before the steps in `finished_`.
   std::optional<Undo> unfinished_;
   std::deque<Undo> finished_;  // Oldest first.
 };

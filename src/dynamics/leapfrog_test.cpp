@@ -41,11 +41,13 @@ struct SlicedWorld {
   Physics physics;
   std::vector<SliceStepper> owners;
   std::vector<Particles> backups;
+  std::vector<Bytes> last_kicks;  // Of the backups.
   std::map<size_t, std::vector<SharedBytes>> logs;
   Tally total;
   Diagnostics diagnostics;
 
-  SlicedWorld(const Physics& with, const Particles& particles, size_t slices) : physics(with), backups(slices) {
+  SlicedWorld(const Physics& with, const Particles& particles, size_t slices)
+      : physics(with), backups(slices), last_kicks(slices) {
     backups[0] = particles;
     for (const Particles& slice : backups) owners.emplace_back(physics, slice);
   }
@@ -68,7 +70,8 @@ struct SlicedWorld {
     diagnostics = {};
     for (size_t i = 0; i < owners.size(); ++i) {
       const auto finished = owners[i].finish(well(physics, owners[i].particles()));
-      apply_change(physics, *finished.change, backups[i]);
+      apply_change(physics, *finished.change, backups[i], last_kicks[i]);
+      ASSERT_EQ(last_kicks[i], owners[i].last_kicks());
       logs[i].push_back(finished.change);
       ASSERT_EQ(backups[i], owners[i].particles());
       ASSERT_EQ(finished.box, bounds(backups[i]));
@@ -132,11 +135,13 @@ TEST(Leapfrog, ManyChangesAtOnceGiveWhatEachInTurnDoes) {
     world.step(1);
     world.logs.clear();
     std::vector<Particles> slices = world.backups;
+    std::vector<Bytes> last_kicks = world.last_kicks;
     for (uint64_t step = 0; step < 9; ++step) world.step(1 + step / steps_per_cut);
     for (size_t i = 0; i < slices.size(); ++i) {
       std::vector<ByteView> changes;
       for (const SharedBytes& change : world.logs[i]) changes.emplace_back(*change);
-      apply_changes(world.physics, changes, slices[i]);
+      apply_changes(world.physics, changes, slices[i], last_kicks[i]);
+      EXPECT_EQ(last_kicks[i], world.last_kicks[i]);
       EXPECT_EQ(slices[i], world.owners[i].particles());
     }
   }
@@ -155,6 +160,57 @@ TEST(Leapfrog, RewindsToTheSameOrder) {
     EXPECT_EQ(world.owners[i].particles(), then[i]);
     EXPECT_EQ(world.owners[i].depth(), 0);
   }
+}
+
+TEST(Leapfrog, OwnersThatKeptRewoundOrLoadedASliceWriteTheSameChange) {
+  for (const double accuracy : {1e-3, 1e-5}) {
+    SlicedWorld kept(unit_physics(accuracy), random_particles(20000, 3), 4);
+    for (const uint64_t cuts : {1, 1, 2}) kept.step(cuts);
+    SlicedWorld rewound = kept;
+    for (const uint64_t cuts : {3, 4}) rewound.step(cuts);
+    rewound.migrate(5);
+    rewound.backups = kept.backups;
+    rewound.last_kicks = kept.last_kicks;
+    SlicedWorld loaded = kept;
+    for (size_t i = 0; i < kept.owners.size(); ++i) {
+      rewound.owners[i].forget(2);
+      rewound.owners[i].rewind(2);
+      loaded.owners[i] = SliceStepper(kept.physics, kept.backups[i], kept.last_kicks[i]);
+    }
+    for (SlicedWorld* world : {&kept, &rewound, &loaded}) world->step(2);
+    for (size_t i = 0; i < kept.owners.size(); ++i) {
+      EXPECT_TRUE(*rewound.logs[i].back() == *kept.logs[i].back());
+      EXPECT_TRUE(*loaded.logs[i].back() == *kept.logs[i].back());
+    }
+  }
+}
+
+TEST(Leapfrog, AChangeSaysWhetherItNeedsTheLastKicks) {
+  SlicedWorld world(unit_physics(), random_particles(1000, 3), 1);
+  world.step(0);
+  const Particles before = world.backups[0];
+  world.step(0);
+  Particles slice = before;
+  Bytes none;
+  EXPECT_THROW(apply_change(world.physics, *world.logs[0].back(), slice, none), DataError);
+
+  // An owner without them writes a change that a holder with them can read.
+  world.owners[0] = SliceStepper(world.physics, world.backups[0]);
+  world.step(0);
+}
+
+TEST(Leapfrog, ReadsTheFirstReleasesChangesOfPlainKicks) {
+  SlicedWorld world(unit_physics(), random_particles(1000, 3), 1);
+  Particles slice = world.backups[0];
+  world.step(0);
+  ByteWriter plain;
+  plain.put<uint64_t>(slice.size());
+  plain.put_bytes({});
+  plain.put_bytes(pack(Particles()));
+  Bytes last_kicks;
+  apply_change(world.physics, plain.take() + world.last_kicks[0], slice, last_kicks);
+  EXPECT_EQ(slice, world.backups[0]);
+  EXPECT_TRUE(last_kicks.empty());
 }
 
 TEST(Leapfrog, ExternalPotentialsKeepTheSameBitsThroughSplitsReplayAndReversal) {
@@ -189,7 +245,8 @@ TEST(Leapfrog, ADissolvedSliceGivesUpEverything) {
   Particles backup = random_particles(500, 4);
   SliceStepper owner(physics, backup);
   EXPECT_EQ(owner.depart(Cuts({Key{}}), std::nullopt).at(0).size(), 500);
-  apply_change(physics, *owner.finish({}).change, backup);
+  Bytes last_kicks;
+  apply_change(physics, *owner.finish({}).change, backup, last_kicks);
   EXPECT_TRUE(backup.empty());
 }
 

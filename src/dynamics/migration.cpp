@@ -10,22 +10,6 @@ namespace {
 // A gap is written as any number of these, and then a smaller byte.
 constexpr uint8_t kLongGap = 255;
 
-// For each hole that lies before the slice's new end, the particle from beyond that end that fills it.
-Indices fillers(size_t old_size, const Indices& holes) {
-  const size_t new_size = old_size - holes.size();
-  auto hole = std::lower_bound(holes.begin(), holes.end(), new_size);
-  Indices found;
-  found.reserve(hole - holes.begin());
-  for (size_t i = new_size; i < old_size; ++i) {
-    if (hole != holes.end() && *hole == i) {
-      ++hole;
-    } else {
-      found.push_back(i);
-    }
-  }
-  return found;
-}
-
 // Copies particle source(k) of `from` to place(k) of `to`, for each k below `count`.
 template <class Source, class Place>
 void copy_particles(size_t count, const Particles& from, const Source& source, Particles& to, const Place& place) {
@@ -59,6 +43,21 @@ void fit_capacity(Particles& slice, size_t size) {
 }
 
 }  // namespace
+
+Indices fillers(size_t old_size, const Indices& holes) {
+  const size_t new_size = old_size - holes.size();
+  auto hole = std::lower_bound(holes.begin(), holes.end(), new_size);
+  Indices found;
+  found.reserve(hole - holes.begin());
+  for (size_t i = new_size; i < old_size; ++i) {
+    if (hole != holes.end() && *hole == i) {
+      ++hole;
+    } else {
+      found.push_back(i);
+    }
+  }
+  return found;
+}
 
 Particles gather(const Particles& particles, const Indices& indices) {
   Particles gathered;

@@ -13,6 +13,8 @@ using Indices = std::vector<uint32_t>;
 
 Particles gather(const Particles& particles, const Indices& indices);
 
+// For each of the rising `holes` that lies before the slice's new end, the particle from beyond that end that fills it.
+Indices fillers(size_t old_size, const Indices& holes);
 // Removes the particles at `holes`, which rise, and fills the gaps from the end.
 void remove_particles(Particles& slice, const Indices& holes);
 // The same, but leaves the first `body` particles alone, and returns those that belong in the holes among them. No

@@ -2,6 +2,7 @@
 // the changes first. What it gives to the body is then known, and the body can go through them a block at a time.
 #include "dynamics/replay.h"
 
+#include "dynamics/kick_codec.h"
 #include "dynamics/migration.h"
 #include "dynamics/motion.h"
 #include "world/chunks.h"
@@ -15,18 +16,33 @@ struct Change {
   Indices holes;
   size_t stayed = 0;
   Particles arrivals;
-  ByteView kicks;
+  Bytes kicks;
+  bool is_coded = false;
   Particles fillers;  // For the first holes, which are in the body.
 };
 
-Change parse_change(ByteView bytes, size_t size, const Motion& motion) {
+Change parse_change(ByteView bytes, size_t size, ByteView last_kicks, const Motion& motion) {
   ByteReader in(bytes);
-  if (in.get<uint64_t>() != size) throw DataError("a change is for a slice of another size");
-  Change change{.holes = decode_holes(in.get_bytes(), size)};
+  const auto head = in.get<uint64_t>();
+  if ((head & ~(kKicksAreCoded | kKicksArePredicted)) != size)
+    throw DataError("a change is for a slice of another size");
+  Change change{.holes = decode_holes(in.get_bytes(), size), .is_coded = (head & kKicksAreCoded) != 0};
   change.stayed = size - change.holes.size();
   change.arrivals = unpack(in.get_bytes());
-  change.kicks = in.take((change.stayed + change.arrivals.size()) * motion.kick_bytes());
-  if (!in.done()) throw DataError("a change has too many kicks");
+  const size_t count = change.stayed + change.arrivals.size();
+  if (!change.is_coded) {
+    change.kicks = in.take(count * motion.kick_bytes());
+    if (!in.done()) throw DataError("a change has too many kicks");
+    return change;
+  }
+  if (motion.kick_bytes() != kCodedKickBytes) throw DataError("a change has coded kicks, but this run's are too wide");
+  if ((head & kKicksArePredicted) == 0) {
+    last_kicks = {};
+  } else if (last_kicks.size() != size * kCodedKickBytes) {
+    throw DataError("a change is coded against kicks that are not known");
+  }
+  change.kicks = predict_kicks(last_kicks, change.holes, count);
+  decode_kicks(in.rest(), change.kicks);
   return change;
 }
 
@@ -62,12 +78,15 @@ void advance(const Motion& motion, const Change& change, size_t begin, size_t en
 
 }  // namespace
 
-void apply_changes(const Physics& physics, std::span<const ByteView> changes, Particles& slice) {
+void apply_changes(const Physics& physics, std::span<const ByteView> changes, Particles& slice, Bytes& last_kicks) {
   const Motion motion(physics);
   std::vector<Change> parsed;
+  parsed.reserve(changes.size());
+  ByteView kicks_before = last_kicks;
   size_t size = slice.size(), body = size;
   for (const ByteView bytes : changes) {
-    const Change& change = parsed.emplace_back(parse_change(bytes, size, motion));
+    const Change& change = parsed.emplace_back(parse_change(bytes, size, kicks_before, motion));
+    kicks_before = change.is_coded ? ByteView(change.kicks) : ByteView();
     size = change.stayed + change.arrivals.size();
     body = std::min(body, change.stayed);
   }
@@ -82,6 +101,8 @@ void apply_changes(const Physics& physics, std::span<const ByteView> changes, Pa
       advance(motion, change, begin, end, slice);
     }
   });
+  // Plain kicks predict nothing, because the bases of the release that wrote them have no last kicks either.
+  if (!parsed.empty()) last_kicks = parsed.back().is_coded ? std::move(parsed.back().kicks) : Bytes();
 }
 
 }  // namespace driftwell

@@ -56,7 +56,7 @@ std::span<const Force> SerialRun::compute_forces() {
 }
 
 SliceStepper::Finished SerialRun::kick_and_drift() {
-  SliceStepper::Finished finished = stepper_.finish(pass_->forces(0));
+  SliceStepper::Finished finished = stepper_.finish(pass_->forces(0), SliceStepper::Record::nothing);
   stepper_.forget(0);
   return finished;
 }

@@ -8,6 +8,7 @@
 
 #include "dynamics/leapfrog.h"
 #include "dynamics/model.h"
+#include "store/base_record.h"
 #include "store/store.h"
 
 namespace driftwell {
@@ -27,6 +28,7 @@ class SampleRun {
     std::sort(keys.begin(), keys.end());
     for (size_t i = 0; i < slices; ++i) starts_.push_back(i == 0 ? Key{} : keys[i * keys.size() / slices]);
     slices_.resize(slices);
+    last_kicks_.resize(slices);
     for (const auto stray : Cuts(starts_).strays(all, slices)) slices_[stray.range].push_back(all.get(stray.index));
     for (SliceId slice = 0; slice < slices; ++slice) infos_.push_back(info(slice));
   }
@@ -34,12 +36,13 @@ class SampleRun {
   const Physics& physics() const { return physics_; }
   const Version& version() const { return version_; }
   const Particles& particles(SliceId slice) const { return slices_.at(slice); }
+  const Bytes& last_kicks(SliceId slice) const { return last_kicks_.at(slice); }
 
   // The present state, whole.
   std::vector<SliceRecord> bases() const {
     std::vector<SliceRecord> records;
     for (SliceId slice = 0; slice < slices_.size(); ++slice) {
-      records.push_back({infos_[slice], std::nullopt, share(pack(slices_[slice]))});
+      records.push_back({infos_[slice], std::nullopt, share(base_payload(pack(slices_[slice]), last_kicks_[slice]))});
     }
     return records;
   }
@@ -48,7 +51,7 @@ class SampleRun {
   std::vector<SliceRecord> step(Epoch epoch = {1}) {
     const Version parent = std::exchange(version_, {kRun, version_.step + 1, epoch});
     std::vector<SliceStepper> steppers;
-    for (Particles& slice : slices_) steppers.emplace_back(physics_, std::move(slice));
+    for (size_t i = 0; i < slices_.size(); ++i) steppers.emplace_back(physics_, std::move(slices_[i]), last_kicks_[i]);
     std::vector<std::map<size_t, Particles>> departures;
     for (size_t i = 0; i < steppers.size(); ++i) departures.push_back(steppers[i].depart(Cuts(starts_), i));
     for (auto& by_range : departures) {
@@ -58,6 +61,7 @@ class SampleRun {
     for (SliceId slice = 0; slice < slices_.size(); ++slice) {
       Bytes change = *steppers[slice].finish(forces(steppers[slice].particles().size())).change;
       slices_[slice] = steppers[slice].particles();
+      last_kicks_[slice] = steppers[slice].last_kicks();
       infos_[slice] = info(slice);
       records.push_back({infos_[slice], parent, share(std::move(change))});
     }
@@ -83,6 +87,7 @@ class SampleRun {
   Version version_{kRun, Step{0}, Epoch{0}};
   std::vector<Key> starts_;
   std::vector<Particles> slices_;
+  std::vector<Bytes> last_kicks_;
   std::vector<SliceInfo> infos_;
 };
 

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <set>
 
+#include "store/base_record.h"
 #include "store/catalog.h"
 #include "store/compaction_schedule.h"
 #include "store/delta_chain.h"
@@ -264,11 +265,12 @@ SliceState Store::load(const Physics& physics, SliceId slice, const Version& ver
     if (entry == nullptr)
       throw DataError("{} is {}", name_of(slice, version), careful ? "damaged or gone" : "not held");
     const std::vector<StoredRecord> delta_chain = impl_->catalog.delta_chain(*entry, start ? &start->info : nullptr);
-    SliceState state{entry->info, start ? std::move(start->particles) : Particles()};
+    SliceState state = start ? std::move(*start) : SliceState();
+    state.info = entry->info;
     lock.unlock();
     start.reset();
 
-    const StoredRecord* bad = follow_delta_chain(impl_->disk, physics, delta_chain, state.particles, careful);
+    const StoredRecord* bad = follow_delta_chain(impl_->disk, physics, delta_chain, state, careful);
     if (bad == nullptr) return state;
     if (careful) impl_->mark_corrupt(*bad);
   }
@@ -319,7 +321,8 @@ bool Store::collect_garbage() {
   std::vector<SliceRecord> bases;
   for (const SliceInfo& info : due) {
     try {
-      bases.push_back({info, std::nullopt, share(pack_indexed(load(physics, info.slice, info.version).particles))});
+      const SliceState slice = load(physics, info.slice, info.version);
+      bases.push_back({info, std::nullopt, share(base_payload(pack_indexed(slice.particles), slice.last_kicks))});
     } catch (const DataError&) {
       continue;  // It is now unlisted, and counted as a loss.
     }

@@ -38,8 +38,8 @@ struct SliceInfo {
 
 struct SliceRecord {
   SliceInfo info;
-  // With a parent, `payload` is a change (dynamics/replay.h) to the same slice in that version. Without, it is the
-  // particles, either packed or indexed (indexed_slice.h).
+  // With a parent, `payload` is a change (dynamics/replay.h) to the same slice in that version. Without, it is a
+  // base (base_record.h).
   std::optional<Version> parent;
   SharedBytes payload;
 };
@@ -47,6 +47,7 @@ struct SliceRecord {
 struct SliceState {
   SliceInfo info;
   Particles particles;
+  Bytes last_kicks;  // See SliceStepper::last_kicks.
 };
 
 // The multiples of `stride` from `first` to `last`.

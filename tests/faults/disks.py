@@ -19,6 +19,10 @@ INDEXED_BLOCK = struct.Struct("<48x6I48xQ8xQ8xQ8x")  # The count of each type, a
 BLOCK_PARTICLES = 512
 STREAMS = 8
 LONG_GAP = 255
+KICKS_MAGIC = b"DWKICKS1"
+KICKS_ARE_CODED, KICKS_ARE_PREDICTED = 1 << 63, 1 << 62
+CHUNK_PARTICLES = 8192
+FULL_WIDTH = 16
 POSITION_CENTRE = 0x1555555555555555
 
 ON_GRID = np.dtype([("id", "<i8"), ("type", "<i8"), ("mass", "<i8"), ("position", "<i8", 3), ("velocity", "<i8", 3)])
@@ -83,27 +87,64 @@ def unpack_base(payload):
     return particles
 
 
+def read_base(payload):
+    """The particles, and their last kicks as a row of three words each, or None."""
+    if payload[-8:] != KICKS_MAGIC:
+        return unpack_base(payload), None
+    start = len(payload) - 16 - Reader(payload[-16:]).number()
+    return unpack_base(payload[:start]), np.frombuffer(payload[start:-16], "<i2").reshape(3, -1).T.copy()
+
+
+def kick_differences(reader, count):
+    """What each of the particles' three words differs from its prediction by."""
+    chunks = [np.zeros((0, 3), np.int64)]
+    for _ in range(0, count, CHUNK_PARTICLES):
+        chunk = Reader(reader.sized())
+        by_rank = np.frombuffer(chunk.take(FULL_WIDTH + 1), np.uint8).astype(np.int64)
+        ends = np.flatnonzero(np.unpackbits(np.frombuffer(chunk.sized(), np.uint8), bitorder="little"))
+        widths = np.repeat(by_rank[np.diff(ends, prepend=-1) - 1], 3)
+        starts = np.cumsum(widths) - widths
+        data = np.frombuffer(bytes(chunk.rest) + bytes(3), np.uint8).astype(np.int64)
+        window = data[starts // 8] | data[starts // 8 + 1] << 8 | data[starts // 8 + 2] << 16
+        values = window >> starts % 8 & (1 << widths) - 1
+        signed = np.where(values % 2, -(values + 1) // 2, values // 2)
+        chunks.append(np.where(widths == FULL_WIDTH, signed, 4 * signed).reshape(-1, 3))
+    return np.concatenate(chunks)
+
+
 def drift(particles, physics):
     move = particles["velocity"] * (0.5 * physics["TimeStep"] * physics["VelocityUnit"] / physics["PositionUnit"])
     particles["position"] += (move + np.copysign(0.5, move)).astype(np.int64)
 
 
-def apply_change(particles, payload, physics):
+def apply_change(particles, last_kicks, payload, physics):
     reader = Reader(payload)
-    assert reader.number() == len(particles), "a change is for a slice of another size"
+    head = reader.number()
+    assert head % KICKS_ARE_PREDICTED == len(particles), "a change is for a slice of another size"
+    if not head & KICKS_ARE_PREDICTED:
+        last_kicks = np.zeros((len(particles), 3), np.int16)
+    assert last_kicks is not None, "a change is coded against kicks that are not on this disk"
     gaps = np.frombuffer(reader.sized(), np.uint8).astype(np.int64)
     holes = np.cumsum(gaps + (gaps != LONG_GAP))[gaps != LONG_GAP] - 1
     stayed = len(particles) - len(holes)
-    particles[holes[holes < stayed]] = particles[np.setdiff1d(np.arange(stayed, len(particles)), holes)]
+    fillers = np.setdiff1d(np.arange(stayed, len(particles)), holes)
+    for rows in particles, last_kicks:
+        rows[holes[holes < stayed]] = rows[fillers]
     drift(particles[:stayed], physics)
     particles = np.concatenate([particles[:stayed], unpack(reader.sized())])
 
-    word = "<i2" if len(reader.rest) == 6 * len(particles) else "<i4"
-    words = np.frombuffer(reader.rest, word).reshape(3, len(particles)).astype(np.int64)
+    if head & KICKS_ARE_CODED:
+        kicks = kick_differences(reader, len(particles))
+        kicks[:stayed] += last_kicks[:stayed]
+        last_kicks = kicks = kicks.astype(np.int16)
+    else:
+        word = "<i2" if len(reader.rest) == 6 * len(particles) else "<i4"
+        last_kicks, kicks = None, np.frombuffer(reader.rest, word).reshape(3, len(particles)).T
+    words = kicks.T.astype(np.int64)
     exponent = words[0] & 3 | (words[1] & 3) << 2 | (words[2] & 3) << 4
     particles["velocity"] += (words >> 2 << exponent).T
     drift(particles, physics)
-    return particles
+    return particles, last_kicks
 
 
 def in_user_units(particles, physics):
@@ -151,9 +192,9 @@ class Disk:
                 return None
             name, payload = self.changes[name]
             payloads.append(payload)
-        particles = unpack_base(self.bases[name])
+        particles, last_kicks = read_base(self.bases[name])
         for payload in reversed(payloads):
-            particles = apply_change(particles, payload, physics)
+            particles, last_kicks = apply_change(particles, last_kicks, payload, physics)
         return in_user_units(particles, physics)
 
 

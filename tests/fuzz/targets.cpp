@@ -3,9 +3,11 @@
 #include <deque>
 
 #include "cluster/node.h"
+#include "dynamics/kick_codec.h"
 #include "dynamics/replay.h"
 #include "env/memory_disk.h"
 #include "store/frame.h"
+#include "store/indexed_slice.h"
 #include "store/sample_run.h"
 
 namespace driftwell::fuzz {
@@ -22,9 +24,43 @@ Target changes() {
   SampleRun run(8, 800, 3);
   for (int step = 0; step < 5; ++step) run.step();
   const Particles before = run.particles(3);
-  return {{*run.step()[3].payload}, [physics = run.physics(), before](ByteView input) {
+  const Bytes kicks_before = run.last_kicks(3);
+  return {{*run.step()[3].payload}, [physics = run.physics(), before, kicks_before](ByteView input) {
             Particles slice = before;
-            apply_change(physics, input, slice);
+            Bytes last_kicks = kicks_before;
+            apply_change(physics, input, slice, last_kicks);
+          }};
+}
+
+// Any code that is accepted gives kicks that survive another round trip.
+Target coded_kicks() {
+  constexpr size_t kCount = 700;
+  std::mt19937_64 random(1);
+  Bytes predictions(kCount * kCodedKickBytes, 0);
+  for (char& byte : predictions) byte = static_cast<char>(random());
+  Bytes kicks = predictions;
+  for (size_t i = 0; i < kicks.size(); i += 2)
+    kicks[i] = static_cast<char>(kicks[i] ^ (random() % 32) << (i % 50 ? 2 : 0));
+  Bytes code;
+  encode_kicks(kicks, predictions, code);
+  return {{code}, [predictions](ByteView input) {
+            Bytes decoded = predictions;
+            decode_kicks(input, decoded);
+            Bytes recoded;
+            encode_kicks(decoded, predictions, recoded);
+            Bytes again = predictions;
+            decode_kicks(recoded, again);
+            DW_CHECK(again == decoded);
+          }};
+}
+
+Target bases() {
+  SampleRun run(1, 40, 5);
+  run.step();
+  return {{*run.bases()[0].payload, base_payload(pack_indexed(run.particles(0)), run.last_kicks(0))},
+          [](ByteView input) {
+            SliceState slice;
+            read_base_payload(input, slice);
           }};
 }
 
@@ -148,6 +184,8 @@ bool Target::feed(ByteView input) const {
 const std::map<std::string, Target (*)()>& targets() {
   static const std::map<std::string, Target (*)()> all{{"packed_particles", packed_particles},
                                                        {"changes", changes},
+                                                       {"coded_kicks", coded_kicks},
+                                                       {"bases", bases},
                                                        {"diagnostics", diagnostics},
                                                        {"force_messages", force_messages},
                                                        {"audit_samples", audit_samples},

@@ -7,6 +7,7 @@
 
 #include "balance/plan.h"
 #include "cli/new_run.h"
+#include "store/base_record.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -60,7 +61,7 @@ void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, size_t 
     for (const SliceInfo& info : held.slices) {
       if (holders_of(info, recipients) >= std::min(copies, recipients.size())) continue;
       try {
-        fill_copies({info, std::nullopt, share(pack(pool.load(physics, info).particles))}, copies, recipients);
+        fill_copies({info, std::nullopt, share(base_payload(pool.load(physics, info)))}, copies, recipients);
       } catch (const DataError& error) {
         spdlog::warn("{}", error.what());
         whole = false;

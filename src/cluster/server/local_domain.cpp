@@ -6,6 +6,7 @@
 
 #include "cluster/common/plan_wire.h"
 #include "dynamics/model.h"
+#include "store/base_record.h"
 #include "store/compaction_schedule.h"
 #include "store/wire.h"
 
@@ -22,6 +23,10 @@ std::vector<ServerId> holders_of(const SlicePlan& slice) {
   std::vector<ServerId> holders = slice.backups;
   holders.push_back(slice.owner);
   return holders;
+}
+
+SharedBytes base_of(const SliceStepper& slice) {
+  return share(base_payload(pack(slice.particles()), slice.last_kicks()));
 }
 
 Particles generate_blocks(const Model& model, const Grid& grid, const std::vector<size_t>& blocks) {
@@ -82,7 +87,8 @@ void LocalDomain::load(SliceId id, const Version& version) {
   auto prepared = prepared_.extract(id);
   SliceState state =
       store_.load(physics_, id, version, prepared ? std::optional(std::move(prepared.mapped())) : std::nullopt);
-  slices_.emplace(id, Slice{SliceStepper(physics_, std::move(state.particles)), {state.info}});
+  slices_.emplace(id,
+                  Slice{SliceStepper(physics_, std::move(state.particles), std::move(state.last_kicks)), {state.info}});
 }
 
 void LocalDomain::prepare(SliceState slice) {
@@ -133,7 +139,7 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
   }
   each_in_parallel(step_output.deliveries.size(), [&](size_t i) {
     SliceRecord& record = step_output.deliveries[i].record;
-    record.payload = share(pack(slices_.at(record.info.slice).stepper.particles()));
+    record.payload = base_of(slices_.at(record.info.slice).stepper);
   });
   step_output.preview = preview(assignment);
   return step_output;
@@ -288,7 +294,7 @@ void LocalDomain::deliver(const Assignment& assignment, size_t owned, SharedByte
   }
   if (!changed.holders.empty()) step_output.deliveries.push_back(std::move(changed));
   if (!whole.holders.empty()) {
-    whole.record.payload = share(pack(slice.stepper.particles()));
+    whole.record.payload = base_of(slice.stepper);
     step_output.deliveries.push_back(std::move(whole));
   }
 }

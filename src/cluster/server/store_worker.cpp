@@ -1,6 +1,7 @@
 #include "cluster/server/store_worker.h"
 
 #include "cluster/leader/retention_params.h"
+#include "store/base_record.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -205,11 +206,12 @@ void StoreWorker::carry_out(const pb::RepairOrders::Order& order, const Physics&
   const auto job = [&store = context_.store, datagram, order, physics] {
     SliceState slice = store.load(physics, order.slice(), from_wire(order.version()));
     if (order.has_branch_run()) {
+      // The branch may have other physics, so all of its holders start without last kicks.
       slice.info.version.run = order.branch_run();
       return store.write({{slice.info, std::nullopt, share(pack(slice.particles))}});
     }
     *datagram->mutable_copy()->mutable_info() = to_wire(slice.info);
-    datagram->mutable_copy()->set_payload(pack(slice.particles));
+    datagram->mutable_copy()->set_payload(base_payload(slice));
   };
   background_job(job, [this, datagram, order] {
     if (!order.has_copy_to()) return context_.event("slice stored for a branch");

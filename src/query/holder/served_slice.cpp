@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "query/params.h"
+#include "store/base_record.h"
 
 namespace driftwell {
 
@@ -17,7 +18,7 @@ std::shared_ptr<ServedSlice> ServedSlice::open(const Store& store, const SliceKe
 std::shared_ptr<ServedSlice> ServedSlice::build(Store& store, const Physics& physics, const SliceKey& key,
                                                 bool publish) {
   SliceState state = store.load(physics, key.slice, key.version);
-  const SharedBytes payload = share(pack_indexed(std::exchange(state.particles, {})));
+  const SharedBytes payload = share(base_payload(pack_indexed(std::exchange(state.particles, {})), state.last_kicks));
   bool is_stored = state.info.tally.count >= query_params::kMinParticlesToStore &&
                    (publish || store.read_base(key.slice, key.version, 0, 0).has_value());
   try {

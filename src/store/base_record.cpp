@@ -1,0 +1,41 @@
+#include "store/base_record.h"
+
+#include "dynamics/kick_codec.h"
+#include "store/indexed_slice.h"
+
+namespace driftwell {
+namespace {
+
+// The kicks come last and are found from the end, so that the offsets in an indexed base stay as they are.
+constexpr ByteView kMagic = "DWKICKS1";
+
+}  // namespace
+
+Bytes base_payload(Bytes particles, ByteView last_kicks) {
+  if (last_kicks.empty()) return particles;
+  ByteWriter trailer;
+  trailer.put<uint64_t>(last_kicks.size());
+  particles.reserve(particles.size() + last_kicks.size() + trailer.size() + kMagic.size());
+  particles.append(last_kicks).append(trailer.take()).append(kMagic);
+  return particles;
+}
+
+void read_base_payload(ByteView payload, SliceState& slice) {
+  const auto take_last = [&](size_t size) {
+    if (size > payload.size()) throw DataError("the last kicks of a base are cut short");
+    const ByteView taken = payload.substr(payload.size() - size);
+    payload.remove_suffix(size);
+    return taken;
+  };
+  slice.last_kicks.clear();
+  if (payload.ends_with(kMagic)) {
+    take_last(kMagic.size());
+    slice.last_kicks = take_last(ByteReader(take_last(sizeof(uint64_t))).get<uint64_t>());
+  }
+  slice.particles = unpack_base(payload);
+  if (!slice.last_kicks.empty() && slice.last_kicks.size() != slice.particles.size() * kCodedKickBytes) {
+    throw DataError("a base does not have one last kick for each particle");
+  }
+}
+
+}  // namespace driftwell

@@ -1,0 +1,20 @@
+// The payload of a base: a slice's particles, packed or indexed, and then their last kicks.
+//
+// The next change is coded against those kicks, so they are part of the slice's state. Every base of a slice that has
+// been loaded or stepped must be made here, or the changes that follow it could not be read.
+#pragma once
+
+#include "store/store.h"
+
+namespace driftwell {
+
+// `particles` come from `pack` or `pack_indexed`. Without any kicks they stay as they are.
+Bytes base_payload(Bytes particles, ByteView last_kicks);
+
+// With packed particles.
+inline Bytes base_payload(const SliceState& slice) { return base_payload(pack(slice.particles), slice.last_kicks); }
+
+// Sets the slice's particles and last kicks. Throws DataError on bad bytes.
+void read_base_payload(ByteView payload, SliceState& slice);
+
+}  // namespace driftwell
