@@ -23,6 +23,7 @@ before this code was written, and are not in the repository.
 ## Particles and steps
 
 - [Choosing the grid](choosing-the-grid.md): the integer grids come from the input, and are no finer than is useful.
+- [Coding the kicks](coding-the-kicks.md): each kick is stored as its difference from the last, in under three bytes.
 - [Kicks and changes](kicks-and-changes.md): a follower repeats a step from six bytes a particle.
 - [Finding strays](finding-strays.md): a small table finds the migrants, with no key for each particle.
 - [Packing and loops](packing-and-loops.md): plain vectorised loops nearly halve the work around gravity.

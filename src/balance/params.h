@@ -33,7 +33,7 @@ inline constexpr double kMaxLeaderShare = 0.75;            // Of the leader's ow
 inline constexpr double kMemoryBytesOwned = 200;
 inline constexpr double kMemoryBytesArrived = 300;  // In addition.
 inline constexpr double kDiskBytesHeld = 800;       // Bases, logs and kept steps.
-inline constexpr double kStoredBytes = 7;           // In each step, with the usual migration and the share of bases.
+inline constexpr double kStoredBytes = 4;           // In each step, with the usual migration and the share of bases.
 inline constexpr double kFullness = 0.92;           // Servers are filled to this share of a limit, as counts drift.
 inline constexpr double kMinRoom = 1.1;             // The limits of all servers together, over what they must hold.
 static_assert(kFullness * kMinRoom > 1);

@@ -6,10 +6,10 @@ namespace driftwell {
 namespace {
 
 constexpr uint64_t kPackedParticleBytes = 40;  // Roughly.
-// The arrivals in a log may add up to this many times the slice. Its 48 kicks take the room of about eight.
+// The arrivals in a log may add up to this many times the slice. Its 96 coded kicks take the room of about eight.
 constexpr uint64_t kMaxTurnovers = 4;
 // A log of this many changes takes about twice the room of a base.
-constexpr uint64_t kChangesWorthABase = 10;
+constexpr uint64_t kChangesWorthABase = 20;
 
 // The first, and as many more as can share its file.
 std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {

@@ -75,7 +75,7 @@ class Store {
  public:
   struct Options {
     bool read_only = false;
-    uint32_t compaction_steps = 48;  // Owners send a new base this often. A log half as long again is compacted.
+    uint32_t compaction_steps = 96;  // Owners send a new base this often. A log half as long again is compacted.
     uint64_t log_bytes = 64 << 20;   // A new log file after this many. Old ones go whole, so this much may be wasted.
   };
 
