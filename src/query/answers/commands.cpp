@@ -39,13 +39,6 @@ pb::Command pin_command(const StepKey& step, std::chrono::seconds duration, cons
   return command;
 }
 
-bool is_kept(const PoolView& view, const StepKey& step) {
-  const auto& holds = view.config->retention().holds();
-  return std::any_of(holds.begin(), holds.end(), [&](const pb::Hold& hold) {
-    return hold.run() == step.run && hold.reason() == pb::Hold::KEPT && range_of(hold).contains(step.step);
-  });
-}
-
 }  // namespace
 
 Commands::Commands(Clock& clock, const ViewWatch& watch, CommandSender sender)

@@ -36,6 +36,13 @@ net::TreeTargets targets_of(const PoolView& view, Audience audience) {
   return targets;
 }
 
+bool is_kept(const PoolView& view, const StepKey& step) {
+  const auto& holds = view.config->retention().holds();
+  return std::any_of(holds.begin(), holds.end(), [&](const pb::Hold& hold) {
+    return hold.run() == step.run && hold.reason() == pb::Hold::KEPT && range_of(hold).contains(step.step);
+  });
+}
+
 bool is_at_rest(const PoolView& view) {
   const pb::Run& run = view.run();
   if (run.id() == 0 || run.state() != pb::Run::RUNNING) return true;

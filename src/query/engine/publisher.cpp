@@ -18,6 +18,7 @@ void Publisher::wait() {
     stage_ = Stage::idle;
   } else if (latest_.lag(*in_demand_) < kPublishAtLag) {
     stage_ = Stage::waiting;
+    publish_kept_step(view);
     net_.overlay.clock().after(kCheckLagEvery, lifetime_.guard([this] { wait(); }));
   } else {
     index({*std::exchange(in_demand_, std::nullopt), Step{view.history().newest().step()}});
@@ -31,13 +32,25 @@ void Publisher::index(const StepKey& step) {
   net_.overlay.event("published a step for queries");
   if (hold_) hold_(step);
   net_.overlay.clock().after(kPublishingTime, lifetime_.guard([this, step] { raise(step); }));
-  locator_.locate({step}, false, [this](const QueryOutcome<StepMaps>& outcome) {
+  publish(step, next_latest_);
+}
+
+// Tracks go through every kept step, so a new one is soon asked for. The store would index it only once it is old.
+void Publisher::publish_kept_step(const PoolView& view) {
+  const std::set<Step> kept = steps_held_for(*view.config, view.selected, {pb::Hold::KEPT}, view.history().end());
+  if (kept.empty()) return;
+  const StepKey newest{view.selected, *kept.rbegin()};
+  if (std::exchange(newest_kept_, newest) != newest) publish(newest, next_kept_);
+}
+
+void Publisher::publish(const StepKey& step, net::Handle& scan) {
+  locator_.locate({step}, false, [this, &scan](const QueryOutcome<StepMaps>& outcome) {
     const auto* maps = std::get_if<StepMaps>(&outcome);
     if (maps == nullptr) return;
     ScanRequest request{.maps = *maps, .parts = parts_touched(*maps, {})};
     request.task.set_publish(true);
     request.task.set_urgency(pb::QueryTask::WIDE);
-    indexing_ = start_scan(net_, locator_, view_, std::move(request), [](const auto&) {});
+    scan = start_scan(net_, locator_, view_, std::move(request), [](const auto&) {});
   });
 }
 

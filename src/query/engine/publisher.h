@@ -24,6 +24,8 @@ class Publisher {
 
   void wait();
   void index(const StepKey& step);
+  void publish_kept_step(const PoolView& view);
+  void publish(const StepKey& step, net::Handle& scan);
   void raise(const StepKey& step);
 
   net::Endpoint& net_;
@@ -34,7 +36,9 @@ class Publisher {
 
   Stage stage_ = Stage::idle;
   std::optional<RunId> in_demand_;
-  net::Handle indexing_;
+  StepKey newest_kept_;
+  net::Handle next_latest_;  // The scans that store the two kinds of step for reading.
+  net::Handle next_kept_;
   Lifetime lifetime_;
 };
 
