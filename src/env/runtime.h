@@ -35,9 +35,10 @@ enum class Queue {
   background,     // Folding, scrubbing and copying, which nobody waits for.
   small_queries,  // Short pieces of work, for which a researcher waits.
   wide_queries,   // Longer ones, which give way to the step.
+  bulk_queries,   // Pieces of large downloads, which give way to everything.
   indexing,       // Laying slices out for queries.
 };
-constexpr size_t kQueues = 9;
+constexpr size_t kQueues = 10;
 
 class Executor {
  public:

@@ -78,6 +78,8 @@ class Draft {
     const int descriptor = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
     if (descriptor < 0) throw DataError("{}", std::generic_category().message(errno));
     ::close(descriptor);
+    // That only gave a clear error. If HDF5 truncated the file, ext4 would write all of it out when it is closed.
+    ::unlink(path_.c_str());
   }
   Draft(const Draft&) = delete;
   ~Draft() { ::unlink(path_.c_str()); }

@@ -154,6 +154,7 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads)
   start(Queue::background, "background", kBackgroundNiceness);
   start(Queue::small_queries, "small queries", 0);
   start(Queue::wide_queries, "wide queries", kBackgroundNiceness);
+  start(Queue::bulk_queries, "bulk queries", kBackgroundNiceness);
   start(Queue::indexing, "indexing", kBackgroundNiceness);
   threads_[static_cast<size_t>(Queue::compute)]->submit([this] { pool_->watch_this_threads_arena(); });
 }

@@ -72,6 +72,9 @@ constexpr uint64_t kMinItemsToSchedule = 20'000;
 // may save up more, since a researcher is waiting for it. Both are for each compute thread.
 constexpr double kWideBurstSeconds = 0.02;
 constexpr double kSmallBurstSeconds = 0.3;
+// Some server is nearly always sending a large cutout, and every step waits for that server. So bulk work lives mostly
+// on idle time.
+constexpr double kBulkPartOfShare = 0.25;
 // While work waits for its share, this is how often the scheduler looks whether the step has begun to wait too.
 constexpr Duration kRecheckEvery = 10ms;
 // Merging fewer bytes of sums than this counts as small work.

@@ -11,8 +11,8 @@ namespace {
 
 using namespace query_params;
 
-constexpr std::array kClasses{WorkClass::small, WorkClass::wide, WorkClass::indexing};
-constexpr std::array kQueueOfClass{Queue::small_queries, Queue::wide_queries, Queue::indexing};
+constexpr std::array kClasses{WorkClass::small, WorkClass::wide, WorkClass::bulk, WorkClass::indexing};
+constexpr std::array kQueueOfClass{Queue::small_queries, Queue::wide_queries, Queue::bulk_queries, Queue::indexing};
 
 size_t index_of(WorkClass work_class) { return static_cast<size_t>(work_class); }
 
@@ -36,9 +36,9 @@ Duration QueryScheduler::delay(WorkClass work_class) const {
   return queue.arrivals.empty() ? Duration{} : clock_.now() - *queue.arrivals.begin();
 }
 
-void QueryScheduler::charge(double cpu_seconds, uint64_t bytes) {
+void QueryScheduler::charge(WorkClass work_class, double cpu_seconds, uint64_t bytes) {
   const double cost = cpu_seconds + static_cast<double>(bytes) * kSecondsPerByteSent;
-  spend(WorkClass::wide, cost, executor_.is_busy(Queue::compute) ? 1 : 0);
+  spend(work_class, cost, executor_.is_busy(Queue::compute) ? 1 : 0);
 }
 
 void QueryScheduler::dispatch() {
@@ -69,7 +69,9 @@ void QueryScheduler::dispatch() {
 }
 
 bool QueryScheduler::may_start(WorkClass work_class) const {
-  return !executor_.is_busy(Queue::compute) || (work_class == WorkClass::small ? small_balance_ : balance_) > 0;
+  if (!executor_.is_busy(Queue::compute)) return true;
+  if (work_class == WorkClass::small) return small_balance_ > 0;
+  return balance_ > 0 && (work_class != WorkClass::bulk || bulk_balance_ > 0);
 }
 
 void QueryScheduler::start(WorkClass work_class, Waiting next) {
@@ -99,6 +101,7 @@ void QueryScheduler::refill() {
   const double earned = rate_ * seconds(now - std::exchange(refilled_, now));
   balance_ = std::min(balance_ + earned, threads_ * kWideBurstSeconds);
   small_balance_ = std::min(small_balance_ + earned, threads_ * kSmallBurstSeconds);
+  bulk_balance_ = std::min(bulk_balance_ + earned * kBulkPartOfShare, threads_ * kWideBurstSeconds);
 }
 
 void QueryScheduler::spend(WorkClass work_class, double seconds, double share_from_run) {
@@ -107,6 +110,12 @@ void QueryScheduler::spend(WorkClass work_class, double seconds, double share_fr
   seconds_from_run_ += seconds * share_from_run;
   balance_ -= seconds * share_from_run;
   if (work_class == WorkClass::small) small_balance_ -= seconds * share_from_run;
+  if (work_class == WorkClass::bulk) bulk_balance_ -= seconds * share_from_run;
+}
+
+WorkClass class_of(pb::QueryTask::Urgency urgency) {
+  if (urgency == pb::QueryTask::SMALL) return WorkClass::small;
+  return urgency == pb::QueryTask::WIDE ? WorkClass::wide : WorkClass::bulk;
 }
 
 void run_serially(const Task& work) {

@@ -2,8 +2,9 @@
 //
 // Time in which the step waits for other servers is free, and queries may have all of it. While the step computes,
 // they get a fixed share of the CPU, with what they send counted in. Small work has its own queue and its own savings,
-// so it passes wide work. Within a queue, users take turns by estimated cost (self-clocked fair queueing, Golestani
-// 1994). Nothing is ever refused here: a query has been admitted once, by the server that took it from the client.
+// so it passes wide work. Bulk work may use only a part of the share. Within a queue, users take turns by estimated
+// cost (self-clocked fair queueing, Golestani 1994). Nothing is ever refused here: a query has been admitted once, by
+// the server that took it from the client.
 #pragma once
 
 #include <array>
@@ -14,10 +15,12 @@
 
 #include "env/lifetime.h"
 #include "env/runtime.h"
+#include "proto/query_tasks.pb.h"
 
 namespace driftwell {
 
-enum class WorkClass { small, wide, indexing };
+enum class WorkClass { small, wide, bulk, indexing };
+WorkClass class_of(pb::QueryTask::Urgency urgency);
 
 struct QueryWork {
   WorkClass work_class = WorkClass::wide;
@@ -41,7 +44,7 @@ class QueryScheduler {
   // For how long the oldest unfinished work of that class has been here.
   Duration delay(WorkClass work_class) const;
   // Counts what a query has cost outside these queues: CPU time, and bytes that were sent.
-  void charge(double cpu_seconds, uint64_t bytes);
+  void charge(WorkClass work_class, double cpu_seconds, uint64_t bytes);
 
   struct Usage {
     double cpu_seconds = 0;
@@ -73,12 +76,13 @@ class QueryScheduler {
   Executor& executor_;
   const double threads_;
   const double rate_;  // CPU seconds a second.
-  std::array<FairQueue, 3> queues_;
+  std::array<FairQueue, 4> queues_;
 
-  // Token buckets, in CPU seconds. All work is charged to the first, and small work waits only for the second. Work is
-  // charged after it has run, so they can be negative, and no debt is forgiven.
+  // Token buckets, in CPU seconds. All work is charged to the first, but small work waits only for its own, and bulk
+  // work for both. Work is charged after it has run, so they can be negative, and no debt is forgiven.
   double balance_ = 0;
   double small_balance_ = 0;
+  double bulk_balance_ = 0;
   Instant refilled_{};
   bool recheck_due_ = false;
 

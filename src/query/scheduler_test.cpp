@@ -40,6 +40,13 @@ TEST_F(SchedulerTest, TakesOnlyItsShareFromTheStepButAllTheIdleTime) {
   EXPECT_NEAR(scheduler.usage().seconds_from_run, 1, 0.05);
 }
 
+TEST_F(SchedulerTest, BulkWorkLeavesMostOfTheShareToOthers) {
+  executor.is_computing = true;
+  for (int piece = 0; piece < 1000; ++piece) submit("ada", WorkClass::bulk, 0.01);
+  clock.run(10s);
+  EXPECT_NEAR(scheduler.usage().seconds_from_run, query_params::kBulkPartOfShare, 0.05);
+}
+
 TEST_F(SchedulerTest, ForgivesNoDebtAndStillLetsSmallWorkPass) {
   executor.is_computing = true;
   submit("mallory", WorkClass::wide, 2);

@@ -97,7 +97,8 @@ struct QueryService::Parts {
     const Duration before = client.thread_cpu_time();
     HttpResponse response;
     run_serially([&] { response = make(); });
-    client.charge(client.thread_cpu_time() - before, response.shared_body ? response.shared_body->size() : 0);
+    client.charge(WorkClass::wide, client.thread_cpu_time() - before,
+                  response.shared_body ? response.shared_body->size() : 0);
     if (!response.stream) return response;
     response.stream = [this, user = request.caller.name, stream = std::move(response.stream)](const BodySink& sink) {
       Duration charged = client.thread_cpu_time();
@@ -106,8 +107,8 @@ struct QueryService::Parts {
         sink(piece);
         if ((bytes += piece.size()) < kBytesPerTurn) return;
         const Duration spent = client.thread_cpu_time();
-        client.charge(spent - std::exchange(charged, spent), bytes);
-        client.compute(WorkClass::wide, user,
+        client.charge(WorkClass::bulk, spent - std::exchange(charged, spent), bytes);
+        client.compute(WorkClass::bulk, user,
                        static_cast<double>(std::exchange(bytes, 0)) * query_params::kSecondsPerByteSent, [] {});
       };
       run_serially([&] { stream(paced_sink); });

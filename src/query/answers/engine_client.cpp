@@ -111,8 +111,8 @@ void EngineClient::compute(WorkClass work_class, const std::string& user, double
   }
 }
 
-void EngineClient::charge(Duration cpu_time, uint64_t bytes_sent) {
-  clock_.after({}, [=, this] { engine_.scheduler().charge(seconds(cpu_time), bytes_sent); });
+void EngineClient::charge(WorkClass work_class, Duration cpu_time, uint64_t bytes_sent) {
+  clock_.after({}, [=, this] { engine_.scheduler().charge(work_class, seconds(cpu_time), bytes_sent); });
 }
 
 }  // namespace driftwell

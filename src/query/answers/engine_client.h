@@ -33,7 +33,7 @@ class EngineClient {
   // Runs `work` when it is that user's turn, within the queries' share of this server. Rethrows what it throws.
   void compute(WorkClass work_class, const std::string& user, double estimated_seconds, const Task& work);
   // Adds to that share's account what the calling thread has spent by itself. Does not block.
-  void charge(Duration cpu_time, uint64_t bytes_sent);
+  void charge(WorkClass work_class, Duration cpu_time, uint64_t bytes_sent);
   Duration thread_cpu_time() const { return clock_.thread_cpu_time(); }
   QueryScheduler::Usage usage() const { return engine_.scheduler().usage(); }
 

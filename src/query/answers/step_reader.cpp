@@ -123,8 +123,7 @@ double StepReader::estimate_seconds(const pb::Selection& selection) {
 void StepReader::compute(uint64_t items, const Task& work) const {
   if (asker_.cancellation->cancelled()) throw ClientGone();
   if (items < kMinItemsToSchedule) return work();
-  const WorkClass work_class = urgency_ == pb::QueryTask::SMALL ? WorkClass::small : WorkClass::wide;
-  pool_.engine.compute(work_class, asker_.user, static_cast<double>(items) * kSecondsPerItemEncoded, work);
+  pool_.engine.compute(class_of(urgency_), asker_.user, static_cast<double>(items) * kSecondsPerItemEncoded, work);
 }
 
 pb::PartialResult StepReader::scan(pb::QueryTask task, std::vector<pb::Part> parts) {
@@ -143,7 +142,7 @@ Sums StepReader::reduce(const pb::QueryTask& task, const std::function<Sums()>& 
     sums = empty_sums();
     for (const Bytes& encoded : result.sums()) sums.add(encoded);
   });
-  pool_.engine.charge({}, bytes);
+  pool_.engine.charge(class_of(urgency_), {}, bytes);
   return sums;
 }
 
@@ -212,7 +211,7 @@ void StepReader::pick(const pb::Selection& selection, pb::Pick pick, const std::
       delivered += picked.count();
       bytes += batch.emplace_back(std::move(*picked.mutable_particles())).size();
     }
-    pool_.engine.charge({}, bytes);
+    pool_.engine.charge(class_of(urgency_), {}, bytes);
     on_packed(batch);
     if (next == pieces.end()) break;
 

@@ -55,12 +55,11 @@ struct Holder::ParsedTask {
     return {from_wire(task.versions(static_cast<int>(part.version()))), part.slice()};
   }
 
-  WorkClass work_class() const {
-    return task.has_pick() && task.urgency() == pb::QueryTask::SMALL ? WorkClass::small : WorkClass::wide;
-  }
+  // All reductions share one set of cells, so they must share one queue.
+  WorkClass work_class() const { return task.has_binning() ? WorkClass::wide : class_of(task.urgency()); }
   Duration patience() const { return work_class() == WorkClass::small ? kSmallPatience : kWidePatience; }
-  // The other kinds of work are slow on any server, or must be done on this one.
-  bool is_worth_helping() const { return task.has_pick() || task.has_binning(); }
+  // Other work is slow on any server, or is in no hurry, or must be done on this one.
+  bool is_worth_helping() const { return (task.has_pick() || task.has_binning()) && work_class() != WorkClass::bulk; }
 
   // Blocks, and throws as ServedSlice does.
   Bytes scan(const pb::Part& part, const ServedSlice& slice, std::vector<uint64_t>& cells) const {
@@ -238,8 +237,9 @@ Holder::Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, cons
       slices_(clock_, memory_bytes) {
   const auto merge_answers = [this](const net::TreeTask& request, std::vector<SharedBytes> answers,
                                     const net::Responder& responder) {
-    for (const SharedBytes& answer : answers) scheduler_.charge(0, answer->size());
-    merge(ParsedTask(request.question, *view_), std::move(answers), responder);
+    const ParsedTask task(request.question, *view_);
+    for (const SharedBytes& answer : answers) scheduler_.charge(task.work_class(), 0, answer->size());
+    merge(task, std::move(answers), responder);
   };
   net_.tree.serve(pb::METHOD_SCAN, {std::bind_front(&Holder::take_share, this), merge_answers});
   net_.rpc.serve(pb::METHOD_HELP_SCAN, std::bind_front(&Holder::take_help_request, this));
