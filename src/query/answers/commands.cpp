@@ -10,9 +10,12 @@ using namespace std::chrono_literals;
 constexpr Duration kReplyTime = 3s;
 constexpr Duration kStatusTime = 700ms;  // Better the local view than a long wait.
 constexpr Duration kPromised = 35s;      // 30 s, and some for the answer to arrive.
-// A brief pin is renewed this long before it would no longer cover the promise.
-constexpr Duration kRenewEarlyBy = 7s;
-constexpr std::chrono::seconds kBriefPin = 60s;
+// A pin waits for a majority's disks, and for seconds while the pool recovers from a failure. So it is asked for before
+// it is needed. A visitor thinks for about 10 s between queries, and seldom for longer than a renewal is early. A
+// step's first pin comes later, since most recent steps that are asked about once are never asked about again.
+constexpr std::chrono::seconds kBriefPin = 75s;
+constexpr Duration kRenewEarlyBy = 23s;
+constexpr Duration kPinEarlyBy = 5s;
 constexpr size_t kReplyBytes = 8 << 20;
 
 pb::Reply unavailable() {
@@ -99,7 +102,9 @@ bool Commands::will_stay(const StepKey& step) const { return available_for(step)
 void Commands::keep_askable(const StepKey& step) {
   const Duration left = available_for(step);
   if (left >= kPromised) {
-    if (left < kPromised + kRenewEarlyBy && !is_kept(*watch_.view(), step)) pin_in_background(step);
+    const ViewPtr view = watch_.view();
+    const Duration early_by = is_held_as(*view, pb::Hold::PIN, step) ? kRenewEarlyBy : kPinEarlyBy;
+    if (left < kPromised + early_by && !is_held_as(*view, pb::Hold::KEPT, step)) pin_in_background(step);
     return;
   }
   replies_.sweep(kPromised);

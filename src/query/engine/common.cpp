@@ -36,10 +36,10 @@ net::TreeTargets targets_of(const PoolView& view, Audience audience) {
   return targets;
 }
 
-bool is_kept(const PoolView& view, const StepKey& step) {
+bool is_held_as(const PoolView& view, pb::Hold::Reason reason, const StepKey& step) {
   const auto& holds = view.config->retention().holds();
   return std::any_of(holds.begin(), holds.end(), [&](const pb::Hold& hold) {
-    return hold.run() == step.run && hold.reason() == pb::Hold::KEPT && range_of(hold).contains(step.step);
+    return hold.run() == step.run && hold.reason() == reason && range_of(hold).contains(step.step);
   });
 }
 

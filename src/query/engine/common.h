@@ -47,8 +47,8 @@ enum class Audience { working, everyone };
 net::TreeTargets targets_of(const PoolView& view, Audience audience);
 bool is_working(const PoolView& view, ServerId server);
 
-// Whether the step is one of those that the run keeps for good.
-bool is_kept(const PoolView& view, const StepKey& step);
+// Whether a hold with that reason covers the step.
+bool is_held_as(const PoolView& view, pb::Hold::Reason reason, const StepKey& step);
 // Whether the selected run will commit no more steps unless someone tells it to.
 bool is_at_rest(const PoolView& view);
 

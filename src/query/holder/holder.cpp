@@ -300,8 +300,8 @@ void Holder::build(const SliceKey& key, const ParsedTask& task, const std::share
   };
   const auto built = std::make_shared<std::shared_ptr<ServedSlice>>();
   const auto run = [built, key, &store = store_, physics = task.physics.at(key.version.run),
-                    publish =
-                        task.task.has_publish() || is_kept(*view_, {key.version.run, key.version.step})]() -> uint64_t {
+                    publish = task.task.has_publish() ||
+                              is_held_as(*view_, pb::Hold::KEPT, {key.version.run, key.version.step})]() -> uint64_t {
     try {
       *built = ServedSlice::build(store, physics, key, publish);
     } catch (const std::exception& error) {
