@@ -7,6 +7,7 @@
 
 #include "world/digest.h"
 #include "world/hilbert.h"
+#include "world/vectorized.h"
 
 namespace driftwell {
 namespace {
@@ -15,7 +16,7 @@ namespace {
 constexpr ByteView kMagic = "DWINDEX1";
 constexpr size_t kBlockMultiple = 512;  // Columns are packed fastest in runs of this length.
 constexpr size_t kUsualBytesPerParticle = 32;
-static_assert(sizeof(IndexedBlock) == 168);
+static_assert(sizeof(IndexedBlock) == 216);
 
 // One round of sorting divides a cube into 2^kAxisBits cells along each axis, and sorts by two digits of the cells'
 // places on the curve.
@@ -138,12 +139,31 @@ std::vector<uint32_t> rows_by_block(ByteView block_of_row, std::array<uint32_t, 
 }
 
 IndexedBlock summarise(const Particles& particles) {
-  IndexedBlock block{.box = bounds(particles, 0, particles.size())};
-  for (size_t i = 0; i < particles.size(); ++i) {
-    double& mass = block.type_masses[particles.type[i]];
-    if (block.type_counts[particles.type[i]]++ == 0) mass = particles.mass[i];
-    if (mass != particles.mass[i]) mass = IndexedBlock::kMixedMasses;
+  const size_t size = particles.size();
+  IndexedBlock block{.box = bounds(particles, 0, size)};
+  std::vector<uint8_t> unlisted(size, 1);
+  for (IndexedBlock::Species& species : block.species) {
+    const size_t first = std::find(unlisted.begin(), unlisted.end(), 1) - unlisted.begin();
+    if (first == size) break;
+    species = {.mass = particles.mass[first], .type = particles.type[first]};
+    species.count =
+        vectorized([size, species, left = unlisted.data(), mass = particles.mass.data(), type = particles.type.data()] {
+          uint32_t count = 0;
+#pragma omp simd reduction(+ : count)
+          for (size_t i = 0; i < size; ++i) {
+            const uint8_t belongs = (mass[i] == species.mass) & (type[i] == species.type);
+            left[i] &= belongs ^ 1;
+            count += belongs;
+          }
+          return count;
+        });
+    block.type_counts[species.type] += species.count;
   }
+  if (block.count() == size) return block;
+
+  block.species = {};
+  block.type_counts = {};
+  for (const uint8_t type : particles.type) ++block.type_counts[type];
   return block;
 }
 
@@ -217,9 +237,11 @@ std::vector<IndexedBlock> read_directory(ByteView payload) {
   for (ByteReader entries(directory); !entries.done();) {
     IndexedBlock& block = blocks.emplace_back(entries.get<IndexedBlock>());
     for (IndexedBlock::Extent& extent : block.extents) extent.offset += data_offset;
+    const auto has_bad_type = [](const IndexedBlock::Species& species) { return species.type >= kTypes; };
     // Each ID takes a byte at least.
-    if (block.count() == 0 || block.count() > block.extent(ColumnGroup::ids).size) {
-      throw DataError("a block of an indexed slice has a senseless count");
+    if (block.count() == 0 || block.count() > block.extent(ColumnGroup::ids).size ||
+        std::any_of(block.species.begin(), block.species.end(), has_bad_type)) {
+      throw DataError("a block of an indexed slice has a senseless count or type");
     }
   }
   return blocks;

@@ -19,7 +19,13 @@ constexpr size_t kMaxIndexedBlocks = 256;
 constexpr size_t kIndexedBlockParticles = 1024;
 
 struct IndexedBlock {
-  static constexpr double kMixedMasses = -1;
+  // The block's particles of one type and one mass.
+  struct Species {
+    double mass = 0;
+    uint32_t count = 0;
+    uint32_t type = 0;
+  };
+  static constexpr size_t kMaxSpecies = 6;  // Enough for two galaxies of three components each.
 
   // Where one group of the block's columns lies in the payload.
   struct Extent {
@@ -29,13 +35,14 @@ struct IndexedBlock {
   };
 
   size_t count() const;
+  bool lists_species() const { return species[0].count > 0; }
   const Extent& extent(ColumnGroup group) const { return extents[static_cast<size_t>(group)]; }
   // Throws DataError unless these are the bytes of that group.
   void check(ColumnGroup group, ByteView bytes) const;
 
   GridBox box;
   std::array<uint32_t, kTypes> type_counts{};
-  std::array<double, kTypes> type_masses{};  // Of each single particle of that type, or kMixedMasses.
+  std::array<Species, kMaxSpecies> species;  // All are empty if the block has more than fit.
   std::array<Extent, kColumnGroups.size()> extents;
 };
 

@@ -7,14 +7,16 @@
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
 #include "query/holder/fields.h"
+#include "query/params.h"
 
 namespace driftwell {
 namespace {
 
 constexpr uint64_t kMaxInMemory = 200'000;
-constexpr uint64_t kMaxParticles = 50'000'000;  // Keeps a .npz under 4 GiB.
-constexpr uint64_t kScratchBytesPerParticle = 120;
-constexpr uint64_t kScratchShare = 8;  // An answer may take one part in so many of the free disk.
+constexpr uint64_t kMaxParticles = 50'000'000;     // Keeps a .npz under 4 GiB.
+constexpr uint64_t kScratchBytesPerParticle = 65;  // In HDF5. Packed particles never take more.
+// An answer may take one part in so many of the free disk, so that all those under way cannot fill it.
+constexpr uint64_t kScratchShare = static_cast<uint64_t>(query_params::kMaxBulkQueries) + 1;
 constexpr const char* kHdf5 = "application/x-hdf5";
 
 // Some of the particles of an answer.

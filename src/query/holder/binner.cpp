@@ -142,7 +142,7 @@ std::optional<Binner::Interval> Binner::values_within(const pb::Binning::Axis& a
 
 bool Binner::take_block(uint8_t, const IndexedBlock& block, uint32_t whole_types) {
   constexpr double kMargin = 1e-12;  // The rounding of a logarithm may reverse the order of two very close values.
-  bool is_summed = whole_types != 0 && binning_.moments().empty();
+  bool is_summed = whole_types != 0 && block.lists_species() && binning_.moments().empty();
   // For each type, the cells of the least and of the greatest values that its particles can have.
   std::array<int32_t, 2 * kTypes> cells{};
   for (const auto& axis : binning_.axes()) {
@@ -157,23 +157,26 @@ bool Binner::take_block(uint8_t, const IndexedBlock& block, uint32_t whole_types
     }
     place_along(axis, values, cells.data());
   }
-  const auto count_of = [&](int type) { return uint64_t{whole_types >> type & 1} * block.type_counts[type]; };
-  for (int type = 0; type < kTypes; ++type) {
-    const bool has_mass = layout_.mass_words_ == 0 || block.type_masses[type] != IndexedBlock::kMixedMasses;
-    is_summed &= count_of(type) == 0 || (has_mass && cells[2 * type] >= 0 && cells[2 * type] == cells[2 * type + 1]);
+  const auto is_selected = [&](const IndexedBlock::Species& species) {
+    return species.count > 0 && (whole_types >> species.type & 1) != 0;
+  };
+  for (const IndexedBlock::Species& species : block.species) {
+    const int32_t cell = cells[2 * species.type];
+    is_summed &= !is_selected(species) || (cell >= 0 && cell == cells[2 * species.type + 1]);
   }
   if (!is_summed) return false;
 
-  for (int type = 0; type < kTypes; ++type) {
-    if (count_of(type) == 0) continue;
-    const int32_t cell = cells[2 * type];
+  for (const IndexedBlock::Species& species : block.species) {
+    if (!is_selected(species)) continue;
+    const int32_t cell = cells[2 * species.type];
     first_cell_ = std::min(first_cell_, cell);
     end_cell_ = std::max(end_cell_, cell + 1);
     uint64_t* word = words_.data() + cell * layout_.stride_;
-    const double scaled_mass = block.type_masses[type] * (1 / layout_.mass_quantum_);
-    if (layout_.count_words_ > 0) *word++ += count_of(type);
-    if (layout_.mass_words_ > 0) *word++ += count_of(type) * coarse_part(scaled_mass);
-    if (layout_.mass_words_ > 1) *word += count_of(type) * fine_part(scaled_mass);
+    const uint64_t count = species.count;
+    const double scaled_mass = species.mass * (1 / layout_.mass_quantum_);
+    if (layout_.count_words_ > 0) *word++ += count;
+    if (layout_.mass_words_ > 0) *word++ += count * coarse_part(scaled_mass);
+    if (layout_.mass_words_ > 1) *word += count * fine_part(scaled_mass);
   }
   return true;
 }

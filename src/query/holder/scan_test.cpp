@@ -13,9 +13,8 @@ namespace {
 class ScanTest : public testing::Test {
  protected:
   ScanTest() {
-    // The blocks' own sums are used only where a type's masses are equal.
-    for (size_t i = 0; i < particles.size(); ++i)
-      particles.mass[i] = i % 5000 == 0 ? 3e-4 : 1e-4 * (1 + particles.type[i]);
+    // Some blocks get more species than their entries can list.
+    for (size_t i = 0; i < particles.size(); i += 400) particles.mass[i] *= 1 + 1e-6 * static_cast<double>(i);
     const SharedBytes payload = share(pack_indexed(particles));
     slice.emplace(nullptr, SliceKey{}, *payload, payload);
   }
