@@ -76,7 +76,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
       targets[server] = {.task = share.SerializeAsString(), .suspected = !is_working(*view_, server)};
     }
     // Each round is more patient than the last, in case it is this server or the network that is slow.
-    const net::TreeOptions options{.call = {.lane = Lane::query,
+    const net::TreeOptions options{.call = {.lane = is_bulk() ? Lane::background : Lane::query,
                                             .timeout = deadline_ - net_.overlay.clock().now(),
                                             .max_silence = net::kDefaultMaxSilence * rounds_ * (is_bulk() ? 4 : 1)}};
     reduction_ = net_.tree.run(pb::METHOD_SCAN, task_.SerializeAsString(), targets, options,
