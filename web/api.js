@@ -72,4 +72,13 @@ export class Api {
   async json(...request) {
     return JSON.parse(await (await this.get(...request)).body.text());
   }
+
+  // The same two methods, for the routes about one run. With no ID they are about the default run.
+  about(runId) {
+    const prefix = runId ? `runs/${runId}/` : '';
+    return {
+      get: (path, ...rest) => this.get(prefix + path, ...rest),
+      json: (path, ...rest) => this.json(prefix + path, ...rest),
+    };
+  }
 }

@@ -2,6 +2,7 @@
 
 import {Api, ApiError} from './api.js';
 import {showHistory, showPhases} from './charts.js';
+import {RunChooser} from './chooser.js';
 import {find, sleep} from './dom.js';
 import {PoolPanel} from './pool.js';
 import {Sky} from './sky.js';
@@ -10,10 +11,12 @@ import {showOffline, showSummary} from './summary.js';
 const STATUS_REST_MS = 700, REST_MS_PER_SERVER = 2;  // A large pool's status is large.
 const RETRY_MS = 300;
 const HISTORY_REST_MS = 2500, HISTORY_POINTS = 240;
+const RUNS_REST_MS = 2000;
 const OFFLINE_AFTER_FAILURES = 5;
 
 const api = new Api(), sky = new Sky(api), pool = new PoolPanel();
-let status = null;
+const chooser = new RunChooser(() => wake());
+let status = null, wake = () => {};
 
 function askForToken(complaint) {
   const door = find('#door');
@@ -26,7 +29,7 @@ function show(news) {
   api.learn(news.servers.map((server) => server.url));
   // A server that is cut off goes on answering, from the past. Another may know better.
   const isBehind = news.run && news.run.id === status?.run?.id && news.step < status.step;
-  if (isBehind || news.waiting) api.moveOn();
+  if (isBehind || (news.waiting && news.run?.stage !== 'queued')) api.moveOn();
   if (isBehind && !news.waiting) return;
   status = isBehind ? {...news, step: status.step} : news;
   showSummary(status);
@@ -38,15 +41,28 @@ function show(news) {
 async function followStatus() {
   for (let failures = 0; ;) {
     try {
-      show(await api.json('status'));
+      show(await api.about(chooser.chosenId).json('status'));
       failures = 0;
     } catch (error) {
       if (!(error instanceof ApiError)) reportError(error);
       else if (error.status === 401) await askForToken(api.token ? 'That token is wrong, or has been revoked.' : '');
+      else if (error.status === 404 && chooser.chosenId) chooser.followDefault();  // The run has been deleted.
       else if (++failures >= OFFLINE_AFTER_FAILURES) showOffline(error);
     }
     const isRetry = failures > 0 && failures < OFFLINE_AFTER_FAILURES;
-    await sleep(isRetry ? RETRY_MS : STATUS_REST_MS + REST_MS_PER_SERVER * (status?.servers.length ?? 0));
+    const restMs = isRetry ? RETRY_MS : STATUS_REST_MS + REST_MS_PER_SERVER * (status?.servers.length ?? 0);
+    await Promise.race([sleep(restMs), new Promise((resolve) => (wake = resolve))]);
+  }
+}
+
+async function followRuns() {
+  for (;;) {
+    try {
+      if (status && !document.hidden) chooser.update((await api.json('runs')).runs);
+    } catch (error) {
+      if (!(error instanceof ApiError)) reportError(error);
+    }
+    await sleep(status ? RUNS_REST_MS : RETRY_MS);
   }
 }
 
@@ -60,7 +76,8 @@ async function followHistory() {
       continue;
     }
     try {
-      ({commits} = await api.json('history', {from: 1, points: HISTORY_POINTS}));
+      ({commits} = await api.about(status.run.id).json('history', {from: 1, points: HISTORY_POINTS}));
+      commits = commits.filter((commit) => 'energy' in commit);  // A branch's first step may have none.
       showHistory(commits);
       plotted = wanted;
     } catch (error) {
@@ -77,4 +94,5 @@ addEventListener('hashchange', () => {
 });
 api.takeTokenFromLink();
 followStatus();
+followRuns();
 followHistory();

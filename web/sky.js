@@ -14,28 +14,31 @@ const AIM_EVERY_MS = 5000, OUTGROWN = 1.3;
 const LONGEST_RULER_REM = 11;
 
 export class Sky {
-  #api;
+  #pool;
+  #api;  // About the run that is shown.
   #canvas = find('#sky');
   #camera = new Camera(this.#canvas, () => this.#changed());
   #timeline = new Timeline(() => this.#changed());
   #photographer;
   #run = null;
-  #shown = null;  // {view, step, layers}
+  #shown = null;  // {view, step, time, layers}
   #aimedAt = 0;
   #dirty = false;
   #wake = () => {};
 
   constructor(api) {
-    this.#api = api;
+    this.#pool = api;
     this.#wireControls();
     new ResizeObserver(() => this.#changed()).observe(this.#canvas);
     this.#keepUp();
   }
 
   update({run, step, kept}) {
-    if (!run || step === null) return;
-    if (run.id !== this.#run?.id) {
-      this.#run = run;
+    const shownRun = step === null ? null : run;
+    if (shownRun?.id !== this.#run?.id) {
+      this.#run = shownRun;
+      this.#api = this.#pool.about(shownRun?.id);
+      for (const part of ['#moment b', '#moment span']) find(part).textContent = '';
       this.#photographer = new Photographer(this.#api);
       this.#camera.centre = this.#shown = null;
       find('#types').replaceChildren();
@@ -101,16 +104,18 @@ export class Sky {
 
   async #refresh() {
     const run = this.#run, wanted = this.#timeline.step;
-    const step = wanted === 'latest' ? (await this.#api.json('steps/latest')).step : wanted;
+    const {step, time} = wanted === this.#shown?.step ? this.#shown : await this.#api.json(`steps/${wanted}`);
+    if (run !== this.#run) return;
     if (this.#types().length === 0) await this.#listTypes(step);
-    await this.#aimIfNeeded(step);
+    if (run === this.#run) await this.#aimIfNeeded(step);
+    if (run !== this.#run) return;
 
     const view = this.#view();
     if (step !== this.#shown?.step || JSON.stringify(view) !== JSON.stringify(this.#shown.view)) {
       const layers = await this.#photographer.take(step, view);
       if (run !== this.#run) return;
       for (const layer of this.#shown?.layers ?? []) layer.bitmap.close();
-      this.#shown = {view, step, layers};
+      this.#shown = {view, step, time, layers};
       this.#draw();
     }
     this.#caption();
@@ -123,14 +128,18 @@ export class Sky {
     const camera = this.#camera;
     const isDue = !camera.isSteered && step > this.#shown?.step && performance.now() > this.#aimedAt + AIM_EVERY_MS;
     if (camera.centre && !isDue) return;
+    const run = this.#run;
     const aim = await this.#photographer.aim([step, ...this.#timeline.kept.slice(0, 1)], this.#view());
+    if (run !== this.#run) return;
     this.#aimedAt = performance.now();
     const isOutgrown = !camera.isSteered && aim.width > OUTGROWN * camera.width;
     if (!camera.centre || isOutgrown) Object.assign(camera, aim, {isSteered: false});
   }
 
   async #listTypes(step) {
+    const run = this.#run;
     const counts = (await this.#api.json(`steps/${step}/sums`, {}, PICTURE_TIMEOUT_MS)).type_counts;
+    if (run !== this.#run) return;
     find('#types').replaceChildren(...TYPE_NAMES.flatMap((name, type) => {
       const button = element('button', {value: type, title: `Type ${type}: ${whole(counts[type])} particles`}, name);
       setPressed(button, true);
@@ -157,8 +166,8 @@ export class Sky {
   }
 
   #caption() {
-    const {step, layers: [{look, white}]} = this.#shown, {start_time: start, dt, units} = this.#run;
-    find('#moment b').textContent = simulatedTime(start + step * dt, units);
+    const {step, time, layers: [{look, white}]} = this.#shown, {units} = this.#run;
+    find('#moment b').textContent = simulatedTime(time, units);
     find('#moment span').textContent = `step ${whole(step)}`;
     const colours = look.colours.map((colour) => `rgb(${colour})`);
     showKey('#colours', surfaceDensities(white / 10 ** look.decades, white, units),

@@ -8,6 +8,7 @@ const MAX_AWAITED_NAMES = 8;
 
 function stateOf({run, step, waiting}) {
   if (run?.state === 'failed') return 'failed';
+  if (run?.stage === 'queued') return 'queued';
   if (waiting) return 'waiting';
   if (!run) return 'idle';
   if (run.last_step !== null && step !== null && step >= run.last_step) return 'finished';
@@ -24,6 +25,7 @@ function showState(state, headline = '', ...lines) {
 function noticeFor(state, {run, waiting, waiting_for: awaited}) {
   if (state === 'failed') return ['The run has failed', run.failure];
   if (state === 'idle') return ['The pool has no run yet', 'An operator can start one with “driftwell submit”.'];
+  if (state === 'queued') return ['The run is queued', waiting];
   if (state !== 'waiting') return [];
   return ['The run is waiting', waiting, awaited.length && `It waits for ${listed(awaited, MAX_AWAITED_NAMES)}.`];
 }
@@ -31,7 +33,8 @@ function noticeFor(state, {run, waiting, waiting_for: awaited}) {
 export function showSummary(status) {
   const {run, step, n, steps_per_hour: pace, servers, alerts} = status, state = stateOf(status);
   showState(state, ...noticeFor(state, status));
-  find('#title').textContent = [run?.name, run?.model].filter(Boolean).join(' · ');
+  const origin = run?.parent && `from step ${whole(run.parent.step)} of ${run.parent.name}`;
+  find('#title').textContent = [run?.name, run?.model, origin].filter(Boolean).join(' · ');
   find('#step').textContent = step === null ? '–' : whole(step);
   find('#step-of').textContent = run?.last_step ? `of ${whole(run.last_step)} steps` : 'committed step';
   find('#pace').textContent = pace && ['running', 'finished'].includes(state) ? whole(pace) : '–';

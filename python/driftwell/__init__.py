@@ -11,6 +11,7 @@ from .answers import Answer, Picture
 from .errors import BadRequest, DriftwellError, NotAllowed, NotFound, StepGone, Unavailable
 from .run import Run, connect
 from .step import Step
+from .submitting import submit
 
-__all__ = ["connect", "Run", "Step", "Answer", "Picture",
+__all__ = ["connect", "submit", "Run", "Step", "Answer", "Picture",
            "DriftwellError", "BadRequest", "NotAllowed", "NotFound", "StepGone", "Unavailable"]

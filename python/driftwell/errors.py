@@ -14,7 +14,7 @@ class NotAllowed(DriftwellError):
 
 
 class NotFound(DriftwellError):
-    """There is no such thing yet: most often a step that has not been committed."""
+    """There is no such run, or the step has not been committed yet."""
 
 
 class StepGone(DriftwellError):

@@ -1,4 +1,4 @@
-"""Connecting to a pool, and the queries about its run as a whole."""
+"""Connecting to a pool, and the queries about a run as a whole."""
 
 import io
 import json
@@ -10,24 +10,26 @@ from urllib.parse import urlsplit
 import numpy as np
 
 from .answers import Answer
-from .errors import DriftwellError, NotAllowed, NotFound
-from .servers import Servers, parse_address
+from .errors import BadRequest, DriftwellError, NotAllowed, NotFound
+from .servers import RunRoutes, Servers, parse_address
 from .step import Step, id_list, whole_file
 from .units import DIMENSIONS, NUMBER, Units
 
+PROGRESS_EVERY_S = 1
 # Columns of the history: the name here, and the name in a commit.
 HISTORY = {"step": "step", "time": "time", "kinetic_energy": "kinetic", "potential_energy": "potential",
            "energy": "energy", "momentum": "momentum", "angular_momentum": "angular_momentum", "interval": "interval_s"}
 
 
-def connect(url=None, token=None, ca=None, patience_s=120, progress=True):
-    """Returns the pool's Run.
+def connect(url=None, token=None, ca=None, patience_s=120, progress=True, run=None):
+    """Returns one of the pool's runs. It stays that Run, whatever is submitted later.
 
     url: any server's, or a list of them; by default $DRIFTWELL_URL. The others are learnt from it.
     token: by default the one in a link that ends with "#token=...", or $DRIFTWELL_TOKEN.
     ca: the file of the pool's certificate authority, for https; by default $DRIFTWELL_CA, or else the usual ones.
     patience_s: how long a query goes on being tried, while servers are down or busy.
     progress: whether a download that takes more than two seconds shows a bar.
+    run: the run's name or ID; by default the last submitted one that has committed a step.
     """
     url = url or os.environ.get("DRIFTWELL_URL")
     if not url:
@@ -39,16 +41,59 @@ def connect(url=None, token=None, ca=None, patience_s=120, progress=True):
     ca = ca or os.environ.get("DRIFTWELL_CA")
     if ca and not os.path.exists(ca):
         raise DriftwellError(f"there is no certificate file {ca}")
-    run = Run(Servers(urls, token, ca, patience_s, progress))
+    return _open(Servers(urls, token, ca, patience_s, progress), run)
+
+
+def _open(servers, name):
+    run = Run(RunRoutes(servers, name))
     run.status()
     return run
 
 
 class Run(Step):
-    """A pool's run. It has all the queries of a Step, and answers them for the latest one, which never goes back."""
+    """One run of a pool. It answers all the queries of a Step for the latest one, which never goes back."""
 
     def __init__(self, servers):
         super().__init__(servers, "latest")
+
+    @property
+    def name(self):
+        return self._servers.name
+
+    @property
+    def id(self):
+        """A name can be given to a later run, and an ID cannot."""
+        return self._servers.id
+
+    def runs(self):
+        """All the runs of this pool, each a dict of its `name`, `stage`, newest `step`, `parent` and settings."""
+        file = io.BytesIO()
+        self._servers.pool.fetch(file, "/v1/runs")
+        return json.load(file)["runs"]
+
+    def open(self, name):
+        """Another Run of this pool, by its name or ID."""
+        return _open(self._servers.pool, name)
+
+    def wait(self, step=None):
+        """Waits until that step is committed, by default the run's last, and returns its Step. It waits through pauses
+        and other runs' turns, and raises a DriftwellError if the run ends sooner."""
+        with self._servers.pool.progress_bar(desc=self.name, unit="step") as bar:
+            while True:
+                status = self.status()
+                run, newest = status["run"], status["step"]
+                if run is None:
+                    raise NotFound("the pool has no run yet")
+                goal = run["last_step"] if step is None else step
+                if goal is None:
+                    raise BadRequest("this run has no last step, so name the step to wait for")
+                if newest is not None and newest >= goal:
+                    return self.at(goal)
+                if run["stage"] in ("finished", "stopped", "failed"):
+                    raise DriftwellError(f"the run is {run['stage']} at step {newest}. {run['failure']}".strip())
+                bar.total = goal - run["first_step"]
+                bar.update(max((newest or 0) - run["first_step"], 0) - bar.n)
+                self._get("history", **{"from": goal}, wait=PROGRESS_EVERY_S, points=2)
 
     def at(self, step):
         """The Step with that number."""
@@ -57,7 +102,7 @@ class Run(Step):
     def status(self):
         """The newest step, the run's settings, whom it waits for, and every server, as a dict."""
         status = self._get("status")
-        self._servers.learn(server["url"] for server in status["servers"])
+        self._servers.pool.learn(server["url"] for server in status["servers"])
         return status
 
     def kept_steps(self):
@@ -66,12 +111,13 @@ class Run(Step):
 
     def history(self, first=1, points=5000):
         """`step`, `time`, `kinetic_energy`, `potential_energy`, `energy`, `momentum`, `angular_momentum`, and the
-        `interval` that each step took, for at most `points` steps from `first` on. Step 0 has no energies."""
+        `interval` that each step took, for at most `points` steps from `first` on. A first step has no energies."""
         page = self._get("history", **{"from": max(first, 1)}, points=points)
         if page["run"] is None:
             raise NotFound("the pool has no run yet")
         units = Units(**page["run"]["units"])
-        values = {name: np.array([commit[key] for commit in page["commits"]]) for name, key in HISTORY.items()}
+        commits = [commit for commit in page["commits"] if "energy" in commit]
+        values = {name: np.array([commit[key] for commit in commits]) for name, key in HISTORY.items()}
         return Answer(values, {**{name: units.name(DIMENSIONS.get(name, NUMBER)) for name in values}, "interval": "s"})
 
     def tracks(self, ids, steps=None, first=None, last=None):
@@ -79,7 +125,7 @@ class Run(Step):
         default over the kept steps and the newest."""
         file = io.BytesIO()
         parameters = {"steps": steps, "from": first, "to": last, "format": "npz"}
-        self._servers.fetch(file, "/v1/tracks", parameters, "POST", id_list(ids))
+        self._servers.fetch(file, "tracks", parameters, "POST", id_list(ids))
         return Answer.from_archive(file)
 
     def snapshots(self):
@@ -96,12 +142,12 @@ class Run(Step):
         for entry, path in zip(files, paths):
             url = urlsplit(entry["url"])
             with whole_file(path) as file:
-                self._servers.fetch(file, url.path, server=f"{url.scheme}://{url.netloc}")
+                self._servers.pool.fetch(file, url.path, server=f"{url.scheme}://{url.netloc}")
         return paths
 
     def _get(self, path, **parameters):
         file = io.BytesIO()
-        self._servers.fetch(file, f"/v1/{path}", parameters)
+        self._servers.fetch(file, path, parameters)
         try:
             return json.load(file)
         except ValueError:

@@ -5,7 +5,7 @@ import json
 import random
 import threading
 import time
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 import numpy as np
 import requests
@@ -69,6 +69,10 @@ class Servers:
     def url(self):
         with self._lock:
             return self._urls[0]
+
+    def progress_bar(self, **options):
+        """A tqdm bar, which shows only if the work takes a while."""
+        return tqdm(delay=PROGRESS_AFTER_S, leave=False, disable=not self._progress, **options)
 
     def learn(self, urls):
         """Adds servers to fall back on, except where the token would go unencrypted or to the wrong machine."""
@@ -148,13 +152,33 @@ class Servers:
         promised = int(response.headers["Content-Length"]) if "Content-Length" in response.headers else None
         file.seek(0)
         file.truncate()
-        with tqdm(total=promised, unit="B", unit_scale=True, delay=PROGRESS_AFTER_S, leave=False,
-                  desc=urlsplit(response.url).path.rpartition("/")[2], disable=not self._progress) as bar:
+        with self.progress_bar(total=promised, unit="B", unit_scale=True,
+                               desc=urlsplit(response.url).path.rpartition("/")[2]) as bar:
             for piece in response.iter_content(PIECE_BYTES):
                 bar.update(file.write(piece))
         if promised is not None and response.raw.tell() != promised:
             raise _TryAgain("the answer was cut off")
         file.seek(0)
+
+
+class RunRoutes:
+    """The routes about one run. From the first answer on they use its ID, so that they never turn to another run."""
+
+    def __init__(self, servers, run=None):
+        """`run` is a name or an ID, or None for the default run."""
+        self.pool = servers
+        self.name, self.id = run, None
+
+    @property
+    def url(self):
+        return self.pool.url
+
+    def fetch(self, file, route, *request):
+        run = self.id or self.name
+        headers = self.pool.fetch(file, f"/v1/runs/{quote(run, safe='')}/{route}" if run else f"/v1/{route}", *request)
+        if self.id is None and "Driftwell-Run-Id" in headers:
+            self.name, self.id = headers["Driftwell-Run"], headers["Driftwell-Run-Id"]
+        return headers
 
 
 def parse_address(address):

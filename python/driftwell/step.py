@@ -17,7 +17,7 @@ from .answers import Answer, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
 from .units import AXES, NUMBER
 
-# A pin cannot be taken back, so it is short and renewed: a script that dies holds the pool's disks for a minute.
+# A pin is short and renewed: a script that dies holds the pool's disks for a minute.
 PIN_S = 60
 RENEW_EVERY_S = 15
 
@@ -78,7 +78,7 @@ class Step:
         self._highest_lock = threading.Lock()
 
     def __repr__(self):
-        return f"<step {self.step} at {self._servers.url}>"
+        return f"<step {self.step} of {self._servers.name} at {self._servers.url}>"
 
     def record(self):
         """The step's `step`, `time`, `n`, `digest`, energies and momenta, as a dict."""
@@ -207,7 +207,7 @@ class Step:
             parameters["cut"] = cut_list(parameters["cut"])
 
         def ask(step):
-            return self._servers.fetch(file, f"/v1/steps/{step}{query}", parameters, method if body is None else "POST",
+            return self._servers.fetch(file, f"steps/{step}{query}", parameters, method if body is None else "POST",
                                        body)
 
         highest = self._highest
@@ -215,7 +215,7 @@ class Step:
         if int(headers["Driftwell-Step"]) < highest:
             try:
                 headers = ask(highest)
-            except (NotFound, StepGone):  # The pool has begun another run, from step 0.
+            except (NotFound, StepGone):  # This server is far behind, or that step has gone.
                 self._highest = 0
                 headers = ask(self.step)
         with self._highest_lock:

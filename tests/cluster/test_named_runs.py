@@ -132,6 +132,9 @@ def test_a_branch_shares_its_parents_steps_and_settings(start, reference, tmp_pa
         assert runs.ask(name, "steps/2/sums").headers["Driftwell-Run"] == name
         assert runs.export(tmp_path / "early.hdf5", "--run", name, "--step", 2) == digests[2]
     assert runs.digests("same") == digests
+    energies = [[commit["energy"] for commit in runs.get(name, "history?from=1")["commits"]]
+                for name in ("first", "same")]
+    assert energies[0] == energies[1]
     assert runs.get("same", "tracks?ids=1,2,3") == runs.get("first", "tracks?ids=1,2,3")
     times = [commit["time"] for commit in runs.get("finer", "history")["commits"]]
     assert times == pytest.approx([parent["dt"] * (min(step, 4) + max(step - 4, 0) / 1000) for step in range(11)])

@@ -5,6 +5,7 @@ from urllib.parse import parse_qs, urlsplit
 
 import pytest
 from selenium.webdriver import ActionChains, Keys
+from selenium.webdriver.support.select import Select
 
 from support.browser import Page, large_status
 from support.program import wait_until
@@ -123,3 +124,22 @@ def test_a_thousand_servers_fit_on_a_screen(start_pool, page):
         pointer.w3c_actions.pointer_action.move_to_location(round(tiles[333]["x"]) + 3, round(tiles[333]["y"]) + 3)
         pointer.perform()
         page.wait_for("#pool-detail", "node9.lab14 in lab14 · barred")
+
+
+def test_a_menu_chooses_among_the_runs(start_pool, page, driftwell):
+    pool = start_pool("--ic", IC, "--name", "parent", "--steps", 6, "--keep-every", 2, "--stay")
+    pool.wait_for_step(6)
+    page.driver.get(f"{pool.servers[0].url}/#token={pool.token}")
+    wait_until(lambda: pictured_step(page) == 6, "the first run")
+    driftwell("submit", "--pool", pool.dir, "--branch", 2, "--name", "child", "--steps", 3)
+    wait_until(lambda: pictured_step(page) == 3, "the branch")
+    page.wait_for("#title", "child · from step 2 of parent")
+    wait_until(lambda: page.each(".chart .bold", "e.points.length") == [3, 3], "the branch's charts")
+
+    options = ["Newest run", "parent (finished)", "child (finished)"]
+    wait_until(lambda: page.each("#runs", "[...e.options].map(option => option.text)") == [options], "the menu")
+    Select(page.find("#runs")).select_by_index(1)
+    wait_until(lambda: pictured_step(page) == 6, "the parent")
+    wait_until(lambda: page.each(".chart .bold", "e.points.length") == [6, 6], "the parent's charts")
+    driftwell("delete", "parent", "--pool", pool.dir)
+    wait_until(lambda: pictured_step(page) == 3, "the branch again")

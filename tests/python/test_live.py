@@ -13,8 +13,9 @@ from PIL import Image
 
 import driftwell
 from support import program
+from support.cloud import cloud
 from support.pool import Pool
-from support.snapshots import read_hdf5
+from support.snapshots import read_hdf5, write_hdf5
 
 ROOT = Path(__file__).resolve().parents[2]
 IC = "merger:n=2e4,seed=23"
@@ -135,3 +136,32 @@ def test_https_needs_the_pools_authority(start_pool):
     with pytest.raises(driftwell.Unavailable, match="not trusted"):
         driftwell.connect(url, pool.token)
     assert driftwell.connect(url, pool.token, ca=pool.dir / "keys/pool.pem").sums().count == 100
+
+
+def test_a_run_from_arrays_beside_another(start_pool, reference, tmp_path, monkeypatch):
+    monkeypatch.setenv("DRIFTWELL", str(program.BINARY))
+    pool = start_pool("--ic", "plummer:n=100", "--name", "first", "--steps", 2, "--stay")
+    first = driftwell.connect(pool.servers[0].url, pool.token)
+    given = cloud(500, seed=3)
+    write_hdf5(tmp_path / "ic.hdf5", given)
+    arrays = dict(coordinates=given.position, velocities=given.velocity, masses=given.mass, ids=given.id,
+                  types=given.type, pool=pool.dir, softening=[0.05] * 6, dt=1e-3, G=1)
+    second = driftwell.submit(**arrays, name="from arrays", steps=5, external=["plummer:mass=1,scale=1"])
+    expected = reference(tmp_path / "ic.hdf5", 5, "--softening", 0.05, "--dt", 1e-3, "--G", 1,
+                         "--external", "plummer:mass=1,scale=1")
+    assert second.wait().record()["digest"] == expected[5]
+
+    assert (first.name, first.sums().count) == ("first", 100)
+    assert [entry["name"] for entry in first.runs()] == ["first", "from arrays"]
+    assert first.open("from arrays").id == driftwell.connect(pool.servers[1].url, pool.token).id == second.id
+    with pytest.raises(driftwell.DriftwellError, match="finished at step 2"):
+        first.wait(3)
+    for mistake, message in [(dict(masses=[1, 2]), "shape"), (dict(ids=np.ones(500, int)), "duplicate"),
+                             (dict(types=6), "0 to 5"), (dict(name="first"), "already"), (dict(step=5), "--step")]:
+        with pytest.raises(driftwell.BadRequest, match=message):
+            driftwell.submit(**{**arrays, **mistake})
+
+    driftwell.submit(**arrays, name="first", run="first", replace=True, steps=1).wait()
+    program.wait_until(lambda: first.id not in [entry["id"] for entry in first.runs()], "the deletion")
+    with pytest.raises(driftwell.NotFound):
+        first.sums()

@@ -71,8 +71,15 @@ std::vector<const pb::Commit*> commits_since(const pb::ClusterConfig& config, co
   std::vector<const pb::Commit*> commits = history_of(histories, run.id()).since(from);
   uint64_t end = run.first_step();
   const std::vector<const pb::Run*> lineage = lineage_of(config, run);
-  for (auto ancestor = lineage.rbegin() + 1; ancestor != lineage.rend() && from.value < end; ++ancestor) {
-    std::vector<const pb::Commit*> earlier = history_of(histories, (*ancestor)->id()).since(from);
+  for (auto ancestor = lineage.rbegin() + 1; ancestor != lineage.rend() && from.value <= end; ++ancestor) {
+    const History& history = history_of(histories, (*ancestor)->id());
+    // Both have a commit for the step at which they part, but only the parent's has its energies.
+    const pb::Commit* parting = history.find({end});
+    if (parting && !commits.empty() && commits[0]->step() == end &&
+        commits[0]->tally().state_low() == parting->tally().state_low()) {
+      commits[0] = parting;
+    }
+    std::vector<const pb::Commit*> earlier = history.since(from);
     std::erase_if(earlier, [&](const pb::Commit* commit) { return commit->step() >= end; });
     commits.insert(commits.begin(), earlier.begin(), earlier.end());
     end = std::min(end, (*ancestor)->first_step());

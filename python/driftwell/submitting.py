@@ -1,0 +1,105 @@
+"""Submitting a run from NumPy arrays. The `driftwell` program checks the particles and signs the requests."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from .errors import BadRequest, DriftwellError
+from .run import connect
+
+TYPES = 6
+BAD_INPUT = 2  # The program's exit status.
+
+
+def submit(coordinates, velocities, masses, ids=None, types=1, time=0.0, pool=None, scratch=None, **settings):
+    """Adds a run of these particles to a pool, and returns its Run. It needs h5py and the `driftwell` program, which is
+    looked for in $DRIFTWELL and then on the PATH.
+
+    coordinates, velocities: arrays of shape (n, 3).
+    masses, types: one value for all particles, or one for each. Types are GADGET's, from 0 to 5.
+    ids: unique whole numbers; by default 1 to n.
+    pool: the operator's folder; by default $DRIFTWELL_POOL.
+    scratch: a folder with room for two copies of the particles.
+    settings: the flags of `driftwell submit`, with `_` for `-`. `softening`, `dt` and `G` are required. For example:
+        name="stream", steps=1000, keep_every=50, external=["nfw:mass=80,scale=16"]
+    """
+    pool = Path(pool or os.environ.get("DRIFTWELL_POOL", ""))
+    if not (pool / "token").is_file():
+        raise DriftwellError("give the operator's folder as pool=, or set DRIFTWELL_POOL")
+    columns = _columns(coordinates, velocities, masses, ids, types)
+    with tempfile.TemporaryDirectory(dir=scratch) as folder:
+        ic = Path(folder, "particles.hdf5")
+        _write_gadget(ic, columns, time)
+        added = _run_program("submit", "--pool", pool, "--ic", ic, "--scratch", folder, *_flags(settings))
+    urls = [server["url"] for server in _run_program("status", "--from", pool)["servers"]]
+    return connect(urls, (pool / "token").read_text(), ca=pool / "keys/pool.pem", run=added["id"])
+
+
+def _whole_numbers(name, values):
+    array = np.asarray(values)
+    if array.dtype.kind not in "iu" or (array < 0).any():
+        raise BadRequest(f"{name} must be an array of whole numbers that are not negative")
+    return array.astype(np.uint64)
+
+
+def _columns(coordinates, velocities, masses, ids, types):
+    coordinates, velocities = np.asarray(coordinates, np.float64), np.asarray(velocities, np.float64)
+    if coordinates.ndim != 2 or coordinates.shape[1] != 3 or velocities.shape != coordinates.shape:
+        raise BadRequest(f"coordinates and velocities must both have the shape (n, 3), "
+                         f"not {coordinates.shape} and {velocities.shape}")
+    count = len(coordinates)
+
+    def for_each(name, values):
+        if values.shape not in ((), (count,)):
+            raise BadRequest(f"{name} has the shape {values.shape}, but there are {count} particles")
+        return np.broadcast_to(values, count)
+
+    types = for_each("types", _whole_numbers("types", types))
+    if (types >= TYPES).any():
+        raise BadRequest(f"types must be from 0 to {TYPES - 1}")
+    ids = np.arange(1, count + 1) if ids is None else ids
+    return {"Coordinates": coordinates, "Velocities": velocities, "types": types,
+            "Masses": for_each("masses", np.asarray(masses, np.float64)),
+            "ParticleIDs": for_each("ids", _whole_numbers("ids", ids))}
+
+
+def _write_gadget(path, columns, time):
+    import h5py
+
+    types = columns.pop("types")
+    counts = np.array([(types == kind).sum() for kind in range(TYPES)], np.uint64)
+    with h5py.File(path, "w") as file:
+        file.create_group("Header").attrs.update(NumPart_ThisFile=counts, NumPart_Total=counts, Time=float(time),
+                                                 MassTable=np.zeros(TYPES), NumFilesPerSnapshot=1)
+        for kind in np.flatnonzero(counts):
+            for name, values in columns.items():
+                file[f"PartType{kind}/{name}"] = values[types == kind]
+
+
+def _flags(settings):
+    for name, value in settings.items():
+        flag = "--" + name.replace("_", "-")
+        if isinstance(value, (bool, np.bool_)) or value is None:
+            yield from [flag] if value else []
+        elif isinstance(value, str) or not np.iterable(value):
+            yield f"{flag}={value}"
+        elif all(isinstance(item, str) for item in value):  # A flag that may be repeated.
+            yield from (f"{flag}={item}" for item in value)
+        else:
+            yield f"{flag}={','.join(map(str, value))}"
+
+
+def _run_program(*arguments):
+    program = os.environ.get("DRIFTWELL") or shutil.which("driftwell")
+    if not program:
+        raise DriftwellError("the driftwell program is not on the PATH; name it in DRIFTWELL")
+    done = subprocess.run([program, *map(str, arguments), "--json"], capture_output=True, text=True)
+    if done.returncode != 0:
+        complaint = done.stderr.strip().rpartition("\n")[2].removeprefix("driftwell: ")
+        raise (BadRequest if done.returncode == BAD_INPUT else DriftwellError)(complaint)
+    return json.loads(done.stdout)
