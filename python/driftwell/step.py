@@ -166,6 +166,19 @@ class Step:
         """At most `count` `centres`, densest first, with their `velocities`, `radii` and `densities`."""
         return self._arrays("/centres", dict(selection, count=count))
 
+    def bound(self, count=None, members=False, **selection):
+        """The part of the selection that its own gravity holds together: its `mass`, `type_masses`, `centre` and
+        `velocity`. It is found in a sample of about `count` particles. `members` adds the `ids` of the bound ones."""
+        return self._arrays("/bound", dict(selection, count=count, members=members))
+
+    def nearest(self, centre, count=1, **selection):
+        """The `count` particles nearest to `centre`, nearest first, with their `distances`."""
+        return self._arrays("/nearest", dict(selection, centre=centre, count=count))
+
+    def rotation_curve(self, centre, rmax, count=16, velocity=None, pole=None):
+        """The `circular_speed` at `count` evenly spaced `radii` in the frame's plane, from the force of all particles."""
+        return self._arrays("/rotation-curve", dict(centre=centre, rmax=rmax, count=count, velocity=velocity, pole=pole))
+
     def force_check(self, count=None, **selection):
         """For operators: the forces that took this step to the next, beside direct summation."""
         return self._arrays("/force-check", dict(selection, count=count))

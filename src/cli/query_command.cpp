@@ -17,8 +17,9 @@ namespace {
 namespace fs = std::filesystem;
 
 const std::set<std::string> kAboutTheRun{"status", "history", "steps", "tracks", "snapshots"};
-const std::set<std::string> kAboutAStep{"particles", "sums", "profile", "histogram",  "projection",
-                                        "centres",   "pin",  "unpin",   "force-check"};
+const std::set<std::string> kAboutAStep{"particles",   "sums",    "profile", "histogram",
+                                        "projection",  "centres", "pin",     "unpin",
+                                        "force-check", "bound",   "nearest", "rotation-curve"};
 
 struct QueryOptions {
   std::string kind;

@@ -192,6 +192,10 @@ std::vector<Route> QueryService::routes() {
   add_question("histogram", ask_histogram);
   add_question("projection", ask_projection);
   add_question("centres", ask_centres);
+  add_question("bound", ask_bound);
+  add_question("nearest", ask_nearest);
+  add("GET", "/v1/steps/{step}/rotation-curve",
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_rotation_curve, request); });
   add_question("force-check", ask_force_check, Role::administrator);
   add_selecting("/v1/tracks", Role::researcher, [&parts](auto& pool, auto& request) {
     return parts.metered(request, [&] { return answer_tracks(pool, parts.room, request); });

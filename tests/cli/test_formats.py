@@ -84,7 +84,8 @@ def test_yt_reads_the_units(flags, kiloparsecs, solar_masses, km_per_s, evolve, 
 
     evolve("merger:n=2000", 1, "--forces", *flags)
     files = sorted(tmp_path.glob("*.hdf5"))
-    written, data = read_hdf5(*files), yt.load(files[0]).all_data()
+    dataset = yt.load(files[0])  # yt keeps only a weak reference to it.
+    written, data = read_hdf5(*files), dataset.all_data()
     order = np.argsort(data["all", "particle_index"])
     assert np.allclose(data["all", "particle_position"].to_value("kpc")[order], written.position * kiloparsecs, 1e-3, 0)
     assert np.allclose(data["all", "particle_mass"].to_value("Msun")[order], written.mass * solar_masses, 1e-3, 0)

@@ -3,13 +3,17 @@
 import numpy as np
 import pytest
 
+from support import direct
 from support.pool import Pool
 from support.program import driftwell
 from support.queries import arrays, as_snapshot, assert_same, fetch, target
-from support.snapshots import read_hdf5
+from support.snapshots import Snapshot, read_hdf5
+from support.workloads import Workload
 
-IC = "encounter:n=4e4,seed=6,separation=40,2.mass_factor=0.5,2.inclination=50,2.node=70,1.black_hole_mass=1e-3"
+IC = "encounter:n=4e4,seed=6,separation=40,softening=0.2,2.mass_factor=0.5,2.inclination=50,2.node=70," \
+     "1.black_hole_mass=1e-3"
 STEPS = 2
+SOFTENING = 0.2
 DISC = dict(galaxy=2, types=2)
 
 
@@ -158,11 +162,70 @@ def test_a_velocity_map(axis, pixels, pool, disc, frame):
     np.testing.assert_allclose(channel, np.histogram2d(*screen, edges, weights=q["vlos"] >= 10)[0])
 
 
+@pytest.mark.parametrize("count, offset, selection", [(1, 0, {}), (500, 0, DISC), (30, 1e7, {}), (10**5, 3, DISC)])
+def test_the_nearest_particles(count, offset, selection, pool, world, disc, frame):
+    point, among = frame["centre"] + offset, disc if selection else world
+    distances = np.linalg.norm(among.position - point, axis=1)
+    order = np.argsort(distances)[:count]
+    found = arrays(pool, "nearest", centre=point, count=count, **selection)
+    assert_same(as_snapshot(found), among[order])
+    np.testing.assert_allclose(found["distances"], distances[order], rtol=1e-12)
+
+
+def unbind(particles):
+    """The same rule as Driftwell's, with direct summation."""
+    while True:
+        potential = direct.field(particles, Workload(None, SOFTENING), np.arange(len(particles)))[1]
+        core = particles[np.argsort(potential)[:max(20, len(particles) // 20)]]
+        bound = potential + ((particles.velocity - core.velocity.mean(axis=0))**2).sum(axis=1) / 2 < 0
+        if bound.all():
+            return particles, core.position.mean(axis=0)
+        particles = particles[bound]
+
+
+def test_the_self_bound_part_of_a_mixture(pool, world, frame):
+    """A sphere around the lesser galaxy also holds some of the other's halo, which passes through at high speed."""
+    sphere = [*frame["centre"], 7]
+    inside = world[np.linalg.norm(world.position - frame["centre"], axis=1) <= 7]
+    expected, centre = unbind(inside)
+    assert 0.2 < expected.mass.sum() / inside.mass.sum() < 0.95
+
+    found = arrays(pool, "bound", sphere=sphere, members="true")
+    assert len(np.setxor1d(found["ids"], expected.id)) <= 0.005 * len(expected)
+    assert found["mass"] == pytest.approx(expected.mass.sum(), rel=0.01)
+    assert found["selected_mass"] == pytest.approx(inside.mass.sum())
+    np.testing.assert_allclose(found["centre"], centre, atol=0.02)
+
+
+def test_a_sample_gives_the_bound_mass_and_a_stream_has_none(pool, world):
+    whole, sampled = (arrays(pool, "bound", galaxy=2, count=count) for count in (200_000, 3000))
+    assert whole["mass"] == pytest.approx(world.mass[world.id >> np.uint64(40) == 2].sum(), rel=0.01)
+    assert sampled["mass"] == pytest.approx(whole["mass"], rel=0.03) and sampled["sample_count"] < 3500
+    for selection in dict(galaxy=2, sample=0.01), dict(galaxy=3):
+        nothing = arrays(pool, "bound", **selection)
+        assert nothing["mass"] == 0 and np.isnan(nothing["centre"]).all()
+
+
+def test_the_rotation_curve(pool, world, frame):
+    found = arrays(pool, "rotation-curve", rmax=12, count=6, **frame)
+    angles = np.arange(8) * np.pi / 4
+    outward = np.column_stack([np.cos(angles), np.sin(angles), 0 * angles]) @ rotation(frame["pole"]).T
+    half_step = pool.lines[1]["time"] / 2
+    points = frame["centre"] + half_step * frame["velocity"] + found["radii"][:, None, None] * outward
+    sources = Snapshot.of(world.position + half_step * world.velocity, mass=world.mass)
+    together = Snapshot.of(points.reshape(-1, 3), mass=0) + sources
+    acceleration = direct.field(together, Workload(None, SOFTENING), np.arange(48))[0].reshape(6, 8, 3)
+    expected = np.sqrt(-(acceleration * outward).sum(axis=2).mean(axis=1) * found["radii"])
+    np.testing.assert_allclose(found["circular_speed"], expected, rtol=1e-5)
+
+
 def test_the_bits_do_not_depend_on_the_split(pool, other_pool, frame):
     for kind, parameters in [
         ("profile", dict(geometry="cylindrical", rmax=30, mean=["vphi", "phi"], fourier=6)),
         ("projection", dict(axis="y", width=100, pixels=200, mean="vlos", cut="R::50")),
         ("histogram", dict(x="vR", xrange=[-99, 99], y="vphi", yrange=[0, 300], mean="z", galaxy=2)),
+        ("bound", dict(cut="r::8", count=1000, members="true")),
+        ("nearest", dict(count=100, cut="vphi:0:")),
     ]:
         here, there = (arrays(one, kind, **parameters, **frame) for one in (pool, other_pool))
         assert {name: here[name].tobytes() for name in here} == {name: there[name].tobytes() for name in there}
@@ -177,6 +240,9 @@ def test_the_bits_do_not_depend_on_the_split(pool, other_pool, frame):
     ("profile", dict(rmax=5, geometry="cylindrical", kinematics="true"), 400, "mean=vR"),
     ("projection", dict(mean="vlos", pixels=64), 400, "format=npz"),
     ("projection", dict(mean="vlos", format="npz"), 413, "256 by 256"),
+    ("nearest", dict(centre=[0, 0, 0], sphere=[0, 0, 0, 1]), 400, "cut=r"),
+    ("bound", dict(count=10**6), 400, "200000"), ("rotation-curve", {}, 400, "rmax"),
+    ("rotation-curve", dict(rmax=1e90), 400, "too far"),
 ])
 def test_senseless_requests_are_refused(kind, parameters, status, words, pool):
     answer = pool.request(target(f"steps/{STEPS}/{kind}", **parameters))

@@ -25,6 +25,9 @@ def test_steps_exports_and_answers(start_pool, driftwell, tmp_path):
         [(line["digest"], line.get("energy")) for line in expected]
     assert pool.status()["run"]["external"] == [potentials.POTENTIALS[kind] for kind in KINDS]
     assert arrays(pool, "force-check", 7, count=200)["median_error"] < 1e-3
+    curve = arrays(pool, "rotation-curve", 7, rmax=1e5, count=1)
+    pull = -potentials.acceleration(KINDS, np.array([[1e5, 0, 0]]))[0, 0] + potentials.G * arrays(pool, "sums")["mass"] / 1e10
+    np.testing.assert_allclose(curve["inward_acceleration"], pull, rtol=1e-4)
 
     exported, alone = tmp_path / "exported.hdf5", tmp_path / "alone.hdf5"
     driftwell("export", "--from", pool.dir, "--step", 7, "--forces", "--out", exported)

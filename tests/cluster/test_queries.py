@@ -229,7 +229,7 @@ def test_a_bad_request_says_what_to_change(pool, path, status, advice):
 def test_openapi_lists_the_type_and_the_headers_of_each_answer(pool):
     paths = json.loads(fetch(pool, "openapi.json").body)["paths"]
     needed = {"profile": dict(rmax=1), "histogram": dict(x="r", xrange=[0, 1], y="r", yrange=[0, 1], format="png"),
-              "tracks": dict(ids=1)}
+              "tracks": dict(ids=1), "rotation-curve": dict(rmax=1)}
     for path, methods in paths.items():
         if "get" in methods and path.startswith("/v1/") and "{name}" not in path:
             answer = fetch(pool, path.removeprefix("/v1/").format(step=2, run="run-1"), **needed.get(path.split("/")[-1], {}))
@@ -240,7 +240,7 @@ def test_openapi_lists_the_type_and_the_headers_of_each_answer(pool):
 
 def test_openapi_lists_the_parameters_that_each_query_takes(pool):
     document = json.loads(fetch(pool, "openapi.json").body)
-    needed = {"profile": "rmax=1&", "histogram": "x=r&xrange=0,1&y=r&yrange=0,1&"}
+    needed = {"profile": "rmax=1&", "rotation-curve": "rmax=1&", "histogram": "x=r&xrange=0,1&y=r&yrange=0,1&"}
     for path, methods in document["paths"].items():
         common = methods.pop("parameters", [])
         for method, operation in methods.items():

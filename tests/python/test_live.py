@@ -89,7 +89,8 @@ def test_the_run_as_a_whole(run, world, tmp_path):
 
 def test_a_cutout_away_from_the_origin_is_whole_in_yt(run):
     selection = dict(sphere=(24, 6, 0, 6))
-    data, expected = run.yt(**selection).all_data(), run.sums(**selection)
+    dataset = run.yt(**selection)  # yt keeps only a weak reference to it.
+    data, expected = dataset.all_data(), run.sums(**selection)
     assert len(data["all", "particle_index"]) == expected.count
     assert data["all", "particle_mass"].sum().to_value("Msun") == pytest.approx(expected.mass * 1e10, 1e-3)
     with pytest.raises(driftwell.BadRequest, match="selects none"):

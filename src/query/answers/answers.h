@@ -51,6 +51,9 @@ Answerer ask_histogram(Parameters& parameters);
 Answerer ask_projection(Parameters& parameters);
 
 Answerer ask_centres(Parameters& parameters);
+Answerer ask_bound(Parameters& parameters);
+Answerer ask_nearest(Parameters& parameters);
+Answerer ask_rotation_curve(Parameters& parameters);
 Answerer ask_force_check(Parameters& parameters);
 
 // Not about one step, but made of queries that are.

@@ -1,0 +1,37 @@
+// Finds the part of a set of particles that its own gravity holds together, such as what is left of a satellite.
+#pragma once
+
+#include <vector>
+
+#include "world/physics.h"
+
+namespace driftwell {
+
+// Each round computes the potential of the remaining particles alone, with the run's own method. It then removes those
+// with positive energy in the frame of the particles that lie deepest in that potential. The result has the same bits
+// on every machine, provided that the particles come in the same order.
+class Unbinding {
+ public:
+  Unbinding(const Physics& physics, Particles particles) : physics_(physics), remaining_(std::move(particles)) {}
+
+  // Costs about one force calculation. Call it until `finished`.
+  void run_round();
+  // The last round removed nothing, or left too few particles to be a system. In that case none remain.
+  bool finished() const { return finished_; }
+
+  const Particles& remaining() const { return remaining_; }
+  // The mean position and velocity of the deepest particles. Both are NaN if none remain.
+  const Vector& centre() const { return centre_; }
+  const Vector& velocity() const { return velocity_; }
+
+ private:
+  void find_frame(const std::vector<double>& potentials);
+
+  Physics physics_;
+  Particles remaining_;
+  Vector centre_{};
+  Vector velocity_{};
+  bool finished_ = false;
+};
+
+}  // namespace driftwell
