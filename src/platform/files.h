@@ -15,6 +15,8 @@ inline std::filesystem::path store_folder(const std::filesystem::path& server_di
 inline std::filesystem::path etcd_clusters_folder(const std::filesystem::path& server_dir) {
   return server_dir / "etcd";
 }
+// Where large answers are put together.
+inline std::filesystem::path scratch_folder(const std::filesystem::path& server_dir) { return server_dir / "scratch"; }
 
 // Owns a file descriptor, or is negative.
 class Descriptor {

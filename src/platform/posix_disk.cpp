@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kStagingBytes = 1 << 20;
 
 constexpr const char* kSpareFile = "spare-room";
-constexpr uint64_t kSpareBytes = 16 << 20;  // Disk::Space::reserve is at least this on all but tiny disks.
 
 [[noreturn]] void fail(const char* action, const std::filesystem::path& path) {
   if (errno == ENOSPC || errno == EDQUOT) throw DiskFullError("the disk is full: cannot {} {}", action, path.string());
@@ -131,7 +130,8 @@ PosixDisk::PosixDisk(std::filesystem::path folder, uint64_t limit_bytes)
 
 Disk::Space PosixDisk::space() const {
   const auto used = static_cast<uint64_t>(std::max<int64_t>(used_, 0));
-  return {used, std::min(used + free_bytes_, limit_bytes_ > 0 ? limit_bytes_ : UINT64_MAX)};
+  const uint64_t limit = limit_bytes_;
+  return {used, std::min(used + free_bytes_, limit > 0 ? limit : UINT64_MAX)};
 }
 
 void PosixDisk::keep_spare_room() {
@@ -158,11 +158,13 @@ bool PosixDisk::release_spare_room() {
 }
 
 void PosixDisk::claim(uint64_t bytes) {
-  if ((used_ += static_cast<int64_t>(bytes)) <= static_cast<int64_t>(limit_bytes_) || limit_bytes_ == 0) return;
+  const uint64_t limit = limit_bytes_;
+  if ((used_ += static_cast<int64_t>(bytes)) <= static_cast<int64_t>(limit) || limit == 0) return;
   // A folder may be over a limit that its owner has lowered. The metadata log must go on even then.
   if (bytes <= kStagingBytes) return;
   used_ -= static_cast<int64_t>(bytes);
-  throw DiskFullError("the disk is full: {} has reached its owner's limit of {} bytes", folder_.string(), limit_bytes_);
+  throw DiskFullError("the disk is full: {} has the {} bytes that its owner's limit leaves it", folder_.string(),
+                      limit);
 }
 
 std::unique_ptr<Disk::Appender> PosixDisk::create(const std::string& name) {

@@ -12,6 +12,8 @@ namespace driftwell {
 
 class PosixDisk final : public Disk {
  public:
+  static constexpr uint64_t kSpareBytes = 16 << 20;  // Disk::Space::reserve is at least this on all but tiny disks.
+
   // Makes the folder if it is missing. A large append that would take it past `limit_bytes` fails; 0 is no limit.
   explicit PosixDisk(std::filesystem::path folder, uint64_t limit_bytes = 0);
 
@@ -27,6 +29,10 @@ class PosixDisk final : public Disk {
   // the server can still vote and obey commands after something else has filled the file system.
   void keep_spare_room();
 
+  // For FolderQuota, which counts the files outside this folder.
+  void set_limit(uint64_t bytes) { limit_bytes_ = bytes; }
+  void count_as_used(int64_t bytes) { used_ += bytes; }
+
  private:
   class File;
 
@@ -39,7 +45,7 @@ class PosixDisk final : public Disk {
 
   std::filesystem::path folder_;
   Descriptor directory_;
-  uint64_t limit_bytes_;
+  std::atomic<uint64_t> limit_bytes_;
   std::atomic<int64_t> used_ = 0;
   std::atomic<uint64_t> written_ = 0;
   std::atomic<uint64_t> free_bytes_ = 0;

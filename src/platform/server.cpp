@@ -10,6 +10,7 @@
 #include "platform/etcd/etcd_consensus.h"
 #include "platform/etcd/grpc_setup.h"
 #include "platform/event_loop.h"
+#include "platform/folder_quota.h"
 #include "platform/founding.h"
 #include "platform/http/access_routes.h"
 #include "platform/http/admin_routes.h"
@@ -98,6 +99,7 @@ class Server {
         credentials_(open_credentials(config)),
         certificate_renewer_(loop_, credentials_),
         disk_(store_folder(config.dir), config.disk_bytes),
+        quota_({config.dir, config.snapshot_dir, config.disk_bytes}, disk_),
         store_(disk_, {}),
         workers_(loop_, config.threads),
         consensus_(loop_, {etcd_clusters_folder(config.dir), server_id(config.name), config.bind.host, config.bind.port,
@@ -142,9 +144,11 @@ class Server {
             .on_event = [this](const char* event) { metrics_.count_event(event); }};
   }
 
-  QueryConfig query_config() const {
-    QueryConfig query{
-        .threads = config_.threads, .scratch_folder = config_.dir / "scratch", .snapshot_folder = config_.snapshot_dir};
+  QueryConfig query_config() {
+    QueryConfig query{.threads = config_.threads,
+                      .scratch_folder = scratch_folder(config_.dir),
+                      .snapshot_folder = config_.snapshot_dir,
+                      .disk_quota = &quota_};
     // The run may fill most of an owner's limit, but seldom most of a machine.
     query.memory_bytes = config_.memory_bytes > 0
                              ? config_.memory_bytes / kQueryShareOfLimit
@@ -273,6 +277,7 @@ class Server {
   Authenticator authenticator_{credentials_.access(), [this] { return node_->view()->caught_up; }};
   Metrics metrics_;
   PosixDisk disk_;
+  FolderQuota quota_;
   Store store_;
   ThreadWorkers workers_;
   EtcdConsensus consensus_;

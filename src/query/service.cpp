@@ -55,8 +55,8 @@ struct QueryService::Parts {
         commands(clock, watch, std::move(send_command)),
         engine(net, executor, store, engine_options(config)),
         client(net, engine, watch),
-        snapshots(pool, net.tree, config.snapshot_folder),
-        room(config.scratch_folder, config.memory_bytes / kMemoryParts * kAssemblyParts),
+        snapshots(pool, net.tree, config.snapshot_folder, config.disk_quota),
+        room(config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
         answers(watch, config.memory_bytes / kMemoryParts * kAnswerParts, kept_bytes) {}
 
   QueryEngineOptions engine_options(const QueryConfig& config) {

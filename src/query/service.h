@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/view.h"
+#include "env/disk_quota.h"
 #include "net/endpoint.h"
 #include "query/http.h"
 #include "store/store.h"
@@ -24,6 +25,7 @@ struct QueryConfig {
   uint64_t memory_bytes = 512U << 20;     // For slices and answers that are kept in memory.
   std::filesystem::path scratch_folder;   // Large answers are put together here. Made when needed.
   std::filesystem::path snapshot_folder;  // This server's files of scheduled snapshots. Made when needed.
+  DiskQuota* disk_quota = nullptr;        // For the files in both. If it is null, only the file system limits them.
 };
 
 // Make it before the loop runs. All methods but `update` may be called from any thread.

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "env/disk_quota.h"
 #include "formats/snapshot_writer.h"
 #include "query/answers/admission.h"
 #include "query/answers/arrays.h"
@@ -16,10 +17,11 @@ namespace driftwell {
 // What a server has for putting answers together.
 class Room {
  public:
-  Room(std::filesystem::path scratch_folder, uint64_t memory_bytes)
-      : scratch_folder_(std::move(scratch_folder)), memory_bytes_(memory_bytes) {}
+  Room(std::filesystem::path scratch_folder, DiskQuota* disk_quota, uint64_t memory_bytes)
+      : scratch_folder_(std::move(scratch_folder)), disk_quota_(disk_quota), memory_bytes_(memory_bytes) {}
 
   const std::filesystem::path& scratch_folder() const { return scratch_folder_; }
+  DiskQuota* disk_quota() const { return disk_quota_; }  // May be null.
 
   // Each waits for the query's turn, or throws a 429. Keep the ticket until the query is over. The last two also set
   // the reader's urgency.
@@ -33,6 +35,7 @@ class Room {
 
  private:
   const std::filesystem::path scratch_folder_;
+  DiskQuota* const disk_quota_;
   const uint64_t memory_bytes_;  // For the cells of wide queries.
   Admission small_;
   Admission wide_;

@@ -86,17 +86,26 @@ struct ResultSet {
   std::shared_ptr<OpenFile> file;
   std::vector<size_t> part_bytes;  // Of the packed parts in the file. There are none if it is the finished HDF5.
   Admission::Ticket ticket;
+  DiskQuota::Reservation room_for_file;
 };
 
-void check_room(const std::filesystem::path& folder, uint64_t count) {
-  std::filesystem::create_directories(folder);
-  const uint64_t fitting = std::filesystem::space(folder).available / kScratchShare / kScratchBytesPerParticle;
-  const uint64_t most = std::min(fitting, kMaxParticles);
+void check_room(const Room& room, uint64_t count) {
+  std::filesystem::create_directories(room.scratch_folder());
+  uint64_t bytes = std::filesystem::space(room.scratch_folder()).available / kScratchShare;
+  if (room.disk_quota() != nullptr) bytes = std::min(bytes, room.disk_quota()->room(DiskQuota::Use::scratch));
+  const uint64_t most = std::min(bytes / kScratchBytesPerParticle, kMaxParticles);
   if (count <= most) return;
   throw HttpError(413,
                   "that is {} particles, and this server can give {} at a time; choose a smaller region, add "
                   "sample={:.2g}, or use `driftwell export`",
                   count, most, 0.9 * static_cast<double>(most) / static_cast<double>(count));
+}
+
+DiskQuota::Reservation reserve_room(const Room& room, uint64_t count) try {
+  if (room.disk_quota() == nullptr) return nullptr;
+  return room.disk_quota()->reserve(DiskQuota::Use::scratch, count * kScratchBytesPerParticle);
+} catch (const DiskFullError& error) {
+  throw HttpError(429, "other answers have taken the room for this one: {}", error.what());
 }
 
 SnapshotOptions hdf5_options(const StepReader& reader, const std::vector<Column>& fields, uint64_t count) {
@@ -148,9 +157,10 @@ class Fetcher {
                       "export --forces`",
                       total, kMaxInMemory);
     }
-    check_room(room_.scratch_folder(), total);
+    check_room(room_, total);
     result_->ticket.reset();
     result_->ticket = room_.admit_bulk(reader_);
+    result_->room_for_file = reserve_room(room_, total);
     if (as_hdf5_) {
       path_ = unused_name(room_.scratch_folder());
       writer_.emplace(path_, hdf5_options(reader_, fields_, total));
@@ -195,7 +205,10 @@ class Fetcher {
 };
 
 HttpResponse as_hdf5(const StepReader& reader, const ResultSet& result_set, const std::vector<Column>& fields) {
-  if (result_set.file) return stream_file(result_set.file, kHdf5, result_set.ticket);
+  if (result_set.file) {
+    using Held = std::pair<Admission::Ticket, DiskQuota::Reservation>;
+    return stream_file(result_set.file, kHdf5, std::make_shared<Held>(result_set.ticket, result_set.room_for_file));
+  }
   SnapshotWriter writer(hdf5_options(reader, fields, result_set.count));
   writer.append(result_set.few, result_set.forces);
   return {.content_type = kHdf5, .body = writer.finish()};

@@ -104,6 +104,12 @@ Json name_of(const PoolView& view, ServerId server) {
   return found == nullptr ? Json() : Json(found->server().name());
 }
 
+std::vector<std::string> alerts_of(const pb::ClusterConfig& config) {
+  std::vector<std::string> alerts = alert_texts(config);
+  if (auto skipped = skipped_snapshot_alert(config)) alerts.push_back(std::move(*skipped));
+  return alerts;
+}
+
 Json steps_per_hour(const History& history) {
   const uint64_t newest = history.empty() ? 0 : history.newest().step();
   if (newest == 0) return nullptr;
@@ -147,7 +153,7 @@ HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
                {"waiting_for", view.waiting_for},
                {"oldest", oldest_recent_step(config, view.selected).value},
                {"kept", kept_step_numbers(config, view.run(), view.histories)},
-               {"alerts", alert_texts(config)},
+               {"alerts", alerts_of(config)},
                {"short_of_copies", describe(config.retention().shortfall())},
                {"servers", describe_servers(view, *reply)}});
   HttpResponse response = json_response(json);

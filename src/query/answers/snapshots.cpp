@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 constexpr const char* kUser = "scheduled snapshots";
 // Has a line "RUN STEP" for each run, which says that all snapshots before that step have been dealt with.
 constexpr const char* kNextNote = "snapshot_next";
+constexpr const char* kSkippedNote = "snapshot_skipped";  // "RUN ALERT", about the last that was skipped.
 constexpr std::string_view kPrefix = "snapshot_", kSuffix = ".hdf5";
 constexpr auto kWritingTime = 10min;
 constexpr auto kListingTime = 5s;
@@ -109,8 +110,16 @@ bool any_snapshots_pending(const PoolView& view) {
   return std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) { return is_pending(view, run); });
 }
 
-Snapshots::Snapshots(const PoolAccess& pool, net::TreeReduce& tree, fs::path folder)
-    : pool_(pool), folder_(std::move(folder)) {
+std::optional<std::string> skipped_snapshot_alert(const pb::ClusterConfig& config) {
+  const auto note = config.notes().find(kSkippedNote);
+  if (note == config.notes().end()) return std::nullopt;
+  const pb::Run* const run = find_run(config, std::strtoull(note->second.c_str(), nullptr, 10));
+  if (run == nullptr || run->hidden()) return std::nullopt;
+  return note->second.substr(note->second.find(' ') + 1);
+}
+
+Snapshots::Snapshots(const PoolAccess& pool, net::TreeReduce& tree, fs::path folder, DiskQuota* quota)
+    : pool_(pool), folder_(std::move(folder)), quota_(quota) {
   tree.serve(pb::METHOD_SNAPSHOT, appending_service(std::bind_front(&Snapshots::take_task, this)));
 }
 
@@ -169,6 +178,7 @@ void Snapshots::write_due(const PoolView& view, const pb::Run& run) {
   } catch (const HttpError& error) {
     if (error.status != 410 && error.status != 507) throw;
     spdlog::error("the snapshot of step {} of run {} is skipped: {}", due.value, run.name(), error.what());
+    report_skipped(run, due, error.what());
   }
   failures_in_a_row_ = 0;
   pb::Command command;
@@ -177,6 +187,15 @@ void Snapshots::write_due(const PoolView& view, const pb::Run& run) {
   if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
   pool_.watch.wait(kAfterFailure,
                    [&](const PoolView& now) { return !is_own_duty(now) || next_due(*now.config, run) != due; });
+}
+
+void Snapshots::report_skipped(const pb::Run& run, Step step, const std::string& why) {
+  pb::Command command;
+  command.mutable_note()->set_key(kSkippedNote);
+  command.mutable_note()->set_value(
+      fmt::format("{} Snapshots of the run {} have been skipped, most recently that of step {}: {}", run.id(),
+                  run.name(), step.value, why));
+  pool_.commands.send(command);
 }
 
 // A file whose writer fails goes to any other server, which fetches the slices from whoever holds them.
@@ -216,7 +235,8 @@ void Snapshots::write_step(const StepKey& step) {
     }
     if (writers.size() < unwritten.size()) break;
   }
-  if (++failures_in_a_row_ == kRounds) throw HttpError(507, "its files cannot be written; see the servers' logs");
+  if (++failures_in_a_row_ == kRounds)
+    throw HttpError(507, "its files cannot be written, probably for lack of room; see the servers' logs");
   throw Error("some files of step {} could not be written", step.step.value);
 }
 
@@ -268,9 +288,11 @@ void Snapshots::write_file(const pb::SnapshotTask& task, const pb::Share& share)
   fs::create_directories(folder);
   SnapshotWriter writer(folder / fmt::format("{}{:06}.{}{}", kPrefix, reader.step().value, number->second, kSuffix),
                         options);
+  DiskQuota::Reservation reservation;
   const auto check_room = [&](uint64_t count) {
     if (count * kBytesPerParticle > fs::space(folder).available / kDiskShare)
       throw DiskError("{} is too full", folder.string());
+    if (quota_ != nullptr) reservation = quota_->reserve(DiskQuota::Use::snapshot, count * kBytesPerParticle);
   };
   reader.pick({}, {}, check_room, [&](std::span<const Bytes> batch) {
     reader.compute(query_params::kParticlesInLaterScan, [&] {

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "env/disk_quota.h"
 #include "query/answers/step_reader.h"
 
 namespace driftwell {
@@ -16,11 +17,14 @@ namespace driftwell {
 bool snapshots_pending(const PoolView& view);
 bool any_snapshots_pending(const PoolView& view);
 
+// What the operator must know if a snapshot of a run that still exists has been skipped.
+std::optional<std::string> skipped_snapshot_alert(const pb::ClusterConfig& config);
+
 // Any thread.
 class Snapshots {
  public:
-  // Serves METHOD_SNAPSHOT.
-  Snapshots(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder);
+  // Serves METHOD_SNAPSHOT. `quota` may be null.
+  Snapshots(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder, DiskQuota* quota);
   // Only once the watch has stopped.
   void join();
 
@@ -38,11 +42,13 @@ class Snapshots {
   void lead();
   void pin_due_steps(const PoolView& view);
   void write_due(const PoolView& view, const pb::Run& run);
+  void report_skipped(const pb::Run& run, Step step, const std::string& why);
   void write_step(const StepKey& step);
   std::filesystem::path folder_of(RunId run) const;
 
   const PoolAccess pool_;
   const std::filesystem::path folder_;
+  DiskQuota* const quota_;
   std::mutex mutex_;
   std::thread leading_;
   std::list<std::future<void>> tasks_;  // Each blocks on a thread of its own. Used on the loop.

@@ -1,0 +1,27 @@
+// Room for the files that a server writes outside its store, within the limit that its owner has set.
+// Methods may be called from any thread, and do not block.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+namespace driftwell {
+
+class DiskQuota {
+ public:
+  enum class Use {
+    scratch,   // A file that is deleted when its reservation ends.
+    snapshot,  // A file that stays. It is counted from the disk once its reservation ends.
+  };
+  // The bytes are counted until its last copy is destroyed.
+  using Reservation = std::shared_ptr<const void>;
+
+  virtual ~DiskQuota() = default;
+
+  // The most that `reserve` would grant now.
+  virtual uint64_t room(Use use) const = 0;
+  // Throws DiskFullError.
+  virtual Reservation reserve(Use use, uint64_t bytes) = 0;
+};
+
+}  // namespace driftwell
