@@ -26,7 +26,8 @@ driftwell_module(formats USES dynamics hdf5::hdf5 PkgConfig::tomlplusplus)
 driftwell_module(env USES base)
 driftwell_module(store USES env dynamics driftwell_proto)
 driftwell_module(net USES env driftwell_proto)
-driftwell_module(cluster USES net store balance)
+driftwell_module(run USES store balance)
+driftwell_module(cluster USES net run)
 driftwell_module(query USES cluster formats nlohmann_json::nlohmann_json PNG::PNG ZLIB::ZLIB Boost::headers)
 driftwell_embed(query web src/query/openapi.json)
 driftwell_module(platform USES query PkgConfig::grpc OpenSSL::SSL CURL::libcurl prometheus-cpp::core)
@@ -36,7 +37,7 @@ driftwell_module(cli USES platform PkgConfig::tomlplusplus)
 set_source_files_properties(
   src/world/curve.cpp src/world/digest.cpp src/world/packing.cpp
   src/dynamics/diagnostics.cpp src/dynamics/external_field.cpp src/dynamics/kick_codec.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
-  src/store/indexed_slice.cpp
+  src/dynamics/leapfrog.cpp src/store/indexed_slice.cpp
   src/query/holder/binner.cpp src/query/holder/quantities.cpp
   src/query/holder/selector.cpp src/query/holder/id_index.cpp src/query/holder/sums.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
@@ -63,7 +64,7 @@ add_library(pool_model STATIC tests/support/model_curve.cpp tests/support/pool_m
 target_include_directories(pool_model PUBLIC tests)
 target_link_libraries(pool_model PUBLIC driftwell_balance)
 target_link_libraries(balance_test PRIVATE pool_model)
-target_link_libraries(cluster_test PRIVATE pool_model)
+target_link_libraries(run_test PRIVATE pool_model)
 add_executable(balance_model EXCLUDE_FROM_ALL bench/balance_model.cpp)
 target_link_libraries(balance_model PRIVATE pool_model)
 add_executable(query_bench EXCLUDE_FROM_ALL bench/query_bench.cpp)

@@ -50,9 +50,8 @@ void print_pass(const SimulatedPass& simulated_pass) {
     print_figure("cell_messages", simulated_pass, [](const auto& server) { return server.cell_messages; });
     print_figure("cell message kB", simulated_pass,
                  [](const auto& server) { return 1e-3 * server.cell_message_bytes; });
-    print_figure("up kB", simulated_pass, [](const auto& server) { return 1e-3 * server.up_bytes; });
-    print_figure("down kB", simulated_pass, [](const auto& server) { return 1e-3 * server.down_bytes; });
-    fmt::print("root kB {}  relays ms {:.1f}", simulated_pass.root_bytes() / 1000, 1e3 * simulated_pass.relay_s());
+    print_figure("summaries kB", simulated_pass, [](const auto& server) { return 1e-3 * server.summary_bytes; });
+    print_figure("top kB", simulated_pass, [](const auto& server) { return 1e-3 * server.top_bytes; });
   }
   fmt::print("\n");
 }
@@ -82,10 +81,10 @@ int main(int argc, char** argv) {
   CLI::App app("Times one force pass. Figures are the mean, 99th percentile and most over the servers.");
   PhysicsOptions input;
   input.add_to(app)->required();
-  size_t servers = 1, threads = 1, repeats = 3, samples = 0, fan_out = 32;
+  size_t servers = 1, threads = 1, repeats = 3, samples = 0, group_size = 32;
   double round_trip_ms = 0, ms_a_megabyte = 0;
   app.add_option("--servers", servers);
-  app.add_option("--fan-out", fan_out, "Servers under each relay");
+  app.add_option("--group-size", group_size, "Servers that join their summaries");
   app.add_option("--threads", threads);
   app.add_option("--repeats", repeats);
   app.add_option("--samples", samples, "Compare this many forces with direct summation");
@@ -99,7 +98,8 @@ int main(int argc, char** argv) {
   SimulatedPass simulated_pass(initial.physics, particles, equal_shares(particles, servers));
   for (size_t i = 0; i < repeats; ++i) {
     const tbb::global_control limit(tbb::global_control::max_allowed_parallelism, threads);
-    simulated_pass.run({.fan_out = fan_out, .delay_s = round_trip_ms / 2e3, .seconds_a_byte = ms_a_megabyte * 1e-9});
+    simulated_pass.run(
+        {.group_size = group_size, .delay_s = round_trip_ms / 2e3, .seconds_a_byte = ms_a_megabyte * 1e-9});
     print_pass(simulated_pass);
   }
   const std::vector<Force> forces = simulated_pass.forces();

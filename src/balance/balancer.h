@@ -54,6 +54,7 @@ struct ServerLoad {
   ServerId id = 0;
   double busy_s = 0;  // Wall time in which it had work for the step, so longer if other duties took its cores.
   std::vector<SliceLoad> slices;
+  double cpu_s = 0;  // The CPU time of its whole process since its last step ended.
 };
 
 // A slice of the step that an epoch starts from, as the prepare round found it.

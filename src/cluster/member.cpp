@@ -154,7 +154,7 @@ void Member::tick() {
 
 void Member::start_session(Epoch epoch, ServerId leader) {
   Session::Handlers handlers{[this] { accepted(); }, [this](const pb::Append& append) { committed(append); },
-                             [this](pb::Up report) {
+                             [this](pb::Report report) {
                                if (leader_ && !stepping_down_) leader_->take(std::move(report));
                              },
                              [this](const std::exception_ptr& failure) { disk_failed(failure); }};

@@ -10,6 +10,7 @@
 #include "cluster/view.h"
 #include "env/consensus.h"
 #include "net/endpoint.h"
+#include "run/params.h"
 #include "store/store.h"
 
 namespace driftwell {
@@ -50,6 +51,7 @@ struct NodeOptions {
   // brings an old membership with it, perhaps so small that the server would be a majority by itself.
   ConfigVersion seen_config;
   Timing timing;
+  double reach_margin = kReachMargin;
   // Run by the leader on a server that wants to take part: why it is refused, or nothing. May be unset.
   std::function<std::string(const pb::Server&, const pb::ClusterConfig&)> admit;
   // Run by the leader once on every command but a request for the status. If it is unset, all are allowed.

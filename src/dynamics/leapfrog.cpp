@@ -6,6 +6,7 @@
 #include "dynamics/motion.h"
 #include "dynamics/replay.h"
 #include "world/chunks.h"
+#include "world/vectorized.h"
 
 namespace driftwell {
 namespace {
@@ -31,16 +32,30 @@ double lot_of(uint64_t id) {
   return static_cast<double>(static_cast<int64_t>(id * kGoldenRatio >> 11)) * 0x1p-53;
 }
 
+// Raises `speeds` to those of the particles in [begin, end).
+void raise_speeds(Speeds& speeds, const Particles& particles, size_t begin, size_t end) {
+  for (int axis = 0; axis < 3; ++axis) {
+    speeds[axis] = vectorized([begin, end, column = particles.velocity[axis].data(), greatest = speeds[axis]] {
+      auto speed = static_cast<int64_t>(greatest);
+#pragma omp simd reduction(max : speed)
+      for (size_t i = begin; i < end; ++i) speed = std::max(speed, column[i] ^ column[i] >> 63);
+      return static_cast<uint64_t>(speed);
+    });
+  }
+}
+
 // What `finish` learns of some particles.
 struct Summary {
   Tally tally;
   GridBox box;
   Diagnostics diagnostics;
+  Speeds speeds{};
 
   Summary& operator+=(const Summary& other) {
     tally += other.tally;
     box += other.box;
     diagnostics += other.diagnostics;
+    for (int axis = 0; axis < 3; ++axis) speeds[axis] = std::max(speeds[axis], other.speeds[axis]);
     return *this;
   }
 };
@@ -54,7 +69,9 @@ std::array<double, 3> applied_acceleration(const Physics& physics, const Force& 
 }
 
 SliceStepper::SliceStepper(const Physics& physics, Particles particles, Bytes last_kicks)
-    : physics_(physics), particles_(std::move(particles)), oldest_kicks_(std::move(last_kicks)) {}
+    : physics_(physics), particles_(std::move(particles)), oldest_kicks_(std::move(last_kicks)) {
+  raise_speeds(greatest_speeds_, particles_, 0, particles_.size());
+}
 
 const Particles& SliceStepper::particles() const { return particles_; }
 
@@ -92,6 +109,12 @@ std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional
 void SliceStepper::arrive(Particles arrivals) {
   DW_CHECK(unfinished_);
   admit_particles(particles_, arrivals);
+  raise_speeds(greatest_speeds_, arrivals, 0, arrivals.size());
+}
+
+void SliceStepper::forget_arrivals() {
+  DW_CHECK(unfinished_);
+  particles_.resize(unfinished_->stayed);
 }
 
 // All of a change but its kicks. The arrivals must not have been kicked yet.
@@ -124,6 +147,7 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
       require_on_grid(motion.drift(particles_, begin, end, Direction::forward), particles_, kTooFar);
       sum.tally += tally(particles_, begin, end);
       sum.box += bounds(particles_, begin, end);
+      raise_speeds(sum.speeds, particles_, begin, end);
     });
     return sum;
   });
@@ -133,6 +157,7 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
   } else if (record == Record::change) {
     change += undo.kicks;
   }
+  greatest_speeds_ = summary.speeds;
   finished_.push_back(std::move(undo));
   unfinished_.reset();
   return {share(std::move(change)), summary.tally, summary.box, summary.diagnostics};

@@ -24,6 +24,8 @@ struct OffGridError : Error {
 // The acceleration that a step applies for this force, in the user's units: rounded as a kick is.
 std::array<double, 3> applied_acceleration(const Physics& physics, const Force& force);
 
+using Speeds = std::array<uint64_t, 3>;  // In the units of the velocity grid.
+
 // A slice in its owner's memory. A step is `depart`, `arrive`, `finish`, in that order.
 class SliceStepper {
  public:
@@ -35,10 +37,14 @@ class SliceStepper {
   // first step, and in a run whose kicks are too wide to code.
   ByteView last_kicks() const;
 
+  // On each axis, the greatest speed, to within one unit, of the particles that it has had since its last `finish`.
+  const Speeds& greatest_speeds() const { return greatest_speeds_; }
+
   // Drifts half a step and gives up the particles that then lie outside range `home`, by their new range. With no
   // home the slice is being dissolved, and all of them go. Throws OffGridError, and is then of no further use.
   std::map<size_t, Particles> depart(const Cuts& cuts, std::optional<size_t> home);
   void arrive(Particles arrivals);  // Any number of times.
+  void forget_arrivals();           // Undoes the `arrive` calls of this step.
 
   struct Finished {
     SharedBytes change;  // Departures, arrivals and kicks.
@@ -75,6 +81,7 @@ class SliceStepper {
   Physics physics_;
   Particles particles_;
   Bytes oldest_kicks_;  // The last kicks before the steps in `finished_`.
+  Speeds greatest_speeds_{};
   std::optional<Undo> unfinished_;
   std::deque<Undo> finished_;  // Oldest first.
 };

@@ -46,12 +46,8 @@ void SerialRun::drift() {
 
 std::span<const Force> SerialRun::compute_forces() {
   pass_.reset();
-  pass_ = gravity_.begin(kSelf, decomposition_, {{0, &particles()}});
-  while (!pass_->finished()) {
-    if (std::optional<Bytes> up = pass_->advance().up) {
-      pass_->receive_down(ForceRelay(physics_, {std::move(*up)}).down(std::nullopt).front());
-    }
-  }
+  pass_ = gravity_.begin(kSelf, decomposition_, {{0, &particles()}}, {0});
+  finish_alone(*pass_, particles().size());
   return pass_->forces(0);
 }
 

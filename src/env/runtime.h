@@ -28,7 +28,6 @@ class Clock {
 // Each queue runs its jobs one at a time, in order. Different queues run side by side.
 enum class Queue {
   compute,        // The step itself. Jobs may use all compute threads.
-  relay,          // Merging for the relay tree, which others wait for.
   plan,           // The leader's planning.
   store,          // Durable writes of slices.
   metadata,       // Small durable writes of promises and commits.
@@ -38,7 +37,7 @@ enum class Queue {
   bulk_queries,   // Pieces of large downloads, which give way to everything.
   indexing,       // Laying slices out for queries.
 };
-constexpr size_t kQueues = 10;
+constexpr size_t kQueues = 9;
 
 class Executor {
  public:
@@ -51,6 +50,8 @@ class Executor {
   // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
   // that time the machine let this process run: 1 if it had at least one whole core.
   virtual void cpu_probe(Duration span, std::function<void(double share)> done) = 0;
+  // The CPU time that all threads of this process have used so far. Any thread.
+  virtual Duration process_cpu_time() const = 0;
 };
 
 }  // namespace driftwell

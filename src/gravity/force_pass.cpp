@@ -40,11 +40,15 @@ std::vector<Force> compute_forces(const Physics& physics, const Particles& parti
   const auto decomposition = std::make_shared<const Decomposition>(Decomposition{Cuts({Key{}}), {kOnlyServer}});
   const fmm::Rules rules(physics);
   fmm::Workspace workspace;
-  fmm::Pass pass(rules, {kOnlyServer, decomposition, {{0, &particles}}}, workspace, {});
-  while (!pass.finished()) {
-    if (auto up = pass.advance().up) pass.receive_down(ForceRelay(physics, {*up}).down({})[0]);
-  }
+  fmm::Pass pass(rules, {kOnlyServer, decomposition, {{0, &particles}}}, {0}, workspace, {});
+  finish_alone(pass, particles.size());
   return {pass.forces(0).begin(), pass.forces(0).end()};
+}
+
+void finish_alone(ForcePass& pass, uint64_t count) {
+  while (pass.advance().more) continue;
+  pass.receive_top({}, count);
+  while (!pass.finished()) pass.advance();
 }
 
 uint64_t known_answer() {
@@ -70,9 +74,9 @@ Gravity::~Gravity() = default;
 void Gravity::set_expensive_region(const ExpensiveRegion& region) { memory_->aids.expensive_region = region; }
 
 std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
-                                          std::vector<OwnedRange> owned) {
+                                          std::vector<OwnedRange> owned, std::vector<uint64_t> least_counts) {
   return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(self, std::move(decomposition), std::move(owned)),
-                                     memory_->workspace, memory_->aids);
+                                     std::move(least_counts), memory_->workspace, memory_->aids);
 }
 
 }  // namespace driftwell

@@ -2,8 +2,9 @@
 // caller delivers each message exactly once, in order between any two servers. The forces depend on the particles and
 // the physics alone: not on the cuts, the order of particles or of messages, the threads or the CPU.
 //
-// A pass goes through one or more rounds. In a round every server that owns a range sends one message up the relay
-// tree, and gets one back. Besides that, near servers write to each other directly.
+// Each server builds its part of the tree, with one message to each neighbour on the curve. It then publishes a few
+// summaries of that part, which its caller must bring to all other servers, whole or through `GroupSummaries`. Last it
+// walks the tree, and fetches deeper cells from the servers near it.
 #pragma once
 
 #include <memory>
@@ -55,24 +56,37 @@ class ForcePass {
     Bytes bytes;
   };
   struct Output {
-    std::optional<Bytes> up;  // This server's message for the next round.
     std::vector<CellMessage> cell_messages;
     bool more = false;  // There is work that needs no further message: call `advance` again.
+  };
+  enum class Stage {
+    sorting,
+    building,
+    awaiting_top,  // Its part of the tree is built, and it waits for `receive_top`.
+    planting,      // It joins the summaries into the top of the tree.
+    walking,
+    finished,  // Its forces are complete. Other servers may still need answers from it.
+    failed,    // The least counts given to `Gravity::begin` were too high. All servers must begin again.
   };
 
   virtual ~ForcePass() = default;
 
-  virtual void receive_down(Bytes bytes) = 0;
   // A cell message may come at any time, even before the first `advance` and after the pass is finished.
   virtual void receive_cell_message(ServerId from, Bytes bytes) = 0;
-
   // Answers the cell messages first. Then works for some milliseconds, or until it has something to send.
   virtual Output advance() = 0;
 
-  // This server's forces are complete, and it takes part in no further round. Others may still need answers from it.
-  virtual bool finished() const = 0;
-  // The cost of this server's work so far, in the units of `profile`. It stays 0 until the last round is over.
+  virtual Stage stage() const = 0;
+  bool finished() const { return stage() == Stage::finished; }
+  // The cost of this server's work so far, in the units of `profile`. It stays 0 until the walk begins.
   virtual double cost_so_far() const = 0;
+
+  // While awaiting the top: what this server publishes,
+  virtual Bytes summaries() const = 0;
+  // and some boxes that together hold all particles of the i-th OwnedRange.
+  virtual std::vector<GridBox> boxes(size_t i) const = 0;
+  // Takes the summaries of all other servers, and the number of particles in the whole world.
+  virtual void receive_top(std::vector<Bytes> summaries, uint64_t count) = 0;
 
   // Once finished, for the i-th OwnedRange: the forces in the order of its particles,
   virtual std::span<const Force> forces(size_t i) const = 0;
@@ -80,10 +94,16 @@ class ForcePass {
   // Cost comes from interaction counts, never from a clock, in units of about a nanosecond of one fast core.
   virtual std::vector<Piece> profile(size_t i, size_t pieces) const = 0;
 
-  // Once finished: the inputs and results of a random part of this server's work, `share` of it on average, for
-  // `audit` on another server. Empty when the draw picks nothing.
+  // Once finished: a rough description of where this server's particles are, for `GroupSummaries` in a later pass.
+  virtual Bytes targets() const = 0;
+
+  // Once finished, and until the next pass begins: the inputs and results of a random part of this server's work,
+  // `share` of it on average, for `audit` on another server. Empty when the draw picks nothing.
   virtual Bytes audit_sample(double share, uint64_t seed) const = 0;
 };
+
+// Takes a pass to its end on a server that owns the whole curve, with `count` particles.
+void finish_alone(ForcePass& pass, uint64_t count);
 
 // Repeats the work in a sample, and tells whether it gives the same bits. Bad bytes throw DataError.
 bool audit(const Physics& physics, ByteView sample);
@@ -106,29 +126,32 @@ class Gravity {
   // Applies to the passes begun from now on.
   void set_expensive_region(const ExpensiveRegion& region);
 
-  // The pass before must have been destroyed.
+  // `least_counts` says for each range how many particles it holds at least, and must be the same on all servers. Zeros
+  // are always safe, but make every server a neighbour of all others. One earlier pass may still exist, if it is
+  // finished. It can go on answering cell messages.
   std::unique_ptr<ForcePass> begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
-                                   std::vector<OwnedRange> owned);
+                                   std::vector<OwnedRange> owned, std::vector<uint64_t> least_counts);
 
  private:
   struct Memory;
   std::unique_ptr<Memory> memory_;
 };
 
-// One relay's part in one round.
-class ForceRelay {
+// The summaries of a group of servers, joined so that they can be sent to a server outside the group in one message.
+class GroupSummaries {
  public:
-  // One message from each branch under this relay: a server's own, or another relay's `up()`.
-  ForceRelay(const Physics& physics, std::vector<Bytes> branches);
-  ~ForceRelay();
+  // Takes what each of the members has published. Bad bytes throw DataError.
+  GroupSummaries(const Physics& physics, const Decomposition& decomposition, std::span<const ServerId> members,
+                 std::span<const Bytes> summaries);
+  ~GroupSummaries();
 
-  Bytes up() const;
-  // One answer for each branch, in their order. The root has no parent, and passes nothing.
-  std::vector<Bytes> down(std::optional<ByteView> from_parent) const;
+  // As coarse as the receiver's `ForcePass::targets` allow, or in full detail if `targets` is empty. The targets may be
+  // old or wrong, since the receiver fetches whatever it lacks. May be called from several threads at once.
+  Bytes pruned_for(ByteView targets) const;
 
  private:
-  struct Merged;
-  std::unique_ptr<Merged> merged_;
+  class Tree;
+  std::unique_ptr<Tree> tree_;  // Null if the group has no particles.
 };
 
 }  // namespace driftwell

@@ -14,7 +14,7 @@ namespace driftwell::test_worlds {
 namespace {
 
 SimulatedPassOptions shuffled(uint64_t seed) {
-  return {.fan_out = 1 + seed % 5, .jitter_s = 1, .timed = false, .seed = seed};
+  return {.group_size = 1 + seed % 5, .jitter_s = 1, .timed = false, .seed = seed};
 }
 
 TEST(ForcePass, GivesTheSameBitsForAnyCuts) {
@@ -43,6 +43,29 @@ TEST(ForcePass, GivesTheSameBitsForAnyCuts) {
       }
     }
   }
+}
+
+// Lower counts make more servers neighbours. Higher ones either do no harm, or are noticed before anyone walks.
+TEST(ForcePass, GivesTheSameBitsOrFailsWhateverCountsAreAssumed) {
+  const Particles particles = menagerie(40'000, 6);
+  const std::vector<Force> expected = compute_forces(menagerie_physics(), particles);
+  const auto has_failed = [](const auto& server) { return server.pass->stage() == ForcePass::Stage::failed; };
+  int failures = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SimulatedPass simulated_pass(menagerie_physics(), particles, random_decomposition(particles, 3 * seed, 3, seed));
+    for (const double count_factor : {0.0, 0.5, 1.3, 4.0}) {
+      SimulatedPassOptions options = shuffled(seed);
+      options.count_factor = count_factor;
+      simulated_pass.run(options);
+      if (std::any_of(simulated_pass.servers().begin(), simulated_pass.servers().end(), has_failed)) {
+        EXPECT_GT(count_factor, 1);
+        ++failures;
+      } else {
+        ASSERT_TRUE(same_bits(simulated_pass.forces(), expected));
+      }
+    }
+  }
+  EXPECT_GT(failures, 0);
 }
 
 TEST(ForcePass, GivesTheSameBitsForAnyOrderAndThreads) {
@@ -124,8 +147,9 @@ TEST(ForcePass, MeetsEveryPairExactlyOnce) {
     const fmm::Rules rules(menagerie_physics());
     fmm::Workspace workspace{.observer = &kernel};
     SimulatedPass simulated_pass(menagerie_physics(), particles, random_decomposition(particles, 1, 1, 0));
-    simulated_pass.run({}, [&](ServerId self, auto decomposition, auto owned) {
-      return std::make_unique<fmm::Pass>(rules, fmm::Domain(self, decomposition, owned), workspace, fmm::TestAids{});
+    simulated_pass.run({}, [&](ServerId self, auto decomposition, auto owned, auto counts) {
+      return std::make_unique<fmm::Pass>(rules, fmm::Domain(self, decomposition, owned), counts, workspace,
+                                         fmm::TestAids{});
     });
 
     std::map<const fmm::Cell*, uint64_t> known;

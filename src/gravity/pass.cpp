@@ -13,50 +13,56 @@ namespace {
 // What one thread gets through in about 6 ms.
 constexpr size_t kParticlesBuiltInTurn = 200'000;
 constexpr size_t kParticlesWalkedInTurn = 45'000;
-constexpr size_t kLongerTurnsAlone = 32;  // With no cell messages to answer.
+constexpr size_t kLongerTurnsAlone = 32;     // With no cell messages to answer.
+constexpr uint64_t kTargetsForPruning = 32;  // About this many regions describe a server to other groups.
 
 }  // namespace
 
-Pass::Pass(const Rules& rules, Domain domain, Workspace& workspace, const TestAids& aids)
-    : rules_(rules), domain_(std::move(domain)), workspace_(workspace), aids_(aids) {
-  workspace_.reset();
-}
+Pass::Pass(const Rules& rules, Domain domain, std::vector<uint64_t> least_counts, Workspace& workspace,
+           const TestAids& aids)
+    : rules_(rules),
+      domain_(std::move(domain)),
+      least_counts_(std::move(least_counts)),
+      workspace_(workspace),
+      lease_(workspace),
+      aids_(aids) {}
 
 void Pass::receive_cell_message(ServerId from, Bytes bytes) {
-  auto& inbox = kind_of(bytes) == Message::bucket_part ? parts_ : cell_messages_;
+  auto& inbox = kind_of(bytes) == Message::border ? borders_ : cell_messages_;
   inbox.push_back({from, std::move(bytes)});
 }
 
-ForcePass::Output Pass::advance() {
-  Output output = take_turn();
-  for (const CellMessage& cell_message : output.cell_messages) {
-    if (!domain_.is_owner(cell_message.to)) throw DataError("a message names a server that owns no particles");
-  }
-  return output;
+void Pass::receive_top(std::vector<Bytes> summaries, uint64_t count) {
+  DW_CHECK(stage_ == Stage::awaiting_top);
+  foreign_summaries_ = std::move(summaries);
+  count_ = count;
+  stage_ = Stage::planting;
 }
 
-ForcePass::Output Pass::take_turn() {
+ForcePass::Output Pass::advance() {
   Output output;
-  if (stage_ == Stage::unsorted) {
-    buckets_.emplace(rules_, domain_, workspace_);
-    stage_ = Stage::awaiting_count_round;
-    return {encode_claims(buckets_->claims()), {}, true};
+  switch (stage_) {
+    case Stage::sorting:
+      output = sort();
+      break;
+    case Stage::building:
+      output = build();
+      break;
+    case Stage::planting:
+      output = plant_top_tree();
+      break;
+    case Stage::walking:
+      output = walk();
+      break;
+    case Stage::finished:
+      output = serve();
+      break;
+    case Stage::awaiting_top:
+    case Stage::failed:
+      break;
   }
-  if (stage_ == Stage::awaiting_count_round && down_) {
-    output.cell_messages = buckets_->share(decode_shared_buckets(*std::exchange(down_, {})));
-    stage_ = Stage::building;
-    output.more = !output.cell_messages.empty();
-    if (output.more) return output;
-  }
-  if (stage_ <= Stage::building) {
-    build(output);
-  } else if (stage_ == Stage::awaiting_top && down_) {
-    plant_top_tree(*std::exchange(down_, {}));
-
-    if (remote_) remote_->send_requests(output.cell_messages);
-    output.more = !finished();
-  } else if (remote_) {
-    walk(output);
+  for (const CellMessage& cell_message : output.cell_messages) {
+    if (!domain_.is_owner(cell_message.to)) throw DataError("a message names a server that owns no particles");
   }
   return output;
 }
@@ -65,16 +71,23 @@ size_t Pass::turn(size_t particles) const {
   return particles * thread_count() * (domain_.contains({}) ? kLongerTurnsAlone : 1);
 }
 
-void Pass::build(Output& output) {
-  if (stage_ == Stage::building) {
-    for (const RemoteCells::Received& part : std::exchange(parts_, {})) buckets_->receive_part(part.from, part.bytes);
+ForcePass::Output Pass::sort() {
+  buckets_.emplace(rules_, domain_, least_counts_, workspace_);
+  stage_ = Stage::building;
+  return {buckets_->border_messages(), true};
+}
+
+ForcePass::Output Pass::build() {
+  for (const RemoteCells::Received& border : std::exchange(borders_, {})) {
+    buckets_->receive_border(border.from, border.bytes);
   }
-  output.more = buckets_->build(turn(kParticlesBuiltInTurn));
-  if (!buckets_->complete()) return;
-  std::vector<Summary> summaries;
-  if (domain_.size() > 0) summaries = choose_summaries(domain_, TopTree(own_summaries()));
-  output.up = encode_summaries(summaries, domain_.self());
-  stage_ = Stage::awaiting_top;
+  if (buckets_->failed()) {
+    stage_ = Stage::failed;
+    return {};
+  }
+  const bool more = buckets_->build(turn(kParticlesBuiltInTurn));
+  if (buckets_->complete()) stage_ = Stage::awaiting_top;
+  return {.more = more};
 }
 
 std::vector<Summary> Pass::own_summaries() const {
@@ -84,16 +97,41 @@ std::vector<Summary> Pass::own_summaries() const {
   return summaries;
 }
 
-void Pass::plant_top_tree(ByteView summaries) {
+Bytes Pass::summaries() const {
+  DW_CHECK(stage_ == Stage::awaiting_top);
+  if (domain_.size() == 0) return encode_summaries({}, domain_.self());
+  return encode_summaries(choose_summaries(domain_, TopTree(own_summaries())), domain_.self());
+}
+
+std::vector<GridBox> Pass::boxes(size_t i) const {
+  DW_CHECK(stage_ == Stage::awaiting_top);
+  const std::vector<Key>& starts = domain_.cuts().starts();
+  const size_t range = domain_.ranges()[i].range;
+  const auto is_before = [&](const Buckets::Bucket& bucket) { return bucket.own.name.last() < starts[range]; };
+  const std::span<const Buckets::Bucket> all = buckets_->all();
+  std::vector<GridBox> boxes;
+  for (auto bucket = std::partition_point(all.begin(), all.end(), is_before); bucket != all.end(); ++bucket) {
+    if (range + 1 < starts.size() && bucket->own.name.first >= starts[range + 1]) break;
+    boxes.push_back(bucket->box);
+  }
+  return boxes;
+}
+
+ForcePass::Output Pass::plant_top_tree() {
   std::vector<Summary> branch_nodes = own_summaries();
-  if (branch_nodes.empty()) return finish();
-  for (const Summary& summary : decode_summaries(summaries)) branch_nodes.push_back(summary);
+  if (branch_nodes.empty()) {
+    finish();
+    return {};
+  }
+  const std::vector<Summary> foreign = decode_summaries(std::exchange(foreign_summaries_, {}));
+  branch_nodes.insert(branch_nodes.end(), foreign.begin(), foreign.end());
   sort_summaries(branch_nodes);
   std::vector<uint32_t> own_branch_nodes;
   for (uint32_t branch_node = 0; branch_node < branch_nodes.size(); ++branch_node) {
     if (branch_nodes[branch_node].cell.owner == 0) own_branch_nodes.push_back(branch_node);
   }
   top_.emplace(branch_nodes);
+  if (top_->count() != count_) throw DataError("the tree holds {} particles in place of {}", top_->count(), count_);
   remote_.emplace(rules_, *top_, workspace_).foresee(own_branch_nodes);
   // The staged particles are all in leaves by now.
   static_assert(sizeof(Force) == sizeof(Staged));
@@ -101,18 +139,33 @@ void Pass::plant_top_tree(ByteView summaries) {
   work_queue_.emplace(rules_, *top_, std::move(own_branch_nodes), forces_, workspace_)
       .make_expensive(aids_.expensive_region);
   stage_ = Stage::walking;
+
+  Output output{.more = true};
+  remote_->send_requests(output.cell_messages);
+  return output;
 }
 
-void Pass::walk(Output& output) {
+ForcePass::Output Pass::walk() {
+  Output output;
   if (!cell_messages_.empty()) {
     remote_->receive(std::exchange(cell_messages_, {}), output.cell_messages);
     work_queue_->wake();
   }
-  if (output.cell_messages.empty())
-    work_queue_->work(turn(kParticlesWalkedInTurn), *remote_);  // Else a peer is waiting.
+  const bool a_peer_is_waiting = !output.cell_messages.empty();
+  if (!a_peer_is_waiting) work_queue_->work(turn(kParticlesWalkedInTurn), *remote_);
   remote_->send_requests(output.cell_messages);
   output.more = work_queue_->has_work();
-  if (stage_ == Stage::walking && work_queue_->finished()) finish();
+  if (work_queue_->finished()) finish();
+  return output;
+}
+
+// Replies that come now bring cells that the walk did not need after all.
+ForcePass::Output Pass::serve() {
+  std::vector<RemoteCells::Received> requests = std::exchange(cell_messages_, {});
+  std::erase_if(requests, [](const RemoteCells::Received& one) { return kind_of(one.bytes) == Message::reply; });
+  Output output;
+  if (remote_) remote_->receive(requests, output.cell_messages);
+  return output;
 }
 
 void Pass::finish() {
@@ -133,6 +186,13 @@ std::vector<Piece> Pass::profile(size_t i, size_t pieces) const {
   DW_CHECK(finished());
   return profile_range(domain_, *buckets_, work_queue_ ? work_queue_->bucket_costs() : std::span<const double>(), i,
                        pieces);
+}
+
+Bytes Pass::targets() const {
+  DW_CHECK(finished());
+  if (!work_queue_) return {};
+  const uint64_t region_size = domain_.size() / kTargetsForPruning;
+  return encode_targets(describe_targets(rules_, *top_, work_queue_->own_branch_nodes(), region_size));
 }
 
 // Buckets that follow each other, since they share most of their sources.

@@ -1,7 +1,7 @@
 // One server's way through a force pass:
-//   1. It sorts its particles into key runs, and sends their counts up (count_round.h).
-//   2. It builds its buckets, the last of them when it has heard which are shared and has their parts (buckets.h).
-//   3. It sends up a few summaries, and gets back as much of the top of the tree as it needs (top_tree.h).
+//   1. It sorts its particles into key runs, and tells its neighbours on the curve what lies near them (borders.h).
+//   2. It builds its buckets, the shared ones when the neighbours' messages have come (buckets.h).
+//   3. It publishes a few summaries, and builds the top of the tree from those of the others (top_tree.h).
 //   4. It walks (work_queue.h), while it fetches deeper cells from its peers and serves them its own (remote_cells.h).
 #pragma once
 
@@ -20,37 +20,43 @@ struct TestAids {
 
 class Pass : public ForcePass {
  public:
-  Pass(const Rules& rules, Domain domain, Workspace& workspace, const TestAids& aids);
+  Pass(const Rules& rules, Domain domain, std::vector<uint64_t> least_counts, Workspace& workspace,
+       const TestAids& aids);
 
-  void receive_down(Bytes bytes) override { down_ = std::move(bytes); }
   void receive_cell_message(ServerId from, Bytes bytes) override;
+  void receive_top(std::vector<Bytes> summaries, uint64_t count) override;
   Output advance() override;
 
-  bool finished() const override { return stage_ == Stage::finished; }
+  Stage stage() const override { return stage_; }
   double cost_so_far() const override { return work_queue_ ? work_queue_->cost_so_far() : 0; }
+  Bytes summaries() const override;
+  std::vector<GridBox> boxes(size_t i) const override;
   std::span<const Force> forces(size_t i) const override;
   std::vector<Piece> profile(size_t i, size_t pieces) const override;
+  Bytes targets() const override;
   Bytes audit_sample(double share, uint64_t seed) const override;
 
  private:
-  enum class Stage { unsorted, awaiting_count_round, building, awaiting_top, walking, finished };
-
-  void build(Output& output);
-  std::vector<Summary> own_summaries() const;
-  void plant_top_tree(ByteView summaries);
-  void walk(Output& output);
+  Output sort();
+  Output build();
+  Output plant_top_tree();
+  Output walk();
+  Output serve();
   void finish();
-  Output take_turn();
+  std::vector<Summary> own_summaries() const;
   size_t turn(size_t particles) const;
 
   const Rules& rules_;
   const Domain domain_;
+  const std::vector<uint64_t> least_counts_;
   Workspace& workspace_;
+  const Workspace::Lease lease_;
   const TestAids aids_;
 
-  Stage stage_ = Stage::unsorted;
-  std::optional<Bytes> down_;
-  std::vector<RemoteCells::Received> parts_;
+  Stage stage_ = Stage::sorting;
+  std::vector<Bytes> foreign_summaries_;
+  uint64_t count_ = 0;  // Of all servers' particles.
+  std::vector<RemoteCells::Received> borders_;
   std::vector<RemoteCells::Received> cell_messages_;
 
   std::optional<Buckets> buckets_;

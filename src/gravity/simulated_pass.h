@@ -3,8 +3,9 @@
 #pragma once
 
 #include <chrono>
-#include <deque>
+#include <functional>
 #include <map>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -13,12 +14,13 @@
 namespace driftwell {
 
 struct SimulatedPassOptions {
-  size_t fan_out = 32;        // Servers under each relay. The relays are under the root.
+  size_t group_size = 32;
   double delay_s = 0;         // One way, between any two machines.
   double jitter_s = 0;        // A random extra, which shuffles the messages.
   double seconds_a_byte = 0;  // Of the sender's core and of the receiver's.
   bool timed = true;          // Otherwise work takes no time, and the seed alone decides the order of events.
   uint64_t seed = 0;
+  double count_factor = 1;  // The least count that is assumed for each range, over its true count.
 };
 
 class SimulatedPass {
@@ -27,11 +29,11 @@ class SimulatedPass {
     std::unique_ptr<ForcePass> pass;
     std::vector<size_t> ranges;
     std::set<ServerId> peers;
-    size_t cell_messages = 0, cell_message_bytes = 0, up_bytes = 0, down_bytes = 0;
+    size_t cell_messages = 0, cell_message_bytes = 0, summary_bytes = 0, top_bytes = 0;
     double busy_s = 0, free_at_s = 0, finished_at_s = 0;
   };
   using Begin = std::function<std::unique_ptr<ForcePass>(ServerId, std::shared_ptr<const Decomposition>,
-                                                         std::vector<OwnedRange>)>;
+                                                         std::vector<OwnedRange>, std::vector<uint64_t>)>;
 
   // The owners must be numbered from 1, with none left out.
   SimulatedPass(const Physics& physics, const Particles& particles, Decomposition decomposition)
@@ -39,7 +41,9 @@ class SimulatedPass {
         decomposition_(std::make_shared<const Decomposition>(std::move(decomposition))),
         parts_(decomposition_->owners.size()),
         places_(parts_.size()),
-        memories_(*std::max_element(decomposition_->owners.begin(), decomposition_->owners.end())) {
+        memories_(*std::max_element(decomposition_->owners.begin(), decomposition_->owners.end())),
+        targets_(memories_.size()),
+        count_(particles.size()) {
     for (const Cuts::Stray& stray : decomposition_->cuts.strays(particles, parts_.size())) {
       parts_[stray.range].push_back(particles.get(stray.index));
       places_[stray.range].push_back(stray.index);
@@ -47,20 +51,26 @@ class SimulatedPass {
     for (auto& memory : memories_) memory = std::make_unique<Gravity>(physics);
   }
 
+  // From the second run on, summaries are pruned by the targets of the run before.
   void run(const SimulatedPassOptions& options, const Begin& begin = {}) {
     options_ = options;
     random_.seed(options.seed);
-    root_bytes_ = 0;
-    relay_s_ = 0;
+    published_ = 0;
+    last_published_s_ = 0;
     link_free_at_.clear();
     servers_ = std::vector<Server>(memories_.size());
-    ups_.assign(servers_.size(), {});
+    summaries_.assign(servers_.size(), {});
+    std::vector<uint64_t> counts;
+    for (const Particles& part : parts_) {
+      counts.push_back(static_cast<uint64_t>(options.count_factor * static_cast<double>(part.size())));
+    }
     for (size_t range = 0; range < parts_.size(); ++range)
       servers_[decomposition_->owners[range] - 1].ranges.push_back(range);
     for (ServerId id = 1; id <= servers_.size(); ++id) {
       std::vector<OwnedRange> owned;
       for (const size_t range : servers_[id - 1].ranges) owned.push_back({range, &parts_[range]});
-      servers_[id - 1].pass = begin ? begin(id, decomposition_, owned) : gravity(id).begin(id, decomposition_, owned);
+      servers_[id - 1].pass =
+          begin ? begin(id, decomposition_, owned, counts) : gravity(id).begin(id, decomposition_, owned, counts);
       wake(id, 0);
     }
     while (!events_.empty()) {
@@ -86,8 +96,6 @@ class SimulatedPass {
   Gravity& gravity(ServerId id) { return *memories_[id - 1]; }
   const std::vector<Server>& servers() const { return servers_; }
   const Particles& part(size_t range) const { return parts_[range]; }
-  size_t root_bytes() const { return root_bytes_; }
-  double relay_s() const { return relay_s_; }  // The root's time and the slowest relay's, in all rounds.
 
  private:
   template <class Work>
@@ -115,13 +123,14 @@ class SimulatedPass {
     server.busy_s += took_s;
     server.free_at_s = now_s_ + took_s;
     if (!was_finished) server.finished_at_s = server.free_at_s;
+    if (!was_finished && server.pass->finished()) targets_[id - 1] = server.pass->targets();
     for (ForcePass::CellMessage& cell_message : output.cell_messages) post(id, std::move(cell_message));
     if (output.more) wake(id, now_s_ + (options_.timed ? 0 : hop_s()));
-    if (!output.up) return;
-    server.up_bytes += output.up->size();
-    ups_[id - 1] = std::move(*output.up);
-    last_up_s_ = std::max(reported_ == 0 ? 0 : last_up_s_, server.free_at_s);
-    if (++reported_ == servers_.size()) relay();
+    if (server.pass->stage() != ForcePass::Stage::awaiting_top || !summaries_[id - 1].empty()) return;
+    summaries_[id - 1] = server.pass->summaries();
+    server.summary_bytes = summaries_[id - 1].size();
+    last_published_s_ = std::max(last_published_s_, server.free_at_s);
+    if (++published_ == servers_.size()) share_summaries();
   }
 
   void post(ServerId from, ForcePass::CellMessage cell_message) {
@@ -138,30 +147,26 @@ class SimulatedPass {
     });
   }
 
-  void relay() {
-    reported_ = 0;
-    std::deque<ForceRelay> relays;
-    std::vector<Bytes> branches, from_root;
-    std::vector<double> relay_s;
-    for (size_t first = 0; first < ups_.size(); first += options_.fan_out) {
-      const std::vector<Bytes> ups(ups_.begin() + first,
-                                   ups_.begin() + std::min(first + options_.fan_out, ups_.size()));
-      relay_s.push_back(seconds_for([&] { branches.push_back(relays.emplace_back(physics_, ups).up()); }));
+  // A server gets the summaries of its own group as they are, and those of each other group pruned.
+  void share_summaries() {
+    std::vector<std::vector<Bytes>> tops(servers_.size());
+    for (size_t first = 0; first < servers_.size(); first += options_.group_size) {
+      std::vector<ServerId> members(std::min(options_.group_size, servers_.size() - first));
+      std::iota(members.begin(), members.end(), first + 1);
+      const GroupSummaries group(physics_, *decomposition_, members,
+                                 std::span(summaries_).subspan(first, members.size()));
+      for (size_t to = 0; to < servers_.size(); ++to) {
+        const bool is_member = to >= first && to < first + members.size();
+        if (!is_member) tops[to].push_back(group.pruned_for(targets_[to]));
+        for (const ServerId member : members) {
+          if (is_member && member != to + 1) tops[to].push_back(summaries_[member - 1]);
+        }
+      }
     }
-    const double root_s = seconds_for([&] { from_root = ForceRelay(physics_, branches).down({}); });
-    std::vector<Bytes> downs;
-    for (size_t i = 0; i < relays.size(); ++i) {
-      root_bytes_ += branches[i].size() + from_root[i].size();
-      relay_s[i] += seconds_for([&] {
-        for (Bytes& down : relays[i].down(from_root[i])) downs.push_back(std::move(down));
-      });
-    }
-    const double work_s = root_s + *std::max_element(relay_s.begin(), relay_s.end());
-    relay_s_ += work_s;
     for (ServerId id = 1; id <= servers_.size(); ++id) {
-      servers_[id - 1].down_bytes += downs[id - 1].size();
-      events_.emplace(std::max(now_s_, last_up_s_) + work_s + hop_s() + hop_s(), [this, id, down = downs[id - 1]] {
-        servers_[id - 1].pass->receive_down(down);
+      for (const Bytes& part : tops[id - 1]) servers_[id - 1].top_bytes += part.size();
+      events_.emplace(std::max(now_s_, last_published_s_) + hop_s() + hop_s(), [this, id, top = tops[id - 1]] {
+        servers_[id - 1].pass->receive_top(top, count_);
         wake(id, now_s_);
       });
     }
@@ -172,6 +177,8 @@ class SimulatedPass {
   std::vector<Particles> parts_;
   std::vector<std::vector<uint32_t>> places_;
   std::vector<std::unique_ptr<Gravity>> memories_;
+  std::vector<Bytes> targets_;
+  uint64_t count_;
 
   SimulatedPassOptions options_;
   std::mt19937_64 random_;
@@ -180,9 +187,9 @@ class SimulatedPass {
   std::map<std::pair<ServerId, ServerId>, double> link_free_at_;
   std::map<ServerId, size_t> unread_;
   std::set<ServerId> waking_;
-  std::vector<Bytes> ups_;
-  size_t reported_ = 0, root_bytes_ = 0;
-  double now_s_ = 0, last_up_s_ = 0, relay_s_ = 0;
+  std::vector<Bytes> summaries_;
+  size_t published_ = 0;
+  double now_s_ = 0, last_published_s_ = 0;
 };
 
 }  // namespace driftwell

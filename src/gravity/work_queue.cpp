@@ -98,7 +98,7 @@ void WorkQueue::file(const Task& task, JobResult result, RemoteCells& remote) {
   if (!task.job.target->is_upper) costs_[task.bucket] += result.cost * cost_factor_[task.bucket];
   for (Job& job : result.spawned) add(std::move(job));
   for (StalledJob& stalled : result.stalled) {
-    // A first miss is a near miss. Each further one shows the cell selection to be more wrong.
+    // A first miss is a near miss. Each further one shows the prediction to be more wrong.
     for (const Cell* cell : stalled.missing) remote.want(*cell, 2 * (task.stalls + 1));
     stalled_.push_back({std::move(stalled.job), task.bucket, task.stalls + 1, std::move(stalled.missing)});
   }

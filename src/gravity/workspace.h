@@ -19,16 +19,30 @@ struct Workspace {
     WalkMemory walk;
   };
 
-  // Frees the last pass's tree.
-  void reset() {
-    arena.reset();
-    for (PerThread& thread : threads) thread.tree = TreeMemory(arena);
-  }
+  // Holds one of the two arenas for the tree of one pass. Until the next lease, all threads build in that arena.
+  class Lease {
+   public:
+    explicit Lease(Workspace& workspace) : in_use_(workspace.in_use[workspace.current = workspace.in_use[0] ? 1 : 0]) {
+      DW_CHECK(!in_use_);
+      in_use_ = true;
+      Arena& arena = workspace.arenas[workspace.current];
+      arena.reset();
+      for (PerThread& thread : workspace.threads) thread.tree = TreeMemory(arena);
+    }
+    Lease(const Lease&) = delete;
+    ~Lease() { in_use_ = false; }
+
+   private:
+    bool& in_use_;
+  };
 
   WalkObserver* observer = nullptr;  // For proofs.
-  Arena arena;
+  // A finished pass keeps its tree while the next one is built, as a slower server may still ask for its cells.
+  std::array<Arena, 2> arenas;
+  std::array<bool, 2> in_use{};
+  size_t current = 0;
   SortMemory sort;
-  tbb::enumerable_thread_specific<PerThread> threads{&arena};
+  tbb::enumerable_thread_specific<PerThread> threads{[this] { return PerThread(&arenas[current]); }};
 };
 
 }  // namespace driftwell::fmm

@@ -147,7 +147,6 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads)
     threads_[static_cast<size_t>(queue)] = std::make_unique<JobThread>(name, niceness);
   };
   start(Queue::compute, "compute", kComputeNiceness);
-  start(Queue::relay, "relay", 0);
   start(Queue::plan, "plan", 0);
   start(Queue::store, "store", 0);
   start(Queue::metadata, "metadata", 0);
@@ -169,6 +168,10 @@ void ThreadWorkers::submit(Queue queue, Task job, Task done) {
     --unfinished_[index];
     if (done) clock_.after(Duration::zero(), std::move(done));
   });
+}
+
+Duration ThreadWorkers::process_cpu_time() const {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(process_cpu_s()));
 }
 
 // The whole process's time counts, so that its own queries and stores are not taken for a slow machine.

@@ -66,6 +66,7 @@ class ThreadWorkers final : public Executor {
   void submit(Queue queue, Task job, Task done) override;
   bool is_busy(Queue queue) const override { return unfinished_[static_cast<size_t>(queue)] > 0; }
   void cpu_probe(Duration span, std::function<void(double)> done) override;
+  Duration process_cpu_time() const override;
 
  private:
   class ComputePool;

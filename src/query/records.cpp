@@ -15,10 +15,18 @@ Json sorted(const Map& map) {
 }
 
 Json costs_json(const pb::Costs& costs) {
-  return {{"seconds", sorted(costs.seconds())},       {"bytes", sorted(costs.bytes())},
-          {"slowest_busy_s", costs.slowest_busy_s()}, {"busiest_bytes", costs.busiest_bytes()},
-          {"most_peers", costs.most_peers()},         {"migrants", costs.migrants()},
-          {"most_particles", costs.most_particles()}, {"leader_messages", costs.leader_messages()}};
+  return {{"seconds", sorted(costs.seconds())},
+          {"bytes", sorted(costs.bytes())},
+          {"slowest_busy_s", costs.slowest_busy_s()},
+          {"busiest_bytes", costs.busiest_bytes()},
+          {"most_peers", costs.most_peers()},
+          {"migrants", costs.migrants()},
+          {"most_particles", costs.most_particles()},
+          {"leader_messages", costs.leader_messages()},
+          {"mean_busy_s", costs.mean_busy_s()},
+          {"mean_cpu_s", costs.mean_cpu_s()},
+          {"slowest_server", fmt::format("{:08x}", costs.slowest_server())},
+          {"slowest_cpu_s", costs.slowest_cpu_s()}};
 }
 
 std::string state_text(const pb::Run& run) { return boost::algorithm::to_lower_copy(pb::Run::State_Name(run.state())); }

@@ -31,7 +31,7 @@ Bytes SpillFile::get(const Place& place) const {
 }
 
 RangeSorter::RangeSorter(Disk& scratch, Cuts cuts)
-    : cuts_(std::move(cuts)), file_(scratch, "ranges"), pieces_(cuts_.starts().size()) {}
+    : cuts_(std::move(cuts)), file_(scratch, "ranges"), pieces_(cuts_.starts().size()), counts_(pieces_.size()) {}
 
 void RangeSorter::add(const Particles& chunk) {
   std::map<size_t, Particles> by_range;
@@ -41,7 +41,10 @@ void RangeSorter::add(const Particles& chunk) {
   for (const auto& [range, particles] : by_range) packed.push_back(pack(particles));
   const std::vector<SpillFile::Place> places = file_.put(packed);
   auto place = places.begin();
-  for (const auto& [range, particles] : by_range) pieces_[range].push_back(*place++);
+  for (const auto& [range, particles] : by_range) {
+    pieces_[range].push_back(*place++);
+    counts_[range] += particles.size();
+  }
 }
 
 Particles RangeSorter::get(size_t range) const {

@@ -39,6 +39,7 @@ class RangeSorter {
 
   const Cuts& cuts() const { return cuts_; }
   size_t ranges() const { return pieces_.size(); }
+  const std::vector<uint64_t>& counts() const { return counts_; }  // Of the particles in each range.
 
   void add(const Particles& chunk);
   Particles get(size_t range) const;
@@ -47,6 +48,7 @@ class RangeSorter {
   Cuts cuts_;
   SpillFile file_;
   std::vector<std::vector<SpillFile::Place>> pieces_;
+  std::vector<uint64_t> counts_;
 };
 
 // At most that many ranges, with equal shares of a sorted sample.

@@ -1,14 +1,15 @@
 #include "store/spilled_forces.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 namespace driftwell {
 namespace {
 
 constexpr size_t kSamplesPerBatch = 1024;  // Batches then differ in size by about 3%.
-constexpr ServerId kRelay = 0;             // Batch i is server i + 1.
 
+// Batch i plays server i + 1.
 class OutOfCorePass {
  public:
   OutOfCorePass(const Physics& physics, Disk& scratch, const RangeSorter& sorted)
@@ -26,8 +27,9 @@ class OutOfCorePass {
         take_turn(batch, sink);
         idle = 0;
       }
-      if (all([](const Player& p) { return p.up.has_value(); })) {
-        relay();
+      if (!top_is_posted_ && summaries_.size() == players_.size()) {
+        for (Player& each : players_) each.inbox.push_back({kTop});
+        top_is_posted_ = true;
         idle = 0;
       }
       DW_CHECK(++idle <= players_.size() + 1);
@@ -35,6 +37,7 @@ class OutOfCorePass {
   }
 
  private:
+  static constexpr ServerId kTop = 0;  // In place of a sender: all summaries are known.
   struct Message {
     ServerId from;
     SpillFile::Place place;
@@ -42,7 +45,6 @@ class OutOfCorePass {
   struct Player {
     std::vector<std::vector<Message>> turns;  // What it was given in each.
     std::vector<Message> inbox;
-    std::optional<Bytes> up;
     bool finished = false;
   };
 
@@ -50,26 +52,26 @@ class OutOfCorePass {
     players_.at(to - 1).inbox.push_back({from, messages_.put({std::move(bytes)}).front()});
   }
 
-  void relay() {
-    std::vector<Bytes> ups;
-    for (Player& player : players_) ups.push_back(*std::exchange(player.up, std::nullopt));
-    ServerId to = 1;
-    for (Bytes& down : ForceRelay(physics_, std::move(ups)).down(std::nullopt)) post(kRelay, to++, std::move(down));
+  void deliver_top(ServerId self, ForcePass& pass) const {
+    std::vector<Bytes> others;
+    for (const auto& [server, summaries] : summaries_) {
+      if (server != self) others.push_back(summaries);
+    }
+    pass.receive_top(std::move(others), std::reduce(sorted_.counts().begin(), sorted_.counts().end()));
   }
 
   // Delivers the messages, and works until more are needed.
-  ForcePass::Output advance(ForcePass& pass, const std::vector<Message>& messages) const {
+  std::vector<ForcePass::CellMessage> advance(ServerId self, ForcePass& pass,
+                                              const std::vector<Message>& messages) const {
     for (const Message& message : messages) {
-      Bytes bytes = messages_.get(message.place);
-      message.from == kRelay ? pass.receive_down(std::move(bytes))
-                             : pass.receive_cell_message(message.from, std::move(bytes));
+      message.from == kTop ? deliver_top(self, pass)
+                           : pass.receive_cell_message(message.from, messages_.get(message.place));
     }
-    ForcePass::Output all{.more = true};
-    while (all.more) {
+    std::vector<ForcePass::CellMessage> all;
+    for (bool more = true; more;) {
       ForcePass::Output output = pass.advance();
-      if (output.up) all.up = std::move(output.up);
-      std::move(output.cell_messages.begin(), output.cell_messages.end(), std::back_inserter(all.cell_messages));
-      all.more = output.more;
+      std::move(output.cell_messages.begin(), output.cell_messages.end(), std::back_inserter(all));
+      more = output.more;
     }
     return all;
   }
@@ -79,13 +81,12 @@ class OutOfCorePass {
     Player& player = players_[batch];
     const Particles particles = sorted_.get(batch);
     Gravity gravity(physics_);  // A new one, so that no hint makes this pass differ from those that it repeats.
-    const auto pass = gravity.begin(self, decomposition_, {{batch, &particles}});
-    for (const std::vector<Message>& earlier : player.turns) advance(*pass, earlier);
+    const auto pass = gravity.begin(self, decomposition_, {{batch, &particles}}, sorted_.counts());
+    for (const std::vector<Message>& earlier : player.turns) advance(self, *pass, earlier);
 
-    ForcePass::Output output = advance(*pass, player.turns.emplace_back(std::exchange(player.inbox, {})));
-    if (output.up) player.up = std::move(output.up);
-    for (ForcePass::CellMessage& cell_message : output.cell_messages)
-      post(self, cell_message.to, std::move(cell_message.bytes));
+    const std::vector<Message>& news = player.turns.emplace_back(std::exchange(player.inbox, {}));
+    for (ForcePass::CellMessage& message : advance(self, *pass, news)) post(self, message.to, std::move(message.bytes));
+    if (pass->stage() == ForcePass::Stage::awaiting_top) summaries_[self] = pass->summaries();
     if (pass->finished() && !std::exchange(player.finished, true)) sink(particles, pass->forces(0));
   }
 
@@ -93,6 +94,8 @@ class OutOfCorePass {
   const RangeSorter& sorted_;
   SpillFile messages_;
   std::vector<Player> players_;
+  std::map<ServerId, Bytes> summaries_;
+  bool top_is_posted_ = false;
   std::shared_ptr<const Decomposition> decomposition_;
 };
 

@@ -76,25 +76,33 @@ Bytes run_force_pass(const SampleRun& run, const std::function<Bytes(Bytes)>& al
   std::vector<Key> starts;
   for (const SliceRecord& record : run.bases()) starts.push_back(record.info.from);
   const auto decomposition = std::make_shared<const Decomposition>(Decomposition{Cuts(starts), {1, 2, 3}});
+  uint64_t count = 0;
   std::deque<Gravity> memories;
   std::vector<std::unique_ptr<ForcePass>> passes;
   for (SliceId i = 0; i < kServers; ++i) {
-    passes.push_back(memories.emplace_back(run.physics()).begin(i + 1, decomposition, {{i, &run.particles(i)}}));
+    passes.push_back(
+        memories.emplace_back(run.physics()).begin(i + 1, decomposition, {{i, &run.particles(i)}}, {0, 0, 0}));
+    count += run.particles(i).size();
   }
-  std::vector<Bytes> ups(kServers);
-  for (size_t turn = 0, reported = 0; turn < kMaxTurns; ++turn) {
+  std::vector<Bytes> summaries(kServers);
+  const auto group_of_others = [&] {
+    return GroupSummaries(run.physics(), *decomposition, std::array<ServerId, 2>{2, 3}, std::span(summaries).last(2));
+  };
+  for (size_t turn = 0; turn < kMaxTurns; ++turn) {
     ForcePass::Output output = passes[turn % kServers]->advance();
     for (ForcePass::CellMessage& cell_message : output.cell_messages) {
       passes.at(cell_message.to - 1)->receive_cell_message(turn % kServers + 1, alter(std::move(cell_message.bytes)));
     }
-    if (!output.up) continue;
-    ups[turn % kServers] = alter(std::move(*output.up));
-    if (++reported % kServers != 0) continue;
-    const ForceRelay relay(run.physics(), {ups[1], ups[2]});
-    const auto from_root = ForceRelay(run.physics(), {ups[0], alter(relay.up())}).down(std::nullopt);
-    const auto from_relay = relay.down(alter(from_root[1]));
-    for (size_t i = 0; i < kServers; ++i) passes[i]->receive_down(alter(i == 0 ? from_root[0] : from_relay[i - 1]));
+    if (passes[turn % kServers]->stage() != ForcePass::Stage::awaiting_top || !summaries[turn % kServers].empty()) {
+      continue;
+    }
+    summaries[turn % kServers] = alter(passes[turn % kServers]->summaries());
+    if (std::count(summaries.begin(), summaries.end(), Bytes()) > 0) continue;
+    passes[0]->receive_top({alter(group_of_others().pruned_for({}))}, count);
+    passes[1]->receive_top({summaries[0], summaries[2]}, count);
+    passes[2]->receive_top({summaries[0], summaries[1]}, count);
   }
+  if (passes[0]->finished()) group_of_others().pruned_for(alter(passes[0]->targets()));
   return passes[0]->finished() ? passes[0]->audit_sample(1, 1) : Bytes();
 }
 

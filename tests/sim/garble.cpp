@@ -42,6 +42,7 @@ void garble_bytes(Bytes& bytes, Chance& chance) {
 }
 
 void garble_field(Message& message, Chance& chance) {
+  if (message.GetDescriptor()->field_count() == 0) return;
   const auto* reflection = message.GetReflection();
   std::vector<const FieldDescriptor*> fields;
   reflection->ListFields(message, &fields);

@@ -52,6 +52,7 @@ NodeOptions Host::config() {
     world_.on_view(*this, *view);
     process_->queries.update(view);
   };
+  config.reach_margin = world_.scenario.reach_margin;
   config.seen_config = seen_config_;
   config.on_event = [this, &timeline](const char* event) {
     timeline.count(name(), event);

@@ -21,9 +21,8 @@ BUGS = {
     "slices-not-synced": [("store/slice_file.cpp", "file_->sync();", "")],
     "journal-not-synced": [("store/journal.cpp", "\n  file->sync();", "")],
     "commit-on-one-copy": [
-        ("cluster/epoch/pipeline.cpp", "is_durable = [&](SliceId slice) {",
-         "is_durable = [&](SliceId slice) {"
-         " if (epoch_context_.layout(step)->find(slice)->owner != epoch_context_.context.self) return true;"),
+        ("run/step_runner.cpp", "is_durable = [&](SliceId slice) {",
+         "is_durable = [&](SliceId slice) { if (layout.find(slice)->owner != context_.self) return true;"),
     ],
     "copies-on-one-machine": [
         ("balance/draft.cpp", "workers[holder].machine == workers[worker].machine", "holder == worker"),
@@ -38,9 +37,11 @@ BUGS = {
     ],
     "no-catch-up-rule": [("cluster/common/quorum.cpp", "if (!node_status.caught_up())", "if (false)")],
     "repeated-migration-batch": [
-        ("cluster/epoch/pipeline.cpp", "void Pipeline::arrive() {",
-         "void Pipeline::arrive() { if (auto& all = inboxes_[step_].batches; step_.value % 9 == 8 && !all.empty())"
-         " all.push_back(pb::Migrants(all[0]));"),
+        ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
+    ],
+    "unforeseen-migrants-ignored": [
+        ("run/distribution.cpp", " && entry.second.unexpected().empty()", ""),
+        ("run/distribution.cpp", "counts_[check(transfer.range())] += transfer.count();", "check(transfer.range());"),
     ],
     "uncommitted-step-shown": [
         ("cluster/member.cpp", "void Member::accepted() {",

@@ -44,6 +44,7 @@ Duration Runtime::duration_of(size_t queue) {
 // A job has its whole effect at one moment of its time, so that the loop can run both before and after that.
 void Runtime::start_next(size_t queue) {
   const Duration duration = duration_of(queue);
+  if (queue == static_cast<size_t>(Queue::compute)) cpu_time_ += duration;
   const Duration until_effect = timeline_.chance.between(Duration{}, duration);
   const auto finish = [this, queue] {
     after({}, std::move(queues_[queue].front().done));

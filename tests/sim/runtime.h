@@ -19,6 +19,7 @@ class Runtime final : public Clock, public Executor {
   void submit(Queue queue, Task job, Task done) override;
   bool is_busy(Queue queue) const override { return !queues_[static_cast<size_t>(queue)].empty(); }
   void cpu_probe(Duration span, std::function<void(double)> done) override;
+  Duration process_cpu_time() const override { return cpu_time_; }
 
   void pause() { actor_.paused = true; }
   void resume() { timeline_.resume(actor_); }
@@ -41,6 +42,7 @@ class Runtime final : public Clock, public Executor {
   Timeline::Actor actor_;
   Duration job_time_;
   Task after_job_;
+  Duration cpu_time_{};  // Of the compute jobs that have begun.
   Duration offset_;
   double rate_;
   std::array<std::deque<Job>, kQueues> queues_;  // The front of each is running.

@@ -77,6 +77,7 @@ void Scenario::choose_hardships(Chance& chance) {
   // As `driftwell run` does it. A sequel is uploaded to a live pool instead.
   if (job.uploaded()) founding = Founding::with_run;
   routed = job.run.id() % 3 == 0;
+  if (job.run.id() % 7 < 2) reach_margin = 0;
   if (chance.happens(0.3)) sequel = choose_job(chance, {});
   if (job.run.id() % 5 == 0) {
     // Any two servers have room for the run, but only just, so that steps are given up and previewed.

@@ -48,6 +48,7 @@ struct Scenario {
   Job job;
   std::optional<Job> sequel;  // It may be submitted in place of the first.
 
+  double reach_margin = kReachMargin;  // With 0, many migrants are not foreseen.
   Timing timing;
   bool routed = false;  // However few they are, the servers stand in groups and pass packets on.
   Store::Options store;

@@ -82,6 +82,9 @@ std::string kind_of(const Message& message) {
   const auto* kind = type->real_oneof_decl_count() > 0
                          ? message.GetReflection()->GetOneofFieldDescriptor(message, type->oneof_decl(0))
                          : nullptr;
+  if (kind && kind->message_type() == pb::StepMessage::descriptor()) {
+    return kind_of(message.GetReflection()->GetMessage(message, kind));
+  }
   return kind ? kind->name() : type->name();
 }
 

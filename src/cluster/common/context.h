@@ -64,10 +64,6 @@ struct Context : Environment {
   std::unordered_map<ServerId, std::string> adopted_addresses_;
 };
 
-// Stepping runs at most this far ahead of what is committed. A commit trails its step by one or two, and the next plan
-// goes out a step early, so this leaves one step of slack.
-constexpr uint64_t kRunAheadSteps = 4;
-
 // Where to start when telling a server of the commits that it lacks: its last few may have been replaced.
 inline Step overlap_before(Step end) { return end - std::min(end.value, kRunAheadSteps); }
 

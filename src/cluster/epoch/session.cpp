@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/common/plan_wire.h"
+#include "run/plan_wire.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -36,10 +36,7 @@ Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
       handlers_(std::move(handlers)),
       epoch_context_{parts.context, epoch, Links(parts.context, epoch, std::bind_front(&Session::dispatch, this)),
                      [this](const std::exception_ptr& failure) { fail(failure); }},
-      relay_(epoch_context_, {[this](pb::Down down) {
-                                if (pipeline_) pipeline_->receive(std::move(down));
-                              },
-                              handlers_.top}),
+      relay_(epoch_context_, handlers_.top),
       failure_reports_(parts.context, epoch, leader) {
   parts.store_worker.abandon();
 }
@@ -86,10 +83,8 @@ void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) 
       if (early_plans_.size() >= kMaxEarlyPlans) throw DataError("too many plans came out of turn");
       early_plans_[{message.step_plan().step()}] = std::move(*message.mutable_step_plan());
       return take_plans();
-    case pb::Message::kUp:
-      return relay_.receive(from, std::move(*message.mutable_up()));
-    case pb::Message::kDown:
-      return relay_.receive(std::move(*message.mutable_down()));
+    case pb::Message::kReport:
+      return relay_.receive(from, std::move(*message.mutable_report()));
     case pb::Message::kAppend:
       return take_append(std::move(*message.mutable_append()));
     case pb::Message::kCommitted:
@@ -97,14 +92,11 @@ void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) 
     case pb::Message::kRecord:
       if (!payload) throw DataError("a record came without its payload");
       return parts_.store_worker.store(from_wire(message.record(), std::move(payload)));
-    default:
-      if (!pipeline_) {
-        early_work_.emplace_back(from, std::move(message));
-      } else if (message.has_migrants()) {
-        pipeline_->receive(std::move(*message.mutable_migrants()));
-      } else if (message.has_cell_message()) {
-        pipeline_->receive(from, std::move(*message.mutable_cell_message()));
-      }
+    case pb::Message::kStep:
+      if (worker_) return worker_->runner().receive(from, std::move(*message.mutable_step()));
+      return void(early_work_.emplace_back(from, std::move(*message.mutable_step())));
+    case pb::Message::KIND_NOT_SET:
+      return;
   }
 }
 
@@ -139,28 +131,24 @@ void Session::take_plan(const pb::StepPlan& step_plan) {
   const bool same = before && !step_plan.has_plan() && drained_owners.empty() && !before->has_drained_owners;
   const SharedLayout layout = same ? before : std::make_shared<const Layout>(plan, parts_.context.self, drained_owners);
   epoch_context_.layouts[step] = layout;
-  epoch_context_.preview_shares[step] = step_plan.preview_share();
   if (!before) start_ = step_plan.start();
   if (!before || before->plan->parents != plan->parents) announce_active_servers(*layout);
   pass_on(step_plan, *layout, before.get());
   if (!same) watch_neighbours();
 
-  if (!before) begin(step);
-  if (before && pipeline_) pipeline_->plan_arrived(step);
+  if (!before) begin(step_plan, layout);
+  if (before && worker_) worker_->runner().add_plan(step_plan, layout);
   relay_.plan_arrived(step);
 }
 
-void Session::begin(Step step) {
+void Session::begin(const pb::StepPlan& step_plan, SharedLayout layout) {
   opened_ = parts_.context.now();
   blocked_reason_ = {start_.waiting(), {start_.waiting_for().begin(), start_.waiting_for().end()}};
   if (!start_.has_run()) return;
-  epoch_context_.run = start_.run();
-  epoch_context_.physics = from_wire(start_.run().physics());
-  epoch_context_.start = from_wire(start_.version());
-  if (!epoch_context_.layout(step)->decomposition) throw DataError("a run came without slices");
-  pipeline_ = std::make_unique<Pipeline>(epoch_context_, parts_.local_domain, parts_.store_worker, parts_.auditor, step,
-                                         start_, [this](pb::Up up) { report(std::move(up)); });
-  for (auto& early : std::exchange(early_work_, {})) dispatch(early.first, std::move(early.second));
+  const Worker::Parts parts{epoch_context_, parts_.local_domain, parts_.store_worker, parts_.auditor,
+                            std::bind_front(&Session::report, this)};
+  worker_ = std::make_unique<Worker>(parts, step_plan, std::move(layout));
+  for (auto& [from, message] : std::exchange(early_work_, {})) worker_->runner().receive(from, std::move(message));
 }
 
 // A child that was in the plan before gets the changes. One that is new gets everything.
@@ -206,10 +194,10 @@ bool Session::has_left(ServerId server) const {
          std::none_of(epoch_context_.layouts.begin(), epoch_context_.layouts.end(), includes);
 }
 
-void Session::report(pb::Up up) {
+void Session::report(pb::Report report) {
   if (closed_) return;
   try {
-    relay_.receive(parts_.context.self, std::move(up));
+    relay_.receive(parts_.context.self, std::move(report));
   } catch (const DataError&) {
     fail(std::current_exception());
   }
@@ -218,7 +206,7 @@ void Session::report(pb::Up up) {
 void Session::take_append(pb::Append append) {
   const Step step{append.step()};
   const SharedLayout layout = epoch_context_.layout(step);
-  if (!layout || (pipeline_ && pipeline_->unreported() < step) ||
+  if (!layout || (worker_ && worker_->runner().unreported() < step) ||
       Epoch{(append.has_config() ? append.config() : *parts_.metadata.config()).epoch()} != epoch()) {
     throw DataError("an append came out of turn");
   }
@@ -229,7 +217,6 @@ void Session::take_append(pb::Append append) {
 
   // Everything before this step is stored, so its plans are done with.
   epoch_context_.layouts.erase(epoch_context_.layouts.begin(), epoch_context_.layouts.find(step));
-  epoch_context_.preview_shares.erase(epoch_context_.preview_shares.begin(), epoch_context_.preview_shares.find(step));
   watch_neighbours();
 
   pb::MetadataRecord news;
@@ -240,15 +227,14 @@ void Session::take_append(pb::Append append) {
   parts_.metadata.learn(std::move(news));
   parts_.metadata.mark_complete();
 
-  pb::Up up;
-  up.set_phase(pb::Up::ACKED);
-  up.set_step(append.step());
-  up.set_round(append.number());
-  *up.add_disks() = parts_.store_worker.disk_report();
+  pb::Report acked;
+  acked.set_step(append.step());
+  acked.mutable_acked()->set_number(append.number());
+  *acked.mutable_acked()->add_disks() = parts_.store_worker.disk_report();
   uncommitted_ = std::move(append);
-  parts_.metadata.save(lifetime_.guard([this, up] {
+  parts_.metadata.save(lifetime_.guard([this, acked] {
     handlers_.accepted();
-    report(up);
+    report(acked);
   }));
 }
 
@@ -262,12 +248,12 @@ void Session::mark_committed(uint64_t number, bool pass_on) {
     epoch_context_.links.send(epoch_context_.layout({append.step()})->children, Lane::step, message);
   }
   confirmed_ = true;
-  if (pipeline_ && append.has_stored()) pipeline_->mark_committed({append.stored().step()});
+  if (worker_ && append.has_stored()) worker_->runner().mark_committed({append.stored().step()});
   handlers_.committed(append);
 }
 
 void Session::stored() {
-  if (pipeline_) pipeline_->stored();
+  if (worker_) worker_->runner().stored();
 }
 
 void Session::fail(const std::exception_ptr& failure) {
@@ -279,9 +265,11 @@ void Session::fail(const std::exception_ptr& failure) {
     failure_report.set_stuck(error.what());
   } catch (const DiskError&) {
     return handlers_.disk_failed(failure);
+  } catch (const NoRoomError& error) {
+    failure_report.set_no_room_for(error.count);
   } catch (const OffGridError& error) {
     failure_report.set_off_grid(error.what());
-    failure_report.set_step(pipeline_->step().value);
+    failure_report.set_step(worker_->runner().step().value);
   } catch (const Error& error) {
     spdlog::warn("This epoch cannot go on: {}", error.what());
     parts_.context.event("epoch stuck");
@@ -313,8 +301,8 @@ void Session::close() {
   pb::Datagram datagram;
   datagram.set_close(epoch().value);
   for (const ServerId child : children) parts_.context.notify(child, datagram);
-  // The pipeline may be further up the stack.
-  parts_.context.clock.after({}, lifetime_.guard([this] { pipeline_.reset(); }));
+  // A call to the worker may be further up the stack.
+  parts_.context.clock.after({}, lifetime_.guard([this] { worker_.reset(); }));
 }
 
 void Session::hangup(ServerId server) {
@@ -325,7 +313,7 @@ void Session::tick(bool was_paused) {
   if (closed_) return;
   report_delays(was_paused);
 
-  if (pipeline_ && pipeline_->overdue(was_paused)) failure_reports_.mention_overdue(pipeline_->step());
+  if (worker_ && worker_->overdue(was_paused)) failure_reports_.mention_overdue(worker_->runner().step());
   // If the leader cannot hear this one, it will hear of this server's silence.
   if (failure_reports_.unheard()) close();
 }

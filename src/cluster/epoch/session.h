@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "cluster/epoch/failure_reports.h"
-#include "cluster/epoch/pipeline.h"
 #include "cluster/epoch/relay.h"
+#include "cluster/epoch/worker.h"
 #include "cluster/health/step_pace.h"
 #include "cluster/server/metadata_log.h"
 
@@ -19,7 +19,7 @@ class Session {
   struct Handlers {
     Task accepted;                                     // An append is on this server's disk.
     std::function<void(const pb::Append&)> committed;  // It is on everyone's.
-    std::function<void(pb::Up)> top;                   // For the leader.
+    std::function<void(pb::Report)> top;               // For the leader.
     std::function<void(const std::exception_ptr&)> disk_failed;
   };
   struct Parts {
@@ -60,7 +60,7 @@ class Session {
   void dispatch(ServerId from, pb::Message message, SharedBytes payload = nullptr);
   void take_plans();
   void take_plan(const pb::StepPlan& step_plan);
-  void begin(Step step);
+  void begin(const pb::StepPlan& step_plan, SharedLayout layout);
   void pass_on(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
   void take_append(pb::Append append);
   void mark_committed(uint64_t number, bool pass_on);
@@ -68,7 +68,7 @@ class Session {
   void watch_neighbours();
   bool has_left(ServerId server) const;
   void report_delays(bool was_paused);
-  void report(pb::Up up);
+  void report(pb::Report report);
 
   Parts parts_;
   const ServerId leader_;
@@ -76,13 +76,13 @@ class Session {
   EpochContext epoch_context_;
   Relay relay_;
   FailureReports failure_reports_;
-  std::unique_ptr<Pipeline> pipeline_;
+  std::unique_ptr<Worker> worker_;  // Null unless the epoch has a run to compute.
 
   pb::StepPlan::Start start_;
   BlockedReason blocked_reason_;
   std::map<ServerId, pb::Contact> contacts_;
   std::map<Step, pb::StepPlan> early_plans_;
-  std::vector<std::pair<ServerId, pb::Message>> early_work_;  // What came before the first plan.
+  std::vector<std::pair<ServerId, pb::StepMessage>> early_work_;  // What came before the first plan.
   std::optional<pb::Append> uncommitted_;
   std::shared_ptr<const Plan> committed_plan_;
   Instant opened_{};

@@ -145,8 +145,7 @@ void Leader::announce(Planned planned) {
     leader_epoch.coordinator = std::make_unique<StepCoordinator>(
         StepCoordinator::Parts{context_, parts_.metadata, session, *leader_epoch.replicator, *leader_epoch.committer,
                                leader_epoch.participants, planner_,
-                               [this](const Plan& current) { return next_worker_set(current); },
-                               std::bind_front(&Leader::overflow, this)},
+                               [this](const Plan& current) { return next_worker_set(current); }},
         start, std::move(planned));
   }
   for (const auto& entry : std::map(requests_)) carry_out(entry.second);
@@ -199,6 +198,8 @@ void Leader::take(ServerId from, const pb::FailureReport& failure_report) {
   } else if (failure_report.has_off_grid()) {
     if (leader_epoch_->coordinator)
       leader_epoch_->coordinator->fail_at({failure_report.step()}, failure_report.off_grid());
+  } else if (failure_report.has_no_room_for()) {
+    overflow(from, failure_report.no_room_for());
   } else if (failure_report.has_overdue()) {
     leader_epoch_->stragglers.add(from, {failure_report.step()}, context_.now());
   } else if (failure_report.has_stuck()) {
@@ -266,11 +267,11 @@ bool Leader::transfer_leadership(const pb::Relief& relief, const Participants& p
   return true;
 }
 
-void Leader::take(pb::Up report) {
+void Leader::take(pb::Report report) {
   if (ending_ || !leader_epoch_->replicator) return;
-  if (report.phase() == pb::Up::ACKED) {
-    for (const pb::DiskReport& disk : report.disks()) disks_.take(disk);
-    leader_epoch_->replicator->acked(report.round());
+  if (report.has_acked()) {
+    for (const pb::DiskReport& disk : report.acked().disks()) disks_.take(disk);
+    leader_epoch_->replicator->acked(report.acked().number());
   } else if (leader_epoch_->coordinator) {
     leader_epoch_->coordinator->take(std::move(report));
   }

@@ -36,7 +36,7 @@ class Leader {
   void take(ServerId from, const pb::FailureReport& failure_report);
   void take(ServerId from, pb::Delays delays);
   void take(const pb::Request& request);
-  void take(pb::Up report);
+  void take(pb::Report report);
   // A dispute about some forces, or the verdict on it.
   void take(pb::Audit audit);
   void tick(bool was_paused);

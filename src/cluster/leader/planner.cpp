@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "cluster/common/layout.h"
-#include "cluster/common/plan_wire.h"
 #include "dynamics/model.h"
+#include "run/layout.h"
+#include "run/plan_wire.h"
 #include "store/wire.h"
 
 namespace driftwell {

@@ -30,10 +30,10 @@ struct Planned {
   bool wants_preview = false;                // For the next plan. It outlasts step_plan, which is given away when sent.
 };
 
-// The LOADS report of a step, and the plan that it ran under.
+// The loads of a step, and the plan that it ran under.
 struct Observation {
   std::shared_ptr<const Plan> plan;
-  pb::Up loads;
+  pb::Report::Loads loads;
 };
 
 class Planner {

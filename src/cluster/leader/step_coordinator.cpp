@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "dynamics/diagnostics.h"
+#include "run/reports.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -86,6 +87,13 @@ void StepCoordinator::announce(Planned planned) {
     step_plan.add_newcomers(entry.first);
     *step_plan.add_contacts() = contact_of(parts_.participants.at(entry.first));
   }
+  add_groups(*planned.plan, step_plan);
+  for (const auto& [server, allowance] : planned.allowances) {
+    pb::StepPlan::Allowance& wire = *step_plan.add_allowances();
+    wire.set_server(server);
+    wire.set_count(static_cast<float>(allowance.count));
+    wire.set_memory_bytes(allowance.memory_bytes);
+  }
   parts_.session.announce(std::move(message));
 
   if (planned.counts.empty()) {
@@ -94,41 +102,37 @@ void StepCoordinator::announce(Planned planned) {
   }
   latest_ = std::move(planned);
   plans_[planned_] = latest_.plan;
-  allowances_[planned_] = std::move(latest_.allowances);
   proceed();
 }
 
-void StepCoordinator::take(pb::Up report) {
+// The servers learn of a change of membership at different times, so each step is told which groups it uses.
+void StepCoordinator::add_groups(const Plan& plan, pb::StepPlan& step_plan) const {
+  std::set<ServerId> left_out;
+  for (const auto& entry : plan.parents) left_out.insert(entry.first);
+  for (const net::Group& group : parts_.context.net.overlay.topology().groups()) {
+    step_plan.add_groups()->mutable_servers()->Add(group.begin(), group.end());
+    for (const ServerId server : group) left_out.erase(server);
+  }
+  if (step_plan.groups().empty()) step_plan.add_groups();
+  step_plan.mutable_groups()->rbegin()->mutable_servers()->Add(left_out.begin(), left_out.end());
+}
+
+void StepCoordinator::take(pb::Report report) {
   const Step step{report.step()};
-  if (report.phase() == pb::Up::MIGRATION_COUNTS) return answer_migration_counts(std::move(report));
-  if (latest_.wants_preview && step == planned_ && report.phase() == pb::Up::LOADS) {
+  if (latest_.wants_preview && step == planned_ && report.has_loads()) {
     parts_.context.event("step previewed");
-    previews_.assign(report.previews().begin(), report.previews().end());
+    previews_.assign(report.loads().previews().begin(), report.loads().previews().end());
     if (step == start_.step) return proceed();
   }
   if (!plans_.contains(step)) throw DataError("a report came for no step");
-  (report.phase() == pb::Up::LOADS ? loads_ : stored_)[step] = std::move(report);
+  if (report.has_loads()) loads_[step] = std::move(*report.mutable_loads());
+  if (report.has_stored()) stored_[step] = std::move(*report.mutable_stored());
   while (auto loads = loads_.extract(observed_ + 1)) {
     observed_ = observed_ + 1;
     observations_.push_back({plans_.at(observed_), std::move(loads.mapped())});
   }
   proceed();
   check_stored();
-}
-
-// Large batches of migrants wait for the answer, so without one nobody is sent what it has no room for.
-void StepCoordinator::answer_migration_counts(pb::Up migration_counts) {
-  const auto allowances = allowances_.extract({migration_counts.step()});
-  if (!allowances) throw DataError("a count of migrants came for no step");
-  for (const auto& [server, allowance] : allowances.mapped()) {
-    const uint64_t kept = (*migration_counts.mutable_kept())[server];
-    const uint64_t arrivals = (*migration_counts.mutable_arrivals())[server];
-    if (!allowance.admits(kept, arrivals)) return parts_.overflow(server, kept + arrivals);
-  }
-  pb::Message message;
-  message.mutable_down()->set_step(migration_counts.step());
-  message.mutable_down()->mutable_batches()->swap(*migration_counts.mutable_batches());
-  parts_.session.announce(std::move(message));
 }
 
 // A step waits for its loads too, as relays forget its plan once it is committed.
@@ -145,7 +149,7 @@ void StepCoordinator::check_stored() {
   }
 }
 
-bool StepCoordinator::verify(Step step, const pb::Up& report, std::optional<pb::Commit>& commit) {
+bool StepCoordinator::verify(Step step, const pb::Report::Stored& report, std::optional<pb::Commit>& commit) {
   const Tally tally = from_wire(report.tally());
   if (last_tally_ && (tally.count != last_tally_->count || tally.identity != last_tally_->identity)) {
     throw DataError("step {} does not hold the same particles as the step before, and is not committed", step.value);
@@ -170,8 +174,7 @@ bool StepCoordinator::verify(Step step, const pb::Up& report, std::optional<pb::
   if (step != start_.step) describe(Diagnostics::decode(report.diagnostics()).result(physics_), *commit);
   commit->set_interval_s(seconds(parts_.context.now() - last_progress_));
   commit->set_epoch(parts_.session.epoch().value);
-  *commit->mutable_costs() = report.costs();
-  for (auto& phase : *commit->mutable_costs()->mutable_seconds()) phase.second /= std::max(report.workers(), 1U);
+  *commit->mutable_costs() = mean_costs(report);
   return true;
 }
 

@@ -21,14 +21,12 @@ class StepCoordinator {
     std::shared_ptr<Planner> planner;
     // The servers for the plan after `current`.
     std::function<WorkerSet(const Plan& current)> worker_set;
-    // The step under way cannot go on, as this server would get too many particles.
-    std::function<void(ServerId, uint64_t count)> overflow;
   };
   // The opening plan has been announced.
   StepCoordinator(Parts parts, Version start, Planned opening);
 
-  // A whole pool's MIGRATION_COUNTS, LOADS or STORED. Throws DataError.
-  void take(pb::Up report);
+  // A whole pool's loads of a step, or its word that the step is stored. Throws DataError.
+  void take(pb::Report report);
   // Plans the next step if it is due. Call it whenever anything changes.
   void proceed();
 
@@ -55,10 +53,10 @@ class StepCoordinator {
 
  private:
   void announce(Planned planned);
-  void answer_migration_counts(pb::Up migration_counts);
+  void add_groups(const Plan& plan, pb::StepPlan& step_plan) const;
   void check_stored();
   // Returns whether the step is sound, and fills in `commit` if it is a new one.
-  bool verify(Step step, const pb::Up& report, std::optional<pb::Commit>& commit);
+  bool verify(Step step, const pb::Report::Stored& report, std::optional<pb::Commit>& commit);
   void fail_run(const std::string& why);
 
   Parts parts_;
@@ -72,11 +70,10 @@ class StepCoordinator {
   bool waiting_for_room_ = false;
   std::optional<std::pair<Step, std::string>> fail_at_;
 
-  std::map<Step, std::shared_ptr<const Plan>> plans_;         // Until the step is checked.
-  std::map<Step, std::map<ServerId, Allowance>> allowances_;  // Until the step's count of migrants comes.
-  std::vector<Bytes> previews_;                               // Of the step after the newest planned.
-  std::map<Step, pb::Up> loads_;
-  std::map<Step, pb::Up> stored_;
+  std::map<Step, std::shared_ptr<const Plan>> plans_;  // Until the step is checked.
+  std::vector<Bytes> previews_;                        // Of the step after the newest planned.
+  std::map<Step, pb::Report::Loads> loads_;
+  std::map<Step, pb::Report::Stored> stored_;
   std::vector<Observation> observations_;
   Step observed_;  // The loads of all steps up to this one have come.
   Step checked_;   // The next step to check.

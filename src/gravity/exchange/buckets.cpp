@@ -5,62 +5,88 @@
 
 namespace driftwell::fmm {
 
-Buckets::Buckets(const Rules& rules, const Domain& domain, Workspace& workspace)
+Buckets::Buckets(const Rules& rules, const Domain& domain, std::span<const uint64_t> least_counts, Workspace& workspace)
     : rules_(rules),
       domain_(domain),
       workspace_(workspace),
-      sorted_(sort_into_key_runs(rules, domain, workspace.sort)) {
+      sorted_(sort_into_key_runs(rules, domain, workspace.sort)),
+      claims_(make_claims(domain, sorted_.key_runs)) {
   buckets_.reserve(sorted_.key_runs.size());
   for (const KeyRun& key_run : sorted_.key_runs) buckets_.push_back({key_run});
+  const Neighbours neighbours = find_neighbours(domain, least_counts);
+  counts_hold_ = neighbours.counts_hold;
+  for (const ServerId neighbour : neighbours.servers) borders_[neighbour];
+  if (borders_.empty()) join_shared_buckets();
 }
 
-std::vector<ForcePass::CellMessage> Buckets::share(std::span<const SharedBucket> shared) {
-  std::vector<ForcePass::CellMessage> cell_messages;
+std::vector<ForcePass::CellMessage> Buckets::border_messages() const {
+  std::vector<ForcePass::CellMessage> messages;
+  for (const auto& entry : borders_) messages.push_back({entry.first});
+  deal(messages.size(), [&](size_t i) { messages[i].bytes = border_message(messages[i].to).encode(); });
+  return messages;
+}
+
+BorderMessage Buckets::border_message(ServerId neighbour) const {
+  BorderMessage message{counts_hold_, claims_};
+  for (const KeyRun& key_run : key_runs_near(domain_, sorted_.key_runs, neighbour)) {
+    message.ghost_runs.push_back({key_run.name, key_run.end - key_run.begin});
+    for (const uint32_t slot : slots({key_run})) {
+      const Domain::Place place = domain_.locate(slot);
+      const Particles& from = place.particles;
+      message.ghosts.push_back(
+          {from.id[place.index], from.type[place.index], from.mass[place.index], place.position()});
+    }
+  }
+  return message;
+}
+
+void Buckets::receive_border(ServerId from, ByteView bytes) {
+  const auto border = borders_.find(from);
+  if (border == borders_.end() || border->second) throw DataError("a message about a border was not awaited");
+  border->second = BorderMessage::decode(bytes);
+  counts_hold_ &= border->second->counts_hold;
+  const auto has_come = [](const auto& entry) { return entry.second.has_value(); };
+  if (counts_hold_ && std::all_of(borders_.begin(), borders_.end(), has_come)) join_shared_buckets();
+}
+
+void Buckets::join_shared_buckets() {
+  std::vector<Claim> claims = claims_;
+  for (const auto& entry : borders_) {
+    claims.insert(claims.end(), entry.second->claims.begin(), entry.second->claims.end());
+  }
   std::vector<Bucket> joined;
   joined.reserve(buckets_.size());
   auto next = buckets_.begin();
-  for (const SharedBucket& whole : shared) {
-    for (; next != buckets_.end() && next->own.name.first < whole.name.first; ++next)
+  for (const Claim& shared : find_shared_buckets(std::move(claims))) {
+    for (; next != buckets_.end() && next->own.name.first < shared.name.first; ++next) {
       joined.push_back(std::move(*next));
+    }
     const auto first = next;
-    while (next != buckets_.end() && whole.name.contains(next->own.name) && !next->own.is_bucket) ++next;
-    if (next == first) throw DataError("the count round names a shared bucket that this server has no part of");
+    while (next != buckets_.end() && shared.name.contains(next->own.name) && !next->own.is_bucket) ++next;
+    if (next == first) continue;  // It is shared between the neighbours.
 
-    Bucket& bucket = joined.emplace_back(Bucket{{whole.name, first->own.begin, (next - 1)->own.end}, {}, whole.owners});
-    std::erase(bucket.awaited, domain_.self());
-    const Bytes part = bucket.awaited.empty() ? Bytes() : encode_part(bucket);
-    for (const ServerId owner : bucket.awaited) cell_messages.push_back({owner, part});
+    const Bucket& bucket =
+        joined.emplace_back(Bucket{{shared.name, first->own.begin, (next - 1)->own.end}, ghosts_in(shared.name)});
+    if (slots(bucket).size() + bucket.ghosts.size() != shared.count) {
+      throw DataError("the parts of a shared bucket do not add up");
+    }
   }
   std::move(next, buckets_.end(), std::back_inserter(joined));
   buckets_ = std::move(joined);
-  shared_ = true;
-  return cell_messages;
+  borders_known_ = true;
 }
 
-Bytes Buckets::encode_part(const Bucket& bucket) const {
-  Particles part;
-  part.reserve(slots(bucket).size());
-  for (const uint32_t slot : slots(bucket)) {
-    const Domain::Place place = domain_.locate(slot);
-    const Particles& from = place.particles;
-    part.push_back({from.id[place.index], from.type[place.index], from.mass[place.index], place.position()});
+std::vector<Particle> Buckets::ghosts_in(const Prefix& node) const {
+  std::vector<Particle> ghosts;
+  for (const auto& entry : borders_) {
+    size_t first = 0;
+    for (const Claim& run : entry.second->ghost_runs) {
+      const size_t count = node.contains(run.name) ? run.count : 0;
+      for (size_t i = 0; i < count; ++i) ghosts.push_back(entry.second->ghosts.get(first + i));
+      first += run.count;
+    }
   }
-  BitWriter writer = start_message(Message::bucket_part);
-  writer.put_name(bucket.own.name);
-  return writer.take() + pack(part);
-}
-
-void Buckets::receive_part(ServerId from, ByteView bytes) {
-  BitReader reader = open_message(bytes, Message::bucket_part);
-  const Prefix name = reader.get_name();
-  const Particles part = unpack(reader.rest());
-  const auto bucket =
-      std::partition_point(buckets_.begin(), buckets_.end(), [&](const Bucket& b) { return b.own.name < name; });
-  if (bucket == buckets_.end() || bucket->own.name != name || part.size() + bucket->ghosts.size() > kBucketSize ||
-      std::erase(bucket->awaited, from) == 0) {
-    throw DataError("a part of a bucket came that was not awaited");
-  }
-  for (size_t i = 0; i < part.size(); ++i) bucket->ghosts.push_back(part.get(i));
+  return ghosts;
 }
 
 bool Buckets::build(size_t particles) {
@@ -68,13 +94,13 @@ bool Buckets::build(size_t particles) {
   size_t taken = 0;
   auto next = buckets_.begin();
   for (; next != buckets_.end() && taken < particles; ++next) {
-    if (next->summary || !(shared_ || next->own.is_bucket) || !next->awaited.empty()) continue;
+    if (next->summary || !(borders_known_ || next->own.is_bucket)) continue;
     batch.push_back(&*next);
     taken += slots(*next).size() + next->ghosts.size();
   }
   deal(batch.size(), [&](size_t i) { build_one(*batch[i]); });
   built_ += batch.size();
-  return next != buckets_.end();
+  return next != buckets_.end() && !complete();
 }
 
 void Buckets::load_staged(const Bucket& bucket, BucketParticles& particles) const {
@@ -129,6 +155,11 @@ void Buckets::build_one(Bucket& bucket) const {
   const QuantizedBox quantized_box =
       QuantizedBox::around(separation(root.centre, tree.box.low), separation(root.centre, tree.box.high), root.radius);
   bucket.summary = {bucket.own.name, count, quantized_box, root};
+  if (bucket.ghosts.empty()) bucket.box = tree.box;
+  for (size_t i = 0; !bucket.ghosts.empty() && i < own.size(); ++i) {
+    const GridVector position{particles.position[0][i], particles.position[1][i], particles.position[2][i]};
+    bucket.box += {position, position};
+  }
 }
 
 }  // namespace driftwell::fmm

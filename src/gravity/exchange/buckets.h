@@ -2,9 +2,10 @@
 // owner of a shared bucket gets all of its particles, and builds and walks it whole.
 #pragma once
 
+#include <map>
 #include <vector>
 
-#include "gravity/exchange/count_round.h"
+#include "gravity/exchange/borders.h"
 #include "gravity/exchange/top_tree.h"
 #include "gravity/workspace.h"
 
@@ -14,24 +15,23 @@ class Buckets {
  public:
   struct Bucket {
     KeyRun own;
-    std::vector<Particle> ghosts;
-    std::vector<ServerId> awaited;   // The owners whose particles have not come yet.
+    std::vector<Particle> ghosts;    // The particles that other servers have in it.
     std::optional<Summary> summary;  // Once built.
+    GridBox box;                     // Once built: around this server's own particles.
   };
 
-  // Sorts the particles.
-  Buckets(const Rules& rules, const Domain& domain, Workspace& workspace);
+  // Sorts the particles. See `find_neighbours` for `least_counts`.
+  Buckets(const Rules& rules, const Domain& domain, std::span<const uint64_t> least_counts, Workspace& workspace);
 
-  std::vector<Claim> claims() const { return make_claims(domain_, sorted_.key_runs); }
-
-  // Takes the result of the count round, and returns this server's parts of shared buckets for their other owners.
-  std::vector<ForcePass::CellMessage> share(std::span<const SharedBucket> shared);
-  // After `share`.
-  void receive_part(ServerId from, ByteView bytes);
+  // One message for each neighbour.
+  std::vector<ForcePass::CellMessage> border_messages() const;
+  void receive_border(ServerId from, ByteView bytes);
+  // This server or a neighbour has fewer particles than was assumed, so the buckets cannot be known.
+  bool failed() const { return !counts_hold_; }
 
   // Builds buckets of about this many particles in all. Returns whether more could be built now.
   bool build(size_t particles);
-  bool complete() const { return shared_ && built_ == buckets_.size(); }
+  bool complete() const { return borders_known_ && built_ == buckets_.size(); }
 
   // In the order of the curve.
   std::span<const Bucket> all() const { return buckets_; }
@@ -40,7 +40,9 @@ class Buckets {
   }
 
  private:
-  Bytes encode_part(const Bucket& bucket) const;
+  BorderMessage border_message(ServerId neighbour) const;
+  void join_shared_buckets();
+  std::vector<Particle> ghosts_in(const Prefix& node) const;
   void load_staged(const Bucket& bucket, BucketParticles& particles) const;
   void load_originals(const Bucket& bucket, BucketParticles& particles) const;
   void build_one(Bucket& bucket) const;
@@ -49,9 +51,12 @@ class Buckets {
   const Domain& domain_;
   Workspace& workspace_;
   SortedParticles sorted_;
-  std::vector<Bucket> buckets_;  // One for each key run, until the count round joins some.
+  std::vector<Claim> claims_;
+  std::map<ServerId, std::optional<BorderMessage>> borders_;  // For each neighbour, its message once that has come.
+  bool counts_hold_;
+  bool borders_known_ = false;
+  std::vector<Bucket> buckets_;  // One for each key run, until those of shared buckets are joined.
   size_t built_ = 0;
-  bool shared_ = false;
 };
 
 }  // namespace driftwell::fmm

@@ -86,6 +86,20 @@ Target Target::get(BitReader& reader) {
           QuantizedBox::get(reader), reader.get_float()};
 }
 
+Bytes encode_targets(std::span<const Target> targets) {
+  BitWriter writer = start_message(Message::targets);
+  writer.put_number(targets.size());
+  for (const Target& target : targets) target.put(writer);
+  return writer.take();
+}
+
+std::vector<Target> decode_targets(ByteView bytes) {
+  BitReader reader = open_message(bytes, Message::targets);
+  std::vector<Target> targets(reader.get_count());
+  for (Target& target : targets) target = Target::get(reader);
+  return targets;
+}
+
 size_t branch_nodes_within(const TopTree::Node& node, std::span<const uint32_t> branch_nodes) {
   return std::lower_bound(branch_nodes.begin(), branch_nodes.end(), node.end_branch_node) -
          std::lower_bound(branch_nodes.begin(), branch_nodes.end(), node.first_branch_node);

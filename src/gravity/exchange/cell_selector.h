@@ -1,5 +1,5 @@
-// Foretells which cells a server's walk will open, from a rough description of its targets. A wrong cell selection
-// costs bytes or one more request, and never changes a force.
+// Predicts which cells a server's walk will open, from a rough description of its targets. A wrong prediction costs
+// bytes or one more request, and never changes a force.
 #pragma once
 
 #include <span>
@@ -26,6 +26,9 @@ struct Target {
   void put(BitWriter& writer) const;
   static Target get(BitReader& reader);
 };
+
+Bytes encode_targets(std::span<const Target> targets);
+std::vector<Target> decode_targets(ByteView bytes);  // Throws DataError.
 
 // Describes the walk for some of the branch nodes of a tree, given in rising order. Nodes of at most `region_size`
 // particles that hold only such branch nodes are not described in more detail.

@@ -1,5 +1,5 @@
-// Chooses the nodes that a server sends up the relay tree. Whoever has to open one of them must ask the server itself,
-// so finer ones mean fewer peers for everyone, and more bytes through the root.
+// Chooses the nodes that a server publishes as its part of the top of the tree. Whoever has to open one of them must
+// ask the server itself, so finer nodes mean fewer peers for everyone, and larger summaries.
 #pragma once
 
 #include <vector>

@@ -35,7 +35,7 @@ void attach(const Cell& stub, const Cell& whole) {
   whole.is_leaf ? void(cell.leaf = whole.leaf) : void(cell.children = whole.children);
 }
 
-// One part of a reply: subtrees, as deep as they are asked for or cell selection.
+// One part of a reply: subtrees, as deep as they are asked for or predicted to be opened.
 class PartWriter {
  public:
   PartWriter(const Rules& rules, const TopTree& top, std::span<const Target> targets)

@@ -1,8 +1,9 @@
 // Fetches the cells that a server's walk needs from the servers that keep them, and serves its own to others.
 //
-// The first request to each peer describes the targets near it, and the peer sends all that it cell selections they
-// will open. What the walk still finds hollow is asked for in small follow-ups. One request to a peer is open at a
-// time. A node of the top tree is asked for by its name, and a lower cell by the handle under which its owner sent it.
+// The first request to each peer describes the targets near it, and the peer sends all the cells that it predicts they
+// will open. A stub is a cell without what lies below it. Stubs that the walk still has to open are asked for in small
+// follow-ups. One request to a peer is open at a time. A node of the top tree is asked for by its name, and a lower
+// cell by the handle under which its owner sent it.
 #pragma once
 
 #include <tbb/concurrent_vector.h>
@@ -28,7 +29,7 @@ class RemoteCells {
 
   // Asks for what the walk for these branch nodes of the top tree is likely to need.
   void foresee(std::span<const uint32_t> own_branch_nodes);
-  // Asks for a hollow cell, and this many levels below it.
+  // Asks for a stub, and this many levels below it.
   void want(const Cell& cell, int levels);
 
   // Answers requests, and fills in the cells that replies bring.
@@ -45,7 +46,7 @@ class RemoteCells {
     Request next;
     std::vector<const Cell*> awaited;
 
-    std::vector<const Cell*> lent;  // The hollow cells sent to it, by handle.
+    std::vector<const Cell*> lent;  // The stubs sent to it, by handle.
   };
 
   Bytes encode(const Request& request) const;

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "gravity/exchange/cell_codec.h"
+#include "gravity/threads.h"
 
 namespace driftwell::fmm {
 namespace {
@@ -72,6 +73,14 @@ std::vector<Summary> decode_summaries(ByteView bytes) {
   return summaries;
 }
 
+std::vector<Summary> decode_summaries(std::span<const Bytes> messages) {
+  std::vector<std::vector<Summary>> parts(messages.size());
+  deal(messages.size(), [&](size_t i) { parts[i] = decode_summaries(messages[i]); });
+  std::vector<Summary> all;
+  for (const std::vector<Summary>& part : parts) all.insert(all.end(), part.begin(), part.end());
+  return all;
+}
+
 void sort_summaries(std::vector<Summary>& summaries) {
   std::vector<uint32_t> order(summaries.size());
   std::iota(order.begin(), order.end(), 0);
@@ -123,7 +132,7 @@ void TopTree::build(uint32_t index, std::span<const Summary> branch_nodes, uint3
   join(index);
 }
 
-// The radius is the lesser of two bounds: from the children's spheres, and from the corners of their quantized boxs.
+// The radius is the lesser of two bounds: from the children's spheres, and from the corners of their boxes.
 void TopTree::join(uint32_t index) {
   Node& node = nodes_[index];
   Cell& cell = make_parent(&cells_[node.children], &cells_[index]);

@@ -33,6 +33,8 @@ struct Summary {
 // `sender` stands in where there is no owner.
 Bytes encode_summaries(std::span<const Summary> summaries, ServerId sender);
 std::vector<Summary> decode_summaries(ByteView bytes);
+// Those of several messages, one after another.
+std::vector<Summary> decode_summaries(std::span<const Bytes> messages);
 
 // Puts them in the order of the curve. Of several with one name, the first stays. Throws DataError if others overlap.
 void sort_summaries(std::vector<Summary>& summaries);
@@ -57,6 +59,7 @@ class TopTree {
   const Node& node(uint32_t index) const { return nodes_[index]; }
   const Cell& cell(uint32_t index) const { return cells_[index]; }
   const Node& branch_node(uint32_t branch_node) const { return nodes_[branch_nodes_[branch_node]]; }
+  uint32_t index_of_branch_node(uint32_t branch_node) const { return branch_nodes_[branch_node]; }
   uint64_t count() const { return nodes_[kRoot].count; }
   Summary summary(uint32_t index) const;
 

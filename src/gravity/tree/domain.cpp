@@ -34,4 +34,10 @@ bool Domain::contains(const Prefix& node) const {
   return true;
 }
 
+bool Domain::overlaps(const Prefix& node, ServerId server) const {
+  const auto first = owners().begin() + static_cast<ptrdiff_t>(cuts().range_of(node.first));
+  const auto end = owners().begin() + static_cast<ptrdiff_t>(cuts().range_of(node.last()) + 1);
+  return std::find(first, end, server) != end;
+}
+
 }  // namespace driftwell::fmm

@@ -15,11 +15,14 @@ class Domain {
 
   ServerId self() const { return self_; }
   const Cuts& cuts() const { return decomposition_->cuts; }
+  const std::vector<ServerId>& owners() const { return decomposition_->owners; }
   bool is_owner(ServerId server) const;
   const std::vector<OwnedRange>& ranges() const { return owned_; }
 
   // No other server can have a particle in this node.
   bool contains(const Prefix& node) const;
+  // That server could have a particle in this node.
+  bool overlaps(const Prefix& node, ServerId server) const;
 
   // The cuts that have different owners on their two sides.
   std::vector<Key> borders() const;

@@ -1,5 +1,5 @@
 // Sorts one server's particles into key runs: nodes of the tree that hold at most a bucket's worth, and nobody else's.
-// Away from the edges of the domain, each key run is a bucket. Near them the count round decides which belong together.
+// Away from the edges of the domain, each key run is a bucket. Near them, the neighbours' counts decide (borders.h).
 #pragma once
 
 #include <span>

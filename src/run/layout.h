@@ -1,4 +1,4 @@
-// A plan as one server sees it: its slices, its place in the relay tree, and whom each round waits for.
+// A plan as one server sees it: its slices, its place in the relay tree, and whom each report waits for.
 #pragma once
 
 #include <map>
@@ -8,7 +8,7 @@
 
 #include "balance/plan.h"
 #include "gravity/force_pass.h"
-#include "proto/cluster.pb.h"
+#include "proto/step.pb.h"
 
 namespace driftwell {
 
@@ -16,10 +16,12 @@ struct Layout {
   // `drained_owners` own nothing in this plan, but still have the particles of dissolved slices to send.
   Layout(std::shared_ptr<const Plan> plan, ServerId self, const std::set<ServerId>& drained_owners);
 
-  // Who sends this server an Up of this phase: some of its children, and perhaps itself. Sorted.
-  const std::vector<ServerId>& senders(pb::Up::Phase phase) const;
+  // Who sends this server a report of this kind: some of its children, and perhaps itself. Sorted.
+  const std::vector<ServerId>& senders(pb::Report::KindCase kind) const;
   // Null unless this server holds the slice.
   const SlicePlan* find(SliceId slice) const;
+  // Null unless the plan has the slice.
+  const SlicePlan* find_anywhere(SliceId slice) const;
   // Whether `other` owns a slice next to one of this server's.
   bool borders_on(ServerId other) const;
 
@@ -28,14 +30,15 @@ struct Layout {
   ServerId parent = 0;                                 // 0 for the leader.
   std::vector<ServerId> children;
   std::vector<size_t> owned;  // Indices of the plan's slices, which are also its ranges.
-  std::vector<SliceId> held;  // Owned or followed.
-  bool gives = false;
+  std::vector<SliceId> held;  // As their owner or as a backup.
+  // The servers that take part in computing the step: the owners of slices, and the drained owners. Sorted.
+  std::vector<ServerId> workers;
+  bool is_worker = false;
   bool has_drained_owners = false;
 
  private:
   std::map<SliceId, size_t> index_;
-  std::vector<ServerId> migrating_;
-  std::vector<ServerId> working_;
+  std::vector<ServerId> owning_;
   std::vector<ServerId> everyone_;
 };
 

@@ -1,4 +1,4 @@
-#include "cluster/common/plan_wire.h"
+#include "run/plan_wire.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,12 @@
-#include "cluster/server/local_domain.h"
+#include "run/local_domain.h"
 
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
 
-#include "cluster/common/plan_wire.h"
 #include "dynamics/model.h"
+#include "run/plan_wire.h"
+#include "run/reach.h"
 #include "store/base_record.h"
 #include "store/compaction_schedule.h"
 #include "store/wire.h"
@@ -56,6 +57,7 @@ void LocalDomain::clear() {
 
 void LocalDomain::adopt_run(const pb::Run& run) {
   pass_.reset();
+  finished_pass_.reset();
   prepared_.clear();
   staying_.clear();
   if (run.id() != run_.id() || !gravity_) {
@@ -126,26 +128,27 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
   });
   if (generating && !layout.owned.empty()) generate(assignment);
 
-  StepOutput step_output;
+  StepOutput output;
   for (const size_t range : layout.owned) {
     const SlicePlan& plan = layout.plan->slices[range];
     if (!rewind(plan.id, assignment.version)) load(plan.id, assignment.version);
     const SliceInfo& info = slices_.at(plan.id).finished.back();
-    step_output.tally += info.tally;
+    output.tally += info.tally;
 
     std::vector<ServerId> lacking = generating ? holders_of(plan) : std::vector<ServerId>();
     for (auto [fill, end] = fills.equal_range(plan.id); fill != end; ++fill) lacking.push_back(fill->second);
-    if (!lacking.empty()) step_output.deliveries.push_back({{info}, std::move(lacking), true});
+    if (!lacking.empty()) output.deliveries.push_back({{info}, std::move(lacking), true});
   }
-  each_in_parallel(step_output.deliveries.size(), [&](size_t i) {
-    SliceRecord& record = step_output.deliveries[i].record;
+  each_in_parallel(output.deliveries.size(), [&](size_t i) {
+    SliceRecord& record = output.deliveries[i].record;
     record.payload = base_of(slices_.at(record.info.slice).stepper);
   });
-  step_output.preview = preview(assignment);
-  return step_output;
+  output.preview = preview(assignment);
+  return output;
 }
 
-Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
+// Afterwards `slices_` has those that this server drifts: its own, and those of its last step that are dissolved.
+void LocalDomain::take_ownership(const Assignment& assignment) {
   const Layout& layout = *assignment.layout;
   const std::vector<SlicePlan>& plans = layout.plan->slices;
   for (const size_t range : layout.owned) {
@@ -157,13 +160,17 @@ Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
       slices_.emplace(id, Slice{SliceStepper(physics_, {})});
     }
   }
-  // A slice that has passed to another owner is that one's to drift.
   std::erase_if(slices_, [&](const auto& entry) {
-    const auto is_elsewhere = [&](const SlicePlan& plan) { return plan.id == entry.first && plan.owner != self_; };
-    return std::any_of(plans.begin(), plans.end(), is_elsewhere);
+    const SlicePlan* plan = layout.find_anywhere(entry.first);
+    return plan != nullptr && plan->owner != self_;
   });
+}
 
+Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
+  take_ownership(assignment);
+  const Layout& layout = *assignment.layout;
   struct Leaving {
+    SliceId id;
     Slice* slice;
     std::optional<size_t> home;
     std::map<size_t, Particles> by_range;
@@ -173,98 +180,155 @@ Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
     while (slice.finished.size() > 1 && slice.finished.front().version.step < committed) slice.finished.pop_front();
     if (!slice.finished.empty()) slice.stepper.forget(slice.finished.size() - 1);
     const SlicePlan* plan = layout.find(id);
-    leaving.push_back({&slice, plan ? std::optional<size_t>(plan - plans.data()) : std::nullopt});
+    leaving.push_back({id, &slice, plan ? std::optional<size_t>(plan - layout.plan->slices.data()) : std::nullopt});
   }
   each_in_parallel(leaving.size(), [&](size_t i) {
     leaving[i].by_range = leaving[i].slice->stepper.depart(layout.decomposition->cuts, leaving[i].home);
   });
 
-  std::map<size_t, Particles> by_range;
+  std::map<Route, Particles> migrants;
   for (Leaving& each : leaving) {
     each.slice->departures = 0;
-    while (!each.by_range.empty()) {
-      auto group = each.by_range.extract(each.by_range.begin());
-      each.slice->departures += group.mapped().size();
-      const auto placed = by_range.insert(std::move(group));
-      if (!placed.inserted) placed.position->second.append(placed.node.mapped());
+    for (auto& [range, particles] : each.by_range) {
+      each.slice->departures += particles.size();
+      migrants[{range, each.id}] = std::move(particles);
     }
   }
   std::erase_if(slices_, [&](const auto& entry) { return !layout.find(entry.first); });
-  return address(std::move(by_range), assignment);
+  return address(std::move(migrants), assignment);
 }
 
-Departures LocalDomain::address(std::map<size_t, Particles> by_range, const Assignment& assignment) {
+Departures LocalDomain::address(std::map<Route, Particles> migrants, const Assignment& assignment) {
+  const Layout& layout = *assignment.layout;
   Departures departures;
-  for (const auto& entry : slices_) departures.kept += entry.second.stepper.particles().size();
+  std::map<size_t, uint64_t> staying_counts;
   std::vector<std::pair<Particles*, Bytes*>> to_pack;
-  for (auto& [range, particles] : by_range) {
-    const ServerId owner = assignment.layout->decomposition->owners[range];
+  for (auto& [route, particles] : migrants) {
+    const auto range = static_cast<uint32_t>(route.first);
+    const ServerId owner = layout.decomposition->owners[range];
     if (owner == self_) {
-      departures.kept += particles.size();
-      staying_[range] = std::move(particles);
-    } else {
-      pb::Migrants& batch = departures.batches[owner];
-      batch.set_step(assignment.version.step.value);
-      batch.set_count(batch.count() + particles.size());
-      to_pack.emplace_back(&particles, &(*batch.mutable_by_range())[static_cast<uint32_t>(range)]);
+      staying_counts[range] += particles.size();
+      staying_[route] = std::move(particles);
+      continue;
     }
+    departures.leaving[range] += particles.size();
+    pb::Migrants& batch = departures.batches[owner];
+    batch.set_count(batch.count() + particles.size());
+    pb::Migrants::Transfer& transfer = *batch.add_transfers();
+    transfer.set_source_slice(route.second);
+    transfer.set_range(range);
+    to_pack.emplace_back(&particles, transfer.mutable_particles());
   }
   each_in_parallel(to_pack.size(), [&](size_t i) { *to_pack[i].second = pack(std::exchange(*to_pack[i].first, {})); });
+
+  for (const size_t range : layout.owned) {
+    const Slice& slice = slices_.at(layout.plan->slices[range].id);
+    departures.kept += departures.counts.emplace_back(slice.stepper.particles().size() + staying_counts[range]);
+  }
   return departures;
 }
 
-void LocalDomain::arrive(const Assignment& assignment, const std::vector<pb::Migrants>& batches) {
+std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const SharedBatches& batches,
+                                          std::vector<uint64_t> least_counts) {
   pass_.reset();
   const Layout& layout = *assignment.layout;
-  if (layout.owned.empty()) return;
+  struct Source {
+    const Particles* particles = nullptr;
+    const Bytes* packed = nullptr;
+  };
+  std::map<Route, Source> sources;
+  for (const auto& [route, particles] : staying_) sources[route].particles = &particles;
+  for (const auto& batch : batches) {
+    for (const pb::Migrants::Transfer& transfer : batch->transfers()) {
+      const bool is_own = std::binary_search(layout.owned.begin(), layout.owned.end(), transfer.range());
+      if (!is_own) throw DataError("migrants came for a slice of another server");
+      sources.try_emplace({transfer.range(), transfer.source_slice()}, Source{.packed = &transfer.particles()});
+    }
+  }
 
   std::vector<OwnedRange> owned(layout.owned.size());
-  for (const size_t range : layout.owned) staying_[range];
+  std::vector<uint64_t> counts(owned.size());
   each_in_parallel(owned.size(), [&](size_t i) {
     const size_t range = layout.owned[i];
-    Particles arrivals = std::move(staying_.at(range));
-    for (const pb::Migrants& batch : batches) {
-      const auto packed = batch.by_range().find(static_cast<uint32_t>(range));
-      if (packed != batch.by_range().end()) arrivals.append(unpack(packed->second));
+    Particles arrivals;
+    for (auto next = sources.lower_bound({range, 0}); next != sources.end() && next->first.first == range; ++next) {
+      next->second.packed ? arrivals.append(unpack(*next->second.packed)) : arrivals.append(*next->second.particles);
     }
     Slice& slice = slices_.at(layout.plan->slices[range].id);
     slice.arrivals = arrivals.size();
+    slice.stepper.forget_arrivals();
     slice.stepper.arrive(std::move(arrivals));
     owned[i] = {range, &slice.stepper.particles()};
+    counts[i] = slice.stepper.particles().size();
   });
-  staying_.clear();
 
   if (run_.expensive_region() > 0) {
     const auto& owners = layout.decomposition->owners;
     const double share = 1.0 / static_cast<double>(std::set(owners.begin(), owners.end()).size());
     gravity_->set_expensive_region({run_.expensive_region(), share, assignment.version.step});
   }
-  pass_ = gravity_->begin(self_, layout.decomposition, std::move(owned));
+  pass_ = gravity_->begin(self_, layout.decomposition, std::move(owned), std::move(least_counts));
+  return counts;
+}
+
+PassTurn LocalDomain::advance_pass(CellMessages messages) {
+  for (auto& [from, bytes] : messages) pass_->receive_cell_message(from, std::move(bytes));
+  ForcePass::Output output = pass_->advance();
+  return {std::move(output), pass_->stage(), pass_->cost_so_far()};
+}
+
+TreeSummary LocalDomain::summarize(const Assignment& assignment, double reach_margin) const {
+  const Layout& layout = *assignment.layout;
+  const double grid_steps_per_speed = std::abs(physics_.dt) * physics_.grid.velocity_unit / physics_.grid.position_unit;
+  std::vector<GridBox> boxes;
+  for (size_t i = 0; i < layout.owned.size(); ++i) {
+    const SliceStepper& stepper = slices_.at(layout.plan->slices[layout.owned[i]].id).stepper;
+    std::array<double, 3> distances;
+    for (int axis = 0; axis < 3; ++axis) {
+      distances[axis] = reach_margin * grid_steps_per_speed * static_cast<double>(stepper.greatest_speeds()[axis]);
+    }
+    for (const GridBox& box : pass_->boxes(i)) boxes.push_back(widened(box, distances));
+  }
+  return {pass_->summaries(), ranges_touching(layout.decomposition->cuts, boxes)};
+}
+
+void LocalDomain::receive_top(TopOfTree top) {
+  staying_.clear();  // The round will not be repeated.
+  pass_->receive_top(std::move(top.summaries), top.count);
 }
 
 StepOutput LocalDomain::finish(const Assignment& assignment) {
   const Layout& layout = *assignment.layout;
-  StepOutput step_output{.diagnostics = Diagnostics()};
+  struct SliceOutput {
+    SliceLoad load;
+    SliceStepper::Finished finished;
+    std::vector<Delivery> deliveries;
+  };
+  std::vector<SliceOutput> slices(layout.owned.size());
+  each_in_parallel(slices.size(), [&](size_t i) {
+    const SlicePlan& plan = layout.plan->slices[layout.owned[i]];
+    Slice& slice = slices_.at(plan.id);
+    slices[i].load = {plan.id, pass_->profile(i, profile_pieces(*layout.plan)), slice.departures + slice.arrivals};
+    SliceStepper::Finished& finished = slices[i].finished = slice.stepper.finish(pass_->forces(i));
+    slice.finished.push_back({plan.id, assignment.version, plan.from, finished.tally, finished.box});
+    slices[i].deliveries = deliveries(assignment, layout.owned[i], std::move(finished.change));
+  });
 
-  std::vector<SliceStepper::Finished> results(layout.owned.size());
-  const auto plan_of = [&](size_t i) -> const SlicePlan& { return layout.plan->slices[layout.owned[i]]; };
-  for (size_t i = 0; i < results.size(); ++i) {
-    const SliceId id = plan_of(i).id;
-    const uint64_t migrants = slices_.at(id).departures + slices_.at(id).arrivals;
-    step_output.loads.push_back({id, pass_->profile(i, profile_pieces(*layout.plan)), migrants});
+  StepOutput output{.diagnostics = Diagnostics(), .preview = preview(assignment)};
+  for (SliceOutput& slice : slices) {
+    output.loads.push_back(std::move(slice.load));
+    output.tally += slice.finished.tally;
+    *output.diagnostics += slice.finished.diagnostics;
+    std::move(slice.deliveries.begin(), slice.deliveries.end(), std::back_inserter(output.deliveries));
   }
-  each_in_parallel(results.size(),
-                   [&](size_t i) { results[i] = slices_.at(plan_of(i).id).stepper.finish(pass_->forces(i)); });
+  if (assignment.groups.size() > 1) output.targets = pass_->targets();
+  finished_pass_ = std::move(pass_);
+  return output;
+}
 
-  for (size_t i = 0; i < results.size(); ++i) {
-    const SlicePlan& plan = plan_of(i);
-    slices_.at(plan.id).finished.push_back({plan.id, assignment.version, plan.from, results[i].tally, results[i].box});
-    step_output.tally += results[i].tally;
-    *step_output.diagnostics += results[i].diagnostics;
-    deliver(assignment, i, std::move(results[i].change), step_output);
-  }
-  step_output.preview = preview(assignment);
-  return step_output;
+std::vector<ForcePass::CellMessage> LocalDomain::answer_from_finished_pass(CellMessages messages) {
+  for (auto& [from, bytes] : messages) finished_pass_->receive_cell_message(from, std::move(bytes));
+  return finished_pass_->advance().cell_messages;
 }
 
 std::optional<Bytes> LocalDomain::preview(const Assignment& assignment) const {
@@ -278,25 +342,27 @@ std::optional<Bytes> LocalDomain::preview(const Assignment& assignment) const {
 }
 
 // A holder that has the step before gets the change, and any other gets the whole slice. Now and then all get it whole,
-// as a new base: that costs a tenth of their replaying the log. Every server takes its slices in turn in the same few
-// steps, so that the other steps wait for nobody's base.
-void LocalDomain::deliver(const Assignment& assignment, size_t owned, SharedBytes change, StepOutput& step_output) {
-  const SlicePlan& plan = assignment.layout->plan->slices[assignment.layout->owned[owned]];
+// as a new base, which costs a tenth of what replaying the log would. Neighbouring slices take turns in the same few
+// steps on all servers, so that the other steps wait for nobody's base. The turn does not depend on who owns the slice.
+std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size_t range, SharedBytes change) const {
+  const SlicePlan& plan = assignment.layout->plan->slices[range];
   const Slice& slice = slices_.at(plan.id);
   const SlicePlan* before = assignment.previous_layout ? assignment.previous_layout->find(plan.id) : nullptr;
   const uint32_t period =
       steps_between_bases(store_.options().compaction_steps, slice.finished.back().tally.count, slice.arrivals);
-  const bool base_is_due = (assignment.version.step.value + owned) % period == 0;
+  const bool base_is_due = (assignment.version.step.value + range % kSlicesPerServer) % period == 0;
   Delivery changed{{slice.finished.back(), assignment.previous_version, std::move(change)}};
   Delivery whole{.record = {slice.finished.back()}, .fills = !base_is_due};
   for (const ServerId holder : holders_of(plan)) {
     (before && holds(*before, holder) && !base_is_due ? changed : whole).holders.push_back(holder);
   }
-  if (!changed.holders.empty()) step_output.deliveries.push_back(std::move(changed));
+  std::vector<Delivery> result;
+  if (!changed.holders.empty()) result.push_back(std::move(changed));
   if (!whole.holders.empty()) {
-    whole.record.payload = base_of(slice.stepper);
-    step_output.deliveries.push_back(std::move(whole));
+    whole.record.payload = share(pack(slice.stepper.particles()));
+    result.push_back(std::move(whole));
   }
+  return result;
 }
 
 }  // namespace driftwell

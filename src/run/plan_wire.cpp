@@ -1,4 +1,4 @@
-#include "cluster/common/plan_wire.h"
+#include "run/plan_wire.h"
 
 #include <algorithm>
 #include <bit>
@@ -147,6 +147,7 @@ pb::ServerLoad to_wire(const ServerLoad& load) {
   pb::ServerLoad wire;
   wire.set_id(load.id);
   wire.set_busy_s(load.busy_s);
+  wire.set_cpu_s(load.cpu_s);
   for (const SliceLoad& slice : load.slices) {
     pb::ServerLoad::Slice& packed = *wire.add_slices();
     packed.set_id(slice.id);
@@ -183,8 +184,10 @@ std::vector<Key> preview_from_wire(ByteView wire) {
 }
 
 ServerLoad from_wire(const pb::ServerLoad& wire) {
-  if (!std::isfinite(wire.busy_s()) || wire.busy_s() < 0) throw DataError("a load has a senseless time");
-  ServerLoad load{.id = wire.id(), .busy_s = wire.busy_s()};
+  for (const double time_s : {wire.busy_s(), wire.cpu_s()}) {
+    if (!std::isfinite(time_s) || time_s < 0) throw DataError("a load has a senseless time");
+  }
+  ServerLoad load{.id = wire.id(), .busy_s = wire.busy_s(), .cpu_s = wire.cpu_s()};
   for (const pb::ServerLoad::Slice& slice : wire.slices()) load.slices.push_back(slice_load_from_wire(slice));
   return load;
 }

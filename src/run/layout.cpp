@@ -1,4 +1,4 @@
-#include "cluster/common/layout.h"
+#include "run/layout.h"
 
 #include <algorithm>
 
@@ -19,7 +19,7 @@ std::vector<ServerId> branches_with(const Plan& plan, ServerId self, const std::
 }  // namespace
 
 Layout::Layout(std::shared_ptr<const Plan> whole, ServerId self, const std::set<ServerId>& drained_owners)
-    : plan(std::move(whole)), gives(drained_owners.contains(self)), has_drained_owners(!drained_owners.empty()) {
+    : plan(std::move(whole)), has_drained_owners(!drained_owners.empty()) {
   if (!plan->parents.contains(self)) throw DataError("a plan came to a server that it leaves out");
   parent = plan->parents.at(self);
   for (const auto& [server, its_parent] : plan->parents) {
@@ -39,18 +39,24 @@ Layout::Layout(std::shared_ptr<const Plan> whole, ServerId self, const std::set<
     owners.push_back(slice.owner);
   }
 
-  std::set<ServerId> workers(owners.begin(), owners.end());
-  working_ = branches_with(*plan, self, workers);
-  workers.insert(drained_owners.begin(), drained_owners.end());
-  migrating_ = branches_with(*plan, self, workers);
+  std::set<ServerId> servers(owners.begin(), owners.end());
+  owning_ = branches_with(*plan, self, servers);
+  servers.insert(drained_owners.begin(), drained_owners.end());
+  workers.assign(servers.begin(), servers.end());
+  is_worker = servers.contains(self);
   if (!starts.empty()) {
     decomposition = std::make_shared<const Decomposition>(Decomposition{Cuts(std::move(starts)), std::move(owners)});
   }
 }
 
-const std::vector<ServerId>& Layout::senders(pb::Up::Phase phase) const {
-  if (phase == pb::Up::MIGRATION_COUNTS) return migrating_;
-  return phase == pb::Up::FORCE || phase == pb::Up::LOADS ? working_ : everyone_;
+const std::vector<ServerId>& Layout::senders(pb::Report::KindCase kind) const {
+  return kind == pb::Report::kLoads ? owning_ : everyone_;
+}
+
+const SlicePlan* Layout::find_anywhere(SliceId slice) const {
+  const auto has_id = [&](const SlicePlan& each) { return each.id == slice; };
+  const auto found = std::find_if(plan->slices.begin(), plan->slices.end(), has_id);
+  return found == plan->slices.end() ? nullptr : &*found;
 }
 
 const SlicePlan* Layout::find(SliceId slice) const {

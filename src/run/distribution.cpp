@@ -1,0 +1,114 @@
+#include "run/distribution.h"
+
+#include <algorithm>
+#include <numeric>
+#include <unordered_map>
+
+#include "run/params.h"
+
+namespace driftwell {
+namespace {
+
+// The ranges of one plan that a range of another overlaps.
+struct Overlap {
+  size_t first;
+  size_t last;
+};
+
+std::vector<Overlap> overlaps(const std::vector<Key>& old_starts, const std::vector<Key>& new_starts) {
+  std::vector<Overlap> result;
+  size_t range = 0;
+  for (size_t old = 0; old < old_starts.size(); ++old) {
+    while (range + 1 < new_starts.size() && new_starts[range + 1] <= old_starts[old]) ++range;
+    const size_t first = range;
+    const bool is_last = old + 1 == old_starts.size();
+    while (range + 1 < new_starts.size() && (is_last || new_starts[range + 1] < old_starts[old + 1])) ++range;
+    result.push_back({first, range});
+  }
+  return result;
+}
+
+// For each owner in `before`, the servers that drift its particles under the plan `after`. A slice is drifted by its
+// new owner, or by its old one if it is dissolved.
+std::map<ServerId, std::set<ServerId>> successors(const Plan& before, const Plan& after) {
+  std::unordered_map<SliceId, ServerId> new_owners;
+  for (const SlicePlan& slice : after.slices) new_owners[slice.id] = slice.owner;
+  std::map<ServerId, std::set<ServerId>> result;
+  for (const SlicePlan& slice : before.slices) {
+    const auto new_owner = new_owners.find(slice.id);
+    result[slice.owner].insert(new_owner == new_owners.end() ? slice.owner : new_owner->second);
+  }
+  return result;
+}
+
+}  // namespace
+
+Distribution::Distribution(SharedLayout layout, std::vector<pb::DomainState> states) : layout_(std::move(layout)) {
+  for (pb::DomainState& state : states) states_.try_emplace(state.server(), std::move(state));
+  const auto is_state_of = [](ServerId worker, const auto& entry) { return worker == entry.first; };
+  if (!std::equal(layout_->workers.begin(), layout_->workers.end(), states_.begin(), states_.end(), is_state_of)) {
+    throw DataError("a round did not hear from exactly the workers of its step");
+  }
+  std::unordered_map<ServerId, int> slices_seen;
+  for (const ServerId owner : layout_->decomposition->owners) {
+    const int index = slices_seen[owner]++;
+    if (index >= states_.at(owner).counts_size()) throw DataError("a worker did not count all of its slices");
+    counts_.push_back(states_.at(owner).counts(index));
+  }
+  const auto check = [&](uint32_t range) {
+    if (range >= counts_.size()) throw DataError("a worker names a range that the plan lacks");
+    return range;
+  };
+  for (const auto& [server, state] : states_) {
+    for (const auto& transfer : state.unexpected()) counts_[check(transfer.range())] += transfer.count();
+    for (const uint32_t range : state.reach()) check(range);
+  }
+}
+
+uint64_t Distribution::count() const { return std::reduce(counts_.begin(), counts_.end()); }
+
+bool Distribution::is_complete() const {
+  return std::all_of(states_.begin(), states_.end(),
+                     [](const auto& entry) { return entry.second.has_tree() && entry.second.unexpected().empty(); });
+}
+
+Forecast Distribution::for_repeat(ServerId self) const {
+  Forecast forecast{.least_counts = counts_};
+  for (const auto& [server, state] : states_) {
+    for (const auto& transfer : state.unexpected()) {
+      if (layout_->decomposition->owners[transfer.range()] == self) forecast.senders.insert(server);
+    }
+  }
+  return forecast;
+}
+
+std::optional<Forecast> Distribution::for_next_step(const Layout& next, ServerId self) const {
+  const std::vector<ServerId>& workers = layout_->workers;
+  if (!std::includes(workers.begin(), workers.end(), next.workers.begin(), next.workers.end())) return std::nullopt;
+  const std::vector<ServerId>& owners = next.decomposition->owners;
+  const std::vector<Overlap> overlap =
+      overlaps(layout_->decomposition->cuts.starts(), next.decomposition->cuts.starts());
+
+  Forecast forecast{.least_counts = std::vector<uint64_t>(owners.size())};
+  for (size_t old = 0; old < overlap.size(); ++old) {
+    if (overlap[old].first != overlap[old].last) continue;  // Its particles may all be on either side of a new cut.
+    forecast.least_counts[overlap[old].first] +=
+        static_cast<uint64_t>(kLeastShareKept * static_cast<double>(counts_[old]));
+  }
+  for (const auto& [old_owner, senders] : successors(*layout_->plan, *next.plan)) {
+    const bool self_sends = senders.contains(self);
+    bool self_receives = false;
+    for (const uint32_t old : states_.at(old_owner).reach()) {
+      for (size_t range = overlap[old].first; range <= overlap[old].last; ++range) {
+        self_receives |= owners[range] == self;
+        if (self_sends) forecast.receivers.insert(owners[range]);
+      }
+    }
+    if (self_receives) forecast.senders.insert(senders.begin(), senders.end());
+  }
+  forecast.senders.erase(self);
+  forecast.receivers.erase(self);
+  return forecast;
+}
+
+}  // namespace driftwell

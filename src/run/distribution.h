@@ -1,0 +1,42 @@
+// Where all the particles are at the end of a round, and what follows from that for the migration of the next. Every
+// worker derives the same from the same inputs, so that senders and receivers agree without writing to each other.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "run/layout.h"
+
+namespace driftwell {
+
+// What one worker expects of a round.
+struct Forecast {
+  std::set<ServerId> senders;          // Each of these sends it one batch of migrants, which may be empty.
+  std::set<ServerId> receivers;        // Each of these expects one from it.
+  std::vector<uint64_t> least_counts;  // For each range, a lower bound on its particles once they have all arrived.
+};
+
+class Distribution {
+ public:
+  // Takes one state from each of the layout's workers, in any order. Throws DataError.
+  Distribution(SharedLayout layout, std::vector<pb::DomainState> states);
+
+  uint64_t count() const;
+  // All particles are with their owners, and every owner has built its tree. Otherwise the round must be repeated.
+  bool is_complete() const;
+
+  // For a repeat of the round. This forecast is exact. It has no receivers, as all batches are under way already.
+  Forecast for_repeat(ServerId self) const;
+  // For the first round of the next leapfrog step, under the plan `next`. It may prove wrong. There is none if that
+  // plan has a new worker, which would not know it.
+  std::optional<Forecast> for_next_step(const Layout& next, ServerId self) const;
+
+ private:
+  SharedLayout layout_;
+  std::map<ServerId, pb::DomainState> states_;
+  std::vector<uint64_t> counts_;  // For each range, with the migrants that are on their way to it.
+};
+
+}  // namespace driftwell

@@ -1,0 +1,126 @@
+// The particles that a server owns, and the computing that a step does on them. It outlasts epochs, so that a new
+// one can wind the slices back to the last commit instead of reading them from disk. Used on Queue::compute alone.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "dynamics/leapfrog.h"
+#include "run/assignment.h"
+#include "run/inbox.h"
+
+namespace driftwell {
+
+struct Delivery {
+  SliceRecord record;
+  std::vector<ServerId> holders;
+  bool fills = false;  // The holders have nothing of the slice so far.
+};
+
+// What a step, or the opening of an epoch, leaves to be stored and reported.
+struct StepOutput {
+  std::vector<Delivery> deliveries;
+  Tally tally;
+  std::optional<Diagnostics> diagnostics;
+  std::vector<SliceLoad> loads;
+  std::optional<Bytes> preview;  // If one was asked for.
+  Bytes targets;                 // See ForcePass::targets.
+};
+
+struct Departures {
+  std::map<ServerId, pb::Migrants> batches;
+  std::map<uint32_t, uint64_t> leaving;  // How many go to each range of another server.
+  std::vector<uint64_t> counts;          // How many stay on this server, for each of its slices.
+  uint64_t kept = 0;                     // The sum of those.
+};
+
+using SharedBatches = std::vector<std::shared_ptr<const pb::Migrants>>;
+
+struct PassTurn {
+  ForcePass::Output output;
+  ForcePass::Stage stage;
+  double cost;
+};
+
+// What a worker publishes once its tree is built.
+struct TreeSummary {
+  Bytes summaries;
+  std::vector<uint32_t> reach;  // The ranges that its particles can get to in the next leapfrog step.
+};
+
+// See ForcePass::receive_top.
+struct TopOfTree {
+  std::vector<Bytes> summaries;
+  uint64_t count;
+};
+
+class LocalDomain {
+ public:
+  LocalDomain(ServerId self, Store& store) : self_(self), store_(store) {}
+
+  // Sets up the owned slices at the version that an epoch starts from. `generate` makes them from the run's model.
+  // Otherwise only the backups in `fills` lack them.
+  StepOutput open(const pb::Run& run, const Assignment& assignment, bool generate,
+                  const std::multimap<SliceId, ServerId>& fills);
+  // For a server that joins an epoch, with nothing.
+  void join(const pb::Run& run);
+  // Takes over a slice that this server is a backup of, a step or two before it is needed.
+  void prepare(SliceState slice);
+
+  // A step, in order. No step up to `committed` will ever be undone.
+  Departures depart(const Assignment& assignment, Step committed);
+  // Takes in the migrants, begins a force pass, and returns the size of each owned slice. A second call replaces the
+  // first. A slice takes its arrivals in the order of the slices that they come from, and only once from each, so its
+  // record has the same bytes whoever computes it and whoever sent them.
+  std::vector<uint64_t> arrive(const Assignment& assignment, const SharedBatches& batches,
+                               std::vector<uint64_t> least_counts);
+  PassTurn advance_pass(CellMessages messages);
+  TreeSummary summarize(const Assignment& assignment, double reach_margin) const;
+  void receive_top(TopOfTree top);
+  StepOutput finish(const Assignment& assignment);
+
+  // These use the pass of the last `finish`. A sample can be drawn only until the next pass is first advanced.
+  std::vector<ForcePass::CellMessage> answer_from_finished_pass(CellMessages messages);
+  Bytes audit_sample(double share, uint64_t seed) const { return finished_pass_->audit_sample(share, seed); }
+
+  // A step in which this server owns nothing.
+  void stand_by() { slices_.clear(); }
+
+  // After an error the slices in memory cannot be trusted. The finished pass stays, as others may still need it.
+  void clear();
+
+ private:
+  struct Slice {
+    SliceStepper stepper;
+    std::deque<SliceInfo> finished;  // The versions that it has been, oldest first. Empty if it is new.
+    uint64_t departures = 0;         // In the latest step.
+    uint64_t arrivals = 0;
+  };
+
+  // Particles on their way into a range, by the range and by the slice that they have left.
+  using Route = std::pair<size_t, SliceId>;
+
+  void adopt_run(const pb::Run& run);
+  bool rewind(SliceId slice, const Version& version);
+  void load(SliceId slice, const Version& version);
+  void generate(const Assignment& assignment);
+  void take_ownership(const Assignment& assignment);
+  Departures address(std::map<Route, Particles> migrants, const Assignment& assignment);
+  std::optional<Bytes> preview(const Assignment& assignment) const;
+  std::vector<Delivery> deliveries(const Assignment& assignment, size_t range, SharedBytes change) const;
+
+  const ServerId self_;
+  Store& store_;
+  pb::Run run_;
+  Physics physics_;
+  std::map<SliceId, Slice> slices_;
+  std::map<SliceId, SliceState> prepared_;
+  std::map<Route, Particles> staying_;  // Migrants between this server's own slices.
+  std::unique_ptr<Gravity> gravity_;
+  std::unique_ptr<ForcePass> pass_;
+  std::unique_ptr<ForcePass> finished_pass_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,42 @@
+// The tuned constants of a step. None of them changes a result.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "env/runtime.h"
+
+namespace driftwell {
+
+// Stepping runs at most this far ahead of what is committed. A commit trails its step by one or two, and the next plan
+// goes out a step early, so this leaves one step of slack.
+constexpr uint64_t kRunAheadSteps = 4;
+
+// A slice's particles are expected to move at most this many times as far as its fastest one would at its present
+// speed. The excess allows for the kick that comes first (journal/a-step-without-a-root.md).
+constexpr double kReachMargin = 1.25;
+
+// A range is expected to keep at least this share of its particles from one leapfrog step to the next. It matters only
+// for stretches of the curve with under 8,192 particles.
+constexpr double kLeastShareKept = 0.5;
+
+// A batch of migrants goes without asking the receiver if it is at most this many times the batch of the step before,
+// or if such batches from all servers would together be at most this many times the sender's own particles.
+constexpr uint64_t kUnaskedMigrantsFactor = 2;
+
+// Migrants sent and received. This much keeps one core busy for about half a second, with the records that follow.
+constexpr size_t kBytesOfALargeMove = 24 << 20;
+
+// A server that has waited this long for migrants or for a plan is likely to wait longer, and sends its records
+// (journal/when-to-send-records.md).
+constexpr Duration kIdleBeforeRecords = std::chrono::milliseconds(30);
+
+// A server that is never idle still draws a sample for an audit after this many force passes, and a larger one.
+constexpr uint32_t kMaxPassesWithoutAudit = 4;
+
+// A correct peer is at most `kRunAheadSteps` ahead, and two rounds in each step. This bounds what a faulty one can make
+// a server keep.
+constexpr size_t kMaxOpenRounds = 256;
+static_assert(kMaxOpenRounds > 2 * (kRunAheadSteps + 1));
+
+}  // namespace driftwell

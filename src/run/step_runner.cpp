@@ -1,0 +1,325 @@
+#include "run/step_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "run/plan_wire.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+// The slices that pass from one owner to another with this step.
+std::vector<SliceId> handovers(const Assignment& assignment, const auto& concerns) {
+  std::vector<SliceId> slices;
+  if (!assignment.previous_layout || assignment.previous_layout == assignment.layout) return slices;
+  for (const SliceId id : assignment.previous_layout->held) {
+    const SlicePlan* now = assignment.layout->find_anywhere(id);
+    const ServerId old_owner = assignment.previous_layout->find(id)->owner;
+    if (now != nullptr && now->owner != old_owner && concerns(old_owner, now->owner)) slices.push_back(id);
+  }
+  return slices;
+}
+
+std::vector<SliceId> taken_over(const Assignment& assignment, ServerId self) {
+  return handovers(assignment, [&](ServerId, ServerId new_owner) { return new_owner == self; });
+}
+
+std::vector<SliceId> given_away(const Assignment& assignment, ServerId self) {
+  return handovers(assignment, [&](ServerId old_owner, ServerId) { return old_owner == self; });
+}
+
+}  // namespace
+
+template <class Action>
+void StepRunner::attempt(const Action& action) {
+  try {
+    action();
+  } catch (const Error&) {
+    has_failed_ = true;
+    replicator_.send_all();
+    context_.host.fail(std::current_exception());
+  }
+}
+
+template <class Action>
+void StepRunner::handle(const Action& action) {
+  attempt(action);
+  if (!is_computing_) attempt([&] { schedule(); });
+}
+
+StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan, SharedLayout layout)
+    : executor_(parts.executor),
+      store_(parts.store),
+      epoch_(epoch),
+      run_(plan.start().run()),
+      start_(from_wire(plan.start().version())),
+      random_(parts.seed),
+      context_{parts.self,         parts.host,
+               parts.domain,       from_wire(run_.physics()),
+               parts.reach_margin, Meter(parts.clock, parts.executor)},
+      replicator_(parts.clock, parts.host),
+      step_{plan.step()},
+      committed_(start_.step) {
+  if (!layout->decomposition) throw DataError("a run came without slices");
+  assign(plan, std::move(layout));
+  if (step_ == start_.step) {
+    run(open_epoch(plan.start()));
+  } else {
+    run({"load", [&domain = context_.domain, run = run_] { domain.join(run); }, [] {}});
+  }
+}
+
+void StepRunner::assign(const pb::StepPlan& plan, SharedLayout layout) {
+  const Step step{plan.step()};
+  Assignment assignment{version(step), layout, version(step - 1), newest_layout_, plan.preview_share()};
+  for (const pb::StepPlan::Group& group : plan.groups()) {
+    assignment.groups.emplace_back(group.servers().begin(), group.servers().end());
+  }
+  for (const pb::StepPlan::Allowance& allowance : plan.allowances()) {
+    if (allowance.server() == context_.self) assignment.allowance = {allowance.count(), allowance.memory_bytes()};
+  }
+  assignments_[step] = std::make_shared<const Assignment>(std::move(assignment));
+  newest_layout_ = std::move(layout);
+}
+
+Job StepRunner::open_epoch(const pb::StepPlan::Start& start) {
+  std::multimap<SliceId, ServerId> fills;
+  for (const auto& fill : start.fills()) fills.emplace(fill.slice(), fill.backup());
+  return make_job(
+      "load",
+      [&domain = context_.domain, run = run_, assignment = assignments_.at(step_), generate = start_.epoch == epoch_,
+       fills = std::move(fills)] { return domain.open(run, *assignment, generate, fills); },
+      [this](StepOutput output) {
+        if (output.preview) report_loads(output);
+        end_step(std::move(output));
+        replicator_.send_all();  // The pool shows nothing until this step is stored.
+      });
+}
+
+void StepRunner::add_plan(const pb::StepPlan& plan, SharedLayout layout) {
+  handle([&] {
+    if (!layout->decomposition) throw DataError("a run came without slices");
+    assign(plan, std::move(layout));
+    const Step step{plan.step()};
+    for (const SliceId slice : taken_over(*assignments_.at(step), context_.self)) prepare_takeover(slice, step);
+  });
+}
+
+// Rebuilds a slice that this server is about to take over, so that only its last change is left to apply then.
+void StepRunner::prepare_takeover(SliceId slice, Step step) {
+  context_.host.event("slice handed over");
+  Step newest = step - 1;
+  while (newest > committed_ && !store_.holds(slice, version(newest))) newest = newest - 1;
+  if (step == step_ || !store_.holds(slice, version(newest))) return;
+
+  const auto state = std::make_shared<std::optional<SliceState>>();
+  const auto load = [&store = store_, state, slice, physics = context_.physics, version = version(newest)] {
+    try {
+      *state = store.load(physics, slice, version);
+    } catch (const Error& error) {
+      spdlog::debug("Slice {} could not be prepared, and will be read when it is needed: {}", slice, error.what());
+    }
+  };
+  executor_.submit(Queue::plan, load, lifetime_.guard([this, state, step] {
+    if (!*state || step_ > step || (step_ == step && task_)) return;
+    executor_.submit(
+        Queue::compute, [&domain = context_.domain, state] { domain.prepare(std::move(**state)); }, [] {});
+  }));
+}
+
+void StepRunner::receive(ServerId from, pb::StepMessage message) {
+  handle([&] {
+    pb::Targets* targets = message.has_targets() ? message.mutable_targets() : nullptr;
+    if (message.group_summary().has_targets()) targets = message.mutable_group_summary()->mutable_targets();
+    if (targets != nullptr) context_.peers_targets[from] = share(std::move(*targets->mutable_targets()));
+
+    const Round round{{message.step()}, message.round()};
+    if (finished_pass_ && round < finished_pass_->round) return;  // A late reply that nobody needs.
+    if (context_.inboxes.size() > kMaxOpenRounds) throw DataError("too many messages came out of turn");
+    context_.inboxes[round].add(from, std::move(message));
+  });
+}
+
+void StepRunner::stored() {
+  handle([&] { report_stored_steps(); });
+}
+
+std::optional<StepRunner::Progress> StepRunner::progress() const {
+  if (!is_computing_) return std::nullopt;
+  return Progress{context_.meter.busy_s() + context_.meter.uncharged_s(), task_ ? task_->cost_so_far() : 0};
+}
+
+void StepRunner::schedule() {
+  std::optional<Job> job = next_job();
+  if (job) return run(std::move(*job));
+
+  // The top of the tree takes a while to come, unless this server is the last. A wait for cells is short.
+  const bool awaits_top = task_ && task_->awaits_top();
+  const bool awaits_cells = task_ && task_->stage() == StepTask::Stage::walk;
+  awaits_top ? replicator_.send_all() : replicator_.idle();
+  context_.host.set_idle(!awaits_cells);
+}
+
+void StepRunner::run(Job job) {
+  DW_CHECK(!is_computing_);
+  is_computing_ = true;
+  context_.meter.charge_wait(awaited_);
+  replicator_.busy();
+  context_.host.set_idle(false);
+
+  const auto failure = std::make_shared<std::exception_ptr>();
+  auto work = [&domain = context_.domain, work = std::move(job.work), failure] {
+    try {
+      work();
+    } catch (const Error&) {
+      domain.clear();
+      *failure = std::current_exception();
+    }
+  };
+  auto done = [this, phase = job.phase, done = std::move(job.done), failure] {
+    handle([&] {
+      is_computing_ = false;
+      context_.meter.charge_work(phase);
+      if (*failure) std::rethrow_exception(*failure);
+      done();
+      if (task_ && task_->stage() == StepTask::Stage::done) finish_task();
+      awaited_ = task_ ? task_->awaited() : "wait_plan";
+    });
+  };
+  executor_.submit(Queue::compute, std::move(work), lifetime_.guard(std::move(done)));
+}
+
+std::optional<Job> StepRunner::next_job() {
+  if (std::optional<Job> job = answer_late_peers()) return job;
+  if (has_failed_) return std::nullopt;
+  if (std::optional<Job> job = advance_step()) return job;
+  return draw_sample();
+}
+
+std::optional<Job> StepRunner::answer_late_peers() {
+  if (!finished_pass_) return std::nullopt;
+  const Round round = finished_pass_->round;
+  CellMessages& messages = context_.inboxes[round].cell_messages;
+  if (messages.empty()) return std::nullopt;
+  return make_job(
+      "forces",
+      [&domain = context_.domain, messages = std::exchange(messages, {})]() mutable {
+        return domain.answer_from_finished_pass(std::move(messages));
+      },
+      [this, round](std::vector<ForcePass::CellMessage> answers) {
+        if (!answers.empty() && task_ && task_->stage() > StepTask::Stage::migrate) {
+          context_.host.event("cells served from the last tree");
+        }
+        send_cell_messages(context_, round, std::move(answers));
+      });
+}
+
+std::optional<Job> StepRunner::advance_step() {
+  if (!task_) return begin_step();
+  // The next sort overwrites the forces from which a sample is drawn.
+  if (task_->stage() == StepTask::Stage::build && finished_pass_ && finished_pass_->auditor) {
+    if (passes_without_audit_ >= kMaxPassesWithoutAudit) return draw_sample();
+    finished_pass_->auditor.reset();
+  }
+  std::optional<Job> job = task_->next_job();
+  // A server that is always the last never waits, and must not put off its records for ever.
+  if (task_->stage() == StepTask::Stage::walk) replicator_.send_before(step_ - 1);
+  return job;
+}
+
+std::optional<Job> StepRunner::begin_step() {
+  const auto found = assignments_.find(step_);
+  if (found == assignments_.end()) return std::nullopt;
+  const Assignment& assignment = *found->second;
+  for (const SliceId slice : given_away(assignment, context_.self)) replicator_.send_slice(slice);
+  for (const SliceId slice : taken_over(assignment, context_.self)) {
+    if (!store_.holds(slice, assignment.previous_version)) return std::nullopt;
+  }
+  if (assignment.layout->is_worker) return task_.emplace(context_, found->second, committed_).next_job();
+
+  context_.distribution.reset();
+  replicator_.send_all();
+  return Job{"drift", [&domain = context_.domain] { domain.stand_by(); }, [this] { end_step({}); }};
+}
+
+std::optional<Job> StepRunner::draw_sample() {
+  if (!finished_pass_ || !finished_pass_->auditor) return std::nullopt;
+  const ServerId auditor = *std::exchange(finished_pass_->auditor, std::nullopt);
+  const double share = run_.audit_share() * std::exchange(passes_without_audit_, 0);
+  return make_job(
+      "audit", [&domain = context_.domain, share, seed = random_()] { return domain.audit_sample(share, seed); },
+      [this, auditor, version = version(finished_pass_->round.step)](Bytes sample) {
+        if (!sample.empty()) context_.host.request_audit(auditor, version, std::move(sample));
+      });
+}
+
+void StepRunner::finish_task() {
+  StepOutput output = task_->take_output();
+  finished_pass_ = {task_->round()};
+  context_.inboxes.erase(context_.inboxes.begin(), context_.inboxes.lower_bound(task_->round()));
+  context_.own_targets = std::move(output.targets);
+
+  const Layout& layout = *assignments_.at(step_)->layout;
+  if (!layout.owned.empty()) {
+    report_loads(output);
+    // A backup is in another lab, and the link to it is warm.
+    const SlicePlan& slice = layout.plan->slices[layout.owned[random_() % layout.owned.size()]];
+    if (run_.audit_share() > 0 && !slice.backups.empty()) finished_pass_->auditor = slice.backups[0];
+    ++passes_without_audit_;
+  }
+  end_step(std::move(output));
+}
+
+void StepRunner::report_loads(const StepOutput& output) {
+  pb::Report report;
+  report.set_step(step_.value);
+  const ServerLoad load{
+      .id = context_.self, .busy_s = context_.meter.busy_s(), .slices = output.loads, .cpu_s = context_.meter.cpu_s()};
+  report.mutable_loads()->add_loads(to_wire(load).SerializeAsString());
+  if (output.preview) report.mutable_loads()->add_previews(*output.preview);
+  context_.host.report(std::move(report));
+}
+
+void StepRunner::end_step(StepOutput output) {
+  replicator_.keep(std::move(output.deliveries));
+  const SharedLayout layout = assignments_.extract(step_).mapped()->layout;
+
+  pb::Report report;
+  report.set_step(step_.value);
+  pb::Report::Stored& stored = *report.mutable_stored();
+  *stored.mutable_tally() = to_wire(output.tally);
+  if (output.diagnostics) stored.set_diagnostics(output.diagnostics->encode());
+  pb::Costs& costs = *stored.mutable_costs() = context_.meter.take();
+  spdlog::debug("Step {}: busy for {:.4f} s, with {:.4f} s of CPU", step_.value, costs.mean_busy_s(),
+                costs.mean_cpu_s());
+  context_.host.step_ended(task_ ? task_->cost_so_far() : 0, costs);
+  costs.set_slowest_server(context_.self);
+  costs.set_most_particles(output.tally.count);
+  for (const SliceLoad& load : output.loads) costs.set_migrants(costs.migrants() + load.migrants);
+  if (layout->owned.empty()) {  // The means are over the owners.
+    costs.clear_seconds();
+    costs.clear_mean_busy_s();
+    costs.clear_mean_cpu_s();
+  } else {
+    stored.set_workers(1);
+  }
+  unstored_[step_] = {layout, std::move(report)};
+
+  task_.reset();
+  step_ = step_ + 1;
+  report_stored_steps();
+}
+
+void StepRunner::report_stored_steps() {
+  while (!unstored_.empty()) {
+    const Step step = unstored_.begin()->first;
+    const Layout& layout = *unstored_.begin()->second.layout;
+    const auto is_durable = [&](SliceId slice) { return store_.holds(slice, version(step)); };
+    if (!std::all_of(layout.held.begin(), layout.held.end(), is_durable)) return;
+    context_.host.report(std::move(unstored_.extract(step).mapped().report));
+  }
+}
+
+}  // namespace driftwell

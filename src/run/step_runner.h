@@ -1,0 +1,115 @@
+// Takes one server through the steps of one run, for one epoch. It makes a StepTask for each plan, runs one job at a
+// time on Queue::compute, and reports each step to the leader. Of the jobs that are ready, it takes the first of these:
+//
+//   1. Answers from the last force pass to workers that are still in it. They are late, so everyone waits for them.
+//   2. The next job of the current step.
+//   3. Drawing a sample of the last force pass for an audit.
+//
+// With none ready the server is idle, and its records and other servers' audits get the CPU.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+
+#include "proto/cluster.pb.h"
+#include "run/delta_replicator.h"
+#include "run/params.h"
+#include "run/step_task.h"
+
+namespace driftwell {
+
+// Used on the loop. It may be destroyed at any time between calls, even while one of its jobs runs.
+class StepRunner {
+ public:
+  struct Parts {
+    ServerId self;
+    Clock& clock;
+    Executor& executor;
+    Store& store;
+    LocalDomain& domain;
+    RunHost& host;
+    uint64_t seed;
+    double reach_margin = kReachMargin;
+  };
+  // `plan` is the first that this server gets in the epoch, and has a `start` with a run. Throws DataError.
+  StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan, SharedLayout layout);
+
+  // Plans must come in the order of their steps. A message may come before the plan of its step.
+  void add_plan(const pb::StepPlan& plan, SharedLayout layout);
+  void receive(ServerId from, pb::StepMessage message);
+  // More is durable in this server's store.
+  void stored();
+  void mark_committed(Step step) { committed_ = step; }
+
+  Step step() const { return step_; }
+  // The first step that has not been reported as stored.
+  Step unreported() const { return unstored_.empty() ? step_ : unstored_.begin()->first; }
+
+  struct Progress {
+    double busy_s;
+    double cost;
+  };
+  // Of the current step, while a job runs.
+  std::optional<Progress> progress() const;
+
+ private:
+  // The last force pass. Its tree is kept until the next pass is finished.
+  struct FinishedPass {
+    Round round;
+    std::optional<ServerId> auditor;  // Until a sample has been drawn, or can no longer be.
+  };
+  struct Unstored {
+    SharedLayout layout;
+    pb::Report report;
+  };
+
+  Version version(Step step) const { return step == start_.step ? start_ : Version{start_.run, step, epoch_}; }
+  void assign(const pb::StepPlan& plan, SharedLayout layout);
+  Job open_epoch(const pb::StepPlan::Start& start);
+  void prepare_takeover(SliceId slice, Step step);
+
+  // Runs `action`, and tells the host if it throws an Error.
+  template <class Action>
+  void attempt(const Action& action);
+  // The same, and then starts the next job if there is one and none is running.
+  template <class Action>
+  void handle(const Action& action);
+  void schedule();
+  void run(Job job);
+  std::optional<Job> next_job();
+  std::optional<Job> answer_late_peers();
+  std::optional<Job> advance_step();
+  std::optional<Job> begin_step();
+  std::optional<Job> draw_sample();
+
+  void finish_task();
+  void report_loads(const StepOutput& output);
+  void end_step(StepOutput output);
+  void report_stored_steps();
+
+  Executor& executor_;
+  Store& store_;
+  const Epoch epoch_;
+  const pb::Run run_;
+  const Version start_;
+  std::mt19937_64 random_;
+  RunContext context_;
+  DeltaReplicator replicator_;
+
+  bool is_computing_ = false;
+  // It begins no more work, but still does what earlier steps need in order to commit.
+  bool has_failed_ = false;
+  const char* awaited_ = "wait_plan";  // The phase to which the time before the next job is charged.
+  Step step_;
+  Step committed_;
+  std::map<Step, SharedAssignment> assignments_;  // From `step_` on.
+  SharedLayout newest_layout_;
+  std::optional<StepTask> task_;  // For `step_`, once it can begin.
+  std::optional<FinishedPass> finished_pass_;
+  uint32_t passes_without_audit_ = 0;
+  std::map<Step, Unstored> unstored_;
+  Lifetime lifetime_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,305 @@
+// Several StepRunners under plans that the test writes, with messages and jobs in a random order.
+#include "run/step_runner.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "dynamics/serial_run.h"
+#include "env/memory_disk.h"
+#include "store/wire.h"
+#include "world/random_particles.h"
+
+namespace driftwell {
+namespace {
+
+constexpr RunId kRun = 7;
+constexpr Version kStart{kRun, Step{0}, Epoch{1}};
+
+Physics test_physics() {
+  Physics physics{.softening = {0, 0.05, 0.1, 0.2}, .dt = 0.02, .G = 4};
+  physics.grid = {.position_unit = 0x1p-30, .velocity_unit = 0x1p-30};
+  return physics;
+}
+
+// Slices of equal size. Each has the next server as its backup.
+Plan plan_for(const Particles& particles, const std::vector<ServerId>& owners, ServerId servers) {
+  std::vector<Key> keys;
+  for (size_t i = 0; i < particles.size(); ++i) keys.push_back(key_of(particles.get(i).position, particles.id[i]));
+  std::sort(keys.begin(), keys.end());
+  Plan plan;
+  for (SliceId i = 0; i < owners.size(); ++i) {
+    const Key from = i == 0 ? Key{} : keys[i * keys.size() / owners.size()];
+    plan.slices.push_back({i + 1, from, owners[i], {owners[i] % servers + 1}});
+  }
+  for (ServerId server = 1; server <= servers; ++server) plan.parents[server] = server == 1 ? 0 : 1;
+  return plan;
+}
+
+class SmallPool {
+ public:
+  struct Options {
+    uint64_t seed = 0;
+    double reach_margin = kReachMargin;
+    size_t group_size = 100;
+    uint64_t memory_bytes = 0;
+    Physics physics = test_physics();
+  };
+
+  // The first plan is that of step 0.
+  SmallPool(const Particles& particles, const std::vector<Plan>& plans, const Options& options)
+      : options_(options), random_(options.seed) {
+    for (const auto& entry : plans[0].parents) servers_.try_emplace(entry.first, *this, entry.first);
+    store_step_zero(particles, plans[0]);
+    for (uint64_t step = 0; step < plans.size(); ++step) {
+      const auto plan = std::make_shared<const Plan>(plans[step]);
+      const std::set<ServerId> drained =
+          step == 0 ? std::set<ServerId>() : drained_owners_between(plans[step - 1], *plan);
+      for (auto& [id, server] : servers_) server.take(step_plan(step), std::make_shared<Layout>(plan, id, drained));
+    }
+    while (!events_.empty()) {
+      const auto event = events_.extract(events_.begin());
+      now_ = event.key();
+      event.mapped()();
+    }
+  }
+
+  std::map<Step, Tally> tallies;
+  std::map<std::pair<Step, SliceId>, Bytes> records;
+  std::map<std::string, int> events;
+  std::set<Round> rounds;
+  uint64_t largest_batch = 0;
+  std::optional<uint64_t> no_room_for;
+
+ private:
+  class Server final : Clock, Executor, RunHost {
+   public:
+    Server(SmallPool& pool, ServerId id) : pool_(pool), id_(id) {}
+
+    void take(const pb::StepPlan& plan, SharedLayout layout) {
+      if (runner_) return runner_->add_plan(plan, std::move(layout));
+      const StepRunner::Parts parts{id_, *this, *this, slices, domain_, *this, id_, pool_.options_.reach_margin};
+      runner_.emplace(parts, Epoch{2}, plan, std::move(layout));
+    }
+
+    MemoryDisk disk;
+    Store slices{disk, {}};
+
+   private:
+    Instant now() const override { return pool_.now_; }
+    Duration thread_cpu_time() const override { return {}; }
+    void after(Duration delay, Task task) override { pool_.events_.emplace(now() + delay, std::move(task)); }
+    void submit(Queue queue, Task job, Task done) override {
+      pool_.in_order(queues_[queue], [job = std::move(job), done = std::move(done)] { job(), done(); });
+    }
+    bool is_busy(Queue) const override { return false; }
+    void cpu_probe(Duration, std::function<void(double)>) override {}
+    Duration process_cpu_time() const override { return {}; }
+
+    void send(std::span<const ServerId> to, pb::StepMessage message) override {
+      pool_.rounds.insert({{message.step()}, message.round()});
+      pool_.largest_batch = std::max(pool_.largest_batch, message.migrants().count());
+      for (const ServerId id : to) {
+        pool_.in_order(links_[id], [this, id, message] { pool_.servers_.at(id).runner_->receive(id_, message); });
+      }
+    }
+    void store(std::span<const ServerId> holders, const SliceRecord& record) override {
+      if (record.parent) pool_.records[{record.info.version.step, record.info.slice}] = *record.payload;
+      for (const ServerId id : holders) {
+        Server& holder = pool_.servers_.at(id);
+        pool_.in_order(holder.queues_[Queue::store], [&holder, record] { holder.write(record); });
+      }
+    }
+    void report(pb::Report report) override {
+      if (report.has_stored()) pool_.tallies[{report.step()}] += from_wire(report.stored().tally());
+    }
+    void fail(const std::exception_ptr& failure) override {
+      try {
+        std::rethrow_exception(failure);
+      } catch (const NoRoomError& error) {
+        pool_.no_room_for = error.count;
+      } catch (const OffGridError&) {
+        ++pool_.events["off the grid"];
+      }
+    }
+    void event(const char* name) override { ++pool_.events[name]; }
+    void request_audit(ServerId, const Version&, Bytes sample) override {
+      EXPECT_TRUE(audit(pool_.options_.physics, sample));
+    }
+    void set_idle(bool) override {}
+    void worked(double, double) override {}
+    void moved_many_particles() override {}
+    void step_ended(double, pb::Costs&) override {}
+
+    void write(const SliceRecord& record) {
+      if (record.parent && !slices.holds(record.info.slice, *record.parent)) {
+        return after(std::chrono::milliseconds(10), [this, record] { write(record); });
+      }
+      slices.write({record});
+      runner_->stored();
+    }
+
+    SmallPool& pool_;
+    const ServerId id_;
+    LocalDomain domain_{id_, slices};
+    std::optional<StepRunner> runner_;
+    std::map<Queue, Instant> queues_;  // When each of these is free again.
+    std::map<ServerId, Instant> links_;
+  };
+
+  // Runs the task after a random time, but after those that went before it on the same queue or link.
+  void in_order(Instant& free_at, Task task) {
+    const Duration delay(random_() % (random_() % 8 == 0 ? 200'000 : 5'000));
+    events_.emplace(free_at = std::max(free_at, now_ + delay), std::move(task));
+  }
+
+  void store_step_zero(const Particles& particles, const Plan& plan) {
+    const Layout layout(std::make_shared<const Plan>(plan), 1, {});
+    std::vector<Particles> parts(plan.slices.size());
+    for (const auto& stray : layout.decomposition->cuts.strays(particles, parts.size())) {
+      parts[stray.range].push_back(particles.get(stray.index));
+    }
+    for (size_t i = 0; i < parts.size(); ++i) {
+      const SlicePlan& slice = plan.slices[i];
+      const SliceRecord base{
+          {slice.id, kStart, slice.from, tally(parts[i]), bounds(parts[i])}, {}, share(pack(parts[i]))};
+      for (const ServerId holder : {slice.owner, slice.backups[0]}) servers_.at(holder).slices.write({base});
+    }
+  }
+
+  pb::StepPlan step_plan(uint64_t step) const {
+    pb::StepPlan plan;
+    plan.set_step(step);
+    pb::Run& run = *plan.mutable_start()->mutable_run();
+    run.set_id(kRun);
+    run.set_audit_share(0.2);
+    *run.mutable_physics() = to_wire(options_.physics);
+    *plan.mutable_start()->mutable_version() = to_wire(kStart);
+    for (const auto& [id, server] : servers_) {
+      if ((id - 1) % options_.group_size == 0) plan.add_groups();
+      plan.mutable_groups()->rbegin()->add_servers(id);
+      pb::StepPlan::Allowance& allowance = *plan.add_allowances();
+      allowance.set_server(id);
+      allowance.set_memory_bytes(options_.memory_bytes);
+    }
+    return plan;
+  }
+
+  const Options options_;
+  std::mt19937_64 random_;
+  Instant now_{};
+  std::multimap<Instant, Task> events_;
+  std::map<ServerId, Server> servers_;
+};
+
+std::map<Step, Tally> serial_tallies(const Particles& particles, uint64_t steps,
+                                     const Physics& physics = test_physics()) {
+  SerialRun run(physics, particles);
+  std::map<Step, Tally> tallies{{Step{0}, tally(particles)}};
+  for (uint64_t step = 1; step <= steps; ++step) {
+    run.drift();
+    run.compute_forces();
+    tallies[{step}] = run.kick_and_drift().tally;
+  }
+  return tallies;
+}
+
+TEST(StepRunner, NeedsOneRoundInEveryStepButTheFirst) {
+  const Particles particles = random_particles(60'000, 1);
+  const std::vector plans(5, plan_for(particles, {1, 2, 3, 4, 5, 6}, 6));
+  const std::map<Step, Tally> expected = serial_tallies(particles, 4);
+  for (const size_t group_size : {1, 4, 6}) {
+    const SmallPool pool(particles, plans, {.seed = group_size, .group_size = group_size});
+    EXPECT_EQ(pool.tallies, expected);
+    EXPECT_THAT(pool.rounds, testing::ElementsAre(Round{{1}, 0}, Round{{1}, 1}, Round{{2}}, Round{{3}}, Round{{4}}));
+  }
+}
+
+TEST(StepRunner, ForeseesMigrationWhenCutsMoveAndSlicesChangeHands) {
+  const Particles particles = random_particles(40'000, 2);
+  std::vector plans(5, plan_for(particles, {1, 1, 2, 2, 3, 3, 4, 4}, 4));
+  plans[2].slices[1].owner = std::exchange(plans[2].slices[1].backups[0], 1);
+  plans[3] = plans[2];
+  plans[3].slices.resize(6);  // Server 4 is drained, and all of its particles go to server 3.
+  plans[4] = plans[3];
+  plans[4].slices[1].from = plans[4].slices[4].from;
+  plans[4].slices.erase(plans[4].slices.begin() + 2, plans[4].slices.begin() + 5);
+  const SmallPool pool(particles, plans, {.group_size = 2});
+  EXPECT_EQ(pool.tallies, serial_tallies(particles, 4));
+  EXPECT_EQ(pool.rounds.size(), 5U);
+}
+
+// A takeover within an epoch rests on this.
+TEST(StepRunner, WritesTheSameRecordsWhoeverOwnsTheSlicesAndWhateverIsForeseen) {
+  const Particles particles = random_particles(200, 3);
+  Physics physics = test_physics();
+  physics.dt = 0.3;
+  std::vector<ServerId> owners(24);
+  std::iota(owners.begin(), owners.end(), 1);
+  const SmallPool first(particles, std::vector(7, plan_for(particles, owners, 24)), {.physics = physics});
+  EXPECT_EQ(first.tallies, serial_tallies(particles, 6, physics));
+  int unforeseen = 0;
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    for (size_t i = 0; i < owners.size(); ++i) owners[i] = (i * seed / 4) % 24 + 1;
+    SmallPool other(
+        particles, std::vector(7, plan_for(particles, owners, 24)),
+        {.seed = seed, .reach_margin = seed % 2 == 0 ? 0 : kReachMargin, .group_size = 5, .physics = physics});
+    EXPECT_TRUE(other.records == first.records);
+    unforeseen += other.events["unforeseen migrants"];
+  }
+  EXPECT_GT(unforeseen, 0);
+}
+
+TEST(StepRunner, RepeatsARoundIfAStretchHasFewerParticlesThanForeseen) {
+  Particles particles = random_particles(30'000, 4);
+  for (int64_t& velocity : particles.velocity[0]) velocity += int64_t{100} << 30;  // The cloud's width in a step.
+  const Plan plan = plan_for(particles, {1, 2, 3}, 3);
+  for (int64_t& position : particles.position[0]) position -= int64_t{1} << 30;
+  SmallPool pool(particles, std::vector(5, plan), {});
+  EXPECT_EQ(pool.tallies, serial_tallies(particles, 4));
+  EXPECT_GT(pool.events["fewer particles than foreseen"], 0);
+}
+
+TEST(StepRunner, SendsALargeBatchOnlyIfTheReceiverHasRoom) {
+  const Particles particles = random_particles(6000, 5);
+  std::vector plans(3, plan_for(particles, {1, 2, 3, 4, 5, 6}, 6));
+  // The slice of server 5 gives way to a new one of server 1, which is not its neighbour on the curve.
+  plans[2].slices[4] = {100, plans[2].slices[4].from, 1, {2}};
+
+  SmallPool roomy(particles, plans, {.memory_bytes = 1 << 30});
+  EXPECT_EQ(roomy.tallies, serial_tallies(particles, 2));
+  EXPECT_EQ(roomy.events["migrants held back"], 1);
+  EXPECT_GT(roomy.largest_batch, 900U);
+
+  const SmallPool tight(particles, plans, {.memory_bytes = 400'000});
+  EXPECT_THAT(tight.no_room_for, testing::Optional(testing::Gt(1900U)));
+  EXPECT_LT(tight.largest_batch, 200U);
+}
+
+TEST(StepRunner, StoresAllStepsBeforeOneThatFails) {
+  Particles particles = random_particles(20'000, 6);
+  particles.position[0][0] = INT64_MAX - (int64_t{1} << 52);
+  particles.velocity[0][0] = (int64_t{1} << 52) * 22;  // It leaves the grid in the first drift of step 3.
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    SmallPool pool(particles, std::vector(5, plan_for(particles, {1, 2, 3}, 3)), {.seed = seed});
+    EXPECT_EQ(pool.tallies, serial_tallies(particles, 2));
+    EXPECT_EQ(pool.events["off the grid"], 1);
+  }
+}
+
+TEST(SummaryRoutes, GiveEachWorkerOneProviderInEveryOtherGroupThatHasWorkers) {
+  const std::vector<std::vector<ServerId>> groups{{9, 1, 5}, {2, 3, 4, 12, 13}, {6}, {7, 8}, {10, 11}};
+  const std::vector<ServerId> workers{1, 2, 4, 6, 9, 10, 11, 12, 13};
+  std::set<std::pair<ServerId, ServerId>> sent, awaited;
+  for (const ServerId worker : workers) {
+    const SummaryRoutes routes = summary_routes(groups, workers, worker);
+    EXPECT_EQ(routes.providers.size(), 3U);
+    for (const ServerId client : routes.clients) sent.emplace(worker, client);
+    for (const ServerId provider : routes.providers) awaited.emplace(provider, worker);
+  }
+  EXPECT_EQ(sent, awaited);
+  EXPECT_THROW(summary_routes(groups, {1, 14}, 1), DataError);
+}
+
+}  // namespace
+}  // namespace driftwell

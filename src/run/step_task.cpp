@@ -1,0 +1,174 @@
+#include "run/step_task.h"
+
+namespace driftwell {
+
+void send_cell_messages(RunContext& context, Round round, std::vector<ForcePass::CellMessage> messages) {
+  for (ForcePass::CellMessage& cells : messages) {
+    pb::StepMessage message = round.message();
+    message.set_cells(std::move(cells.bytes));
+    context.send(cells.to, std::move(message));
+  }
+}
+
+StepTask::StepTask(RunContext& context, SharedAssignment assignment, Step committed)
+    : context_(context), assignment_(std::move(assignment)), committed_(committed), round_{assignment_->version.step} {}
+
+std::optional<Job> StepTask::next_job() {
+  if (migrants_) migrants_->answer_requests(round_);
+  switch (stage_) {
+    case Stage::drift:
+      return drift();
+    case Stage::migrate:
+      return take_in_migrants();
+    case Stage::build:
+      return build();
+    case Stage::forward:
+      return forward();
+    case Stage::await_top:
+      return await_top();
+    case Stage::walk:
+      return walk();
+    case Stage::kick:
+      return context_.inboxes[round_].cell_messages.empty() ? kick() : walk();
+    case Stage::done:
+      break;
+  }
+  return std::nullopt;
+}
+
+const char* StepTask::awaited() const {
+  if (stage_ <= Stage::build) return "wait_migrants";  // A neighbour's border comes once it has its migrants.
+  return awaits_top() ? "wait_top" : "wait_remote_mass";
+}
+
+StepOutput StepTask::take_output() {
+  DW_CHECK(stage_ == Stage::done);
+  return std::move(output_);
+}
+
+Job StepTask::drift() {
+  return make_job(
+      "drift",
+      [&domain = context_.domain, assignment = assignment_, committed = committed_] {
+        return domain.depart(*assignment, committed);
+      },
+      [this](Departures departures) { send_migrants(std::move(departures)); });
+}
+
+void StepTask::send_migrants(Departures departures) {
+  const std::optional<Distribution> before = std::exchange(context_.distribution, std::nullopt);
+  forecast_ = before ? before->for_next_step(*assignment_->layout, context_.self) : std::nullopt;
+  is_repeat_ = false;
+  counts_ = departures.counts;
+  migrants_.emplace(context_, assignment_, round_, forecast_ ? forecast_->receivers : std::set<ServerId>(),
+                    std::move(departures));
+  if (!forecast_) {
+    context_.host.event("step without a forecast");
+    return publish(std::nullopt);
+  }
+  if (!migrants_->unexpected().empty()) context_.host.event("unforeseen migrants");
+  stage_ = Stage::migrate;
+}
+
+std::optional<Job> StepTask::take_in_migrants() {
+  std::optional<SharedBatches> batches = migrants_->collect(round_, forecast_->senders);
+  if (!batches) return std::nullopt;
+  return make_job(
+      "migrate",
+      [&domain = context_.domain, assignment = assignment_, batches = std::move(*batches),
+       least_counts = std::move(forecast_->least_counts)] { return domain.arrive(*assignment, batches, least_counts); },
+      [this](std::vector<uint64_t> counts) {
+        counts_ = std::move(counts);
+        pass_has_work_ = true;
+        stage_ = Stage::build;
+      });
+}
+
+std::optional<Job> StepTask::build() {
+  CellMessages& messages = context_.inboxes[round_].cell_messages;
+  if (!pass_has_work_ && messages.empty()) return std::nullopt;
+  return make_job(
+      "tree",
+      [&domain = context_.domain, assignment = assignment_, messages = std::exchange(messages, {}),
+       margin = context_.reach_margin]() mutable {
+        PassTurn turn = domain.advance_pass(std::move(messages));
+        const bool is_built = turn.stage == ForcePass::Stage::awaiting_top;
+        return std::pair(std::move(turn),
+                         is_built ? std::optional(domain.summarize(*assignment, margin)) : std::nullopt);
+      },
+      [this](std::pair<PassTurn, std::optional<TreeSummary>> result) {
+        auto& [turn, tree] = result;
+        send_cell_messages(context_, round_, std::move(turn.output.cell_messages));
+        pass_has_work_ = turn.output.more;
+        const bool has_failed = turn.stage == ForcePass::Stage::failed;
+        if (has_failed) context_.host.event("fewer particles than foreseen");
+        if (tree || has_failed) publish(std::move(tree));
+      });
+}
+
+void StepTask::publish(std::optional<TreeSummary> tree) {
+  pb::MemberSummary summary;
+  pb::DomainState& state = *summary.mutable_state();
+  state.set_server(context_.self);
+  state.mutable_counts()->Add(counts_.begin(), counts_.end());
+  if (!is_repeat_) state.mutable_unexpected()->Add(migrants_->unexpected().begin(), migrants_->unexpected().end());
+  if (tree) {
+    state.set_has_tree(true);
+    state.mutable_reach()->Add(tree->reach.begin(), tree->reach.end());
+    summary.set_summaries(std::move(tree->summaries));
+  }
+  summaries_.emplace(context_, assignment_, round_, std::move(summary));
+  stage_ = summaries_->has_other_groups() ? Stage::forward : Stage::await_top;
+}
+
+std::optional<Job> StepTask::forward() {
+  if (!summaries_->group_has_written()) return std::nullopt;
+  return summaries_->forward([this] { stage_ = Stage::await_top; });
+}
+
+std::optional<Job> StepTask::await_top() {
+  std::optional<SummaryExchange::Result> result = summaries_->collect();
+  if (!result) return std::nullopt;
+  if (result->distribution.is_complete()) {
+    top_ = {std::move(result->summaries), result->distribution.count()};
+    context_.distribution = std::move(result->distribution);
+    migrants_.reset();
+    pass_has_work_ = true;
+    stage_ = Stage::walk;
+  } else {
+    if (std::exchange(is_repeat_, true)) throw DataError("a round with exact counts was not complete");
+    forecast_ = result->distribution.for_repeat(context_.self);
+    round_ = round_.next();
+    stage_ = Stage::migrate;
+  }
+  return next_job();
+}
+
+std::optional<Job> StepTask::walk() {
+  CellMessages& messages = context_.inboxes[round_].cell_messages;
+  if (!pass_has_work_ && messages.empty()) return std::nullopt;
+  return make_job(
+      "forces",
+      [&domain = context_.domain, top = std::exchange(top_, std::nullopt),
+       messages = std::exchange(messages, {})]() mutable {
+        if (top) domain.receive_top(std::move(*top));
+        return domain.advance_pass(std::move(messages));
+      },
+      [this, busy_before_s = context_.meter.busy_s()](PassTurn turn) {
+        send_cell_messages(context_, round_, std::move(turn.output.cell_messages));
+        pass_has_work_ = turn.output.more;
+        context_.host.worked(turn.cost - std::exchange(cost_, turn.cost), context_.meter.busy_s() - busy_before_s);
+        if (turn.stage == ForcePass::Stage::finished) stage_ = Stage::kick;
+      });
+}
+
+Job StepTask::kick() {
+  return make_job(
+      "kick", [&domain = context_.domain, assignment = assignment_] { return domain.finish(*assignment); },
+      [this](StepOutput output) {
+        output_ = std::move(output);
+        stage_ = Stage::done;
+      });
+}
+
+}  // namespace driftwell

@@ -1,0 +1,80 @@
+// One step on one worker, as a state machine. It sends the step's messages, and hands out its computing as jobs.
+//
+//   drift --> migrate --> build --> forward --> await_top --> walk --> kick --> done
+//     |          ^                     ^            |
+//     |          '---------------------|------------'  The round was not complete, and is repeated.
+//     '--------------------------------'  There is no forecast, so the first round only tells who sends to whom.
+//
+// A round that follows a right forecast is complete. Otherwise all workers learn from it where every particle is, and
+// their second round cannot fail. So a wrong forecast costs time, and never changes a result.
+#pragma once
+
+#include <optional>
+
+#include "run/job.h"
+#include "run/migrant_exchange.h"
+#include "run/summary_exchange.h"
+
+namespace driftwell {
+
+class StepTask {
+ public:
+  enum class Stage {
+    drift,      // Drifts half a step, and sends the particles that have left its slices.
+    migrate,    // Waits for the migrants of the servers near it, and takes them in.
+    build,      // Builds its part of the tree, and sends the summaries to its group.
+    forward,    // Waits for its group's summaries, and passes them on to the other groups.
+    await_top,  // Waits for the summaries of the other groups.
+    walk,       // Computes the forces, fetching cells from other workers and serving its own.
+    kick,       // Kicks, drifts the second half, and makes the records.
+    done,
+  };
+
+  // No step up to `committed` will ever be undone.
+  StepTask(RunContext& context, SharedAssignment assignment, Step committed);
+
+  // Takes what it needs from the inboxes, and returns its next job, or nothing if it must wait for a message. Do not
+  // call it while one of its jobs is under way. Throws DataError or NoRoomError.
+  std::optional<Job> next_job();
+
+  Stage stage() const { return stage_; }
+  bool awaits_top() const { return stage_ == Stage::forward || stage_ == Stage::await_top; }
+  Round round() const { return round_; }
+  // The phase to charge while it has no job.
+  const char* awaited() const;
+  double cost_so_far() const { return cost_; }
+  // Once done.
+  StepOutput take_output();
+
+ private:
+  Job drift();
+  void send_migrants(Departures departures);
+  std::optional<Job> take_in_migrants();
+  std::optional<Job> build();
+  void publish(std::optional<TreeSummary> tree);
+  std::optional<Job> forward();
+  std::optional<Job> await_top();
+  std::optional<Job> walk();
+  Job kick();
+
+  RunContext& context_;
+  const SharedAssignment assignment_;
+  const Step committed_;
+
+  Stage stage_ = Stage::drift;
+  Round round_;
+  bool is_repeat_ = false;
+  std::optional<Forecast> forecast_;
+  std::optional<MigrantExchange> migrants_;
+  std::optional<SummaryExchange> summaries_;
+  std::vector<uint64_t> counts_;  // Of the particles in each owned slice.
+  std::optional<TopOfTree> top_;  // Until the force pass has it.
+  bool pass_has_work_ = false;    // It can go on without a further message.
+  double cost_ = 0;
+  StepOutput output_;
+};
+
+// Sends what a turn of a force pass has written.
+void send_cell_messages(RunContext& context, Round round, std::vector<ForcePass::CellMessage> messages);
+
+}  // namespace driftwell
