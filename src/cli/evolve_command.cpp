@@ -52,15 +52,18 @@ pb::Commit take_step(SerialRun& run, const Physics& physics, uint64_t step) {
   const auto lap = [&](const char* phase) {
     const Clock::time_point began = std::exchange(mark, Clock::now());
     const double seconds = std::chrono::duration<double>(mark - began).count();
-    (*commit.mutable_costs()->mutable_seconds())[phase] = seconds;
+    (*commit.mutable_costs()->mutable_seconds())[phase] += seconds;
     commit.set_interval_s(commit.interval_s() + seconds);
   };
-  run.drift();
-  lap("drift");
-  run.compute_forces();
-  lap("forces");
-  const SliceStepper::Finished finished = run.kick_and_drift();
-  lap("kick");
+  SliceStepper::Finished finished;
+  for (uint32_t substep = 0; substep < physics.substeps; ++substep) {
+    run.drift();
+    lap("drift");
+    run.compute_forces();
+    lap("forces");
+    finished = run.kick_and_drift();
+    lap("kick");
+  }
 
   commit.set_step(step);
   *commit.mutable_tally() = to_wire(finished.tally);
@@ -72,7 +75,7 @@ pb::Commit take_step(SerialRun& run, const Physics& physics, uint64_t step) {
 // The step given by --steps, or the first step that reaches the time given by --until.
 uint64_t choose_last_step(const EvolveOptions& options, const InitialConditions& initial) {
   if (options.steps) return *options.steps;
-  const double steps = (*options.end_time - initial.start_time) / initial.physics.dt;
+  const double steps = (*options.end_time - initial.start_time) / initial.physics.time_since_start(1);
   if (!(std::abs(steps) < 0x1p62)) throw InputError("--until {} is not a time that can be reached", *options.end_time);
   if (steps < -kEndToleranceInSteps) {
     const bool forward = initial.physics.dt > 0;
@@ -86,7 +89,7 @@ SnapshotOptions describe_snapshot(const EvolveOptions& options, const InitialCon
   return {.physics = initial.physics,
           .units = initial.units,
           .step = Step{step},
-          .time = initial.start_time + static_cast<double>(step) * initial.physics.dt,
+          .time = initial.start_time + initial.physics.time_since_start(step),
           .fields = {.acceleration = options.forces, .potential = options.forces},
           .particles_per_file = options.particles_per_file};
 }
@@ -118,7 +121,7 @@ void evolve(const EvolveOptions& options) {
   }
 
   SerialRun run(physics, load(initial));
-  StepPrinter printer({options.json, initial.start_time, physics.dt, last_step, started});
+  StepPrinter printer({options.json, initial.start_time, physics.dt, last_step, started, physics.substeps});
   pb::Commit first;
   *first.mutable_tally() = to_wire(tally(run.particles()));
   for (uint64_t step = 0; step <= last_step; ++step) {

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/errors.h"
+#include "cli/flags.h"
 
 namespace driftwell {
 namespace {
@@ -62,6 +63,12 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   add_text("--softening", "E", "Plummer-equivalent length: one, or six with commas, one for each type",
            [this](const std::string& text) { choices.softening = parse_softening(text); });
   add_number("--dt", "D", "The time step; negative runs time backward", choices.dt);
+  command
+      .add_option("--substeps", choices.substeps,
+                  "Leapfrog steps of --dt in each step (default 1). More write less to disk, and a failure loses more")
+      ->type_name("K")
+      ->check(whole_number(1, kMaxSubsteps))
+      ->group("Physics");
   const auto add_direction = [&](const char* flag, bool backward, const char* help) {
     return command
         .add_flag_callback(

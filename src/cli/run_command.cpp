@@ -17,6 +17,7 @@
 #include "platform/machine.h"
 #include "platform/trust/authority.h"
 #include "query/records.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -181,6 +182,7 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
     });
   }
   StepPrinter::Options printing{options.json, run.start_time(), run.physics().dt(), options.run.steps, options.started};
+  printing.substeps = from_wire(run.physics()).substeps;
   printing.start_step = run.start_time_step();
   if (const pb::Commit* one = history.find(Step{run.first_step() + 1}))
     printing.first_energy = one->kinetic() + one->potential();

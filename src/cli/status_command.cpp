@@ -85,6 +85,10 @@ void print_run(const Json& status) {
   print_line("digest", text(status, "digest"));
   const auto pace = field<double>(status, "steps_per_hour");
   if (pace > 0) print_line("pace", fmt::format("{:.0f} steps an hour", pace));
+  if (const Json day = field<Json>(status, "per_day"); !day.is_null()) {
+    print_line("a day", fmt::format("{:.3g} of simulated time, and {:.3g} GB written by all servers together",
+                                    field<double>(day, "time"), 1e-9 * field<double>(day, "bytes_written")));
+  }
   const Json costs = field<Json>(status, "costs");
   print_line("phases", breakdown(field<Json>(costs, "seconds"), 1e3, "ms"));
   print_line("bytes", breakdown(field<Json>(costs, "bytes"), 1e-6, "MB"));

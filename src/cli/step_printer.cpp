@@ -94,7 +94,8 @@ void StepPrinter::draw_progress(const pb::Commit& commit) {
 }
 
 double StepPrinter::time_of(const pb::Commit& commit) const {
-  return options_.start_time + static_cast<double>(commit.step() - options_.start_step) * options_.dt;
+  return options_.start_time +
+         static_cast<double>(commit.step() - options_.start_step) * options_.substeps * options_.dt;
 }
 
 }  // namespace driftwell

@@ -21,7 +21,8 @@ class StepPrinter {
     double dt = 0;
     std::optional<uint64_t> last_step;
     Clock::time_point started = Clock::now();  // When the command began.
-    std::optional<double> first_energy;        // Of step 1, if that is not among the steps to print.
+    uint32_t substeps = 1;
+    std::optional<double> first_energy;  // Of step 1, if that is not among the steps to print.
     uint64_t start_step = 0;
   };
 

@@ -15,7 +15,8 @@ class SerialRun {
   // In no particular order.
   const Particles& particles() const { return stepper_.particles(); }
 
-  // A step is these three in turn. They are apart so that the caller can time them. Both drifts throw OffGridError.
+  // A leapfrog step is these three in turn. They are apart so that the caller can time them. Both drifts throw
+  // OffGridError.
   void drift();
   // At the present positions. Lasts until the next call of anything but `kick_and_drift`.
   std::span<const Force> compute_forces();

@@ -53,7 +53,8 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
                   .G = positive("--G", choices.G.value_or(given.G)),
                   .kernel = choices.kernel.value_or(given.kernel),
                   .accuracy = choices.accuracy.value_or(given.accuracy),
-                  .external = choices.external.value_or(given.external)};
+                  .external = choices.external.value_or(given.external),
+                  .substeps = choices.substeps.value_or(given.substeps)};
   for (int type = 0; type < kTypes; ++type) {
     double& softening = physics.softening[type];
     if (!std::isfinite(softening) || softening < 0 || (present[type] && softening == 0)) {
@@ -63,6 +64,9 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
   }
   if (physics.dt == 0 || !std::isfinite(physics.dt))
     throw InputError("--dt must be finite and not 0, and is {}", physics.dt);
+  if (physics.substeps < 1 || physics.substeps > kMaxSubsteps) {
+    throw InputError("--substeps must be from 1 to {}, not {}", kMaxSubsteps, physics.substeps);
+  }
   if (choices.backward) {
     if (!*choices.backward && choices.dt && *choices.dt < 0) throw InputError("--forward contradicts a negative --dt");
     physics.dt = std::copysign(physics.dt, *choices.backward ? -1 : 1);

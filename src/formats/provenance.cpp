@@ -33,6 +33,7 @@ void write_provenance(const hdf5::Handle& file, const Provenance& provenance) {
   });
   hdf5::write_scalar<uint32_t>(group, "PlummerKernel", physics.kernel == Kernel::plummer);
   if (!physics.external.empty()) hdf5::write_attribute(group, kExternalAttribute, physics.external.encode());
+  hdf5::write_scalar(group, "Substeps", physics.substeps);
   hdf5::write_scalar(group, "PhysicsVersion", physics.version);
   hdf5::write_scalar(group, "Step", provenance.step);
   hdf5::write_attribute<uint64_t>(group, "Digest", {provenance.digest.high, provenance.digest.low});
@@ -57,6 +58,8 @@ std::optional<Provenance> read_provenance(const hdf5::Handle& file) {
   if (!sound || plummer.size() != 1 || step.size() != 1 || digest.size() != 2) return std::nullopt;
   physics.kernel = plummer[0] != 0 ? Kernel::plummer : Kernel::spline;
   physics.external = ExternalPotentials::decode(hdf5::read_attribute<double>(group, kExternalAttribute));
+  const auto substeps = hdf5::read_attribute<uint32_t>(group, "Substeps");  // Older files have none.
+  if (substeps.size() == 1) physics.substeps = substeps[0];
   return Provenance{physics, step[0], {.low = digest[1], .high = digest[0]}};
 }
 

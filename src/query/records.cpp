@@ -50,7 +50,8 @@ Json parent_json(const pb::ClusterConfig& config, const pb::Run& run) {
 }  // namespace
 
 double time_of(const pb::Run& run, Step step) {
-  return run.start_time() + static_cast<double>(step.value - run.start_time_step()) * run.physics().dt();
+  const auto steps = static_cast<double>(step.value - run.start_time_step());
+  return run.start_time() + steps * std::max(run.physics().substeps(), 1U) * run.physics().dt();
 }
 
 Units units_of(const pb::Run& run) {
@@ -104,6 +105,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
       {"last_step", run.has_last_step() ? Json(run.last_step()) : Json()},
       {"start_time", run.start_time() - static_cast<double>(run.start_time_step()) * run.physics().dt()},
       {"dt", run.physics().dt()},
+      {"substeps", std::max(run.physics().substeps(), 1U)},
       {"G", run.physics().g()},
       {"softening", run.physics().softening()},
       {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "dynamics/model.h"
+#include "dynamics/substeps.h"
+#include "run/params.h"
 #include "run/plan_wire.h"
 #include "run/reach.h"
 #include "store/base_record.h"
@@ -71,6 +73,7 @@ void LocalDomain::adopt_run(const pb::Run& run) {
 void LocalDomain::join(const pb::Run& run) {
   adopt_run(run);
   slices_.clear();
+  substeps_ = 0;
 }
 
 bool LocalDomain::rewind(SliceId id, const Version& version) {
@@ -79,8 +82,9 @@ bool LocalDomain::rewind(SliceId id, const Version& version) {
   Slice& slice = found->second;
   size_t steps = 0;
   for (; !slice.finished.empty() && slice.finished.back().version != version; ++steps) slice.finished.pop_back();
-  if (slice.finished.empty() || steps > slice.stepper.depth()) return false;
-  slice.stepper.rewind(steps);
+  const size_t depth = steps * physics_.substeps + substeps_;
+  if (slice.finished.empty() || depth > slice.stepper.depth()) return false;
+  slice.stepper.rewind(depth);
   return true;
 }
 
@@ -131,7 +135,7 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
   StepOutput output;
   for (const size_t range : layout.owned) {
     const SlicePlan& plan = layout.plan->slices[range];
-    if (!rewind(plan.id, assignment.version)) load(plan.id, assignment.version);
+    if (!generating && !rewind(plan.id, assignment.version)) load(plan.id, assignment.version);
     const SliceInfo& info = slices_.at(plan.id).finished.back();
     output.tally += info.tally;
 
@@ -144,6 +148,7 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
     record.payload = base_of(slices_.at(record.info.slice).stepper);
   });
   output.preview = preview(assignment);
+  substeps_ = 0;
   return output;
 }
 
@@ -167,7 +172,7 @@ void LocalDomain::take_ownership(const Assignment& assignment) {
 }
 
 Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
-  take_ownership(assignment);
+  if (substeps_ == 0) take_ownership(assignment);
   const Layout& layout = *assignment.layout;
   struct Leaving {
     SliceId id;
@@ -178,7 +183,9 @@ Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
   std::vector<Leaving> leaving;
   for (auto& [id, slice] : slices_) {
     while (slice.finished.size() > 1 && slice.finished.front().version.step < committed) slice.finished.pop_front();
-    if (!slice.finished.empty()) slice.stepper.forget(slice.finished.size() - 1);
+    const size_t uncommitted = slice.finished.empty() ? 0 : slice.finished.size() - 1;
+    slice.stepper.forget(std::min(uncommitted * physics_.substeps + substeps_, kMaxUndoDepth));
+    if (substeps_ == 0) slice.so_far = {};
     const SlicePlan* plan = layout.find(id);
     leaving.push_back({id, &slice, plan ? std::optional<size_t>(plan - layout.plan->slices.data()) : std::nullopt});
   }
@@ -188,9 +195,8 @@ Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
 
   std::map<Route, Particles> migrants;
   for (Leaving& each : leaving) {
-    each.slice->departures = 0;
     for (auto& [range, particles] : each.by_range) {
-      each.slice->departures += particles.size();
+      each.slice->so_far.migrants += particles.size();
       migrants[{range, each.id}] = std::move(particles);
     }
   }
@@ -299,31 +305,49 @@ void LocalDomain::receive_top(TopOfTree top) {
 
 StepOutput LocalDomain::finish(const Assignment& assignment) {
   const Layout& layout = *assignment.layout;
+  const bool is_last = ++substeps_ == physics_.substeps;
   struct SliceOutput {
-    SliceLoad load;
     SliceStepper::Finished finished;
+    SliceLoad load;
     std::vector<Delivery> deliveries;
   };
   std::vector<SliceOutput> slices(layout.owned.size());
   each_in_parallel(slices.size(), [&](size_t i) {
     const SlicePlan& plan = layout.plan->slices[layout.owned[i]];
     Slice& slice = slices_.at(plan.id);
-    slices[i].load = {plan.id, pass_->profile(i, profile_pieces(*layout.plan)), slice.departures + slice.arrivals};
     SliceStepper::Finished& finished = slices[i].finished = slice.stepper.finish(pass_->forces(i));
+    add_substep(slice, std::move(finished.change));
+    if (!is_last) return;
     slice.finished.push_back({plan.id, assignment.version, plan.from, finished.tally, finished.box});
-    slices[i].deliveries = deliveries(assignment, layout.owned[i], std::move(finished.change));
+    const uint64_t migrants = slice.so_far.migrants / physics_.substeps;
+    slices[i].load = {plan.id, pass_->profile(i, profile_pieces(*layout.plan)), migrants};
+    slices[i].deliveries = deliveries(assignment, layout.owned[i]);
   });
 
-  StepOutput output{.diagnostics = Diagnostics(), .preview = preview(assignment)};
-  for (SliceOutput& slice : slices) {
-    output.loads.push_back(std::move(slice.load));
-    output.tally += slice.finished.tally;
-    *output.diagnostics += slice.finished.diagnostics;
-    std::move(slice.deliveries.begin(), slice.deliveries.end(), std::back_inserter(output.deliveries));
+  StepOutput output;
+  if (is_last) {
+    substeps_ = 0;
+    output = {.diagnostics = Diagnostics(), .preview = preview(assignment)};
+    for (SliceOutput& slice : slices) {
+      output.loads.push_back(std::move(slice.load));
+      output.tally += slice.finished.tally;
+      *output.diagnostics += slice.finished.diagnostics;
+      std::move(slice.deliveries.begin(), slice.deliveries.end(), std::back_inserter(output.deliveries));
+    }
   }
   if (assignment.groups.size() > 1) output.targets = pass_->targets();
   finished_pass_ = std::move(pass_);
   return output;
+}
+
+void LocalDomain::add_substep(Slice& slice, SharedBytes change) const {
+  StepSoFar& so_far = slice.so_far;
+  so_far.arrivals += slice.arrivals;
+  so_far.migrants += slice.arrivals;
+  so_far.change_bytes += change->size();
+  so_far.changes.push_back(std::move(change));
+  const bool has_outgrown = so_far.change_bytes > kMostPackedBytes * slice.stepper.particles().size();
+  if (physics_.substeps > 1 && has_outgrown) so_far.changes.clear();
 }
 
 std::vector<ForcePass::CellMessage> LocalDomain::answer_from_finished_pass(CellMessages messages) {
@@ -341,28 +365,45 @@ std::optional<Bytes> LocalDomain::preview(const Assignment& assignment) const {
   return preview_to_wire(std::move(all));
 }
 
-// A holder that has the step before gets the change, and any other gets the whole slice. Now and then all get it whole,
-// as a new base, which costs a tenth of what replaying the log would. Neighbouring slices take turns in the same few
-// steps on all servers, so that the other steps wait for nobody's base. The turn does not depend on who owns the slice.
-std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size_t range, SharedBytes change) const {
+// A holder that has the step before gets the change, and any other gets the whole slice. All get it whole, as a new
+// base, if that is smaller than the change of all substeps, or if it is the slice's turn.
+std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size_t range) const {
   const SlicePlan& plan = assignment.layout->plan->slices[range];
   const Slice& slice = slices_.at(plan.id);
+  const SliceInfo& info = slice.finished.back();
+  SharedBytes packed;
+  bool is_base = slice.so_far.changes.size() < physics_.substeps || is_turn_for_base(slice, range);
+  if (!is_base && physics_.substeps > 1 && slice.so_far.change_bytes > kLeastPackedBytes * info.tally.count) {
+    packed = base_of(slice.stepper);
+    is_base = packed->size() <= slice.so_far.change_bytes;
+  }
+
   const SlicePlan* before = assignment.previous_layout ? assignment.previous_layout->find(plan.id) : nullptr;
-  const uint32_t period =
-      steps_between_bases(store_.options().compaction_steps, slice.finished.back().tally.count, slice.arrivals);
-  const bool base_is_due = (assignment.version.step.value + range % kSlicesPerServer) % period == 0;
-  Delivery changed{{slice.finished.back(), assignment.previous_version, std::move(change)}};
-  Delivery whole{.record = {slice.finished.back()}, .fills = !base_is_due};
+  Delivery changed{.record = {info, assignment.previous_version}};
+  Delivery whole{.record = {info}, .fills = !is_base};
   for (const ServerId holder : holders_of(plan)) {
-    (before && holds(*before, holder) && !base_is_due ? changed : whole).holders.push_back(holder);
+    (before && holds(*before, holder) && !is_base ? changed : whole).holders.push_back(holder);
   }
   std::vector<Delivery> result;
-  if (!changed.holders.empty()) result.push_back(std::move(changed));
+  if (!changed.holders.empty()) {
+    changed.record.payload = join_changes(slice.so_far.changes);
+    result.push_back(std::move(changed));
+  }
   if (!whole.holders.empty()) {
-    whole.record.payload = share(pack(slice.stepper.particles()));
+    whole.record.payload = packed ? packed : base_of(slice.stepper);
     result.push_back(std::move(whole));
   }
   return result;
+}
+
+// A new base costs a tenth of what replaying the log would. Neighbouring slices take turns in the same few steps on all
+// servers, so that the other steps wait for nobody's base. The turn does not depend on who owns the slice.
+bool LocalDomain::is_turn_for_base(const Slice& slice, size_t range) const {
+  const SliceInfo& info = slice.finished.back();
+  const uint32_t leapfrog_steps = steps_between_bases(store_.options().compaction_steps, info.tally.count,
+                                                      slice.so_far.arrivals / physics_.substeps);
+  const uint32_t period = std::max(1U, leapfrog_steps / physics_.substeps);
+  return (info.version.step.value + range % kSlicesPerServer) % period == 0;
 }
 
 }  // namespace driftwell

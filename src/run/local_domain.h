@@ -69,7 +69,7 @@ class LocalDomain {
   // Takes over a slice that this server is a backup of, a step or two before it is needed.
   void prepare(SliceState slice);
 
-  // A step, in order. No step up to `committed` will ever be undone.
+  // A leapfrog step, in order. A step is `Physics::substeps` of them. No step up to `committed` will ever be undone.
   Departures depart(const Assignment& assignment, Step committed);
   // Takes in the migrants, begins a force pass, and returns the size of each owned slice. A second call replaces the
   // first. A slice takes its arrivals in the order of the slices that they come from, and only once from each, so its
@@ -79,6 +79,7 @@ class LocalDomain {
   PassTurn advance_pass(CellMessages messages);
   TreeSummary summarize(const Assignment& assignment, double reach_margin) const;
   void receive_top(TopOfTree top);
+  // Only the last leapfrog step of a step has more than `targets` in its output.
   StepOutput finish(const Assignment& assignment);
 
   // These use the pass of the last `finish`. A sample can be drawn only until the next pass is first advanced.
@@ -92,11 +93,18 @@ class LocalDomain {
   void clear();
 
  private:
+  // What the leapfrog steps of the current step have done to a slice.
+  struct StepSoFar {
+    std::vector<SharedBytes> changes;  // None once they have outgrown the slice.
+    size_t change_bytes = 0;
+    uint64_t migrants = 0;  // Departures and arrivals.
+    uint64_t arrivals = 0;
+  };
   struct Slice {
     SliceStepper stepper;
     std::deque<SliceInfo> finished;  // The versions that it has been, oldest first. Empty if it is new.
-    uint64_t departures = 0;         // In the latest step.
-    uint64_t arrivals = 0;
+    StepSoFar so_far;
+    uint64_t arrivals = 0;  // In the current leapfrog step.
   };
 
   // Particles on their way into a range, by the range and by the slice that they have left.
@@ -108,8 +116,10 @@ class LocalDomain {
   void generate(const Assignment& assignment);
   void take_ownership(const Assignment& assignment);
   Departures address(std::map<Route, Particles> migrants, const Assignment& assignment);
+  void add_substep(Slice& slice, SharedBytes change) const;
   std::optional<Bytes> preview(const Assignment& assignment) const;
-  std::vector<Delivery> deliveries(const Assignment& assignment, size_t range, SharedBytes change) const;
+  std::vector<Delivery> deliveries(const Assignment& assignment, size_t range) const;
+  bool is_turn_for_base(const Slice& slice, size_t range) const;
 
   const ServerId self_;
   Store& store_;
@@ -118,6 +128,7 @@ class LocalDomain {
   std::map<SliceId, Slice> slices_;
   std::map<SliceId, SliceState> prepared_;
   std::map<Route, Particles> staying_;  // Migrants between this server's own slices.
+  uint32_t substeps_ = 0;               // The finished leapfrog steps of the step that is under way.
   std::unique_ptr<Gravity> gravity_;
   std::unique_ptr<ForcePass> pass_;
   std::unique_ptr<ForcePass> finished_pass_;

@@ -34,6 +34,16 @@ constexpr Duration kIdleBeforeRecords = std::chrono::milliseconds(30);
 // A server that is never idle still draws a sample for an audit after this many force passes, and a larger one.
 constexpr uint32_t kMaxPassesWithoutAudit = 4;
 
+// A slice can undo this many leapfrog steps in memory. That covers every uncommitted step of a run without substeps.
+// Otherwise a new epoch may have to read the slice from the disk.
+constexpr size_t kMaxUndoDepth = 8;
+static_assert(kMaxUndoDepth > kRunAheadSteps);
+
+// Bytes a particle. A whole slice takes about 27, and hardly ever less than the first or more than the second of these.
+// Between them, the changes of a step's substeps are compared with the packed slice.
+constexpr size_t kLeastPackedBytes = 12;
+constexpr size_t kMostPackedBytes = 48;
+
 // A correct peer is at most `kRunAheadSteps` ahead, and two rounds in each step. This bounds what a faulty one can make
 // a server keep.
 constexpr size_t kMaxOpenRounds = 256;

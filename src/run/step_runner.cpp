@@ -184,6 +184,7 @@ void StepRunner::run(Job job) {
       context_.meter.charge_work(phase);
       if (*failure) std::rethrow_exception(*failure);
       done();
+      if (const std::optional<Round> round = task_ ? task_->take_finished_round() : std::nullopt) keep_pass(*round);
       if (task_ && task_->stage() == StepTask::Stage::done) finish_task();
       awaited_ = task_ ? task_->awaited() : "wait_plan";
     });
@@ -225,7 +226,7 @@ std::optional<Job> StepRunner::advance_step() {
   }
   std::optional<Job> job = task_->next_job();
   // A server that is always the last never waits, and must not put off its records for ever.
-  if (task_->stage() == StepTask::Stage::walk) replicator_.send_before(step_ - 1);
+  if (task_->stage() == StepTask::Stage::walk) replicator_.send_before(task_->substep() > 0 ? step_ : step_ - 1);
   return job;
 }
 
@@ -255,28 +256,32 @@ std::optional<Job> StepRunner::draw_sample() {
       });
 }
 
-void StepRunner::finish_task() {
-  StepOutput output = task_->take_output();
-  finished_pass_ = {task_->round()};
-  context_.inboxes.erase(context_.inboxes.begin(), context_.inboxes.lower_bound(task_->round()));
-  context_.own_targets = std::move(output.targets);
+void StepRunner::keep_pass(Round round) {
+  finished_pass_ = {round};
+  context_.inboxes.erase(context_.inboxes.begin(), context_.inboxes.lower_bound(round));
 
   const Layout& layout = *assignments_.at(step_)->layout;
-  if (!layout.owned.empty()) {
-    report_loads(output);
-    // A backup is in another lab, and the link to it is warm.
-    const SlicePlan& slice = layout.plan->slices[layout.owned[random_() % layout.owned.size()]];
-    if (run_.audit_share() > 0 && !slice.backups.empty()) finished_pass_->auditor = slice.backups[0];
-    ++passes_without_audit_;
-  }
+  if (layout.owned.empty() || !(run_.audit_share() > 0)) return;
+  // A backup is in another lab, and the link to it is warm.
+  const SlicePlan& slice = layout.plan->slices[layout.owned[random_() % layout.owned.size()]];
+  if (!slice.backups.empty()) finished_pass_->auditor = slice.backups[0];
+  ++passes_without_audit_;
+}
+
+void StepRunner::finish_task() {
+  StepOutput output = task_->take_output();
+  if (!output.loads.empty()) report_loads(output);
   end_step(std::move(output));
 }
 
+// The balancer plans for one leapfrog step.
 void StepRunner::report_loads(const StepOutput& output) {
   pb::Report report;
   report.set_step(step_.value);
-  const ServerLoad load{
-      .id = context_.self, .busy_s = context_.meter.busy_s(), .slices = output.loads, .cpu_s = context_.meter.cpu_s()};
+  const ServerLoad load{.id = context_.self,
+                        .busy_s = context_.meter.busy_s() / context_.physics.substeps,
+                        .slices = output.loads,
+                        .cpu_s = context_.meter.cpu_s() / context_.physics.substeps};
   report.mutable_loads()->add_loads(to_wire(load).SerializeAsString());
   if (output.preview) report.mutable_loads()->add_previews(*output.preview);
   context_.host.report(std::move(report));

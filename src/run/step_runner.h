@@ -83,6 +83,7 @@ class StepRunner {
   std::optional<Job> begin_step();
   std::optional<Job> draw_sample();
 
+  void keep_pass(Round round);
   void finish_task();
   void report_loads(const StepOutput& output);
   void end_step(StepOutput output);

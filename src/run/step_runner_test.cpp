@@ -197,9 +197,11 @@ std::map<Step, Tally> serial_tallies(const Particles& particles, uint64_t steps,
   SerialRun run(physics, particles);
   std::map<Step, Tally> tallies{{Step{0}, tally(particles)}};
   for (uint64_t step = 1; step <= steps; ++step) {
-    run.drift();
-    run.compute_forces();
-    tallies[{step}] = run.kick_and_drift().tally;
+    for (uint32_t substep = 0; substep < physics.substeps; ++substep) {
+      run.drift();
+      run.compute_forces();
+      tallies[{step}] = run.kick_and_drift().tally;
+    }
   }
   return tallies;
 }
@@ -274,6 +276,19 @@ TEST(StepRunner, SendsALargeBatchOnlyIfTheReceiverHasRoom) {
   const SmallPool tight(particles, plans, {.memory_bytes = 400'000});
   EXPECT_THAT(tight.no_room_for, testing::Optional(testing::Gt(1900U)));
   EXPECT_LT(tight.largest_batch, 200U);
+}
+
+TEST(StepRunner, StoresSubstepsAsChangesOrWholeWhicheverIsSmaller) {
+  const Particles particles = random_particles(3000, 7);
+  std::vector plans(4, plan_for(particles, {1, 1, 2, 3}, 3));
+  plans[3].slices[1].owner = std::exchange(plans[3].slices[1].backups[0], 1);  // It must replay the changes.
+  for (const uint32_t substeps : {2, 20}) {
+    Physics physics = test_physics();
+    physics.substeps = substeps;
+    const SmallPool pool(particles, plans, {.physics = physics});
+    EXPECT_EQ(pool.tallies, serial_tallies(particles, 3, physics));
+    EXPECT_EQ(pool.records.size(), substeps == 2 ? 12U : 0U);
+  }
 }
 
 TEST(StepRunner, StoresAllStepsBeforeOneThatFails) {

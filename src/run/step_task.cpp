@@ -157,7 +157,9 @@ std::optional<Job> StepTask::walk() {
       [this, busy_before_s = context_.meter.busy_s()](PassTurn turn) {
         send_cell_messages(context_, round_, std::move(turn.output.cell_messages));
         pass_has_work_ = turn.output.more;
-        context_.host.worked(turn.cost - std::exchange(cost_, turn.cost), context_.meter.busy_s() - busy_before_s);
+        const double cost = turn.cost - std::exchange(pass_cost_, turn.cost);
+        cost_ += cost;
+        context_.host.worked(cost, context_.meter.busy_s() - busy_before_s);
         if (turn.stage == ForcePass::Stage::finished) stage_ = Stage::kick;
       });
 }
@@ -166,8 +168,11 @@ Job StepTask::kick() {
   return make_job(
       "kick", [&domain = context_.domain, assignment = assignment_] { return domain.finish(*assignment); },
       [this](StepOutput output) {
+        context_.own_targets = std::move(output.targets);
         output_ = std::move(output);
-        stage_ = Stage::done;
+        finished_round_ = std::exchange(round_, round_.next());
+        pass_cost_ = 0;
+        stage_ = ++substep_ < context_.physics.substeps ? Stage::drift : Stage::done;
       });
 }
 

@@ -1,5 +1,7 @@
 // One step on one worker, as a state machine. It sends the step's messages, and hands out its computing as jobs.
 //
+//     .------------------------------------------------------------------.  There is another substep.
+//     v                                                                  |
 //   drift --> migrate --> build --> forward --> await_top --> walk --> kick --> done
 //     |          ^                     ^            |
 //     |          '---------------------|------------'  The round was not complete, and is repeated.
@@ -39,10 +41,12 @@ class StepTask {
 
   Stage stage() const { return stage_; }
   bool awaits_top() const { return stage_ == Stage::forward || stage_ == Stage::await_top; }
-  Round round() const { return round_; }
+  uint32_t substep() const { return substep_; }
   // The phase to charge while it has no job.
   const char* awaited() const;
   double cost_so_far() const { return cost_; }
+  // The round of a force pass that has been kicked since the last call, if there is one.
+  std::optional<Round> take_finished_round() { return std::exchange(finished_round_, std::nullopt); }
   // Once done.
   StepOutput take_output();
 
@@ -62,7 +66,9 @@ class StepTask {
   const Step committed_;
 
   Stage stage_ = Stage::drift;
+  uint32_t substep_ = 0;
   Round round_;
+  std::optional<Round> finished_round_;
   bool is_repeat_ = false;
   std::optional<Forecast> forecast_;
   std::optional<MigrantExchange> migrants_;
@@ -70,7 +76,8 @@ class StepTask {
   std::vector<uint64_t> counts_;  // Of the particles in each owned slice.
   std::optional<TopOfTree> top_;  // Until the force pass has it.
   bool pass_has_work_ = false;    // It can go on without a further message.
-  double cost_ = 0;
+  double pass_cost_ = 0;
+  double cost_ = 0;  // Of all its passes.
   StepOutput output_;
 };
 

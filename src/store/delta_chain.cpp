@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dynamics/replay.h"
+#include "dynamics/substeps.h"
 #include "store/base_record.h"
 #include "store/slice_file.h"
 
@@ -21,8 +22,7 @@ bool apply_records(Disk& disk, const Physics& physics, std::span<const StoredRec
   }
   try {
     if (records.front().parent) {
-      apply_changes(physics, std::vector<ByteView>(payloads.begin(), payloads.end()), slice.particles,
-                    slice.last_kicks);
+      apply_changes(physics, split_changes(physics, payloads), slice.particles, slice.last_kicks);
     } else {
       read_base_payload(payloads.front(), slice);
     }
@@ -36,9 +36,9 @@ bool apply_records(Disk& disk, const Physics& physics, std::span<const StoredRec
 
 const StoredRecord* follow_delta_chain(Disk& disk, const Physics& physics, std::span<const StoredRecord> delta_chain,
                                        SliceState& slice, bool careful) {
+  const size_t at_once = careful ? 1 : std::max<size_t>(1, kChangesAtOnce / physics.substeps);
   while (!delta_chain.empty()) {
-    const auto batch =
-        delta_chain.first(careful || !delta_chain.front().parent ? 1 : std::min(kChangesAtOnce, delta_chain.size()));
+    const auto batch = delta_chain.first(delta_chain.front().parent ? std::min(at_once, delta_chain.size()) : 1);
     delta_chain = delta_chain.subspan(batch.size());
     if (!apply_records(disk, physics, batch, slice)) return &batch.back();
     if ((careful || delta_chain.empty()) && tally(slice.particles) != batch.back().info.tally) return &batch.back();

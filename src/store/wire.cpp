@@ -43,6 +43,7 @@ pb::Physics to_wire(const Physics& physics) {
   wire.set_velocity_unit(physics.grid.velocity_unit);
   wire.set_mass_scale(physics.grid.mass_scale);
   wire.set_version(physics.version);
+  wire.set_substeps(physics.substeps);
   for (const double number : physics.external.encode()) wire.add_external(number);
   return wire;
 }
@@ -71,6 +72,8 @@ Physics from_wire(const pb::Physics& wire) {
   physics.grid.velocity_unit = positive(wire.velocity_unit(), "velocity unit");
   physics.grid.mass_scale = positive(wire.mass_scale(), "mass scale");
   physics.version = wire.version();
+  if (wire.substeps() > kMaxSubsteps) throw DataError("a step cannot have {} substeps", wire.substeps());
+  physics.substeps = std::max(wire.substeps(), 1U);
   physics.external = ExternalPotentials::decode(std::vector(wire.external().begin(), wire.external().end()));
   return physics;
 }

@@ -14,6 +14,8 @@ constexpr uint32_t kPhysicsVersion = 4;
 
 using Vector = std::array<double, 3>;
 
+constexpr uint32_t kMaxSubsteps = 10'000;
+
 enum class Kernel : uint8_t { spline, plummer };
 
 // Maps integers to the user's units: value = origin + (integer - centre) * unit.
@@ -45,7 +47,11 @@ struct Physics {
   ExternalPotentials external;
   Grid grid;
   uint32_t version = kPhysicsVersion;
+  // A step is this many leapfrog steps of `dt`. Only whole steps are numbered, stored and committed.
+  uint32_t substeps = 1;
 
+  // How much later than step 0 a step is.
+  double time_since_start(uint64_t step) const { return static_cast<double>(step) * substeps * dt; }
   bool operator==(const Physics&) const = default;
 };
 

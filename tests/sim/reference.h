@@ -19,9 +19,12 @@ class Reference {
 
   Result at(uint64_t step) {
     while (results_.size() <= step) {
-      stepper_.depart(Cuts({Key{}}), 0);
-      const auto finished = stepper_.finish(compute_forces(physics_, stepper_.particles()));
-      stepper_.forget(0);
+      SliceStepper::Finished finished;
+      for (uint32_t substep = 0; substep < physics_.substeps; ++substep) {
+        stepper_.depart(Cuts({Key{}}), 0);
+        finished = stepper_.finish(compute_forces(physics_, stepper_.particles()));
+        stepper_.forget(0);
+      }
       results_.push_back({finished.tally, finished.diagnostics.result(physics_)});
     }
     return results_[step];

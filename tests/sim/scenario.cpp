@@ -28,6 +28,7 @@ Job choose_job(Chance& chance, const Options& options) {
     *run.mutable_initial() = to_wire(tally(initial));
   }
   run.set_id(chance.bits() | 1);
+  if (!options.calm && run.id() % 11 == 0) physics.substeps = 2 + run.id() / 11 % 2;
   run.set_name("simulated");
   *run.mutable_physics() = to_wire(physics);
   if (options.calm) return job;

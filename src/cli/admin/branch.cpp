@@ -27,7 +27,7 @@ std::optional<pb::Run> branch_in_place(const pb::Run& source, const PhysicsChoic
   if (!ic) return std::nullopt;
   pb::Run run = describe_run(*ic, settings);
   // With the same time step, its times are the parent's to the last bit.
-  if (run.physics().dt() == source.physics().dt()) {
+  if (run.physics().dt() == source.physics().dt() && run.physics().substeps() == source.physics().substeps()) {
     run.set_start_time(source.start_time());
     run.set_start_time_step(source.start_time_step());
   }

@@ -402,7 +402,8 @@ void Leader::tick(bool was_paused) {
   }
   if (was_paused) leader_epoch_->opened = context_.now();
   const Instant progress = std::max(coordinator->last_progress(), leader_epoch_->opened);
-  if (!coordinator->quiet() && coordinator->wants_more_steps() && context_.now() - progress > stall_limit_) {
+  if (!coordinator->quiet() && coordinator->wants_more_steps() &&
+      context_.now() - progress > stall_limit_ * coordinator->substeps()) {
     stall_limit_ *= 2;
     context_.event("stall");
     reopen("no step has been stored for a long time");

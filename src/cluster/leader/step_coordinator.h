@@ -45,6 +45,7 @@ class StepCoordinator {
   bool failing() const { return active_run(parts_.replicator.config()).state() == pb::Run::FAILED; }
   // It is computing steps that had been committed before.
   bool replaying() const { return checked_ < parts_.metadata.history().end() && replay_; }
+  uint32_t substeps() const { return physics_.substeps; }
   Step planned() const { return planned_; }
   // Every server has computed the steps up to this one.
   Step observed() const { return observed_; }

@@ -119,6 +119,20 @@ Json steps_per_hour(const History& history) {
   return 3600 * static_cast<double>(recent.size()) / elapsed;
 }
 
+// At the pace of the last steps: how far the run gets in a day, and what all of its servers write meanwhile.
+Json per_day(const pb::Run& run, const History& history) {
+  const uint64_t newest = history.empty() ? 0 : history.newest().step();
+  if (newest == 0) return nullptr;
+  const auto recent = history.since(Step{newest - std::min(newest, kPaceSteps) + 1});
+  double days = 0, written = 0;
+  for (const pb::Commit* commit : recent) {
+    days += commit->interval_s() / (24 * 3600);
+    if (commit->costs().bytes().contains("written"))
+      written += static_cast<double>(commit->costs().bytes().at("written"));
+  }
+  return {{"time", from_wire(run.physics()).time_since_start(recent.size()) / days}, {"bytes_written", written / days}};
+}
+
 // Spreads `most` over them all, and keeps both ends.
 std::vector<const pb::Commit*> thin_out(const std::vector<const pb::Commit*>& commits, size_t most) {
   if (commits.size() <= most) return commits;
@@ -149,6 +163,7 @@ HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
                {"query_cpu_from_run_s", pool.engine.usage().seconds_from_run},
                {"run", describe_run(view)},
                {"steps_per_hour", steps_per_hour(view.history())},
+               {"per_day", per_day(view.run(), view.history())},
                {"waiting", why_waiting(view)},
                {"waiting_for", view.waiting_for},
                {"oldest", oldest_recent_step(config, view.selected).value},

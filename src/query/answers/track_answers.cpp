@@ -126,6 +126,10 @@ Answerer ask_force_check(Parameters& parameters) {
   const auto count = parameters.whole("count", 1, kMaxProbes);
   if (static_cast<size_t>(selection.ids_size()) > kMaxProbes) throw HttpError(413, "give at most {} IDs", kMaxProbes);
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
+    if (reader.physics().substeps > 1) {
+      throw HttpError(400,
+                      "the forces are read from two steps that are one leapfrog step apart, but this run has substeps");
+    }
     const Admission::Ticket ticket = room.admit_bulk(reader);
     StepReader next = successor_of(reader);
     if (next.physics().grid != reader.physics().grid) {
