@@ -23,6 +23,7 @@ class TestExecutor final : public Executor {
   }
   bool is_busy(Queue queue) const override { return queue == Queue::compute && is_computing; }
   void cpu_probe(Duration, std::function<void(double)>) override {}
+  Duration process_cpu_time() const override { return {}; }
 
   Duration job_time = std::chrono::milliseconds(1);
   bool is_computing = false;

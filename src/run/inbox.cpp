@@ -11,7 +11,7 @@ pb::StepMessage Round::message() const {
   return message;
 }
 
-void Inbox::add(ServerId from, pb::StepMessage message) {
+void RoundInbox::add(ServerId from, pb::StepMessage message) {
   switch (message.kind_case()) {
     case pb::StepMessage::kMigrants:
       migrants.try_emplace(from, std::move(*message.mutable_migrants()));

@@ -22,7 +22,7 @@ struct Round {
 using CellMessages = std::vector<std::pair<ServerId, Bytes>>;  // With their senders.
 
 // What has come for one round, by sender.
-struct Inbox {
+struct RoundInbox {
   std::map<ServerId, pb::Migrants> migrants;
   std::map<ServerId, uint64_t> offers;
   std::vector<ServerId> requests;

@@ -57,7 +57,7 @@ void MigrantExchange::answer_requests(Round round) {
 }
 
 std::optional<SharedBatches> MigrantExchange::collect(Round round, const std::set<ServerId>& senders) {
-  Inbox& inbox = context_.inboxes[round];
+  RoundInbox& inbox = context_.inboxes[round];
   const auto has_sent = [&](ServerId sender) { return inbox.migrants.contains(sender); };
   const auto has_written = [&](ServerId sender) { return has_sent(sender) || inbox.offers.contains(sender); };
   if (!std::all_of(senders.begin(), senders.end(), has_written)) return std::nullopt;
@@ -74,7 +74,7 @@ std::optional<SharedBatches> MigrantExchange::collect(Round round, const std::se
 }
 
 // No offer is accepted unless there is room for all of them.
-void MigrantExchange::accept_offers(Round round, const Inbox& inbox) {
+void MigrantExchange::accept_offers(Round round, const RoundInbox& inbox) {
   for (const auto& [sender, batch] : inbox.migrants) arrivals_ += batch.count();
   for (const auto& [sender, count] : inbox.offers) arrivals_ += count;
   if (assignment_->allowance && !assignment_->allowance->admits(kept_, arrivals_)) throw NoRoomError(kept_ + arrivals_);

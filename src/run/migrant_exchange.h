@@ -29,7 +29,7 @@ class MigrantExchange {
  private:
   bool may_send_unasked(ServerId to, uint64_t count, uint64_t own_count) const;
   void send(Round round, ServerId to, pb::Migrants batch);
-  void accept_offers(Round round, const Inbox& inbox);
+  void accept_offers(Round round, const RoundInbox& inbox);
 
   RunContext& context_;
   const SharedAssignment assignment_;

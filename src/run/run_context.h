@@ -20,7 +20,7 @@ struct RunContext {
   const double reach_margin;
   Meter meter;
 
-  std::map<Round, Inbox> inboxes;
+  std::map<Round, RoundInbox> inboxes;
 
   // What one leapfrog step leaves for the next:
   std::optional<Distribution> distribution;    // Null unless this server was a worker in it.

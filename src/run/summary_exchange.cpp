@@ -120,7 +120,7 @@ void SummaryExchange::send_to_other_groups(const pb::GroupSummary& states, std::
 }
 
 std::optional<SummaryExchange::Result> SummaryExchange::collect() {
-  Inbox& inbox = context_.inboxes[round_];
+  RoundInbox& inbox = context_.inboxes[round_];
   if (!has_all(inbox.group_summaries, routes_.providers) || !group_has_written()) return std::nullopt;
   std::vector<pb::DomainState> states{own_.state()};
   std::vector<Bytes> summaries;
