@@ -197,20 +197,20 @@ void EtcdCommitter::write() {
   last_written_.clear_commits();
   for (const StoredStep& step : queue_) *last_written_.add_commits() = *step.commit;
   writing_ = true;
-  context_.consensus.write(etcd_cluster, epoch_, last_written_.SerializeAsString(),
-                           lifetime_.guard([this, count = queue_.size()](Consensus::Outcome outcome) {
-                             writing_ = false;
-                             if (outcome == Consensus::Outcome::fenced) return fenced_();
-                             if (outcome == Consensus::Outcome::unavailable) {
-                               context_.event("register unavailable");
-                               failing_since_ = failing_since_.value_or(context_.now());
-                               return;  // The next tick tries again.
-                             }
-                             failing_since_.reset();
-                             for (size_t i = 0; i < count; ++i, queue_.pop_front())
-                               replicator_.record(std::move(queue_.front()));
-                             write();
-                           }));
+  context_.consensus.write(
+      etcd_cluster, epoch_, last_written_.SerializeAsString(),
+      lifetime_.guard([this, count = queue_.size(), began = context_.now()](Consensus::Outcome outcome) {
+        writing_ = false;
+        if (outcome == Consensus::Outcome::fenced) return fenced_();
+        if (outcome == Consensus::Outcome::unavailable) {
+          context_.event("register unavailable");
+          failing_since_ = failing_since_.value_or(began);
+          return;  // The next tick tries again.
+        }
+        failing_since_.reset();
+        for (size_t i = 0; i < count; ++i, queue_.pop_front()) replicator_.record(std::move(queue_.front()));
+        write();
+      }));
 }
 
 }  // namespace driftwell
