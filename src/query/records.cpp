@@ -103,7 +103,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
       {"parent", parent_json(config, run)},
       {"first_step", run.first_step()},
       {"last_step", run.has_last_step() ? Json(run.last_step()) : Json()},
-      {"start_time", run.start_time() - static_cast<double>(run.start_time_step()) * run.physics().dt()},
+      {"start_time", run.start_time() - from_wire(run.physics()).time_since_start(run.start_time_step())},
       {"dt", run.physics().dt()},
       {"substeps", std::max(run.physics().substeps(), 1U)},
       {"G", run.physics().g()},

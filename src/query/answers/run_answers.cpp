@@ -8,6 +8,7 @@
 #include "query/answers/parameters.h"
 #include "query/answers/snapshots.h"
 #include "query/records.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
