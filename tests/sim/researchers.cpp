@@ -1,6 +1,7 @@
 #include "tests/sim/researchers.h"
 
 #include "store/wire.h"
+#include "tests/sim/referee.h"
 
 namespace driftwell::sim {
 
@@ -34,8 +35,9 @@ void Researchers::ask_latest(Host& host) {
   host.queries().latest(run, [this, &host, run, owed = latest_given_[run]](const QueryOutcome<Step>& outcome) {
     const Step* step = std::get_if<Step>(&outcome);
     if (step == nullptr) return world_.timeline.count(host.name(), "(query) no latest step");
-    require(*step >= owed, "{} gives step {} as the latest, after step {} was given", host.name(), step->value,
-            owed.value);
+    // Like the referee's own check of the order of steps, this holds only while the damage is within the promises.
+    require(*step >= owed || !referee_.promises_apply(), "{} gives step {} as the latest, after step {} was given",
+            host.name(), step->value, owed.value);
     latest_given_[run] = std::max(latest_given_[run], *step);
     ask_step(host, {run, *step});
   });

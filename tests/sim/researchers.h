@@ -8,9 +8,11 @@
 
 namespace driftwell::sim {
 
+class Referee;
+
 class Researchers {
  public:
-  Researchers(World& world, uint64_t seed) : world_(world), chance_(seed) {}
+  Researchers(World& world, const Referee& referee, uint64_t seed) : world_(world), referee_(referee), chance_(seed) {}
 
   // Queries come now and then from here on.
   void start();
@@ -26,6 +28,7 @@ class Researchers {
   void pick(Host& host, const StepMaps& maps, const pb::Selection& selection, std::function<void(Particles)> done);
 
   World& world_;
+  const Referee& referee_;
   Chance chance_;
   std::map<RunId, Step> latest_given_;
   std::map<ServerId, uint64_t> answers_;  // How many whole steps each server has given.

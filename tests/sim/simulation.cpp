@@ -21,7 +21,7 @@ class Simulation {
         referee_(world_, options),
         faults_(world_, referee_),
         operator_(world_, referee_) {
-    if (seed % kSeedsPerQueriedSeed == 0) researchers_.emplace(world_, seed);
+    if (seed % kSeedsPerQueriedSeed == 0) researchers_.emplace(world_, referee_, seed);
   }
 
   Outcome run() {
