@@ -46,7 +46,7 @@ void SerialRun::drift() {
 
 std::span<const Force> SerialRun::compute_forces() {
   pass_.reset();
-  pass_ = gravity_.begin(kSelf, decomposition_, {{0, &particles()}}, {0});
+  pass_ = gravity_.begin(kSelf, decomposition_, {{0, &particles()}}, {RangeForecast()});
   finish_alone(*pass_, particles().size());
   return pass_->forces(0);
 }

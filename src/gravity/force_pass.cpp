@@ -40,7 +40,7 @@ std::vector<Force> compute_forces(const Physics& physics, const Particles& parti
   const auto decomposition = std::make_shared<const Decomposition>(Decomposition{Cuts({Key{}}), {kOnlyServer}});
   const fmm::Rules rules(physics);
   fmm::Workspace workspace;
-  fmm::Pass pass(rules, {kOnlyServer, decomposition, {{0, &particles}}}, {0}, workspace, {});
+  fmm::Pass pass(rules, {kOnlyServer, decomposition, {{0, &particles}}}, {RangeForecast()}, workspace, {});
   finish_alone(pass, particles.size());
   return {pass.forces(0).begin(), pass.forces(0).end()};
 }
@@ -74,9 +74,9 @@ Gravity::~Gravity() = default;
 void Gravity::set_expensive_region(const ExpensiveRegion& region) { memory_->aids.expensive_region = region; }
 
 std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
-                                          std::vector<OwnedRange> owned, std::vector<uint64_t> least_counts) {
+                                          std::vector<OwnedRange> owned, std::vector<RangeForecast> forecasts) {
   return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(self, std::move(decomposition), std::move(owned)),
-                                     std::move(least_counts), memory_->workspace, memory_->aids);
+                                     std::move(forecasts), memory_->workspace, memory_->aids);
 }
 
 }  // namespace driftwell

@@ -43,6 +43,15 @@ struct Decomposition {
   std::vector<ServerId> owners;
 };
 
+// What all servers assume about a range of the curve. The default is always safe, but if all ranges have it, every
+// server is a neighbour of all others.
+struct RangeForecast {
+  uint64_t least_count = 0;
+  bool is_empty = false;
+
+  static RangeForecast exactly(uint64_t count) { return {count, count == 0}; }
+};
+
 struct OwnedRange {
   size_t range;
   const Particles* particles;  // Exactly those of the range, in any order. Must not change until the pass is finished.
@@ -66,7 +75,7 @@ class ForcePass {
     planting,      // It joins the summaries into the top of the tree.
     walking,
     finished,  // Its forces are complete. Other servers may still need answers from it.
-    failed,    // The least counts given to `Gravity::begin` were too high. All servers must begin again.
+    failed,    // A forecast given to `Gravity::begin` was wrong. All servers must begin again.
   };
 
   virtual ~ForcePass() = default;
@@ -126,11 +135,10 @@ class Gravity {
   // Applies to the passes begun from now on.
   void set_expensive_region(const ExpensiveRegion& region);
 
-  // `least_counts` says for each range how many particles it holds at least, and must be the same on all servers. Zeros
-  // are always safe, but make every server a neighbour of all others. One earlier pass may still exist, if it is
-  // finished. It can go on answering cell messages.
+  // There is one forecast for each range, and they must be the same on all servers. One earlier pass may still exist,
+  // if it is finished. It can go on answering cell messages.
   std::unique_ptr<ForcePass> begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
-                                   std::vector<OwnedRange> owned, std::vector<uint64_t> least_counts);
+                                   std::vector<OwnedRange> owned, std::vector<RangeForecast> forecasts);
 
  private:
   struct Memory;

@@ -18,11 +18,11 @@ constexpr uint64_t kTargetsForPruning = 32;  // About this many regions describe
 
 }  // namespace
 
-Pass::Pass(const Rules& rules, Domain domain, std::vector<uint64_t> least_counts, Workspace& workspace,
+Pass::Pass(const Rules& rules, Domain domain, std::vector<RangeForecast> forecasts, Workspace& workspace,
            const TestAids& aids)
     : rules_(rules),
       domain_(std::move(domain)),
-      least_counts_(std::move(least_counts)),
+      forecasts_(std::move(forecasts)),
       workspace_(workspace),
       lease_(workspace),
       aids_(aids) {}
@@ -72,7 +72,7 @@ size_t Pass::turn(size_t particles) const {
 }
 
 ForcePass::Output Pass::sort() {
-  buckets_.emplace(rules_, domain_, least_counts_, workspace_);
+  buckets_.emplace(rules_, domain_, forecasts_, workspace_);
   stage_ = Stage::building;
   return {buckets_->border_messages(), true};
 }

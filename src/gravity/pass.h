@@ -20,7 +20,7 @@ struct TestAids {
 
 class Pass : public ForcePass {
  public:
-  Pass(const Rules& rules, Domain domain, std::vector<uint64_t> least_counts, Workspace& workspace,
+  Pass(const Rules& rules, Domain domain, std::vector<RangeForecast> forecasts, Workspace& workspace,
        const TestAids& aids);
 
   void receive_cell_message(ServerId from, Bytes bytes) override;
@@ -48,7 +48,7 @@ class Pass : public ForcePass {
 
   const Rules& rules_;
   const Domain domain_;
-  const std::vector<uint64_t> least_counts_;
+  const std::vector<RangeForecast> forecasts_;
   Workspace& workspace_;
   const Workspace::Lease lease_;
   const TestAids aids_;

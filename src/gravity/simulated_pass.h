@@ -33,7 +33,7 @@ class SimulatedPass {
     double busy_s = 0, free_at_s = 0, finished_at_s = 0;
   };
   using Begin = std::function<std::unique_ptr<ForcePass>(ServerId, std::shared_ptr<const Decomposition>,
-                                                         std::vector<OwnedRange>, std::vector<uint64_t>)>;
+                                                         std::vector<OwnedRange>, std::vector<RangeForecast>)>;
 
   // The owners must be numbered from 1, with none left out.
   SimulatedPass(const Physics& physics, const Particles& particles, Decomposition decomposition)
@@ -60,9 +60,9 @@ class SimulatedPass {
     link_free_at_.clear();
     servers_ = std::vector<Server>(memories_.size());
     summaries_.assign(servers_.size(), {});
-    std::vector<uint64_t> counts;
+    std::vector<RangeForecast> counts;
     for (const Particles& part : parts_) {
-      counts.push_back(static_cast<uint64_t>(options.count_factor * static_cast<double>(part.size())));
+      counts.push_back({static_cast<uint64_t>(options.count_factor * static_cast<double>(part.size())), part.empty()});
     }
     for (size_t range = 0; range < parts_.size(); ++range)
       servers_[decomposition_->owners[range] - 1].ranges.push_back(range);

@@ -73,7 +73,8 @@ bool Distribution::is_complete() const {
 }
 
 Forecast Distribution::for_repeat(ServerId self) const {
-  Forecast forecast{.least_counts = counts_};
+  Forecast forecast;
+  for (const uint64_t count : counts_) forecast.ranges.push_back(RangeForecast::exactly(count));
   for (const auto& [server, state] : states_) {
     for (const auto& transfer : state.unexpected()) {
       if (layout_->decomposition->owners[transfer.range()] == self) forecast.senders.insert(server);
@@ -89,10 +90,10 @@ std::optional<Forecast> Distribution::for_next_step(const Layout& next, ServerId
   const std::vector<Overlap> overlap =
       overlaps(layout_->decomposition->cuts.starts(), next.decomposition->cuts.starts());
 
-  Forecast forecast{.least_counts = std::vector<uint64_t>(owners.size())};
+  Forecast forecast{.ranges = std::vector(owners.size(), RangeForecast::exactly(0))};
   for (size_t old = 0; old < overlap.size(); ++old) {
     if (overlap[old].first != overlap[old].last) continue;  // Its particles may all be on either side of a new cut.
-    forecast.least_counts[overlap[old].first] +=
+    forecast.ranges[overlap[old].first].least_count +=
         static_cast<uint64_t>(kLeastShareKept * static_cast<double>(counts_[old]));
   }
   for (const auto& [old_owner, senders] : successors(*layout_->plan, *next.plan)) {
@@ -100,6 +101,7 @@ std::optional<Forecast> Distribution::for_next_step(const Layout& next, ServerId
     bool self_receives = false;
     for (const uint32_t old : states_.at(old_owner).reach()) {
       for (size_t range = overlap[old].first; range <= overlap[old].last; ++range) {
+        forecast.ranges[range].is_empty = false;
         self_receives |= owners[range] == self;
         if (self_sends) forecast.receivers.insert(owners[range]);
       }

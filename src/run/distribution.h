@@ -13,9 +13,9 @@ namespace driftwell {
 
 // What one worker expects of a round.
 struct Forecast {
-  std::set<ServerId> senders;          // Each of these sends it one batch of migrants, which may be empty.
-  std::set<ServerId> receivers;        // Each of these expects one from it.
-  std::vector<uint64_t> least_counts;  // For each range, a lower bound on its particles once they have all arrived.
+  std::set<ServerId> senders;         // Each of these sends it one batch of migrants, which may be empty.
+  std::set<ServerId> receivers;       // Each of these expects one from it.
+  std::vector<RangeForecast> ranges;  // For each range, once all migrants have arrived.
 };
 
 class Distribution {

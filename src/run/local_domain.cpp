@@ -235,7 +235,7 @@ Departures LocalDomain::address(std::map<Route, Particles> migrants, const Assig
 }
 
 std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const SharedBatches& batches,
-                                          std::vector<uint64_t> least_counts) {
+                                          std::vector<RangeForecast> ranges) {
   pass_.reset();
   const Layout& layout = *assignment.layout;
   struct Source {
@@ -273,7 +273,7 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     const double share = 1.0 / static_cast<double>(std::set(owners.begin(), owners.end()).size());
     gravity_->set_expensive_region({run_.expensive_region(), share, assignment.version.step});
   }
-  pass_ = gravity_->begin(self_, layout.decomposition, std::move(owned), std::move(least_counts));
+  pass_ = gravity_->begin(self_, layout.decomposition, std::move(owned), std::move(ranges));
   return counts;
 }
 

@@ -75,7 +75,7 @@ class LocalDomain {
   // first. A slice takes its arrivals in the order of the slices that they come from, and only once from each, so its
   // record has the same bytes whoever computes it and whoever sent them.
   std::vector<uint64_t> arrive(const Assignment& assignment, const SharedBatches& batches,
-                               std::vector<uint64_t> least_counts);
+                               std::vector<RangeForecast> ranges);
   PassTurn advance_pass(CellMessages messages);
   TreeSummary summarize(const Assignment& assignment, double reach_margin) const;
   void receive_top(TopOfTree top);

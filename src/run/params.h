@@ -39,10 +39,10 @@ constexpr uint32_t kMaxPassesWithoutAudit = 4;
 constexpr size_t kMaxUndoDepth = 8;
 static_assert(kMaxUndoDepth > kRunAheadSteps);
 
-// Bytes a particle. A whole slice takes about 27, and hardly ever less than the first or more than the second of these.
+// Bytes a particle. A whole slice takes about 33, and hardly ever less than the first or more than the second of these.
 // Between them, the changes of a step's substeps are compared with the packed slice.
-constexpr size_t kLeastPackedBytes = 12;
-constexpr size_t kMostPackedBytes = 48;
+constexpr size_t kLeastPackedBytes = 18;
+constexpr size_t kMostPackedBytes = 54;
 
 // A correct peer is at most `kRunAheadSteps` ahead, and two rounds in each step. This bounds what a faulty one can make
 // a server keep.

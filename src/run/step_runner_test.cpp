@@ -259,7 +259,7 @@ TEST(StepRunner, RepeatsARoundIfAStretchHasFewerParticlesThanForeseen) {
   for (int64_t& position : particles.position[0]) position -= int64_t{1} << 30;
   SmallPool pool(particles, std::vector(5, plan), {});
   EXPECT_EQ(pool.tallies, serial_tallies(particles, 4));
-  EXPECT_GT(pool.events["fewer particles than foreseen"], 0);
+  EXPECT_GT(pool.events["unforeseen count at a border"], 0);
 }
 
 TEST(StepRunner, SendsALargeBatchOnlyIfTheReceiverHasRoom) {

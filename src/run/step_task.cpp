@@ -76,7 +76,7 @@ std::optional<Job> StepTask::take_in_migrants() {
   return make_job(
       "migrate",
       [&domain = context_.domain, assignment = assignment_, batches = std::move(*batches),
-       least_counts = std::move(forecast_->least_counts)] { return domain.arrive(*assignment, batches, least_counts); },
+       ranges = std::move(forecast_->ranges)] { return domain.arrive(*assignment, batches, ranges); },
       [this](std::vector<uint64_t> counts) {
         counts_ = std::move(counts);
         pass_has_work_ = true;
@@ -101,7 +101,7 @@ std::optional<Job> StepTask::build() {
         send_cell_messages(context_, round_, std::move(turn.output.cell_messages));
         pass_has_work_ = turn.output.more;
         const bool has_failed = turn.stage == ForcePass::Stage::failed;
-        if (has_failed) context_.host.event("fewer particles than foreseen");
+        if (has_failed) context_.host.event("unforeseen count at a border");
         if (tree || has_failed) publish(std::move(tree));
       });
 }

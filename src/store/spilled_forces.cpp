@@ -17,6 +17,7 @@ class OutOfCorePass {
     std::vector<ServerId> owners(players_.size());
     std::iota(owners.begin(), owners.end(), 1);
     decomposition_ = std::make_shared<const Decomposition>(Decomposition{sorted.cuts(), std::move(owners)});
+    for (const uint64_t count : sorted.counts()) forecasts_.push_back(RangeForecast::exactly(count));
   }
 
   void play(const SpilledForces::Sink& sink) {
@@ -81,7 +82,7 @@ class OutOfCorePass {
     Player& player = players_[batch];
     const Particles particles = sorted_.get(batch);
     Gravity gravity(physics_);  // A new one, so that no hint makes this pass differ from those that it repeats.
-    const auto pass = gravity.begin(self, decomposition_, {{batch, &particles}}, sorted_.counts());
+    const auto pass = gravity.begin(self, decomposition_, {{batch, &particles}}, forecasts_);
     for (const std::vector<Message>& earlier : player.turns) advance(self, *pass, earlier);
 
     const std::vector<Message>& news = player.turns.emplace_back(std::exchange(player.inbox, {}));
@@ -95,6 +96,7 @@ class OutOfCorePass {
   SpillFile messages_;
   std::vector<Player> players_;
   std::map<ServerId, Bytes> summaries_;
+  std::vector<RangeForecast> forecasts_;
   bool top_is_posted_ = false;
   std::shared_ptr<const Decomposition> decomposition_;
 };

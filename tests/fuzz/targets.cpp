@@ -80,8 +80,8 @@ Bytes run_force_pass(const SampleRun& run, const std::function<Bytes(Bytes)>& al
   std::deque<Gravity> memories;
   std::vector<std::unique_ptr<ForcePass>> passes;
   for (SliceId i = 0; i < kServers; ++i) {
-    passes.push_back(
-        memories.emplace_back(run.physics()).begin(i + 1, decomposition, {{i, &run.particles(i)}}, {0, 0, 0}));
+    passes.push_back(memories.emplace_back(run.physics())
+                         .begin(i + 1, decomposition, {{i, &run.particles(i)}}, std::vector<RangeForecast>(kServers)));
     count += run.particles(i).size();
   }
   std::vector<Bytes> summaries(kServers);

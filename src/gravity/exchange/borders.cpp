@@ -15,16 +15,17 @@ struct Stretch {
   bool is_thick() const { return least_count > kBucketSize; }
 };
 
-std::vector<Stretch> stretches_of(const Domain& domain, std::span<const uint64_t> least_counts) {
+std::vector<Stretch> stretches_of(const Domain& domain, std::span<const RangeForecast> forecasts) {
   const std::vector<ServerId>& owners = domain.owners();
-  DW_CHECK(least_counts.size() == owners.size());
+  DW_CHECK(forecasts.size() == owners.size());
   std::vector<uint64_t> own_counts(owners.size());
   for (const OwnedRange& owned : domain.ranges()) own_counts[owned.range] = owned.particles->size();
 
   std::vector<Stretch> stretches;
   for (size_t range = 0; range < owners.size(); ++range) {
+    if (forecasts[range].is_empty) continue;
     if (stretches.empty() || stretches.back().owner != owners[range]) stretches.push_back({owners[range]});
-    stretches.back().least_count += least_counts[range];
+    stretches.back().least_count += forecasts[range].least_count;
     stretches.back().own_count += own_counts[range];
   }
   return stretches;
@@ -102,15 +103,20 @@ std::vector<Claim> get_claims(BitReader& reader) {
 
 }  // namespace
 
-Neighbours find_neighbours(const Domain& domain, std::span<const uint64_t> least_counts) {
-  const std::vector<Stretch> stretches = stretches_of(domain, least_counts);
+Neighbours find_neighbours(const Domain& domain, std::span<const RangeForecast> forecasts) {
+  const std::vector<Stretch> stretches = stretches_of(domain, forecasts);
   std::set<ServerId> servers;
   add_followers(stretches.begin(), stretches.end(), domain.self(), servers);
   add_followers(stretches.rbegin(), stretches.rend(), domain.self(), servers);
   const auto is_too_thin = [&](const Stretch& stretch) {
     return stretch.owner == domain.self() && stretch.is_thick() && stretch.own_count <= kBucketSize;
   };
-  return {{servers.begin(), servers.end()}, std::none_of(stretches.begin(), stretches.end(), is_too_thin)};
+  const auto is_too_full = [&](const OwnedRange& own) {
+    return forecasts[own.range].is_empty && !own.particles->empty();
+  };
+  return {{servers.begin(), servers.end()},
+          std::none_of(stretches.begin(), stretches.end(), is_too_thin) &&
+              std::none_of(domain.ranges().begin(), domain.ranges().end(), is_too_full)};
 }
 
 std::vector<Claim> make_claims(const Domain& domain, std::span<const KeyRun> key_runs) {

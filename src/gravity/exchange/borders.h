@@ -1,9 +1,10 @@
 // Finds the buckets that a cut runs through, by one message between neighbours on the curve.
 //
-// A *stretch* is a longest run of ranges with one owner. A bucket cannot reach across a stretch that holds more than a
-// bucket's worth of particles, which we call *thick*. So a server's *neighbours* are the owners of the stretches on
-// both sides of its own, up to and including the first thick one. Their counts are all that it needs to know its
-// buckets. In a pool of ordinary size every stretch is thick, and a stretch has two neighbours.
+// A *stretch* is a longest run of ranges with one owner, leaving out those that are known to be empty. A bucket cannot
+// reach across a stretch that holds more than a bucket's worth of particles, which we call *thick*. So a server's
+// *neighbours* are the owners of the stretches on both sides of its own, up to and including the first thick one. Their
+// counts are all that it needs to know its buckets. In a pool of ordinary size every stretch is thick, and a stretch
+// has two neighbours.
 #pragma once
 
 #include <span>
@@ -15,11 +16,11 @@ namespace driftwell::fmm {
 
 struct Neighbours {
   std::vector<ServerId> servers;  // Rising. If A is a neighbour of B, then B is one of A.
-  bool counts_hold = true;        // False if one of this server's stretches was taken to be thick, and is not.
+  bool counts_hold = true;        // False if this server has too few in a thick stretch, or any in an empty range.
 };
 
-// `least_counts` says for each range of the curve how many particles it is taken to hold at least.
-Neighbours find_neighbours(const Domain& domain, std::span<const uint64_t> least_counts);
+// Takes one forecast for each range of the curve.
+Neighbours find_neighbours(const Domain& domain, std::span<const RangeForecast> forecasts);
 
 // A node in which only one server has particles.
 struct Claim {

@@ -5,7 +5,8 @@
 
 namespace driftwell::fmm {
 
-Buckets::Buckets(const Rules& rules, const Domain& domain, std::span<const uint64_t> least_counts, Workspace& workspace)
+Buckets::Buckets(const Rules& rules, const Domain& domain, std::span<const RangeForecast> forecasts,
+                 Workspace& workspace)
     : rules_(rules),
       domain_(domain),
       workspace_(workspace),
@@ -13,7 +14,7 @@ Buckets::Buckets(const Rules& rules, const Domain& domain, std::span<const uint6
       claims_(make_claims(domain, sorted_.key_runs)) {
   buckets_.reserve(sorted_.key_runs.size());
   for (const KeyRun& key_run : sorted_.key_runs) buckets_.push_back({key_run});
-  const Neighbours neighbours = find_neighbours(domain, least_counts);
+  const Neighbours neighbours = find_neighbours(domain, forecasts);
   counts_hold_ = neighbours.counts_hold;
   for (const ServerId neighbour : neighbours.servers) borders_[neighbour];
   if (borders_.empty()) join_shared_buckets();

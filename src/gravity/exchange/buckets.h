@@ -20,13 +20,13 @@ class Buckets {
     GridBox box;                     // Once built: around this server's own particles.
   };
 
-  // Sorts the particles. See `find_neighbours` for `least_counts`.
-  Buckets(const Rules& rules, const Domain& domain, std::span<const uint64_t> least_counts, Workspace& workspace);
+  // Sorts the particles.
+  Buckets(const Rules& rules, const Domain& domain, std::span<const RangeForecast> forecasts, Workspace& workspace);
 
   // One message for each neighbour.
   std::vector<ForcePass::CellMessage> border_messages() const;
   void receive_border(ServerId from, ByteView bytes);
-  // This server or a neighbour has fewer particles than was assumed, so the buckets cannot be known.
+  // This server or a neighbour holds other numbers than were forecast, so the buckets cannot be known.
   bool failed() const { return !counts_hold_; }
 
   // Builds buckets of about this many particles in all. Returns whether more could be built now.
