@@ -16,6 +16,7 @@ constexpr rlim_t kCpuSecondsForASeed = 300;
 #else
 constexpr rlim_t kCpuSecondsForASeed = 60;
 #endif
+constexpr size_t kServersForOneLimit = 20;  // A larger pool takes more CPU to simulate, and gets more in proportion.
 constexpr size_t kMaxReportBytes = 1 << 16;
 constexpr uint64_t kSeedsBetweenReports = 5000;
 
@@ -45,7 +46,8 @@ struct Child {
 };
 
 [[noreturn]] void run_child(const Child& child, const Campaign& campaign, const Options& options) {
-  const rlimit limit{kCpuSecondsForASeed, kCpuSecondsForASeed}, no_core{0, 0};
+  const rlim_t cpu_s = kCpuSecondsForASeed * std::max<size_t>(1, options.servers.value_or(0) / kServersForOneLimit);
+  const rlimit limit{cpu_s, cpu_s}, no_core{0, 0};
   setrlimit(RLIMIT_CPU, &limit);
   setrlimit(RLIMIT_CORE, &no_core);
   Outcome outcome = simulate(child.seed, options);
