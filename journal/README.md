@@ -11,6 +11,9 @@ before this code was written, and are not in the repository.
 
 - [One list of holds](holds.md): seven ways to keep a step became one, and a pool holds many runs.
 - [Planning disk space](planning-disk-space.md): a reserve, a window that shrinks, and kept steps that thin out evenly.
+- [Choosing a run](choosing-a-run.md): names for people, IDs for programs, and what a command means without either.
+- [Every step's digest](every-digest.md): 24 bytes a step on each server, beside a history that is thinned out.
+- [Replaying a step](replaying-a-step.md): a hidden run that ends at the step's number, and takes turns with the others.
 
 ## Gravity
 

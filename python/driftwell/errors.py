@@ -18,7 +18,7 @@ class NotFound(DriftwellError):
 
 
 class StepGone(DriftwellError):
-    """The step is no longer kept. Pin a step to hold on to it."""
+    """The step is no longer kept. Pin a step to hold on to it, or use `run.at(step)` to have it recomputed."""
 
 
 class Unavailable(DriftwellError):

@@ -95,9 +95,15 @@ class Run(Step):
                 bar.update(max((newest or 0) - run["first_step"], 0) - bar.n)
                 self._get("history", **{"from": goal}, wait=PROGRESS_EVERY_S, points=2)
 
-    def at(self, step):
-        """The Step with that number."""
-        return Step(self._servers, step)
+    def at(self, step, replay=True):
+        """The Step with that number. If the pool no longer stores it, the first query has it recomputed, exactly, and
+        waits for that with a progress bar. With `replay=False` such a query raises StepGone."""
+        return Step(self._servers, step, replay)
+
+    def provenance(self, every=None):
+        """The run's record that can be cited, as a dict: its start, its physics and its digests. Saved as JSON, it is
+        what `driftwell verify` reads."""
+        return self._get("record", every=every)
 
     def status(self):
         """The newest step, the run's settings, whom it waits for, and every server, as a dict."""

@@ -11,7 +11,7 @@ import numpy as np
 import requests
 from tqdm.auto import tqdm
 
-from .errors import DriftwellError, Unavailable, error_for
+from .errors import DriftwellError, StepGone, Unavailable, error_for
 
 CONNECT_TIMEOUT_S = 3
 # The silence after which a server counts as hung. It doubles each time, in case it is the query that is slow.
@@ -140,10 +140,12 @@ class Servers:
         with self._session().request(method, url, params=query, data=body, auth=authorise, verify=self._verify,
                                      stream=True, timeout=(CONNECT_TIMEOUT_S, silence_s)) as response:
             self._has_answered = True
+            if "Driftwell-Replay" in response.headers:
+                raise StepGone(_complaint(response))
             if response.status_code == 429 or response.status_code >= 500:
                 retry_after = response.headers.get("Retry-After", "")
                 raise _TryAgain(_complaint(response), int(retry_after) if retry_after.isdigit() else 0)
-            if response.status_code != 200:
+            if response.status_code not in (200, 202):
                 raise error_for(response.status_code, _complaint(response))
             self._download(response, file)
             return response.headers

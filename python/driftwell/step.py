@@ -8,6 +8,7 @@ import os
 import shutil
 import tempfile
 import threading
+import time
 import weakref
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from .units import AXES, NUMBER
 # A pin is short and renewed: a script that dies holds the pool's disks for a minute.
 PIN_S = 60
 RENEW_EVERY_S = 15
+REPLAY_POLL_S = 0.25
 
 
 def id_list(ids):
@@ -71,9 +73,10 @@ class Step:
     the line of sight. They refer to the frame given by the keywords `centre`, `velocity` and `pole`: see `frame`.
     """
 
-    def __init__(self, servers, step):
+    def __init__(self, servers, step, replay=False):
         self._servers = servers
         self.step = step
+        self._may_replay = replay
         self._highest = 0  # Of the steps that the name has stood for.
         self._highest_lock = threading.Lock()
 
@@ -201,6 +204,22 @@ class Step:
         finally:
             ended.set()
 
+    def _replay(self):
+        def report(method, **parameters):
+            file = io.BytesIO()
+            self._servers.fetch(file, f"steps/{self.step}/replay", parameters, method)
+            return json.load(file)
+
+        progress = report("POST", seconds=PIN_S)
+        with self._servers.pool.progress_bar(desc=f"recomputing step {self.step}", total=progress["steps"],
+                                             unit="step") as bar:
+            while progress["stage"] == "computing":
+                time.sleep(REPLAY_POLL_S)
+                progress = report("GET")
+                bar.update(progress["steps_done"] - bar.n)
+        if progress["stage"] == "failed":
+            raise StepGone(f"the replay of step {self.step} failed: {progress['failure']}")
+
     def _renew_pin(self):
         return self._json("/pin", "POST", seconds=PIN_S)["step"]
 
@@ -224,7 +243,13 @@ class Step:
                                        body)
 
         highest = self._highest
-        headers = ask(self.step)
+        try:
+            headers = ask(self.step)
+        except StepGone:
+            if not self._may_replay:
+                raise
+            self._replay()
+            headers = ask(self.step)
         if int(headers["Driftwell-Step"]) < highest:
             try:
                 headers = ask(highest)

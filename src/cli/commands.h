@@ -17,6 +17,7 @@ void add_found_command(CLI::App& app);
 void add_invite_command(CLI::App& app);
 void add_submit_command(CLI::App& app);
 void add_runs_commands(CLI::App& app);
+void add_record_commands(CLI::App& app);
 void add_control_commands(CLI::App& app);
 void add_access_commands(CLI::App& app);
 

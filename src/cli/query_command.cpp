@@ -1,9 +1,12 @@
 // `driftwell query`: one request to a pool's HTTP API, with its answer written to a file or to stdout.
+#include <spdlog/spdlog.h>
+
 #include <filesystem>
 #include <fstream>
 #include <iostream>
 #include <set>
 #include <sstream>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/pool_source.h"
@@ -17,9 +20,9 @@ namespace {
 namespace fs = std::filesystem;
 
 const std::set<std::string> kAboutTheRun{"status", "history", "steps", "tracks", "snapshots"};
-const std::set<std::string> kAboutAStep{"particles",   "sums",    "profile", "histogram",
-                                        "projection",  "centres", "pin",     "unpin",
-                                        "force-check", "bound",   "nearest", "rotation-curve"};
+const std::set<std::string> kAboutAStep{"particles", "sums",    "profile",       "histogram", "projection",
+                                        "centres",   "pin",     "unpin",         "replay",    "force-check",
+                                        "bound",     "nearest", "rotation-curve"};
 
 struct QueryOptions {
   std::string kind;
@@ -48,10 +51,31 @@ std::string target_of(const QueryOptions& options) {
   return http_target(run_path(options.run) + folder + (options.kind == "unpin" ? "pin" : options.kind), parameters);
 }
 
+// Asks for the replay, and returns its last report. `first` gets the answer to the request itself.
+std::string await_replay(const HttpClient& client, const std::string& target, HttpResponse& first) {
+  constexpr std::chrono::milliseconds kPoll(250);
+  constexpr int kPollsPerReport = 20;
+  first = request_patiently(client, "POST", target);
+  const std::string route = target.substr(target.rfind("/steps/"));
+  const std::string progress = run_path(first.headers["driftwell-run-id"]) + route.substr(0, route.find('?'));
+  Json report = Json::parse(first.body);
+  for (int poll = 0; report.at("stage") == "computing"; ++poll) {
+    if (poll % kPollsPerReport == 0) {
+      spdlog::info("recomputing from step {}: {} of {} steps are done, and about {:.0f} s are left",
+                   report.at("from_step").dump(), report.at("steps_done").dump(), report.at("steps").dump(),
+                   report.at("estimated_s").get<double>());
+    }
+    std::this_thread::sleep_for(kPoll);
+    report = Json::parse(request_patiently(client, "GET", progress).body);
+  }
+  if (report.at("stage") == "failed") throw Error("the replay failed: {}", report.at("failure").get<std::string>());
+  return report.dump() + "\n";
+}
+
 HttpResponse ask(const QueryOptions& options, std::ostream& out) {
   std::ostringstream ids;
   if (!options.ids_file.empty()) ids << std::ifstream(options.ids_file).rdbuf();
-  const bool post = options.kind == "pin" || !options.ids_file.empty();
+  const bool post = options.kind == "pin" || options.kind == "replay" || !options.ids_file.empty();
   const char* const method = options.kind == "unpin" ? "DELETE" : post ? "POST" : "GET";
   HttpResponse response;
   const auto live = [&](const HttpClient& client) {
@@ -61,6 +85,7 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
       out << bytes;
     };
     try {
+      if (options.kind == "replay") return write(await_replay(client, target_of(options), response));
       // A force check is silent until it is done.
       response =
           request_patiently(client.with_timeout(std::chrono::hours(1)), method, target_of(options), ids.str(), write);

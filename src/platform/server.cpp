@@ -148,6 +148,7 @@ class Server {
     QueryConfig query{.threads = config_.threads,
                       .scratch_folder = scratch_folder(config_.dir),
                       .snapshot_folder = config_.snapshot_dir,
+                      .digests_folder = digests_folder(config_.dir),
                       .disk_quota = &quota_};
     // The run may fill most of an owner's limit, but seldom most of a machine.
     query.memory_bytes = config_.memory_bytes > 0

@@ -32,10 +32,10 @@ Json costs_json(const pb::Costs& costs) {
 std::string state_text(const pb::Run& run) { return boost::algorithm::to_lower_copy(pb::Run::State_Name(run.state())); }
 
 // The state says what the operator asked for. The stage also says what has become of a running run.
-std::string stage_text(const pb::Run& run, const History& history) {
+std::string stage_text(const pb::ClusterConfig& config, const pb::Run& run, const History& history) {
   if (run.state() != pb::Run::RUNNING) return state_text(run);
   if (!wants_steps(run, history)) return "finished";
-  return run.has_suspended_at() ? "queued" : "advancing";
+  return run.has_suspended_at() && config.turn().interrupted() != run.id() ? "queued" : "advancing";
 }
 
 Json parent_json(const pb::ClusterConfig& config, const pb::Run& run) {
@@ -98,7 +98,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
       {"name", run.name()},
       {"model", run.model()},
       {"state", state_text(run)},
-      {"stage", stage_text(run, history_of(histories, run.id()))},
+      {"stage", stage_text(config, run, history_of(histories, run.id()))},
       {"failure", run.failure()},
       {"parent", parent_json(config, run)},
       {"first_step", run.first_step()},

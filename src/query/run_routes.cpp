@@ -31,6 +31,9 @@ HttpResponse answer_about_run(const PoolAccess& pool, const RunHandler& handler,
   HttpResponse response;
   try {
     response = handler({pool.watch, pool.engine, pool.commands, run.id()}, request);
+  } catch (const BeingReplayed& error) {
+    response = error_response(error);
+    response.headers[kReplayHeader] = "computing";
   } catch (const std::exception& error) {
     response = error_response(error);
   }

@@ -9,6 +9,8 @@ namespace driftwell {
 // Every answer about a run carries both, even a refusal. A name can be given to a later run, and an ID cannot.
 constexpr const char* kRunHeader = "Driftwell-Run";
 constexpr const char* kRunIdHeader = "Driftwell-Run-Id";
+// Marks the 503 of a step that is being replayed, which no other server could answer either.
+constexpr const char* kReplayHeader = "Driftwell-Replay";
 
 // Its first argument names the request's run.
 using RunHandler = std::function<HttpResponse(const PoolAccess&, const HttpRequest&)>;

@@ -5,6 +5,7 @@
 #include "query/answers/answers.h"
 #include "query/answers/embedded.h"
 #include "query/answers/files.h"
+#include "query/answers/replay_answers.h"
 #include "query/answers/run_answers.h"
 #include "query/answers/snapshots.h"
 #include "query/params.h"
@@ -56,6 +57,7 @@ struct QueryService::Parts {
         engine(net, executor, store, engine_options(config)),
         client(net, engine, watch),
         snapshots(pool, net.tree, config.snapshot_folder, config.disk_quota),
+        digests(watch, client, net.tree, config.digests_folder),
         room(config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
         answers(watch, config.memory_bytes / kMemoryParts * kAnswerParts, kept_bytes) {}
 
@@ -132,6 +134,7 @@ struct QueryService::Parts {
   EngineClient client;
   const PoolAccess pool{watch, client, commands};
   Snapshots snapshots;
+  DigestLog digests;
   Room room;
   Memo<HttpResponse> answers;
   std::atomic<bool> sweep_due = false;
@@ -146,6 +149,7 @@ QueryService::QueryService(net::Endpoint& net, Executor& executor, Store& store,
 QueryService::~QueryService() {
   stop();
   parts_->snapshots.join();
+  parts_->digests.join();
 }
 
 void QueryService::update(std::shared_ptr<const PoolView> view) {
@@ -170,6 +174,10 @@ std::vector<Route> QueryService::routes() {
   add("GET", "/v1/steps/{step}", answer_step);
   add("POST", "/v1/steps/{step}/pin", answer_pin);
   add("DELETE", "/v1/steps/{step}/pin", answer_unpin);
+  add("POST", "/v1/steps/{step}/replay",
+      [&parts](auto& pool, auto& request) { return answer_replay_request(pool, parts.digests, request); });
+  add("GET", "/v1/steps/{step}/replay", answer_replay_progress);
+  add("GET", "/v1/record", [&parts](auto& pool, auto& request) { return answer_record(pool, parts.digests, request); });
   add("GET", "/v1/steps/{step}/download",
       [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_download, request); });
   add("GET", "/v1/snapshots",

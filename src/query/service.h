@@ -25,6 +25,7 @@ struct QueryConfig {
   uint64_t memory_bytes = 512U << 20;     // For slices and answers that are kept in memory.
   std::filesystem::path scratch_folder;   // Large answers are put together here. Made when needed.
   std::filesystem::path snapshot_folder;  // This server's files of scheduled snapshots. Made when needed.
+  std::filesystem::path digests_folder;   // Made when needed.
   DiskQuota* disk_quota = nullptr;        // For the files in both. If it is null, only the file system limits them.
 };
 

@@ -329,7 +329,7 @@ void Leader::review_epoch() {
   if (leader_epoch.replicator->idle() && (!coordinator || coordinator->quiet() || failed)) reopen("servers come or go");
 }
 
-// Turns to another run when the active one has ended, or has long been unable to go on.
+// Turns to another run when the active one has ended, has had its turn, or has long been unable to go on.
 void Leader::review_runs() {
   LogReplicator& replicator = *leader_epoch_->replicator;
   StepCoordinator* coordinator = leader_epoch_->coordinator.get();
@@ -339,12 +339,13 @@ void Leader::review_runs() {
   const Duration waited = context_.now() - leader_epoch_->opened;
   const bool blocked =
       !coordinator && !leader_epoch_->recovery_point.replays_after && waited > context_.options.timing.wait_for_holders;
-  const RunId next = choose_run(config(), parts_.metadata.histories(), blocked);
+  const RunId next = choose_run(config(), parts_.metadata.histories(), blocked, parts_.metadata.clock_ms());
   if (next == active.id()) return;
   // The steps under way are committed first, unless they never can be.
+  leader_epoch_->winding_down |= coordinator && coordinator->wants_more_steps();
   if (!replicator.idle() || (coordinator && !coordinator->quiet() && !coordinator->failing())) return;
   context_.event("another run is activated");
-  activate_run(replicator.amend(), parts_.metadata.histories(), next);
+  activate_run(replicator.amend(), parts_.metadata.histories(), next, parts_.metadata.clock_ms());
 }
 
 void Leader::review_disks(const Participants& participants) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/leader/leader.h"
+#include "cluster/leader/replay_list.h"
 #include "cluster/leader/run_list.h"
 #include "store/wire.h"
 
@@ -132,7 +133,10 @@ pb::Reply Leader::amend(const pb::Command& command) {
     case pb::Command::kUnpin:
       remove_pins(retention, command.run(), command.unpin());
       replicator.set_retention(std::move(retention));
+      if (waits_for_replay(config(), command)) stop_waiting_for_replay(replicator.amend(), command);
       return accept();
+    case pb::Command::kReplay:
+      return request_replay(replicator.amend(), inputs, command);
     case pb::Command::kExpectRun:
       if (!find_run(config(), command.expect_run())) expect_upload(retention, inputs, command.expect_run());
       replicator.set_retention(std::move(retention));

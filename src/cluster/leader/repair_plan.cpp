@@ -70,7 +70,7 @@ class RepairPlanner {
     }
     if (safest) {
       plan_.copies[step] = copies_of(safest->second);
-      for (const RunId branch : wanted.branches) order_branch(*safest, branch);
+      for (const RunStep& branch : wanted.branches) order_branch(*safest, branch);
     } else {
       plan_.unreadable.insert(step);
     }
@@ -164,12 +164,14 @@ class RepairPlanner {
   }
 
   // Each holder stores its own slices again, so nothing crosses the network.
-  void order_branch(const Entry& source, RunId branch) {
-    StoredVersion& made = versions_[{branch, source.first.step, source.first.epoch}];
+  void order_branch(const Entry& source, const RunStep& branch) {
+    StoredVersion& made = versions_[{branch.first, branch.second, source.first.epoch}];
     for (const auto& [id, slice] : source.second) {
       for (const ServerId holder : slice.holders) {
         if (made.contains(id) && std::ranges::count(made.at(id).holders, holder) > 0) continue;
-        add_order({1, 0}, holder, source.first, id).set_branch_run(branch);
+        pb::RepairOrders::Order& order = add_order({1, 0}, holder, source.first, id);
+        order.set_branch_run(branch.first);
+        order.set_branch_step(branch.second.value);
       }
     }
   }

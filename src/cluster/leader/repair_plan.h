@@ -21,7 +21,7 @@ struct WantedStep {
   // Which of two equally endangered steps is repaired first, from 0: those from which others are recomputed.
   int rank = 0;
   bool may_drop_spares = false;
-  std::vector<RunId> branches;  // These runs need it as their first step.
+  std::vector<RunStep> branches;  // These runs need it as their first step, which has that number there.
 };
 
 struct InventoryEntry {

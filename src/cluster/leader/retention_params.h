@@ -37,6 +37,21 @@ constexpr std::chrono::seconds kLongestPin = std::chrono::hours(24);
 constexpr std::chrono::seconds kLongestUpload = std::chrono::hours(24);
 constexpr int kMaxUploads = 4;
 
+// ---- Replays (journal/replaying-a-step.md). ----
+// Each is a run in the cluster configuration, and stores one step when it has finished.
+constexpr int kMaxReplays = 64;
+constexpr int kMaxReplaysOfAnOwner = kMaxPinsOfAnOwner;
+constexpr int kMaxAwaitedReplaysOfAnOwner = 4;
+constexpr size_t kMaxWaitingForAReplay = 256;
+// The longest that a replay keeps another run waiting. A change of runs costs about as much as a few steps.
+constexpr std::chrono::seconds kLongestReplayTurn(15);
+// A replay is given up if its first step has not been copied by then,
+constexpr std::chrono::seconds kLongestSourceCopy = std::chrono::minutes(10);
+// or if it has taken this many times its estimate, and this long on top.
+constexpr uint64_t kReplayTimeOverEstimate = 50;
+constexpr std::chrono::seconds kReplaySlack = std::chrono::hours(1);
+constexpr std::chrono::seconds kFailedReplayStays = std::chrono::hours(1);
+
 // ---- Repair. ----
 // What a server sends for each of its compute threads, which is about 5% of a core. At this rate the 16 partners of a
 // lost server restore ten kept steps of 2 million particles a server in about 10 s.

@@ -13,12 +13,6 @@ uint64_t milliseconds_in(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
 }
 
-// A promise to a client runs from when the hold is committed, which is later than when it is made.
-uint64_t expiry_after(Duration term, const RetentionInputs& inputs) {
-  constexpr int kCommitTime = 4;  // In units of the suspicion timeout.
-  return inputs.clock_ms + milliseconds_in(term + kCommitTime * inputs.timing.suspicion);
-}
-
 template <class Retention>
 auto holds_of(Retention& retention, RunId run, Hold::Reason reason) {
   std::vector<std::conditional_t<std::is_const_v<Retention>, const Hold*, Hold*>> found;
@@ -50,6 +44,7 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   const bool is_active = !run.has_suspended_at();
   const Step newest = newest_or_first(run, history_of(inputs.histories, run.id()));
 
+  if (run.has_replay()) return window.set_first(newest.value);  // No client can ask for its earlier steps.
   if (window.notice_ms() > 0 && (is_active ? inputs.disks.tight : window.first() < newest.value)) {
     Hold& promised = *retention.add_holds() = window;
     promised.set_last(newest.value);
@@ -154,6 +149,11 @@ uint64_t bytes_of_a_step(uint64_t particles, uint32_t copies) {
 }
 
 }  // namespace
+
+uint64_t expiry_after(Duration term, const RetentionInputs& inputs) {
+  constexpr int kCommitTime = 4;  // In units of the suspicion timeout.
+  return inputs.clock_ms + milliseconds_in(term + kCommitTime * inputs.timing.suspicion);
+}
 
 void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
   erase_holds(retention,

@@ -23,6 +23,9 @@ struct RetentionInputs {
 // which are thinned out evenly when they outgrow their room.
 void review_holds(pb::Retention& retention, const RetentionInputs& inputs);
 
+// When a hold must expire so that it lasts this long from its commit, which comes later than the decision.
+uint64_t expiry_after(Duration term, const RetentionInputs& inputs);
+
 // Returns why the step cannot be pinned, or nothing.
 std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                     const pb::Command::Pin& pin);

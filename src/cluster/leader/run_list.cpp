@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/leader/retention_params.h"
+#include "cluster/state/replays.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
 
@@ -24,11 +26,6 @@ std::vector<const pb::Run*> visible_runs(const pb::ClusterConfig& config) {
 template <class Test>
 bool any_hold(const pb::ClusterConfig& config, Test test) {
   return std::ranges::any_of(config.retention().holds(), test);
-}
-
-// Whether the run still waits for its first step to be copied from its parent.
-bool is_being_branched(const pb::ClusterConfig& config, RunId run) {
-  return any_hold(config, [&](const Hold& hold) { return hold.reason() == Hold::BRANCH && hold.branch() == run; });
 }
 
 std::string describe_contents(const pb::ClusterConfig& config, const History& history, RunId run, Step from) {
@@ -79,12 +76,16 @@ std::string find_first_step(const pb::ClusterConfig& config, const Histories& hi
   if (step >= history.end() && step.value >= source.first_step()) {
     return fmt::format("step {} is not committed yet", step.value);
   }
-  if (!history.find(step) || !is_held(config, source.id(), step))
-    return fmt::format("step {} is no longer kept", step.value);
+  const RunId storing = run_storing(config, source, step).id();
+  const pb::Commit* commit = history_of(histories, storing).find(step);
+  if (!commit || !is_held(config, storing, step)) {
+    return fmt::format("step {} is no longer kept; `driftwell query replay --step {}` brings it back", step.value,
+                       step.value);
+  }
   const Grid ours = from_wire(run.physics()).grid;
   if (!(ours == from_wire(source.physics()).grid))
     return "a branch that is copied in place must keep its parent's grid";
-  *run.mutable_initial() = history.find(step)->tally();
+  *run.mutable_initial() = commit->tally();
   return "";
 }
 
@@ -114,11 +115,11 @@ Step shared_end(const pb::ClusterConfig& config, const pb::Run& run) {
 
 bool is_unneeded(const pb::ClusterConfig& config, const pb::Run& run) {
   const auto is_source = [&](const Hold& hold) { return hold.reason() == Hold::BRANCH && hold.run() == run.id(); };
-  return run.hidden() && run.has_suspended_at() && shared_end(config, run) == Step{} && !any_hold(config, is_source);
+  return is_deleted(run) && run.has_suspended_at() && shared_end(config, run) == Step{} && !any_hold(config, is_source);
 }
 
 bool has_unshared_steps(const pb::ClusterConfig& config, const pb::Run& run) {
-  return run.hidden() && run.has_suspended_at() && Step{run.suspended_at()} > shared_end(config, run);
+  return is_deleted(run) && run.has_suspended_at() && Step{run.suspended_at()} > shared_end(config, run);
 }
 
 bool has_replaced(const pb::Run& run, const Histories& histories) {
@@ -135,6 +136,38 @@ void drop_unshared_steps(pb::ClusterConfig& config, pb::Run& run) {
   }
 }
 
+bool can_work(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
+  return wants_steps(run, history_of(histories, run.id())) && !is_being_branched(config, run.id());
+}
+
+// The run that would have the pool if there were no replays, or 0. `current` is the one that had it last.
+RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& histories, RunId current, bool blocked) {
+  std::vector<RunId> queue;
+  for (const pb::Run& run : config.runs()) {
+    if (!run.has_replay() && can_work(config, histories, run)) queue.push_back(run.id());
+  }
+  auto next = std::ranges::find(queue, current);
+  // After a blocked run the search starts behind it, so that two blocked runs cannot keep a third waiting.
+  if (next != queue.end() && blocked) ++next;
+  return next != queue.end() ? *next : queue.empty() ? 0 : queue.front();
+}
+
+// The one that can finish soonest, or 0. A blocked one comes last.
+RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked) {
+  std::optional<std::tuple<bool, double, RunId>> best;
+  for (const pb::Run& run : config.runs()) {
+    if (!run.has_replay() || !can_work(config, histories, run)) continue;
+    const double work = static_cast<double>(steps_left(run, histories)) * static_cast<double>(run.initial().count());
+    const std::tuple rank(run.id() == blocked, work, run.id());
+    if (!best || rank < *best) best = rank;
+  }
+  return best ? std::get<RunId>(*best) : 0;
+}
+
+uint64_t age_ms(const pb::Turn& turn, uint64_t clock_ms) { return clock_ms - std::min(clock_ms, turn.began_ms()); }
+
+constexpr uint64_t kLongestReplayTurnMs = std::chrono::milliseconds(kLongestReplayTurn).count();
+
 }  // namespace
 
 pb::Reply accept(std::string message) {
@@ -147,6 +180,10 @@ pb::Reply refuse(std::string why) {
   pb::Reply reply = accept(std::move(why));
   reply.set_outcome(pb::Reply::REFUSED);
   return reply;
+}
+
+bool is_being_branched(const pb::ClusterConfig& config, RunId run) {
+  return any_hold(config, [&](const Hold& hold) { return hold.reason() == Hold::BRANCH && hold.branch() == run; });
 }
 
 pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command) {
@@ -163,7 +200,8 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     old = find_run(config, command.run() != 0 ? command.run() : runs[0]->id());
     if (!old || old->hidden()) return refuse("the run to replace has been deleted");
   }
-  if (config.runs_size() >= kMaxRuns) return refuse(fmt::format("the pool has {} runs, which is the most", kMaxRuns));
+  if (config.runs_size() - std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxRuns)
+    return refuse(fmt::format("the pool has {} runs, which is the most", kMaxRuns));
   const auto is_taken = [&](const std::string& name) {
     return std::ranges::any_of(runs, [&](const pb::Run* other) { return other->name() == name && other != old; });
   };
@@ -177,16 +215,17 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   run.set_suspended_at(0);
   run.set_replaces(old ? old->id() : 0);
   run.clear_hidden();
+  run.clear_replay();
   run.clear_joined_after();
   pb::Retention& retention = *config.mutable_retention();
   erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id(); });
   if (const pb::Run* parent = find_run(config, run.parent())) {
     run.set_parent_name(parent->name());
     *run.mutable_joined_after() = parent->joined_after();
-    const pb::Run& source = run_with_step(config, *parent, {run.first_step()});
+    const Step step{run.first_step()};
+    const pb::Run& source = run_storing(config, run_with_step(config, *parent, step), step);
     if (is_copied) {
-      Hold& hold = *retention.add_holds() =
-          hold_on_step(Hold::BRANCH, source.id(), {run.first_step()}, copies_of(source));
+      Hold& hold = *retention.add_holds() = hold_on_step(Hold::BRANCH, source.id(), step, copies_of(source));
       hold.set_branch(run.id());
     }
   }
@@ -246,23 +285,38 @@ void sweep_runs(pb::ClusterConfig& config, const Histories& histories) {
   }
 }
 
-RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked) {
-  const auto can_work = [&](const pb::Run& run) {
-    return wants_steps(run, history_of(histories, run.id())) && !is_being_branched(config, run.id());
-  };
+RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked, uint64_t clock_ms) {
   const pb::Run& active = active_run(config);
-  if (can_work(active) && !blocked) return active.id();
-  // After a blocked run the search starts behind it, so that two blocked runs cannot keep a third waiting.
-  const auto& runs = config.runs();
-  const auto is_active = [&](const pb::Run& run) { return run.id() == active.id(); };
-  const auto start = can_work(active) ? std::ranges::find_if(runs, is_active) - runs.begin() + 1 : 0;
-  for (int i = 0; i < runs.size(); ++i) {
-    if (const pb::Run& run = runs[static_cast<int>((start + i) % runs.size())]; can_work(run)) return run.id();
-  }
-  return active.hidden() ? 0 : active.id();
+  const pb::Turn& turn = config.turn();
+  const RunId ordinary = turn.interrupted() != 0 ? choose_ordinary_run(config, histories, turn.interrupted(), false)
+                                                 : choose_ordinary_run(config, histories, active.id(), blocked);
+  const RunId replay = choose_replay(config, histories, blocked ? active.id() : 0);
+  if (ordinary == 0 && replay == 0) return active.hidden() ? 0 : active.id();
+
+  // A turn lasts for at least one step, however long it takes to change from one run to another.
+  const bool can_go_on = can_work(config, histories, active) && !blocked;
+  const bool has_stepped = history_of(histories, active.id()).end().value > turn.history_end();
+  const uint64_t length_ms = active.has_replay() ? kLongestReplayTurnMs : turn.owed_ms();
+  if (can_go_on && (!has_stepped || age_ms(turn, clock_ms) < length_ms)) return active.id();
+  if (ordinary == 0 || replay == 0) return ordinary != 0 ? ordinary : replay;
+  const bool replay_had_the_pool = active.has_replay() || turn.interrupted() != 0;
+  return replay_had_the_pool ? ordinary : replay;
 }
 
-void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId id) {
+void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId id, uint64_t clock_ms) {
+  const pb::Run& last = active_run(config);
+  const pb::Run* next = find_run(config, id);
+  pb::Turn turn;
+  turn.set_began_ms(clock_ms);
+  if (next) turn.set_history_end(newest_or_first(*next, history_of(histories, id)).value + 1);
+  if (next && next->has_replay()) {
+    turn.set_interrupted(last.hidden() ? config.turn().interrupted() : last.id());
+  } else if (last.has_replay() || config.turn().interrupted() != 0) {
+    // The limit is for a replay that had the pool to itself, because no other run had work.
+    turn.set_owed_ms(kRunTimePerReplayTime * std::min(age_ms(config.turn(), clock_ms), 2 * kLongestReplayTurnMs));
+  }
+  *config.mutable_turn() = turn;
+
   for (pb::Run& run : *config.mutable_runs()) {
     if (run.id() == id) {
       run.clear_suspended_at();

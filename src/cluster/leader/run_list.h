@@ -21,11 +21,15 @@ bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histori
 // Hides each run whose replacement has committed a step, and removes what hidden runs no longer need.
 void sweep_runs(pb::ClusterConfig& config, const Histories& histories);
 
+// Whether the run still waits for its first step to be copied from another run.
+bool is_being_branched(const pb::ClusterConfig& config, RunId run);
+
 // The run that the pool should work on, or 0 for none. The active run keeps the pool while it wants steps, unless it is
-// `blocked`. After that the others have their turns in the order of their submission.
-RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked);
+// `blocked`. After that the others have their turns in the order of their submission. A replay interrupts them for a
+// short turn, and the interrupted run is then owed a longer one before the next replay.
+RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked, uint64_t clock_ms);
 // No step of the active run may be under way.
-void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId run);
+void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId run, uint64_t clock_ms);
 
 // Notes that a server which is not a member is about to get work, or that a member is being removed.
 void note_newcomer(pb::ClusterConfig& config, const Histories& histories, ServerId server);

@@ -26,7 +26,7 @@ bool StepCoordinator::wants_more_steps() const {
   const pb::Run& run = active_run(parts_.replicator.config());
   const Step next = planned_ + 1;
   if (run.id() != start_.run || run.state() == pb::Run::FAILED || (fail_at_ && next >= fail_at_->first)) return false;
-  if (run.hidden() || waiting_for_room_) return false;
+  if (is_deleted(run) || waiting_for_room_) return false;
   if (next < parts_.metadata.history().end()) return true;  // What was committed is rebuilt, even in a stopped run.
   return run.state() == pb::Run::RUNNING && (!run.has_last_step() || next.value <= run.last_step());
 }

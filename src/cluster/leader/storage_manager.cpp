@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/leader/campaign.h"
+#include "cluster/leader/replay_list.h"
 #include "cluster/leader/retention_params.h"
 #include "cluster/leader/run_list.h"
 
@@ -71,6 +72,7 @@ RetentionInputs StorageManager::inputs() const {
 
 void StorageManager::review_holds() {
   LogReplicator& replicator = parts_.replicator;
+  if (const RetentionInputs now = inputs(); has_replays_to_review(now)) review_replays(replicator.amend(), now);
   if (has_runs_to_sweep(replicator.config(), parts_.metadata.histories())) {
     sweep_runs(replicator.amend(), parts_.metadata.histories());
   }
@@ -145,7 +147,7 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
     entry.copies = std::max(entry.copies, copies);
     entry.rank = std::min(entry.rank, rank_of(hold));
     entry.may_drop_spares = step < oldest_recent_step(config, run.id());
-    if (hold.reason() == Hold::BRANCH) entry.branches.push_back(hold.branch());
+    if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
   };
 
   for (const Hold& hold : config.retention().holds()) {
@@ -262,8 +264,10 @@ void StorageManager::note_finished_copies(const RepairPlan& plan) {
     const Step step{hold.first()};
     // A new checkpoint does not wait for absent servers. A later step takes its place.
     if (hold.reason() == Hold::CHECKPOINT) return !hold.complete() && plan.unreadable.contains({hold.run(), step});
-    const auto branch = plan.copies.find({hold.branch(), step});
-    return hold.reason() == Hold::BRANCH && branch != plan.copies.end() && branch->second >= 2;
+    const pb::Run* branch = find_run(parts_.replicator.config(), hold.branch());
+    if (hold.reason() != Hold::BRANCH || !branch) return false;
+    const auto copies = plan.copies.find({branch->id(), {branch->first_step()}});
+    return copies != plan.copies.end() && copies->second >= 2;
   });
   parts_.replicator.set_retention(std::move(retention));
 }

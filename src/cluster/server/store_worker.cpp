@@ -208,6 +208,7 @@ void StoreWorker::carry_out(const pb::RepairOrders::Order& order, const Physics&
     if (order.has_branch_run()) {
       // The branch may have other physics, so all of its holders start without last kicks.
       slice.info.version.run = order.branch_run();
+      slice.info.version.step = {order.branch_step()};
       return store.write({{slice.info, std::nullopt, share(pack(slice.particles))}});
     }
     *datagram->mutable_copy()->mutable_info() = to_wire(slice.info);

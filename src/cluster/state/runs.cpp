@@ -94,7 +94,7 @@ std::vector<std::string> alert_texts(const pb::ClusterConfig& config) {
 }
 
 bool wants_steps(const pb::Run& run, const History& history) {
-  if (run.id() == 0 || run.hidden() || run.state() == pb::Run::FAILED) return false;
+  if (run.id() == 0 || is_deleted(run) || run.state() == pb::Run::FAILED) return false;
   if (history.empty()) return run.state() != pb::Run::STOPPED;
   return run.state() == pb::Run::RUNNING && (!run.has_last_step() || history.newest().step() < run.last_step());
 }

@@ -19,6 +19,9 @@ inline ConfigVersion config_version(const pb::ClusterConfig& config) { return {c
 // How many machines must store each slice of a step.
 inline uint32_t copies_of(const pb::Run& run) { return std::max(run.copies(), 2U); }
 
+// A run that is deleted or replaced stays in the list, hidden, for as long as something needs its steps.
+inline bool is_deleted(const pb::Run& run) { return run.hidden() && !run.has_replay(); }
+
 // These return null if there is no such run. Hidden runs have no name.
 const pb::Run* find_run(const pb::ClusterConfig& config, RunId id);
 pb::Run* find_run(pb::ClusterConfig& config, RunId id);

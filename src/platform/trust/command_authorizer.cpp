@@ -54,7 +54,7 @@ void check_record(const AccessList& access, const pb::Command::Note& note, const
 }
 
 void check_members_own(const pb::Command& command, ServerId sender, ServerId leader, const pb::ClusterConfig& config) {
-  const bool is_for_researchers = command.has_pin() || command.has_unpin();
+  const bool is_for_researchers = command.has_pin() || command.has_unpin() || command.has_replay();
   const bool is_own_departure = command.has_drain() && server_id(command.drain()) == sender;
   const bool is_leaders_note = command.has_note() && sender == leader;
   if (server_in(config, sender) == nullptr || !(is_for_researchers || is_own_departure || is_leaders_note)) {

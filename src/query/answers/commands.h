@@ -9,6 +9,10 @@
 
 namespace driftwell {
 
+// For the pins of clients.
+constexpr uint64_t kUsualPinSeconds = 600;
+constexpr uint64_t kLongestPinSeconds = 3600;
+
 // Any thread but the loop, unless a method says otherwise. Methods block.
 class Commands {
  public:

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "cluster/common/quorum.h"
+#include "cluster/state/replays.h"
 #include "proto/query.pb.h"
 #include "query/answers/parameters.h"
 #include "query/answers/snapshots.h"
@@ -19,7 +20,6 @@ constexpr Duration kStatusLasts = 300ms;
 constexpr uint64_t kPaceSteps = 20;
 constexpr uint64_t kCommitsAPage = 5000;
 constexpr double kLongestWaitSeconds = 60;
-constexpr uint64_t kLongestPinSeconds = 3600;
 
 std::string lower(const std::string& name) { return boost::algorithm::to_lower_copy(name); }
 
@@ -31,6 +31,7 @@ std::string why_waiting(const PoolView& view) {
   if (view.leader == 0 || active.id() == 0 || active.id() == view.selected) return view.waiting;
   if (!wants_steps(view.run(), view.history())) return "";
   if (!wants_steps(active, history_of(view.histories, active.id()))) return "it is about to start";
+  if (view.config->turn().interrupted() == view.selected) return "";  // It goes on in a few seconds.
   return fmt::format("it waits for its turn while the pool works on run {}", active.name());
 }
 
@@ -229,7 +230,12 @@ HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request
     for (const pb::Hold& hold : config.retention().holds()) {
       if (hold.run() == run->id() && !hold.owner().empty()) pinned.insert({hold.first()});
     }
-    for (const Step step : lasting_steps(config, run->id(), end)) {
+    std::set<Step> lasting = lasting_steps(config, run->id(), end);
+    for (const Step step : replayed_steps(config, run->id())) {
+      lasting.insert(step);
+      pinned.insert(step);
+    }
+    for (const Step step : lasting) {
       if (&run_with_step(config, view.run(), step) != run) continue;
       kept.push_back({{"step", step.value},
                       {"time", time_of(*run, step)},
@@ -251,7 +257,7 @@ HttpResponse answer_step(const PoolAccess& pool, const HttpRequest& request) {
 
 HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   Parameters parameters(request);
-  const std::chrono::seconds duration(parameters.whole("seconds", 1, kLongestPinSeconds).value_or(600));
+  const std::chrono::seconds duration(parameters.whole("seconds", 1, kLongestPinSeconds).value_or(kUsualPinSeconds));
   parameters.finish();
   const StepReader reader(pool, pool.run, request.captures.at("step"), asker_of(request));
   pool.commands.pin(reader.key(), duration, request.caller.name);
@@ -263,7 +269,10 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   const Step step = parse_step(request.captures.at("step"));
   const PoolView view = pool.view();
   if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet");
-  pool.commands.unpin({view.for_step(step).selected, step}, request.caller.name);
+  const RunId run = view.for_step(step).selected;
+  pool.commands.unpin({run, step}, request.caller.name);
+  if (const pb::Run* replay = find_replay(*view.config, run, step))
+    pool.commands.unpin({replay->id(), step}, request.caller.name);
   return json_response({{"step", step.value}, {"pinned_s", 0}});
 }
 

@@ -4,6 +4,7 @@
 #include <boost/sort/spreadsort/integer_sort.hpp>
 #include <charconv>
 
+#include "cluster/state/replays.h"
 #include "dynamics/migration.h"
 #include "query/engine/step_map.h"
 #include "query/holder/binner.h"
@@ -57,6 +58,38 @@ Step resolve(const PoolAccess& pool, const pb::Run& run, const std::string& name
   return status->run() == run.id() ? std::max(known, Step{status->step()}) : known;
 }
 
+PoolView view_of_existing_run(const PoolAccess& pool, RunId run) {
+  PoolView view = pool.watch.trusted_view()->for_run(run);
+  if (view.run().id() != 0) return view;
+  throw HttpError(404, "{}", run == 0 ? "the pool has no run yet" : "the run has been deleted");
+}
+
+// Of the selected run or of its replay, whichever has the step's slices. Null if neither has.
+const pb::Commit* stored_commit(const PoolView& view, Step step) {
+  const RunId storing = run_storing(*view.config, view.run(), step).id();
+  return is_held(*view.config, storing, step) ? history_of(view.histories, storing).find(step) : nullptr;
+}
+
+// For a step that is not stored. Another server may have begun or finished its replay a moment ago.
+PoolView await_replay(const ViewWatch& watch, RunId run, Step step) {
+  const auto is_known = [&](const PoolView& now) { return find_replay(*now.config, run, step) != nullptr; };
+  PoolView view = watch.wait(kShowingTakes, is_known)->for_run(run);
+  if (stored_commit(view, step)) return view;
+  const pb::Run* replay = find_replay(*view.config, run, step);
+  if (replay && replay->replay().stage() == pb::Replay::COMPUTING) {
+    throw BeingReplayed(503, "step {} is being recomputed, with {} of {} steps left", step.value,
+                        steps_left(*replay, view.histories), steps_to_replay(*replay));
+  }
+  if (replay && replay->replay().stage() == pb::Replay::FAILED) {
+    throw HttpError(410, "step {} is no longer kept, and its replay failed: {}", step.value, replay->failure());
+  }
+  throw HttpError(
+      410,
+      "step {0} is no longer kept; POST to .../steps/{0}/replay, or give `driftwell query replay --step {0}`, "
+      "to have it recomputed",
+      step.value);
+}
+
 }  // namespace
 
 Step parse_step(const std::string& text) {
@@ -68,22 +101,30 @@ Step parse_step(const std::string& text) {
   return step;
 }
 
-StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& name, Asker asker)
-    : pool_(pool), asker_(std::move(asker)) {
-  const PoolView known = pool_.watch.trusted_view()->for_run(run_id);
-  if (known.run().id() == 0)
-    throw HttpError(404, "{}", run_id == 0 ? "the pool has no run yet" : "the run has been deleted");
-  const Step step = resolve(pool_, known.run(), name, *asker_.cancellation);
+PoolView view_of_committed_step(const PoolAccess& pool, RunId run, Step step) {
+  const PoolView known = view_of_existing_run(pool, run);
   if (step.value < known.for_step(step).run().first_step()) {
     throw HttpError(410, "step {} was deleted with the run that this one branched from", step.value);
   }
-  const ViewPtr shown = name == "latest" ? view_with(pool_.watch, run_id, step) : await_step(pool_, run_id, step);
-  view_ = std::make_shared<const PoolView>(shown->for_run(run_id).for_step(step));
-  const pb::Commit* commit = view_->history().find(step);
-  if (commit == nullptr || !view_->is_held(step)) {
-    throw HttpError(410, "step {} is no longer kept; /v1/steps lists those that are", step.value);
+  return await_step(pool, run, step)->for_run(run).for_step(step);
+}
+
+StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& name, Asker asker)
+    : pool_(pool), asker_(std::move(asker)) {
+  const PoolView known = view_of_existing_run(pool_, run_id);
+  const Step step = resolve(pool_, known.run(), name, *asker_.cancellation);
+  PoolView view = name == "latest" ? view_with(pool_.watch, run_id, step)->for_run(run_id)
+                                   : view_of_committed_step(pool_, run_id, step);
+  if (!stored_commit(view, step)) view = await_replay(pool_.watch, view.selected, step);
+  view_ = std::make_shared<const PoolView>(std::move(view));
+  stored_in_ = run_storing(*view_->config, run(), step).id();
+  if (const pb::Commit* original = view_->history().find(step)) {
+    commit_ = *original;
+  } else {
+    // A replay that went backward measured its energies on the other side of the step.
+    commit_.set_step(step.value);
+    *commit_.mutable_tally() = stored_commit(*view_, step)->tally();
   }
-  commit_ = *commit;
   physics_ = from_wire(run().physics());
   pool_.commands.keep_askable(key());
 }

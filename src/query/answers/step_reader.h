@@ -32,6 +32,14 @@ struct PoolAccess {
 // Throws a 400 unless the text is a step's number.
 Step parse_step(const std::string& text);
 
+// Returns a view that shows the step, with the run selected that first computed it. Throws 404, 410 and 503.
+PoolView view_of_committed_step(const PoolAccess& pool, RunId run, Step step);
+
+// The step will be stored again soon.
+struct BeingReplayed : HttpError {
+  using HttpError::HttpError;
+};
+
 // For whom a query is made.
 struct Asker {
   std::string user;
@@ -46,13 +54,14 @@ class StepReader {
   // Takes some of the selected particles, packed in several parts.
   using PackedSink = std::function<void(std::span<const Bytes>)>;
 
-  // `name` is a number, "latest" or "newest". Also throws 400, 404 and 410.
+  // `name` is a number, "latest" or "newest". Also throws 400, 404 and 410, and a 503 while the step is being replayed.
   StepReader(const PoolAccess& pool, RunId run, const std::string& name, Asker asker);
 
   Step step() const { return Step{commit_.step()}; }
-  StepKey key() const { return {run().id(), step()}; }
+  // Names the run that stores the step, which may be a replay.
+  StepKey key() const { return {stored_in_, step()}; }
   double time() const { return time_of(run(), step()); }
-  // The run that stores the step. For an early step of a branch, that is its parent.
+  // The run that first computed the step. For an early step of a branch, that is its parent.
   const pb::Run& run() const { return view_->run(); }
   const pb::Commit& commit() const { return commit_; }
   const Physics& physics() const { return physics_; }
@@ -94,6 +103,7 @@ class StepReader {
   Asker asker_;
   Urgency urgency_ = pb::QueryTask::SMALL;
   ViewPtr view_;
+  RunId stored_in_ = 0;
   pb::Commit commit_;
   Physics physics_;
   StepMapPtr map_;  // Null until it is needed.

@@ -131,6 +131,7 @@ Answerer ask_force_check(Parameters& parameters) {
                       "the forces are read from two steps that are one leapfrog step apart, but this run has substeps");
     }
     const Admission::Ticket ticket = room.admit_bulk(reader);
+    if (reader.key().run != reader.run().id()) throw HttpError(400, "the forces of a replayed step cannot be checked");
     StepReader next = successor_of(reader);
     if (next.physics().grid != reader.physics().grid) {
       throw HttpError(400, "the next step is on another grid, so the forces of step {} cannot be read from it",

@@ -1,0 +1,104 @@
+#include "query/answers/replay_answers.h"
+
+#include <cmath>
+#include <random>
+
+#include "cluster/state/replays.h"
+#include "query/answers/parameters.h"
+#include "query/digests/run_record.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr std::chrono::seconds kReplayArrives(2);  // From the leader's reply to this server's view.
+
+// `view` has the run selected that first computed the step. Null if the step is neither stored nor being replayed.
+Json progress_json(const PoolView& view, Step step) {
+  const pb::Run* replay = find_replay(*view.config, view.selected, step);
+  const bool is_stored = is_held(*view.config, run_storing(*view.config, view.run(), step).id(), step);
+  if (!is_stored && (!replay || replay->replay().stage() == pb::Replay::FINISHED)) return nullptr;
+  Json json{{"step", step.value}, {"stage", "ready"}, {"from_step", step.value}, {"steps", 0}, {"steps_done", 0},
+            {"estimated_s", 0},   {"failure", ""}};
+  if (!replay) return json;
+
+  json.update({{"from_step", replay->replay().from_step()},
+               {"steps", steps_to_replay(*replay)},
+               {"steps_done", steps_to_replay(*replay) - steps_left(*replay, view.histories)}});
+  if (is_stored) return json;
+  if (replay->replay().stage() == pb::Replay::FAILED) {
+    json.update({{"stage", "failed"}, {"failure", replay->failure()}});
+    return json;
+  }
+  const bool shares_the_pool = std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) {
+    return !run.has_replay() && wants_steps(run, history_of(view.histories, run.id()));
+  });
+  const double seconds = seconds_left(*replay, view.histories) * (shares_the_pool ? 1 + kRunTimePerReplayTime : 1);
+  json.update({{"stage", "computing"}, {"estimated_s", std::ceil(seconds)}});
+  return json;
+}
+
+}  // namespace
+
+HttpResponse answer_record(const PoolAccess& pool, DigestLog& digests, const HttpRequest& request) {
+  Parameters parameters(request);
+  const RecordSteps steps{.from = parameters.whole("from", 0, UINT64_MAX).value_or(0),
+                          .to = parameters.whole("to", 0, UINT64_MAX).value_or(UINT64_MAX),
+                          .every = parameters.whole("every", 1, UINT64_MAX)};
+  parameters.finish();
+  const PoolView view = pool.view();
+  if (view.history().empty()) throw HttpError(404, "no step has been committed yet");
+  const Duration before = pool.engine.thread_cpu_time();
+  HttpResponse response = json_response(
+      record_json(*view.config, view.histories, view.run(), steps, std::bind_front(&DigestLog::find, &digests)));
+  pool.engine.charge(WorkClass::wide, pool.engine.thread_cpu_time() - before, response.body.size());
+  return response;
+}
+
+HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, const HttpRequest& request) {
+  Parameters parameters(request);
+  const uint64_t seconds = parameters.whole("seconds", 1, kLongestPinSeconds).value_or(kUsualPinSeconds);
+  parameters.finish();
+  const Step step = parse_step(request.captures.at("step"));
+  const RunId run = view_of_committed_step(pool, pool.run, step).selected;
+  const std::optional<Digest> recorded = digests.find(run, step, 1).front();
+  if (!recorded) {
+    throw HttpError(409,
+                    "no server has the digest of step {}, so a replay could not be checked; /v1/record lists the "
+                    "steps that have one",
+                    step.value);
+  }
+
+  pb::Command command;
+  command.set_run(run);
+  pb::Command::ReplayStep& replay = *command.mutable_replay();
+  std::random_device random;
+  replay.set_id(std::uniform_int_distribution<RunId>(1)(random));
+  *replay.mutable_expected() = to_wire(Tally{.state = *recorded});
+  replay.mutable_pin()->set_step(step.value);
+  replay.mutable_pin()->set_seconds(seconds);
+  replay.mutable_pin()->set_owner(request.caller.name);
+  const pb::Reply reply = pool.commands.send(command);
+  if (reply.outcome() == pb::Reply::REFUSED)
+    throw HttpError(429, "step {} cannot be replayed now: {}", step.value, reply.message());
+  if (reply.outcome() != pb::Reply::DONE) throw HttpError(503, "the pool has no leader to begin the replay");
+
+  Json progress;
+  pool.watch.wait(kReplayArrives, [&](const PoolView& view) {
+    progress = progress_json(view.for_run(run), step);
+    return !progress.is_null() && (progress["stage"] != "failed" || find_run(*view.config, replay.id()));
+  });
+  if (progress.is_null()) throw HttpError(503, "the replay has not reached this server yet");
+  return json_response(progress, 202);
+}
+
+HttpResponse answer_replay_progress(const PoolAccess& pool, const HttpRequest& request) {
+  Parameters(request).finish();
+  const Step step = parse_step(request.captures.at("step"));
+  const Json progress = progress_json(view_of_committed_step(pool, pool.run, step), step);
+  if (progress.is_null())
+    throw HttpError(410, "step {} is not being replayed; POST to this path to ask for it", step.value);
+  return json_response(progress);
+}
+
+}  // namespace driftwell

@@ -1,0 +1,36 @@
+// The digests of one run's steps, on one server's disk. Step s lies at the offset 24 s: its digest, and a checksum of
+// that with the run and the step. What was never written, or was damaged, reads as unknown, so the file needs no sync.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "world/digest.h"
+
+namespace driftwell {
+
+// Of consecutive steps.
+using Digests = std::vector<std::optional<Digest>>;
+
+// Any thread. A reader that overlaps a writer may see a digest as unknown, but never a wrong one.
+class DigestFile {
+ public:
+  DigestFile(const std::filesystem::path& folder, RunId run);
+
+  const std::filesystem::path& path() const { return path_; }
+  Digests read(Step first, size_t count) const;
+  // Writes those that are known, and returns whether that succeeded.
+  bool write(Step first, const Digests& digests) const;
+
+ private:
+  std::filesystem::path path_;
+  RunId run_;
+};
+
+bool is_complete(const Digests& digests);
+// Copies into `digests` what only `more` knows. Both begin at the same step.
+void fill_in(Digests& digests, const Digests& more);
+
+}  // namespace driftwell

@@ -1,0 +1,178 @@
+#include "query/digests/digest_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <random>
+
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+// The pool keeps the last 4,096 commits whole and durably, which at the pace of the smallest run is many seconds.
+constexpr Duration kWriteEvery = 1s;
+constexpr Duration kAskingTime = 5s;
+constexpr Duration kCheckAgainAfter = 60s;
+constexpr size_t kServersAskedFirst = 3;
+
+// An unknown digest travels as zeros.
+void encode(const Digests& digests, pb::DigestRange& range) {
+  range.clear_words();
+  for (const std::optional<Digest>& digest : digests) {
+    range.add_words(digest ? digest->low : 0);
+    range.add_words(digest ? digest->high : 0);
+  }
+}
+
+Digests decode(const pb::DigestRange& range) {
+  Digests digests(range.words_size() / 2);
+  for (int i = 0; i + 1 < range.words_size(); i += 2) {
+    const Digest digest{range.words(i), range.words(i + 1)};
+    if (digest != Digest{}) digests[i / 2] = digest;
+  }
+  return digests;
+}
+
+void merge_answers(const net::TreeTask& task, const std::vector<SharedBytes>& answers,
+                   const net::Responder& responder) {
+  pb::DigestRange merged;
+  Digests digests(std::min<size_t>(parse<pb::DigestRange>(*task.question).count(), kMaxDigestsAtOnce));
+  for (const SharedBytes& answer : answers) fill_in(digests, decode(parse<pb::DigestRange>(*answer)));
+  encode(digests, merged);
+  responder.respond(share(merged.SerializeAsString()));
+}
+
+net::TreeTargets a_few_others(const PoolView& view) {
+  net::TreeTargets working = targets_of(view, Audience::working);
+  working.erase(view.self);
+  net::TreeTargets chosen;
+  std::ranges::sample(working, std::inserter(chosen, chosen.end()), kServersAskedFirst,
+                      std::mt19937(std::random_device()()));
+  return chosen;
+}
+
+}  // namespace
+
+Digests stored_digests(const std::vector<fs::path>& folders, const History& history, RunId run, Step first,
+                       size_t count) {
+  DW_CHECK(count <= kMaxDigestsAtOnce);
+  Digests digests(count);
+  for (const pb::Commit* commit : history.since(first)) {
+    if (commit->step() - first.value < count) digests[commit->step() - first.value] = from_wire(commit->tally()).state;
+  }
+  for (const fs::path& folder : folders) {
+    if (!is_complete(digests)) fill_in(digests, DigestFile(folder, run).read(first, count));
+  }
+  return digests;
+}
+
+DigestLog::DigestLog(const ViewWatch& watch, EngineClient& engine, net::TreeReduce& tree, fs::path folder)
+    : watch_(watch), engine_(engine), folder_(std::move(folder)), thread_([this] { keep_up(); }) {
+  tree.serve(pb::METHOD_DIGESTS, {std::bind_front(&DigestLog::answer, this), merge_answers});
+}
+
+void DigestLog::join() {
+  if (thread_.joinable()) thread_.join();
+  answering_.clear();
+}
+
+void DigestLog::keep_up() {
+  while (!watch_.stopped()) {
+    try {
+      watch_.sleep(kWriteEvery);
+      const ViewPtr view = watch_.trusted_view();
+      remove_deleted_runs(*view);
+      for (const pb::Run& run : view->config->runs()) {
+        if (!run.has_replay()) write_new_commits(*view, run, progress_[run.id()]);
+      }
+      for (const pb::Run& run : view->config->runs()) {
+        if (!run.has_replay()) fill_gaps(*view, run, progress_[run.id()]);
+      }
+    } catch (const std::exception& error) {
+      spdlog::debug("the digests will be written later: {}", error.what());
+    }
+  }
+}
+
+// Of commits that have been thinned out, `fill_gaps` writes the few that are left.
+void DigestLog::write_new_commits(const PoolView& view, const pb::Run& run, Progress& progress) const {
+  const History& history = history_of(view.histories, run.id());
+  if (history.end() <= progress.written_end) return;
+  const size_t count = std::min<uint64_t>(history.end().value - progress.written_end.value, kMaxDigestsAtOnce);
+  const Step first = history.end() - count;
+  if (DigestFile(folder_, run.id()).write(first, stored_digests({}, history, run.id(), first, count))) {
+    progress.written_end = history.end();
+  }
+}
+
+void DigestLog::fill_gaps(const PoolView& view, const pb::Run& run, Progress& progress) {
+  const bool is_at_end = progress.checked_end.value + kMaxDigestsAtOnce > progress.written_end.value;
+  if (progress.check_again && *progress.check_again < watch_.now() && is_at_end) {
+    progress.check_again.reset();
+    progress.checked_end = {};
+  }
+  const Step first = std::max(progress.checked_end, Step{run.first_step()});
+  if (first >= progress.written_end) return;
+  const size_t count = std::min<uint64_t>(progress.written_end.value - first.value, kMaxDigestsAtOnce);
+  const DigestFile file(folder_, run.id());
+  if (Digests digests = file.read(first, count); !is_complete(digests)) {
+    fill_in(digests, stored_digests({}, history_of(view.histories, run.id()), run.id(), first, count));
+    if (!is_complete(digests)) ask(a_few_others(view), run.id(), first, digests);
+    if (!file.write(first, digests) || !is_complete(digests)) progress.check_again = watch_.now() + kCheckAgainAfter;
+  }
+  progress.checked_end = first + count;
+}
+
+void DigestLog::remove_deleted_runs(const PoolView& view) {
+  const auto is_deleted = [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; };
+  const bool has_just_started = progress_.empty();
+  if (std::erase_if(progress_, is_deleted) == 0 && !has_just_started) return;
+  std::set<fs::path> needed;
+  for (const pb::Run& run : view.config->runs()) needed.insert(DigestFile(folder_, run.id()).path());
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder_, ignored)) {
+    if (!needed.contains(entry.path())) fs::remove(entry.path(), ignored);
+  }
+}
+
+Digests DigestLog::find(RunId run, Step first, size_t count) {
+  const ViewPtr view = watch_.trusted_view();
+  Digests digests = stored_digests({folder_}, history_of(view->histories, run), run, first, count);
+  if (!is_complete(digests)) ask(a_few_others(*view), run, first, digests);
+  if (is_complete(digests)) return digests;
+  const net::TreeTargets everyone = targets_of(*view, Audience::everyone);
+  const size_t answered = ask(everyone, run, first, digests);
+  if (!is_complete(digests) && 2 * answered <= everyone.size()) {
+    throw HttpError(503, "this server lacks some digests, and cannot reach enough of the others");
+  }
+  return digests;
+}
+
+// Returns how many servers answered.
+size_t DigestLog::ask(const net::TreeTargets& targets, RunId run, Step first, Digests& digests) {
+  if (targets.empty()) return 0;
+  pb::DigestRange question;
+  question.set_run(run);
+  question.set_first(first.value);
+  question.set_count(digests.size());
+  const net::TreeResult result = engine_.ask(pb::METHOD_DIGESTS, question.SerializeAsString(), targets, kAskingTime);
+  if (result.answer) fill_in(digests, decode(parse<pb::DigestRange>(*result.answer)));
+  return targets.size() - result.failed.size() - result.unasked.size();
+}
+
+// Even a server that has not caught up may answer, since only committed steps ever reach its files.
+void DigestLog::answer(const net::TreeTask& request, const net::Responder& responder) {
+  auto range = parse<pb::DigestRange>(*request.question);
+  if (range.count() > kMaxDigestsAtOnce || range.first() > INT64_MAX / 32) throw DataError("a bad range of digests");
+  answering_.remove_if([](const std::future<void>& task) { return task.wait_for(0s) == std::future_status::ready; });
+  answering_.push_back(std::async(std::launch::async, [this, range, responder]() mutable {
+    encode(DigestFile(folder_, range.run()).read({range.first()}, range.count()), range);
+    responder.respond(share(range.SerializeAsString()));
+  }));
+}
+
+}  // namespace driftwell

@@ -1,0 +1,55 @@
+// Keeps the digest of every committed step of every run, although the pool thins out its old commits. Each server
+// copies new commits to files of its own, and fetches from other servers what it has missed or lost. So every server
+// soon has them all, and a digest is lost only with every disk.
+#pragma once
+
+#include <future>
+#include <list>
+#include <thread>
+
+#include "query/answers/engine_client.h"
+#include "query/digests/digest_file.h"
+
+namespace driftwell {
+
+// The most that one call reads, and one message carries: 256 kB.
+constexpr size_t kMaxDigestsAtOnce = 16384;
+
+// What the commits that the pool still has, and the files in these folders, say of those steps of one run.
+Digests stored_digests(const std::vector<std::filesystem::path>& folders, const History& history, RunId run, Step first,
+                       size_t count);
+
+class DigestLog {
+ public:
+  // Serves METHOD_DIGESTS, and starts a thread that runs until the watch stops.
+  DigestLog(const ViewWatch& watch, EngineClient& engine, net::TreeReduce& tree, std::filesystem::path folder);
+  // Only once the watch has stopped.
+  void join();
+
+  // The digests of steps that this run itself has committed. Blocks, on any thread but the loop. Throws a 503 if some
+  // are unknown to the servers that answer and a majority is silent. They are all known unless version 0.1 made them.
+  Digests find(RunId run, Step first, size_t count);
+
+ private:
+  struct Progress {
+    Step written_end;                    // The commits before it have been copied to the file.
+    Step checked_end;                    // The file has been searched for gaps up to here.
+    std::optional<Instant> check_again;  // When to look again for digests that nobody who was asked had.
+  };
+
+  void keep_up();
+  void write_new_commits(const PoolView& view, const pb::Run& run, Progress& progress) const;
+  void fill_gaps(const PoolView& view, const pb::Run& run, Progress& progress);
+  void remove_deleted_runs(const PoolView& view);
+  size_t ask(const net::TreeTargets& targets, RunId run, Step first, Digests& digests);
+  void answer(const net::TreeTask& request, const net::Responder& responder);
+
+  const ViewWatch& watch_;
+  EngineClient& engine_;
+  const std::filesystem::path folder_;
+  std::list<std::future<void>> answering_;  // Each reads the disk on a thread of its own. Used on the loop.
+  std::map<RunId, Progress> progress_;      // Used by `thread_` alone.
+  std::thread thread_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,97 @@
+#include "query/digests/run_record.h"
+
+#include <google/protobuf/util/json_util.h>
+
+#include <set>
+
+#include "query/digests/digest_log.h"
+#include "query/records.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr uint64_t kUsualDigests = 10'000;  // About 450 kB.
+constexpr uint64_t kMaxDigests = 200'000;
+
+Json physics_json(const pb::Physics& physics) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  std::string text;
+  DW_CHECK(google::protobuf::util::MessageToJsonString(physics, &text, options).ok());
+  return Json::parse(text);
+}
+
+// The runs that computed this run's steps, the oldest first. An ancestor is left out if none of its steps is shared.
+std::vector<const pb::Run*> stretches_of(const pb::ClusterConfig& config, const pb::Run& run) {
+  std::vector<const pb::Run*> stretches;
+  for (const pb::Run* next : lineage_of(config, run)) {
+    while (!stretches.empty() && stretches.back()->first_step() > next->first_step()) stretches.pop_back();
+    stretches.push_back(next);
+  }
+  return stretches;
+}
+
+Json stretch_json(const pb::Run& run) {
+  Json json{{"run", run.name()},
+            {"first_step", run.first_step()},
+            {"time", time_of(run, {run.first_step()})},
+            {"model", run.model().empty() ? Json() : Json(run.model())},
+            {"physics", physics_json(run.physics())}};
+  if (run.has_parent_tally()) json["digest_on_old_grid"] = from_wire(run.parent_tally()).state.hex();
+  return json;
+}
+
+void add_digests(const pb::Run& run, Step first, Step end, const RecordSteps& steps, const DigestSource& source,
+                 Json& record) {
+  for (Step chunk = first; chunk < end; chunk = chunk + kMaxDigestsAtOnce) {
+    const Digests digests = source(run.id(), chunk, std::min<uint64_t>(end.value - chunk.value, kMaxDigestsAtOnce));
+    for (size_t i = 0; i < digests.size(); ++i) {
+      const uint64_t step = chunk.value + i;
+      const bool is_an_end = step == steps.from || step == steps.to || step == run.first_step();
+      if (!is_an_end && step % steps.every.value_or(1) != 0) continue;
+      const std::optional<Digest>& digest = digests[i];
+      record["digests"].push_back({step, digest ? Json(digest->hex()) : Json()});
+    }
+  }
+}
+
+}  // namespace
+
+Json record_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, RecordSteps steps,
+                 const DigestSource& source) {
+  const History& history = history_of(histories, run.id());
+  if (history.empty()) throw InputError("the run has committed no step yet");
+  const std::vector<const pb::Run*> stretches = stretches_of(config, run);
+  steps.from = std::max(steps.from, stretches.front()->first_step());
+  steps.to = std::min(steps.to, history.newest().step());
+  if (steps.from > steps.to)
+    throw InputError("no step of that range is committed; the newest is {}", history.newest().step());
+  uint64_t every = steps.every.value_or(1);
+  while (!steps.every && (steps.to - steps.from) / every > kUsualDigests) every *= 10;
+  if ((steps.to - steps.from) / every > kMaxDigests) {
+    throw InputError("a record lists at most {} digests: choose a shorter range, or a larger `every`", kMaxDigests);
+  }
+  steps.every = every;
+
+  std::set<std::string> software;
+  for (const pb::MemberEntry& member : config.members()) software.insert(member.server().software());
+  const Json described = run_json(config, histories, run);
+  Json record{{"format", kRecordFormat},
+              {"name", run.name()},
+              {"id", run_id_text(run.id())},
+              {"software", software},
+              {"n", history.newest().tally().count()},
+              {"units", described["units"]},
+              {"stretches", Json::array()},
+              {"digests", Json::array()}};
+  for (size_t i = 0; i < stretches.size(); ++i) {
+    const uint64_t end = i + 1 < stretches.size() ? stretches[i + 1]->first_step() : history.end().value;
+    record["stretches"].push_back(stretch_json(*stretches[i]));
+    add_digests(*stretches[i], {std::max(steps.from, stretches[i]->first_step())}, {std::min(end, steps.to + 1)}, steps,
+                source, record);
+  }
+  return record;
+}
+
+}  // namespace driftwell
