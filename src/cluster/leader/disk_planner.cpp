@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/leader/retention_params.h"
+#include "cluster/state/storage_params.h"
 
 namespace driftwell {
 
@@ -29,7 +29,27 @@ bool DiskPlanner::is_relieved(ServerId server) const {
   return full_.contains(server) && (!outlook_.full || refuses_writes(server));
 }
 
+double DiskPlanner::store_limit_bytes(ServerId server, double step_s) const {
+  const pb::DiskReport* report = report_of(server);
+  const double speed = report ? report->write_bytes_per_s() : 0;
+  // If all disks are slow, moving data between them gains nothing.
+  const bool is_slow = speed > 0 && speed < std::min(kSlowDiskBytesPerSecond, median_bytes_per_s_ / kSlowDiskFactor);
+  return is_slow ? kSlowDiskBusyShare * speed * step_s : 0;
+}
+
+void DiskPlanner::review_speeds(const std::map<ServerId, std::string>& machines) {
+  std::vector<float> speeds;
+  for (const auto& entry : machines) {
+    const pb::DiskReport* report = report_of(entry.first);
+    if (report && report->write_bytes_per_s() > 0) speeds.push_back(report->write_bytes_per_s());
+  }
+  const auto middle = speeds.begin() + std::ssize(speeds) / 2;
+  std::ranges::nth_element(speeds, middle);
+  median_bytes_per_s_ = speeds.empty() ? 0 : *middle;
+}
+
 void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t members, Instant now) {
+  review_speeds(machines);
   const auto are_many = [&](size_t servers) { return 3 * servers > machines.size(); };
   const std::set<ServerId> was_full = std::exchange(full_, {});
   std::set<std::string> machines_with_room;

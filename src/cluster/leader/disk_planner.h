@@ -1,6 +1,7 @@
-// Keeps the pool's disks from filling. Every server reports its disk with each acknowledgement, and the leader asks
-// this class what to do. In order of growing pressure (retention_params.h): keep fewer recent steps, stop adding kept
-// steps, give a full server no new steps, and, if many are full at once, let the run wait for old steps to expire.
+// Keeps the pool's disks from filling, and slow ones from delaying commits. Every server reports its disk with each
+// acknowledgement, and the leader asks this class what to do. In order of growing pressure (state/storage_params.h): keep
+// fewer recent steps, stop adding kept steps, give a full server no new steps, and, if many are full at once, let the run
+// wait for old steps to expire.
 #pragma once
 
 #include <map>
@@ -38,16 +39,21 @@ class DiskPlanner {
   const std::set<ServerId>& full_servers() const { return full_; }
   // Whether the pool does without this server's disk for new steps, and does not wait for it.
   bool is_relieved(ServerId server) const;
+  // The most bytes that the server should be asked to store in a step of this length, or 0 for no limit.
+  double store_limit_bytes(ServerId server, double step_s) const;
+  bool is_slow(ServerId server) const { return store_limit_bytes(server, 1) > 0; }
   // The share of its usable space that is used, or 0 if it has not reported.
   double used_share(ServerId server) const;
   const pb::DiskReport* report_of(ServerId server) const;
 
  private:
   bool refuses_writes(ServerId server) const;
+  void review_speeds(const std::map<ServerId, std::string>& machines);
 
   const Duration notice_;
   std::map<ServerId, pb::DiskReport> reports_;
   std::set<ServerId> full_;
+  double median_bytes_per_s_ = 0;
   std::optional<Instant> many_full_since_;
   Instant next_stuck_{};
   DiskOutlook outlook_;

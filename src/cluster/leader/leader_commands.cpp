@@ -238,6 +238,7 @@ pb::Reply Leader::status() const {
     status.set_voter(is_voter(config().etcd_cluster(), id));
     status.set_why(member.barred());
     if (const pb::DiskReport* disk = disks_.report_of(id)) *status.mutable_disk() = *disk;
+    if (disks_.is_slow(id)) status.set_why("its disk is slow, so it stores less");
     if (disks_.full_servers().contains(id)) status.set_why("its disk is full");
     if (!leader_epoch_->participants.contains(id)) {
       status.set_state(pending_joins_.contains(id) ? pb::ServerStatus::CATCHING_UP : pb::ServerStatus::DOWN);

@@ -69,6 +69,7 @@ WorkerSet Leader::worker_set() const {
   for (const pb::MemberEntry& member : config().members()) {
     if (!member.barred().empty()) barred.insert(id_of(member.server()));
   }
+  const double step_s = parts_.metadata.history().typical_step_s();
   const std::map<ServerId, uint64_t> memory = usable_memory(leader_epoch_->participants);
   for (const auto& [id, node_status] : leader_epoch_->participants) {
     const pb::Server& server = node_status.server();
@@ -76,6 +77,7 @@ WorkerSet Leader::worker_set() const {
                                   server.disk_bytes(), is_voter(config().etcd_cluster(), id),
                                   departing_.contains(id) || barred.contains(id) || disks_.is_relieved(id),
                                   node_status.force_speed()});
+    worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
   }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/leader/retention_params.h"
+#include "cluster/state/storage_params.h"
 #include "cluster/state/holds.h"
 #include "store/wire.h"
 
@@ -124,14 +124,17 @@ class RepairPlanner {
 
   // The first suitable server after the source, so that each sends to few others and each gets about as much.
   ServerId choose_target(ServerId source, const Spread& spread, bool in_another_lab) const {
-    auto target = inventory_.find(source);
+    ServerId slow = 0;
+ auto target = inventory_.find(source);
     for (size_t tried = 1; tried < inventory_.size(); ++tried) {
       if (++target == inventory_.end()) target = inventory_.begin();
       const InventoryEntry& entry = target->second;
-      if (entry.leaving || entry.used_share > kCrowdedShare || spread.machines.contains(entry.machine)) continue;
-      if (!in_another_lab || !spread.labs.contains(entry.lab)) return target->first;
-    }
-    return 0;
+      if (entry.leaving || !entry.has_room || spread.machines.contains(entry.machine)) continue;
+      if (in_another_lab && spread.labs.contains(entry.lab)) continue;
+ if (!entry.is_slow) return target->first;
+ slow = target->first;
+ }
+ return slow;
   }
 
   // Returns whether the slice has all the copies that it can get.

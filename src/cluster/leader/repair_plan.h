@@ -29,6 +29,8 @@ struct InventoryEntry {
   std::string machine;
   bool leaving = false;  // Its copies do not count, but it can still send them.
   double used_share = 0;
+  bool has_room = true;
+  bool is_slow = false;  // Its disk is used only if no other will do.
   std::vector<pb::Holding> holdings;
 };
 using Inventory = std::map<ServerId, InventoryEntry>;

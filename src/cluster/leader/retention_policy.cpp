@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/leader/retention_params.h"
+#include "cluster/state/storage_params.h"
 
 namespace driftwell {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "cluster/leader/campaign.h"
 #include "cluster/leader/replay_list.h"
-#include "cluster/leader/retention_params.h"
 #include "cluster/leader/run_list.h"
+#include "cluster/state/storage_params.h"
 
 namespace driftwell {
 namespace {
@@ -208,7 +208,9 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
     inventory[id] = {status.server().lab(),
                      status.server().machine(),
                      leaving_.contains(id),
-                     parts_.disks.full_servers().contains(id) ? 1 : parts_.disks.used_share(id),
+                     parts_.disks.used_share(id),
+                     !parts_.disks.full_servers().contains(id) && parts_.disks.used_share(id) <= kCrowdedShare,
+                     parts_.disks.is_slow(id),
                      {std::make_move_iterator(holdings.begin()), std::make_move_iterator(holdings.end())}};
   }
   const std::set<ServerId> present = ids_of(inventory);

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/leader/repair_plan.h"
-#include "cluster/leader/retention_params.h"
+#include "cluster/state/storage_params.h"
 #include "cluster/leader/retention_policy.h"
 #include "store/wire.h"
 

@@ -1,6 +1,6 @@
 #include "cluster/server/store_worker.h"
 
-#include "cluster/leader/retention_params.h"
+#include "cluster/state/storage_params.h"
 #include "store/base_record.h"
 #include "store/wire.h"
 
@@ -16,7 +16,17 @@ constexpr size_t kScrubBytes = 4 << 20;
 constexpr int kFirstRefusal = 4;
 constexpr int kLongestRefusal = 64;
 constexpr size_t kMaxWaitingCopyBytes = 128 << 20;  // Beyond this, copies are dropped, and ordered again later.
-constexpr size_t kDiskTestBytes = 1 << 20;
+
+void write_test_file(Disk& disk, size_t bytes) {
+  const std::string name = "disk-test";
+  const Bytes filler(bytes, 't');
+  const ByteView part = filler;
+  disk.remove(name);
+  const auto file = disk.create(name);
+  file->append({&part, 1});
+  file->sync();
+  disk.remove(name);
+}
 
 }  // namespace
 
@@ -66,6 +76,8 @@ void StoreWorker::write() {
     return ready;
   });
   if (batch.empty()) return;
+  uint64_t bytes = 0;
+  for (const SliceRecord& record : batch) bytes += record.payload->size();
   watch_.begin();
   context_.attempt(
       Queue::store,
@@ -77,8 +89,9 @@ void StoreWorker::write() {
           if (!epoch.expired()) throw;
         }
       },
-      [this, epoch = epoch_->token()](const std::exception_ptr& failure) {
-        watch_.end();
+      [this, bytes, began = context_.now(), epoch = epoch_->token()](const std::exception_ptr& failure) {
+ watch_.end();
+ if (!failure) speed_.add(bytes, context_.now() - began, context_.now());
         const bool is_full = is_error<DiskFullError>(failure);
         if (is_full) note_refusal();
         if (!failure) {
@@ -104,6 +117,7 @@ pb::DiskReport StoreWorker::disk_report() const {
   report.set_server(context_.self);
   report.set_used_bytes(space.used);
   report.set_usable_bytes(space.usable());
+  report.set_write_bytes_per_s(static_cast<float>(speed_.bytes_per_second()));
   report.set_refuses_writes(context_.now() < refusing_until_);
   return report;
 }
@@ -140,17 +154,13 @@ void StoreWorker::take_copy(SliceRecord record) {
 }
 
 void StoreWorker::test_disk(std::function<void(const std::exception_ptr&)> done) {
-  const auto test = [&disk = context_.disk] {
-    const std::string name = "disk-test";
-    const Bytes filler(kDiskTestBytes, 't');
-    const ByteView part = filler;
-    disk.remove(name);
-    const auto file = disk.create(name);
-    file->append({&part, 1});
-    file->sync();
-    disk.remove(name);
-  };
-  context_.attempt(Queue::store, test, std::move(done));
+  const size_t bytes = std::min<uint64_t>(kDiskTestBytes, context_.disk.space().reserve() / 4);
+  context_.attempt(Queue::store, [&disk = context_.disk, bytes] { write_test_file(disk, bytes); }, std::move(done));
+}
+
+void StoreWorker::test_speed() {
+  background_job([&disk = context_.disk] { write_test_file(disk, kDiskTestBytes); },
+                 [this, began = context_.now()] { speed_.add(kDiskTestBytes, context_.now() - began, context_.now()); });
 }
 
 void StoreWorker::tick(bool was_paused) {
@@ -166,19 +176,22 @@ void StoreWorker::tick(bool was_paused) {
 
 void StoreWorker::next_background_job() {
   if (in_background_job_) return;
-  if (!copies_.empty()) {
+  const bool may_load_disk = !speed_.is_slow() || !watch_.writing();
+  if (!copies_.empty() && may_load_disk) {
     background_job([this, copy = copies_.front()] { context_.store.write({copy}); });
     copies_.pop_front();
   } else if (!orders_.empty() && context_.now() >= next_order_) {
     carry_out(orders_.front().first, orders_.front().second);
     orders_.pop_front();
-  } else if (context_.now() >= next_scrub_) {
+  } else if (context_.now() >= next_scrub_ && may_load_disk) {
     next_scrub_ = context_.now() + kScrubEvery;
     background_job([this] { context_.store.scrub(kScrubBytes); });
   } else if (has_garbage_) {
     has_garbage_ = false;
     const auto more = std::make_shared<bool>();
     background_job([this, more] { *more = context_.store.collect_garbage(); }, [this, more] { has_garbage_ |= *more; });
+  } else if (speed_.needs_test(context_.now()) && context_.disk.space().used + kDiskTestBytes < context_.disk.space().usable()) {
+    test_speed();
   }
 }
 

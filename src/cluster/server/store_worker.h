@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/server/disk_watch.h"
+#include "cluster/server/write_speed.h"
 
 namespace driftwell {
 
@@ -48,6 +49,7 @@ class StoreWorker {
   void next_background_job();
   void background_job(Task job, Task done = {});
   void note_refusal();
+  void test_speed();
   void carry_out(const pb::RepairOrders::Order& order, const Physics& physics);
 
   Context& context_;
@@ -56,6 +58,7 @@ class StoreWorker {
   std::optional<Lifetime> epoch_{std::in_place};
   DiskWatch watch_{context_};
 
+  WriteSpeed speed_;
   Duration refusal_rest_{};
   Instant refusing_until_{};
 

@@ -19,6 +19,8 @@ class History {
   // Those from `step` on, rising. The pointers last as long as this object is unchanged.
   std::vector<const pb::Commit*> since(Step step) const;
 
+  // The median time between the last few commits, or 0 if there are none.
+  double typical_step_s() const;
   // The first step whose commit is not known.
   Step end() const { return empty() ? Step{} : Step{newest().step() + 1}; }
   History before(Step step) const;

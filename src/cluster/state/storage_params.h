@@ -21,6 +21,20 @@ constexpr double kCrowdedShare = 0.75;
 constexpr double kFullShare = 0.85;
 static_assert(kLastingShare < kTightShare && kTightShare < kCrowdedShare && kCrowdedShare < kFullShare);
 
+// ---- Slow disks. journal/slow-disks.md has the trials. ----
+// The time of a smaller write says more about the disk's latency than about its speed.
+constexpr uint64_t kMinTimedWriteBytes = 512 << 10;
+constexpr double kWriteSpeedMemoryBytes = 16e6;  // About one step of a full-size server.
+constexpr double kWriteSpeedMemoryS = 1;
+// Below this, repair and checks for damage wait for the steps' writes, and an idle disk is tested now and then.
+constexpr double kSlowDiskBytesPerSecond = 50e6;
+constexpr std::chrono::seconds kSlowDiskTestEvery(5);
+constexpr size_t kDiskTestBytes = 8 << 20;  // A throttled disk lets a smaller burst pass at full speed.
+// A disk this many times slower than the median is given no more steps' data than it can write in this share of a
+// step. The rest of its time is for new bases, for repair, and for the steps that queries read.
+constexpr double kSlowDiskFactor = 3;
+constexpr double kSlowDiskBusyShare = 0.35;
+
 // ---- Limits on holds. ----
 // An inventory sends the leader about 150 bytes for each server and held step, which this bounds at 30 MB a run.
 constexpr uint64_t kMaxServerStepsKept = 200'000;
