@@ -5,7 +5,7 @@
 
 #include <condition_variable>
 
-#include "cluster/leader/retention_params.h"
+#include "cluster/state/storage_params.h"
 
 namespace driftwell {
 namespace {

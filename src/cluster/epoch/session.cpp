@@ -230,12 +230,17 @@ void Session::take_append(pb::Append append) {
   pb::Report acked;
   acked.set_step(append.step());
   acked.mutable_acked()->set_number(append.number());
-  *acked.mutable_acked()->add_disks() = parts_.store_worker.disk_report();
+  pb::DiskReport& disk = *acked.mutable_acked()->add_disks() = parts_.store_worker.disk_report();
+  disk.set_sync_s(static_cast<float>(seconds(parts_.metadata.sync_time())));
+  const bool is_excused = std::ranges::count(append.excused(), parts_.context.self) > 0;
   uncommitted_ = std::move(append);
-  parts_.metadata.save(lifetime_.guard([this, acked] {
+  parts_.metadata.save(lifetime_.guard([this, acked, is_excused] {
     handlers_.accepted();
-    report(acked);
+    if (!is_excused) report(acked);
   }));
+  if (!is_excused) return;
+  parts_.context.event("acknowledged before syncing");
+  report(acked);
 }
 
 void Session::mark_committed(uint64_t number, bool pass_on) {

@@ -37,6 +37,15 @@ double DiskPlanner::store_limit_bytes(ServerId server, double step_s) const {
   return is_slow ? kSlowDiskBusyShare * speed * step_s : 0;
 }
 
+std::vector<ServerId> DiskPlanner::slow_to_sync() const {
+  std::vector<ServerId> slow;
+  for (const auto& [server, report] : reports_) {
+    if (report.sync_s() > kSlowSyncS || is_slow(server)) slow.push_back(server);
+  }
+  std::ranges::stable_sort(slow, std::greater(), [&](ServerId server) { return reports_.at(server).sync_s(); });
+  return slow;
+}
+
 void DiskPlanner::review_speeds(const std::map<ServerId, std::string>& machines) {
   std::vector<float> speeds;
   for (const auto& entry : machines) {

@@ -1,12 +1,13 @@
 // Keeps the pool's disks from filling, and slow ones from delaying commits. Every server reports its disk with each
-// acknowledgement, and the leader asks this class what to do. In order of growing pressure (state/storage_params.h): keep
-// fewer recent steps, stop adding kept steps, give a full server no new steps, and, if many are full at once, let the run
-// wait for old steps to expire.
+// acknowledgement, and the leader asks this class what to do. In order of growing pressure (state/storage_params.h):
+// keep fewer recent steps, stop adding kept steps, give a full server no new steps, and, if many are full at once, let
+// the run wait for old steps to expire.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "base/ids.h"
 #include "env/runtime.h"
@@ -42,6 +43,8 @@ class DiskPlanner {
   // The most bytes that the server should be asked to store in a step of this length, or 0 for no limit.
   double store_limit_bytes(ServerId server, double step_s) const;
   bool is_slow(ServerId server) const { return store_limit_bytes(server, 1) > 0; }
+  // The servers that a commit should not wait for if it can help it, the slowest first.
+  std::vector<ServerId> slow_to_sync() const;
   // The share of its usable space that is used, or 0 if it has not reported.
   double used_share(ServerId server) const;
   const pb::DiskReport* report_of(ServerId server) const;

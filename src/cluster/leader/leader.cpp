@@ -125,7 +125,8 @@ void Leader::announce(Planned planned) {
 
   leader_epoch.replicator = std::make_unique<LogReplicator>(
       context_, parts_.metadata, session, leader_epoch.participants, start.step, planned.plan,
-      LogReplicator::Handlers{[this] { leader_epoch_->storage->review_holds(); }, [this] { committed(); }});
+      LogReplicator::Handlers{[this] { leader_epoch_->storage->review_holds(); },
+                              [this] { return disks_.slow_to_sync(); }, [this] { committed(); }});
   leader_epoch.committer = std::make_unique<EtcdCommitter>(
       context_, *leader_epoch.replicator, leader_epoch.participants, epoch_,
       [this](ServerId id) { return unfit_to_vote(id); },

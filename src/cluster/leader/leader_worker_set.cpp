@@ -73,10 +73,11 @@ WorkerSet Leader::worker_set() const {
   const std::map<ServerId, uint64_t> memory = usable_memory(leader_epoch_->participants);
   for (const auto& [id, node_status] : leader_epoch_->participants) {
     const pb::Server& server = node_status.server();
-    worker_set.servers.push_back({id, server.lab(), server.machine(), std::max(server.threads(), 1U), memory.at(id),
-                                  server.disk_bytes(), is_voter(config().etcd_cluster(), id),
-                                  departing_.contains(id) || barred.contains(id) || disks_.is_relieved(id),
-                                  node_status.force_speed()});
+    const pb::DiskReport* disk = disks_.report_of(id);
+    worker_set.servers.push_back(
+        {id, server.lab(), server.machine(), std::max(server.threads(), 1U), memory.at(id),
+         disk ? disk->usable_bytes() : server.disk_bytes(), is_voter(config().etcd_cluster(), id),
+         departing_.contains(id) || barred.contains(id) || disks_.is_relieved(id), node_status.force_speed()});
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
   }

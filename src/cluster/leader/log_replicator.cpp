@@ -10,6 +10,7 @@ namespace driftwell {
 namespace {
 
 constexpr int kMaxAlerts = 256;
+constexpr size_t kServersForEachExcused = 5;
 
 }  // namespace
 
@@ -135,6 +136,17 @@ void LogReplicator::catch_up_newcomers(const std::set<ServerId>& tree, pb::Appen
   metadata_.add_commits_after(lacking, *append.mutable_commits());
 }
 
+// A commit needs only a majority of synced logs, but each further one helps the next election. So most are waited for.
+void LogReplicator::excuse_slow_disks(std::set<ServerId> tree, pb::Append& append) const {
+  const size_t most = (tree.size() + 2) / kServersForEachExcused;
+  std::vector<ServerId> slow;
+  for (const ServerId server : handlers_.slow_to_sync()) {
+    if (slow.size() < most && tree.erase(server) > 0) slow.push_back(server);
+  }
+  for (; !slow.empty() && !is_majority(draft_, tree); slow.pop_back()) tree.insert(slow.back());
+  append.mutable_excused()->Add(slow.begin(), slow.end());
+}
+
 void LogReplicator::issue() {
   if (in_flight_ || !due_) return;
   const std::set<ServerId> tree = ids_of(tree_plan_->parents);
@@ -150,6 +162,7 @@ void LogReplicator::issue() {
   append.set_number(++number_);
   append.set_step(tree_step_.value);
   catch_up_newcomers(tree, append);
+  excuse_slow_disks(tree, append);
   const RunId active = active_run(draft_).id();
   append.set_history_end(metadata_.history(active).end().value);
   // Once another run is active, this epoch's steps are of no more use.

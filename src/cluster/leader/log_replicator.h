@@ -1,6 +1,6 @@
 // Replicates commits and changes of the cluster configuration to every server, in order, for one epoch. It keeps the
 // leader's draft of the configuration, and sends one append at a time. An append is committed when all the servers of
-// its tree, which are always a majority, have it in their metadata logs.
+// its tree, which are always a majority, have it, and a majority has synced it to their metadata logs.
 #pragma once
 
 #include <optional>
@@ -23,6 +23,8 @@ class LogReplicator {
  public:
   struct Handlers {
     Task before_append;  // May change the draft.
+    // The servers whose metadata logs are slow to sync, the slowest first.
+    std::function<std::vector<ServerId>()> slow_to_sync;
     Task committed;
   };
   // The first append travels on `plan`, the plan of `step`.
@@ -60,6 +62,7 @@ class LogReplicator {
  private:
   void schedule();
   void issue();
+  void excuse_slow_disks(std::set<ServerId> tree, pb::Append& append) const;
   void update_membership(const std::set<ServerId>& tree);
   void catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append);
 

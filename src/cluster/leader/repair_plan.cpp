@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/state/storage_params.h"
 #include "cluster/state/holds.h"
+#include "cluster/state/storage_params.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -125,16 +125,16 @@ class RepairPlanner {
   // The first suitable server after the source, so that each sends to few others and each gets about as much.
   ServerId choose_target(ServerId source, const Spread& spread, bool in_another_lab) const {
     ServerId slow = 0;
- auto target = inventory_.find(source);
+    auto target = inventory_.find(source);
     for (size_t tried = 1; tried < inventory_.size(); ++tried) {
       if (++target == inventory_.end()) target = inventory_.begin();
       const InventoryEntry& entry = target->second;
       if (entry.leaving || !entry.has_room || spread.machines.contains(entry.machine)) continue;
       if (in_another_lab && spread.labs.contains(entry.lab)) continue;
- if (!entry.is_slow) return target->first;
- slow = target->first;
- }
- return slow;
+      if (!entry.is_slow) return target->first;
+      slow = target->first;
+    }
+    return slow;
   }
 
   // Returns whether the slice has all the copies that it can get.

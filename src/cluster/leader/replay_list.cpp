@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "cluster/leader/retention_params.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/replays.h"
+#include "cluster/state/storage_params.h"
 #include "store/wire.h"
 
 namespace driftwell {

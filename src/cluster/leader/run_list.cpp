@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/leader/retention_params.h"
 #include "cluster/state/replays.h"
+#include "cluster/state/storage_params.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
 

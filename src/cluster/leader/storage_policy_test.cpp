@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "cluster/leader/repair_plan.h"
-#include "cluster/state/storage_params.h"
 #include "cluster/leader/retention_policy.h"
+#include "cluster/state/storage_params.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -106,6 +106,27 @@ TEST(DiskPlanner, RelievesAFewFullServersAndWaitsForMany) {
   EXPECT_TRUE(planner.is_relieved(1));
   fill(1, 70, 52s);
   EXPECT_FALSE(planner.is_relieved(1));
+}
+
+TEST(DiskPlanner, LimitsOnlyADiskThatIsMuchSlowerThanTheOthers) {
+  DiskPlanner planner(45s);
+  const auto measure = [&](std::vector<float> speeds) {
+    std::map<ServerId, std::string> machines;
+    for (ServerId server = 1; server <= speeds.size(); ++server) {
+      pb::DiskReport report;
+      report.set_server(server);
+      report.set_write_bytes_per_s(speeds[server - 1]);
+      planner.take(report);
+      machines[server] = std::to_string(server);
+    }
+    planner.review(machines, machines.size(), 0s);
+  };
+  measure({10e6, 300e6, 400e6});
+  EXPECT_DOUBLE_EQ(planner.store_limit_bytes(1, 2), kSlowDiskBusyShare * 20e6);
+  EXPECT_EQ(planner.store_limit_bytes(2, 2), 0);
+  EXPECT_THAT(planner.slow_to_sync(), ElementsAre(1));
+  measure({10e6, 12e6, 15e6});
+  EXPECT_EQ(planner.store_limit_bytes(1, 2), 0);
 }
 
 class RepairPlanTest : public testing::Test {

@@ -43,6 +43,8 @@ class MetadataLog {
 
   // Runs `done` once everything so far is durable, or never if the disk fails.
   void save(Task done);
+  // How long a write takes at present.
+  Duration sync_time() const { return watch_.write_time(); }
   void tick(bool was_paused);
 
   struct State {

@@ -90,8 +90,8 @@ void StoreWorker::write() {
         }
       },
       [this, bytes, began = context_.now(), epoch = epoch_->token()](const std::exception_ptr& failure) {
- watch_.end();
- if (!failure) speed_.add(bytes, context_.now() - began, context_.now());
+        watch_.end();
+        if (!failure) speed_.add(bytes, context_.now() - began, context_.now());
         const bool is_full = is_error<DiskFullError>(failure);
         if (is_full) note_refusal();
         if (!failure) {
@@ -155,12 +155,14 @@ void StoreWorker::take_copy(SliceRecord record) {
 
 void StoreWorker::test_disk(std::function<void(const std::exception_ptr&)> done) {
   const size_t bytes = std::min<uint64_t>(kDiskTestBytes, context_.disk.space().reserve() / 4);
-  context_.attempt(Queue::store, [&disk = context_.disk, bytes] { write_test_file(disk, bytes); }, std::move(done));
+  context_.attempt(
+      Queue::store, [&disk = context_.disk, bytes] { write_test_file(disk, bytes); }, std::move(done));
 }
 
 void StoreWorker::test_speed() {
-  background_job([&disk = context_.disk] { write_test_file(disk, kDiskTestBytes); },
-                 [this, began = context_.now()] { speed_.add(kDiskTestBytes, context_.now() - began, context_.now()); });
+  background_job(
+      [&disk = context_.disk] { write_test_file(disk, kDiskTestBytes); },
+      [this, began = context_.now()] { speed_.add(kDiskTestBytes, context_.now() - began, context_.now()); });
 }
 
 void StoreWorker::tick(bool was_paused) {
@@ -190,7 +192,8 @@ void StoreWorker::next_background_job() {
     has_garbage_ = false;
     const auto more = std::make_shared<bool>();
     background_job([this, more] { *more = context_.store.collect_garbage(); }, [this, more] { has_garbage_ |= *more; });
-  } else if (speed_.needs_test(context_.now()) && context_.disk.space().used + kDiskTestBytes < context_.disk.space().usable()) {
+  } else if (speed_.needs_test(context_.now()) &&
+             context_.disk.space().used + kDiskTestBytes < context_.disk.space().usable()) {
     test_speed();
   }
 }

@@ -14,7 +14,8 @@ class WriteSpeed {
   void add(uint64_t bytes, Duration took, Instant now) {
     if (bytes < kMinTimedWriteBytes) return;
     // The past fades with bytes and with time, so that the estimate soon follows a disk that turns slow or fast.
-    const double kept = std::exp(-static_cast<double>(bytes) / kWriteSpeedMemoryBytes - seconds(took) / kWriteSpeedMemoryS);
+    const double kept =
+        std::exp(-static_cast<double>(bytes) / kWriteSpeedMemoryBytes - seconds(took) / kWriteSpeedMemoryS);
     bytes_ = kept * bytes_ + static_cast<double>(bytes);
     busy_s_ = kept * busy_s_ + seconds(took);
     last_sample_ = now;

@@ -45,7 +45,8 @@ std::vector<const pb::Commit*> History::since(Step step) const {
 double History::typical_step_s() const {
   constexpr uint64_t kSteps = 20;
   std::vector<double> intervals;
-  for (const pb::Commit* commit : since(end() - std::min(end().value, kSteps))) intervals.push_back(commit->interval_s());
+  for (const pb::Commit* commit : since(end() - std::min(end().value, kSteps)))
+    intervals.push_back(commit->interval_s());
   std::ranges::sort(intervals);
   return intervals.empty() ? 0 : intervals[intervals.size() / 2];
 }

@@ -34,6 +34,8 @@ constexpr size_t kDiskTestBytes = 8 << 20;  // A throttled disk lets a smaller b
 // step. The rest of its time is for new bases, for repair, and for the steps that queries read.
 constexpr double kSlowDiskFactor = 3;
 constexpr double kSlowDiskBusyShare = 0.35;
+// Longer than a sync takes on an idle spinning disk.
+constexpr double kSlowSyncS = 0.03;
 
 // ---- Limits on holds. ----
 // An inventory sends the leader about 150 bytes for each server and held step, which this bounds at 30 MB a run.
