@@ -6,6 +6,7 @@ import h5py
 import numpy as np
 import pytest
 
+from faults.disks import Disk
 from support.cloud import PHYSICS, cloud
 from support.program import json_lines
 from support.snapshots import write_hdf5
@@ -95,7 +96,9 @@ def test_says_what_is_lost_and_never_goes_back(start_pool, driftwell, tmp_path):
     commands = [("export", "--from", pool.dir, "--out", tmp_path / "lost.hdf5"),
                 ("run", "--dir", pool.dir, "--steps", 9)]
 
-    for server in pool.servers[1:]:
+    # Step 0 has a copy in each of the three labs. The survivor must not have all of it, or the run could be recomputed.
+    survivor = min(pool.servers, key=lambda server: sum(name.step == 0 for name in Disk(server.dir).bases))
+    for server in set(pool.servers) - {survivor}:
         for path in (server.dir / "store").glob("slices.*"):
             path.unlink()
     for command in commands:
