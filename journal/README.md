@@ -7,10 +7,13 @@ entry's figures are those of its day. [The documents](../docs/architecture.md) d
 Some entries cite *the design study* or *the prototype*. These are measurements and a throwaway program that were made
 before this code was written, and are not in the repository.
 
+Entries from the first release use some words that have since changed. [Plain names](plain-names.md) has the table.
+
 ## What stays on disk
 
 - [One list of holds](holds.md): seven ways to keep a step became one, and a pool holds many runs.
 - [Planning disk space](planning-disk-space.md): a reserve, a window that shrinks, and kept steps that thin out evenly.
+- [Slow disks](slow-disks.md): each server measures its own, the plan gives it less, and commits do not wait for its sync.
 - [Choosing a run](choosing-a-run.md): names for people, IDs for programs, and what a command means without either.
 - [Every step's digest](every-digest.md): 24 bytes a step on each server, beside a history that is thinned out.
 - [Replaying a step](replaying-a-step.md): a hidden run that ends at the step's number, and takes turns with the others.

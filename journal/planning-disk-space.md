@@ -34,3 +34,8 @@ A few full servers hand their work to the others. If many did, they would only f
 The old default was 1 GiB a server whatever the disks were, and dropped the oldest steps without a word. The room is now 45% of what the servers report, less
 what other runs hold. An old step goes only to make room for a new one. Otherwise a file system that was full for a minute, because of somebody else's files,
 would shrink the plan and cost most of the kept steps for good.
+
+## On real machines
+
+At 0514b6e, twelve virtual machines with 8 cores and 8 GiB of disk ran `merger:n=24e6` for ten minutes, with every 100th step kept: 4,584 steps, and a longest
+gap between commits of 0.38 s (one run). The fullest disk peaked at 5.6 GB. The window switched about once a minute, and the kept steps began to thin after five minutes.
