@@ -23,15 +23,17 @@ driftwell_module(dynamics USES gravity)
 driftwell_module(balance USES world)
 # No input or output above this line.
 driftwell_module(formats USES dynamics hdf5::hdf5 PkgConfig::tomlplusplus)
-driftwell_module(env USES base)
+driftwell_module(env USES base nlohmann_json::nlohmann_json)
 driftwell_module(store USES env dynamics driftwell_proto)
 driftwell_module(net USES env driftwell_proto)
 driftwell_module(run USES store balance)
 driftwell_module(cluster USES net run)
 driftwell_module(query USES cluster formats nlohmann_json::nlohmann_json PNG::PNG ZLIB::ZLIB Boost::headers)
 driftwell_embed(query web src/query/openapi.json)
-driftwell_module(platform USES query PkgConfig::grpc OpenSSL::SSL CURL::libcurl prometheus-cpp::core)
-driftwell_module(cli USES platform PkgConfig::tomlplusplus)
+driftwell_module(platform USES cluster Boost::headers PkgConfig::grpc OpenSSL::SSL CURL::libcurl)
+driftwell_module(api USES platform query prometheus-cpp::core)
+driftwell_module(app USES api)
+driftwell_module(cli USES app PkgConfig::tomlplusplus)
 
 # These rely on the compiler to vectorise their loops (world/vectorized.h). None of the flags changes a result.
 set_source_files_properties(

@@ -4,11 +4,11 @@
 #include <atomic>
 #include <thread>
 
+#include "api/access_routes.h"
 #include "cli/admin/remote_pool.h"
 #include "cli/commands.h"
 #include "formats/destination.h"
 #include "platform/files.h"
-#include "platform/http/access_routes.h"
 #include "platform/proto_json.h"
 #include "platform/trust/authority.h"
 #include "platform/trust/signed_request.h"

@@ -4,12 +4,12 @@
 #include <csignal>
 #include <thread>
 
+#include "app/server.h"
 #include "cli/admin/remote_pool.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "cluster/common/quorum.h"
 #include "platform/files.h"
-#include "platform/server.h"
 #include "query/json.h"
 
 namespace driftwell {

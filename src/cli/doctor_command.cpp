@@ -4,11 +4,11 @@
 #include <sys/timex.h>
 #include <unistd.h>
 
+#include "app/server_folder.h"
 #include "cli/commands.h"
 #include "cli/server_options.h"
 #include "platform/etcd/etcd_process.h"
 #include "platform/posix_disk.h"
-#include "platform/server_folder.h"
 
 namespace driftwell {
 namespace {

@@ -8,11 +8,11 @@
 #include <sstream>
 #include <thread>
 
+#include "api/client.h"
 #include "cli/commands.h"
 #include "cli/pool_source.h"
 #include "cli/run_choice.h"
 #include "formats/destination.h"
-#include "platform/http/http_pool.h"
 
 namespace driftwell {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "platform/server.h"
+#include "app/server.h"
 
 namespace driftwell {
 

@@ -1,11 +1,11 @@
 // `driftwell status`: how far a run has come, and what each server is doing.
 #include <fmt/ranges.h>
 
+#include "api/client.h"
 #include "cli/commands.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
 #include "cli/run_choice.h"
-#include "platform/http/http_pool.h"
 #include "query/records.h"
 
 namespace driftwell {

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/client.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/scratch_folder.h"
 #include "formats/snapshot_writer.h"
-#include "platform/http/http_pool.h"
 #include "query/records.h"
 #include "store/spilled_forces.h"
 #include "store/wire.h"

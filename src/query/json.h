@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "query/http.h"
+#include "env/http.h"
 
 namespace driftwell {
 

@@ -10,8 +10,8 @@
 
 #include "cluster/view.h"
 #include "env/disk_quota.h"
+#include "env/http.h"
 #include "net/endpoint.h"
-#include "query/http.h"
 #include "store/store.h"
 
 namespace driftwell {

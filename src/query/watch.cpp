@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "query/http.h"
+#include "env/http.h"
 
 namespace driftwell {
 namespace {

@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "api/admin_routes.h"
 #include "cli/admin/pool_folder.h"
 #include "platform/files.h"
-#include "platform/http/admin_routes.h"
 #include "platform/proto_json.h"
 #include "platform/trust/signed_request.h"
 

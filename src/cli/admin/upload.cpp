@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "api/admin_routes.h"
+#include "api/client.h"
 #include "balance/plan.h"
 #include "cli/new_run.h"
-#include "platform/http/admin_routes.h"
-#include "platform/http/http_pool.h"
 #include "platform/posix_disk.h"
 
 namespace driftwell {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "api/client.h"
 #include "cluster/state/runs.h"
-#include "platform/http/http_pool.h"
 
 namespace driftwell {
 namespace {

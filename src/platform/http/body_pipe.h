@@ -1,7 +1,7 @@
 // Lets the HTTP server send a body that a blocking HttpResponse::stream makes, as if it came from a source.
 #pragma once
 
-#include "query/http.h"
+#include "env/http.h"
 
 namespace driftwell {
 

@@ -10,8 +10,8 @@
 #include <memory>
 #include <mutex>
 
+#include "env/http.h"
 #include "platform/http/params.h"
-#include "query/http.h"
 
 namespace driftwell {
 

@@ -8,8 +8,8 @@
 #include <optional>
 #include <string>
 
+#include "env/http.h"
 #include "platform/address.h"
-#include "query/http.h"
 
 namespace driftwell {
 

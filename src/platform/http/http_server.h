@@ -14,9 +14,9 @@
 #include <string>
 #include <vector>
 
+#include "env/http.h"
 #include "platform/address.h"
 #include "platform/http/caller_limits.h"
-#include "query/http.h"
 
 namespace driftwell {
 

@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "query/http.h"
+#include "env/http.h"
 
 namespace driftwell {
 

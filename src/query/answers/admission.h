@@ -9,7 +9,7 @@
 #include <mutex>
 #include <string>
 
-#include "query/http.h"
+#include "env/http.h"
 
 namespace driftwell {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "query/http.h"
+#include "env/http.h"
 
 namespace driftwell {
 

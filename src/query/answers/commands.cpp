@@ -1,6 +1,6 @@
 #include "query/answers/commands.h"
 
-#include "query/http.h"
+#include "env/http.h"
 
 namespace driftwell {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "query/http.h"
+#include "env/http.h"
 
 namespace driftwell {
 

@@ -2,8 +2,8 @@
 // engine's failures into HTTP statuses. Work ends as soon as its client has gone.
 #pragma once
 
+#include "env/http.h"
 #include "query/engine/engine.h"
-#include "query/http.h"
 #include "query/watch.h"
 
 namespace driftwell {

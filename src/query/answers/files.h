@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "query/http.h"
+#include "env/http.h"
 
 namespace driftwell {
 

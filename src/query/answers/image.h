@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "query/http.h"
+#include "env/http.h"
 
 namespace driftwell {
 

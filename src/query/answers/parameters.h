@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "env/http.h"
 #include "proto/query_tasks.pb.h"
-#include "query/http.h"
 
 namespace driftwell {
 

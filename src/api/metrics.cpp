@@ -1,4 +1,4 @@
-#include "platform/metrics.h"
+#include "api/metrics.h"
 
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>

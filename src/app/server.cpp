@@ -1,4 +1,4 @@
-#include "platform/server.h"
+#include "app/server.h"
 
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -7,20 +7,20 @@
 #include <fstream>
 #include <set>
 
+#include "api/access_routes.h"
+#include "api/admin_routes.h"
+#include "api/authenticator.h"
+#include "api/metrics.h"
+#include "app/founding.h"
+#include "app/server_folder.h"
 #include "platform/etcd/etcd_consensus.h"
 #include "platform/etcd/grpc_setup.h"
 #include "platform/event_loop.h"
 #include "platform/folder_quota.h"
-#include "platform/founding.h"
-#include "platform/http/access_routes.h"
-#include "platform/http/admin_routes.h"
-#include "platform/http/authenticator.h"
 #include "platform/http/http_server.h"
 #include "platform/machine.h"
-#include "platform/metrics.h"
 #include "platform/network/tcp_network.h"
 #include "platform/posix_disk.h"
-#include "platform/server_folder.h"
 #include "platform/trust/certificate_renewer.h"
 #include "platform/trust/peer_authorizer.h"
 #include "query/service.h"

@@ -1,4 +1,4 @@
-#include "platform/http/authenticator.h"
+#include "api/authenticator.h"
 
 #include <boost/algorithm/string/predicate.hpp>
 

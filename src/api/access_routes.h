@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "cluster/node.h"
+#include "env/http.h"
 #include "platform/trust/credentials.h"
-#include "query/http.h"
 
 namespace driftwell {
 

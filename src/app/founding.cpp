@@ -1,4 +1,4 @@
-#include "platform/founding.h"
+#include "app/founding.h"
 
 #include <spdlog/spdlog.h>
 

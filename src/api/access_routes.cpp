@@ -1,4 +1,4 @@
-#include "platform/http/access_routes.h"
+#include "api/access_routes.h"
 
 #include <spdlog/spdlog.h>
 

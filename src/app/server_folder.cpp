@@ -1,4 +1,4 @@
-#include "platform/server_folder.h"
+#include "app/server_folder.h"
 
 #include "cluster/node.h"
 #include "platform/posix_disk.h"

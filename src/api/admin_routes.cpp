@@ -1,4 +1,4 @@
-#include "platform/http/admin_routes.h"
+#include "api/admin_routes.h"
 
 #include <spdlog/spdlog.h>
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "cluster/node.h"
+#include "env/http.h"
 #include "platform/trust/command_authorizer.h"
-#include "query/http.h"
 
 namespace driftwell {
 

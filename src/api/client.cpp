@@ -1,4 +1,4 @@
-#include "platform/http/http_pool.h"
+#include "api/client.h"
 
 #include <thread>
 

@@ -1,8 +1,8 @@
-#include "query/http.h"
+#include "env/http.h"
 
 #include <spdlog/spdlog.h>
 
-#include "query/json.h"
+#include <nlohmann/json.hpp>
 
 namespace driftwell {
 namespace {
@@ -60,7 +60,10 @@ std::optional<StringMap> match_path(std::string_view pattern, std::string_view p
 }
 
 HttpResponse error_response(int status, const std::string& message) {
-  HttpResponse response = json_response({{"error", message}}, status);
+  // The message may quote text from the request that is not UTF-8.
+  const std::string body =
+      nlohmann::json{{"error", message}}.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  HttpResponse response{.status = status, .body = body + '\n'};
   if (status == 429 || status == 503) response.headers["Retry-After"] = "1";
   if (status == 401) response.headers["WWW-Authenticate"] = "Bearer";
   return response;
