@@ -52,6 +52,13 @@ add_executable(driftwell src/cli/main.cpp)
 target_compile_definitions(driftwell_cli PUBLIC DRIFTWELL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(driftwell PRIVATE driftwell_cli)
 
+# The same program with faults that the environment switches on, for tests and benchmarks. It is never packaged.
+add_library(pass_faults OBJECT tests/support/pass_faults.cpp)
+target_link_libraries(pass_faults PRIVATE driftwell_gravity)
+add_executable(driftwell_with_faults src/cli/main.cpp)
+target_link_libraries(driftwell_with_faults PRIVATE pass_faults driftwell_cli)
+target_link_libraries(gravity_test PRIVATE pass_faults)
+
 add_executable(leapfrog_bench EXCLUDE_FROM_ALL bench/leapfrog_bench.cpp)
 target_link_libraries(leapfrog_bench PRIVATE driftwell_dynamics)
 add_executable(force_bench EXCLUDE_FROM_ALL bench/force_bench.cpp)

@@ -21,6 +21,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
 
 from support.pool import Pool  # noqa: E402
+from support.program import FAULTY_BINARY  # noqa: E402
 from throttle import Throttle  # noqa: E402
 from timed import LONG_WAIT_S, core_list  # noqa: E402
 
@@ -31,7 +32,7 @@ EXPENSIVE_FACTOR = 30
 class Trial:
     """One pool, stepping, with its servers pinned. `throttle` slows one until the trial ends."""
 
-    def __init__(self, bench, mode, *flags):
+    def __init__(self, bench, mode, **pool_options):
         self.bench = bench
         self._stack = contextlib.ExitStack()
         options = bench.options
@@ -41,7 +42,7 @@ class Trial:
         self.ic = f"merger:n={self.count},seed={options.seed}"
         self.pool = self._stack.enter_context(
             Pool(folder / "run", "--ic", self.ic, "--servers", servers, "--labs", options.labs, "--balance", mode,
-                 *flags))
+                 **pool_options))
 
     def __enter__(self):
         try:
@@ -113,7 +114,7 @@ class Bench:
 
     def hot(self, mode):
         ideal_s = self.even_s * (1 + (EXPENSIVE_FACTOR - 1) * self.force_share / self.servers)
-        with Trial(self, mode, "--expensive-region", EXPENSIVE_FACTOR) as trial:
+        with Trial(self, mode, binary=FAULTY_BINARY, env={"DRIFTWELL_EXPENSIVE_REGION": str(EXPENSIVE_FACTOR)}) as trial:
             step_s = trial.settled() if mode == "adaptive" else statistics.mean(trial.run(10))
         return f"{step_s / ideal_s:.2f} of ideal"
 

@@ -42,4 +42,4 @@ def start_pool(tmp_path):
     """start_pool(*flags) starts `driftwell run`, and returns its Pool. A second call with the same `name` resumes it.
     Whatever still runs at the end of the test is killed."""
     with contextlib.ExitStack() as pools:
-        yield lambda *flags, name="run", env=None: pools.enter_context(Pool(tmp_path / name, *flags, env=env))
+        yield lambda *flags, name="run", **options: pools.enter_context(Pool(tmp_path / name, *flags, **options))

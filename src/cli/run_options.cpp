@@ -13,7 +13,6 @@ namespace {
 constexpr uint64_t kMaxSteps = uint64_t{1} << 53;  // A step's time is computed in double precision.
 constexpr uint32_t kMaxCopies = 16;
 constexpr double kDefaultAuditShare = 0.01;
-constexpr double kMostExpensiveRegion = 1000;
 
 const std::map<std::string, BalanceMode> kBalanceModes{
     {"adaptive", BalanceMode::adaptive}, {"fixed", BalanceMode::fixed}, {"scrambled", BalanceMode::scrambled}};
@@ -44,8 +43,6 @@ void RunOptions::add_to(CLI::App& command) {
       fmt::format("The share of the forces that another lab recomputes (default {})", kDefaultAuditShare));
   command.add_option("--balance", balance, "How work is shared: adaptive (default), fixed, or scrambled for tests")
       ->check(CLI::IsMember(kBalanceModes));
-  command.add_option("--expensive-region", expensive_region,
-                     "A test aid: force work costs this many times more in a moving region");
 }
 
 void RunOptions::apply(pb::Run& run) const {
@@ -58,8 +55,6 @@ void RunOptions::apply(pb::Run& run) const {
   if (snapshot_every) (*run.mutable_labels())[kSnapshotEveryLabel] = std::to_string(*snapshot_every);
   if (audit_share) run.set_audit_share(within(*audit_share, 0, 1, "--audit-share"));
   if (balance) run.set_balance_mode(static_cast<uint32_t>(kBalanceModes.at(*balance)));
-  if (expensive_region)
-    run.set_expensive_region(within(*expensive_region, 1, kMostExpensiveRegion, "--expensive-region"));
 }
 
 pb::Run RunOptions::new_run() const {

@@ -18,7 +18,6 @@ struct RunOptions {
   std::optional<uint64_t> snapshot_every;
   std::optional<double> audit_share;
   std::optional<std::string> balance;
-  std::optional<double> expensive_region;
 
   // This object must stay where it is until the command line has been parsed.
   void add_to(CLI::App& command);

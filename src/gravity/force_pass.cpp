@@ -1,9 +1,9 @@
 #include "gravity/force_pass.h"
 
-#include <cstdlib>
 #include <random>
 
 #include "gravity/pass.h"
+#include "gravity/pass_hooks.h"
 #include "gravity/simd.h"
 
 namespace driftwell {
@@ -40,7 +40,7 @@ std::vector<Force> compute_forces(const Physics& physics, const Particles& parti
   const auto decomposition = std::make_shared<const Decomposition>(Decomposition{Cuts({Key{}}), {kOnlyServer}});
   const fmm::Rules rules(physics);
   fmm::Workspace workspace;
-  fmm::Pass pass(rules, {kOnlyServer, decomposition, {{0, &particles}}}, {RangeForecast()}, workspace, {});
+  fmm::Pass pass(rules, {kOnlyServer, decomposition, {{0, &particles}}}, {RangeForecast()}, workspace);
   finish_alone(pass, particles.size());
   return {pass.forces(0).begin(), pass.forces(0).end()};
 }
@@ -59,24 +59,22 @@ uint64_t known_answer() {
 
 struct Gravity::Memory {
   fmm::Rules rules;
-  fmm::TestAids aids;
+  std::unique_ptr<fmm::PassHooks> hooks = fmm::make_pass_hooks();
   fmm::Workspace workspace;
 };
 
 Gravity::Gravity(const Physics& physics) : memory_(new Memory{fmm::Rules(physics)}) {
   limit_simd_from_environment();
-  const char* flip = std::getenv("DRIFTWELL_FLIP_FORCE_BITS");
-  memory_->aids.flip_bits = flip != nullptr && std::string_view(flip) == "1";
+  memory_->workspace.hooks = memory_->hooks.get();
 }
 
 Gravity::~Gravity() = default;
 
-void Gravity::set_expensive_region(const ExpensiveRegion& region) { memory_->aids.expensive_region = region; }
-
 std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
                                           std::vector<OwnedRange> owned, std::vector<RangeForecast> forecasts) {
+  if (memory_->hooks) memory_->hooks->on_begin(*decomposition);
   return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(self, std::move(decomposition), std::move(owned)),
-                                     std::move(forecasts), memory_->workspace, memory_->aids);
+                                     std::move(forecasts), memory_->workspace);
 }
 
 }  // namespace driftwell

@@ -117,23 +117,11 @@ void finish_alone(ForcePass& pass, uint64_t count);
 // Repeats the work in a sample, and tells whether it gives the same bits. Bad bytes throw DataError.
 bool audit(const Physics& physics, ByteView sample);
 
-// A test aid for the balancer, which changes timing and costs but never a result: force work is `factor` times more
-// expensive in a stretch of the curve that holds `share` of the particles, and that moves by its own width every 20
-// steps.
-struct ExpensiveRegion {
-  double factor = 1;
-  double share = 0;
-  Step step;
-};
-
 // What a server keeps from one pass to the next: memory, and hints that change timing but never a result.
 class Gravity {
  public:
   explicit Gravity(const Physics& physics);
   ~Gravity();
-
-  // Applies to the passes begun from now on.
-  void set_expensive_region(const ExpensiveRegion& region);
 
   // There is one forecast for each range, and they must be the same on all servers. One earlier pass may still exist,
   // if it is finished. It can go on answering cell messages.

@@ -148,8 +148,7 @@ TEST(ForcePass, MeetsEveryPairExactlyOnce) {
     fmm::Workspace workspace{.observer = &kernel};
     SimulatedPass simulated_pass(menagerie_physics(), particles, random_decomposition(particles, 1, 1, 0));
     simulated_pass.run({}, [&](ServerId self, auto decomposition, auto owned, auto counts) {
-      return std::make_unique<fmm::Pass>(rules, fmm::Domain(self, decomposition, owned), counts, workspace,
-                                         fmm::TestAids{});
+      return std::make_unique<fmm::Pass>(rules, fmm::Domain(self, decomposition, owned), counts, workspace);
     });
 
     std::map<const fmm::Cell*, uint64_t> known;
@@ -189,19 +188,21 @@ TEST(ForcePass, ProfilesCountEveryParticleWhereItLies) {
   }
 }
 
-TEST(ForcePass, AExpensiveRegionChangesCostsAndNoForce) {
+TEST(ForcePass, AnExpensiveRegionChangesCostsAndNoForce) {
   const Particles particles = World(4).halo(100'000, 1, 500).particles;
   SimulatedPass simulated_pass(plain_physics(), particles, random_decomposition(particles, 1, 1, 0));
   simulated_pass.run({});
   const std::vector<Force> expected = simulated_pass.forces();
   const double plain_cost = simulated_pass.servers()[0].pass->cost_so_far();
   std::set<Key> middles;
-  for (const uint64_t step : {0, 20, 130}) {
-    simulated_pass.gravity(1).set_expensive_region({.factor = 11, .share = 0.1, .step = {step}});
-    simulated_pass.run({});
-    EXPECT_TRUE(same_bits(simulated_pass.forces(), expected));
-    EXPECT_NEAR(simulated_pass.servers()[0].pass->cost_so_far() / plain_cost, 2.2, 0.8);
-    middles.insert(simulated_pass.servers()[0].pass->profile(0, 2)[1].from);
+  for (const char* region : {"11 0.1 0", "11 0.1 20", "11 0.1 130"}) {
+    setenv("DRIFTWELL_EXPENSIVE_REGION", region, 1);
+    SimulatedPass expensive(plain_physics(), particles, random_decomposition(particles, 1, 1, 0));
+    unsetenv("DRIFTWELL_EXPENSIVE_REGION");
+    expensive.run({});
+    EXPECT_TRUE(same_bits(expensive.forces(), expected));
+    EXPECT_NEAR(expensive.servers()[0].pass->cost_so_far() / plain_cost, 2.2, 0.8);
+    middles.insert(expensive.servers()[0].pass->profile(0, 2)[1].from);
   }
   EXPECT_EQ(middles.size(), 3U);
 }

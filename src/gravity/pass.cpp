@@ -4,6 +4,7 @@
 
 #include "gravity/audit.h"
 #include "gravity/exchange/publish.h"
+#include "gravity/pass_hooks.h"
 #include "gravity/profile.h"
 #include "gravity/threads.h"
 
@@ -18,14 +19,12 @@ constexpr uint64_t kTargetsForPruning = 32;  // About this many regions describe
 
 }  // namespace
 
-Pass::Pass(const Rules& rules, Domain domain, std::vector<RangeForecast> forecasts, Workspace& workspace,
-           const TestAids& aids)
+Pass::Pass(const Rules& rules, Domain domain, std::vector<RangeForecast> forecasts, Workspace& workspace)
     : rules_(rules),
       domain_(std::move(domain)),
       forecasts_(std::move(forecasts)),
       workspace_(workspace),
-      lease_(workspace),
-      aids_(aids) {}
+      lease_(workspace) {}
 
 void Pass::receive_cell_message(ServerId from, Bytes bytes) {
   auto& inbox = kind_of(bytes) == Message::border ? borders_ : cell_messages_;
@@ -136,8 +135,8 @@ ForcePass::Output Pass::plant_top_tree() {
   // The staged particles are all in leaves by now.
   static_assert(sizeof(Force) == sizeof(Staged));
   forces_ = workspace_.sort.staged.hold<Force>(domain_.size());
-  work_queue_.emplace(rules_, *top_, std::move(own_branch_nodes), forces_, workspace_)
-      .make_expensive(aids_.expensive_region);
+  work_queue_.emplace(rules_, *top_, std::move(own_branch_nodes), forces_, workspace_);
+  if (workspace_.hooks != nullptr) workspace_.hooks->on_top_tree(*top_);
   stage_ = Stage::walking;
 
   Output output{.more = true};
@@ -170,11 +169,7 @@ ForcePass::Output Pass::serve() {
 
 void Pass::finish() {
   stage_ = Stage::finished;
-  constexpr uint32_t kFlippedBit = 1 << 16;  // Of the mantissa: half a percent.
-  for (size_t slot = 0; aids_.flip_bits && slot < forces_.size(); slot += kLanes) {
-    float& component = forces_[slot].acceleration[0];
-    component = std::bit_cast<float>(std::bit_cast<uint32_t>(component) ^ kFlippedBit);
-  }
+  if (workspace_.hooks != nullptr) workspace_.hooks->on_finished(forces_);
 }
 
 std::span<const Force> Pass::forces(size_t i) const {

@@ -12,16 +12,9 @@
 
 namespace driftwell::fmm {
 
-struct TestAids {
-  ExpensiveRegion expensive_region;
-
-  bool flip_bits = false;  // Act like broken hardware.
-};
-
 class Pass : public ForcePass {
  public:
-  Pass(const Rules& rules, Domain domain, std::vector<RangeForecast> forecasts, Workspace& workspace,
-       const TestAids& aids);
+  Pass(const Rules& rules, Domain domain, std::vector<RangeForecast> forecasts, Workspace& workspace);
 
   void receive_cell_message(ServerId from, Bytes bytes) override;
   void receive_top(std::vector<Bytes> summaries, uint64_t count) override;
@@ -51,7 +44,6 @@ class Pass : public ForcePass {
   const std::vector<RangeForecast> forecasts_;
   Workspace& workspace_;
   const Workspace::Lease lease_;
-  const TestAids aids_;
 
   Stage stage_ = Stage::sorting;
   std::vector<Bytes> foreign_summaries_;

@@ -1,13 +1,12 @@
 #include "gravity/work_queue.h"
 
+#include "gravity/pass_hooks.h"
 #include "gravity/threads.h"
 
 namespace driftwell::fmm {
 namespace {
 
 constexpr size_t kUpperJobWeight = 400;  // A packet above the buckets takes as long as this many particles.
-constexpr double kExpensiveRegionStart = 0.3;
-constexpr double kStepsToMoveByWidth = 20;
 
 }  // namespace
 
@@ -19,29 +18,8 @@ WorkQueue::WorkQueue(const Rules& rules, const TopTree& top, std::vector<uint32_
       walk_{rules.for_tree(top.cell(TopTree::kRoot), top.count()), forces,
             [this](const Cell& cell) { return branch_nodes_within(*top_.node_of(cell), own_branch_nodes_) > 0; },
             workspace.observer},
-      costs_(own_branch_nodes_.size()),
-      cost_factor_(own_branch_nodes_.size(), 1) {
+      costs_(own_branch_nodes_.size()) {
   add(root_job(top.cell(TopTree::kRoot)));
-}
-
-void WorkQueue::make_expensive(const ExpensiveRegion& region) {
-  if (region.factor <= 1 || region.share <= 0) return;
-  const auto total = static_cast<double>(top_.count());
-  const double turns =
-      kExpensiveRegionStart + region.share * static_cast<double>(region.step.value) / kStepsToMoveByWidth;
-  const double start = (turns - std::floor(turns)) * total, width = std::min(region.share, 1.0) * total;
-  double rank = 0;
-  for (uint32_t branch_node = 0, bucket = 0; bucket < own_branch_nodes_.size(); ++branch_node) {
-    const auto count = static_cast<double>(top_.branch_node(branch_node).count);
-    if (branch_node == own_branch_nodes_[bucket]) {
-      for (const double from : {start - total, start}) {  // The region wraps round the end of the curve.
-        const double overlap = std::min(rank + count, from + width) - std::max(rank, from);
-        cost_factor_[bucket] += (region.factor - 1) * std::max(overlap, 0.0) / count;
-      }
-      ++bucket;
-    }
-    rank += count;
-  }
 }
 
 void WorkQueue::add(Job job) {
@@ -64,9 +42,9 @@ void WorkQueue::work(size_t particles, RemoteCells& remote) {
   }
 }
 
-size_t WorkQueue::weight(const Task& task) const {
+size_t WorkQueue::weight(const Task& task) {
   const Cell& target = *task.job.target;
-  return target.is_upper ? kUpperJobWeight : static_cast<size_t>(target.count * cost_factor_[task.bucket]);
+  return target.is_upper ? kUpperJobWeight : target.count;
 }
 
 std::vector<WorkQueue::Task> WorkQueue::take_batch(size_t particles) {
@@ -87,15 +65,14 @@ std::vector<WorkQueue::Task> WorkQueue::take_batch(size_t particles) {
 
 JobResult WorkQueue::run(const Task& task) const {
   WalkMemory& memory = workspace_.threads.local().walk;
-  if (!task.job.target->is_upper) {
-    for (long repeats = std::lround(cost_factor_[task.bucket]); repeats > 1; --repeats)
-      run_job(walk_, task.job, memory);
+  if (workspace_.hooks != nullptr && !task.job.target->is_upper) {
+    return workspace_.hooks->run_job(walk_, task.job, own_branch_nodes_[task.bucket], memory);
   }
   return run_job(walk_, task.job, memory);
 }
 
 void WorkQueue::file(const Task& task, JobResult result, RemoteCells& remote) {
-  if (!task.job.target->is_upper) costs_[task.bucket] += result.cost * cost_factor_[task.bucket];
+  if (!task.job.target->is_upper) costs_[task.bucket] += result.cost;
   for (Job& job : result.spawned) add(std::move(job));
   for (StalledJob& stalled : result.stalled) {
     // A first miss is a near miss. Each further one shows the prediction to be more wrong.

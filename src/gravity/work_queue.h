@@ -16,8 +16,6 @@ class WorkQueue {
             Workspace& workspace);
   WorkQueue(const WorkQueue&) = delete;
 
-  void make_expensive(const ExpensiveRegion& region);
-
   // Runs jobs of about this many particles in all, and asks for what they miss.
   void work(size_t particles, RemoteCells& remote);
   // Looks for stalled jobs whose cells have come.
@@ -38,7 +36,7 @@ class WorkQueue {
     std::vector<const Cell*> missing;
   };
 
-  size_t weight(const Task& task) const;
+  static size_t weight(const Task& task);
   std::vector<Task> take_batch(size_t particles);
   JobResult run(const Task& task) const;
   void file(const Task& task, JobResult result, RemoteCells& remote);
@@ -53,7 +51,6 @@ class WorkQueue {
   size_t in_order_ = 0;      // How many of those have been sorted.
   std::vector<Task> stalled_;
   std::vector<double> costs_;
-  std::vector<double> cost_factor_;
 };
 
 }  // namespace driftwell::fmm

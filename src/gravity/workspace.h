@@ -9,6 +9,8 @@
 
 namespace driftwell::fmm {
 
+class PassHooks;
+
 struct Workspace {
   struct PerThread {
     explicit PerThread(Arena* arena) : tree(*arena) {}
@@ -37,6 +39,7 @@ struct Workspace {
   };
 
   WalkObserver* observer = nullptr;  // For proofs.
+  PassHooks* hooks = nullptr;
   // A finished pass keeps its tree while the next one is built, as a slower server may still ask for its cells.
   std::array<Arena, 2> arenas;
   std::array<bool, 2> in_use{};

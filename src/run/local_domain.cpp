@@ -268,11 +268,6 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     counts[i] = slice.stepper.particles().size();
   });
 
-  if (run_.expensive_region() > 0) {
-    const auto& owners = layout.decomposition->owners;
-    const double share = 1.0 / static_cast<double>(std::set(owners.begin(), owners.end()).size());
-    gravity_->set_expensive_region({run_.expensive_region(), share, assignment.version.step});
-  }
   pass_ = gravity_->begin(self_, layout.decomposition, std::move(owned), std::move(ranges));
   return counts;
 }

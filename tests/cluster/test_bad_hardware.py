@@ -4,7 +4,7 @@ import os
 import re
 
 from support.consortium import Consortium
-from support.program import evolve_digests, wait_until
+from support.program import FAULTY_BINARY, evolve_digests, wait_until
 
 IC = "merger:n=20000,seed=11"
 
@@ -14,7 +14,7 @@ def test_a_server_that_flips_bits_is_caught_and_named(start_pool, driftwell, tmp
     pool.wait_for_step(10)
     faulty = pool.servers[2]
     faulty.kill()
-    faulty.start(env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
+    faulty.start(executable=FAULTY_BINARY, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
 
     def status():
         return wait_until(lambda: pool.status(pool.servers[0]), "a status")
@@ -38,6 +38,14 @@ def test_a_server_that_flips_bits_is_caught_and_named(start_pool, driftwell, tmp
     assert pool.digests[last:last + 21] == evolve_digests(tmp_path / "last.hdf5", 20)
 
 
+def test_the_product_has_no_such_fault(driftwell, tmp_path):
+    flipping = {"DRIFTWELL_FLIP_FORCE_BITS": "1"}
+    command = ["evolve", "--ic", IC, "--steps", 1, "--out", tmp_path / "out.hdf5", "--json"]
+    digest = evolve_digests(IC, 1)[1]
+    assert digest in driftwell(*command, env=flipping).stdout
+    assert digest not in driftwell(*command, env=flipping, binary=FAULTY_BINARY).stdout
+
+
 def test_a_barred_server_works_again_only_once_it_is_pardoned(tmp_path):
     with Consortium(tmp_path, ["a", "b", "c"]) as labs:
         for name in "abcd":
@@ -48,7 +56,7 @@ def test_a_barred_server_works_again_only_once_it_is_pardoned(tmp_path):
 
         def restart_d(**environment):
             labs.servers["d"].kill()
-            labs.servers["d"].start(env={**os.environ, **environment})
+            labs.servers["d"].start(executable=FAULTY_BINARY, env={**os.environ, **environment})
 
         def alerts():
             return [alert for alert in labs.status().get("alerts", []) if alert.startswith("d is put out of work")]

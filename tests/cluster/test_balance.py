@@ -1,6 +1,6 @@
 """Work leaves a slow server and comes back, and neither that nor an expensive region changes a digest."""
 
-from support.program import wait_until
+from support.program import FAULTY_BINARY, wait_until
 from throttle import Throttle
 
 IC = "plummer:n=4e5,seed=5"
@@ -25,9 +25,18 @@ def test_a_slow_server_is_relieved_and_then_put_back_to_work(start_pool, referen
 
 
 def test_an_expensive_region_changes_no_digest(start_pool, reference):
-    pool = start_pool("--ic", IC, "--servers", 4, "--steps", 12, "--expensive-region", 30)
+    pool = start_pool("--ic", IC, "--servers", 4, "--steps", 12, binary=FAULTY_BINARY,
+                      env={"DRIFTWELL_EXPENSIVE_REGION": "30"})
     assert pool.wait() == 0
     assert pool.digests == reference(IC, 12)
+
+
+def test_an_expensive_region_passes_every_audit(start_pool, reference):
+    ic = "merger:n=3000,seed=41"
+    pool = start_pool("--ic", ic, "--servers", 3, "--labs", 1, "--steps", 50, "--audit-share", 1, binary=FAULTY_BINARY,
+                      env={"DRIFTWELL_EXPENSIVE_REGION": "30"})
+    assert pool.wait() == 0
+    assert pool.digests == reference(ic, 50)
 
 
 def test_a_leader_that_turns_very_slow_lets_another_lead(start_pool, reference):

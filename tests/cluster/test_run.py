@@ -25,7 +25,7 @@ TINY = "plummer:n=200,seed=42"
     "--servers 32 --labs 5",
     "--servers 5 --balance scrambled",
     "--servers 4 --balance fixed --copies 3 --no-tls",
-    "--servers 3 --labs 1 --expensive-region 30 --audit-share 1",
+    "--servers 3 --labs 1 --audit-share 1",
 ])
 def test_digests_are_those_of_evolve(start_pool, reference, flags):
     pool = start_pool("--ic", MERGER, "--steps", 50, *flags.split())

@@ -9,6 +9,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("DRIFTWELL") or ROOT / "build/bin/driftwell").resolve()
+# The same program with the faults of pass_faults.cpp.
+FAULTY_BINARY = BINARY.with_name("driftwell_with_faults")
 
 # Long enough for a busy two-core machine. It only ends a test that hangs.
 TIMEOUT_S = 240
