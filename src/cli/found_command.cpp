@@ -16,6 +16,7 @@ struct Options {
   std::string lab;
   std::filesystem::path out;
   uint32_t lifetime_s = 7 * 24 * 3600;
+  uint32_t max_servers = kAnyNumberOfServers;
 
   std::vector<Seed> parsed_seeds() const {
     std::vector<Seed> parsed;
@@ -38,7 +39,7 @@ void invite(const Options& options) {
   const std::chrono::seconds lifetime(options.lifetime_s);
   const auto out = options.out.empty() ? std::filesystem::path(options.lab + ".invitation") : options.out;
   write_invitation(destination_for(out),
-                   PoolFolder(options.pool).invite(options.lab, lifetime, options.parsed_seeds()));
+                   PoolFolder(options.pool).invite(options.lab, lifetime, options.parsed_seeds(), options.max_servers));
   fmt::print(
       "Wrote {0}, which is secret. Until {1:%F %R} UTC, any machine of {2} can join with:\n"
       "  driftwell server --dir DIR --invitation {0}\n"
@@ -65,6 +66,9 @@ void add_invite_command(CLI::App& app) {
   command.add_option("--out", options->out, "The file to write (default: LAB.invitation)");
   command.add_option("--expires", options->lifetime_s, "How long it can be used, such as 90m or 12h (default: 7d)")
       ->transform(duration_in_seconds());
+  command
+      .add_option("--servers", options->max_servers, "The most servers that the lab may enrol (default: any number)")
+      ->check(whole_number(1, kAnyNumberOfServers));
   command.add_option("--seed", options->seeds, "[NAME=]HOST[:PORT] of a member to ask, besides the pool's seeds");
   command.callback([options] { invite(*options); });
 }

@@ -225,6 +225,19 @@ def test_a_member_cannot_give_the_leader_an_order_or_repeat_one(labs):
     assert f"the operator @pool asks for {{set_state: PAUSED}}, through {hostile}" in labs.log(first_leader).read_text()
 
 
+def test_a_lab_cannot_enrol_more_servers_than_its_invitation_allows(labs):
+    invitation = labs.invite("west", "--servers", 2)
+    for name in "de":
+        labs.start(name, invitation)
+    labs.wait_for_members(*"abcde")
+    surplus = labs.start("f", invitation)
+    assert surplus.wait() == 2 and "already has the 2 servers" in labs.log("f").read_text()
+
+    labs.operate("remove", "d")
+    surplus.start()
+    labs.wait_for_members(*"abcef")
+
+
 def test_pins_end_with_their_token(running):
     labs = running
     token = labs.operate("token", "ada").stdout.strip()

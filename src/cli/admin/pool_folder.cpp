@@ -67,11 +67,11 @@ std::vector<std::string> PoolFolder::urls() const {
   return urls;
 }
 
-pb::Invitation PoolFolder::invite(const std::string& lab, std::chrono::seconds lifetime,
-                                  std::vector<Seed> more_seeds) const {
+pb::Invitation PoolFolder::invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,
+                                  uint32_t max_servers) const {
   const pb::Invitation common = pattern();
   more_seeds.insert(more_seeds.end(), common.seeds().begin(), common.seeds().end());
-  pb::Invitation invitation = authority().invite(lab, lifetime, more_seeds);
+  pb::Invitation invitation = authority().invite(lab, lifetime, more_seeds, max_servers);
   *invitation.mutable_founding_notes() = common.founding_notes();
   return invitation;
 }

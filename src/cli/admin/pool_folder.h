@@ -25,7 +25,8 @@ class PoolFolder {
   std::vector<std::string> urls() const;
 
   // `more_seeds` come before the pool's own.
-  pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds) const;
+  pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,
+                        uint32_t max_servers) const;
 
  private:
   // What all invitations have in common.

@@ -52,8 +52,8 @@ std::filesystem::path Authority::certificate_file() const { return folder_ / kCe
 
 Signer Authority::signer() const { return {read_file(certificate_file()), read_file(folder_ / kKeyFile)}; }
 
-pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds lifetime,
-                                 const std::vector<Seed>& seeds) const {
+pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds lifetime, const std::vector<Seed>& seeds,
+                                 uint32_t max_servers) const {
   check_name(lab);
   const Signer pool = signer();
   pb::Invitation invitation;
@@ -62,7 +62,7 @@ pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds li
   invitation.set_pool_certificate(pool.certificate);
   invitation.set_lab_key(make_key());
   invitation.set_lab_certificate(
-      make_lab_certificate(pool, invitation.lab_key(), lab, std::chrono::system_clock::now() + lifetime));
+      make_lab_certificate(pool, invitation.lab_key(), lab, std::chrono::system_clock::now() + lifetime, max_servers));
   return invitation;
 }
 

@@ -34,8 +34,9 @@ class Authority {
   // The pool's certificate and its private key.
   Signer signer() const;
 
-  // Lets any number of servers join as members of `lab` until `lifetime` has passed. They stay members after that.
-  pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, const std::vector<Seed>& seeds) const;
+  // Lets up to `max_servers` join as members of `lab` until `lifetime` has passed. They stay members after that.
+  pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, const std::vector<Seed>& seeds,
+                        uint32_t max_servers = kAnyNumberOfServers) const;
 
  private:
   std::filesystem::path folder_;

@@ -147,11 +147,15 @@ Identity identify(X509* server, X509* lab) {
   std::time_t join_by = 0;
   std::from_chars(deadline.data(), deadline.data() + deadline.size(), join_by);
   const std::time_t latest = system_clock::to_time_t(system_clock::now() + kAuthorityLifetime);
+  const std::string quota = subject_field(lab, NID_title);
+  uint32_t max_servers = kAnyNumberOfServers;
+  std::from_chars(quota.data(), quota.data() + quota.size(), max_servers);
   return {.name = subject_field(server, NID_commonName),
           .lab = subject_field(lab, NID_organizationName),
           .fingerprint = fingerprint(server),
           .join_by = system_clock::from_time_t(std::min(join_by, latest)),
-          .expires = system_clock::from_time_t(std::min(::timegm(&expires), latest))};
+          .expires = system_clock::from_time_t(std::min(::timegm(&expires), latest)),
+          .max_servers_of_lab = max_servers};
 }
 
 }  // namespace
@@ -236,13 +240,15 @@ std::string make_pool_certificate(const std::string& key) {
        .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:1"}, {NID_key_usage, "critical,keyCertSign"}}});
 }
 
-std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by) {
+std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
+                                 uint32_t max_servers) {
   return issue(
       pool, key,
       {.serial = serial_of("lab", lab),
        .subject = {{NID_organizationName, lab},
                    {NID_commonName, "invitation " + to_hex(random_bytes(4))},
-                   {NID_description, std::to_string(system_clock::to_time_t(join_by))}},
+                   {NID_description, std::to_string(system_clock::to_time_t(join_by))},
+                   {NID_title, std::to_string(max_servers)}},
        .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}}});
 }
 

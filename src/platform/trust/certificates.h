@@ -16,6 +16,7 @@ using WallTime = std::chrono::system_clock::time_point;
 
 // Every server's certificate is also valid for this host, as servers know each other by name and not by address.
 constexpr const char* kAnyServerHost = "server.driftwell.invalid";
+constexpr uint32_t kAnyNumberOfServers = UINT32_MAX;
 
 Bytes random_bytes(size_t count);
 Bytes sha256(ByteView bytes);
@@ -38,7 +39,8 @@ struct Signer {
 
 std::string make_pool_certificate(const std::string& key);
 // Lets `key` sign for one lab's servers. It outlasts `join_by`, which only limits when they may enrol.
-std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by);
+std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
+                                 uint32_t max_servers = kAnyNumberOfServers);
 // Followed by the lab's, as TLS presents them. `hosts` are names or numbers.
 std::string make_server_chain(const Signer& lab, const std::string& key, const std::string& name,
                               const std::vector<std::string>& hosts, WallTime expires);
@@ -56,6 +58,7 @@ struct Identity {
   Bytes fingerprint;  // Of the server's key, which stays the same when its certificate is renewed.
   WallTime join_by = WallTime::max();
   WallTime expires = WallTime::max();
+  uint32_t max_servers_of_lab = kAnyNumberOfServers;
 };
 // `chain` starts with the server's certificate. Throws DataError unless it leads, through a lab's, to the pool's.
 Identity verify_chain(const std::string& pool_certificate, const std::string& chain);

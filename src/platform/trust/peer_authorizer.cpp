@@ -7,11 +7,24 @@ namespace {
 
 constexpr size_t kMaxProven = 1 << 16;
 
+// Counts the lab's members that enrolled before this server. That also holds a member to its lab's number, in case a
+// leader has enrolled it without seeing its certificate.
+bool exceeds_quota(const Identity& peer, const pb::ClusterConfig& config) {
+  if (peer.max_servers_of_lab == kAnyNumberOfServers) return false;
+  uint32_t earlier = 0;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (member.server().name() == peer.name) break;
+    if (member.server().lab() == peer.lab) ++earlier;
+  }
+  return earlier >= peer.max_servers_of_lab;
+}
+
 }  // namespace
 
 // `member` is the enrolled server with the same ID, if any. Once its invitation has expired, a lab can neither add a
 // server nor give one a new key.
-std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* member, bool current) const {
+std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* member, const pb::ClusterConfig& config,
+                                      bool current) const {
   if (access_.is_revoked(pb::AccessRecord::SERVER, peer.name)) return fmt::format("{} has been revoked", peer.name);
   if (access_.is_revoked(pb::AccessRecord::LAB, peer.lab)) return fmt::format("the lab {} has been revoked", peer.lab);
   if (member && member->name() != peer.name) {
@@ -22,6 +35,10 @@ std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* me
   if (!current) return "";
   const bool known = member && member->credential() == peer.fingerprint;
   if (!known && std::chrono::system_clock::now() > peer.join_by) return "its invitation has expired";
+  if (exceeds_quota(peer, config)) {
+    return fmt::format("the lab {} already has the {} servers that its invitation allows", peer.lab,
+                       peer.max_servers_of_lab);
+  }
   return "";
 }
 
@@ -38,7 +55,7 @@ std::string PeerAuthorizer::judge(const Identity& peer) {
   const std::lock_guard lock(mutex_);
   const ServerId id = server_id(peer.name);
   const auto member = members_.find(id);
-  std::string why = objection(peer, member == members_.end() ? nullptr : member->second, current_);
+  std::string why = objection(peer, member == members_.end() ? nullptr : member->second, *config_, current_);
   if (proven_.size() >= kMaxProven) proven_.clear();  // Open links are judged again within moments.
   if (why.empty()) proven_[id] = peer;
   return why;
@@ -54,11 +71,12 @@ std::string PeerAuthorizer::admit(const pb::Server& server, const pb::ClusterCon
       return fmt::format("its certificate is for {} of the lab {}", proven->second.name, proven->second.lab);
     }
     identity.join_by = proven->second.join_by;
+    identity.max_servers_of_lab = proven->second.max_servers_of_lab;
   }
   const auto member =
       std::find_if(config.members().begin(), config.members().end(),
                    [id](const pb::MemberEntry& entry) { return server_id(entry.server().name()) == id; });
-  return objection(identity, member == config.members().end() ? nullptr : &member->server(), true);
+  return objection(identity, member == config.members().end() ? nullptr : &member->server(), config, true);
 }
 
 }  // namespace driftwell

@@ -23,7 +23,8 @@ class PeerAuthorizer {
   std::string admit(const pb::Server& server, const pb::ClusterConfig& config) const;
 
  private:
-  std::string objection(const Identity& peer, const pb::Server* member, bool current) const;
+  std::string objection(const Identity& peer, const pb::Server* member, const pb::ClusterConfig& config,
+                        bool current) const;
 
   const AccessList& access_;
   mutable std::mutex mutex_;

@@ -59,6 +59,18 @@ TEST_F(PeerAuthorizerTest, AnExpiredInvitationKeepsMembersButAdmitsNoNewServerOr
   EXPECT_EQ(judge(pool_.enrol("a", "north")->identity()), "");
 }
 
+TEST_F(PeerAuthorizerTest, OnlyALabsFirstServersCountEvenIfALeaderHasEnrolledMore) {
+  const pb::Invitation invitation = pool_.authority.invite("north", std::chrono::hours(1), {}, /*max_servers=*/1);
+  const Identity first = Credentials(pool_.folder / "a", invitation, "a", {}).identity();
+  const Identity second = Credentials(pool_.folder / "b", invitation, "b", {}).identity();
+  EXPECT_EQ(judge(second), "");
+  enrol(first);
+  EXPECT_THAT(peer_authorizer_.admit(claim(second), config_), HasSubstr("already has the 1 servers"));
+  enrol(second);
+  EXPECT_EQ(judge(first), "");
+  EXPECT_THAT(judge(second), HasSubstr("already has the 1 servers"));
+}
+
 TEST_F(PeerAuthorizerTest, RevocationNamesAServerOrALab) {
   access_.add(pool_.revocation(pb::AccessRecord::SERVER, "a"));
   access_.add(pool_.revocation(pb::AccessRecord::LAB, "south"));
