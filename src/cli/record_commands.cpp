@@ -7,6 +7,7 @@
 
 #include <fstream>
 
+#include "api/client.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "cli/local/stopped_pool.h"
@@ -15,7 +16,6 @@
 #include "cli/verifier.h"
 #include "formats/destination.h"
 #include "platform/files.h"
-#include "platform/http/http_pool.h"
 #include "query/digests/digest_log.h"
 #include "query/digests/run_record.h"
 
