@@ -273,7 +273,12 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   ModelSettings mixed = real;
   mixed.speed_spread = 1.2;
   mixed.working_day_speeds = true;
+  ModelSettings noisy = mixed;  // As 80 one-core virtual machines were while they answered queries.
+  noisy.jitter = 0.14;
+  noisy.wander = 0.1;
+  noisy.stalls = 0.004;
   return {{"day", mixed, working_day},
+          {"noisy-day", noisy, working_day},
           {"mixed", mixed, start},
           {"third", real, third_slows},
           {"start", real, start},

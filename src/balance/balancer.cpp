@@ -124,13 +124,11 @@ Plan Balancer::recover(const WorkerSet& worker_set, const std::vector<FoundSlice
 void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
   State& state = *state_;
   state.steps_ahead = std::max(state.steps_ahead - 1, 0);
-  // A run's first step says little about speeds, as it is mostly spent on moving particles to their slices.
-  const bool warm = state.costs.measured();
   const std::vector<Bin> before = state.costs.bins();
   const std::vector<Sample> samples = state.costs.observe(plan, loads);
   const bool consecutive = std::exchange(state.observed, !samples.empty());
   if (samples.empty()) return;
-  if (warm) state.speeds.observe(samples);
+  state.speeds.observe(samples);
   if (state.mode != BalanceMode::adaptive) return;
   state.hot_regions.observe(state.costs.bins(), plan.parents.size());
   if (consecutive && net_churn(before, state.costs.bins(), plan) > kPreviewChurn) surprised();

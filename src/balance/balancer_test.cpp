@@ -242,6 +242,20 @@ TEST(Balancer, SpreadsFromTwoServersToThirtyTwoInAFewSteps) {
   EXPECT_EQ(lab_changes_along_curve(pool), 2U);
 }
 
+TEST(Balancer, AVerySlowJoinerNeverGetsAFullShare) {
+  for (const int steps_before : {1, 30}) {
+    PoolModel pool({.servers = 40, .labs = 4, .particles_each = 5e5, .speed_spread = 2});
+    run(pool, steps_before);
+    ModelServer& joiner = pool.add_server(1);
+    joiner.speed = 0.07;
+    for (int step = 0; step < 20; ++step) {
+      pool.step();
+      EXPECT_LT(pool.owned(joiner.traits.id), 2e5) << "in step " << step;
+    }
+    EXPECT_FALSE(has_duties(pool.plan(), joiner.traits.id));
+  }
+}
+
 TEST(Balancer, AJoinerIsPutToWorkEvenInASmallRun) {
   for (const BalanceMode mode : {BalanceMode::adaptive, BalanceMode::fixed}) {
     PoolModel pool({.servers = 3, .labs = 3, .particles_each = 1e4, .mode = mode});
@@ -275,8 +289,8 @@ TEST(Balancer, RespectsLimitsOnMemoryAndDisk) {
 }
 
 TEST(Balancer, ALimitOnStoredBytesTakesBackupsFirstAndHoldsInTheNextPlan) {
-  for (const size_t servers : {4, 80}) {
-    PoolModel pool({.servers = servers, .labs = 4});
+  for (const auto& [servers, seed] : {std::pair<size_t, uint64_t>{4, 1}, {4, 3}, {12, 2}, {80, 1}}) {
+    PoolModel pool({.servers = servers, .labs = 4, .seed = seed});
     run(pool, 30);
     const ServerId slow = id_of(pool, 2);
     const double owned = pool.owned(slow);

@@ -13,8 +13,8 @@ namespace driftwell::balance {
 // phases of real steps, and from 7 ns for a byte sent and received. They need not be exact, because an error that stays
 // the same from step to step ends up in the measured speeds.
 inline constexpr double kGravityWork = 150;  // A particle's gravity, until it has been measured.
-inline constexpr double kOwnerWork = 45;     // The rest of a particle's step.
-inline constexpr double kBackupWork = 25;    // Receiving and storing a particle's step.
+inline constexpr double kOwnerWork = 65;     // The rest of a particle's step.
+inline constexpr double kBackupWork = 15;    // Receiving and storing a particle's step.
 inline constexpr double kMigrantWork = 130;  // A departure or an arrival.
 inline constexpr double kCopyWork = 70;      // Sending or receiving a particle for a new backup.
 inline constexpr double kStepWork = 2e6;     // Taking part in a step at all.
@@ -55,6 +55,9 @@ inline constexpr double kDisturbedShare = 0.2;  // A step that spends more of it
 
 // A server whose threads are slower than this, over the typical thread, adds little and delays its peers. It rests.
 inline constexpr double kRestingSpeed = 0.25;
+// A newcomer with a full share would hold the pool up for several steps if it were slow. So it is assumed to be.
+inline constexpr double kNewcomerSpeed = 0.3;
+static_assert(kNewcomerSpeed > kRestingSpeed);
 inline constexpr double kMaxResting = 0.07;  // Of the pool's whole speed.
 // A trial delays the whole pool and wins back only a few servers, so a larger pool holds trials less often.
 inline constexpr uint64_t kRestStepsPerServer = 2;
@@ -100,7 +103,7 @@ inline constexpr double kTolerances[] = {0, 0.02, 0.04, 0.07, 0.11, 0.15, 0.2};
 inline constexpr double kYoungLoanTolerance = 0.15;
 // A move must be repaid within the horizon. After a large move the horizon starts short and grows by one each step,
 // because a pool that has just changed is likely to change again.
-inline constexpr int kMaxHorizonSteps = 100;
+inline constexpr int kMaxHorizonSteps = 60;
 inline constexpr int kMinHorizonSteps = 20;
 inline constexpr double kLargeMove = 0.1;     // Of all particles.
 inline constexpr double kMinGain = 0.003;     // Of a step.

@@ -48,7 +48,9 @@ void Speeds::observe(const std::vector<Sample>& samples) {
   // What slows all servers alike, such as a busy network, says nothing about how to share the work.
   std::vector<double> errors;
   for (const Sample& sample : samples) {
-    if (speed(sample.server) > 0) errors.push_back(std::log(sample.work / sample.busy_s / speed(sample.server)));
+    const auto known = records_.find(sample.server);
+    if (known == records_.end() || known->second.samples == 0) continue;
+    errors.push_back(std::log(sample.work / sample.busy_s / speed(sample.server)));
   }
   const double common_error = median(errors, 0);
   for (double& error : errors) error = std::abs(error - common_error);
@@ -57,11 +59,13 @@ void Speeds::observe(const std::vector<Sample>& samples) {
 
   for (const Sample& sample : samples) {
     const double speed = sample.work / sample.busy_s / std::exp(common_error);
-    const bool disturbed = sample.moving_work > kDisturbedShare * sample.work;
-    if (const auto known = records_.find(sample.server); known != records_.end()) {
-      update(known->second, speed, disturbed);
-    } else if (!disturbed) {
-      records_[sample.server].mean = speed;
+    // The first step of a run is mostly spent on moving particles to their slices.
+    const bool disturbed = steps_ == 1 || sample.moving_work > kDisturbedShare * sample.work;
+    Record& record = records_[sample.server];
+    if (record.samples > 0) {
+      update(record, speed, disturbed);
+    } else {
+      record = {.mean = speed, .samples = disturbed ? 0 : 1};
     }
   }
   const double shift = std::exp(kPoolGain * common_error);
@@ -102,7 +106,7 @@ void Speeds::adopt_stated_speeds(const WorkerSet& worker_set) {
   for (const ServerTraits& server : worker_set.servers) {
     if (!states_speed(server)) continue;
     const double speed = scale * server.force_speed;
-    const double known = records_.try_emplace(server.id, Record{speed}).first->second.mean;
+    const double known = records_.try_emplace(server.id, Record{.mean = speed, .samples = 1}).first->second.mean;
     // A stated speed covers only a part of one step, so only a large drop counts.
     if (speed < 2 * kAlarmingSpeed * known) slowed(server.id, speed / known);
   }
@@ -120,8 +124,9 @@ std::vector<SpeedEstimate> Speeds::estimates(const WorkerSet& worker_set) const 
     const auto entry = records_.find(server.id);
     const Record record = entry == records_.end() ? Record{} : entry->second;
     const double typical = thread_speed * threads_of(server);
-    SpeedEstimate estimate{.speed = entry == records_.end() ? typical : speed(server.id), .noise = noise_of(record)};
-    estimate.error = estimate.noise / std::sqrt(record.samples);
+    const double guess = measured() ? kNewcomerSpeed * typical : typical;
+    SpeedEstimate estimate{.speed = entry == records_.end() ? guess : speed(server.id), .noise = noise_of(record)};
+    estimate.error = estimate.noise / std::sqrt(std::max(record.samples, 1));
     if (estimate.speed < std::min(kRestingSpeed * typical, spare_speed)) {
       spare_speed -= estimate.speed;
       estimate.speed *= kTrialLoad;

@@ -34,10 +34,10 @@ class Speeds {
   // Takes the speeds that the servers state themselves, where nothing is known or they are slower than was known.
   void adopt_stated_speeds(const WorkerSet& worker_set);
 
-  // One for each server of the worker set. A server that has not been measured is taken to have typical threads.
+  // One for each server of the worker set. One that joins a measured pool counts as slow until it is measured too.
   std::vector<SpeedEstimate> estimates(const WorkerSet& worker_set) const;
   // Whether enough steps have been seen to tell speeds from noise.
-  bool measured() const { return steps_ >= 2; }
+  bool measured() const { return steps_ >= 3; }
   // Returns 0 if the speed is not known.
   double speed(ServerId server) const;
 
@@ -45,7 +45,7 @@ class Speeds {
   struct Record {
     double mean = 0;
     double variance = 0;            // Of the logarithm of one step's speed.
-    int samples = 1;                // Since the speed last jumped.
+    int samples = 0;                // Since the speed last jumped. With none, the mean is one rough measurement.
     std::optional<double> outlier;  // The last step's speed, if it was far from the mean.
   };
 

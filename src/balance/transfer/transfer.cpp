@@ -104,6 +104,17 @@ void hold_back(Draft& draft, const std::vector<Run>& runs, double share) {
   }
 }
 
+// A server that is to receive some bins and send others must not get over its limit on the way.
+void keep_within_limits(Draft& draft, const std::vector<Run>& runs) {
+  for (const Run& run : runs) {
+    const Worker& sender = draft.workers[run.from];
+    for (size_t b = run.begin; b < run.end && sender.may_own(); ++b) {
+      DraftBin& bin = draft.bins[b];
+      if (!draft.workers[bin.assignee].has_room_for(0) && sender.has_room_for(bin.count)) draft.assign(bin, run.from);
+    }
+  }
+}
+
 }  // namespace
 
 void promote_backups(Draft& draft) {
@@ -123,6 +134,7 @@ bool transfer(Draft& draft, SliceIds& ids, Tidying tidying) {
   const std::vector<Run> runs = runs_to_move(draft);
   const double share = affordable_share(draft, runs);
   if (share < 1) hold_back(draft, runs, share);
+  keep_within_limits(draft, runs);
   reslice(draft, ids, share < 1 ? Tidying::off : tidying);
   return share == 1;
 }

@@ -7,8 +7,8 @@
 
 namespace driftwell {
 
-// A packed particle takes 27 to 35 bytes.
-constexpr uint64_t kPackedBytesPerParticle = 35;
+// A particle takes 33 to 41 bytes in a base, with its last kick.
+constexpr uint64_t kPackedBytesPerParticle = 41;
 
 // ---- Shares of a server's usable disk space. ----
 // Kept steps, checkpoints and first steps are planned to take at most this much.
