@@ -55,3 +55,16 @@ A change also says whether it needs the last kicks, so a missing one is reported
 A base every 48 steps would be 0.69 bytes a particle-step, beside 3.1 for the changes. Every 96 steps halves that, and the
 log takes as much room as 48 plain changes did. The price is that a backup replays twice as many changes when it takes a
 slice over, at about 5.5 ns a particle each where it was 3: 0.13 s at worst for a slice of 250,000, where it was 0.04 s.
+
+## On a pool
+
+Eight servers on two shared cores, with `merger`, TLS and the adaptive balancer. One run each, in bytes a particle-step:
+
+| | Sent | Written |
+|---|---|---|
+| The first release, 16 million particles (on eight machines) | 9.6 | 13.8 |
+| 16 million, steps 5 to 34, which include no periodic base | 5.79 | 6.29 |
+| That, and 33 bytes every 96 steps for the bases (calculated) | 6.1 | 7.0 |
+| 4 million, steps 12 to 107, with the bases | 8.4 | 7.9 |
+
+The smaller run sends more because its remote cells are 3.7 bytes a particle, against 2.2.

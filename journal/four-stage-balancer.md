@@ -80,6 +80,18 @@ The code shrank less than we hoped: from 2,758 lines to 2,460 without comments, 
 (`tools/count_code.py`, without the model). Most passes turned out to matter in some case. Hot regions, previews, the
 scrambled mode and the checks of a plan are a quarter of what is left.
 
+## What 80 real machines showed
+
+One working day of 300 s ran with this balancer, and led to three changes. The tables above were made before them.
+
+- A server at a tenth of full speed joined just after the first plan. It was taken for a typical server, got a full share,
+  and its steps were discarded as measurements because particles were moving. Three steps took 7 to 8 s each. A newcomer
+  now counts as slow, and a rough first measurement is better than none.
+- Three large moves were made in 200 steps, with no gain that we could see. Real steps are
+  noisier than the model's were. With such noise (the case `noisy-day`), a horizon of 50 steps scored 1.114 where one of
+  100 scored 1.119, and moved 0.15% of the particles a step for 0.25%. The old balancer scored 1.130. The horizon is now 60.
+- Building the tree, drifting and kicking took nearly half as long as the forces, not a quarter.
+
 ## What failed
 
 - **A fixed horizon of 100 steps.** While the cost of a region grew, 600 servers made one large move after another, and
@@ -87,5 +99,7 @@ scrambled mode and the checks of a plan are a quarter of what is left.
 - **Adjusting the cuts exactly as soon as a server is absent.** It gained nothing on the working day (1.184 for 1.177),
   because the moves out and back cost what they save.
 - **Splitting and merging slices whenever one was due.** Each time the whole pool waited for one server.
+- **Keeping the cuts inside each domain when a preview forces new ones.** It saved only 4% of the bytes that a `collapse`
+  wrote, and was dropped.
 - **A flattering comparison.** The model's ideal is measured with the fixed split. For a while the new balancer spared the
   leader in that mode too, which made the ideal longer and the new figures up to 4% too good.

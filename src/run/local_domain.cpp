@@ -28,8 +28,10 @@ std::vector<ServerId> holders_of(const SlicePlan& slice) {
   return holders;
 }
 
-SharedBytes base_of(const SliceStepper& slice) {
-  return share(base_payload(pack(slice.particles()), slice.last_kicks()));
+bool is_stored_whole(const Physics& physics) { return physics.substeps >= kSubstepsStoredWhole; }
+
+SharedBytes base_of(const SliceStepper& slice, const Physics& physics) {
+  return share(base_payload(pack(slice.particles()), is_stored_whole(physics) ? ByteView() : slice.last_kicks()));
 }
 
 Particles generate_blocks(const Model& model, const Grid& grid, const std::vector<size_t>& blocks) {
@@ -145,7 +147,7 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
   }
   each_in_parallel(output.deliveries.size(), [&](size_t i) {
     SliceRecord& record = output.deliveries[i].record;
-    record.payload = base_of(slices_.at(record.info.slice).stepper);
+    record.payload = base_of(slices_.at(record.info.slice).stepper, physics_);
   });
   output.preview = preview(assignment);
   substeps_ = 0;
@@ -310,7 +312,8 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
   each_in_parallel(slices.size(), [&](size_t i) {
     const SlicePlan& plan = layout.plan->slices[layout.owned[i]];
     Slice& slice = slices_.at(plan.id);
-    SliceStepper::Finished& finished = slices[i].finished = slice.stepper.finish(pass_->forces(i));
+    const auto record = is_stored_whole(physics_) ? SliceStepper::Record::nothing : SliceStepper::Record::change;
+    SliceStepper::Finished& finished = slices[i].finished = slice.stepper.finish(pass_->forces(i), record);
     add_substep(slice, std::move(finished.change));
     if (!is_last) return;
     slice.finished.push_back({plan.id, assignment.version, plan.from, finished.tally, finished.box});
@@ -339,6 +342,7 @@ void LocalDomain::add_substep(Slice& slice, SharedBytes change) const {
   StepSoFar& so_far = slice.so_far;
   so_far.arrivals += slice.arrivals;
   so_far.migrants += slice.arrivals;
+  if (is_stored_whole(physics_)) return;
   so_far.change_bytes += change->size();
   so_far.changes.push_back(std::move(change));
   const bool has_outgrown = so_far.change_bytes > kMostPackedBytes * slice.stepper.particles().size();
@@ -369,7 +373,7 @@ std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size
   SharedBytes packed;
   bool is_base = slice.so_far.changes.size() < physics_.substeps || is_turn_for_base(slice, range);
   if (!is_base && physics_.substeps > 1 && slice.so_far.change_bytes > kLeastPackedBytes * info.tally.count) {
-    packed = base_of(slice.stepper);
+    packed = base_of(slice.stepper, physics_);
     is_base = packed->size() <= slice.so_far.change_bytes;
   }
 
@@ -385,7 +389,7 @@ std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size
     result.push_back(std::move(changed));
   }
   if (!whole.holders.empty()) {
-    whole.record.payload = packed ? packed : base_of(slice.stepper);
+    whole.record.payload = packed ? packed : base_of(slice.stepper, physics_);
     result.push_back(std::move(whole));
   }
   return result;

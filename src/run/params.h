@@ -43,6 +43,9 @@ static_assert(kMaxUndoDepth > kRunAheadSteps);
 // Between them, the changes of a step's substeps are compared with the packed slice.
 constexpr size_t kLeastPackedBytes = 18;
 constexpr size_t kMostPackedBytes = 54;
+// With this many substeps, even kicks of 1.2 bytes outgrow the packed slice. Such a run stores no changes, and so its
+// bases need no last kicks.
+constexpr uint32_t kSubstepsStoredWhole = 24;
 
 // A correct peer is at most `kRunAheadSteps` ahead, and two rounds in each step. This bounds what a faulty one can make
 // a server keep.

@@ -26,7 +26,7 @@ def test_evolve_and_its_snapshots(driftwell, tmp_path):
 
 
 # Two substeps are stored as kicks, and twenty as whole slices.
-@pytest.mark.parametrize("substeps, steps", [(2, 30), (20, 6)])
+@pytest.mark.parametrize("substeps, steps", [(2, 30), (20, 6), (25, 5)])
 def test_a_pool_that_loses_a_server(start_pool, driftwell, tmp_path, substeps, steps):
     expected = evolve(driftwell, IC, substeps * steps)[::substeps]
     pool = start_pool("--ic", IC, "--substeps", substeps, "--steps", steps, "--servers", 4, "--keep-every", 1, "--stay")
