@@ -30,12 +30,16 @@ def published_track(radius_ratio):
 
 
 def subhalo():
-    """Returns the model's parameters, and the radius and speed at the peak of its rotation curve."""
+    """Returns the model's parameters, and the radius and speed at the peak of the untapered NFW rotation curve.
+
+    The track refers to that peak. The model's taper moves its own peak 7% inward, but the tapered part is soon stripped.
+    """
     x = np.linspace(0, 3.5 * CUTOFF_IN_SCALES, 200_001)[1:]
-    within = np.cumsum(x / (1 + x)**2 * np.exp(-(x / CUTOFF_IN_SCALES)**2))
+    within = np.cumsum(x / (1 + x)**2)
+    tapered_total = np.sum(x / (1 + x)**2 * np.exp(-(x / CUTOFF_IN_SCALES)**2))
     peak = np.argmax(within / x)
     radius = np.cbrt(G * PEAK_MASS * (CROSSING_OVER_PERIOD * PERIOD / (2 * np.pi))**2)
-    parameters = (f"disc_mass=0,bulge_mass=0,halo_mass={PEAK_MASS * within[-1] / within[peak]:.6g},"
+    parameters = (f"disc_mass=0,bulge_mass=0,halo_mass={PEAK_MASS * tapered_total / within[peak]:.6g},"
                   f"halo_scale={radius / x[peak]:.6g},softening={SOFTENING_OVER_PEAK_RADIUS * radius:.3g},"
                   f"x={ORBIT_RADIUS},vy={HOST_SPEED}")
     return parameters, radius, np.sqrt(G * PEAK_MASS / radius)

@@ -1,0 +1,37 @@
+"""The tutorial's commands work. They are run as written, but with fewer particles and steps."""
+
+import os
+import re
+import shlex
+import subprocess
+import sys
+
+import numpy as np
+from PIL import Image
+
+import driftwell
+from support import program
+from support.program import ROOT
+
+SMALLER = {"n=150000": "n=9000", "n=100000": "n=6000", "--steps 2000": "--steps 200", "examples/e": f"{ROOT}/examples/e"}
+
+
+def test_the_tutorial(start_pool, tmp_path):
+    text = "\n".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/tutorial.md").read_text(), re.DOTALL))
+    for written, smaller in SMALLER.items():
+        assert written in text
+        text = text.replace(written, smaller)
+    run, submit, _, draw = (shlex.split(line) for line in text.replace("\\\n", "").splitlines() if line)
+
+    assert run[:4] == ["driftwell", "run", "--dir", "paper"] and submit[:4] == ["driftwell", "submit", "--pool", "paper"]
+    pool = start_pool(*run[4:])
+    pool.wait_for_step(1)
+    program.driftwell("submit", "--pool", pool.dir, *submit[4:])
+    url = pool.servers[0].url
+    subprocess.run([sys.executable, ROOT / draw[0], url, tmp_path / draw[2]], check=True, timeout=program.TIMEOUT_S,
+                   env={**os.environ, "DRIFTWELL_TOKEN": pool.token, "PYTHONPATH": ROOT / "python"})
+    assert Image.open(tmp_path / draw[2]).getbbox()
+
+    merger, control = (driftwell.connect(url, pool.token, run=name).at(0) for name in ("merger", "control"))
+    offsets = merger.particles(galaxy=1).coordinates - control.particles().coordinates
+    assert np.ptp(offsets, axis=0).max() < 1e-4, "the control run has the primary's very particles"
