@@ -1,6 +1,6 @@
 # Each target first installs the Debian packages that it lacks (tools/packages.txt).
 JOBS ?= $(shell tools/jobs.sh)
-DEMO_FLAGS ?= --ic examples/encounter.toml --servers 4 --threads 1 --steps 1500 --keep-every 40 --linger 60
+DEMO_FLAGS ?= --ic examples/encounter.toml --servers 4 --threads 1 --steps 1800 --keep-every 40 --linger 60
 
 .PHONY: all demo test sanitize sanitize-address sanitize-thread dist clean
 

@@ -35,6 +35,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Packing and loops](packing-and-loops.md): plain vectorised loops nearly halve the work around gravity.
 - [Reproducible sums](reproducible-sums.md): energies have the same bits however the particles are split.
 - [Built-in models](built-in-models.md): each server generates only the particles near its own slices.
+- [Galaxies in equilibrium](equilibrium-galaxies.md): distribution functions that every server can solve in 0.2 s.
+- [External potentials](external-potentials.md): a second kick, which is recomputed and never stored.
 - [Sorting the input of `evolve`](evolve.md): it pays only once the particles outgrow the caches.
 
 ## Balancing
@@ -76,6 +78,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [What `latest` means](what-latest-means.md): one step stays the latest for a few seconds, by a majority's lease.
 - [Finding and asking holders](finding-and-asking-holders.md): a census maps a step, and probes tell silent from slow.
 - [Cheap queries](cheap-queries.md): sketches in place of trees, and a bucket of CPU seconds.
+- [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
 - [The Python package](python-package.md): a thin client, with its care spent on failures.
 
