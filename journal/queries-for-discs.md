@@ -18,6 +18,10 @@ shared machine.
 from step to step, and a bar's angle with it. We use the smallest rotation that takes z to the pole, which is steady
 everywhere except for a pole along −z.
 
+**Finding a disc's frame.** The Python package first took the centre and velocity of the densest point. In a disc that point
+is a noisy clump about a kiloparsec out, and the tutorial's velocity map was off by 100 km/s. A sphere now moves from there
+to its own centre of mass.
+
 **Means in maps.** Masses are summed in fixed point, which needs a known bound. Velocities have no useful one, so means use
 the reproducible floating-point sums of 64 bytes each. They were limited to 1,024 cells, and sent whole. Now only the cells
 that a slice touches are sent, and a map may have 262,144 sums.

@@ -22,6 +22,8 @@ from .units import AXES, NUMBER
 PIN_S = 60
 RENEW_EVERY_S = 15
 REPLAY_POLL_S = 0.25
+# The densest point of a disc can be a spiral arm. `frame` moves from there this many times.
+CENTRING_ROUNDS = 6
 
 
 def id_list(ids):
@@ -113,15 +115,20 @@ class Step:
         return dataset
 
     def frame(self, radius, **selection):
-        """The frame of a disc, as keywords for other queries: the `centre` and `velocity` of the selection's densest
-        point, and as the `pole` the direction of the angular momentum within `radius` of it."""
+        """The frame of a disc, as keywords for other queries. A sphere of that radius starts at the selection's densest
+        point and moves to its own centre of mass. Its `centre`, mean `velocity` and direction of angular momentum
+        (`pole`) are the frame. Select the bulge too if there is one, since it marks the centre best."""
         peak = self.centres(count=1, **selection)
         if len(peak.centres) == 0:
             raise BadRequest("the selection has too few particles to have a centre")
-        centre, velocity = peak.centres[0], peak.velocities[0]
         same_step = copy.copy(self)
         same_step.step = peak.step
-        spin = same_step.sums(centre, velocity, **dict(selection, sphere=(centre, radius))).angular_momentum
+        centre, velocity = peak.centres[0], peak.velocities[0]
+        for _ in range(CENTRING_ROUNDS):
+            sphere = same_step.sums(centre, velocity, **dict(selection, sphere=(centre, radius)))
+            if sphere.mass == 0:
+                raise BadRequest("the selection has no mass within that radius of its densest point")
+            centre, velocity, spin = sphere.centre_of_mass, sphere.mean_velocity, sphere.angular_momentum
         if not spin.any():
             raise BadRequest("the selection has no angular momentum within that radius")
         return dict(centre=centre, velocity=velocity, pole=spin / np.linalg.norm(spin))

@@ -21,7 +21,7 @@ def nucleus(step, galaxy):
 
 
 def bar_amplitude(step, **galaxy):
-    frame = step.frame(radius=BAR_RADIUS, types=[DISC], **galaxy)
+    frame = step.frame(radius=BAR_RADIUS, types=[DISC, BULGE], **galaxy)
     ring = step.profile(rmax=BAR_RADIUS, bins=1, scale="linear", geometry="cylindrical", fourier=2, types=[DISC],
                         **galaxy, **frame)
     return ring.fourier_amplitude[0, 2]
@@ -35,7 +35,7 @@ def through_time(run, measure):
 
 def draw_velocity_map(figure, axes, step):
     """The primary's disc, seen at an inclination of 45 degrees."""
-    frame = step.frame(radius=BAR_RADIUS, galaxy=1, types=[DISC])
+    frame = step.frame(radius=BAR_RADIUS, galaxy=1, types=[DISC, BULGE])
     view = step.projection(axis=(0, -1, 1), width=40, pixels=64, mean="vlos", galaxy=1, types=[DISC], **frame)
     image = axes.imshow(view.mean_vlos, origin="lower", extent=[-20, 20, -20, 20], cmap="RdBu_r", vmin=-200, vmax=200)
     figure.colorbar(image, label="Line-of-sight velocity (km/s)")

@@ -35,3 +35,8 @@ def test_the_tutorial(start_pool, tmp_path):
     merger, control = (driftwell.connect(url, pool.token, run=name).at(0) for name in ("merger", "control"))
     offsets = merger.particles(galaxy=1).coordinates - control.particles().coordinates
     assert np.ptp(offsets, axis=0).max() < 1e-4, "the control run has the primary's very particles"
+
+    # The densest point of so few stars is off centre, and moves with the disc's rotation.
+    frame = control.frame(radius=6, types=[2])
+    assert np.linalg.norm(frame["centre"]) < 0.3 and np.linalg.norm(frame["velocity"]) < 20
+    assert frame["pole"] @ [0, -np.sin(np.radians(15)), np.cos(np.radians(15))] > 0.99
