@@ -68,8 +68,10 @@ def main():
     bar.set(xlabel="Time (Gyr)", ylabel=f"The primary's m = 2 amplitude within {BAR_RADIUS} kpc")
     bar.legend()
 
+    # This step lies between two kept ones, so the pool has to compute it again.
     kept = merger.kept_steps()
-    draw_velocity_map(figure, velocities, merger.at(kept[len(kept) // 4]))
+    quarter = len(kept) // 4
+    draw_velocity_map(figure, velocities, merger.at((kept[quarter] + kept[quarter + 1]) // 2))
     figure.savefig(options.out, dpi=90)
 
 
