@@ -19,6 +19,7 @@ tcp::acceptor listen_on(asio::io_context& context, const Address& address) try {
   const auto found = tcp::resolver(context).resolve(address.host, std::to_string(address.port), tcp::resolver::passive);
   tcp::acceptor acceptor(context, found.begin()->endpoint());
   ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+  ::setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_MAXSEG, &http_params::kMaxSegmentBytes, sizeof(int));
   return acceptor;
 } catch (const boost::system::system_error& error) {
   throw Error("cannot listen on {}: {}", address.text(), error.code().message());

@@ -27,6 +27,10 @@ constexpr auto kThreadIdleTime = std::chrono::seconds(5);
 constexpr uint32_t kMaxHeaderBytes = 60 << 10;
 // The kernel would otherwise queue up to 4 MiB for each slow client, which no limit of ours would count.
 constexpr int kMaxKernelUnsentBytes = 128 << 10;
+// Some virtual networks allow packets of 60 kB. A Linux client's receive window then often stays at two packets, and
+// 3 MB took 1.4 s over a round trip of 32 ms. With segments of this size it took 0.3 s. Other networks' are smaller
+// anyway.
+constexpr int kMaxSegmentBytes = 16000;
 // A blocking stream may run this far ahead of its client.
 constexpr size_t kPipeBytes = 128 << 10;
 

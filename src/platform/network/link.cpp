@@ -13,6 +13,13 @@ constexpr size_t kMaxGreetingBytes = 4096;
 // An urgent packet cannot pass what the kernel holds already, which would otherwise grow to 4 MiB.
 constexpr int kMaxUnsentBytes = 4 * kFrameBytes;
 
+// Where packets are very large, Linux often fails to grow a receive window beyond two of them: 3 MB took 1.4 s over a
+// round trip of 32 ms, and 0.15 s after this. A high low-water mark makes the kernel enlarge the buffer, which stays
+// when the mark is put back. Unlike SO_RCVBUF, that needs no privilege, and lets the buffer go on growing.
+void widen_receive_window(int socket) {
+  for (const int mark : {2 << 20, 1}) ::setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+}
+
 FramePart part_of(Bytes bytes) {
   const SharedBytes owner = share(std::move(bytes));
   return {*owner, owner};
@@ -54,6 +61,7 @@ void Link::begin(TlsSession::Side side) {
   const int on = 1;
   ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof kMaxUnsentBytes);
+  widen_receive_window(socket_.native_handle());
   if (tls_) session_.emplace(*tls_, side);
   shake_hands();
   await_bytes();
