@@ -16,13 +16,22 @@ using namespace std::chrono_literals;
 // Each step that becomes the latest is stored twice for as long as anyone stays on it, so it should last as long as
 // the API allows: `latest` lags by at most 15 s.
 constexpr Duration kMaxLag = 14500ms;
-// At this lag the leader has the newest step stored for reading, which takes a server a second or two.
-constexpr Duration kPublishAtLag = 11500ms;
+// The leader has the newest step stored for reading this long before it makes it the latest. That takes a server a
+// second or two.
 constexpr Duration kPublishingTime = 2500ms;
+constexpr Duration kPublishBeforeMaxLag = 3s;
 constexpr Duration kCheckLagEvery = 250ms;
 // With no more particles than this on each server, indexing a step takes milliseconds, so `latest` is the newest step.
 constexpr double kSmallRunParticlesPerServer = 1e5;
-static_assert(kPublishAtLag + kCheckLagEvery + kPublishingTime < kMaxLag);
+static_assert(kCheckLagEvery + kPublishingTime < kPublishBeforeMaxLag);
+
+// Visitors stay on a step for minutes, and it cannot be deleted while they do. So when the disks are short of room,
+// `latest` lags more: for long enough that it would take kTimeToFillDisk to use up what room is left. The limit is
+// below the share at which a server gets no new steps (cluster/leader/retention_params.h).
+constexpr double kMaxDiskShare = 0.8;
+constexpr Duration kTimeToFillDisk = 150s;
+constexpr Duration kMaxLagOnFullDisks = 120s;
+constexpr double kStoredBytesPerParticle = 33;
 
 // ---- Finding and asking the holders ----
 

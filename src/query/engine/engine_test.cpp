@@ -216,5 +216,25 @@ TEST(Latest, ALargeRunMovesOnInTimeToAStepThatIsStoredForReading) {
   EXPECT_EQ(sums(pool, 2, *steps.rbegin()), sums(unasked, 0, *steps.rbegin()));
 }
 
+TEST(Latest, LagsMoreWhileADiskIsShortOfRoom) {
+  TestEngines pool(3, kParticles, {.small_run_particles_per_server = 0});
+  const auto steps_in_two_minutes = [&] {
+    std::set<uint64_t> steps;
+    for (size_t second = 0; second < 120; ++second) {
+      pool.step();
+      pool.show(0, 3);
+      pool.run(1s);
+      steps.insert(pool.latest(second % 3).value());
+    }
+    return steps.size();
+  };
+  EXPECT_GE(steps_in_two_minutes(), 9U);
+  MemoryDisk& disk = pool.hosts[1].disk;
+  disk.set_capacity(200 << 20);
+  const Bytes ballast(disk.space().usable() * 8 / 10 - disk.space().used, '\0');
+  disk.create("ballast")->append(std::array{ByteView(ballast)});
+  EXPECT_LE(steps_in_two_minutes(), 4U);
+}
+
 }  // namespace
 }  // namespace driftwell

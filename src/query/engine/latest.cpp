@@ -8,6 +8,12 @@ namespace driftwell {
 
 using namespace query_params;
 
+namespace {
+
+uint32_t to_milliseconds(Duration duration) { return static_cast<uint32_t>(duration / 1ms); }
+
+}  // namespace
+
 LatestRegister::LatestRegister(net::Endpoint& net, const ViewPtr& view, double small_run_particles_per_server,
                                std::function<void(RunId)> on_demand)
     : net_(net),
@@ -48,16 +54,21 @@ void LatestRegister::begin_read(RunId run) {
   attempt.proposal.set_run(run);
   attempt.proposal.set_step(step_to_propose(run).value);
   attempt.proposal.set_for_client(true);
+  // A server that has restarted learns the longer lag from the others' reads.
+  if (state.max_lag > kMaxLag && state.latest == Step{attempt.proposal.step()}) {
+    attempt.proposal.set_max_lag_ms(to_milliseconds(state.max_lag));
+  }
   propose(attempt, [this, run, readers = std::exchange(state.next_readers, {})](const QueryOutcome<Step>& outcome) {
     for (const QueryCallback<Step>& reader : readers) reader(outcome);
     begin_read(run);
   });
 }
 
-void LatestRegister::raise(const StepKey& step, Task done) {
+void LatestRegister::raise(const StepKey& step, Duration max_lag, Task done) {
   Attempt attempt{.is_write_back = true};
   attempt.proposal.set_run(step.run);
   attempt.proposal.set_step(step.step.value);
+  attempt.proposal.set_max_lag_ms(to_milliseconds(max_lag));
   propose(attempt, [done = std::move(done)](const QueryOutcome<Step>&) { done(); });
 }
 
@@ -65,23 +76,22 @@ Step LatestRegister::step_to_propose(RunId run) const {
   const RunState& state = runs_.at(run);
   const PoolView view = view_->for_run(run);
   if (!state.latest) return state.newest;
-  const bool is_usable = !is_always_newest(run) && lag(run) <= kMaxLag && view.is_held(*state.latest);
+  const bool is_usable = !is_always_newest(run) && lag_left(run) > Duration{} && view.is_held(*state.latest);
   return is_usable ? *state.latest : std::max(*state.latest, state.newest);
 }
 
-Duration LatestRegister::lag(RunId run) const {
+Duration LatestRegister::lag_left(RunId run) const {
   const auto found = runs_.find(run);
-  if (found == runs_.end()) return {};
+  if (found == runs_.end()) return kMaxLag;
   const RunState& state = found->second;
   const Step known = state.latest.value_or(state.newest);
-  if (known >= state.newest) return {};
-  Duration lag = net_.overlay.clock().now() - state.newest_seen;
-  for (Step step = state.newest; step > known + 1 && lag <= kMaxLag; step = step - 1) {
+  if (known >= state.newest) return state.max_lag;
+  double left_s = seconds(state.max_lag - (net_.overlay.clock().now() - state.newest_seen));
+  for (Step step = state.newest; step > known + 1 && left_s > 0; step = step - 1) {
     const pb::Commit* commit = history_of(view_->histories, run).find(step);
-    const double interval_s = commit == nullptr ? seconds(kMaxLag) : std::min(commit->interval_s(), seconds(kMaxLag));
-    lag += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(interval_s));
+    left_s = commit == nullptr ? 0 : left_s - commit->interval_s();
   }
-  return lag;
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(std::max(left_s, 0.0)));
 }
 
 void LatestRegister::propose(Attempt attempt, QueryCallback<Step> done) {
@@ -121,6 +131,9 @@ pb::LatestVotes LatestRegister::vote(const pb::LatestProposal& proposal) {
   const Step proposed{proposal.step()};
   if (state.latest > proposed) votes.add_later_steps(state.latest->value);
   state.latest = std::max(state.latest.value_or(proposed), proposed);
+  if (proposal.max_lag_ms() > 0 && state.latest == proposed) {
+    state.max_lag = std::clamp<Duration>(std::chrono::milliseconds(proposal.max_lag_ms()), kMaxLag, kMaxLagOnFullDisks);
+  }
   if (proposed >= state.first_seen) {
     votes.add_servers(view_->self);
   } else {

@@ -3,6 +3,8 @@
 // since the last time, so a pool that nobody queries spends nothing. Without it, the next read chooses the newest step.
 #pragma once
 
+#include <cmath>
+
 #include "query/engine/latest.h"
 #include "query/engine/scan.h"
 
@@ -37,7 +39,8 @@ class Publisher {
   Stage stage_ = Stage::idle;
   std::optional<RunId> in_demand_;
   StepKey newest_kept_;
-  net::Handle next_latest_;  // The scans that store the two kinds of step for reading.
+  double spare_steps_ = INFINITY;  // By the newest map.
+  net::Handle next_latest_;        // The scans that store the two kinds of step for reading.
   net::Handle next_kept_;
   Lifetime lifetime_;
 };
