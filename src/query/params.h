@@ -49,6 +49,12 @@ constexpr Duration kBulkScanTimeout = 30min;
 // milliseconds, and a wide one a few dozen.
 constexpr Duration kSmallPatience = 200ms;
 constexpr Duration kWidePatience = 600ms;
+// To help with a slice that is not open may mean indexing it, which a holder does only if it is not behind with its
+// own.
+constexpr Duration kMaxWaitToIndex = 100ms;
+// A server that the plan has dropped has no warm link, but it is more likely to be dead than slow to connect. The
+// network layer would wait 5 s for it.
+constexpr Duration kMaxSilenceOfDoubtful = 1s;
 // A large cutout travels in pieces of about a megabyte, each of which costs about 10 ms to send.
 constexpr uint64_t kPieceParticles = 32768;
 // The first scan of a cutout may bring about this many particles, shared among its slices. Later ones bring fewer,
@@ -78,9 +84,17 @@ constexpr double kSecondsPerSmallPiece = 100e-6;
 // To encode fewer items takes less than a millisecond, which is not worth a turn in a queue.
 constexpr uint64_t kMinItemsToSchedule = 20'000;
 // Every server waits for the slowest in each step, so wide work may save up only a fraction of a step. Small work
-// may save up more, since a researcher is waiting for it. Both are for each compute thread.
-constexpr double kWideBurstSeconds = 0.02;
-constexpr double kSmallBurstSeconds = 0.3;
+// may save up more, since a researcher is waiting for it. These are for each compute thread of a server at full speed.
+constexpr double kWideBurstSeconds = 0.03;
+constexpr double kSmallBurstSeconds = 0.2;
+// All servers index a published step at the same time, so it costs the run least to have it done at once. It takes
+// about 0.4 s every 12 s. It has a bucket of its own, or wide queries would wait for seconds after each time.
+constexpr double kIndexingBurstSeconds = 0.5;
+constexpr double kIndexingPartOfShare = 0.5;
+// A machine's speed is measured from samples at this interval, which count for about so long.
+constexpr Duration kSampleSpeedEvery = 50ms;
+constexpr Duration kSpeedMemory = 5s;
+constexpr double kMinSpeed = 0.05;
 // Some server is nearly always sending a large cutout, and every step waits for that server. So bulk work lives mostly
 // on idle time.
 constexpr double kBulkPartOfShare = 0.25;
@@ -88,6 +102,7 @@ constexpr double kBulkPartOfShare = 0.25;
 constexpr Duration kRecheckEvery = 10ms;
 // Merging fewer bytes of sums than this counts as small work.
 constexpr size_t kSmallMergeBytes = 256 << 10;
+constexpr Duration kMaxWaitToMerge = 50ms;
 
 // ---- Admission, on the server that takes a query from its client ----
 

@@ -12,14 +12,49 @@ namespace {
 using namespace query_params;
 
 constexpr std::array kClasses{WorkClass::small, WorkClass::wide, WorkClass::bulk, WorkClass::indexing};
-constexpr std::array kQueueOfClass{Queue::small_queries, Queue::wide_queries, Queue::bulk_queries, Queue::indexing};
+
+struct ClassRules {
+  Queue queue;
+  double part_of_share;
+  double burst_seconds;
+};
+constexpr std::array<ClassRules, kClasses.size()> kRules{
+    {{Queue::small_queries, 1, kSmallBurstSeconds},
+     {Queue::wide_queries, 1, kWideBurstSeconds},
+     {Queue::bulk_queries, kBulkPartOfShare, kWideBurstSeconds},
+     {Queue::indexing, kIndexingPartOfShare, kIndexingBurstSeconds}}};
 
 size_t index_of(WorkClass work_class) { return static_cast<size_t>(work_class); }
 
 }  // namespace
 
+double SpeedGauge::speed() {
+  if (!std::exchange(sampling_until_, clock_.now() + kSpeedMemory)) sample(clock_.now(), {}, false);
+  const bool is_known = cpu_seconds_ > 0 && computing_seconds_ > 4 * seconds(kSampleSpeedEvery);
+  return is_known ? std::clamp(cpu_seconds_ / computing_seconds_, kMinSpeed, 1.0) : 1;
+}
+
+void SpeedGauge::sample(Instant last_time, Duration last_cpu_time, bool was_computing) {
+  const Instant now = clock_.now();
+  const Duration cpu_time = executor_.process_cpu_time();
+  const bool is_computing = executor_.is_busy(Queue::compute);
+  if (was_computing && is_computing) {
+    // A long pause says nothing of the speed after it.
+    const double elapsed = seconds(std::min(now - last_time, kSpeedMemory / 10));
+    const double kept = 1 - elapsed / seconds(kSpeedMemory);
+    cpu_seconds_ = cpu_seconds_ * kept + seconds(cpu_time - last_cpu_time);
+    computing_seconds_ = computing_seconds_ * kept + elapsed;
+  }
+  if (now > sampling_until_) return sampling_until_.reset();
+  clock_.after(kSampleSpeedEvery, lifetime_.guard([=, this] { sample(now, cpu_time, is_computing); }));
+}
+
 QueryScheduler::QueryScheduler(Clock& clock, Executor& executor, unsigned threads, double share)
-    : clock_(clock), executor_(executor), threads_(std::max(threads, 1U)), rate_(threads_ * share) {}
+    : clock_(clock),
+      executor_(executor),
+      threads_(std::max(threads, 1U)),
+      rate_(threads_ * share),
+      speed_(clock, executor) {}
 
 void QueryScheduler::submit(QueryWork work) {
   FairQueue& queue = queues_[index_of(work.work_class)];
@@ -42,7 +77,6 @@ void QueryScheduler::charge(WorkClass work_class, double cpu_seconds, uint64_t b
 }
 
 void QueryScheduler::dispatch() {
-  refill();
   bool is_held_back = false;
   for (const WorkClass work_class : kClasses) {
     FairQueue& queue = queues_[index_of(work_class)];
@@ -68,10 +102,11 @@ void QueryScheduler::dispatch() {
   }));
 }
 
-bool QueryScheduler::may_start(WorkClass work_class) const {
+bool QueryScheduler::may_start(WorkClass work_class) {
+  refill();
+  const auto has_balance = [&](WorkClass of) { return queues_[index_of(of)].balance > 0; };
   if (!executor_.is_busy(Queue::compute)) return true;
-  if (work_class == WorkClass::small) return small_balance_ > 0;
-  return balance_ > 0 && (work_class != WorkClass::bulk || bulk_balance_ > 0);
+  return has_balance(work_class) && (work_class != WorkClass::bulk || has_balance(WorkClass::wide));
 }
 
 void QueryScheduler::start(WorkClass work_class, Waiting next) {
@@ -93,24 +128,28 @@ void QueryScheduler::start(WorkClass work_class, Waiting next) {
     if (done) done();
     dispatch();
   };
-  executor_.submit(kQueueOfClass[index_of(work_class)], job, lifetime_.guard(finish));
+  executor_.submit(kRules[index_of(work_class)].queue, job, lifetime_.guard(finish));
 }
 
 void QueryScheduler::refill() {
   const Instant now = clock_.now();
-  const double earned = rate_ * seconds(now - std::exchange(refilled_, now));
-  balance_ = std::min(balance_ + earned, threads_ * kWideBurstSeconds);
-  small_balance_ = std::min(small_balance_ + earned, threads_ * kSmallBurstSeconds);
-  bulk_balance_ = std::min(bulk_balance_ + earned * kBulkPartOfShare, threads_ * kWideBurstSeconds);
+  const double speed = speed_.speed();
+  const double earned = speed * rate_ * seconds(now - std::exchange(refilled_, now));
+  for (size_t index = 0; index < queues_.size(); ++index) {
+    double& balance = queues_[index].balance;
+    balance = std::min(balance + earned * kRules[index].part_of_share, speed * threads_ * kRules[index].burst_seconds);
+  }
 }
 
 void QueryScheduler::spend(WorkClass work_class, double seconds, double share_from_run) {
   refill();
   cpu_seconds_ += seconds;
   seconds_from_run_ += seconds * share_from_run;
-  balance_ -= seconds * share_from_run;
-  if (work_class == WorkClass::small) small_balance_ -= seconds * share_from_run;
-  if (work_class == WorkClass::bulk) bulk_balance_ -= seconds * share_from_run;
+  queues_[index_of(work_class)].balance -= seconds * share_from_run;
+  // Small and bulk work come out of the same share as wide work.
+  if (work_class == WorkClass::small || work_class == WorkClass::bulk) {
+    queues_[index_of(WorkClass::wide)].balance -= seconds * share_from_run;
+  }
 }
 
 WorkClass class_of(pb::QueryTask::Urgency urgency) {

@@ -2,14 +2,15 @@
 //
 // Time in which the step waits for other servers is free, and queries may have all of it. While the step computes,
 // they get a fixed share of the CPU, with what they send counted in. Small work has its own queue and its own savings,
-// so it passes wide work. Bulk work may use only a part of the share. Within a queue, users take turns by estimated
-// cost (self-clocked fair queueing, Golestani 1994). Nothing is ever refused here: a query has been admitted once, by
-// the server that took it from the client.
+// so it passes wide work. Bulk work may use only a part of the share, and indexing has half as much again. Within a
+// queue, users take turns by estimated cost (self-clocked fair queueing, Golestani 1994). Nothing is ever refused here:
+// a query has been admitted once, by the server that took it from the client.
 #pragma once
 
 #include <array>
 #include <atomic>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -34,6 +35,25 @@ struct QueryWork {
   Task done;  // Runs on the loop.
 };
 
+// Measures what part of a whole CPU the machine gives this process, by how much it gets while the step computes. A
+// share of a throttled machine is a share of that. It samples only while queries come. Used on the loop.
+class SpeedGauge {
+ public:
+  SpeedGauge(Clock& clock, Executor& executor) : clock_(clock), executor_(executor) {}
+
+  double speed();
+
+ private:
+  void sample(Instant last_time, Duration last_cpu_time, bool was_computing);
+
+  Clock& clock_;
+  Executor& executor_;
+  double cpu_seconds_ = 0;  // Both fade with time.
+  double computing_seconds_ = 0;
+  std::optional<Instant> sampling_until_;
+  Lifetime lifetime_;
+};
+
 // Used on the loop.
 class QueryScheduler {
  public:
@@ -43,6 +63,8 @@ class QueryScheduler {
   void submit(QueryWork work);
   // For how long the oldest unfinished work of that class has been here.
   Duration delay(WorkClass work_class) const;
+  // Whether the share allows work of that class to start now.
+  bool may_start(WorkClass work_class);
   // Counts what a query has cost outside these queues: CPU time, and bytes that were sent.
   void charge(WorkClass work_class, double cpu_seconds, uint64_t bytes);
 
@@ -64,11 +86,12 @@ class QueryScheduler {
     std::map<std::string, double> last_finish;
     double virtual_time = 0;
     bool running = false;
+    // A token bucket, in CPU seconds. Work is charged after it has run, so it can be negative. No debt is forgiven.
+    double balance = 0;
   };
 
   void dispatch();
   void start(WorkClass work_class, Waiting next);
-  bool may_start(WorkClass work_class) const;
   void refill();
   void spend(WorkClass work_class, double seconds, double share_from_run);
 
@@ -78,11 +101,7 @@ class QueryScheduler {
   const double rate_;  // CPU seconds a second.
   std::array<FairQueue, 4> queues_;
 
-  // Token buckets, in CPU seconds. All work is charged to the first, but small work waits only for its own, and bulk
-  // work for both. Work is charged after it has run, so they can be negative, and no debt is forgiven.
-  double balance_ = 0;
-  double small_balance_ = 0;
-  double bulk_balance_ = 0;
+  SpeedGauge speed_;
   Instant refilled_{};
   bool recheck_due_ = false;
 

@@ -40,6 +40,16 @@ TEST_F(SchedulerTest, TakesOnlyItsShareFromTheStepButAllTheIdleTime) {
   EXPECT_NEAR(scheduler.usage().seconds_from_run, 1, 0.05);
 }
 
+TEST_F(SchedulerTest, TakesAShareOfWhatAThrottledMachineGets) {
+  executor.is_computing = true;
+  executor.speed = 0.2;
+  for (int piece = 0; piece < 1000; ++piece) submit("ada", WorkClass::wide, 0.01);
+  clock.run(1s);
+  const double before = scheduler.usage().seconds_from_run;
+  clock.run(10s);
+  EXPECT_NEAR(scheduler.usage().seconds_from_run - before, 0.2, 0.02);
+}
+
 TEST_F(SchedulerTest, BulkWorkLeavesMostOfTheShareToOthers) {
   executor.is_computing = true;
   for (int piece = 0; piece < 1000; ++piece) submit("ada", WorkClass::bulk, 0.01);

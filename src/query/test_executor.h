@@ -23,10 +23,11 @@ class TestExecutor final : public Executor {
   }
   bool is_busy(Queue queue) const override { return queue == Queue::compute && is_computing; }
   void cpu_probe(Duration, std::function<void(double)>) override {}
-  Duration process_cpu_time() const override { return {}; }
+  Duration process_cpu_time() const override { return std::chrono::duration_cast<Duration>(clock_.now() * speed); }
 
   Duration job_time = std::chrono::milliseconds(1);
   bool is_computing = false;
+  double speed = 1;
 
  private:
   Clock& clock_;

@@ -28,7 +28,9 @@ std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view, c
   const uint64_t last = parameters.whole("to", 0, UINT64_MAX).value_or(UINT64_MAX);
   if (steps.empty() && !view.history().empty()) {
     steps = kept_step_numbers(*view.config, view.run(), view.histories);
-    steps.push_back(latest().value);
+    const uint64_t end = latest().value;
+    std::erase_if(steps, [&](uint64_t step) { return step > end; });
+    steps.push_back(end);
   }
   std::erase_if(steps, [&](uint64_t step) { return step < first || step > last; });
   std::sort(steps.begin(), steps.end());

@@ -103,7 +103,8 @@ void Locator::take_inventory(const StepKey& key, Audience audience) {
       return take_inventory(key, Audience::everyone);
     finish(key, map ? std::make_shared<const pb::StepMap>(std::move(*map)) : nullptr);
   };
-  const net::TreeOptions options{.call = {.lane = Lane::query, .timeout = kPollTimeout}};
+  const net::TreeOptions options{
+      .call = {.lane = Lane::query, .timeout = kPollTimeout, .max_silence_unconnected = kMaxSilenceOfDoubtful}};
   net_.tree.run(pb::METHOD_INVENTORY, locate_request(key, false), targets_of(*view_, audience), options, make_map)
       .detach();
 }

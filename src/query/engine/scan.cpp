@@ -64,10 +64,17 @@ class Scan : public std::enable_shared_from_this<Scan> {
       return std::tuple(failed_.contains(server), net_.overlay.health().is_suspect(server),
                         !is_working(*view_, server));
     };
+    // The IDs may all be elsewhere, so their first round does not wait for holders that are probably dead.
+    const bool skips_doubtful = rounds_ == 1 && !task_.selection().ids().empty();
+    const auto no_doubt = std::tuple(false, false, false);
     for (pb::Part& part : std::exchange(missing_, {})) {
       std::vector<ServerId> holders(slice_of(part).holders().begin(), slice_of(part).holders().end());
       std::stable_sort(holders.begin(), holders.end(), [&](ServerId a, ServerId b) { return doubt(a) < doubt(b); });
-      const bool has_other = holders.size() > 1 && doubt(holders[1]) == std::tuple(false, false, false);
+      if (skips_doubtful && doubt(holders[0]) != no_doubt) {
+        missing_.push_back(std::move(part));
+        continue;
+      }
+      const bool has_other = holders.size() > 1 && doubt(holders[1]) == no_doubt;
       part.set_other_holder(has_other && !task_.has_publish() ? holders[1] : 0);
       *shares_[holders[0]].add_parts() = std::move(part);
     }
@@ -76,9 +83,11 @@ class Scan : public std::enable_shared_from_this<Scan> {
       targets[server] = {.task = share.SerializeAsString(), .suspected = !is_working(*view_, server)};
     }
     // Each round is more patient than the last, in case it is this server or the network that is slow.
+    const int patience = rounds_ * (is_bulk() ? 4 : 1);
     const net::TreeOptions options{.call = {.lane = is_bulk() ? Lane::background : Lane::query,
                                             .timeout = deadline_ - net_.overlay.clock().now(),
-                                            .max_silence = net::kDefaultMaxSilence * rounds_ * (is_bulk() ? 4 : 1)}};
+                                            .max_silence = net::kDefaultMaxSilence * patience,
+                                            .max_silence_unconnected = kMaxSilenceOfDoubtful * patience}};
     reduction_ = net_.tree.run(pb::METHOD_SCAN, task_.SerializeAsString(), targets, options,
                                [self = shared_from_this()](const net::TreeResult& result) { self->take(result); });
   }

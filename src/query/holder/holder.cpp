@@ -105,11 +105,7 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
     const Duration patience = task_->patience() - holder_.scheduler_.delay(task_->work_class());
     for (size_t index = 0; index < parts_.size(); ++index) scan(index, holder_.slices_.find(parts_[index].key));
     answer_if_complete();
-    if (!task_->is_worth_helping()) return;
-    holder_.clock_.after(std::max(patience, Duration{}), [weak = weak_from_this()] {
-      const auto self = weak.lock();
-      for (size_t index = 0; self && index < self->parts_.size(); ++index) self->ask_for_help(index, true);
-    });
+    if (task_->is_worth_helping()) ask_for_help_after(std::max(patience, Duration{}), task_->patience());
   }
 
   bool is_over() const { return is_over_; }
@@ -176,6 +172,16 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
     parts_[index].failed_here = true;
     ask_for_help(index, false);
     refuse_if_hopeless(index);
+  }
+
+  // A holder that is busy now may be free soon, so it is asked again, ever less often.
+  void ask_for_help_after(Duration delay, Duration next_delay) {
+    holder_.clock_.after(delay, [weak = weak_from_this(), next_delay] {
+      const auto self = weak.lock();
+      if (!self || self->is_over_) return;
+      for (size_t index = 0; index < self->parts_.size(); ++index) self->ask_for_help(index, true);
+      self->ask_for_help_after(next_delay, next_delay * 3 / 2);
+    });
   }
 
   void ask_for_help(size_t index, bool only_if_free) {
@@ -255,7 +261,8 @@ void Holder::take_help_request(const net::Request& request, const net::Responder
   auto help = parse<pb::HelpRequest>(*request.body);
   const auto task = std::make_shared<const ParsedTask>(share(std::move(*help.mutable_task())), *view_);
   const bool is_open = slices_.find(task->key_of(help.part())) != nullptr;
-  const bool is_free = scheduler_.delay(task->work_class()) < task->patience() / 2 && (is_open || building_.empty());
+  const bool is_free = scheduler_.delay(task->work_class()) < task->patience() / 2 &&
+                       (is_open || scheduler_.delay(WorkClass::indexing) < kMaxWaitToIndex);
   if (help.only_if_free() && !is_free) return responder.refuse("it is busy too");
   pb::Share share;
   *share.add_parts() = help.part();
@@ -263,13 +270,16 @@ void Holder::take_help_request(const net::Request& request, const net::Responder
   std::make_shared<Job>(*this, task, share, responder)->start(*request.cancellation);
 }
 
-// Sums are added up only when that must make them smaller. The slices of a large picture mostly cover different pixels.
+// Sums are added up only when that must make them smaller, since the slices of a large picture mostly cover different
+// pixels. A server that is busy leaves it to the next.
 void Holder::merge(const ParsedTask& task, std::vector<SharedBytes> answers, const net::Responder& responder) {
   size_t bytes = 0;
   for (const SharedBytes& answer : answers) bytes += answer->size();
   const bool overlap =
       task.task.has_field_at() || (task.task.has_binning() && bytes > BinLayout(task.task.binning(), {}).words());
-  if (answers.size() < 2 || !overlap) return responder.respond(append_all(answers));
+  const WorkClass work_class = bytes < kSmallMergeBytes ? WorkClass::small : WorkClass::wide;
+  const bool must_wait = scheduler_.delay(work_class) > kMaxWaitToMerge || !scheduler_.may_start(work_class);
+  if (answers.size() < 2 || !overlap || must_wait) return responder.respond(append_all(answers));
 
   const auto run = [answers = std::move(answers), responder]() -> uint64_t {
     try {
@@ -279,7 +289,7 @@ void Holder::merge(const ParsedTask& task, std::vector<SharedBytes> answers, con
     }
     return 0;
   };
-  scheduler_.submit({.work_class = bytes < kSmallMergeBytes ? WorkClass::small : WorkClass::wide,
+  scheduler_.submit({.work_class = work_class,
                      .user = task.task.user(),
                      .estimated_seconds = static_cast<double>(bytes) * kSecondsPerByteSent,
                      .run = run});
