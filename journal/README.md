@@ -75,9 +75,11 @@ Entries from the first release use some words that have since changed. [Plain na
 
 ## Queries and clients
 
-- [What `latest` means](what-latest-means.md): one step stays the latest for a few seconds, by a majority's lease.
-- [Finding and asking holders](finding-and-asking-holders.md): a census maps a step, and probes tell silent from slow.
-- [Cheap queries](cheap-queries.md): sketches in place of trees, and a bucket of CPU seconds.
+- [Steps stored for reading](stored-for-reading.md): a sorted base in blocks replaces the store's own copy, and what that costs in disk.
+- [The query engine](query-engine.md): on the event loop, with a register for `latest`, and holders that help each other.
+- [Scheduling queries](scheduling-queries.md): idle time is free, admission happens once, and TCP's windows were stuck.
+- The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
+  and [keeping them cheap](cheap-queries.md).
 - [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
 - [The Python package](python-package.md): a thin client, with its care spent on failures.

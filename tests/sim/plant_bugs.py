@@ -56,6 +56,18 @@ BUGS = {
          "  Undo& undo = *unfinished_; if (undo.holes.size() == 3 && undo.stayed < particles_.size())"
          " particles_.velocity[0].back() ^= 1;"),
     ],
+    "query-leaves-out-a-failed-holder": [
+        ("query/engine/scan.cpp", "if (missing_.empty() ||", "if (rounds_ > 0 || missing_.empty() ||"),
+    ],
+    "query-mixes-steps": [
+        ("query/holder/slice_cache.cpp", "entries_.find(key);",
+         "std::find_if(entries_.begin(), entries_.end(), [&](auto& entry) { return entry.first.slice == key.slice &&"
+         " entry.first.version.step + 1 == key.version.step; });"),
+        ("query/engine/scan.cpp", "scanned != expected_particles_", "scanned + 1 == 0"),
+    ],
+    "latest-from-one-server": [
+        ("query/engine/latest.cpp", "if (is_majority(", "if (votes.servers_size() > 0 || is_majority("),
+    ],
 }
 # Storms meet these too seldom, so the drill stages them.
 DRILLED = {"plan-for-an-earlier-incarnation"}
