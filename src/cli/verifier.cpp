@@ -70,6 +70,7 @@ const Stretch& stretch_at(const Record& record, uint64_t step) {
 PhysicsChoices choices_of(const Physics& physics) {
   return {.softening = physics.softening,
           .dt = physics.dt,
+          .substeps = physics.substeps,
           .G = physics.G,
           .kernel = physics.kernel,
           .accuracy = physics.accuracy,
@@ -149,9 +150,12 @@ class Verifier {
   void take_steps(const Physics& physics, uint64_t goal) {
     SerialRun run(physics, std::move(state_.particles));
     while (state_.step != goal) {
-      run.drift();
-      run.compute_forces();
-      const Tally reached = run.kick_and_drift().tally;
+      Tally reached;
+      for (uint32_t substep = 0; substep < physics.substeps; ++substep) {
+        run.drift();
+        run.compute_forces();
+        reached = run.kick_and_drift().tally;
+      }
       state_.step = goal > state_.step ? state_.step + 1 : state_.step - 1;
       if (state_.step != goal) compare(reached);
     }

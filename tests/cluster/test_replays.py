@@ -13,7 +13,7 @@ from support.signing import signed_request
 from support.snapshots import read_hdf5, write_hdf5
 
 IC = "plummer:n=600,seed=5"
-POTENTIAL = ("--external", "plummer:mass=0.5,scale=2")
+PHYSICS = ("--external", "plummer:mass=0.5,scale=2", "--substeps", 2)
 
 
 @pytest.fixture
@@ -39,8 +39,8 @@ def replay(runs, step, run="past"):
 
 
 def test_a_replayed_step_is_that_of_evolve_from_both_directions(finished_run, reference, tmp_path):
-    runs = finished_run("--keep-every", 20, *POTENTIAL)
-    digests = reference(IC, 40, *POTENTIAL)
+    runs = finished_run("--keep-every", 20, *PHYSICS)
+    digests = reference(IC, 40, *PHYSICS)
     for step, source in (7, 0), (16, 20), (9, 7), (13, 16), (39, 40):
         gone = runs.ask("past", f"steps/{step}/sums")
         assert gone.status == 410 and f"steps/{step}/replay" in json.loads(gone.body)["error"]
@@ -53,8 +53,8 @@ def test_a_replayed_step_is_that_of_evolve_from_both_directions(finished_run, re
 
     # The export of a step that was reached backward goes on forward, at the right time.
     assert reference(tmp_path / "16.hdf5", 4) == digests[16:21]
-    driftwell("evolve", "--ic", IC, *POTENTIAL, "--steps", 16, "--out", tmp_path / "evolved.hdf5")
-    evolved, dt = read_hdf5(tmp_path / "evolved.hdf5"), runs.listed()["past"]["dt"]
+    driftwell("evolve", "--ic", IC, *PHYSICS, "--steps", 16, "--out", tmp_path / "evolved.hdf5")
+    evolved, dt = read_hdf5(tmp_path / "evolved.hdf5"), 2 * runs.listed()["past"]["dt"]
     tracks = runs.get("past", f"tracks?steps=16,20&ids={evolved.id[0]}")
     assert (tracks["times"], tracks["coordinates"][0]) == ([16 * dt, 20 * dt], [evolved.position[0].tolist()])
     assert [kept["step"] for kept in runs.get("past", "steps")["kept"] if kept["pinned"]] == [7, 9, 13, 16, 39]
@@ -139,7 +139,7 @@ def test_every_digest_outlasts_the_history_and_the_disks(start_pool, reference):
 
 def test_a_record_is_verified_across_branches(start_pool, tmp_path):
     write_hdf5(tmp_path / "ic.hdf5", cloud(400, seed=6))
-    runs = Runs(start_pool("--ic", tmp_path / "ic.hdf5", "--softening", 0.05, "--dt", 1e-3, "--G", 1, *POTENTIAL,
+    runs = Runs(start_pool("--ic", tmp_path / "ic.hdf5", "--softening", 0.05, "--dt", 1e-3, "--G", 1, *PHYSICS,
                            "--steps", 6, "--keep-every", 2, "--stay"))
     runs.wait_for("run-1")
     for name, step, dt in ("halved", 4, 5e-4), ("regridded", 8, 1e-6):
