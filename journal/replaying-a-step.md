@@ -16,7 +16,8 @@ A scientist who tried version 0.1 was told that a step was "no longer kept", alt
 
 As a run, a replay gets balancing, two copies of each step and recovery from faults with no new code. Its first step is copied where it lies, as for a
 branch. To go backward it negates the time step. Step numbers only rise, so a replay that goes back d steps to step S starts at the number S − d.
-That is never negative, because the run's first step is always held, and would otherwise be nearer.
+That is never negative, because the run's first step is always held, and would otherwise be nearer. A test that lost steps 0, 1 and 2
+together showed the exception, so a replay now makes step 0 from the model again if it has to.
 
 The finished step stays in the replay's own slices, and `run_storing` tells a reader where to look. Copying it back into the original run would have
 been tidier, but every server would then have had to put a commit into the middle of a thinned history.
@@ -35,3 +36,15 @@ backward would carry a negative time step.
 
 The first replay starts at once, and a series of short ones follows in quick succession. A turn lasts at least one step, so both sides advance even where
 changing runs takes longer than a turn. The turn is in the cluster configuration, so a new leader honours it.
+
+## What it costs
+
+One trial, with 100,000 particles on two servers of one thread, on two cores of a machine that was busy with other work. The run took 40.4 ms a step.
+
+| Replay | From the request until it could be read | The run's longest pause |
+|---|---|---|
+| 1 step | 1.0 s | 0.37 s |
+| 97 steps | 5.0 s | 4.22 s |
+
+So a replayed step cost the same as a committed one, 40 ms, and changing runs there and back cost 0.33 s. The aim of 0.8 of a committed step was missed, because a replay
+still stores every step twice and commits it. It has not been measured on real machines or with a large run, where each change of runs loads every slice from disk.

@@ -96,6 +96,11 @@ void print_run(const Json& status) {
   print_line("waiting", text(status, "waiting"));
   const auto kept = field<std::vector<uint64_t>>(status, "kept");
   if (!kept.empty()) print_line("kept", fmt::format("{} steps, from {} to {}", kept.size(), kept.front(), kept.back()));
+  for (const Json& replay : field<Json>(status, "replays")) {
+    print_line("replay", fmt::format("step {} of {}, with {} steps left, for {}", field<uint64_t>(replay, "step"),
+                                     text(replay, "run"), field<uint64_t>(replay, "steps_left"),
+                                     fmt::join(field<std::vector<std::string>>(replay, "tokens"), ", ")));
+  }
   for (const std::string& alert : field<std::vector<std::string>>(status, "alerts")) print_line("alert", alert);
 }
 

@@ -6,6 +6,7 @@ import shutil
 
 from faults.disks import Disk
 from support.program import wait_until
+from support.runs import Runs
 
 LAST_STEP = 60
 # A lab each, so that one step's three dozen slices cannot take up every pair of servers.
@@ -50,3 +51,8 @@ def test_a_kept_step_that_is_lost_raises_an_alert(start_pool):
     return_on_empty_disks(pair)
     wait_until(lambda: any(" is lost" in alert for alert in (pool.status() or {}).get("alerts", [])),
                f"an alert about step {step}")
+
+    runs = Runs(pool)
+    assert runs.ask(None, f"steps/{step}/replay", "POST").status == 202
+    assert runs.get(None, f"steps/{step}/sums")["count"] == 200
+    assert runs.get(None, f"steps/{step}/replay")["steps"] > 0

@@ -83,6 +83,7 @@ def test_replays_and_a_run_all_advance_while_servers_fail(finished_run, referenc
         assert runs.ask("past", f"steps/{step}/replay", "POST").status == 202
         busy = pool.request(f"/v1/runs/past/steps/{step}", pool.servers[2])
         assert (busy.status, busy.headers["Driftwell-Replay"]) == (503, "computing")
+        assert [(entry["step"], entry["tokens"]) for entry in runs.get(None, "status")["replays"]] == [(step, ["run"])]
         wait_until(lambda: runs.get("past", f"steps/{step}/replay")["steps_done"] > 0, "the replay to begin")
         victim = find_victim()
         victim.kill()

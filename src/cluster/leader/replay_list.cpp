@@ -17,20 +17,30 @@ uint64_t in_milliseconds(std::chrono::seconds duration) { return std::chrono::mi
 
 uint64_t distance(Step a, Step b) { return std::max(a, b).value - std::min(a, b).value; }
 
-// The stored step from which the fewest steps lead to `wanted`, and of two the earlier.
-std::optional<Step> nearest_stored_step(const pb::ClusterConfig& config, const History& history, const pb::Run& run,
-                                        Step wanted) {
+bool is_unreadable(const RetentionInputs& inputs, RunId run, Step step) {
+  return inputs.unreadable && inputs.unreadable->contains({run, step});
+}
+
+// The commit of a step whose slices can be read, or null.
+const pb::Commit* readable_commit(const RetentionInputs& inputs, const pb::Run& run, Step step) {
+  const RunId storing = run_storing(inputs.config, run, step).id();
+  if (!is_held(inputs.config, storing, step) || is_unreadable(inputs, storing, step)) return nullptr;
+  return history_of(inputs.histories, storing).find(step);
+}
+
+// The step from which the fewest steps lead to `wanted`, and of two the earlier. A model can always make step 0 again.
+std::optional<Step> nearest_source(const RetentionInputs& inputs, const pb::Run& run, Step wanted) {
+  const pb::ClusterConfig& config = inputs.config;
+  const History& history = history_of(inputs.histories, run.id());
   std::set<Step> stored = lasting_steps(config, run.id(), history.end());
   for (const Step step : replayed_steps(config, run.id())) stored.insert(step);
-  for (const Step step : {oldest_recent_step(config, run.id()), newest_or_first(run, history)}) {
-    if (is_held(config, run.id(), step)) stored.insert(step);
-  }
-  std::optional<Step> nearest;
+  stored.insert({oldest_recent_step(config, run.id()), newest_or_first(run, history)});
+
+  std::optional<Step> nearest = run.model().empty() ? std::nullopt : std::optional(Step{0});
   for (const Step step : stored) {
-    const bool has_commit = history.find(step) != nullptr || run_storing(config, run, step).has_replay();
     const bool can_be_numbered = distance(step, wanted) <= wanted.value;
-    if (!has_commit || !can_be_numbered) continue;
-    if (!nearest || distance(step, wanted) < distance(*nearest, wanted)) nearest = step;
+    const bool is_nearer = !nearest || distance(step, wanted) < distance(*nearest, wanted);
+    if (can_be_numbered && is_nearer && readable_commit(inputs, run, step)) nearest = step;
   }
   return nearest;
 }
@@ -61,7 +71,6 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
 void begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Run& run, Step from,
                   const pb::Command::ReplayStep& request) {
   const Step wanted{request.pin().step()};
-  const pb::Run& source = run_storing(config, run, from);
   pb::Run replay;
   replay.set_id(request.id());
   replay.set_name(fmt::format("{} (replay of step {})", run.name(), wanted.value));
@@ -69,7 +78,6 @@ void begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, cons
   replay.set_suspended_at(0);
   *replay.mutable_physics() = run.physics();
   if (from > wanted) replay.mutable_physics()->set_dt(-run.physics().dt());
-  *replay.mutable_initial() = history_of(inputs.histories, source.id()).find(from)->tally();
   replay.set_first_step(wanted.value - distance(from, wanted));
   replay.set_last_step(wanted.value);
   replay.set_copies(2);
@@ -84,9 +92,15 @@ void begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, cons
   const auto estimate_ms = static_cast<uint64_t>(1000 * seconds_left(replay, inputs.histories));
   state.set_allowed_ms(in_milliseconds(kReplaySlack) + kReplayTimeOverEstimate * estimate_ms);
 
-  Hold& hold = *config.mutable_retention()->add_holds() =
-      hold_on_step(Hold::BRANCH, source.id(), from, copies_of(source));
-  hold.set_branch(replay.id());
+  if (const pb::Commit* commit = readable_commit(inputs, run, from)) {
+    *replay.mutable_initial() = commit->tally();
+    const pb::Run& source = run_storing(config, run, from);
+    Hold& hold = *config.mutable_retention()->add_holds();
+    hold = hold_on_step(Hold::BRANCH, source.id(), from, copies_of(source));
+    hold.set_branch(replay.id());
+  } else {
+    replay.set_model(run.model());
+  }
   add_first_holds(config, replay);
   *config.add_runs() = std::move(replay);
 }
@@ -124,8 +138,12 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   if (!wants_steps(run, history_of(inputs.histories, run.id()))) {
     return run.has_suspended_at() ? Next::conclude : Next::nothing;
   }
-  if (age_ms > in_milliseconds(kLongestSourceCopy) && is_being_branched(config, run.id()))
+  const auto is_lost_source = [&](const Hold& hold) {
+    return hold.branch() == run.id() && is_unreadable(inputs, hold.run(), {hold.first()});
+  };
+  if (age_ms > in_milliseconds(kWaitForSource) && std::ranges::any_of(config.retention().holds(), is_lost_source)) {
     return Next::give_up_on_source;
+  }
   return age_ms > replay.allowed_ms() ? Next::give_up : Next::nothing;
 }
 
@@ -181,22 +199,29 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
     return refuse("a replay needs an ID, an owner and a time within the limit for pins");
   }
 
-  const pb::Run& storing = run_storing(config, *run, step);
-  if (is_held(config, storing.id(), step)) return reply_for(add_pin(*config.mutable_retention(), inputs, storing, pin));
-
   const pb::Run* earlier = find_replay(config, run->id(), step);
-  const bool is_under_way = earlier && earlier->replay().stage() == Replay::COMPUTING;
-  if (is_under_way) {
-    if (earlier->replay().waiting().size() >= kMaxWaitingForAReplay)
-      return refuse("too many wait for that step already");
-    uint32_t& seconds = (*find_run(config, earlier->id())->mutable_replay()->mutable_waiting())[pin.owner()];
-    seconds = std::max(seconds, pin.seconds());
+  if (earlier && earlier->replay().stage() == Replay::COMPUTING) {
+    auto& waiting = *find_run(config, earlier->id())->mutable_replay()->mutable_waiting();
+    if (waiting.size() >= kMaxWaitingForAReplay) return refuse("too many wait for that step already");
+    waiting[pin.owner()] = std::max(waiting[pin.owner()], pin.seconds());
     return accept();
   }
   if (find_run(config, request.id())) return accept();
-  if (earlier) end_replay(config, *find_run(config, earlier->id()));
+
+  const auto can_be_read = [&](RunId id) { return is_held(config, id, step) && !is_unreadable(inputs, id, step); };
+  // One that has failed or is lost makes way for a new one, unless a branch is still to be copied from it.
+  if (earlier && !can_be_read(earlier->id())) {
+    const auto is_source = [&](const Hold& hold) {
+      return hold.run() == earlier->id() && hold.reason() == Hold::BRANCH;
+    };
+    if (std::ranges::any_of(config.retention().holds(), is_source)) return refuse("some of its holders are absent");
+    end_replay(config, *find_run(config, earlier->id()));
+  }
+  if (const pb::Run& storing = run_storing(config, *run, step); can_be_read(storing.id())) {
+    return reply_for(add_pin(*config.mutable_retention(), inputs, storing, pin));
+  }
   if (std::string why_not = check_quota(config, inputs, pin.owner()); !why_not.empty()) return refuse(why_not);
-  const std::optional<Step> from = nearest_stored_step(config, history, *run, step);
+  const std::optional<Step> from = nearest_source(inputs, *run, step);
   if (!from) return refuse("the pool has no step of this run from which to recompute it");
   begin_replay(config, inputs, *run, *from, request);
   return accept();
@@ -223,7 +248,8 @@ void review_replays(pb::ClusterConfig& config, const RetentionInputs& inputs) {
       case Next::nothing:
         break;
       case Next::give_up_on_source:
-        fail(run, fmt::format("step {}, from which it would start, cannot be read", run.replay().from_step()));
+        fail(run,
+             fmt::format("step {}, from which it would start, cannot be read; ask again", run.replay().from_step()));
         break;
       case Next::give_up:
         fail(run, "it took far longer than it should have");

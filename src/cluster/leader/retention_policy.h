@@ -17,6 +17,8 @@ struct RetentionInputs {
   // Of the active run:
   Step oldest_owed;                   // No earlier step has been the newest within Timing::retention.
   std::optional<Step> recovery_step;  // The newest step that is whole on the servers that are here, if that is known.
+  // The held steps of any run that the last inventory did not find whole. Null before the first.
+  std::shared_ptr<const std::set<std::pair<RunId, Step>>> unreadable;
 };
 
 // Ends the holds that have expired, and moves the others along: the recent steps, the checkpoints, and the kept steps,

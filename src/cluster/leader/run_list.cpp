@@ -154,14 +154,13 @@ RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& hist
 
 // The one that can finish soonest, or 0. A blocked one comes last.
 RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked) {
-  std::optional<std::tuple<bool, double, RunId>> best;
+  std::optional<std::tuple<bool, double, uint64_t, RunId>> best;
   for (const pb::Run& run : config.runs()) {
     if (!run.has_replay() || !can_work(config, histories, run)) continue;
-    const double work = static_cast<double>(steps_left(run, histories)) * static_cast<double>(run.initial().count());
-    const std::tuple rank(run.id() == blocked, work, run.id());
+    const std::tuple rank(run.id() == blocked, seconds_left(run, histories), steps_left(run, histories), run.id());
     if (!best || rank < *best) best = rank;
   }
-  return best ? std::get<RunId>(*best) : 0;
+  return best ? std::get<3>(*best) : 0;
 }
 
 uint64_t age_ms(const pb::Turn& turn, uint64_t clock_ms) { return clock_ms - std::min(clock_ms, turn.began_ms()); }

@@ -67,7 +67,8 @@ RetentionInputs StorageManager::inputs() const {
           .oldest_owed = parts_.window.floor(run, parts_.context.now()),
           .recovery_step = run != replicator.opening_run() ? std::nullopt
                            : stored                        ? stored->step
-                                                           : start_};
+                                                           : start_,
+          .unreadable = unreadable_};
 }
 
 void StorageManager::review_holds() {
@@ -229,6 +230,7 @@ void StorageManager::carry_out(RepairPlan plan, const std::set<ServerId>& presen
   // A run that has committed nothing has lost nothing: its first step may still be in the making.
   std::erase_if(plan.unreadable, [&](const RunStep& step) { return parts_.metadata.history(step.first).empty(); });
   plan.shortfall.set_unreadable_steps(plan.unreadable.size());
+  unreadable_ = std::make_shared<const std::set<RunStep>>(plan.unreadable);
   for (auto& [server, orders] : plan.orders) {
     pb::Datagram datagram;
     *datagram.mutable_repair_orders() = std::move(orders);

@@ -67,6 +67,7 @@ class StorageManager {
   const Epoch epoch_;
   const std::optional<Step> start_;
   bool stepping_ = true;
+  std::shared_ptr<const std::set<RunStep>> unreadable_;
   std::map<ServerId, Leaving> leaving_;
   Instant next_review_{};
   Instant next_disk_reports_{};

@@ -63,6 +63,18 @@ TEST_F(RetentionPolicyTest, ThinsKeptStepsEvenlyAndSaysSo) {
   EXPECT_FALSE(is_held(config, kRun, {30}));
 }
 
+TEST_F(RetentionPolicyTest, ANewScheduleKeepsTheOldStepsAndBothAreThinned) {
+  start(10, 8);
+  commit_up_to(35);
+  const pb::Run before = config.runs(0);
+  config.mutable_runs(0)->set_keep_every(4);
+  change_holds(config, before, config.runs(0), {36});
+  commit_up_to(48);
+  EXPECT_THAT(kept(), testing::UnorderedElementsAre(0, 10, 20, 30, 36, 40, 44, 48));
+  commit_up_to(1030);
+  EXPECT_THAT(kept(), testing::AllOf(testing::SizeIs(8), testing::Contains(0), testing::Contains(1024)));
+}
+
 TEST_F(RetentionPolicyTest, DisksThatAreCrowdedForAWhileCostOneKeptStepForEachNewOne) {
   start(10, 100);
   commit_up_to(95);

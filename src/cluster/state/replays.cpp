@@ -33,7 +33,7 @@ const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step
 const pb::Run& run_storing(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
   const pb::Run* replay = find_replay(config, run.id(), step);
   const bool is_finished = replay && replay->replay().stage() == pb::Replay::FINISHED;
-  return is_finished && !is_held(config, run.id(), step) ? *replay : run;
+  return is_finished && is_held(config, replay->id(), step) ? *replay : run;
 }
 
 std::vector<Step> replayed_steps(const pb::ClusterConfig& config, RunId run) {

@@ -11,7 +11,7 @@ namespace driftwell {
 
 // The replay of that step, at whatever stage, or null.
 const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step);
-// The run in whose slices the step can be read: a finished replay if only that has it, and otherwise `run` itself.
+// The run in whose slices the step can be read: its finished replay if there is one, and otherwise `run` itself.
 const pb::Run& run_storing(const pb::ClusterConfig& config, const pb::Run& run, Step step);
 // The steps that finished replays hold.
 std::vector<Step> replayed_steps(const pb::ClusterConfig& config, RunId run);

@@ -61,8 +61,8 @@ constexpr int kMaxAwaitedReplaysOfAnOwner = 4;
 constexpr size_t kMaxWaitingForAReplay = 256;
 // The longest that a replay keeps another run waiting. A change of runs costs about as much as a few steps.
 constexpr std::chrono::seconds kLongestReplayTurn(15);
-// A replay is given up if its first step has not been copied by then,
-constexpr std::chrono::seconds kLongestSourceCopy = std::chrono::minutes(10);
+// A replay is given up if the step that it starts from cannot be read after this long,
+constexpr std::chrono::seconds kWaitForSource(60);
 // or if it has taken this many times its estimate, and this long on top.
 constexpr uint64_t kReplayTimeOverEstimate = 50;
 constexpr std::chrono::seconds kReplaySlack = std::chrono::hours(1);

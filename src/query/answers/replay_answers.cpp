@@ -25,7 +25,7 @@ Json progress_json(const PoolView& view, Step step) {
   json.update({{"from_step", replay->replay().from_step()},
                {"steps", steps_to_replay(*replay)},
                {"steps_done", steps_to_replay(*replay) - steps_left(*replay, view.histories)}});
-  if (is_stored) return json;
+  if (replay->replay().stage() == pb::Replay::FINISHED) return json;
   if (replay->replay().stage() == pb::Replay::FAILED) {
     json.update({{"stage", "failed"}, {"failure", replay->failure()}});
     return json;

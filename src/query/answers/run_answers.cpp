@@ -49,6 +49,22 @@ bool pool_has_work(const PoolView& view) {
          });
 }
 
+// Those that take the pool's time, of any run.
+Json describe_replays(const PoolView& view) {
+  Json replays = Json::array();
+  for (const pb::Run& replay : view.config->runs()) {
+    const pb::Run* run = find_run(*view.config, replay.replay().run());
+    if (!run || replay.replay().stage() != pb::Replay::COMPUTING) continue;
+    std::set<std::string> tokens;
+    for (const auto& entry : replay.replay().waiting()) tokens.insert(entry.first);
+    replays.push_back({{"run", run->name()},
+                       {"step", replay.last_step()},
+                       {"steps_left", steps_left(replay, view.histories)},
+                       {"tokens", tokens}});
+  }
+  return replays;
+}
+
 Json describe(const pb::Shortfall& shortfall) {
   return {
       {"steps", shortfall.steps()}, {"bytes", shortfall.bytes()}, {"unreadable_steps", shortfall.unreadable_steps()}};
@@ -170,6 +186,7 @@ HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
                {"waiting_for", view.waiting_for},
                {"oldest", oldest_recent_step(config, view.selected).value},
                {"kept", kept_step_numbers(config, view.run(), view.histories)},
+               {"replays", describe_replays(view)},
                {"alerts", alerts_of(config)},
                {"short_of_copies", describe(config.retention().shortfall())},
                {"servers", describe_servers(view, *reply)}});
