@@ -30,6 +30,8 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [Choosing the grid](choosing-the-grid.md): the integer grids come from the input, and are no finer than is useful.
 - [Coding the kicks](coding-the-kicks.md): each kick is stored as its difference from the last, in under three bytes.
+- [A step without a root](a-step-without-a-root.md): one exchange between groups replaces three rounds through the leader.
+- [Substeps](substeps.md): several leapfrog steps in one committed step, for fast servers with disks that wear.
 - [Kicks and changes](kicks-and-changes.md): a follower repeats a step from six bytes a particle.
 - [Finding strays](finding-strays.md): a small table finds the migrants, with no key for each particle.
 - [Packing and loops](packing-and-loops.md): plain vectorised loops nearly halve the work around gravity.

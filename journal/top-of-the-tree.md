@@ -2,6 +2,8 @@
 
 Two relay rounds, the first hidden behind building the tree, let cuts fall anywhere; about 50 cells a server keep peers few.
 
+The two rounds have since been replaced: see [a step without a root](a-step-without-a-root.md). The choice of cells stands.
+
 ## Buckets that a cut runs through
 
 The tree must not depend on the cuts, and a server cannot tell alone whether a box at its edge is a bucket: that depends on
