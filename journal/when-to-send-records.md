@@ -27,3 +27,21 @@ needs no special cases: a server that waits for a plan, or for a record of a sli
 The quartiles of each row are about 110 ms apart, so the gain is likely but not sharply measured. An earlier try on 8 machines
 had shown nothing, as so small a pool has little idle time to use. The price is that a commit trails its step by up to 0.2 s more.
 The other three ways were switches in a test build, a line each, and were never committed.
+
+## Later: the receiver must be early too
+
+The rule above looks only at the sender. Once each step recorded its slowest server's busy and CPU time, a run on 80 one-core
+virtual machines showed what it leaves out. The slowest server was another one in each step. It was busy for 1.15 s, but its
+whole process used only 0.78 s of CPU. The rest went to the kernel and to the network's tunnel, which take about 10 ms for each
+megabyte that arrives. The early servers sent their records while they waited, and so they sent them to the very server that
+they were waiting for.
+
+| Option | Result |
+|---|---|
+| Other priorities for the threads | Steps of 1.48, 1.47 and 1.48 s. No priority reaches the kernel's part |
+| Send when the backup's migrants for the next step have come | Not built. The last server would then get them while it builds its tree, for which everyone waits |
+| The backup says when it has waited, and the deadline is the next walk | Not built. The last server would begin the next step with a handicap |
+| The same, and the deadline is the walk after that | Chosen. A server is seldom late twice running, so nearly every record travels in idle time |
+
+"Has waited" is now 15% of the server's last step, in place of 60 ms, so that it also suits servers with many cores. The price
+is that a commit can trail its step by two steps in place of one, so a failure can cost one more step.

@@ -1,8 +1,13 @@
-// Takes a step's records to their holders. Encrypting, sending and writing them needs the CPU that the next step wants,
-// and a server that is late would hold everyone up with that. So the records are kept until the server has to wait
-// anyway, or until someone needs them.
+// Takes a step's records to their holders, at a time when that delays nobody.
+//
+// A record costs CPU at both ends, to encrypt, to pass through the kernel and to write, and no thread's priority can
+// put off the receiver's part. A server that is late in a step would hold up the whole pool with that. So a server that
+// has waited for a while, and thus is early, tells the owners of the slices that it backs up. A record goes when both
+// its sender and its receiver are early in the same step, or else when it cannot wait any longer.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -15,13 +20,17 @@ namespace driftwell {
 
 class DeltaReplicator {
  public:
-  DeltaReplicator(Clock& clock, RunHost& host) : clock_(clock), host_(host) {}
+  // `became_early` runs at most once in a step, and should tell the owners of the records that this server lacks.
+  DeltaReplicator(ServerId self, Clock& clock, RunHost& host, Task became_early)
+      : self_(self), clock_(clock), host_(host), became_early_(std::move(became_early)) {}
 
-  void keep(std::vector<Delivery> deliveries);
-
-  // The server begins a job, or finds that it has none. If it stays idle for a while, all records go.
-  void busy() { ++jobs_; }
+  // Takes the records of a step that kept this server busy for `busy_s`. The step after it is now the current one.
+  void end_step(Step step, double busy_s, std::vector<Delivery> deliveries);
+  // This server begins a job, or begins to wait for servers that are behind it.
+  void busy();
   void idle();
+  // That server is early in this step.
+  void holder_is_early(ServerId holder, Step step);
 
   void send_all();
   // Those of earlier steps. Their commits should not wait any longer.
@@ -32,13 +41,22 @@ class DeltaReplicator {
  private:
   template <class Test>
   void send_if(const Test& test);
+  void once_waited(Duration total, Task task);
+  void send_to_early_holders();
 
+  const ServerId self_;
   Clock& clock_;
   RunHost& host_;
+  const Task became_early_;
   std::vector<Delivery> unsent_;
-  uint64_t jobs_ = 0;
-  std::optional<uint64_t> timed_after_job_;
-  Lifetime lifetime_;
+  std::map<ServerId, Step> early_holders_;  // The latest step in which each was early.
+
+  Step step_;
+  Duration last_busy_time_{};
+  Duration waited_{};  // In this step, before the current wait.
+  bool is_early_ = false;
+  std::optional<Instant> idle_since_;
+  std::optional<Lifetime> wait_;  // Ends with the current wait.
 };
 
 }  // namespace driftwell

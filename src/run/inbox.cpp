@@ -32,6 +32,7 @@ void RoundInbox::add(ServerId from, pb::StepMessage message) {
       group_summaries.try_emplace(from, std::move(*message.mutable_group_summary()));
       break;
     case pb::StepMessage::kTargets:
+    case pb::StepMessage::kReadyForRecords:
       break;  // These outlast rounds, and the StepRunner keeps them.
     case pb::StepMessage::KIND_NOT_SET:
       throw DataError("a message of a step is empty");

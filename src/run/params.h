@@ -27,9 +27,13 @@ constexpr uint64_t kUnaskedMigrantsFactor = 2;
 // Migrants sent and received. This much keeps one core busy for about half a second, with the records that follow.
 constexpr size_t kBytesOfALargeMove = 24 << 20;
 
-// A server that has waited this long for migrants or for a plan is likely to wait longer, and sends its records
+// A server is early in a step once it has waited for this share of the time that its last step kept it busy. The last
+// server waits too, for the two hops of the summaries, but on one core that is under a tenth
 // (journal/when-to-send-records.md).
-constexpr Duration kIdleBeforeRecords = std::chrono::milliseconds(30);
+constexpr double kWaitOfAnEarlyServer = 0.15;
+// A server that has waited for a whole step and this much more sends its records, whether their holders are early or
+// not.
+constexpr Duration kLongestWaitForAHolder = std::chrono::milliseconds(50);
 
 // A server that is never idle still draws a sample for an audit after this many force passes, and a larger one.
 constexpr uint32_t kMaxPassesWithoutAudit = 4;

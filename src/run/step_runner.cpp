@@ -59,7 +59,7 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
       context_{parts.self,         parts.host,
                parts.domain,       from_wire(run_.physics()),
                parts.reach_margin, Meter(parts.clock, parts.executor)},
-      replicator_(parts.clock, parts.host),
+      replicator_(parts.self, parts.clock, parts.host, [this] { ask_for_records(); }),
       step_{plan.step()},
       committed_(start_.step) {
   if (!layout->decomposition) throw DataError("a run came without slices");
@@ -131,6 +131,7 @@ void StepRunner::prepare_takeover(SliceId slice, Step step) {
 
 void StepRunner::receive(ServerId from, pb::StepMessage message) {
   handle([&] {
+    if (message.has_ready_for_records()) return replicator_.holder_is_early(from, {message.step()});
     pb::Targets* targets = message.has_targets() ? message.mutable_targets() : nullptr;
     if (message.group_summary().has_targets()) targets = message.mutable_group_summary()->mutable_targets();
     if (targets != nullptr) context_.peers_targets[from] = share(std::move(*targets->mutable_targets()));
@@ -155,10 +156,9 @@ void StepRunner::schedule() {
   std::optional<Job> job = next_job();
   if (job) return run(std::move(*job));
 
-  // The top of the tree takes a while to come, unless this server is the last. A wait for cells is short.
-  const bool awaits_top = task_ && task_->awaits_top();
+  // A server that waits for cells may well be the last.
   const bool awaits_cells = task_ && task_->stage() == StepTask::Stage::walk;
-  awaits_top ? replicator_.send_all() : replicator_.idle();
+  if (!awaits_cells) replicator_.idle();
   context_.host.set_idle(!awaits_cells);
 }
 
@@ -225,7 +225,7 @@ std::optional<Job> StepRunner::advance_step() {
     finished_pass_->auditor.reset();
   }
   std::optional<Job> job = task_->next_job();
-  // A server that is always the last never waits, and must not put off its records for ever.
+  // A sender or a holder that is always late must not hold up the commits for ever.
   if (task_->stage() == StepTask::Stage::walk) replicator_.send_before(task_->substep() > 0 ? step_ : step_ - 1);
   return job;
 }
@@ -288,7 +288,7 @@ void StepRunner::report_loads(const StepOutput& output) {
 }
 
 void StepRunner::end_step(StepOutput output) {
-  replicator_.keep(std::move(output.deliveries));
+  replicator_.end_step(step_, context_.meter.busy_s() / context_.physics.substeps, std::move(output.deliveries));
   const SharedLayout layout = assignments_.extract(step_).mapped()->layout;
 
   pb::Report report;
@@ -315,6 +315,19 @@ void StepRunner::end_step(StepOutput output) {
   task_.reset();
   step_ = step_ + 1;
   report_stored_steps();
+}
+
+void StepRunner::ask_for_records() {
+  std::set<ServerId> owners;
+  for (const auto& [step, unstored] : unstored_) {
+    for (const SliceId slice : unstored.layout->held) {
+      if (!store_.holds(slice, version(step))) owners.insert(unstored.layout->find(slice)->owner);
+    }
+  }
+  owners.erase(context_.self);
+  pb::StepMessage message = Round{step_}.message();
+  message.mutable_ready_for_records();
+  context_.send(std::vector(owners.begin(), owners.end()), std::move(message));
 }
 
 void StepRunner::report_stored_steps() {

@@ -87,6 +87,7 @@ class StepRunner {
   void finish_task();
   void report_loads(const StepOutput& output);
   void end_step(StepOutput output);
+  void ask_for_records();
   void report_stored_steps();
 
   Executor& executor_;

@@ -97,7 +97,7 @@ class SmallPool {
     Duration process_cpu_time() const override { return {}; }
 
     void send(std::span<const ServerId> to, pb::StepMessage message) override {
-      pool_.rounds.insert({{message.step()}, message.round()});
+      if (message.has_member_summary()) pool_.rounds.insert({{message.step()}, message.round()});
       pool_.largest_batch = std::max(pool_.largest_batch, message.migrants().count());
       for (const ServerId id : to) {
         pool_.in_order(links_[id], [this, id, message] { pool_.servers_.at(id).runner_->receive(id_, message); });

@@ -38,7 +38,7 @@ std::optional<Job> StepTask::next_job() {
 
 const char* StepTask::awaited() const {
   if (stage_ <= Stage::build) return "wait_migrants";  // A neighbour's border comes once it has its migrants.
-  return awaits_top() ? "wait_top" : "wait_remote_mass";
+  return stage_ <= Stage::await_top ? "wait_top" : "wait_remote_mass";
 }
 
 StepOutput StepTask::take_output() {
