@@ -59,3 +59,19 @@ Eight one-core virtual machines with 2M particles each, the two ways in turn, tw
 
 Push waits 25 ms less for remote mass at 40 ms, and spends as much more on working out what to send. So the times are
 level, and pull stays for its fewer bytes.
+
+## Later: fewer round trips
+
+With many cores the walk is shorter than two round trips between labs, so the follow-ups show. `force_bench` with a very long
+round trip counts them. For 12 servers of 2M particles, a walk waited for 2.8 round trips on average, and for 5 at worst.
+
+| Tried | Round trips, mean and worst | Bytes a server |
+|---|---|---|
+| As it is | 2.8, 5 | 4.05 MB |
+| Requests ask for what 0.4 times the predicted tolerance would open | 2.1, 3 | 4.65 MB |
+| Buckets at the edge of the domain are walked first | 2.8, 5 | 4.05 MB |
+
+With 32 servers of 1M, a lower tolerance left the worst at 4. Follow-ups of twice the depth changed nothing, since each level of
+the walk finds misses of its own. The extra bytes would cost a one-core server about 1% of its step. The machine was too busy to
+show a gain in time from either change, so we kept neither, and they were never committed. The lower tolerance is worth trying on
+real servers with many cores.
