@@ -92,6 +92,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [An asynchronous HTTP server](http-server.md): one thread for all connections, and limits for each token.
 - [Building beside SciPy](building-beside-scipy.md): either Boost will do, and the installer never removes a package.
 - [The operator signs](signed-commands.md): every request, token and revocation, so that no secret reaches a server.
+- [Everything counts against `--disk`](everything-counts-against-disk.md): snapshots, etcd and large answers too.
 - [Invitations](invitations.md): each is a lab's own certificate authority.
 - [Founding a pool twice](founding-twice.md): asking the seeds first, and a number that keeps two foundings apart.
 - [The cost of TLS and audits](cost-of-tls-and-audits.md): what encryption and recomputed samples take of a step.

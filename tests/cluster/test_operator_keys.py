@@ -6,6 +6,7 @@ import http.server
 import json
 import re
 import signal
+import socket
 import threading
 
 import pytest
@@ -97,6 +98,23 @@ def test_nothing_is_sent_over_plain_http_off_loopback(labs):
         done = upload_a_file(labs)
     assert not heard
     assert "does not use https" in done.stderr
+
+
+def test_an_upload_and_an_export_pass_over_https_only_with_the_pools_certificate(labs, tmp_path):
+    with socket.create_server(("", 0)) as probe:
+        port = probe.getsockname()[1]
+    labs.start("d", labs.invite("d"), "--listen", f"0.0.0.0:{port}")
+    labs.wait_for_members(*"abcd")
+    assert "passing over" not in upload_a_file(labs).stderr
+
+    def export(authority):
+        environment = {"DRIFTWELL_KEY": str(labs.pool), "DRIFTWELL_CA": str(authority / "keys/pool.pem")}
+        return driftwell("export", "--from", f"https://{labs.host('d')}:{port}", "--out", tmp_path / "out.hdf5",
+                         env=environment, check=False)
+
+    driftwell("found", "--pool", tmp_path / "other", "--seed", "127.0.0.1")
+    assert "certificate" in export(tmp_path / "other").stderr
+    assert export(labs.pool).returncode == 0
 
 
 def test_a_command_needs_a_fresh_signature_of_this_pool_over_that_very_command(running, tmp_path):
