@@ -171,6 +171,7 @@ class Server {
       return authorize_command(credentials_.access(), server_id(config_.name), command, sender, config,
                                std::chrono::system_clock::now());
     };
+    node.is_signed = [this](const pb::Command& command) { return was_signed(credentials_.access(), command); };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
     node.on_dismissed = [this](bool refused, const std::string& why) { exit(refused ? kRefusedStatus : 0, why); };
     node.on_event = [this](const char* event) { metrics_.count_event(event); };

@@ -2,14 +2,29 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/holdings.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
-// A disk that failed is tried again after this many times Timing::suspicion, doubling each time that it fails.
-constexpr int kFirstDiskRest = 4;
-constexpr int kLongestDiskRest = 64;
+constexpr double kNotableShare = 0.7;  // Of a core. With less, the machine's owner may want to know.
+
+// Holds this server's answer back until it can state its present speed.
+Polls::Reply after_cpu_probe(Context& context, Polls::Reply reply) {
+  return [&context, reply = std::move(reply)](pb::Answers answers) {
+    context.executor.cpu_probe(kCpuProbeSpan, [&context, reply, answers, began = context.now()](double share) mutable {
+      if (share < kNotableShare) spdlog::info("This server gets only {:.0f}% of a core", 100 * share);
+      context.straggler_detector.cpu_probed(share, context.now() - began);
+      answers.mutable_servers(0)->set_force_speed(static_cast<float>(context.straggler_detector.force_speed()));
+      reply(std::move(answers));
+    });
+  };
+}
+
+void require_sender(bool is_allowed) {
+  if (!is_allowed) throw DataError("its sender may not send it");
+}
 
 }  // namespace
 
@@ -21,108 +36,90 @@ Member::Member(Environment environment, NodeOptions options)
                                },
                                [this](const std::exception_ptr& failure) { store_worker_failed(failure); }}),
       local_domain_(context_.self, context_.store),
-      polls_(context_, [this](const pb::Poll::Question& question, bool vouched,
-                              Polls::Reply reply) { answer(question, vouched, std::move(reply)); }),
-      leader_client_(context_),
-      auditor_(context_, metadata_),
-      ticked_(context_.now()),
-      blocked_reason_{"this server is looking for the pool's leader"} {
-  net::Overlay& overlay = context_.net.overlay;
-  overlay.on_frame(pb::Frame::kChannel, [this](const net::Arrival& arrival) { take_channel_frame(arrival); });
-  overlay.on_frame(pb::Frame::kDatagram, [this](const net::Arrival& arrival) {
-    if (!dismissed_ && arrival.body) receive(arrival.from, parse<pb::Datagram>(*arrival.body));
-  });
-  context_.net.rpc.serve(pb::METHOD_FAILURE_REPORT,
-                         [this](const net::Request& request, const net::Responder& responder) {
-                           if (leader_ && !stepping_down_)
-                             leader_->take(request.from, parse<pb::FailureReport>(*request.body));
-                           responder.respond(nullptr);
-                         });
-  overlay.on_hangup([this](ServerId peer) {
-    if (session_) session_->hangup(peer);
-  });
+      polls_(context_, std::bind_front(&Member::answer, this)),
+      finder_(context_, metadata_, [this] { return join_request(); }) {
   context_.suspicion_timeout =
       least_suspicion_timeout(context_.options.timing.suspicion, metadata_.config()->members().size());
-  draft_view_.self = context_.self;
-  draft_view_.config = metadata_.config();
-  draft_view_.plan = std::make_shared<const Plan>();
-  view_ = std::make_shared<const PoolView>(draft_view_);
+  serve_peers();
   context_.clock.after({}, [this] { tick(); });
 }
 
-std::shared_ptr<const PoolView> Member::view() const {
-  const std::lock_guard lock(view_mutex_);
-  return view_;
+// ---- Roles ----
+
+void Member::become_follower() {
+  DW_CHECK(role_ != Role::dismissed);
+  campaign_.reset();
+  if (std::exchange(role_, Role::follower) != Role::leader) return;
+  spdlog::info("This server no longer leads");
+  context_.event("leader stepped down");
+  session_->close();
+  leader_->stop();
+  former_leader_ = std::move(leader_);
+  context_.clock.after({}, [this] { former_leader_.reset(); });
 }
 
-void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
-  if (!command.has_trust_disks()) return leader_client_.submit(std::move(command), leader(), std::move(done));
-  pb::Reply reply;
-  if (leader() == 0 && awaits_word(blocked_reason_)) {
-    spdlog::warn("The operator vouches for the disks of the servers that are here");
-    trust_disks_ = true;
-    next_campaign_ = latest_campaign_ = {};
-  } else {
-    // Given early, the word would also cover servers that start later.
-    reply.set_outcome(pb::Reply::REFUSED);
-    reply.set_message(leader() != 0 ? "the pool has a leader, and needs nobody's word"
-                                    : "that is not what the run waits for: " + blocked_reason_.why);
+// `inherited` is set if the last leader has asked this server to take over.
+void Member::become_candidate(const std::optional<pb::Relief>& inherited) {
+  DW_CHECK(role_ == Role::follower && disk_.is_fit());
+  Campaign::Options options{
+      .successor = inherited.has_value(), .trust_disks = operator_trusts_disks_, .blocked_reason = blocked_reason_};
+  if (inherited) options.suspected.insert(inherited->servers().begin(), inherited->servers().end());
+  if (finder_.leader_hint() != context_.self) options.suspected.insert(finder_.leader_hint());
+  const auto& last_working = publisher_.draft().plan->parents;
+  for (const pb::MemberEntry& member : metadata_.config()->members()) {
+    const ServerId id = id_of(member.server());
+    if (!last_working.empty() && !last_working.contains(id)) options.suspected.insert(id);
   }
-  context_.clock.after({}, [reply, done = std::move(done)] { done(reply); });
+  role_ = Role::candidate;
+  campaign_ = std::make_unique<Campaign>(
+      context_, metadata_, polls_, std::move(options), [this, inherited](Campaign::Outcome outcome) {
+        outcome.won ? become_leader(std::move(outcome), inherited) : take_defeat(std::move(outcome));
+      });
 }
 
-void Member::take_channel_frame(const net::Arrival& arrival) {
-  if (dismissed_ || !session_) return;
-  const Epoch epoch{arrival.frame.channel().channel()};
-  if (epoch == session_->epoch()) return session_->receive(arrival);
-  const bool is_ping = arrival.frame.channel().kind() == pb::ChannelFrame::PING;
-  if (is_ping && epoch < session_->epoch() && session_->open()) redirect(arrival.from);
+void Member::become_leader(Campaign::Outcome won, const std::optional<pb::Relief>& inherited) {
+  DW_CHECK(role_ == Role::candidate && session_ && session_->leader() == context_.self);
+  const auto resign = [this](Campaign::Outcome lost, bool retires) {
+    if (retires) election_timer_.retire(context_.now(), context_.suspicion_timeout);
+    take_defeat(std::move(lost));
+  };
+  role_ = Role::leader;
+  campaign_.reset();
+  leader_ = std::make_unique<Leader>(
+      Leader::Parts{context_, metadata_, polls_, retention_window_, step_pace_, session_, resign}, std::move(won),
+      publisher_.draft().plan, inherited);
 }
 
-void Member::receive(ServerId from, pb::Datagram datagram) {
-  Leader* const leading = stepping_down_ ? nullptr : leader_.get();
-  switch (datagram.kind_case()) {
-    case pb::Datagram::kJoinRequest:
-      return take(from, datagram.join_request());
-    case pb::Datagram::kRedirect:
-      return take(from, datagram.redirect());
-    case pb::Datagram::kDelays:
-      return leading ? leading->take(from, datagram.delays()) : void();
-    case pb::Datagram::kClose:
-      return session_ && session_->epoch() == Epoch{datagram.close()} ? session_->close_if_parent(from) : void();
-    case pb::Datagram::kLeadershipTransfer:
-      return succeed(from, datagram.leadership_transfer());
-    case pb::Datagram::kDecommission:
-      return take(datagram.decommission());
-    case pb::Datagram::kRequest:
-      if (datagram.request().from().server() != from) throw DataError("a request under another name");
-      context_.meet(datagram.request().from());
-      return leading ? leading->take(datagram.request()) : void();
-    case pb::Datagram::kResponse:
-      return leader_client_.receive(datagram.response());
-    case pb::Datagram::kCopy:
-      return unfit_.empty() ? store_worker_.take_copy(from_wire(std::move(*datagram.mutable_copy()))) : void();
-    case pb::Datagram::kRepairOrders:
-      if (!session_ || !session_->open() || session_->leader() != from) return;
-      if (session_->epoch() != Epoch{datagram.repair_orders().epoch()}) return;
-      return store_worker_.take_orders(*metadata_.config(), datagram.repair_orders());
-    case pb::Datagram::kAudit:
-      if (datagram.audit().stage() == pb::Audit::FIRST || datagram.audit().stage() == pb::Audit::APPEAL) {
-        return leader() != 0 ? auditor_.check(std::move(*datagram.mutable_audit()), leader()) : void();
-      }
-      return leading ? leading->take(std::move(*datagram.mutable_audit())) : void();
-    case pb::Datagram::KIND_NOT_SET:
-      return;  // From a newer version.
-  }
-}
-
-void Member::take(const pb::Decommission& decommission) {
-  if (decommission.incarnation() != context_.incarnation) return;
-  dismissed_ = true;
-  step_down();
+void Member::become_dismissed(const pb::Decommission& order) {
+  become_follower();
+  role_ = Role::dismissed;
   if (session_) session_->close();
-  if (context_.options.on_dismissed) context_.options.on_dismissed(decommission.refused(), decommission.why());
+  if (context_.options.on_dismissed) context_.options.on_dismissed(order.refused(), order.why());
 }
+
+// This server has lost an election, or has given up the lead.
+void Member::take_defeat(Campaign::Outcome lost) {
+  become_follower();
+  if (session_ && session_->leader() == context_.self) session_->close();
+  election_timer_.campaign_lost(context_.now(), turn(), context_.repeat_every());
+  if (lost.leader) return finder_.redirected(lost.informant, *lost.leader);
+  if (lost.blocked_reason.why.empty()) return;
+  if (lost.blocked_reason.why != blocked_reason_.why) spdlog::warn("The run waits: {}", lost.blocked_reason.why);
+  blocked_reason_ = std::move(lost.blocked_reason);
+  // If the majority has gone, those who make it up again were not vouched for.
+  operator_trusts_disks_ &= blocked_reason_.awaits_operator;
+}
+
+void Member::check_invariants() const {
+  DW_CHECK((role_ == Role::candidate) == (campaign_ != nullptr));
+  DW_CHECK((role_ == Role::leader) == (leader_ != nullptr));
+  DW_CHECK(role_ != Role::leader || (session_ && session_->leader() == context_.self));
+  DW_CHECK(!session_ || session_->epoch() <= metadata_.promised());
+  // A server that cannot write takes part in nothing.
+  DW_CHECK(disk_.is_fit() || (!campaign_ && !leader_ && (!session_ || session_->closed())));
+}
+
+// ---- Time ----
 
 void Member::tick() {
   const Timing& timing = context_.options.timing;
@@ -132,40 +129,329 @@ void Member::tick() {
   context_.clock.after(timing.tick, [this] { tick(); });
   if (was_paused) spdlog::warn("This server stood still for {:.1f} s", seconds(interval));
 
-  leader_client_.tick(dismissed_ ? 0 : leader());
-  if (!dismissed_) {
+  leader_client_.tick(leader());
+  if (role_ != Role::dismissed) {
     step_pace_.observe(metadata_.history(), now);
     link_watch_.observe(context_.net.overlay, context_.suspicion_timeout);
     metadata_.tick(was_paused);
     store_worker_.tick(was_paused);
+    disk_.tick();
     if (session_) session_->tick(was_paused);
-    if (leader_ && !stepping_down_) leader_->tick(was_paused);
-    for (const EtcdCluster& seat : seats_) {
-      if (!session_ || !session_->open() || context_.consensus.sitting(seat.id)) continue;
-      pb::FailureReport failure_report;
-      failure_report.set_voter_died(seat.id);
-      session_->complain(std::move(failure_report));
-    }
-    if (!unfit_.empty() && now >= next_disk_test_) test_disk();
+    if (leader_) leader_->tick(was_paused);
+    report_dead_voters();
     seek_leader();
   }
-  if (now - published_ >= context_.repeat_every()) publish();
+  if (publisher_.is_due()) publish();
+  check_invariants();
 }
 
-void Member::start_session(Epoch epoch, ServerId leader) {
+void Member::seek_leader() {
+  const Instant now = context_.now();
+  if (in_open_epoch() || role_ == Role::leader) {
+    finder_.joined();
+    return leaderless_since_.reset();
+  }
+  if (leader() != 0) {
+    // It has answered a prepare round. If no plan follows, it was left out, and asks to be taken in.
+    leaderless_since_.reset();
+    const Duration overdue = now - promise_.last_asked - context_.suspicion_timeout;
+    if (finder_.is_due() && overdue > Duration{} && overdue > turn().delay_to_join()) ask_to_join();
+    return;
+  }
+  if (!leaderless_since_) {
+    leaderless_since_ = now;
+    election_timer_.leader_lost(now, turn());
+    // After a relay's death a prepare round is on its way, and a crowd of join requests would only hold it up.
+    if (session_) finder_.postpone_requests(turn().delay_to_join());
+    if (blocked_reason_.why.empty()) blocked_reason_.why = "this server has lost the leader";
+  }
+  if (finder_.is_due()) ask_to_join();
+  const bool may_stand = role_ == Role::follower && disk_.is_fit() && find_member(*metadata_.config(), context_.self);
+  if (may_stand && election_timer_.is_due(now)) become_candidate(std::nullopt);
+}
+
+// Each enquiry may cost two handshakes. That matters most in a large pool that is starting.
+void Member::ask_to_join() {
+  const Duration pause = session_ ? context_.suspicion_timeout / 2 : 2 * context_.suspicion_timeout;
+  finder_.ask(context_.now() - leaderless_since_.value_or(context_.now()), turn().is_far_back() ? pause : Duration{});
+}
+
+void Member::report_dead_voters() {
+  for (const EtcdCluster& seat : seats_) {
+    if (!in_open_epoch() || context_.consensus.sitting(seat.id)) continue;
+    pb::FailureReport report;
+    report.set_voter_died(seat.id);
+    session_->complain(std::move(report));
+  }
+}
+
+// ---- Messages ----
+
+void Member::serve_peers() {
+  net::Overlay& overlay = context_.net.overlay;
+  overlay.on_frame(pb::Frame::kChannel, [this](const net::Arrival& arrival) { take_channel_frame(arrival); });
+  overlay.on_frame(pb::Frame::kDatagram, [this](const net::Arrival& arrival) {
+    if (role_ != Role::dismissed && arrival.body) take_datagram(arrival.from, parse<pb::Datagram>(*arrival.body));
+  });
+  overlay.on_hangup([this](ServerId peer) {
+    if (session_) session_->hangup(peer);
+  });
+  net::Rpc& rpc = context_.net.rpc;
+  rpc.serve(pb::METHOD_FAILURE_REPORT, [this](const net::Request& request, const net::Responder& responder) {
+    if (leader_) leader_->take(request.from, parse<pb::FailureReport>(*request.body));
+    responder.respond(nullptr);
+  });
+  rpc.serve(pb::METHOD_COMMAND, [this](const net::Request& request, const net::Responder& responder) {
+    if (!leader_) return responder.refuse("it does not lead");
+    auto command = parse<pb::Request>(*request.body);
+    command.mutable_from()->set_server(request.from);
+    leader_->take(command, responder);
+  });
+}
+
+// An invitation is enough to connect, but only a server that the pool has taken in has a say. A server that is in no
+// epoch cannot tell who those are, since its membership may be out of date.
+bool Member::is_known_peer(ServerId server) const {
+  return !in_open_epoch() || context_.net.overlay.topology().position(server) ||
+         session_->plan()->parents.contains(server);
+}
+
+void Member::take_channel_frame(const net::Arrival& arrival) {
+  if (role_ == Role::dismissed || !session_) return;
+  const Epoch epoch{arrival.frame.channel().channel()};
+  const bool is_ping = arrival.frame.channel().kind() == pb::ChannelFrame::PING;
+  if (epoch == session_->epoch()) return session_->receive(arrival);
+  if (is_ping && epoch < session_->epoch() && session_->open()) redirect(arrival.from);
+}
+
+void Member::take_datagram(ServerId from, pb::Datagram datagram) {
+  switch (datagram.kind_case()) {
+    case pb::Datagram::kJoinRequest:
+      return take_join_request(from, datagram.join_request());
+    case pb::Datagram::kRedirect:
+      return take_redirect(from, datagram.redirect());
+    case pb::Datagram::kLeadershipTransfer:
+      return take_transfer(from, datagram.leadership_transfer());
+    case pb::Datagram::kDecommission:
+      return take_decommission(datagram.decommission());
+    case pb::Datagram::kAudit:
+      return take_audit(from, std::move(*datagram.mutable_audit()));
+    case pb::Datagram::kDelays:
+      if (leader_) leader_->take(from, datagram.delays());
+      return;
+    case pb::Datagram::kClose:
+      if (session_ && session_->epoch() == Epoch{datagram.close()}) session_->close_if_parent(from);
+      return;
+    case pb::Datagram::kCopy:
+      require_sender(is_known_peer(from));
+      if (disk_.is_fit()) store_worker_.take_copy(from_wire(std::move(*datagram.mutable_copy())));
+      return;
+    case pb::Datagram::kRepairOrders:
+      if (!in_open_epoch() || session_->leader() != from) return;
+      if (session_->epoch() != Epoch{datagram.repair_orders().epoch()}) return;
+      return store_worker_.take_orders(*metadata_.config(), datagram.repair_orders());
+    case pb::Datagram::KIND_NOT_SET:  // It is from a newer version.
+      return;
+  }
+}
+
+void Member::take_join_request(ServerId from, const pb::JoinRequest& request) {
+  require_sender(from == id_of(request.node_status().server()));
+  polls_.sight(request.node_status());
+  if (leader_) return leader_->take(from, request);
+  if (leader() != 0) redirect(from);
+}
+
+void Member::redirect(ServerId to) {
+  pb::Datagram datagram;
+  *datagram.mutable_redirect()->mutable_leader() = promise_.leader;
+  datagram.mutable_redirect()->set_epoch(session_->epoch().value);
+  context_.notify(to, datagram);
+}
+
+void Member::take_redirect(ServerId from, const pb::Redirect& redirect) {
+  const ServerId named = redirect.leader().server();
+  if (named == context_.self) return;
+  const bool is_later = !session_ || Epoch{redirect.epoch()} > session_->epoch();
+  if (in_open_epoch()) {
+    if (!is_later) return;
+    require_sender(is_known_peer(from));
+    context_.event("woke in a later epoch");
+    become_follower();
+    session_->close();
+  }
+  finder_.redirected(from, redirect.leader());
+  if (redirect.on_probation()) {
+    context_.net.overlay.test_links_for(health::kProbationTimeouts * context_.suspicion_timeout);
+  }
+
+  // A sponsor in this server's own epoch may just not have noticed yet that the leader is dead.
+  const bool left_out = leaderless_since_ && context_.now() - *leaderless_since_ > context_.suspicion_timeout;
+  if (from != named && !is_later && !left_out) return;
+  election_timer_.leader_heard(context_.now(), turn());
+  if (leader() == 0) blocked_reason_ = {"this server waits to be taken in by the leader"};
+
+  // A server that cannot write at all is told what it may delete.
+  const bool is_current = config_version(redirect.config()) >= config_version(*metadata_.config());
+  const bool is_from_leader = from == named && find_member(*metadata_.config(), from);
+  if (!disk_.is_fit() && redirect.has_config() && is_current && is_from_leader)
+    store_worker_.retain(redirect.config(), {});
+}
+
+void Member::take_transfer(ServerId from, const pb::LeadershipTransfer& transfer) {
+  const bool is_from_leader = session_ && session_->epoch() <= Epoch{transfer.epoch()} && session_->leader() == from;
+  if (!is_from_leader || !disk_.is_fit() || role_ == Role::leader) return;
+  if (std::exchange(last_transfer_, session_->epoch()) == session_->epoch()) return;
+  become_follower();
+  become_candidate(transfer.relief());
+}
+
+// No server can make another exit. That takes the server's own wish, or an operator's signature. Only a server that has
+// just started, and has never been taken in, gives up when the leader refuses it.
+void Member::take_decommission(const pb::Decommission& order) {
+  if (order.incarnation() != context_.incarnation) return;
+  const pb::Command& command = order.command();
+  const bool names_this_server =
+      (command.has_drain() ? command.drain() : command.remove()) == context_.options.self.name();
+  const auto& is_signed = context_.options.is_signed;
+  if (order.refused()) {
+    require_sender(!publisher_.draft().caught_up);
+  } else {
+    require_sender(asked_to_leave_ || (names_this_server && (!is_signed || is_signed(command))));
+  }
+  become_dismissed(order);
+}
+
+void Member::take_audit(ServerId from, pb::Audit audit) {
+  if (audit.stage() != pb::Audit::FIRST && audit.stage() != pb::Audit::APPEAL) {
+    if (leader_) leader_->take(from, std::move(audit));
+    return;
+  }
+  if (leader() == 0) return;
+  require_sender(is_known_peer(from) && from == (audit.stage() == pb::Audit::FIRST ? audit.subject() : leader()));
+  auditor_.check(std::move(audit), leader());
+}
+
+void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
+  if (command.has_trust_disks()) {
+    return context_.clock.after({}, [reply = trust_disks(), done = std::move(done)] { done(reply); });
+  }
+  asked_to_leave_ |= command.has_drain() && command.drain() == context_.options.self.name();
+  leader_client_.submit(std::move(command), leader(), std::move(done));
+}
+
+// The operator's word counts only while the pool waits for it. Given early, it would cover servers that start later.
+pb::Reply Member::trust_disks() {
+  pb::Reply reply;
+  if (leader() == 0 && blocked_reason_.awaits_operator) {
+    spdlog::warn("The operator vouches for the disks of the servers that are here");
+    operator_trusts_disks_ = true;
+    election_timer_.stand_at_once();
+    return reply;
+  }
+  reply.set_outcome(pb::Reply::REFUSED);
+  reply.set_message(leader() != 0 ? "the pool has a leader, and needs nobody's word"
+                                  : "that is not what the run waits for: " + blocked_reason_.why);
+  return reply;
+}
+
+// ---- Polls ----
+
+void Member::answer(const pb::Poll::Question& question, const Polls::Asking& asking, Polls::Reply reply) {
+  const bool willing = cast_vote(question, asking);
+  pb::Answers answers;
+  pb::NodeStatus& own = *answers.add_servers() = node_status();
+  own.set_willing(willing);
+  if (!willing && leader() != 0) *own.mutable_leader() = promise_.leader;
+  if (willing) {
+    list_slices(context_.store, question, own);
+    list_holdings(context_.store, question.holds(), own);
+  }
+  if (question.kind() == pb::Poll::INVENTORY) return reply(std::move(answers));
+
+  const pb::ClusterConfig& config = *metadata_.config();
+  if (config_version(config) > std::pair(question.config_epoch(), question.config_revision())) {
+    *answers.mutable_config() = config;
+  }
+  // A server that returns to a pool with a leader may ask again and again. It gets the commits when it joins.
+  const bool turned_away = question.kind() == pb::Poll::PRE_VOTE && own.has_leader();
+  if (!turned_away) metadata_.add_commits_after(question.history_ends(), *answers.mutable_commits());
+  if (!willing || question.kind() == pb::Poll::PRE_VOTE) return reply(std::move(answers));
+  if (question.cpu_probes()) reply = after_cpu_probe(context_, std::move(reply));
+  // A promise counts only once it is on the disk.
+  metadata_.save([reply = std::move(reply), answers = std::move(answers)] { reply(answers); });
+}
+
+// Carries out the vote, and returns whether it is a yes.
+bool Member::cast_vote(const pb::Poll::Question& question, const Polls::Asking& asking) {
+  const ServerId origin = question.origin().server();
+  // A campaign of this server's own that has been given up must not bind it.
+  if (origin == context_.self && (role_ == Role::follower || asking.caller != context_.self)) return false;
+  if (!is_known_peer(origin) || !is_known_peer(asking.caller)) return false;
+
+  VoterState voter{.can_take_part = disk_.is_fit() && role_ != Role::dismissed,
+                   .promised = metadata_.promised(),
+                   .ceiling = metadata_.epoch_ceiling(),
+                   .live_leader = leader()};
+  if (session_ && !session_->closed()) voter.following = {session_->epoch(), session_->leader(), session_->open()};
+  switch (decide_vote(voter, question)) {
+    case Vote::refuse:
+      return false;
+    case Vote::too_far_ahead:
+      context_.event("epoch too far ahead");
+      if (leader() == 0 && role_ == Role::follower) metadata_.promise(voter.ceiling);
+      return false;
+    case Vote::grant_pre_vote:
+      if (origin != context_.self) defer_to_candidate(question, asking.vouched);
+      return true;
+    case Vote::promise:
+      promise(question);
+      break;
+    case Vote::confirm:
+      break;
+  }
+  if (question.kind() == pb::Poll::PREPARE) {
+    promise_.vouched |= asking.vouched;
+    promise_.last_asked = context_.now();
+    finder_.promised_to(origin);
+    blocked_reason_ = {};
+  }
+  return true;
+}
+
+// A candidate that has heard from this server is as good as this one. Those far back defer to every candidate.
+void Member::defer_to_candidate(const pb::Poll::Question& question, bool vouched) {
+  const bool is_far_back = turn().is_far_back();
+  if (!vouched && !is_far_back) return;
+  context_.set_suspicion_timeout_ms(std::max(context_.suspicion_timeout_ms(), question.suspicion_timeout_ms()));
+  if (is_far_back) finder_.postpone_enquiries(2 * context_.suspicion_timeout);
+  election_timer_.candidate_heard(context_.now(), turn());
+  if (question.waiting().empty()) return;
+  blocked_reason_ = {
+      question.waiting(), {question.waiting_for().begin(), question.waiting_for().end()}, question.awaits_operator()};
+}
+
+void Member::promise(const pb::Poll::Question& question) {
+  const ServerId leader = question.origin().server();
+  if (leader != context_.self) become_follower();
+  former_leader_.reset();  // It refers to the session that is about to go.
   Session::Handlers handlers{[this] { accepted(); }, [this](const pb::Append& append) { committed(append); },
                              [this](pb::Report report) {
-                               if (leader_ && !stepping_down_) leader_->take(std::move(report));
+                               if (leader_) leader_->take(std::move(report));
                              },
                              [this](const std::exception_ptr& failure) { disk_failed(failure); }};
-  metadata_.promise(epoch);
+  metadata_.promise({question.epoch()});
   session_ =
       std::make_unique<Session>(Session::Parts{context_, metadata_, store_worker_, local_domain_, auditor_, step_pace_},
-                                epoch, leader, std::move(handlers));
+                                Epoch{question.epoch()}, leader, std::move(handlers));
+  promise_ = {.leader = question.origin()};
+  context_.set_suspicion_timeout_ms(question.suspicion_timeout_ms());
 }
 
+// ---- What the session and the disk report ----
+
 void Member::accepted() {
-  trusted_ |= vouched_;
+  log_is_current_ |= promise_.vouched;
   std::vector<EtcdCluster> seats = seats_of(*metadata_.config(), context_.self, context_.incarnation);
   if (seats == seats_) return;
   seats_ = std::move(seats);
@@ -173,16 +459,12 @@ void Member::accepted() {
 }
 
 void Member::committed(const pb::Append& append) {
-  if (!draft_view_.caught_up) context_.event("caught up");
-  trusted_ = draft_view_.caught_up = true;
-  trust_disks_ = false;
-  const pb::ClusterConfig& config = *(draft_view_.config = metadata_.config());
+  log_is_current_ = true;
+  operator_trusts_disks_ = false;
+  publisher_.take_commit({append.history_end()});
+  const pb::ClusterConfig& config = *metadata_.config();
   const RunId active = active_run(config).id();
-  draft_view_.config_received = metadata_.config_received();
-  draft_view_.histories = metadata_.histories();
-  // This server may know of a later commit, from an epoch that ended before a majority had it.
-  const History& history = draft_view_.histories[active] = metadata_.history().before({append.history_end()});
-  if (std::exchange(sighted_run_, active) != active) draft_view_.sightings.clear();
+  const History& history = publisher_.draft().histories.at(active);
   if (!history.empty()) retention_window_.shown(active, history.end() - 1, context_.now());
   store_worker_.retain(config, from_wire(append.stored()));
   if (append.has_stored() && append.stored().step() + 1 >= append.history_end()) session_->clear_blocked_reason();
@@ -202,80 +484,64 @@ void Member::store_worker_failed(const std::exception_ptr& failure) {
 }
 
 void Member::disk_failed(const std::exception_ptr& failure) {
-  if (!unfit_.empty()) return;
-  try {
-    std::rethrow_exception(failure);
-  } catch (const Error& error) {
-    unfit_ = fmt::format("its disk fails: {}", error.what());
-  }
-  spdlog::error("This server gives up its work, as {}", unfit_);
-  context_.event("disk failed");
-  const Duration unit = context_.options.timing.suspicion;
-  if (context_.now() - next_disk_test_ > 4 * kLongestDiskRest * unit) disk_rest_ = {};
-  disk_rest_ = std::clamp(2 * disk_rest_, kFirstDiskRest * unit, kLongestDiskRest * unit);
-  next_disk_test_ = context_.now() + disk_rest_;
-  step_down();
+  if (!disk_.is_fit() || role_ == Role::dismissed) return;
+  disk_.fail(failure);
+  become_follower();
   store_worker_.abandon();
   if (session_) session_->close();
-  say_join_request();
+  ask_to_join();  // That tells the leader at once.
 }
 
-void Member::test_disk() {
-  next_disk_test_ = context_.now() + kFirstDiskRest * context_.options.timing.suspicion;
-  store_worker_.test_disk([this](const std::exception_ptr& failure) {
-    if (failure || unfit_.empty()) return;
-    spdlog::info("The disk works again");
-    context_.event("disk recovered");
-    unfit_.clear();
-  });
+// ---- State ----
+
+ServerId Member::leader() const {
+  if (!session_ || session_->closed()) return 0;
+  if (session_->open()) return session_->leader();
+  // It has answered a prepare round, and waits for the first plan. Soon it asks the leader, which must then answer.
+  const Duration waited = context_.now() - promise_.last_asked;
+  const bool seems_gone =
+      waited > context_.suspicion_timeout && context_.net.overlay.health().is_suspect(session_->leader());
+  return seems_gone || waited >= election::kOpeningTimeouts * context_.suspicion_timeout ? 0 : session_->leader();
 }
 
-void Member::note_sighting() {
-  constexpr int kSightingsKept = 64;
-  const History& history = history_of(draft_view_.histories, sighted_run_);
-  std::vector<PoolView::Sighting>& sightings = draft_view_.sightings;
-  const Duration interval = context_.options.timing.retention / (4 * kSightingsKept);
-  if (history.empty() || (!sightings.empty() && draft_view_.last_heard < sightings.back().time + interval)) return;
-  if (sightings.size() >= kSightingsKept) sightings.erase(sightings.begin());
-  sightings.push_back({draft_view_.last_heard, history.end() - 1});
+Turn Member::turn() const {
+  return {*metadata_.config(), context_.self, finder_.leader_hint(), context_.suspicion_timeout};
+}
+
+pb::NodeStatus Member::node_status() const {
+  pb::NodeStatus status;
+  *status.mutable_server() = context_.options.self;
+  status.set_incarnation(context_.incarnation);
+  status.set_physics(known_answer());
+  status.set_promised(metadata_.promised().value);
+  *status.mutable_history_ends() = metadata_.history_ends();
+  *status.mutable_disk() = store_worker_.disk_report();
+  status.set_informed(metadata_.informed());
+  status.set_caught_up(log_is_current_);
+  status.set_unfit(disk_.why_unfit());
+  for (const ServerId peer : link_watch_.stalled_links()) status.add_stalled_links(peer);
+  status.set_force_speed(static_cast<float>(context_.straggler_detector.force_speed()));
+  status.set_seen_config_epoch(context_.options.seen_config.first);
+  status.set_seen_config_revision(context_.options.seen_config.second);
+  return status;
+}
+
+pb::JoinRequest Member::join_request() const {
+  pb::JoinRequest request;
+  *request.mutable_node_status() = node_status();
+  request.set_orphaned(!session_ || session_->closed());
+  return request;
 }
 
 void Member::publish() {
-  published_ = context_.now();
-  const bool open = session_ && session_->open();
-  if (!draft_view_.caught_up) draft_view_.config = metadata_.config();
-  draft_view_.leader = leader();
-  if (open) {
-    draft_view_.plan = session_->plan();
-    if (session_->confirmed()) draft_view_.last_heard = std::max(draft_view_.last_heard, session_->last_heard());
+  ViewPublisher::Status status{.leader = leader(), .blocked_reason = blocked_reason_};
+  if (in_open_epoch()) {
+    status.plan = session_->plan();
+    status.blocked_reason = session_->blocked_reason();
+    if (session_->confirmed()) status.last_heard = session_->last_heard();
   }
-  note_sighting();
-  draft_view_.selected = default_run(*draft_view_.config, draft_view_.histories).id();
-  const BlockedReason& blocked_reason = open ? session_->blocked_reason() : blocked_reason_;
-  draft_view_.waiting = unfit_.empty() ? blocked_reason.why : "this server has given up its work, as " + unfit_;
-  draft_view_.waiting_for = blocked_reason.servers;
-
-  const auto view = std::make_shared<const PoolView>(draft_view_);
-  {
-    const std::lock_guard lock(view_mutex_);
-    view_ = view;
-  }
-  if (context_.options.on_view) context_.options.on_view(view);
-}
-
-struct Node::Parts : Member {
-  using Member::Member;
-};
-
-Node::Node(Environment environment, NodeOptions options)
-    : parts_(std::make_unique<Parts>(environment, std::move(options))) {}
-
-Node::~Node() = default;
-
-std::shared_ptr<const PoolView> Node::view() const { return parts_->view(); }
-
-void Node::command(pb::Command command, std::function<void(pb::Reply)> done) {
-  parts_->command(std::move(command), std::move(done));
+  if (!disk_.is_fit()) status.blocked_reason.why = "this server has given up its work, as " + disk_.why_unfit();
+  publisher_.publish(std::move(status));
 }
 
 }  // namespace driftwell

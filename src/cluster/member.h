@@ -1,110 +1,122 @@
-// A server as a member of its pool: whom it follows, what it answers to polls, how it finds a leader or stands for
-// election when it has none, and what it shows to the rest of the server.
+// A server as a member of its pool. It owns the server's parts, checks who may send each message and passes it to the
+// right part, and moves the server between its roles. docs/protocol.md has the state diagram.
 #pragma once
 
 #include <memory>
-#include <mutex>
 
+#include "cluster/election/election_timer.h"
+#include "cluster/election/vote.h"
 #include "cluster/health/link_watch.h"
 #include "cluster/leader/leader.h"
 #include "cluster/server/auditor.h"
+#include "cluster/server/disk_fitness.h"
 #include "cluster/server/leader_client.h"
+#include "cluster/server/leader_finder.h"
+#include "cluster/server/view_publisher.h"
 
 namespace driftwell {
 
+// Used on the loop, except for `view`.
 class Member {
  public:
   Member(Environment environment, NodeOptions options);
 
-  std::shared_ptr<const PoolView> view() const;
+  std::shared_ptr<const PoolView> view() const { return publisher_.view(); }
   void command(pb::Command command, std::function<void(pb::Reply)> done);
 
  private:
-  // member.cpp: packets, the session, the view.
-  void take_channel_frame(const net::Arrival& arrival);
-  void receive(ServerId from, pb::Datagram datagram);
+  // In every role but the last, the server also works in the epoch that it has promised. That is its session.
+  enum class Role {
+    follower,   // It follows a leader, or looks for one.
+    candidate,  // It owns a campaign.
+    leader,     // It owns a Leader, which may itself be between two epochs.
+    dismissed,  // It has been told to leave, and ignores everything.
+  };
+  // The prepare round that began the session.
+  struct Promise {
+    pb::Contact leader;
+    Instant last_asked{};
+    bool vouched = false;  // The round began after this process did.
+  };
+
+  // Roles. Only these functions change `role_`.
+  void become_follower();
+  void become_candidate(const std::optional<pb::Relief>& inherited);
+  void become_leader(Campaign::Outcome won, const std::optional<pb::Relief>& inherited);
+  void become_dismissed(const pb::Decommission& order);
+  void take_defeat(Campaign::Outcome lost);
+  void check_invariants() const;
+
+  // Time.
   void tick();
-  void start_session(Epoch epoch, ServerId leader);
+  void seek_leader();
+  void ask_to_join();
+  void report_dead_voters();
+
+  // Messages.
+  void serve_peers();
+  bool is_known_peer(ServerId server) const;
+  void take_channel_frame(const net::Arrival& arrival);
+  void take_datagram(ServerId from, pb::Datagram datagram);
+  void take_join_request(ServerId from, const pb::JoinRequest& request);
+  void take_redirect(ServerId from, const pb::Redirect& redirect);
+  void take_transfer(ServerId from, const pb::LeadershipTransfer& transfer);
+  void take_decommission(const pb::Decommission& order);
+  void take_audit(ServerId from, pb::Audit audit);
+  void redirect(ServerId to);
+  pb::Reply trust_disks();
+
+  // Polls.
+  void answer(const pb::Poll::Question& question, const Polls::Asking& asking, Polls::Reply reply);
+  bool cast_vote(const pb::Poll::Question& question, const Polls::Asking& asking);
+  void defer_to_candidate(const pb::Poll::Question& question, bool vouched);
+  void promise(const pb::Poll::Question& question);
+
+  // What the session and the disk report.
   void accepted();
   void committed(const pb::Append& append);
-  void take(const pb::Decommission& decommission);
   void store_worker_failed(const std::exception_ptr& failure);
   void disk_failed(const std::exception_ptr& failure);
-  void test_disk();
-  void note_sighting();
-  void publish();
 
-  // member_elections.cpp.
+  // State.
+  bool in_open_epoch() const { return session_ && session_->open(); }
+  // The leader that this server believes to be alive, or 0.
   ServerId leader() const;
+  Turn turn() const;
   pb::NodeStatus node_status() const;
-  void answer(const pb::Poll::Question& question, bool vouched, Polls::Reply reply);
-  bool consents(const pb::Poll::Question& question, bool vouched);
-  void seek_leader();
-  int64_t place_in_line() const;
-  bool far_back() const;
-  Duration turn_to_stand() const;
-  void stand(const std::optional<pb::Relief>& inherited);
-  void succeed(ServerId from, const pb::LeadershipTransfer& transfer);
-  void lost(Campaign::Outcome outcome);
-  void step_down();
-
-  // member_greetings.cpp.
-  void say_join_request();
-  void send_join_request(ServerId to, net::SendOptions how);
-  void greet_leader();
-  std::vector<const pb::Server*> whom_to_ask();
-  Duration turn_to_greet() const;
-  void take(ServerId from, const pb::JoinRequest& join_request);
-  void redirect(ServerId to);
-  void take(ServerId from, const pb::Redirect& redirect);
+  pb::JoinRequest join_request() const;
+  void publish();
 
   Context context_;
   MetadataLog metadata_;
   StoreWorker store_worker_;
+  DiskFitness disk_{context_, store_worker_};
   LocalDomain local_domain_;
   Polls polls_;
-  LeaderClient leader_client_;
-  Auditor auditor_;
+  LeaderClient leader_client_{context_};
+  LeaderFinder finder_;
+  ElectionTimer election_timer_;
+  Auditor auditor_{context_, metadata_};
   StepPace step_pace_;
   LinkWatch link_watch_;
   RetentionWindow retention_window_{context_.options.timing.retention};
+  ViewPublisher publisher_{context_, metadata_};
+
+  Role role_ = Role::follower;
   std::unique_ptr<Session> session_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<Leader> leader_;
-  bool stepping_down_ = false;
+  std::unique_ptr<Leader> former_leader_;  // Stopped, but it may still be on the call stack.
 
-  Instant ticked_;
-  pb::Contact leader_contact_;
-  Instant polled_{};      // By the session's leader.
-  bool vouched_ = false;  // The session's prepare round began after this process did.
-  bool trusted_ = false;  // Its journal has been brought up to date since it started.
-  bool trust_disks_ = false;
-  Epoch succeeded_in_;       // A transfer comes in several copies, and only the first counts.
-  Instant retired_until_{};  // It gave up the lead, and lets others take it.
-  bool dismissed_ = false;
-  std::vector<EtcdCluster> seats_;
-
-  // While there is no leader:
+  Promise promise_;
+  Epoch last_transfer_;  // A transfer comes in several copies, and only the first counts.
   std::optional<Instant> leaderless_since_;
-  Instant next_join_request_{};
-  Instant next_campaign_{};
-  Instant latest_campaign_{};
-  ServerId leader_hint_ = 0;
-  ServerId sponsor_ = 0;  // It forwards this server's join requests to the leader.
-  Instant next_enquiry_{};
-  size_t join_requests_ = context_.random() % 4096;
-  BlockedReason blocked_reason_;
-
-  // While the disk fails:
-  std::string unfit_;
-  Duration disk_rest_{};
-  Instant next_disk_test_{};
-
-  PoolView draft_view_;
-  RunId sighted_run_ = 0;
-  Instant published_{};
-  mutable std::mutex view_mutex_;
-  std::shared_ptr<const PoolView> view_;
+  BlockedReason blocked_reason_{"this server is looking for the pool's leader"};
+  bool log_is_current_ = false;  // A leader has brought its metadata log up to date since it started.
+  bool operator_trusts_disks_ = false;
+  bool asked_to_leave_ = false;
+  std::vector<EtcdCluster> seats_;
+  Instant ticked_ = context_.now();
 };
 
 }  // namespace driftwell

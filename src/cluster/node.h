@@ -15,6 +15,8 @@
 
 namespace driftwell {
 
+class Member;
+
 struct Environment {
   Clock& clock;
   Executor& executor;
@@ -56,6 +58,9 @@ struct NodeOptions {
   std::function<std::string(const pb::Server&, const pb::ClusterConfig&)> admit;
   // Run by the leader once on every command but a request for the status. If it is unset, all are allowed.
   std::function<CommandVerdict(const pb::Command&, ServerId sender, const pb::ClusterConfig&)> authorize;
+  // Whether an operator has signed the command, at any time. A server asks this before it obeys an order to leave. If
+  // it is unset, every command counts as signed.
+  std::function<bool(const pb::Command&)> is_signed;
 
   // All of these run on the loop, and may be unset.
   std::function<void(std::shared_ptr<const PoolView>)> on_view;
@@ -79,8 +84,7 @@ class Node {
   void command(pb::Command command, std::function<void(pb::Reply)> done);
 
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  std::unique_ptr<Member> member_;
 };
 
 // What a stopped server's disk says. For tools that work on folders, and for founding a pool.

@@ -220,7 +220,8 @@ Handle TreeReduce::run(pb::Method method, Bytes question, const TreeTargets& tar
 
   TreeTask task{.question = share(std::move(question)),
                 .task = own != targets.end() ? own->second.task : Bytes(),
-                .deadline = overlay_.clock().now() + options.call.timeout};
+                .deadline = overlay_.clock().now() + options.call.timeout,
+                .caller = overlay_.self()};
   const auto reduction = std::make_shared<Reduction>(
       *this, method, std::move(task), options, [left_out, done = std::move(done)](TreeResult result) {
         result.unasked.insert(result.unasked.end(), left_out.begin(), left_out.end());
@@ -240,7 +241,8 @@ void TreeReduce::take_request(pb::Method method, const Request& request, const R
   const Duration left = request.deadline - overlay_.clock().now();
   TreeTask task{.question = share(std::move(*tree.mutable_question())),
                 .task = tree.nodes(0).task(),
-                .deadline = request.deadline - left / kTreeLevelsPerDeadline};
+                .deadline = request.deadline - left / kTreeLevelsPerDeadline,
+                .caller = request.from};
   const TreeOptions options{
       .call = {.lane = request.lane,
                .max_silence = std::chrono::milliseconds(tree.max_silence_ms()),

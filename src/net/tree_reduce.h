@@ -18,6 +18,7 @@ struct TreeTask {
   Bytes task;
   Instant deadline{};
   std::shared_ptr<Cancellation> cancellation;
+  ServerId caller = 0;  // The server above this one in the tree. The origin is its own caller.
 };
 
 // Both functions run on the loop and must not block. They may hand their work to another thread, and respond from

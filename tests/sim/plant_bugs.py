@@ -45,7 +45,7 @@ BUGS = {
     ],
     "uncommitted-step-shown": [
         ("cluster/member.cpp", "void Member::accepted() {",
-         "void Member::accepted() { if (draft_view_.caught_up) { draft_view_.histories = metadata_.histories(); publish(); }"),
+         "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(metadata_.history().end()); publish(); }"),
     ],
     "pins-ignored": [("cluster/state/holds.cpp", "holds()) retention.runs[", "holds()) if (hold.reason() != pb::Hold::PIN) retention.runs[")],
     "plan-for-an-earlier-incarnation": [

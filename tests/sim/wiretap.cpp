@@ -35,6 +35,8 @@ Body parse_call(const pb::RpcFrame& rpc, const Bytes& bytes, bool innermost) {
               packet.body = share(changed.SerializeAsString());
             }};
   }
+  if (rpc.method() == pb::METHOD_COMMAND) return {parse_as<pb::Request>(bytes), replace_body};
+  if (rpc.method() == pb::METHOD_FAILURE_REPORT) return {parse_as<pb::FailureReport>(bytes), replace_body};
   if (rpc.kind() != pb::RpcFrame::RESPONSE) return {};
   ByteReader reader(bytes);
   const Bytes head(reader.get_bytes());

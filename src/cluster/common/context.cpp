@@ -42,23 +42,6 @@ std::vector<net::Member> members_of(const pb::ClusterConfig& config) {
 
 void Context::meet(const pb::Contact& contact) { net.overlay.set_address(contact.server(), contact.address()); }
 
-void Context::sight(const pb::NodeStatus& node_status) {
-  const pb::Contact contact = contact_of(node_status.server());
-  meet(contact);
-  last_seens[contact.server()] = {contact, node_status.incarnation(), now()};
-}
-
-void Context::adopt(const pb::ClusterConfig& config) {
-  if (std::exchange(adopted_, config_version(config)) == config_version(config)) return;
-  for (const pb::MemberEntry& member : config.members()) {
-    // An address that has not changed here may be older than one that the server has given itself.
-    const pb::Contact contact = contact_of(member.server());
-    if (std::exchange(adopted_addresses_[contact.server()], contact.address()) != contact.address()) meet(contact);
-  }
-  net.overlay.set_founding(config.founding());
-  net.overlay.set_members(members_of(config));
-}
-
 void Context::notify(ServerId to, const pb::Datagram& datagram, Lane lane, net::SendOptions how) {
   pb::Frame frame;
   frame.set_datagram(true);

@@ -2,10 +2,8 @@
 #pragma once
 
 #include <exception>
-#include <map>
 #include <memory>
 #include <random>
-#include <unordered_map>
 #include <utility>
 
 #include "cluster/common/stragglers.h"
@@ -19,13 +17,7 @@ namespace driftwell {
 struct BlockedReason {
   std::string why;
   std::vector<std::string> servers;
-};
-
-// What a server last said of itself, and when.
-struct LastSeen {
-  pb::Contact contact;
-  uint64_t incarnation = 0;
-  Instant at{};
+  bool awaits_operator = false;  // A majority is here, and only the operator's word on its disks is lacking.
 };
 
 struct Context : Environment {
@@ -35,9 +27,6 @@ struct Context : Environment {
   void event(const char* name) const;
   pb::Contact contact() const;
   void meet(const pb::Contact& contact);
-  void sight(const pb::NodeStatus& node_status);
-  // Tells the network layer of this configuration's members, unless it knows them already.
-  void adopt(const pb::ClusterConfig& config);
 
   // Sends a datagram, which may be lost. One to this server itself arrives later, like any other.
   void notify(ServerId to, const pb::Datagram& datagram, Lane lane = Lane::control, net::SendOptions how = {});
@@ -57,11 +46,6 @@ struct Context : Environment {
   const uint64_t incarnation;
   Duration suspicion_timeout;  // How long a silent server is waited for.
   StragglerDetector straggler_detector;
-  std::map<ServerId, LastSeen> last_seens;
-
- private:
-  ConfigVersion adopted_;
-  std::unordered_map<ServerId, std::string> adopted_addresses_;
 };
 
 // Where to start when telling a server of the commits that it lacks: its last few may have been replaced.

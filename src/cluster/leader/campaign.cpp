@@ -10,11 +10,7 @@
 namespace driftwell {
 namespace {
 
-constexpr const char* kAskForWord = "vouch for the disks with `driftwell trust-disks`";
-
 constexpr int kMaxPolls = 8;
-// An address that a server gave this recently outranks the one in the cluster configuration.
-constexpr Duration kFreshLastSeen = std::chrono::seconds(10);
 
 Epoch epoch_after(Epoch epoch, uint64_t random) {
   return {((epoch.value >> kEpochRandomBits) + 1) << kEpochRandomBits | random >> (64 - kEpochRandomBits)};
@@ -63,8 +59,6 @@ Participants willing_servers(const Context& context, const pb::ClusterConfig& co
   return participants;
 }
 
-bool awaits_word(const BlockedReason& blocked_reason) { return blocked_reason.why.ends_with(kAskForWord); }
-
 Campaign::Campaign(Context& context, MetadataLog& metadata, Polls& polls, Options campaign_options,
                    std::function<void(Outcome)> done)
     : context_(context),
@@ -91,18 +85,11 @@ void Campaign::read_register() {
 PollTargets Campaign::targets() const {
   PollTargets targets;
   for (const pb::MemberEntry& member : metadata_.config()->members()) {
-    targets[id_of(member.server())].contact = contact_of(member.server());
+    targets[id_of(member.server())] = polls_.target_for(id_of(member.server()), contact_of(member.server()));
   }
-  for (const ServerId newcomer : campaign_options_.newcomers) targets[newcomer];
-  for (auto& [id, target] : targets) {
-    target.suspected = campaign_options_.suspected.contains(id);
-    const auto last_seen = context_.last_seens.find(id);
-    if (last_seen == context_.last_seens.end()) continue;
-    target.incarnation = last_seen->second.incarnation;
-    if (target.contact.server() == 0 || context_.now() - last_seen->second.at < kFreshLastSeen) {
-      target.contact = last_seen->second.contact;
-    }
-  }
+  for (const ServerId newcomer : campaign_options_.newcomers)
+    targets.try_emplace(newcomer, polls_.target_for(newcomer));
+  for (auto& [id, target] : targets) target.suspected = campaign_options_.suspected.contains(id);
   return targets;
 }
 
@@ -114,6 +101,7 @@ void Campaign::ask(pb::Poll::Kind kind) {
   question.set_pre_voted(!campaign_options_.incumbent);
   question.set_cpu_probes(std::exchange(campaign_options_.cpu_probes, false));
   question.set_waiting(campaign_options_.blocked_reason.why);
+  question.set_awaits_operator(campaign_options_.blocked_reason.awaits_operator);
   question.mutable_waiting_for()->Add(campaign_options_.blocked_reason.servers.begin(),
                                       campaign_options_.blocked_reason.servers.end());
   if (const pb::Run& run = active_run(*metadata_.config()); kind == pb::Poll::PREPARE && run.id() != 0) {
@@ -183,19 +171,24 @@ bool Campaign::worth_another_try(const pb::Poll::Question& question, const pb::A
 }
 
 // The others may have been a moment behind in missing the leader. The next pre-vote need not wait for the silent again.
-void Campaign::sound_again_or_lose(const pb::Poll::Question& question, const pb::Answers& answers,
-                                   const Participants& willing) {
+void Campaign::pre_vote_again_or_lose(const pb::Poll::Question& question, const pb::Answers& answers,
+                                      const Participants& willing) {
   const size_t doubted = campaign_options_.suspected.size();
   note_doubts(answers, true);
   const bool waited = question.fast() && campaign_options_.suspected.size() > doubted;
-  waited && --polls_left_ > kMaxPolls / 2 ? ask(pb::Poll::PRE_VOTE) : lose(answers, willing);
+  if (waited && --polls_left_ > kMaxPolls / 2) return ask(pb::Poll::PRE_VOTE);
+  lose(answers, willing);
 }
 
 void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   const pb::Poll::Kind kind = question.kind();
+  const Epoch ceiling = metadata_.epoch_ceiling();
+  if (Epoch{answers.config().epoch()} >= ceiling) answers.clear_config();
   bool outbid = false;
   for (const pb::NodeStatus& node_status : answers.servers()) {
-    context_.sight(node_status);
+    polls_.sight(node_status);
+    // A server that has been led to promise too much stays out, and must not drag the others after it.
+    if (Epoch{node_status.promised()} >= ceiling) continue;
     campaign_options_.above = std::max(campaign_options_.above, Epoch{node_status.promised()});
     outbid |= Epoch{node_status.promised()} > epoch_ && !node_status.has_leader();
   }
@@ -208,7 +201,7 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   // without a pause.
   if (kind == pb::Poll::PRE_VOTE && names_a_leader(answers)) {
     const Participants willing = willing_servers(context_, *metadata_.config(), answers);
-    if (!has_quorum(willing)) return sound_again_or_lose(question, answers, willing);
+    if (!has_quorum(willing)) return pre_vote_again_or_lose(question, answers, willing);
   }
 
   const auto asked_config_version = std::pair(question.config_epoch(), question.config_revision());
@@ -236,9 +229,9 @@ void Campaign::lose(const pb::Answers& answers, const Participants& present) {
   Outcome outcome;
   for (const pb::NodeStatus& node_status : answers.servers()) {
     if (!node_status.has_leader() || node_status.leader().server() == context_.self) continue;
-    if (context_.net.overlay.is_connected(outcome.backup)) break;
+    if (context_.net.overlay.is_connected(outcome.informant)) break;
     outcome.leader = node_status.leader();
-    outcome.backup = id_of(node_status.server());
+    outcome.informant = id_of(node_status.server());
   }
   const pb::ClusterConfig& config = *metadata_.config();
   for (const pb::MemberEntry& member : config.members()) {
@@ -247,9 +240,11 @@ void Campaign::lose(const pb::Answers& answers, const Participants& present) {
   const size_t here = config.members().size() - outcome.blocked_reason.servers.size();
   if (is_majority(config, ids_of(present))) {
     context_.event("waited for servers after an outage");
-    outcome.blocked_reason.why =
-        fmt::format("{} of {} servers are back, too few to rule out that old disks hide a commit; wait for more, or {}",
-                    here, config.members().size(), kAskForWord);
+    outcome.blocked_reason.why = fmt::format(
+        "{} of {} servers are back, too few to rule out that old disks hide a commit; wait for more, or vouch "
+        "for the disks with `driftwell trust-disks`",
+        here, config.members().size());
+    outcome.blocked_reason.awaits_operator = true;
   } else {
     context_.event("no majority");
     outcome.blocked_reason.why =

@@ -1,5 +1,5 @@
 // Wins a new epoch: a prepare round in which a majority promises to ignore earlier epochs, and says what it knows and
-// holds. A server that does not lead yet sounds the others out first, so that one which is cut off disturbs nobody.
+// holds. A server that does not lead yet holds a pre-vote first, so that one which is cut off disturbs nobody.
 #pragma once
 
 #include <optional>
@@ -20,14 +20,11 @@ pb::Poll::Question question_from(const Context& context, const MetadataLog& meta
 // The answers of those who are willing and may take part.
 Participants willing_servers(const Context& context, const pb::ClusterConfig& config, const pb::Answers& answers);
 
-// Whether a majority is here, and only the operator's word on its disks is lacking.
-bool awaits_word(const BlockedReason& blocked_reason);
-
 class Campaign {
  public:
   struct Options {
     bool incumbent = false;
-    bool successor = false;  // The leader has asked it to take over, so it need not sound anyone.
+    bool successor = false;  // The leader has asked it to take over, so it needs no pre-vote.
     bool trust_disks = false;
     bool cpu_probes = false;       // The first prepare round has every server measure its speed.
     Epoch above;                   // The latest that anyone is known to have promised.
@@ -45,7 +42,7 @@ class Campaign {
     BlockedReason blocked_reason;
     bool yielded = false;  // Another has been asked to lead.
     std::optional<pb::Contact> leader;
-    ServerId backup = 0;  // Of that leader.
+    ServerId informant = 0;  // Who has named that leader.
   };
   // `done` runs once, later, and may destroy the campaign.
   Campaign(Context& context, MetadataLog& metadata, Polls& polls, Options campaign_options,
@@ -58,7 +55,8 @@ class Campaign {
   void weigh(const pb::Poll::Question& question, pb::Answers answers);
   void note_doubts(const pb::Answers& answers, bool has_quorum);
   bool worth_another_try(const pb::Poll::Question& question, const pb::Answers& answers);
-  void sound_again_or_lose(const pb::Poll::Question& question, const pb::Answers& answers, const Participants& willing);
+  void pre_vote_again_or_lose(const pb::Poll::Question& question, const pb::Answers& answers,
+                              const Participants& willing);
   bool learn(pb::Answers& answers);
   bool has_quorum(const Participants& present) const;
   bool has_newest_step(const Participants& present) const;

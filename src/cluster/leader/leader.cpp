@@ -55,10 +55,11 @@ Participants Leader::choose_worker_set(Participants present, RecoveryPoint& reco
 }
 
 void Leader::open(Campaign::Outcome won) {
+  DW_CHECK(stage_ == Stage::preparing && !leader_epoch_);
   campaign_.reset();
   if (const bool retires = won.yielded; !won.won) return resign(std::move(won), retires);
   epoch_ = won.epoch;
-  ending_ = false;
+  stage_ = Stage::planning;
   for (auto& [id, node_status] : won.present) {
     disks_.take(node_status.disk());
     if (node_status.disk().refuses_writes()) node_status.clear_slices();  // An owner must be able to write.
@@ -99,11 +100,13 @@ void Leader::open(Campaign::Outcome won) {
                                         : Planner::idle(worker_set, *previous);
       },
       leader_epoch_->lifetime.guard([this, planned](const std::exception_ptr& failure) {
-        if (!ending_) failure ? parts_.session->fail(failure) : announce(std::move(*planned));
+        if (in_epoch()) failure ? parts_.session->fail(failure) : announce(std::move(*planned));
       }));
 }
 
 void Leader::announce(Planned planned) {
+  DW_CHECK(stage_ == Stage::planning);
+  stage_ = Stage::running;
   LeaderEpoch& leader_epoch = *leader_epoch_;
   Session& session = *parts_.session;
   const RecoveryPoint& recovery_point = leader_epoch.recovery_point;
@@ -154,45 +157,54 @@ void Leader::announce(Planned planned) {
 
 void Leader::reopen(const std::string& why, const std::set<ServerId>& suspected) {
   suspected_.insert(suspected.begin(), suspected.end());
-  if (std::exchange(ending_, true)) return;
+  if (!in_epoch()) return;
+  stage_ = Stage::ending;
   spdlog::info("Epoch {:x} ends: {}", epoch_.value, why);
   context_.event("epoch reopened");
   if (const auto relief = health_.own_lab_at_fault();
       relief && transfer_leadership(*relief, leader_epoch_->participants, epoch_)) {
     return resign({}, true);
   }
-  // Parts of the leader's epoch state may be further up the stack.
-  context_.clock.after({}, lifetime_.guard([this] {
-    if (!leader_epoch_) return;
-    if (leader_epoch_->coordinator) last_plan_ = leader_epoch_->coordinator->latest().plan;
-    Campaign::Options campaign_options{
-        .incumbent = true, .cpu_probes = leader_epoch_->held_up, .above = highest_promise_};
-    campaign_options.yields = [this](const Participants& present, Epoch epoch) {
-      const std::optional<pb::Relief> relief = health_.own_lab_at_fault(present);
-      return relief && transfer_leadership(*relief, present, epoch);
-    };
-    campaign_options.suspected = std::exchange(suspected_, {});
-    for (const pb::MemberEntry& member : config().members()) {
-      const ServerId id = id_of(member.server());
-      if (!leader_epoch_->participants.contains(id) && !pending_joins_.contains(id))
-        campaign_options.suspected.insert(id);
-    }
-    campaign_options.newcomers = ids_of(leader_epoch_->participants);
-    campaign_options.newcomers.merge(std::exchange(pending_joins_, {}));
+  context_.clock.after({}, lifetime_.guard([this] { prepare_next_epoch(); }));
+}
 
-    leader_epoch_.reset();
-    campaign_ = std::make_unique<Campaign>(context_, parts_.metadata, parts_.polls, std::move(campaign_options),
-                                           [this](Campaign::Outcome outcome) { open(std::move(outcome)); });
-  }));
+void Leader::prepare_next_epoch() {
+  if (stage_ == Stage::stopped) return;
+  DW_CHECK(stage_ == Stage::ending);
+  stage_ = Stage::preparing;
+  if (leader_epoch_->coordinator) last_plan_ = leader_epoch_->coordinator->latest().plan;
+  Campaign::Options campaign_options{
+      .incumbent = true, .cpu_probes = leader_epoch_->held_up, .above = highest_promise_};
+  campaign_options.yields = [this](const Participants& present, Epoch epoch) {
+    const std::optional<pb::Relief> relief = health_.own_lab_at_fault(present);
+    return relief && transfer_leadership(*relief, present, epoch);
+  };
+  campaign_options.suspected = std::exchange(suspected_, {});
+  for (const pb::MemberEntry& member : config().members()) {
+    const ServerId id = id_of(member.server());
+    if (!leader_epoch_->participants.contains(id) && !pending_joins_.contains(id))
+      campaign_options.suspected.insert(id);
+  }
+  campaign_options.newcomers = ids_of(leader_epoch_->participants);
+  campaign_options.newcomers.merge(std::exchange(pending_joins_, {}));
+
+  leader_epoch_.reset();
+  campaign_ = std::make_unique<Campaign>(context_, parts_.metadata, parts_.polls, std::move(campaign_options),
+                                         [this](Campaign::Outcome outcome) { open(std::move(outcome)); });
+}
+
+void Leader::stop() {
+  stage_ = Stage::stopped;
+  campaign_.reset();
+  for (const auto& [id, responder] : std::exchange(responders_, {})) responder.refuse("it no longer leads");
 }
 
 void Leader::resign(Campaign::Outcome lost, bool retires) {
-  ending_ = true;
-  parts_.resign(std::move(lost), retires);
+  if (stage_ != Stage::stopped) parts_.resign(std::move(lost), retires);
 }
 
 void Leader::take(ServerId from, const pb::FailureReport& failure_report) {
-  if (ending_ || Epoch{failure_report.epoch()} != epoch_ || !participant(from)) return;
+  if (!in_epoch() || Epoch{failure_report.epoch()} != epoch_ || !participant(from)) return;
   const auto name = [&](ServerId id) { return participant(id)->server().name(); };
   if (failure_report.has_voter_died()) {
     if (leader_epoch_->committer) leader_epoch_->committer->voter_died(from, failure_report.voter_died());
@@ -209,7 +221,7 @@ void Leader::take(ServerId from, const pb::FailureReport& failure_report) {
 }
 
 void Leader::take(ServerId from, pb::Delays delays) {
-  if (ending_ || Epoch{delays.epoch()} != epoch_ || !participant(from)) return;
+  if (!in_epoch() || Epoch{delays.epoch()} != epoch_ || !participant(from)) return;
   const auto is_irrelevant = [&](ServerId id) { return id == from || !participant(id); };
   auto& slow = *delays.mutable_slow();
   slow.erase(std::remove_if(slow.begin(), slow.end(), is_irrelevant), slow.end());
@@ -269,7 +281,7 @@ bool Leader::transfer_leadership(const pb::Relief& relief, const Participants& p
 }
 
 void Leader::take(pb::Report report) {
-  if (ending_ || !leader_epoch_->replicator) return;
+  if (stage_ != Stage::running) return;
   if (report.has_acked()) {
     for (const pb::DiskReport& disk : report.acked().disks()) disks_.take(disk);
     leader_epoch_->replicator->acked(report.acked().number());
@@ -299,7 +311,7 @@ bool Leader::steps_under_way() const {
 void Leader::review_epoch() {
   LeaderEpoch& leader_epoch = *leader_epoch_;
   StepCoordinator* coordinator = leader_epoch.coordinator.get();
-  if (ending_ || !leader_epoch.replicator || !leader_epoch.replicator->committed_plan()) return;
+  if (stage_ != Stage::running || !leader_epoch.replicator->committed_plan()) return;
   if (leader_epoch.replicator->idle() && active_run(config()).id() != leader_epoch.replicator->opening_run()) {
     return reopen("there is a new run");
   }
@@ -381,9 +393,9 @@ void Leader::overflow(ServerId server, uint64_t count) {
 }
 
 void Leader::tick(bool was_paused) {
-  if (ending_ || !leader_epoch_->replicator) return;
+  if (stage_ != Stage::running) return;
   review_health();
-  if (ending_) return;
+  if (!in_epoch()) return;
   leader_epoch_->committer->tick();
   if (context_.now() >= next_disk_review_) review_disks(leader_epoch_->participants);
   if (leader_epoch_->coordinator) leader_epoch_->coordinator->wait_for_room(disks_.outlook().full);
@@ -394,7 +406,7 @@ void Leader::tick(bool was_paused) {
   review_epoch();
 
   StepCoordinator* coordinator = leader_epoch_->coordinator.get();
-  if (!coordinator || ending_) return;
+  if (!coordinator || !in_epoch()) return;
   review_own_speed();
   coordinator->proceed();
   review_stragglers();

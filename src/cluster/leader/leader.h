@@ -35,17 +35,26 @@ class Leader {
   void take(ServerId from, const pb::JoinRequest& join_request);
   void take(ServerId from, const pb::FailureReport& failure_report);
   void take(ServerId from, pb::Delays delays);
-  void take(const pb::Request& request);
+  void take(const pb::Request& request, const net::Responder& responder);
   void take(pb::Report report);
   // A dispute about some forces, or the verdict on it.
-  void take(pb::Audit audit);
+  void take(ServerId from, pb::Audit audit);
   void tick(bool was_paused);
+  // From now on it does nothing. Commands that it has not answered are turned away, so that they go to the next leader.
+  void stop();
 
  private:
   // In units of the suspicion timeout. A new leader waits as long, so that the run advances even if all voters are
   // slow.
   static constexpr int kCpuProbeRest = 4;
 
+  enum class Stage {
+    preparing,  // A prepare round for the next epoch is under way.
+    planning,   // The epoch has been won, and its first plan is being made.
+    running,
+    ending,  // The epoch is over. Its state goes once none of it is on the call stack.
+    stopped,
+  };
   // What lasts for one epoch. The step coordinator is absent while there is nothing to compute.
   struct LeaderEpoch {
     Participants participants;
@@ -67,6 +76,7 @@ class Leader {
   };
   struct Departure {
     uint64_t incarnation = 0;
+    pb::Command order;  // The server checks its signature before it exits.
     bool for_good = false;
     bool force = false;   // An absent server goes even if it may have the last copy of something.
     bool copied = false;  // Others have all that it stores.
@@ -79,6 +89,7 @@ class Leader {
   void announce(Planned planned);
   void reopen(const std::string& why, const std::set<ServerId>& suspected = {});
   bool transfer_leadership(const pb::Relief& relief, const Participants& participants, Epoch epoch);
+  void prepare_next_epoch();
   void review_health();
   void resign(Campaign::Outcome lost, bool retires);
   void committed();
@@ -87,6 +98,7 @@ class Leader {
   void review_disks(const Participants& participants);
   void review_stragglers();
   void overflow(ServerId server, uint64_t count);
+  bool in_epoch() const { return stage_ == Stage::planning || stage_ == Stage::running; }
   bool stepping() const;
   bool steps_under_way() const;
 
@@ -108,14 +120,14 @@ class Leader {
   void dismiss_departed();
   void hand_over();
   void dismiss(ServerId server, const Departure& departure);
-  void dismiss(ServerId server, uint64_t incarnation, bool refused, const std::string& why);
+  void turn_away(ServerId server, uint64_t incarnation, const std::string& why);
 
   // leader_commands.cpp.
   bool authorize(const pb::Request& request);
   void carry_out(const pb::Request& request);
   pb::Reply amend(const pb::Command& command);
   pb::Reply amend_run(const pb::Command& command);
-  pb::Reply send_away(const std::string& name, bool for_good, bool force);
+  pb::Reply send_away(const pb::Command& order);
   void refuse_departure(ServerId server, const std::string& why);
   void confirm(const pb::Request& request);
   void respond(const pb::Request& request, pb::Reply reply);
@@ -131,7 +143,7 @@ class Leader {
   Instant next_cpu_probe_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<LeaderEpoch> leader_epoch_;
-  bool ending_ = false;  // The epoch is over, and its leader's epoch state is about to go.
+  Stage stage_ = Stage::preparing;
 
   std::shared_ptr<const Plan> last_plan_;
   Epoch epoch_;
@@ -147,7 +159,9 @@ class Leader {
   int statuses_ = 0;
   std::map<uint64_t, pb::Request> requests_;
   std::map<uint64_t, CommandVerdict> verdicts_;  // Of those requests that have been carried out in some epoch.
-  std::deque<pb::Response> responses_;           // The last few, for requests that come again.
+  std::map<uint64_t, net::Responder> responders_;
+  // The third server to which each dispute was sent, by its subject, its auditor and its step.
+  std::map<std::tuple<ServerId, ServerId, uint64_t>, ServerId> appeals_;
   Lifetime lifetime_;
 };
 

@@ -13,7 +13,6 @@ namespace driftwell {
 namespace {
 
 constexpr size_t kMaxRequests = 256;
-constexpr size_t kResponsesKept = 256;
 constexpr size_t kMaxConfigBytes = 4 << 20;
 
 void describe_work(const Planned& planned, std::map<ServerId, pb::ServerStatus>& servers) {
@@ -42,19 +41,15 @@ void describe_work(const Planned& planned, std::map<ServerId, pb::ServerStatus>&
 
 }  // namespace
 
-void Leader::take(const pb::Request& request) {
-  const auto is_answer = [&](const pb::Response& response) { return response.id() == request.id(); };
-  if (const auto old = std::find_if(responses_.begin(), responses_.end(), is_answer); old != responses_.end()) {
-    return respond(request, old->reply());
-  }
-  const bool in_leader_epoch = !ending_ && leader_epoch_->replicator;
+void Leader::take(const pb::Request& request, const net::Responder& responder) {
+  const bool is_running = stage_ == Stage::running;
   if (request.command().has_status()) {
-    if (in_leader_epoch && leader_epoch_->replicator->committed_plan() && has_time_for_status())
-      respond(request, status());
-  } else if (requests_.size() < kMaxRequests && requests_.try_emplace(request.id(), request).second &&
-             in_leader_epoch) {
-    carry_out(request);
+    const bool can_answer = is_running && leader_epoch_->replicator->committed_plan() && has_time_for_status();
+    return can_answer ? responder.respond(share(status().SerializeAsString())) : responder.refuse("it is busy");
   }
+  if (requests_.size() >= kMaxRequests) return responder.refuse("it has too many commands to carry out");
+  responders_[request.id()] = responder;
+  if (requests_.try_emplace(request.id(), request).second && is_running) carry_out(request);
 }
 
 // Each status describes every server. When 600 servers asked at once, the leader fell silent and was replaced.
@@ -110,15 +105,10 @@ void Leader::confirm(const pb::Request& request) {
 }
 
 void Leader::respond(const pb::Request& request, pb::Reply reply) {
-  pb::Datagram datagram;
-  datagram.mutable_response()->set_id(request.id());
-  *datagram.mutable_response()->mutable_reply() = std::move(reply);
-  const ServerId asker = request.from().server();
-  context_.notify(asker, datagram);
-  verdicts_.erase(request.id());
-  if (requests_.erase(request.id()) == 0) return;
-  responses_.push_back(datagram.response());
-  if (responses_.size() > kResponsesKept) responses_.pop_front();
+  const uint64_t id = request.id();
+  if (const auto responder = responders_.extract(id)) responder.mapped().respond(share(reply.SerializeAsString()));
+  verdicts_.erase(id);
+  requests_.erase(id);
 }
 
 pb::Reply Leader::amend(const pb::Command& command) {
@@ -147,9 +137,8 @@ pb::Reply Leader::amend(const pb::Command& command) {
       if (command.run() == 0) return refuse("name the run to delete");
       return delete_run(replicator.amend(), inputs.histories, command.run());
     case pb::Command::kDrain:
-      return send_away(command.drain(), false, false);
     case pb::Command::kRemove:
-      return send_away(command.remove(), true, command.force());
+      return send_away(command);
     case pb::Command::kNote:
       if (!command.note().has_value()) {
         replicator.amend().mutable_notes()->erase(command.note().key());
@@ -198,10 +187,14 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
   return accept();
 }
 
-pb::Reply Leader::send_away(const std::string& name, bool for_good, bool force) {
+pb::Reply Leader::send_away(const pb::Command& order) {
+  const bool for_good = order.has_remove();
+  const bool force = for_good && order.force();
+  const std::string& name = for_good ? order.remove() : order.drain();
   const ServerId id = server_id(name);
   const auto depart = [&] {
     Departure& departure = departing_[id];
+    if (order.has_signed_request() || !departure.order.has_signed_request()) departure.order = order;
     departure.copied &= departure.for_good || !for_good;
     departure.for_good |= for_good;
     departure.force |= force;

@@ -26,7 +26,7 @@ bool Leader::unfit_to_vote(ServerId server) const {
 }
 
 // Its own account must agree with the balancer's, to which a leader's other duties look like slowness. By now it may
-// have no work left to judge itself by, so it CPU probes its share of a core.
+// have no work left to judge itself by, so it measures its share of a core.
 void Leader::review_own_speed() {
   if (!stepping() || context_.now() < next_cpu_probe_ ||
       !leader_epoch_->coordinator->latest().very_slow.contains(context_.self)) {
@@ -36,7 +36,7 @@ void Leader::review_own_speed() {
   context_.executor.cpu_probe(kCpuProbeSpan,
                               leader_epoch_->lifetime.guard([this, began = context_.now()](double share) {
                                 context_.straggler_detector.cpu_probed(share, context_.now() - began);
-                                if (ending_ || !context_.straggler_detector.has_slowed()) return;
+                                if (!in_epoch() || !context_.straggler_detector.has_slowed()) return;
                                 spdlog::warn("This server has turned very slow, and lets another lead");
                                 context_.event("slow leader stepped down");
                                 resign({}, true);
@@ -122,12 +122,14 @@ void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
   const pb::NodeStatus& node_status = join_request.node_status();
   if (const std::string why = refusal(context_, config(), node_status); !why.empty()) {
     context_.event("server refused");
-    return dismiss(from, node_status.incarnation(), true, why);
+    return turn_away(from, node_status.incarnation(), why);
   }
   if (const auto gone = dismissed_.find(from); gone != dismissed_.end()) {
     if (gone->second.incarnation == node_status.incarnation()) return dismiss(from, gone->second);  // It has not heard.
     dismissed_.erase(gone);
   }
+  // No epoch of this leader could take it in.
+  if (Epoch{node_status.promised()} >= parts_.metadata.epoch_ceiling()) return context_.event("epoch too far ahead");
   highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
   health_.take_join_request(node_status, [this](ServerId id) { return leader_epoch_ && participant(id); });
 
@@ -136,7 +138,7 @@ void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
   datagram.mutable_redirect()->set_epoch(epoch_.value);
   const Eligibility::Entry* obstacle = health_.eligibility().obstacle(from);
   datagram.mutable_redirect()->set_on_probation(obstacle && obstacle->state == Eligibility::State::probation);
-  if (!node_status.unfit().empty() && !ending_ && leader_epoch_->replicator && leader_epoch_->replicator->idle()) {
+  if (!node_status.unfit().empty() && stage_ == Stage::running && leader_epoch_->replicator->idle()) {
     pb::ClusterConfig& committed = *datagram.mutable_redirect()->mutable_config() = *parts_.metadata.config();
     committed.clear_members();
     committed.clear_notes();
@@ -149,7 +151,7 @@ void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
     if (!departure->second.for_good) departing_.erase(departure);
   }
 
-  if (!ending_ && participant(from)) {
+  if (in_epoch() && participant(from)) {
     const bool restarted = participant(from)->incarnation() != node_status.incarnation();
     const Epoch promised{node_status.promised()};
     if (restarted || promised > epoch_ || (promised == epoch_ && join_request.orphaned())) {
@@ -174,7 +176,7 @@ void Leader::welcome() {
   const auto done = leader_epoch.lifetime.guard(
       [this, asked = pending_joins_](const pb::Answers& answers) { take_in(asked, answers); });
   PollTargets targets;
-  for (const ServerId id : pending_joins_) targets[id].contact = context_.last_seens.at(id).contact;
+  for (const ServerId id : pending_joins_) targets[id].contact = parts_.polls.target_for(id).contact;
   parts_.polls.ask(question, targets, done);
 }
 
@@ -185,6 +187,7 @@ void Leader::take_in(const std::set<ServerId>& asked, const pb::Answers& answers
   for (const pb::NodeStatus& node_status : answers.servers()) {
     // It has promised this epoch or a later one before, so only a new epoch can take it.
     if (node_status.willing() || Epoch{node_status.promised()} < epoch_) continue;
+    if (Epoch{node_status.promised()} >= parts_.metadata.epoch_ceiling()) continue;
     highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
     pending_joins_.insert(id_of(node_status.server()));
     leader_epoch.winding_down = true;
@@ -241,7 +244,7 @@ void Leader::dismiss_departed() {
   LeaderEpoch& leader_epoch = *leader_epoch_;
   const Plan* plan = leader_epoch.replicator->committed_plan();
   // Its copies are not needed once a step has been stored without it.
-  if (ending_ || !plan || (leader_epoch.coordinator && !leader_epoch.replicator->committed_version())) return;
+  if (!in_epoch() || !plan || (leader_epoch.coordinator && !leader_epoch.replicator->committed_version())) return;
   if (departing_.contains(context_.self)) return hand_over();
 
   std::erase_if(departing_, [&](const auto& entry) {
@@ -278,25 +281,33 @@ void Leader::hand_over() {
 }
 
 void Leader::dismiss(ServerId server, const Departure& departure) {
-  dismiss(server, departure.incarnation, false, departure.for_good ? "it was removed" : "its work is handed over");
-}
-
-void Leader::dismiss(ServerId server, uint64_t incarnation, bool refused, const std::string& why) {
   pb::Datagram datagram;
-  datagram.mutable_decommission()->set_incarnation(incarnation);
-  datagram.mutable_decommission()->set_refused(refused);
-  datagram.mutable_decommission()->set_why(why);
+  pb::Decommission& order = *datagram.mutable_decommission();
+  order.set_incarnation(departure.incarnation);
+  order.set_why(departure.for_good ? "it was removed" : "its work is handed over");
+  *order.mutable_command() = departure.order;
   context_.notify(server, datagram);
 }
 
-void Leader::take(pb::Audit audit) {
-  if (ending_ || !leader_epoch_->coordinator) return;
+void Leader::turn_away(ServerId server, uint64_t incarnation, const std::string& why) {
+  pb::Datagram datagram;
+  pb::Decommission& order = *datagram.mutable_decommission();
+  order.set_incarnation(incarnation);
+  order.set_refused(true);
+  order.set_why(why);
+  context_.notify(server, datagram);
+}
+
+void Leader::take(ServerId from, pb::Audit audit) {
+  if (!in_epoch() || !leader_epoch_->coordinator) return;
   const Participants& participants = leader_epoch_->participants;
   if (!participants.contains(audit.subject()) || !participants.contains(audit.auditor())) return;
   if (shunned(audit.subject()) || shunned(audit.auditor())) return;
   const auto server = [&](ServerId id) -> const pb::Server& { return participants.at(id).server(); };
 
+  const auto dispute = std::tuple(audit.subject(), audit.auditor(), audit.step());
   if (audit.stage() == pb::Audit::DISPUTED) {
+    if (from != audit.auditor()) return;
     const auto merit = [&](ServerId id) {
       if (id == audit.subject() || id == audit.auditor() || shunned(id)) return 0;
       return 1 + (server(id).lab() != server(audit.subject()).lab()) +
@@ -312,12 +323,19 @@ void Leader::take(pb::Audit audit) {
           audit.run());
       return;
     }
+    constexpr size_t kMaxAppeals = 1024;
+    if (appeals_.size() >= kMaxAppeals) appeals_.erase(appeals_.begin());
+    appeals_[dispute] = third;
     pb::Datagram datagram;
     *datagram.mutable_audit() = std::move(audit);
     datagram.mutable_audit()->set_stage(pb::Audit::APPEAL);
     return context_.notify(third, datagram, Lane::background);
   }
 
+  // Only the server that was asked can decide a dispute.
+  const auto appeal = appeals_.find(dispute);
+  if (appeal == appeals_.end() || appeal->second != from) return;
+  appeals_.erase(appeal);
   const bool subject_wrong = audit.stage() == pb::Audit::REJECTED;
   const ServerId faulty = subject_wrong ? audit.subject() : audit.auditor();
   pb::MemberEntry* member = find_member(leader_epoch_->replicator->amend(), faulty);

@@ -13,41 +13,44 @@ int time_allowed(const pb::Command& command) {
 }  // namespace
 
 void LeaderClient::submit(pb::Command command, ServerId leader, std::function<void(pb::Reply)> done) {
-  const uint64_t id = context_.random();
-  PendingCommand& pending_command = pending_commands_[id];
-  pending_command.done = std::move(done);
-  pending_command.sent = context_.now();
-  pending_command.expires = context_.now() + time_allowed(command) * context_.suspicion_timeout;
-  pb::Request& request = *pending_command.datagram.mutable_request();
-  request.set_id(id);
-  *request.mutable_from() = context_.contact();
+  const Instant expires = context_.now() + time_allowed(command) * context_.suspicion_timeout;
+  pb::Request request;
+  request.set_id(context_.random());
   *request.mutable_command() = std::move(command);
-  if (leader != 0) send(leader, pending_command.datagram);
+  pending_[request.id()] = {.request = share(request.SerializeAsString()), .done = std::move(done), .expires = expires};
+  if (leader != 0) call(request.id(), leader);
 }
 
-void LeaderClient::send(ServerId leader, const pb::Datagram& datagram) {
-  context_.notify(leader, datagram, Lane::control, {.awaits_answer = true});
+// A silent leader is not given up here. If it is really gone, there will be another.
+void LeaderClient::call(uint64_t id, ServerId leader) {
+  PendingCommand& command = pending_.at(id);
+  const Duration left = command.expires - context_.now();
+  const auto take_result = [this, id](const net::CallResult& result) {
+    pb::Reply reply;
+    if (result.body && reply.ParseFromString(*result.body)) return finish(id, std::move(reply));
+    pending_.at(id).callee = 0;
+    pending_.at(id).retry_at = context_.now() + context_.repeat_every();
+  };
+  command.callee = leader;
+  command.call = context_.net.rpc.call(leader, pb::METHOD_COMMAND, command.request,
+                                       {.timeout = left, .max_silence = left}, take_result);
 }
 
-void LeaderClient::receive(const pb::Response& response) {
-  if (auto pending_command = pending_commands_.extract(response.id())) pending_command.mapped().done(response.reply());
-}
+void LeaderClient::finish(uint64_t id, pb::Reply reply) { pending_.extract(id).mapped().done(std::move(reply)); }
 
 void LeaderClient::tick(ServerId leader) {
-  const Instant now = context_.now();
-  std::vector<pb::Response> expired;
-  for (auto& [id, pending_command] : pending_commands_) {
-    if (now >= pending_command.expires) {
-      pb::Response& response = expired.emplace_back();
-      response.set_id(id);
-      response.mutable_reply()->set_outcome(pb::Reply::UNAVAILABLE);
-      response.mutable_reply()->set_message("no leader has answered");
-    } else if (leader != 0 && now - pending_command.sent >= 2 * context_.repeat_every()) {
-      pending_command.sent = now;
-      send(leader, pending_command.datagram);
+  std::vector<uint64_t> expired;
+  for (const auto& [id, command] : pending_) {
+    if (context_.now() >= command.expires) {
+      expired.push_back(id);
+    } else if (leader != 0 && leader != command.callee && context_.now() >= command.retry_at) {
+      call(id, leader);
     }
   }
-  for (const pb::Response& response : expired) receive(response);
+  pb::Reply unavailable;
+  unavailable.set_outcome(pb::Reply::UNAVAILABLE);
+  unavailable.set_message("no leader has answered");
+  for (const uint64_t id : expired) finish(id, unavailable);
 }
 
 }  // namespace driftwell

@@ -97,8 +97,22 @@ MetadataLog::MetadataLog(Context& context, std::function<void(const std::excepti
     throw InputError("this server's folder belongs to another pool; give it an empty one, or its own");
   }
   if (state_.incomplete) context_.event("journal damaged");
-  context_.adopt(*state_.config);
+  announce_members();
 }
+
+// Tells the network layer who is in the pool.
+void MetadataLog::announce_members() {
+  for (const pb::MemberEntry& member : state_.config->members()) {
+    // An address that has not changed here may be older than one that the server has given itself.
+    const pb::Contact contact = contact_of(member.server());
+    std::string& announced = announced_addresses_[contact.server()];
+    if (std::exchange(announced, contact.address()) != contact.address()) context_.meet(contact);
+  }
+  context_.net.overlay.set_founding(state_.config->founding());
+  context_.net.overlay.set_members(members_of(*state_.config));
+}
+
+Epoch MetadataLog::epoch_ceiling() { return epoch_limiter_.ceiling(promised(), context_.now()); }
 
 void MetadataLog::promise(Epoch epoch) {
   if (epoch <= state_.promised) return;
@@ -133,7 +147,7 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   news.set_promised(news.config().epoch());
   news.set_incomplete(state_.incomplete);
   absorb(state_, news);
-  if (news.has_config()) context_.adopt(*state_.config);
+  if (news.has_config()) announce_members();
 
   if (news.has_config()) unsaved_.clear_config();
   if (news.has_config() || news.has_update()) {

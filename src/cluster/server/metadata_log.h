@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/election/epoch_limiter.h"
 #include "cluster/server/disk_watch.h"
 #include "store/journal.h"
 
@@ -18,6 +19,8 @@ class MetadataLog {
   MetadataLog(Context& context, std::function<void(const std::exception_ptr&)> on_disk_error);
 
   Epoch promised() const { return state_.promised; }
+  // The latest epoch that this server may promise now. Whatever names a later one is to be ignored.
+  Epoch epoch_ceiling();
   const std::shared_ptr<const pb::ClusterConfig>& config() const { return state_.config; }
   const Histories& histories() const { return state_.histories; }
   const History& history(RunId run) const { return history_of(state_.histories, run); }
@@ -55,6 +58,7 @@ class MetadataLog {
   };
 
  private:
+  void announce_members();
   void write();
 
   Context& context_;
@@ -68,6 +72,8 @@ class MetadataLog {
   Instant config_received_;
   uint64_t commits_since_thinning_ = 0;
   std::vector<Task> waiters_;
+  EpochLimiter epoch_limiter_;
+  std::unordered_map<ServerId, std::string> announced_addresses_;
 };
 
 }  // namespace driftwell

@@ -12,6 +12,8 @@ namespace {
 
 // In units of the suspicion timeout: the longest that a poll takes, even if a server answers probes but not the poll.
 constexpr int kLongestPoll = 6;
+// An address that a server gave this recently outranks the one in the cluster configuration.
+constexpr Duration kSightingIsFreshFor = std::chrono::seconds(10);
 
 void merge(pb::Answers& into, pb::Answers from) {
   for (pb::NodeStatus& server : *from.mutable_servers()) *into.add_servers() = std::move(server);
@@ -73,11 +75,25 @@ void Polls::ask(const pb::Poll::Question& question, const PollTargets& targets, 
   context_.net.tree.run(pb::METHOD_POLL, question.SerializeAsString(), tree_targets, options, conclude).detach();
 }
 
+void Polls::sight(const pb::NodeStatus& status) {
+  const pb::Contact contact = contact_of(status);
+  context_.meet(contact);
+  sightings_[contact.server()] = {contact, context_.now()};
+}
+
+PollTarget Polls::target_for(ServerId server, const pb::Contact& enrolled) const {
+  const auto sighting = sightings_.find(server);
+  if (sighting == sightings_.end()) return {.contact = enrolled};
+  const auto& [contact, at] = sighting->second;
+  const bool is_fresh = enrolled.server() == 0 || context_.now() - at < kSightingIsFreshFor;
+  return {.contact = is_fresh ? contact : enrolled, .incarnation = contact.incarnation()};
+}
+
 void Polls::answer(const net::TreeTask& task, const net::Responder& responder) {
   const auto question = parse<pb::Poll::Question>(*task.question);
   context_.meet(question.origin());
   const bool vouched = parse<pb::Poll::Task>(task.task).incarnation() == context_.incarnation;
-  responder_(question, vouched,
+  responder_(question, {task.caller, vouched},
              [responder](const pb::Answers& answers) { responder.respond(share(answers.SerializeAsString())); });
 }
 

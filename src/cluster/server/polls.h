@@ -20,8 +20,12 @@ using PollTargets = std::map<ServerId, PollTarget>;
 class Polls {
  public:
   using Reply = std::function<void(pb::Answers)>;
-  // Gives this server's own answer. `vouched` means that the origin knew of this process before it began to ask.
-  using Responder = std::function<void(const pb::Poll::Question&, bool vouched, Reply)>;
+  struct Asking {
+    ServerId caller = 0;   // The origin, or the server that has passed the question on.
+    bool vouched = false;  // The origin knew of this process before it began to ask.
+  };
+  // Gives this server's own answer.
+  using Responder = std::function<void(const pb::Poll::Question&, const Asking&, Reply)>;
 
   Polls(Context& context, Responder responder);
 
@@ -29,11 +33,22 @@ class Polls {
   // gives up on others sooner.
   void ask(const pb::Poll::Question& question, const PollTargets& targets, Reply done);
 
+  // Remembers what a server has said of itself, in an answer or in a join request.
+  void sight(const pb::NodeStatus& status);
+  // The server as it was last sighted. `enrolled` is its contact in the configuration, if it has one.
+  PollTarget target_for(ServerId server, const pb::Contact& enrolled = {}) const;
+
  private:
+  struct Sighting {
+    pb::Contact contact;
+    Instant at{};
+  };
+
   void answer(const net::TreeTask& task, const net::Responder& responder);
 
   Context& context_;
   Responder responder_;
+  std::map<ServerId, Sighting> sightings_;
 };
 
 }  // namespace driftwell

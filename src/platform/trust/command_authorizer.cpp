@@ -62,7 +62,7 @@ void check_members_own(const pb::Command& command, ServerId sender, ServerId lea
   }
 }
 
-VerifiedRequest check_signature(const AccessList& access, pb::Command command, WallTime now) {
+VerifiedRequest check_signature(const AccessList& access, pb::Command command, std::optional<WallTime> now) {
   const pb::Command::SignedRequest original = command.signed_request();
   command.clear_signed_request();
   VerifiedRequest request = verify_request(access, original.authorization(), "POST", kCommandPath, now);
@@ -91,6 +91,13 @@ CommandVerdict use_once(const VerifiedRequest& request, const pb::ClusterConfig&
 }
 
 }  // namespace
+
+bool was_signed(const AccessList& access, const pb::Command& command) try {
+  check_signature(access, command, std::nullopt);
+  return true;
+} catch (const Error&) {
+  return false;
+}
 
 CommandVerdict authorize_command(const AccessList& access, ServerId leader, const pb::Command& command, ServerId sender,
                                  const pb::ClusterConfig& config, WallTime now) try {

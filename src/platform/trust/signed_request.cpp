@@ -40,7 +40,7 @@ bool VerifiedRequest::signer_is_valid(const AccessList& access) const {
 }
 
 VerifiedRequest verify_request(const AccessList& access, std::string_view authorization, std::string_view method,
-                               std::string_view target, WallTime now) {
+                               std::string_view target, std::optional<WallTime> now) {
   if (!is_signed(authorization) || authorization.find('\n') != std::string_view::npos) {
     throw DataError("it is not signed with an operator's key");
   }
@@ -63,8 +63,9 @@ VerifiedRequest verify_request(const AccessList& access, std::string_view author
     throw DataError("the signature is wrong, or is for another pool or another request");
   }
 
-  const std::time_t earliest = system_clock::to_time_t(now - kSignatureLifetime);
-  const std::time_t latest = system_clock::to_time_t(now + kSignatureLifetime);
+  if (!now) return request;
+  const std::time_t earliest = system_clock::to_time_t(*now - kSignatureLifetime);
+  const std::time_t latest = system_clock::to_time_t(*now + kSignatureLifetime);
   if (signed_at <= earliest || signed_at > latest) {
     throw DataError("the signature is more than {} minutes old or early: check the clocks", kSignatureLifetime.count());
   }

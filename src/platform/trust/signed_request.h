@@ -34,7 +34,8 @@ struct VerifiedRequest {
 
 // Throws DataError, with the reason, unless an operator of this pool has signed the request lately. The caller must
 // still check the body, and that the nonce is new.
+// Without `now`, the age of the signature is not checked.
 VerifiedRequest verify_request(const AccessList& access, std::string_view authorization, std::string_view method,
-                               std::string_view target, WallTime now = std::chrono::system_clock::now());
+                               std::string_view target, std::optional<WallTime> now = std::chrono::system_clock::now());
 
 }  // namespace driftwell

@@ -1,0 +1,18 @@
+#include "cluster/node.h"
+
+#include "cluster/member.h"
+
+namespace driftwell {
+
+Node::Node(Environment environment, NodeOptions options)
+    : member_(std::make_unique<Member>(environment, std::move(options))) {}
+
+Node::~Node() = default;
+
+std::shared_ptr<const PoolView> Node::view() const { return member_->view(); }
+
+void Node::command(pb::Command command, std::function<void(pb::Reply)> done) {
+  member_->command(std::move(command), std::move(done));
+}
+
+}  // namespace driftwell
