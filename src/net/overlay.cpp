@@ -291,8 +291,9 @@ ServerId Overlay::usual_hop(ServerId to, ServerId forwarded_from) const {
   }
   if (back) return back->hop;
   // A new link is needed. It goes to the gateway, or all who lack one would dial the same server, such as the leader.
-  if (gateway != 0) return gateway;
-  return first_in(target_group, own->place + own->group, [&](ServerId server) { return is_active(server); });
+  const auto active = [&](ServerId server) { return is_active(server); };
+  const ServerId entrance = gateway != 0 ? gateway : first_in(target_group, own->place + own->group, active);
+  return entrance != forwarded_from ? entrance : to;
 }
 
 // ---- Probes of silent peers ----

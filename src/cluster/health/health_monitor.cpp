@@ -174,7 +174,8 @@ std::optional<Culprit> HealthMonitor::widen(std::optional<Culprit> culprit) cons
 std::set<ServerId> HealthMonitor::servers_to_relieve(const Culprit& culprit) const {
   if (!culprit.party.is_lab()) return culprit.servers;
   std::set<ServerId> lab;
-  size_t left_out = eligibility_.left_out();
+  // Whoever a leader in a failing lab has relieved was probably innocent, and its successor starts afresh.
+  size_t left_out = is_own_lab(culprit.party) ? 0 : eligibility_.left_out();
   for (const auto& [server, place] : places_) {
     if (place.lab != culprit.party.lab) continue;
     lab.insert(server);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/health/params.h"
 #include "cluster/server/metadata_log.h"
 #include "store/wire.h"
 
@@ -11,7 +12,8 @@ namespace driftwell {
 namespace {
 
 // In units of the suspicion timeout: the longest that a poll takes, even if a server answers probes but not the poll.
-constexpr int kLongestPoll = 6;
+constexpr double kLongestPoll = 6;
+constexpr double kLongestFastPoll = 1.25;
 // An address that a server gave this recently outranks the one in the cluster configuration.
 constexpr Duration kSightingIsFreshFor = std::chrono::seconds(10);
 
@@ -61,7 +63,7 @@ void Polls::ask(const pb::Poll::Question& question, const PollTargets& targets, 
   }
   const Duration max_silence = context_.suspicion_timeout * 2 / 3;
   const net::TreeOptions options{.shape = net::TreeShape::own_group_first,
-                                 .call = {.timeout = kLongestPoll * context_.suspicion_timeout,
+                                 .call = {.timeout = health::times(question.fast() ? kLongestFastPoll : kLongestPoll, context_.suspicion_timeout),
                                           .max_silence = question.fast() ? net::kDefaultMaxSilence : max_silence,
                                           .max_silence_unconnected = max_silence},
                                  .wait_for_suspects = !question.fast()};
