@@ -97,7 +97,8 @@ void Overlay::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body, Se
     return;
   }
   const auto detour = detours_.find(to);
-  if (how.dial && detour == detours_.end()) how.first_hop = to;
+  const bool has_room = links_.contains(to) || links_.size() < kMaxLinks;
+  if (how.dial && has_room && detour == detours_.end()) how.first_hop = to;
   const ServerId hop = how.first_hop != 0 ? how.first_hop : next_hop(to);
   frame.set_detour(detour != detours_.end() && detour->second.hop == hop);
   health_.stamp(to, frame);

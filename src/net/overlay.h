@@ -40,7 +40,8 @@ struct Arrival {
 struct SendOptions {
   // The receiver will answer at once. If it does not, it counts as silent, and other routes are tried.
   bool awaits_answer = false;
-  // The packet goes directly, over a new link if need be, unless that link has failed and there is a detour.
+  // The packet goes directly, over a new link if there is room for one, unless the link has failed and there is a
+  // detour.
   bool dial = false;
   // If not 0, the packet is handed to this server whatever the routes say.
   ServerId first_hop = 0;

@@ -209,7 +209,8 @@ void Rpc::take_from_caller(const Arrival& arrival) {
   const IncomingKey key{arrival.from, frame.call()};
   const auto answer = [&](pb::RpcFrame::Kind kind, Lane lane, uint32_t attempt) {
     // If a response has been lost, the route back may be broken. Awaiting the caller's answer gets it repaired.
-    overlay_.send(arrival.from, lane, rpc_frame(kind, frame.call(), attempt), nullptr, {.awaits_answer = kind == Kind::RESPONDED});
+    overlay_.send(arrival.from, lane, rpc_frame(kind, frame.call(), attempt), nullptr,
+                  {.awaits_answer = kind == Kind::RESPONDED});
   };
   const auto found = incoming_.find(key);
   if (found == incoming_.end()) {

@@ -62,11 +62,12 @@ void Polls::ask(const pb::Poll::Question& question, const PollTargets& targets, 
     tree_targets[server] = {task.SerializeAsString(), target.contact.address(), target.suspected};
   }
   const Duration max_silence = context_.suspicion_timeout * 2 / 3;
-  const net::TreeOptions options{.shape = net::TreeShape::own_group_first,
-                                 .call = {.timeout = health::times(question.fast() ? kLongestFastPoll : kLongestPoll, context_.suspicion_timeout),
-                                          .max_silence = question.fast() ? net::kDefaultMaxSilence : max_silence,
-                                          .max_silence_unconnected = max_silence},
-                                 .wait_for_suspects = !question.fast()};
+  const net::TreeOptions options{
+      .shape = net::TreeShape::own_group_first,
+      .call = {.timeout = health::times(question.fast() ? kLongestFastPoll : kLongestPoll, context_.suspicion_timeout),
+               .max_silence = question.fast() ? net::kDefaultMaxSilence : max_silence,
+               .max_silence_unconnected = max_silence},
+      .wait_for_suspects = !question.fast()};
   const auto conclude = [tree_targets, done = std::move(done)](const net::TreeResult& result) {
     pb::Answers answers = merge_all({result.answer});
     for (const ServerId server : result.unasked) {
