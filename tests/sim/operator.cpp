@@ -171,6 +171,10 @@ void Operator::leave_note() {
   ask(command, [this, key = command.note().key()] { confirmed_notes_.insert(key); });
 }
 
+bool Operator::has_notes(const pb::ClusterConfig& config) const {
+  return std::ranges::all_of(confirmed_notes_, [&](const std::string& key) { return config.notes().contains(key); });
+}
+
 void Operator::check_notes(const pb::ClusterConfig& config) const {
   for (const std::string& key : confirmed_notes_)
     require(config.notes().contains(key), "{} was confirmed, and is lost", key);

@@ -18,6 +18,7 @@ class Operator {
   bool satisfied();
   // Each note that the pool confirmed must be in this cluster configuration.
   void check_notes(const pb::ClusterConfig& config) const;
+  bool has_notes(const pb::ClusterConfig& config) const;
 
  private:
   std::vector<SliceRecord> slices_of(const Job& job);

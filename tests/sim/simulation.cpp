@@ -56,6 +56,10 @@ class Simulation {
       return;
     }
     require_progress(4, "after everything healed");
+    // A server may have shown enough steps, and have been left out just before a note was confirmed. Its view is then
+    // old, which is allowed. It must have the note once it shows a step that was committed later.
+    const auto has_notes = [&](const Host* host) { return operator_.has_notes(*host->view()->config); };
+    if (!std::ranges::all_of(members(), has_notes)) require_progress(1, "after a note was confirmed");
     for (const Host* host : members()) operator_.check_notes(*host->view()->config);
     if (researchers_) researchers_->require_answers(members());
     if (!referee_.all_repaired() || timeline().chance.happens(0.5)) return;
