@@ -13,7 +13,7 @@ import pytest
 
 from support import signing
 from support.consortium import Consortium
-from support.hostile import HostileMember, quoted, server_id
+from support.hostile import HostileMember, encode, quoted
 from support.pool import ask
 from support.program import driftwell, wait_until
 
@@ -233,8 +233,7 @@ def test_a_member_cannot_give_the_leader_an_order_or_repeat_one(labs):
     with HostileMember(labs, hostile, leader, pool) as member:
         for number, (command, reason) in enumerate(attacks, 1):
             logged = len(labs.log(leader).read_text())
-            member.send_datagram(f"request {{ id: {number} from {{ server: {server_id(hostile)} }} "
-                                 f"command {{ {command} }} }}")
+            member.call("METHOD_COMMAND", encode("cluster", "Request", f"id: {number} command {{ {command} }}"))
             wait_until(lambda: re.search(f"{hostile} of the lab {hostile}.*{reason}",
                                          labs.log(leader).read_text()[logged:]), f"the leader to refuse {command}")
     labs.advance()
