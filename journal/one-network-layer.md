@@ -27,7 +27,7 @@ reports of a step still go up the plan's relay tree on the channel, because they
 ## What went wrong
 
 - Destroying a call's handle sent the cancellation at once. When a simulated server crashed, its handles were destroyed while
-  the simulator was clearing that server's timers, and 33 seeds of 400 aborted. The cancellation now leaves at the next tick.
+  the simulator was clearing that server's timers, and 39 seeds of 400 failed. The cancellation now leaves at the next tick.
 - A link remembered its silence from the time when its peer was away. The peer was then reported the moment that it rejoined,
   and 7 drills of 8 with 80 servers failed. Silence now counts only while the link is being probed.
 - A probe that tried out a route carried a stamp at first. On paper, the peer's other packets then echo it, and the broken

@@ -33,7 +33,7 @@ def assert_unharmed(labs, links):
         link.targets_incarnation()  # Its answer shows that the server has read all that was sent before.
     labs.advance(20)
     wait_until(lambda: {labs.states().get(name) for name in HONEST} <= {"working", "idle"}, "the honest servers to work")
-    assert all(labs.servers[name].poll() is None for name in HONEST)
+    assert all(labs.servers[name].alive() for name in HONEST)
 
 
 def test_no_server_exits_on_its_word(attacked):
