@@ -52,6 +52,11 @@ The tails missed their limits of 1, 4 and 3 s. From the times of the slow querie
   a track by default ends at `latest`.
 - For about 50 s two servers were down that were both holders of some slice. Steps that visitors stay on are not repaired, so queries that needed that slice got 503. That remains so.
 
+## What is still open
+
+Every answer promises its step for 30 s more. So one token that goes on asking about many steps keeps them all alive. The pool allows 64 such steps in a large run, and other
+researchers' new steps are then refused. A limit for each token would have to be kept for the whole pool, and has not been built.
+
 ## Size
 
 Without comments and blank lines, the first release's `query/pool` and `latest` had 1,361 lines. The engine has about 680, and the blocking classes above it about 570. The holder's

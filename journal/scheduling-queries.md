@@ -39,3 +39,15 @@ The test networks allow packets of 60 kB, and Linux then often fails to grow a w
 | The receiver raises its low-water mark to 2 MiB for a moment (kept, between servers) | 0.15 to 0.16 |
 
 We cannot change the researchers' own sockets, so HTTP uses the limit. Smaller segments cost more CPU on those machines, which is why it is not lower.
+
+## Under overload
+
+These runs had four local servers of 300,000 particles, each on its own core, with 20 to 40 ms between them and 120 researchers. There was one run of each, at about
+commit 7ddcb01, on a machine that was busy with other work. A sample of the answers was compared with exports, and was right.
+
+| Load | Seconds | Answers a second | Refused | Small queries, 99% | Wide queries, 99% | Mean step |
+|---|---|---|---|---|---|---|
+| The working day's | 330 | 11.9 | 0 of 3,936 | 0.45 s | 0.35 s | 0.191 s |
+| Five times that | 45 | 55.6 | 0 of 2,502 | 0.39 s | 0.77 s | 0.222 s |
+
+Steps this small mostly wait for the network, so they leave far more idle time than a full-sized run does.
