@@ -68,3 +68,9 @@ Eight servers on two shared cores, with `merger`, TLS and the adaptive balancer.
 | 4 million, steps 12 to 107, with the bases | 8.4 | 7.9 |
 
 The smaller run sends more because its remote cells are 3.7 bytes a particle, against 2.2.
+
+A run of 24 or more substeps always stores whole slices, so it codes no kicks and its bases hold none. At 50 substeps, 400,000
+particles on four servers wrote 0.95 bytes a particle for each leapfrog step.
+
+To check that the simulator guards the rule about bases, we planted a bug in which compaction drops the last kicks
+(`compaction-drops-last-kicks`). It failed 54 of the first 400 seeds.

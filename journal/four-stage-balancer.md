@@ -76,7 +76,7 @@ The tenth step in each row happens to be one in which slices are split and merge
 of the curve: 1.15 a server on the working day of 80 where there were 1.07, and about 2.3 for 24 steps after a third slow
 down. The model charges for their surfaces, but not for their peers.
 
-The code shrank less than we hoped: from 2,758 lines to 2,460 without comments, and from 123 constants to 100
+The code shrank less than we hoped: from 2,758 lines to 2,477 without comments, and from 123 constants to 101
 (`tools/count_code.py`, without the model). Most passes turned out to matter in some case. Hot regions, previews, the
 scrambled mode and the checks of a plan are a quarter of what is left.
 
@@ -91,6 +91,10 @@ One working day of 300 s ran with this balancer, and led to three changes. The t
   noisier than the model's were. With such noise (the case `noisy-day`), a horizon of 50 steps scored 1.114 where one of
   100 scored 1.119, and moved 0.15% of the particles a step for 0.25%. The old balancer scored 1.130. The horizon is now 60.
 - Building the tree, drifting and kicking took nearly half as long as the forces, not a quarter.
+
+After these changes the model gave, on the same seeds, 1.200 for the working day at 80 servers and 1.173 at 600. The start on
+mixed speeds took 1.298 and 1.337. After a third of the servers fell to half speed, 80 were first within 1.15 in step 6, but
+600 only in step 12, which misses our target of 10.
 
 ## What failed
 

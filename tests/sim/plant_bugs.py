@@ -20,6 +20,7 @@ SCRATCH = ROOT / "build" / "planted"
 BUGS = {
     "slices-not-synced": [("store/slice_file.cpp", "file_->sync();", "")],
     "journal-not-synced": [("store/journal.cpp", "\n  file->sync();", "")],
+    "compaction-drops-last-kicks": [("store/store.cpp", "slice.last_kicks", "{}")],
     "commit-on-one-copy": [
         ("run/step_runner.cpp", "is_durable = [&](SliceId slice) {",
          "is_durable = [&](SliceId slice) { if (layout.find(slice)->owner != context_.self) return true;"),
