@@ -74,9 +74,12 @@ pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
     const bool same_group = &topology.group_of(peer) == &topology.group_of(context_.self);
     if (same_group && topology.groups().size() > 1) add_silent(peer, false);
   }
-  // The state of this server's other links helps the leader to see what the delays have in common.
-  if (steps_are_late || !slow.empty() || !delays.silent().empty()) {
-    for (const ServerId peer : overlay.broken_links(noticeable)) slow.insert(peer);
+  // The state of this server's other links helps the leader to see what the delays have in common. One broken link by
+  // itself is gone around at no cost, but several in a late step are the start of a cut.
+  const bool is_kept_waiting = !slow.empty() || !delays.silent().empty();
+  if (is_kept_waiting || steps_are_late) {
+    const std::vector<ServerId> broken = overlay.broken_links(noticeable);
+    if (is_kept_waiting || broken.size() > 1) slow.insert(broken.begin(), broken.end());
   }
   if (!slow.empty() || !delays.silent().empty()) overlay.test_links_for(noticeable);
   for (const pb::Delays::Silent& silent : delays.silent()) slow.erase(silent.server());
