@@ -33,13 +33,14 @@ def ask(url, token, body, timeout_s, method=None, authorization=None):
 def group_members(group):
     """The live processes of a process group, as {pid: name}."""
     members = {}
-    for stat in Path("/proc").glob("[0-9]*/stat"):
+    for pid in filter(str.isdigit, os.listdir("/proc")):  # A glob would fail if a process ended under it.
+        stat = Path("/proc", pid, "stat")
         with contextlib.suppress(OSError):
             head, _, tail = stat.read_text().rpartition(") ")
             fields = tail.split()
             # A process shows as a zombie as soon as its first thread ends, while the others may still hold its files.
             if fields and int(fields[2]) == group and (fields[0] != "Z" or int(fields[17]) > 1):
-                members[int(stat.parent.name)] = head.partition("(")[2]
+                members[int(pid)] = head.partition("(")[2]
     return members
 
 
