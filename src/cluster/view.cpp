@@ -25,7 +25,10 @@ Duration PoolView::available_for(Step step, Instant now) const {
     if (hold.run() != selected || !is_readable(hold) || !range_of(hold).contains(step)) continue;
     if (hold.has_expires_ms()) {
       const auto left_ms = static_cast<int64_t>(hold.expires_ms() - config->retention().clock_ms());
-      until = std::max<Instant>(until, config_received + milliseconds(std::clamp<int64_t>(left_ms, 0, INT32_MAX)));
+      Instant expires = config_received + milliseconds(std::clamp<int64_t>(left_ms, 0, INT32_MAX));
+      // Its owner may end a pin at any time.
+      if (!hold.owner().empty()) expires = std::min<Instant>(expires, last_heard + milliseconds(hold.notice_ms()));
+      until = std::max(until, expires);
     } else {
       const Instant known = hold.reason() == pb::Hold::RECENT ? last_newest : last_heard;
       until = std::max<Instant>(until, known + milliseconds(hold.notice_ms()));

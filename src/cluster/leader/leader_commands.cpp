@@ -121,7 +121,7 @@ pb::Reply Leader::amend(const pb::Command& command) {
     case pb::Command::kSetLastStep:
       return amend_run(command);
     case pb::Command::kUnpin:
-      remove_pins(retention, command.run(), command.unpin());
+      remove_pins(retention, inputs, command.run(), command.unpin());
       replicator.set_retention(std::move(retention));
       if (waits_for_replay(config(), command)) stop_waiting_for_replay(replicator.amend(), command);
       return accept();

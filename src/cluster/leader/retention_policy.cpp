@@ -208,15 +208,33 @@ std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, con
   }
   Hold& hold = *retention.add_holds() = hold_on_step(Hold::PIN, run.id(), step, copies_of(run));
   hold.set_owner(pin.owner());
+  if (!pin.owner().empty()) hold.set_notice_ms(milliseconds_in(inputs.timing.retention));
   hold.set_expires_ms(expires_ms);
   return "";
 }
 
-void remove_pins(pb::Retention& retention, RunId run, const pb::Command::Unpin& unpin) {
+void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin) {
   if (unpin.owner().empty()) return;  // The pool's own pins stand for promises to many clients.
+  for (Hold& hold : *retention.mutable_holds()) {
+    if (hold.reason() != Hold::PIN || hold.owner() != unpin.owner()) continue;
+    if (unpin.has_step() && (hold.run() != run || hold.first() != unpin.step())) continue;
+    hold.set_reason(Hold::UNPINNED);
+    hold.set_expires_ms(std::min(hold.expires_ms(), inputs.clock_ms + hold.notice_ms()));
+    hold.clear_owner();
+  }
+  // Only the hold that lasts longest stays for each step, so that pinning and unpinning cannot swell the list.
+  std::map<std::pair<RunId, uint64_t>, uint64_t> last_expiry;
+  for (const Hold& hold : retention.holds()) {
+    if (hold.reason() != Hold::UNPINNED) continue;
+    uint64_t& expiry = last_expiry[{hold.run(), hold.first()}];
+    expiry = std::max(expiry, hold.expires_ms());
+  }
   erase_holds(retention, [&](const Hold& hold) {
-    return hold.reason() == Hold::PIN && hold.owner() == unpin.owner() &&
-           (!unpin.has_step() || (hold.run() == run && hold.first() == unpin.step()));
+    if (hold.reason() != Hold::UNPINNED) return false;
+    const auto last = last_expiry.find({hold.run(), hold.first()});
+    if (last == last_expiry.end() || hold.expires_ms() < last->second) return true;
+    last_expiry.erase(last);
+    return false;
   });
 }
 

@@ -31,7 +31,8 @@ uint64_t expiry_after(Duration term, const RetentionInputs& inputs);
 // Returns why the step cannot be pinned, or nothing.
 std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                     const pb::Command::Pin& pin);
-void remove_pins(pb::Retention& retention, RunId run, const pb::Command::Unpin& unpin);
+// Their steps stay for Timing::retention more, since a server may have promised them to other clients.
+void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin);
 // Has the servers keep the first step of a run that is about to be uploaded.
 void expect_upload(pb::Retention& retention, const RetentionInputs& inputs, RunId run);
 

@@ -16,10 +16,15 @@ using Hold = pb::Hold;
 
 constexpr size_t kMaxListed = 8;  // In an alert.
 
+// Whether the hold only keeps a step that a client may just have been told of.
+bool is_brief(const Hold& hold) {
+  return hold.reason() == Hold::UNPINNED || (hold.reason() == Hold::PIN && hold.owner().empty());
+}
+
 // Steps from which others can be recomputed are repaired first, and those that only the pool asked for last.
 int rank_of(const Hold& hold) {
-  if (hold.reason() == Hold::KEPT) return 1;
-  return hold.reason() != Hold::PIN ? 0 : hold.owner().empty() ? 2 : 1;
+  if (is_brief(hold)) return 2;
+  return hold.reason() == Hold::KEPT || hold.reason() == Hold::PIN ? 1 : 0;
 }
 
 bool is_checkpoint(const Hold& hold) { return hold.reason() == Hold::INITIAL || hold.reason() == Hold::CHECKPOINT; }
@@ -82,6 +87,14 @@ void StorageManager::review_holds() {
   pb::Retention retention = replicator.config().retention();
   driftwell::review_holds(retention, known);
   replicator.set_retention(std::move(retention));
+
+  // The alert is committed together with the thinning, so that neither a new leader nor another run can come between.
+  const pb::Run& run = active_run(replicator.config());
+  if (run.id() == 0 || run.hidden()) return;
+  if (replicator.set_alert(fmt::format("thinned {:x}", run.id()),
+                           describe_thinning(replicator.config().retention(), run), run.id())) {
+    parts_.context.event("kept steps thinned");
+  }
 }
 
 void StorageManager::tick(bool stepping) {
@@ -158,7 +171,7 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
     if (hold.reason() == Hold::RECENT) {
       const bool at_rest = run->has_suspended_at() || !stepping_;
       if (at_rest && !hold.has_expires_ms()) want(*run, newest_or_first(*run, history), hold, copies_of(*run));
-    } else if (hold.reason() == Hold::PIN && hold.owner().empty() && leaving_.empty()) {
+    } else if (is_brief(hold) && leaving_.empty()) {
       continue;  // Like a recent step, it would probably expire before it is copied.
     } else if (hold.copies() > 0) {
       const Step end = hold.reason() == Hold::KEPT ? history.end() : Step{hold.first() + 1};
@@ -305,12 +318,6 @@ void StorageManager::report_disks() {
                                          : "they get no new steps");
   }
   replicator.set_alert("full disks", text);
-  const pb::Run& run = active_run(replicator.config());
-  if (run.id() == 0 || run.hidden()) return;
-  if (replicator.set_alert(fmt::format("thinned {:x}", run.id()),
-                           describe_thinning(replicator.config().retention(), run), run.id())) {
-    parts_.context.event("kept steps thinned");
-  }
 }
 
 }  // namespace driftwell
