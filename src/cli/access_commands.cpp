@@ -186,6 +186,7 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   for (const Member& member : revoked) {
     pb::Command command;
     command.set_remove(member.name());
+    command.set_force(true);  // It can never return, whatever it may have the last copy of.
     pool.command(command);
   }
   fmt::print("Revoked the {} {}, and removed {} enrolled servers.\n", options.kind, options.name, revoked.size());
