@@ -236,7 +236,7 @@ void MemoryDisk::fail_after(uint64_t operations) {
 }
 
 uint64_t MemoryDisk::used() const {
-  uint64_t total = 0;
+  uint64_t total = ballast_;
   for (const auto& entry : files_) total += entry.second.size;
   return total;
 }
@@ -246,6 +246,11 @@ uint64_t MemoryDisk::bytes_stored() const { return space().used; }
 Disk::Space MemoryDisk::space() const {
   const std::lock_guard lock(mutex_);
   return {used(), capacity_};
+}
+
+void MemoryDisk::set_ballast(uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  ballast_ = bytes;
 }
 
 void MemoryDisk::set_capacity(uint64_t bytes) {

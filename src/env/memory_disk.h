@@ -50,6 +50,8 @@ class MemoryDisk : public Disk {
   void set_health(Health health);
   // An append that would take the files past this size fails.
   void set_capacity(uint64_t bytes);
+  // This much more counts as used, as if a large file were there. It lets a test fill a disk of a realistic size.
+  void set_ballast(uint64_t bytes);
   // Turns to `failing` once this many more creates, appends, syncs and removes have been done. `set_health` cancels it.
   void fail_after(uint64_t operations);
   uint64_t bytes_stored() const;
@@ -84,6 +86,7 @@ class MemoryDisk : public Disk {
   uint64_t boots_ = 0;
   uint64_t bytes_written_ = 0;
   uint64_t capacity_ = kUnlimited;
+  uint64_t ballast_ = 0;
   Health health_ = Health::good;
   std::optional<uint64_t> operations_left_;
 };

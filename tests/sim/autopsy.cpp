@@ -2,31 +2,33 @@
 
 namespace driftwell::sim {
 
-Autopsy::Autopsy(const World& world, const Job& job, const HostSet& ignored) : job_(job) {
+Autopsy::Autopsy(const World& world, const HostSet& ignored) {
   for (const Host& host : world.hosts) {
-    if (!ignored.contains(host.id)) remains_.emplace_back(host);
+    if (!ignored.contains(host.id) && !host.removed) remains_.emplace_back(host);
   }
 }
 
-size_t Autopsy::copies(Step step, const Tally& whole) {
+size_t Autopsy::copies(RunRecord& run, uint64_t step) {
   std::set<Version> versions;
   for (const Remains& each : remains_) {
-    for (const Version& version : each.store.versions(job_.run.id())) {
-      if (version.step == step) versions.insert(version);
+    for (const Version& version : each.store.versions(run.id())) {
+      if (version.step.value == step) versions.insert(version);
     }
   }
   size_t best = 0;
-  for (const Version& version : versions) best = std::max(best, copies(version, whole));
+  for (const Version& version : versions) {
+    best = std::max(best, copies(run.job.physics, version, run.expected(step).tally));
+  }
   return best;
 }
 
-size_t Autopsy::copies(const Version& version, const Tally& whole) {
+size_t Autopsy::copies(const Physics& physics, const Version& version, const Tally& whole) {
   std::map<SliceId, std::set<std::string>> machines;
   Tally sum;
   for (Remains& each : remains_) {
     for (const SliceInfo& info : each.store.slices(version)) {
       try {
-        const Tally rebuilt = tally(each.store.load(job_.physics, info.slice, version).particles);
+        const Tally rebuilt = tally(each.store.load(physics, info.slice, version).particles);
         if (rebuilt.count == 0) continue;
         if (!machines.contains(info.slice)) sum += rebuilt;
         machines[info.slice].insert(each.host.server.machine());
@@ -41,11 +43,11 @@ size_t Autopsy::copies(const Version& version, const Tally& whole) {
   return fewest;
 }
 
-HostSet Autopsy::witnesses(Step step) {
+HostSet Autopsy::witnesses(RunId run, Step step) {
   HostSet found;
   for (Remains& each : remains_) {
     const std::optional<MetadataRecord> metadata_record = read_metadata_record(each.disk);
-    if (metadata_record && history_of(metadata_record->histories, job_.run.id()).find(step)) found.insert(each.host.id);
+    if (metadata_record && history_of(metadata_record->histories, run).find(step)) found.insert(each.host.id);
   }
   return found;
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "tests/sim/host.h"
+#include "tests/sim/runs.h"
 
 namespace driftwell::sim {
 
@@ -12,13 +13,13 @@ using HostSet = std::set<ServerId>;
 
 class Autopsy {
  public:
-  // Leaves out the disks of the `ignored`.
-  Autopsy(const World& world, const Job& job, const HostSet& ignored = {});
+  // Leaves out the disks of the `ignored`, and those that were given up when their servers were removed.
+  explicit Autopsy(const World& world, const HostSet& ignored = {});
 
-  // On how many machines each slice of the step can be rebuilt, in its best version whose slices add up to `whole`.
-  size_t copies(Step step, const Tally& whole);
+  // On how many machines each slice of the step can be rebuilt, in its best version whose slices have the right bits.
+  size_t copies(RunRecord& run, uint64_t step);
   // The servers whose journals hold the step's commit.
-  HostSet witnesses(Step step);
+  HostSet witnesses(RunId run, Step step);
 
  private:
   struct Remains {
@@ -29,9 +30,8 @@ class Autopsy {
     Store store;
   };
 
-  size_t copies(const Version& version, const Tally& whole);
+  size_t copies(const Physics& physics, const Version& version, const Tally& whole);
 
-  const Job& job_;
   std::deque<Remains> remains_;
 };
 

@@ -9,6 +9,15 @@ HostSet ids_of(const std::vector<Host*>& group) {
   return ids;
 }
 
+// Gives the disk a realistic size, and fills this share of what the store may use of it.
+void fill_to(MemoryDisk& disk, double share) {
+  constexpr uint64_t kCapacity = 256 << 20;
+  disk.set_capacity(kCapacity);
+  disk.set_ballast(0);
+  const auto wanted = static_cast<uint64_t>(share * static_cast<double>(disk.space().usable()));
+  disk.set_ballast(wanted - std::min(wanted, disk.space().used));
+}
+
 }  // namespace
 
 // Each seed leaves out about half of the kinds, so that the rest meet more often (swarm testing, Groce et al. 2012).
@@ -24,6 +33,8 @@ Faults::Faults(World& world, Referee& referee) : world_(world), chance_(world.ti
                               {"flapping link", &Faults::flap_link},
                               {"heavy loss", &Faults::squall},
                               {"full or failing disk", &Faults::fill_disk},
+                              {"large disks fill together", &Faults::crowd_disks},
+                              {"small disks fill together", &Faults::shrink_disks},
                               {"corrupt or missing file", &Faults::corrupt_disk},
                               {"empty disks", &Faults::empty_disks},
                               {"old disks", &Faults::old_disks},
@@ -49,6 +60,7 @@ void Faults::heal() {
   healed_ = true;
   world_.fabric.mend_all();
   world_.fabric.weather = {};
+  free_disks();
   for (Host* host : wanted()) {
     host->set_disk_health(MemoryDisk::Health::good);
     for (size_t queue = 0; queue < kQueues; ++queue) host->slow_down(static_cast<Queue>(queue), 1);
@@ -57,7 +69,7 @@ void Faults::heal() {
   }
 }
 
-HostSet Faults::amputate() {
+HostSet Faults::amputate(const RunRecord& run) {
   const Group group = victims();
   const HostSet gone = ids_of(group), rest = cut_off(group).to;
   HostSet working;
@@ -67,7 +79,7 @@ HostSet Faults::amputate() {
     working.insert(host->id);
     machines.insert(host->server.machine());
   }
-  if (!referee_.is_majority(working) || machines.size() < std::max(2U, referee_.job().run.copies())) return {};
+  if (!referee_.is_majority(working) || machines.size() < std::max(2U, run.job.run.copies())) return {};
 
   const uint64_t how = chance_.below(3);
   for (Host* host : group) {
@@ -226,6 +238,50 @@ bool Faults::fill_disk() {
     restart_later(host);
   });
   return true;
+}
+
+bool Faults::crowd_disks() {
+  const double share = 0.5 + 0.55 * chance_.fraction();
+  const double spread = chance_.among({0.0, 0.2});
+  const double affected = chance_.among({0.3, 0.7, 1.0});
+  referee_.storage().note_full_disks();
+  for (Host* host : wanted()) {
+    if (!chance_.happens(affected)) continue;
+    const double its_share = share - spread * chance_.fraction();
+    world_.timeline.trace("{}: its disk is {:.0f}% full", host->name(), 100 * its_share);
+    fill_to(host->disk, its_share);
+  }
+  later(2 * spell() + 2s, [this] { free_disks(); });
+  return true;
+}
+
+// The run itself fills these, and even the reserve may run out.
+bool Faults::shrink_disks() {
+  referee_.storage().note_full_disks();
+  for (Host* host : wanted()) {
+    host->disk.set_ballast(0);
+    host->disk.set_capacity(host->disk.space().used * chance_.between(3, 8) / 2);
+    world_.timeline.trace("{}: its disk shrinks to {} bytes", host->name(), host->disk.space().capacity);
+  }
+  later(2 * spell() + 2s, [this] { free_disks(); });
+  return true;
+}
+
+std::vector<Host*> Faults::fill_most_disks() {
+  referee_.storage().note_full_disks();
+  Group full = wanted();
+  if (full.size() > 2 && chance_.happens(0.5)) full.erase(full.begin() + chance_.below(full.size()));
+  for (Host* host : full) fill_to(host->disk, 1);
+  world_.timeline.count("fault", "(fault) most disks stay full");
+  return full;
+}
+
+void Faults::free_disks() {
+  world_.timeline.trace("every disk has room");
+  for (Host& host : world_.hosts) {
+    host.disk.set_capacity(MemoryDisk::kUnlimited);
+    host.disk.set_ballast(0);
+  }
 }
 
 bool Faults::damage(const Group& group, bool in_secret) {

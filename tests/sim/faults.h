@@ -14,7 +14,10 @@ class Faults {
   // Ends every fault, and starts every server that is wanted.
   void heal();
   // Takes one server or one lab away for good, if the rest are bound to go on without it. Returns who is gone.
-  HostSet amputate();
+  HostSet amputate(const RunRecord& run);
+  // Leaves most of the disks with no room but their reserve, until `free_disks`. Returns their servers.
+  std::vector<Host*> fill_most_disks();
+  void free_disks();
 
  private:
   using Group = std::vector<Host*>;
@@ -34,6 +37,8 @@ class Faults {
   bool flap_link();
   bool squall();
   bool fill_disk();
+  bool crowd_disks();
+  bool shrink_disks();
   bool corrupt_disk();
   bool empty_disks();
   bool old_disks();

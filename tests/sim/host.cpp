@@ -17,7 +17,8 @@ World::World(uint64_t seed, const Options& options)
 World::~World() = default;
 
 Host::Process::Process(World& world, Host& host)
-    : runtime(world.timeline, world.scenario.job_time, [&host] { host.check_fuse(); }),
+    : runtime(
+          world.timeline, world.scenario.job_time, [&host] { host.check_fuse(); }, world.scenario.steady_clocks),
       port(world.fabric, host.id, runtime),
       net(runtime, port, host.overlay_options()),
       seat(world.etcd_clusters, host.id, runtime),

@@ -41,6 +41,8 @@ class Host {
   const std::string& name() const { return server.name(); }
   bool up() const { return process_ != nullptr; }
   bool responsive() const { return up() && !process_->runtime.paused(); }
+  // By its own clock. It must be up.
+  Instant now() const { return process_->runtime.now(); }
   // Null while it is down.
   std::shared_ptr<const PoolView> view() const { return up() ? process_->node->view() : nullptr; }
   // Only while it is responsive. Callbacks are lost if its process ends.
@@ -68,7 +70,8 @@ class Host {
   const pb::Server server;
   const ServerId id;
   MemoryDisk disk;
-  bool wanted = false;  // Its owner starts it again whenever it stops.
+  bool wanted = false;   // Its owner starts it again whenever it stops.
+  bool removed = false;  // It is no longer a member, so its disk counts for nothing.
 
  private:
   struct Process {

@@ -1,8 +1,11 @@
 #include "tests/sim/operator.h"
 
+#include "store/wire.h"
+
 namespace driftwell::sim {
 
-Operator::Operator(World& world, Referee& referee) : world_(world), chance_(world.timeline.chance), referee_(referee) {
+Operator::Operator(World& world, Referee& referee)
+    : world_(world), chance_(world.timeline.chance), referee_(referee), runs_(referee.runs()) {
   world_.on_exit = [this](Host& host) {
     retire_removed();
     if (host.wanted) host.start();
@@ -33,7 +36,8 @@ void Operator::found_pool() {
                           [&host] { host.start(); });
   }
   if (scenario.founding != Scenario::Founding::with_run) {
-    world_.timeline.after(scenario.submit_after, [this] { insist_on_run(); });
+    unanswered_.insert(scenario.job.run.id());
+    world_.timeline.after(scenario.submit_after, [this] { insist_on(*runs_.begin()); });
   }
 }
 
@@ -57,57 +61,140 @@ std::vector<SliceRecord> Operator::slices_of(const Job& job) {
   return records;
 }
 
-void Operator::ask(const pb::Command& command, Task on_done) {
+void Operator::ask_and_listen(const pb::Command& command, OnReply on_reply) {
   std::vector<Host*> reachable;
   for (Host& host : world_.hosts) {
     if (host.responsive()) reachable.push_back(&host);
   }
   if (reachable.empty()) return;
-  chance_.among(reachable)->command(command, [this, on_done = std::move(on_done)](const pb::Reply& reply) {
+  chance_.among(reachable)->command(command, [this, on_reply = std::move(on_reply)](const pb::Reply& reply) {
     world_.timeline.count("operator", "(sim) command " + pb::Reply::Outcome_Name(reply.outcome()));
     if (!reply.message().empty()) world_.timeline.trace("operator: is told that {}", reply.message());
+    on_reply(reply);
+  });
+}
+
+void Operator::ask(const pb::Command& command, Task on_done) {
+  ask_and_listen(command, [on_done = std::move(on_done)](const pb::Reply& reply) {
     if (reply.outcome() == pb::Reply::DONE) on_done();
   });
 }
 
-void Operator::insist_on_run() {
-  if (referee_.shown() > 0 || replacing_) return;
+void Operator::meddle() {
+  Host& host = world_.hosts[chance_.below(world_.hosts.size())];
   pb::Command command;
-  *command.mutable_submit()->mutable_run() = world_.scenario.job.run;
-  ask(command);
-  world_.timeline.after(1s, [this] { insist_on_run(); });
-}
-
-void Operator::replace_run() {
-  const std::optional<Job>& sequel = world_.scenario.sequel;
-  if (!sequel || replacing_ || removed_ || referee_.shown() == 0 || !referee_.all_repaired()) return;
-  replacing_ = true;
-  to_upload_ = slices_of(*sequel);
-  if (sequel->uploaded()) referee_.note_upload();
-  insist_on_sequel();
-}
-
-void Operator::insist_on_sequel() {
-  const Job& sequel = *world_.scenario.sequel;
-  if (&referee_.job() == &sequel) return;
-  world_.timeline.after(500ms, [this] { insist_on_sequel(); });
-  pb::Command command;
-  if (!to_upload_.empty()) {
-    command.set_expect_run(sequel.run.id());
-    return ask(command, [this] { upload_sequel(); });
+  switch (chance_.below(16)) {
+    case 0:
+    case 1:
+      return pin();
+    case 2:
+      return unpin();
+    case 3:
+      return leave_note();
+    case 4:
+    case 5:
+      return interrupt_run();
+    case 6:
+      command.set_drain(host.name());
+      return ask(command);
+    case 7:
+    case 8:
+      return remove(host);
+    case 9:
+      command.set_status(true);
+      return ask(command);
+    case 10:
+    case 11:
+      return submit_later_job();
+    case 12:
+    case 13:
+      return branch();
+    case 14:
+      return delete_run();
+    default:
+      return add_server();
   }
-  command.set_run(world_.scenario.job.run.id());
-  command.set_set_state(pb::Run::STOPPED);
-  ask(command, [this, &sequel] {
-    pb::Command submit;
-    *submit.mutable_submit()->mutable_run() = sequel.run;
-    submit.mutable_submit()->set_replace(true);
-    ask(submit);
+}
+
+std::vector<RunRecord*> Operator::live_runs() {
+  std::vector<RunRecord*> live;
+  for (RunRecord& run : runs_) {
+    if (runs_.is_wanted(run) && !unanswered_.contains(run.id())) live.push_back(&run);
+  }
+  return live;
+}
+
+RunRecord* Operator::any_started_run() {
+  std::vector<RunRecord*> started = live_runs();
+  std::erase_if(started, [](const RunRecord* run) { return !run->has_started(); });
+  return started.empty() ? nullptr : chance_.among(started);
+}
+
+void Operator::submit_later_job() {
+  const std::vector<Job>& jobs = world_.scenario.later_jobs;
+  if (later_jobs_ == jobs.size() || referee_.shown() == 0) return;
+  if (jobs[later_jobs_].uploaded() && (is_removing() || !referee_.all_repaired())) return;
+  const std::vector<RunRecord*> live = live_runs();
+  RunRecord& run = runs_.add(jobs[later_jobs_++]);
+  if (!live.empty() && chance_.happens(0.5)) run.replaces = chance_.among(live)->id();
+  world_.timeline.count("operator", "(operator) submits another run");
+  to_upload_[run.id()] = slices_of(run.job);
+  unanswered_.insert(run.id());
+  insist_on(run);
+}
+
+// With half the time step, so that the steps of the branch and of its parent cannot pass for each other.
+void Operator::branch() {
+  RunRecord* parent = any_started_run();
+  if (!parent || branches_ == world_.scenario.branches || !referee_.all_repaired()) return;
+  const std::vector<uint64_t> kept = referee_.storage().listed_kept_steps(*parent);
+  const uint64_t step =
+      !kept.empty() && chance_.happens(0.7) ? chance_.among(kept) : chance_.among({parent->first(), parent->end() - 1});
+  if (step < parent->first() || (step < parent->intact_from && Autopsy(world_).copies(*parent, step) == 0)) return;
+
+  Job job = parent->job;
+  job.initial = Reference::particles_after(job.physics, job.initial, step - parent->first());
+  job.physics.dt /= 2;
+  *job.run.mutable_physics() = to_wire(job.physics);
+  job.run.set_id(chance_.bits() | 1);
+  job.run.set_name(fmt::format("branch-{}", ++branches_));
+  job.run.set_parent(parent->id());
+  job.run.set_first_step(step);
+  job.run.set_copies(chance_.among({0, 0, 3}));
+  job.run.clear_model();
+  job.run.clear_initial();
+  job.run.clear_last_step();
+  RunRecord& run = runs_.add(std::move(job));
+  if (chance_.happens(0.5)) run.replaces = parent->id();
+  world_.timeline.count("operator", "(operator) branches a run");
+  unanswered_.insert(run.id());
+  insist_on(run);
+}
+
+void Operator::insist_on(RunRecord& run) {
+  if (!unanswered_.contains(run.id())) return;
+  world_.timeline.after(700ms, [this, &run] { insist_on(run); });
+  pb::Command command;
+  if (!to_upload_[run.id()].empty()) {
+    command.set_expect_run(run.id());
+    return ask(command, [this, &run] { upload(run); });
+  }
+  *command.mutable_submit()->mutable_run() = run.job.run;
+  command.mutable_submit()->set_replace(run.replaces != 0);
+  command.set_run(run.replaces);
+  ask_and_listen(command, [this, &run](const pb::Reply& reply) {
+    if (reply.outcome() == pb::Reply::UNAVAILABLE || unanswered_.erase(run.id()) == 0) return;
+    if (reply.outcome() == pb::Reply::DONE) return;
+    world_.timeline.count("operator", "(operator) has a submission refused");
+    const bool depends_on_another = run.replaces != 0 || run.job.run.parent() != 0;
+    require(depends_on_another || !referee_.promises_apply() || !referee_.is_judging(), "{} is refused: {}", run.name(),
+            reply.message());
+    run.given_up = true;
   });
 }
 
-void Operator::upload_sequel() {
-  std::erase_if(to_upload_, [&](const SliceRecord& record) {
+void Operator::upload(RunRecord& run) {
+  std::erase_if(to_upload_[run.id()], [&](const SliceRecord& record) {
     Host& host = world_.hosts[chance_.below(world_.hosts.size())];
     const auto view = host.view();
     const auto is_its_upload = [&](const pb::Hold& hold) {
@@ -118,50 +205,84 @@ void Operator::upload_sequel() {
   });
 }
 
-void Operator::meddle() {
-  Host& host = world_.hosts[chance_.below(world_.hosts.size())];
+// One run always stays, so that there is something to recover.
+void Operator::delete_run() {
+  const std::vector<RunRecord*> live = live_runs();
+  if (live.size() < 2) return;
+  RunRecord& run = *chance_.among(live);
+  run.given_up = true;
+  if (!any_started_run() || !unanswered_.empty()) {
+    run.given_up = false;
+    return;
+  }
+  world_.timeline.count("operator", "(operator) deletes a run");
+  ask_deletion(run);
+}
+
+void Operator::ask_deletion(const RunRecord& run) {
   pb::Command command;
-  switch (chance_.below(9)) {
-    case 0:
-      return pin();
-    case 1:
-      return leave_note();
-    case 2:
-      set_state(pb::Run::PAUSED);
-      return world_.timeline.after(chance_.skewed(1ms, 3s), [this] { set_state(pb::Run::RUNNING); });
-    case 3:
-      command.set_drain(host.name());
-      return ask(command);
-    case 4:
-      return remove(host);
-    case 5:
-      command.set_status(true);
-      return ask(command);
-    case 6:
-    case 7:
-      return replace_run();
-    default:
-      Host& spare = world_.hosts[chance_.between(world_.scenario.members, world_.hosts.size() - 1)];
-      if (&spare == removed_ || spare.wanted) return;
-      world_.timeline.count(spare.name(), "(operator) starts a new server");
-      spare.wanted = true;
-      spare.start();
+  command.set_delete_run(true);
+  command.set_run(run.id());
+  ask(command);
+}
+
+void Operator::interrupt_run() {
+  const std::vector<RunRecord*> live = live_runs();
+  if (live.empty()) return;
+  const RunId run = chance_.happens(0.7) ? active_run(referee_.config()).id() : chance_.among(live)->id();
+  set_state(run, chance_.among({pb::Run::PAUSED, pb::Run::STOPPED}));
+  world_.timeline.after(chance_.skewed(1ms, 6s), [this, run] { set_state(run, pb::Run::RUNNING); });
+}
+
+void Operator::set_state(RunId run, pb::Run::State state) {
+  pb::Command command;
+  command.set_run(run);
+  command.set_set_state(state);
+  ask(command);
+}
+
+void Operator::focus_on(const RunRecord* run) {
+  for (const pb::Run& listed : referee_.config().runs()) {
+    const bool is_chosen = run && listed.id() == run->id();
+    if (listed.hidden()) continue;
+    if (is_chosen != (listed.state() == pb::Run::RUNNING)) {
+      set_state(listed.id(), is_chosen ? pb::Run::RUNNING : pb::Run::PAUSED);
+    }
+    if (is_chosen && listed.has_last_step() && listed.last_step() < UINT32_MAX) {
+      pb::Command command;
+      command.set_run(listed.id());
+      command.set_set_last_step(UINT32_MAX);
+      ask(command);
+    }
   }
 }
 
 void Operator::pin() {
-  constexpr auto kLength = 8s, kByTheFastestClock = 6s;
-  if (referee_.shown() == 0) return;
-  const Step step{chance_.between(referee_.shown() - std::min<uint64_t>(referee_.shown(), 8), referee_.shown() - 1)};
-  pb::Command command;
+  const RunRecord* run = any_started_run();
+  if (!run) return;
+  const uint64_t step = run->end() - 1 - chance_.below(std::min<uint64_t>(run->first_shown.size(), 8));
+  const std::chrono::seconds length = chance_.among({8s, 8s, 1000s});
+  const std::string owner = fmt::format("researcher {}", ++pins_);
   world_.timeline.count("operator", "(operator) pins a step");
-  command.mutable_pin()->set_owner("researcher");
-  command.mutable_pin()->set_step(step.value);
-  command.mutable_pin()->set_seconds(kLength.count());
-  ask(command, [this, step, began_in_sequel = &referee_.job() != &world_.scenario.job,
-                until = world_.timeline.now() + kByTheFastestClock] {
-    if (!replacing_ || began_in_sequel) referee_.note_pin(step, until);
+  pb::Command command;
+  command.set_run(run->id());
+  command.mutable_pin()->set_owner(owner);
+  command.mutable_pin()->set_step(step);
+  command.mutable_pin()->set_seconds(length.count());
+  const Instant until = world_.timeline.now() + std::chrono::duration_cast<Duration>(length / kFastestClock);
+  ask(command, [this, run, step, owner, until] {
+    referee_.storage().note_pin(owner, run->id(), step, until);
+    pin_owners_.push_back(owner);
   });
+}
+
+void Operator::unpin() {
+  if (pin_owners_.empty()) return;
+  pb::Command command;
+  command.mutable_unpin()->set_owner(chance_.among(pin_owners_));
+  world_.timeline.count("operator", "(operator) unpins a step");
+  referee_.storage().note_unpin(command.unpin().owner());
+  ask(command);
 }
 
 void Operator::leave_note() {
@@ -180,23 +301,33 @@ void Operator::check_notes(const pb::ClusterConfig& config) const {
     require(config.notes().contains(key), "{} was confirmed, and is lost", key);
 }
 
-void Operator::set_state(pb::Run::State state) {
-  pb::Command command;
-  command.set_set_state(state);
-  ask(command);
+void Operator::add_server() {
+  Host& spare = world_.hosts[chance_.between(world_.scenario.members, world_.hosts.size() - 1)];
+  if (spare.wanted || std::ranges::count(removed_, &spare) > 0) return;
+  world_.timeline.count(spare.name(), "(operator) starts a new server");
+  spare.wanted = true;
+  spare.start();
 }
 
-// One server at most, from a pool that can spare it, and only while no disk is damaged.
+bool Operator::is_removing() const {
+  return std::ranges::any_of(removed_, [](const Host* host) { return host->wanted; });
+}
+
+// Any number of servers, also at once, if three machines stay. No disk may be damaged, and no upload under way.
 void Operator::remove(Host& host) {
   std::set<std::string> machines;
   for (const Host& other : world_.hosts) {
-    if (&other != &host && referee_.is_member(other)) machines.insert(other.server.machine());
+    if (&other != &host && referee_.is_member(other) && std::ranges::count(removed_, &other) == 0) {
+      machines.insert(other.server.machine());
+    }
   }
-  if (removed_ || replacing_ || !referee_.is_member(host) || machines.size() < 3 || !referee_.all_repaired() ||
-      referee_.shown() == 0)
-    return;
-  world_.timeline.count(host.name(), "(operator) removes a server");
-  removed_ = &host;
+  const bool is_uploading =
+      std::ranges::any_of(unanswered_, [&](RunId run) { return runs_.find(run)->job.uploaded(); });
+  if (!referee_.is_member(host) || std::ranges::count(removed_, &host) > 0 || machines.size() < 3) return;
+  if (is_uploading || !referee_.all_repaired() || referee_.shown() == 0) return;
+  world_.timeline.count(host.name(),
+                        removed_.empty() ? "(operator) removes a server" : "(operator) removes another server");
+  removed_.push_back(&host);
   referee_.note_removal(host);
   ask_removal(host);
 }
@@ -204,29 +335,51 @@ void Operator::remove(Host& host) {
 void Operator::ask_removal(const Host& host) {
   pb::Command command;
   command.set_remove(host.name());
-  ask(command);
+  ask(command, [this] { retire_removed(); });
 }
 
 // A removed server that went on running would be enrolled again, as a new one.
 void Operator::retire_removed() {
-  if (!removed_ || !removed_->wanted || referee_.is_member(*removed_)) return;
-  removed_->wanted = false;
-  removed_->crash();
+  for (Host* host : removed_) {
+    if (!host->wanted || referee_.is_member(*host)) continue;
+    world_.timeline.trace("{}: is switched off, and its disk is given up", host->name());
+    host->wanted = false;
+    host->removed = true;
+    // This may be called from within that very server.
+    world_.timeline.after({}, [host] { host->wanted ? void() : host->crash(); });
+    referee_.inspect_all_steps();
+  }
 }
 
-bool Operator::satisfied() {
-  const bool paused = active_run(referee_.config()).state() != pb::Run::RUNNING;
-  if (replacing_ && &referee_.job() == &world_.scenario.job) return false;
-  if (paused) set_state(pb::Run::RUNNING);
+std::string Operator::outstanding() {
+  std::string what;
   retire_removed();
-  if (removed_ && !removed_->wanted && referee_.is_member(*removed_)) {
-    // It was enrolled again just as it was switched off, so the pool may rightly wait for it.
-    removed_->wanted = true;
-    removed_->start();
+  for (Host* host : removed_) {
+    if (!host->wanted && referee_.is_member(*host)) {
+      // It was enrolled again just as it was switched off, so the pool may rightly wait for it.
+      host->wanted = true;
+      host->removed = false;
+      host->start();
+    }
+    if (!host->wanted) continue;
+    ask_removal(*host);
+    what += fmt::format(" {} is not removed;", host->name());
   }
-  const bool lingers = removed_ && removed_->wanted;
-  if (lingers) ask_removal(*removed_);
-  return !paused && !lingers;
+  for (const RunRecord& run : runs_) {
+    const pb::Run* listed = find_run(referee_.config(), run.id());
+    const bool is_visible = listed && !listed->hidden();
+    if (unanswered_.contains(run.id())) {
+      what += fmt::format(" the submission of {} is not answered;", run.name());
+    } else if (run.given_up && is_visible) {
+      ask_deletion(run);
+      what += fmt::format(" {} is not deleted;", run.name());
+    } else if (runs_.is_wanted(run) && !is_visible) {
+      what += fmt::format(" {} was confirmed, and is missing;", run.name());
+    } else if (const pb::Run* old = find_run(referee_.config(), run.replaces); old && !old->hidden()) {
+      if (run.has_started() && is_visible) what += fmt::format(" {} is not replaced;", old->name());
+    }
+  }
+  return what;
 }
 
 }  // namespace driftwell::sim

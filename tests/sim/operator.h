@@ -1,5 +1,6 @@
-// The people who use the pool: they submit the run, pause it, pin steps, and add, drain and remove servers. Like real
-// ones they talk to any server, and repeat what must get done.
+// The people who use the pool. In any order, they submit, replace, branch, pause, stop, resume and delete runs, pin and
+// unpin steps, and add, drain and remove servers. Like real ones they talk to any server, and repeat what must get
+// done.
 #pragma once
 
 #include "tests/sim/referee.h"
@@ -14,33 +15,54 @@ class Operator {
   void found_pool();
   // One command, or one new server.
   void meddle();
-  // Whether the pool has done all that was asked of it, and the run should be advancing. Asks again where it has not.
-  bool satisfied();
-  // Each note that the pool confirmed must be in this cluster configuration.
+  // What the pool has yet to do of all that was asked of it, in words, or nothing. Asks again where it has not.
+  std::string outstanding();
+  // Asks for whatever it takes to have this run advance and the others paused. With no run, all are paused.
+  void focus_on(const RunRecord* run);
+  // Leaves a note in the cluster configuration. Each one that the pool confirms must stay there.
+  void leave_note();
+  size_t confirmed_notes() const { return confirmed_notes_.size(); }
   void check_notes(const pb::ClusterConfig& config) const;
   bool has_notes(const pb::ClusterConfig& config) const;
 
  private:
+  using OnReply = std::function<void(const pb::Reply&)>;
+
   std::vector<SliceRecord> slices_of(const Job& job);
+  void ask_and_listen(const pb::Command& command, OnReply on_reply);
   void ask(
       const pb::Command& command, Task on_done = [] {});
-  void insist_on_run();
-  void replace_run();
-  void insist_on_sequel();
-  void upload_sequel();
+
+  // The runs that the pool has accepted, and that nobody has asked to delete or replace.
+  std::vector<RunRecord*> live_runs();
+  RunRecord* any_started_run();
+  void submit_later_job();
+  void branch();
+  void insist_on(RunRecord& run);
+  void upload(RunRecord& run);
+  void delete_run();
+  void ask_deletion(const RunRecord& run);
+  void interrupt_run();
+  void set_state(RunId run, pb::Run::State state);
   void pin();
-  void leave_note();
-  void set_state(pb::Run::State state);
+  void unpin();
+  void add_server();
   void remove(Host& host);
   void retire_removed();
   void ask_removal(const Host& host);
+  bool is_removing() const;
 
   World& world_;
   Chance& chance_;
   Referee& referee_;
-  Host* removed_ = nullptr;
-  bool replacing_ = false;
-  std::vector<SliceRecord> to_upload_;
+  Runs& runs_;
+  std::vector<Host*> removed_;
+  std::set<RunId> unanswered_;  // Submissions that are neither confirmed nor refused yet.
+  std::map<RunId, std::vector<SliceRecord>> to_upload_;
+  size_t later_jobs_ = 0;
+  size_t branches_ = 0;
+  uint64_t pins_ = 0;
+  std::vector<std::string> pin_owners_;
   uint64_t notes_left_ = 0;
   std::set<std::string> confirmed_notes_;
 };

@@ -49,6 +49,44 @@ BUGS = {
          "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(metadata_.history().end()); publish(); }"),
     ],
     "pins-ignored": [("cluster/state/holds.cpp", "holds()) retention.runs[", "holds()) if (hold.reason() != pb::Hold::PIN) retention.runs[")],
+    "kept-steps-not-repaired": [
+        ("cluster/leader/storage_manager.cpp", "} else if (hold.copies() > 0) {",
+         "} else if (hold.copies() > 0 && hold.reason() != Hold::KEPT) {"),
+    ],
+    "pins-not-repaired": [("cluster/leader/storage_manager.cpp", "Hold::PIN && hold.owner().empty());", "Hold::PIN);")],
+    "suspended-run-not-repaired": [
+        ("cluster/leader/storage_manager.cpp", "at_rest = run->has_suspended_at() || !stepping_;",
+         "at_rest = !run->has_suspended_at() && !stepping_;"),
+    ],
+    "third-copy-ignored": [("cluster/leader/repair_plan.cpp", "machines = std::min<size_t>(wanted.copies,",
+                            "machines = std::min<size_t>(2,"),
+                           ("cluster/leader/repair_plan.cpp", "labs = std::min<size_t>(wanted.copies,", "labs = std::min<size_t>(2,")],
+    "removal-does-not-wait": [("cluster/leader/repair_plan.cpp", "plan_.still_needed.insert(holder);", "continue;")],
+    "needed-copy-dropped": [
+        ("cluster/leader/repair_plan.cpp", "rest.machines.size() >= wanted.copies &&", "!rest.machines.empty() &&"),
+        ("cluster/leader/repair_plan.cpp", "rest.labs.size() >= labs", "true"),
+    ],
+    "loss-without-an-alert": [("cluster/leader/storage_manager.cpp", "steps.push_back(step.value);", "continue;")],
+    "alerts-never-end": [
+        ("cluster/leader/log_replicator.cpp", "  auto& alerts = *amend()",
+         "  if (text.empty()) return false;\n  auto& alerts = *amend()"),
+    ],
+    "thinning-without-an-alert": [("cluster/leader/retention_policy.cpp", "if (stride <= run.keep_every())", "if (stride)")],
+    "thinning-drops-the-oldest": [
+        ("cluster/leader/retention_policy.cpp", "  if (holds.size() == 1) (*retention",
+         "  return fine.set_first(fine.first() + 1);\n  if (holds.size() == 1) (*retention"),
+    ],
+    "promised-steps-dropped": [
+        ("cluster/leader/retention_policy.cpp", "promised.set_expires_ms(inputs.clock_ms + window.notice_ms());",
+         "promised.set_expires_ms(inputs.clock_ms);"),
+    ],
+    "replaced-before-the-start": [
+        ("cluster/leader/run_list.cpp", "run.replaces() != 0 && !history_of(histories, run.id()).empty()",
+         "run.replaces() != 0 && !histories.empty()"),
+    ],
+    "branch-loses-earlier-steps": [("cluster/leader/run_list.cpp", "*old, run.parent() == old->id());", "*old, false);")],
+    "full-server-cannot-vote": [("cluster/member.cpp", "} catch (const DiskFullError&) {\n    if (session_) session_->fail(failure);",
+                                 "} catch (const DiskFullError&) {\n    disk_failed(failure);")],
     "plan-for-an-earlier-incarnation": [
         ("cluster/epoch/session.cpp", "contact.incarnation() != context.incarnation;", "false;"),
     ],

@@ -8,7 +8,6 @@ namespace driftwell::sim {
 namespace {
 
 constexpr double kShareInspected = 0.1;  // Of the steps in quiet times. Rebuilding every disk is most of the cost.
-constexpr double kFastestClock = 1.3, kSlowestClock = 0.7;
 
 // While the membership changes, the servers both before and after the change.
 std::array<HostSet, 2> memberships(const pb::ClusterConfig& config) {
@@ -33,9 +32,11 @@ bool has_majority(const pb::ClusterConfig& config, const HostSet& servers) {
 }  // namespace
 
 Referee::Referee(World& world, const Options& options)
-    : world_(world), inspect_disks_(!options.calm), job_(&world.scenario.job) {
+    : world_(world), inspect_disks_(!options.calm), storage_(world, runs_) {
+  runs_.add(world.scenario.job);
   world_.on_start = [this](Host& host) {
-    seen_[host.id] = {.owed_job = job_, .owed = shown(), .job = &world_.scenario.job};
+    Seen& seen = seen_[host.id] = {};
+    for (const RunRecord& run : runs_) seen.owed[run.id()] = run.has_started() ? run.end() : 0;
     if (damaged_.contains(host.id)) damaged_.at(host.id).restarted = true;
   };
   // A new epoch mends almost anything, and would hide a bug whose only symptom is an error.
@@ -48,12 +49,13 @@ Referee::Referee(World& world, const Options& options)
 
 void Referee::stop_judging() {
   world_.on_event = [](Host&, std::string_view) {};
+  judging_ = false;
   world_.on_view = [this](Host&, const PoolView& view) {
-    if (config_version(*view.config) > config_version(*config_)) config_ = view.config;
-    const std::optional<Job>& sequel = world_.scenario.sequel;
-    if (sequel && job_ != &*sequel && view.run().id() == sequel->run.id()) begin_sequel();
-    // One step at a time, as the newest may have any number.
-    if (view.run().id() == job_->run.id() && view.history().find({shown()})) {
+    take_config(view);
+    for (RunRecord& run : runs_) {
+      // One step at a time, as the newest may have any number.
+      if (!history_of(view.histories, run.id()).find({run.end()})) continue;
+      run.first_shown.push_back(world_.timeline.now());
       first_shown_.push_back(world_.timeline.now());
     }
   };
@@ -73,46 +75,81 @@ bool Referee::is_member(const Host& host) const {
 
 bool Referee::is_majority(const HostSet& servers) const { return has_majority(*config_, servers); }
 
-void Referee::observe(Host& host, const PoolView& view) {
-  if (config_version(*view.config) > config_version(*config_)) config_ = view.config;
-  Seen& seen = seen_.at(host.id);
-  const uint64_t end = view.history().end().value;
-  require(view.caught_up || end == 0, "{} shows steps before it has caught up", host.name());
-  if (!view.caught_up) return;
-
-  const std::optional<Job>& sequel = world_.scenario.sequel;
-  const Job& job = sequel && view.run().id() == sequel->run.id() ? *sequel : world_.scenario.job;
-  if (promises_apply_) check_order(host, seen, job, view);
-  for (const pb::Commit* commit : view.history().since({seen.job == &job ? seen.end : 0}))
-    check_commit(host, job, *commit);
-  if (seen.job != &job) seen.advances.clear();
-  if (seen.job != &job || end > seen.end) {
-    if (promises_apply_ && view.leader == host.id) check_floor(host, seen, view);
-    check_every_kth_step(host, view);
-    seen.advances.emplace_back(world_.timeline.now(), end);
-  }
-  seen.job = &job;
-  seen.end = end;
-  seen.caught_up = true;
-
-  if (&job != job_ && &job != &world_.scenario.job) begin_sequel();
-  if (&job != job_ || end <= shown()) return;
-  if (&job != &world_.scenario.job) uploading_ = false;
-  world_.timeline.count(host.name(), "(sim) a newer step is shown");
-  world_.timeline.trace("{}: shows step {} of epoch {:x}", host.name(), end - 1, view.history().newest().epoch());
-  first_shown_.resize(end, world_.timeline.now());
-  if (promises_apply_ && inspect_disks_) check_first_showing(view);
+// Returns whether the configuration is newer than any before.
+bool Referee::take_config(const PoolView& view) {
+  const auto age = [](const pb::ClusterConfig& of) { return std::pair(config_version(of), of.retention().clock_ms()); };
+  if (age(*view.config) <= age(*config_)) return false;
+  config_ = view.config;
+  return true;
 }
 
-// Promise 2: nobody goes back on what was shown.
-void Referee::check_order(const Host& host, const Seen& seen, const Job& job, const PoolView& view) const {
-  const auto place = [&](const Job* in, uint64_t end) { return std::pair(in != &world_.scenario.job, end); };
-  const uint64_t end = view.history().end().value;
-  require(place(&job, end) >= place(seen.job, seen.end), "{} went back from {} steps to {}", host.name(), seen.end,
-          end);
-  require(place(&job, end) >= place(seen.owed_job, seen.owed),
-          "{} answers with {} steps, but {} were shown before it started", host.name(), end, seen.owed);
-  require(view.run().state() != pb::Run::FAILED, "the run failed: {}", view.run().failure());
+void Referee::observe(Host& host, const PoolView& view) {
+  const bool is_newest = take_config(view);
+  if (!view.caught_up) {
+    for (const auto& entry : view.histories) {
+      require(entry.second.empty(), "{} shows steps before it has caught up", host.name());
+    }
+    return;
+  }
+
+  Seen& seen = seen_.at(host.id);
+  Ends ends;
+  std::vector<RunRecord*> advanced;
+  for (const pb::Run& listed : view.config->runs()) {
+    RunRecord* run = runs_.find(listed.id());
+    require(run != nullptr, "{} shows a run that nobody submitted", host.name());
+    const History& history = history_of(view.histories, listed.id());
+    for (const pb::Commit* commit : history.since({seen.ends[listed.id()]})) check_commit(host, *run, *commit);
+    ends[listed.id()] = history.end().value;
+    if (history.end().value <= run->end()) continue;
+    note_shown(host, *run, history.newest());
+    advanced.push_back(run);
+  }
+  if (promises_apply_) check_order(host, seen, ends, view);
+
+  const RunId active = active_run(*view.config).id();
+  if (std::exchange(seen.active, active) != active) seen.advances.clear();
+  if (ends[active] > seen.ends[active]) {
+    if (promises_apply_ && view.leader == host.id) check_floor(host, seen, view);
+    seen.advances.emplace_back(world_.timeline.now(), ends[active]);
+  }
+  seen.ends = std::move(ends);
+  seen.caught_up = true;
+
+  if (!promises_apply_ || !inspect_disks_) return;
+  if (is_newest) storage_.check_config(view);
+  storage_.sample_promise(host, view);
+  for (RunRecord* run : advanced) check_first_showing(*run, view);
+}
+
+void Referee::note_shown(const Host& host, RunRecord& run, const pb::Commit& newest) {
+  world_.timeline.count(host.name(), "(sim) a newer step is shown");
+  world_.timeline.trace("{}: shows step {} of {}, from epoch {:x}", host.name(), newest.step(), run.name(),
+                        newest.epoch());
+  if (!run.has_started() && run.replaces != 0) world_.timeline.count("referee", "(sim) a run is replaced");
+  if (!run.has_started() && run.job.run.parent() != 0) world_.timeline.count("referee", "(sim) a branch starts");
+  while (run.end() <= newest.step()) {
+    run.first_shown.push_back(world_.timeline.now());
+    first_shown_.push_back(world_.timeline.now());
+  }
+  if (!damaged_.empty() && inspect_disks_) storage_.extend_damage();
+}
+
+// Promise 2: nobody goes back on what was shown, unless the operator has asked for the run to be deleted.
+void Referee::check_order(const Host& host, const Seen& seen, const Ends& ends, const PoolView& view) {
+  const auto end_in = [](const Ends& all, RunId run) { return all.contains(run) ? all.at(run) : 0; };
+  for (const RunRecord& run : runs_) {
+    const uint64_t end = end_in(ends, run.id());
+    if (!runs_.is_wanted(run, std::max(end, run.first()))) continue;
+    require(end >= end_in(seen.ends, run.id()), "{} went back from {} steps of {} to {}", host.name(),
+            end_in(seen.ends, run.id()), run.name(), end);
+    require(end >= end_in(seen.owed, run.id()), "{} answers with {} steps of {}, but {} were shown before it started",
+            host.name(), end, run.name(), end_in(seen.owed, run.id()));
+    const pb::Run* listed = find_run(*view.config, run.id());
+    require(!listed || !listed->hidden() || !runs_.is_wanted(run), "{} is deleted, though nobody asked", run.name());
+    require(!listed || listed->state() != pb::Run::FAILED, "{} failed: {}", run.name(),
+            listed ? listed->failure() : "");
+  }
   for (const pb::MemberEntry& member : view.config->members()) {
     require(member.barred().empty(), "{} is barred, though honest: {}", member.server().name(), member.barred());
   }
@@ -120,43 +157,24 @@ void Referee::check_order(const Host& host, const Seen& seen, const Job& job, co
 
 // Old steps go, however briefly this server has led. It chose the floor after it showed the step before.
 void Referee::check_floor(const Host& host, const Seen& seen, const PoolView& view) const {
+  // When disks get tight, the steps that were promised until then stay for one more period.
+  const int periods = storage_.disks_were_full() ? 2 : 1;
   if (seen.advances.empty()) return;
-  const auto retention = std::chrono::duration_cast<Duration>(world_.scenario.timing.retention / kSlowestClock);
+  const auto retention =
+      std::chrono::duration_cast<Duration>(periods * world_.scenario.timing.retention / kSlowestClock);
   const auto is_old = [&](const auto& advance) { return advance.first + retention < seen.advances.back().first; };
   const auto old = std::find_if(seen.advances.rbegin(), seen.advances.rend(), is_old);
   if (old == seen.advances.rend()) return;
-  require(oldest_recent_step(*view.config, view.selected).value + 1 >= old->second,
-          "{} keeps step {}, though it showed step {} long ago", host.name(),
-          oldest_recent_step(*view.config, view.selected).value, old->second - 1);
-}
-
-// The floor never passes a k-th step that the cluster configuration does not keep. No run here is long enough to fill
-// the budget.
-void Referee::check_every_kth_step(const Host& host, const PoolView& view) {
-  const uint64_t every = view.run().keep_every();
-  const std::vector<uint64_t> kept = kept_step_numbers(*view.config, view.run(), view.histories);
-  for (uint64_t step = 0; every > 0 && step < oldest_recent_step(*view.config, view.selected).value; step += every) {
-    require(std::binary_search(kept.begin(), kept.end(), step), "{} lets step {} go, but one in {} is to be kept",
-            host.name(), step, every);
-  }
-}
-
-void Referee::begin_sequel() {
-  world_.timeline.count("referee", "(sim) the run is replaced");
-  job_ = &*world_.scenario.sequel;
-  first_shown_.clear();
-  pins_.clear();
-  intact_from_ = damaged_.empty() ? 0 : kStepsInFlight;
-  for (auto& entry : damaged_) entry.second.shown = 0;
-}
-
-Reference::Result Referee::expected(const Job& job, uint64_t step) {
-  return references_.try_emplace(&job, job.physics, job.initial).first->second.at(step);
+  const uint64_t oldest = oldest_recent_step(*view.config, seen.active).value;
+  require(oldest + 1 >= old->second, "{} keeps step {}, though it showed step {} long ago", host.name(), oldest,
+          old->second - 1);
 }
 
 // Promises 1 and 4: the same particles, with the same bits, as one process gets.
-void Referee::check_commit(const Host& host, const Job& job, const pb::Commit& commit) {
-  const Reference::Result right = expected(job, commit.step());
+void Referee::check_commit(const Host& host, RunRecord& run, const pb::Commit& commit) {
+  require(commit.step() >= run.first(), "{} shows step {} of {}, which starts later", host.name(), commit.step(),
+          run.name());
+  const Reference::Result right = run.expected(commit.step());
   require(from_wire(commit.tally()) == right.tally, "{} shows step {} with {} particles and a wrong digest",
           host.name(), commit.step(), commit.tally().count());
   require(commit.kinetic() == right.conserved.kinetic && commit.potential() == right.conserved.potential,
@@ -164,40 +182,45 @@ void Referee::check_commit(const Host& host, const Job& job, const pb::Commit& c
 }
 
 // Promises 2, 3 and 5: a step that anyone sees is on two machines' disks, and in a majority's journals.
-void Referee::check_first_showing(const PoolView& view) {
-  const pb::Commit& commit = view.history().newest();
+void Referee::check_first_showing(RunRecord& run, const PoolView& view) {
+  const pb::Commit& commit = history_of(view.histories, run.id()).newest();
   if (std::exchange(last_epoch_, commit.epoch()) != commit.epoch()) note_fault();
   if (close_looks_ == 0 && damaged_.empty() && !world_.timeline.chance.happens(kShareInspected)) return;
   close_looks_ = std::max(0, close_looks_ - 1);
   world_.timeline.count("referee", "(sim) disks inspected");
 
-  Autopsy autopsy(world_, *job_);
+  Autopsy autopsy(world_);
   const Step step{commit.step()};
-  const size_t copies = autopsy.copies(step, from_wire(commit.tally()));
+  const size_t copies = autopsy.copies(run, step.value);
   require(copies + machines_of(damaged()).size() >= 2, "step {} is shown with {} durable copies", step.value, copies);
-  HostSet witnesses = autopsy.witnesses(step);
+  HostSet witnesses = autopsy.witnesses(run.id(), step);
   witnesses.merge(damaged());
   require(has_majority(*view.config, witnesses), "step {} is shown, but only {} of {} servers have stored its commit",
           step.value, witnesses.size(), view.config->members_size());
-  check_kept_steps(autopsy);
+  storage_.inspect(autopsy, StorageReferee::Depth::sample);
   if (copies >= 2) forget_repaired();
 }
 
-// The oldest step that is still owed to readers, and the pinned ones.
-void Referee::check_kept_steps(Autopsy& autopsy) {
-  if (!damaged_.empty()) return;
-  const Instant now = world_.timeline.now();
-  const Instant since = now - std::chrono::duration_cast<Duration>(world_.scenario.timing.retention / kFastestClock);
-  const uint64_t oldest = std::lower_bound(first_shown_.begin(), first_shown_.end(), since) - first_shown_.begin();
-  std::set<Step> owed{{std::max(oldest, intact_from_)}};
-  for (const auto& [step, until] : pins_) {
-    if (now < until) owed.insert(step);
+void Referee::inspect_all_steps() {
+  if (!judging_ || !promises_apply_) return;
+  Autopsy autopsy(world_);
+  storage_.inspect(autopsy, StorageReferee::Depth::all);
+}
+
+std::string Referee::unrepaired() {
+  HostSet members;
+  for (const Host& host : world_.hosts) {
+    if (host.wanted && is_member(host)) members.insert(host.id);
   }
-  for (const Step step : owed) {
-    if (step.value < intact_from_ || step.value >= shown()) continue;
-    require(autopsy.copies(step, expected(*job_, step.value).tally) > 0, "step {} should be kept, and is gone",
-            step.value);
+  return storage_.unrepaired(*disks_without({}), machines_of(members).size());
+}
+
+// The disks of the members that will stay, but for these.
+std::unique_ptr<Autopsy> Referee::disks_without(HostSet servers) const {
+  for (const Host& host : world_.hosts) {
+    if (!is_member(host) || !host.wanted) servers.insert(host.id);
   }
+  return std::make_unique<Autopsy>(world_, servers);
 }
 
 void Referee::forget_repaired() {
@@ -221,7 +244,7 @@ std::set<std::string> Referee::machines_of(const HostSet& servers) const {
 }
 
 bool Referee::may_damage(const HostSet& servers, bool in_secret) {
-  if (shown() == 0 || uploading_ || (leaving_ && is_member(*leaving_))) return false;
+  if (shown() == 0 || std::ranges::any_of(leaving_, [&](const Host* host) { return is_member(*host); })) return false;
   HostSet all = damaged();
   all.insert(servers.begin(), servers.end());
 
@@ -237,26 +260,33 @@ bool Referee::may_damage(const HostSet& servers, bool in_secret) {
   }
   if (!labs_in_secret.empty() && labs.size() > 1) return false;
 
-  // The members' other disks must hold the newest step, or else the checkpoints from which it can be computed again.
-  const bool one_machine = machines_of(all).size() == 1;
-  for (const Host& host : world_.hosts) {
-    if (!is_member(host) || !host.wanted) all.insert(host.id);
+  const std::unique_ptr<Autopsy> rest = disks_without(all);
+  return std::ranges::all_of(runs_,
+                             [&](RunRecord& run) { return can_go_on(run, *rest, machines_of(all).size() == 1); });
+}
+
+// The other disks must hold the run's newest step, or else the checkpoints from which it can be computed again.
+bool Referee::can_go_on(RunRecord& run, Autopsy& rest, bool one_machine) {
+  const pb::Run* listed = find_run(*config_, run.id());
+  if (!runs_.is_wanted(run) && (!listed || listed->hidden()) && (run.has_started() || run.given_up)) return true;
+  if (!run.has_started()) {
+    // Until its first step is shown, each uploaded slice has one copy.
+    RunRecord* parent = runs_.find(run.job.run.parent());
+    return parent ? one_machine && rest.copies(*parent, run.first()) > 0 : !run.job.uploaded();
   }
-  Autopsy rest(world_, *job_, all);
-  const auto survives = [&](uint64_t step) { return rest.copies(Step{step}, expected(*job_, step).tally) > 0; };
-  if (one_machine) return survives(shown() - 1);
-  const std::optional<Step> checkpoint = newest_checkpoint(*config_, job_->run.id());
-  if (active_run(*config_).id() != job_->run.id() || !checkpoint) return false;
-  std::set<Step> needed = steps_held_for(*config_, job_->run.id(), {pb::Hold::CHECKPOINT}, Step{shown()});
+  if (one_machine) return rest.copies(run, run.end() - 1) > 0;
+  const std::optional<Step> checkpoint = newest_checkpoint(*config_, run.id());
+  if (!checkpoint) return false;
+  std::set<Step> needed = steps_held_for(*config_, run.id(), {pb::Hold::CHECKPOINT}, Step{run.end()});
   needed.insert(*checkpoint);
-  return std::ranges::all_of(needed, [&](Step step) { return survives(step.value); });
+  return std::ranges::all_of(needed, [&](Step step) { return rest.copies(run, step.value) > 0; });
 }
 
 void Referee::note_damage(const HostSet& servers, bool in_secret) {
   promises_apply_ = promises_apply_ && may_damage(servers, in_secret);
   for (const ServerId id : servers)
     damaged_[id] = {shown(), in_secret || (damaged_.contains(id) && damaged_.at(id).in_secret)};
-  intact_from_ = shown() + kStepsInFlight;
+  if (inspect_disks_) storage_.note_damage(disks_without(damaged()));
   ever_damaged_ = true;
 }
 

@@ -1,11 +1,11 @@
 // Checks the promises against all that any server shows, and keeps the faults within what the promises cover. It
-// shares no rule with the product: majorities and copies are counted here afresh.
+// shares no rule with the product: majorities and copies are counted here afresh. The promises about old steps are
+// checked by its StorageReferee.
 #pragma once
 
 #include <map>
 
-#include "tests/sim/autopsy.h"
-#include "tests/sim/reference.h"
+#include "tests/sim/storage_referee.h"
 
 namespace driftwell::sim {
 
@@ -13,11 +13,11 @@ class Referee {
  public:
   Referee(World& world, const Options& options);
 
-  // The newest run that any server has shown. Steps are counted in this one.
-  const Job& job() const { return *job_; }
-  // The first step that no server has shown yet.
+  Runs& runs() { return runs_; }
+  StorageReferee& storage() { return storage_; }
+  // How many steps of all runs together some server has shown.
   uint64_t shown() const { return first_shown_.size(); }
-  // The longest that any step from `step` on came after the one before it.
+  // The longest that any step came after the one before it, leaving out the first `step` that were shown.
   Duration longest_gap(uint64_t step) const;
   // The newest that any server has known.
   const pb::ClusterConfig& config() const { return *config_; }
@@ -33,26 +33,26 @@ class Referee {
 
   // From now on it only follows the run, so that the operator knows what to ask for.
   void stop_judging();
+  bool is_judging() const { return judging_; }
 
   // Something was done to the pool, so the next steps deserve a close look.
   void note_fault() { close_looks_ = 2; }
   // Its disk may leave with it at any moment.
-  void note_removal(const Host& host) { leaving_ = &host; }
-  // Until its step 0 is shown, each uploaded slice has one copy.
-  void note_upload() { uploading_ = true; }
-  void note_pin(Step step, Instant until) { pins_[step] = std::max(pins_[step], until); }
+  void note_removal(const Host& host) { leaving_.push_back(&host); }
+  // Checks every step that is owed. Call it when a removed server's disk has been given up.
+  void inspect_all_steps();
+  // What repair and the alerts still lack, in words, or nothing.
+  std::string unrepaired();
 
  private:
-  // More than can be stored and not yet shown.
-  static constexpr uint64_t kStepsInFlight = 6;
+  using Ends = std::map<RunId, uint64_t>;  // For each run, the step after its newest.
 
   struct Seen {
-    const Job* owed_job = nullptr;  // What had been shown when the process started.
-    uint64_t owed = 0;
-    const Job* job = nullptr;
-    uint64_t end = 0;
+    Ends owed;  // What had been shown when the process started.
+    Ends ends;
     bool caught_up = false;
-    std::vector<std::pair<Instant, uint64_t>> advances;  // When this process first showed each `end` of `job`.
+    RunId active = 0;
+    std::vector<std::pair<Instant, uint64_t>> advances;  // When this process first showed each end of the active run.
   };
   struct Damage {
     uint64_t shown;
@@ -61,33 +61,31 @@ class Referee {
   };
 
   void observe(Host& host, const PoolView& view);
-  void check_order(const Host& host, const Seen& seen, const Job& job, const PoolView& view) const;
+  bool take_config(const PoolView& view);
+  void note_shown(const Host& host, RunRecord& run, const pb::Commit& newest);
+  void check_order(const Host& host, const Seen& seen, const Ends& ends, const PoolView& view);
   void check_floor(const Host& host, const Seen& seen, const PoolView& view) const;
-  static void check_every_kth_step(const Host& host, const PoolView& view);
-  void begin_sequel();
-  void check_commit(const Host& host, const Job& job, const pb::Commit& commit);
-  void check_first_showing(const PoolView& view);
-  void check_kept_steps(Autopsy& autopsy);
-  Reference::Result expected(const Job& job, uint64_t step);
+  static void check_commit(const Host& host, RunRecord& run, const pb::Commit& commit);
+  void check_first_showing(RunRecord& run, const PoolView& view);
+  bool can_go_on(RunRecord& run, Autopsy& rest, bool one_machine);
+  std::unique_ptr<Autopsy> disks_without(HostSet servers) const;
   void forget_repaired();
   std::set<std::string> machines_of(const HostSet& servers) const;
   HostSet damaged() const;
 
   World& world_;
   bool inspect_disks_;
-  const Job* job_;
-  std::map<const Job*, Reference> references_;
+  Runs runs_;
+  StorageReferee storage_;
   std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<pb::ClusterConfig>();
-  std::vector<Instant> first_shown_;  // Of each step.
+  std::vector<Instant> first_shown_;  // Of each step of any run.
   std::map<ServerId, Seen> seen_;
   std::map<ServerId, Damage> damaged_;
-  std::map<Step, Instant> pins_;
-  uint64_t intact_from_ = 0;  // No copy of this or a later step has been destroyed.
-  const Host* leaving_ = nullptr;
+  std::vector<const Host*> leaving_;
   uint64_t last_epoch_ = 0;
   int close_looks_ = 0;
   bool ever_damaged_ = false;
-  bool uploading_ = false;
+  bool judging_ = true;
   bool promises_apply_ = true;
 };
 

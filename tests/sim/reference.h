@@ -30,6 +30,13 @@ class Reference {
     return results_[step];
   }
 
+  // The world after so many steps, computed afresh.
+  static Particles particles_after(const Physics& physics, const Particles& initial, uint64_t steps) {
+    Reference reference(physics, initial);
+    reference.at(steps);
+    return reference.stepper_.particles();
+  }
+
  private:
   Physics physics_;
   SliceStepper stepper_;

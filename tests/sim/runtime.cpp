@@ -2,12 +2,12 @@
 
 namespace driftwell::sim {
 
-Runtime::Runtime(Timeline& timeline, Duration job_time, Task after_job)
+Runtime::Runtime(Timeline& timeline, Duration job_time, Task after_job, bool keeps_true_time)
     : timeline_(timeline),
       job_time_(job_time),
       after_job_(std::move(after_job)),
       offset_(timeline.chance.between(1h, 1000h)),
-      rate_(timeline.chance.among({1.0, 1.0, 0.97, 1.03, 0.8, 1.25})) {
+      rate_(keeps_true_time ? 1 : timeline.chance.among({1.0, 1.0, 0.97, 1.03, 0.8, 1.25})) {
   slowness_.fill(1);
 }
 

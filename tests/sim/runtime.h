@@ -11,7 +11,8 @@ namespace driftwell::sim {
 class Runtime final : public Clock, public Executor {
  public:
   // A compute job takes up to `job_time`. `after_job` runs straight after each job, before its `done`.
-  Runtime(Timeline& timeline, Duration job_time, Task after_job);
+  // Unless it keeps true time, its clock may run up to 25% fast or slow.
+  Runtime(Timeline& timeline, Duration job_time, Task after_job, bool keeps_true_time = false);
   ~Runtime() override { halt(); }
 
   Instant now() const override;

@@ -36,7 +36,9 @@ Job choose_job(Chance& chance, const Options& options) {
   run.set_balance_mode(static_cast<uint32_t>(
       chance.among({BalanceMode::adaptive, BalanceMode::scrambled, BalanceMode::scrambled, BalanceMode::fixed})));
   run.set_copies(chance.among({0, 0, 0, 0, 3}));
-  run.set_keep_every(chance.among({0, 0, 5}));
+  run.set_keep_every(chance.among({0, 0, 1, 2, 5}));
+  constexpr uint64_t kBytesOfTwoCopies = 70;
+  if (chance.happens(0.3)) run.set_keep_bytes(chance.between(2, 9) * kBytesOfTwoCopies * (count + 1));
   run.set_audit_share(chance.among({0.0, 0.0, 0.5}));
   return job;
 }
@@ -75,19 +77,26 @@ void Scenario::choose_servers(Chance& chance, const Options& options) {
 
 void Scenario::choose_hardships(Chance& chance) {
   founding = chance.among({Founding::with_run, Founding::with_run, Founding::then_submit, Founding::one_by_one});
-  // As `driftwell run` does it. A sequel is uploaded to a live pool instead.
+  // As `driftwell run` does it. A later run is uploaded to a live pool instead.
   if (job.uploaded()) founding = Founding::with_run;
   routed = job.run.id() % 3 == 0;
   if (job.run.id() % 7 < 2) reach_margin = 0;
-  if (chance.happens(0.3)) sequel = choose_job(chance, {});
+  for (int left = chance.among({0, 0, 0, 1, 1, 3}); left > 0; --left) {
+    later_jobs.push_back(choose_job(chance, {}));
+    later_jobs.back().run.set_name(fmt::format("later-{}", left));
+    if (chance.happens(0.3)) later_jobs.back().run.set_last_step(chance.below(10));
+  }
+  branches = chance.among({0, 0, 1, 3});
   if (job.run.id() % 5 == 0) {
     // Any two servers have room for the run, but only just, so that steps are given up and previewed.
     constexpr uint64_t kTightBytes = 80;
-    const size_t count = std::max(job.initial.size(), sequel ? sequel->initial.size() : 0);
+    size_t count = job.initial.size();
+    for (const Job& later : later_jobs) count = std::max(count, later.initial.size());
     for (pb::Server& server : servers) server.set_memory_bytes(kTightBytes * count);
   }
 
-  timing.retention = chance.among<Duration>({1s, 3s, 45s});
+  timing.retention = chance.among<Duration>({1s, 3s, 8s, 45s});
+  steady_clocks = timing.retention == 8s;
   timing.checkpoint_every_steps = chance.among({4, 12, 2000});
   timing.wait_for_holders = chance.among<Duration>({2s, 5s});
   timing.inventory_every = chance.among<Duration>({1s, 3s, 30s});

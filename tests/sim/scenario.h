@@ -28,7 +28,7 @@ struct Job {
   Particles initial;
 
   // Its particles are put in the servers' stores, and not made by them from a model.
-  bool uploaded() const { return run.model().empty(); }
+  bool uploaded() const { return run.model().empty() && run.parent() == 0; }
 };
 
 struct Scenario {
@@ -46,11 +46,13 @@ struct Scenario {
   Founding founding = Founding::with_run;
 
   Job job;
-  std::optional<Job> sequel;  // It may be submitted in place of the first.
+  std::vector<Job> later_jobs;  // The operator may submit these, beside another run or in its place.
+  size_t branches = 0;          // The most that the operator may make.
 
   double reach_margin = kReachMargin;  // With 0, many migrants are not foreseen.
   Timing timing;
-  bool routed = false;  // However few they are, the servers stand in groups and pass packets on.
+  bool steady_clocks = false;  // They all keep true time, so that what servers promise can be checked closely.
+  bool routed = false;         // However few they are, the servers stand in groups and pass packets on.
   Store::Options store;
   Duration job_time = 40ms;
   Duration between_labs = 1ms;

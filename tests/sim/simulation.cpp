@@ -55,18 +55,22 @@ class Simulation {
       timeline().run(10s);
       return;
     }
-    require_progress(4, "after everything healed");
+    const RunRecord* run = require_progress_of_each_run();
+    if (!run) return;
     // A server may have shown enough steps, and have been left out just before a note was confirmed. Its view is then
     // old, which is allowed. It must have the note once it shows a step that was committed later.
     const auto has_notes = [&](const Host* host) { return operator_.has_notes(*host->view()->config); };
-    if (!std::ranges::all_of(members(), has_notes)) require_progress(1, "after a note was confirmed");
+    if (!std::ranges::all_of(members(), has_notes)) require_progress(*run, 1, "after a note was confirmed");
     for (const Host* host : members()) operator_.check_notes(*host->view()->config);
     if (researchers_) researchers_->require_answers(members());
+    require_repair(*run);
+    if (timeline().chance.happens(0.1)) suffer_full_disks(*run);
     if (!referee_.all_repaired() || timeline().chance.happens(0.5)) return;
+    require_progress(*run, 4, "after its repair");
     const Duration ordinary_step = referee_.longest_gap(referee_.shown() - 3);
     const uint64_t before = referee_.shown();
-    if (faults_.amputate().empty()) return;
-    require_progress(7, "without a minority");
+    if (faults_.amputate(*run).empty()) return;
+    require_progress(*run, 7, "without a minority");
     // A figure, not a promise: a pool that has just been through a storm is more patient than usual.
     const double delay = seconds(referee_.longest_gap(before) - 2 * ordinary_step);
     timeline().count("referee", delay < 2   ? "(gap) two steps and under 2 s"
@@ -80,10 +84,12 @@ class Simulation {
     world_.fabric.weather = scenario.weather;
     const uint64_t head_start = chance.among({0, 2, 2, 2, 10});
     timeline().run(10s, [&] { return referee_.shown() >= head_start; });
-    const double meddling = chance.among({0.0, 0.3, 0.6});
+    const double meddling = chance.among({0.0, 0.3, 0.6, 0.9});
     for (const Instant end = timeline().now() + scenario.storm; timeline().now() < end;) {
-      chance.happens(meddling) ? operator_.meddle() : faults_.strike();
-      timeline().run(chance.happens(0.25) ? chance.skewed(0ms, 300ms) : chance.between(0ms, scenario.lull));
+      const bool meddles = chance.happens(meddling);
+      meddles ? operator_.meddle() : faults_.strike();
+      const bool hurries = chance.happens(meddles ? 0.6 : 0.25);
+      timeline().run(hurries ? chance.skewed(0ms, 300ms) : chance.between(0ms, scenario.lull));
     }
   }
 
@@ -95,28 +101,77 @@ class Simulation {
     return found;
   }
 
-  // Every server that should be there must come to show `steps` more steps.
-  void require_progress(uint64_t steps, const char* when) {
-    const Job* job = &referee_.job();
-    uint64_t goal = referee_.shown() + steps;
-    std::string lagging;
+  // `lacking` says in words what is still wrong, or nothing.
+  void await(const std::string& what, Duration interval, const std::function<std::string()>& lacking) {
+    std::string why;
     for (const Instant end = timeline().now() + kTimeToRecover; timeline().now() < end;) {
-      timeline().run(500ms);
-      if (job != &referee_.job()) goal = steps;
-      job = &referee_.job();
-      lagging = operator_.satisfied() ? "" : " the operator's commands are not carried out;";
+      timeline().run(interval);
+      if ((why = lacking()).empty()) return;
+    }
+    throw Violation{fmt::format("the pool does not {}: {}", what, why)};
+  }
+
+  // Every server that should be there must come to show `steps` more steps, unless the run is replaced meanwhile.
+  void require_progress(const RunRecord& run, uint64_t steps, const char* when) {
+    const uint64_t goal = run.end() + steps;
+    await(fmt::format("reach {} steps of {} {}", goal, run.name(), when), 500ms, [&] {
+      if (!referee_.runs().is_wanted(run)) return std::string();
+      operator_.focus_on(&run);
+      std::string lagging = operator_.outstanding();
       for (const Host* host : members()) {
         const auto view = host->view();
-        if (view && view->run().id() == job->run.id() && view->history().end().value >= goal &&
-            referee_.is_member(*host))
-          continue;
-        lagging += view
-                       ? fmt::format(" {} has {} steps ({});", host->name(), view->history().end().value, view->waiting)
-                       : fmt::format(" {} is down;", host->name());
+        const uint64_t end = view ? history_of(view->histories, run.id()).end().value : 0;
+        if (end >= goal && referee_.is_member(*host)) continue;
+        lagging += view ? fmt::format(" {} has {} steps ({});", host->name(), end, view->waiting)
+                        : fmt::format(" {} is down;", host->name());
       }
-      if (lagging.empty()) return;
+      return lagging;
+    });
+  }
+
+  // Each run goes on from where it was suspended. Returns the one that is advancing in the end, if any is left.
+  const RunRecord* require_progress_of_each_run() {
+    Runs& runs = referee_.runs();
+    const RunRecord* last = nullptr;
+    // The newest first, since it may replace an earlier one.
+    for (auto run = runs.end(); run != runs.begin();) {
+      if (runs.is_wanted(*--run)) require_progress(*(last = &*run), 4, "after everything healed");
     }
-    throw Violation{fmt::format("the pool does not reach {} steps {}:{}", goal, when, lagging)};
+    // A submission that was answered late may have taken a run away.
+    return last && !runs.is_wanted(*last) ? require_progress_of_each_run() : last;
+  }
+
+  void require_repair(const RunRecord& run) {
+    const RunRecord* running = timeline().chance.happens(0.3) ? &run : nullptr;
+    await("repair its old steps", 1s, [&] {
+      operator_.focus_on(running);
+      return referee_.unrepaired();
+    });
+  }
+
+  void suffer_full_disks(const RunRecord& run) {
+    const std::vector<Host*> full = faults_.fill_most_disks();
+    if (timeline().chance.happens(0.5)) timeline().chance.among(full)->restart();
+    await("name its full disks", 500ms, [&] {
+      operator_.focus_on(&run);
+      const auto names_them = [&](const pb::Alert& alert) {
+        return alert.text().find("full") != std::string::npos &&
+               alert.text().find(full[0]->name()) != std::string::npos;
+      };
+      const auto& alerts = referee_.config().alerts();
+      return std::ranges::any_of(alerts, names_them) || full.size() > 8 ? "" : "there is no such alert";
+    });
+    timeline().run(timeline().chance.skewed(0s, 20s));
+    const size_t notes = operator_.confirmed_notes();
+    await("obey commands with full disks", 1s, [&] {
+      operator_.leave_note();
+      operator_.focus_on(nullptr);
+      const bool is_paused = active_run(referee_.config()).state() != pb::Run::RUNNING;
+      return is_paused && operator_.confirmed_notes() > notes ? "" : "they are not carried out";
+    });
+    faults_.free_disks();
+    require_progress(run, 4, "after its disks were full");
+    require_repair(run);
   }
 
   void garble() {

@@ -1,0 +1,206 @@
+#include "tests/sim/storage_referee.h"
+
+#include <algorithm>
+
+namespace driftwell::sim {
+namespace {
+
+constexpr double kShareOfViewsAsked = 0.05;
+constexpr size_t kSampledSteps = 2;
+// A server cannot know how long a message took, so the product promises clients 10 s less than it believes. No packet
+// is later than 3 s here.
+constexpr Duration kLongestDelivery = 4s;
+constexpr size_t kCopiesOfACheckpoint = 3;
+constexpr uint64_t kMostBytesOfAParticle = 40;
+
+size_t copies_asked_for(const RunRecord& run) { return std::max(run.job.run.copies(), 2U); }
+
+}  // namespace
+
+std::vector<uint64_t> StorageReferee::listed_kept_steps(const RunRecord& run) const {
+  std::vector<uint64_t> steps;
+  for (const Step step : steps_held_for(*config_, run.id(), {pb::Hold::KEPT}, {run.end()})) steps.push_back(step.value);
+  return steps;
+}
+
+bool StorageReferee::has_alert(RunId run, std::string_view words) const {
+  return std::ranges::any_of(config_->alerts(), [&](const pb::Alert& alert) {
+    return alert.run() == run && alert.text().find(words) != std::string::npos;
+  });
+}
+
+void StorageReferee::sample_promise(const Host& host, const PoolView& view) {
+  Chance& chance = world_.timeline.chance;
+  if (!world_.scenario.steady_clocks || view.config->runs().empty() || !chance.happens(kShareOfViewsAsked)) return;
+  const PoolView of_run = view.for_run(chance.among(view.config->runs()).id());
+  if (of_run.history().empty()) return;
+  const uint64_t newest = of_run.history().newest().step();
+  const uint64_t step = chance.happens(0.5) ? newest : chance.between(of_run.run().first_step(), newest);
+  const Duration promised = of_run.available_for({step}, host.now()) - kLongestDelivery;
+  if (promised <= 0s) return;
+  world_.timeline.trace("{}: promises step {} of {} for {:.1f} s", host.name(), step, of_run.run().name(),
+                        seconds(promised));
+  promises_.push_back({of_run.selected, step, world_.timeline.now() + promised});
+}
+
+void StorageReferee::check_config(const PoolView& view) {
+  config_ = view.config;
+  const Instant now = world_.timeline.now();
+  std::erase_if(promises_, [&](const Promise& promise) { return promise.until <= now; });
+  std::erase_if(pins_, [&](const auto& entry) { return entry.second.until <= now; });
+  const auto check_held = [&](const Promise& promise, const char* why) {
+    const RunRecord& run = *runs_.find(promise.run);
+    require(!runs_.is_wanted(run, promise.step) || is_held(*config_, promise.run, {promise.step}),
+            "step {} of {} is let go {:.1f} s before its {} ends", promise.step, run.name(),
+            seconds(promise.until - now), why);
+  };
+  for (const Promise& promise : promises_) check_held(promise, "promised time");
+  for (const auto& entry : pins_) check_held(entry.second, "pin");
+  for (const RunRecord& run : runs_) {
+    if (run.has_started() && run.job.run.keep_every() > 0) check_kept_list(run);
+  }
+}
+
+void StorageReferee::check_kept_list(const RunRecord& run) {
+  const uint64_t every = run.job.run.keep_every();
+  const std::vector<uint64_t> listed = listed_kept_steps(run);
+  const auto is_listed = [&](uint64_t step) { return std::ranges::binary_search(listed, step); };
+  if (!runs_.is_wanted(run)) {
+    for (const uint64_t step : last_listed_[run.id()]) {
+      require(is_listed(step) || !runs_.is_wanted(run, step), "kept step {} of {} goes, though its branch shares it",
+              step, run.name());
+    }
+    return;
+  }
+  last_listed_[run.id()] = listed;
+
+  std::vector<uint64_t> asked;
+  for (uint64_t step = (run.first() + every - 1) / every * every; step < run.end(); step += every)
+    asked.push_back(step);
+  const auto dropped = std::ranges::find_if_not(asked, is_listed);
+  if (dropped == asked.end()) return;
+
+  const uint64_t step_bytes = (run.job.initial.size() + 1) * kMostBytesOfAParticle * copies_asked_for(run);
+  const uint64_t budget = run.job.run.keep_bytes();
+  require(disks_were_full_ || (budget > 0 && (asked.size() * step_bytes > budget)),
+          "step {} of {} is let go, but one in {} is to be kept, and there is room", *dropped, run.name(), every);
+  require(has_alert(run.id(), "thinned"), "kept step {} of {} is dropped without an alert", *dropped, run.name());
+  require(disks_were_full_ || (listed.size() + 1) * step_bytes > budget,
+          "{} keeps only {} steps, though its budget has room for more", run.name(), listed.size());
+
+  // Evenly: the gaps differ by a factor of two at most, and neither end of the run is bare.
+  require(!listed.empty(), "{} has no kept step left", run.name());
+  if (listed.size() < 3) return;
+  uint64_t narrowest = UINT64_MAX;
+  uint64_t widest = std::max(listed.front() - asked.front(), asked.back() - listed.back());
+  for (size_t i = 1; i < listed.size(); ++i) {
+    narrowest = std::min(narrowest, listed[i] - listed[i - 1]);
+    widest = std::max(widest, listed[i] - listed[i - 1]);
+  }
+  require(widest <= 2 * narrowest, "the kept steps of {} are thinned unevenly: {}", run.name(), fmt::join(listed, " "));
+}
+
+std::vector<StorageReferee::Owed> StorageReferee::lasting_steps() {
+  std::vector<Owed> owed;
+  const auto add = [&](RunRecord& run, uint64_t step, size_t copies, const char* why) {
+    if (step < run.end() && runs_.is_wanted(run, step)) owed.push_back({&run, step, copies, why});
+  };
+  for (RunRecord& run : runs_) {
+    if (!run.has_started()) continue;
+    const size_t copies = copies_asked_for(run);
+    add(run, run.first(), run.job.run.model().empty() ? kCopiesOfACheckpoint : copies, "first");
+    add(run, run.end() - 1, copies, "newest");
+    for (const uint64_t step : listed_kept_steps(run)) add(run, step, copies, "kept");
+    const std::optional<Step> checkpoint = newest_checkpoint(*config_, run.id());
+    if (checkpoint > Step{run.first()}) add(run, checkpoint->value, kCopiesOfACheckpoint, "checkpoint");
+  }
+  for (const auto& [owner, pin] : pins_) {
+    RunRecord& run = *runs_.find(pin.run);
+    if (world_.timeline.now() < pin.until) add(run, pin.step, copies_asked_for(run), "pinned");
+  }
+  return owed;
+}
+
+// Repair does not cover these, so they are owed only while none of their copies has been destroyed.
+std::vector<StorageReferee::Owed> StorageReferee::recent_steps() {
+  const Instant now = world_.timeline.now();
+  std::vector<Owed> owed;
+  const auto add = [&](RunRecord& run, uint64_t step, const char* why) {
+    if (step >= run.intact_from && step < run.end() && runs_.is_wanted(run, step)) owed.push_back({&run, step, 1, why});
+  };
+  const Instant since = now - std::chrono::duration_cast<Duration>(world_.scenario.timing.retention / kFastestClock);
+  for (RunRecord& run : runs_) {
+    const uint64_t oldest = run.first() + (std::ranges::lower_bound(run.first_shown, since) - run.first_shown.begin());
+    if (!disks_were_full_) add(run, std::max(oldest, run.intact_from), "recent");
+  }
+  if (!promises_.empty()) {
+    const Promise& promise = world_.timeline.chance.among(promises_);
+    if (now < promise.until) add(*runs_.find(promise.run), promise.step, "promised");
+  }
+  return owed;
+}
+
+void StorageReferee::note_damage(std::unique_ptr<Autopsy> rest) {
+  damages_.push_back({std::move(rest)});
+  extend_damage();
+}
+
+void StorageReferee::extend_damage() {
+  for (RunRecord& run : runs_) {
+    run.intact_from = damages_.back().harmed_end[run.id()] = run.end() + kStepsInFlight;
+  }
+}
+
+bool StorageReferee::is_excused(const Owed& owed) {
+  const auto lacked_it = [&](Damage& damage) {
+    return owed.step < damage.harmed_end[owed.run->id()] && damage.rest->copies(*owed.run, owed.step) == 0;
+  };
+  return std::ranges::any_of(damages_, lacked_it);
+}
+
+void StorageReferee::inspect(Autopsy& disks, Depth depth) {
+  for (const Owed& owed : recent_steps()) {
+    require(disks.copies(*owed.run, owed.step) > 0, "{} step {} of {} is gone", owed.why, owed.step, owed.run->name());
+  }
+  std::vector<Owed> lasting = lasting_steps();
+  size_t others = 0;
+  for (size_t i = 0; i < lasting.size(); ++i) {
+    std::swap(lasting[i], lasting[world_.timeline.chance.between(i, lasting.size() - 1)]);
+    const Owed& owed = lasting[i];
+    if (depth == Depth::sample && owed.why != std::string_view("pinned") && ++others > kSampledSteps) continue;
+    const size_t copies = disks.copies(*owed.run, owed.step);
+    require(copies > 0 || is_excused(owed), "{} step {} of {} is gone", owed.why, owed.step, owed.run->name());
+    require(copies >= 2 || owed.step < owed.run->intact_from,
+            "{} step {} of {} is down to one copy, with no damage to blame", owed.why, owed.step, owed.run->name());
+  }
+}
+
+std::string StorageReferee::unrepaired(Autopsy& disks, size_t machines) {
+  for (const Owed& owed : lasting_steps()) {
+    const size_t copies = disks.copies(*owed.run, owed.step);
+    if (copies >= std::min(owed.copies, machines)) continue;
+    const std::string what = fmt::format("{} step {} of {}", owed.why, owed.step, owed.run->name());
+    if (copies > 0) return fmt::format("{} has {} of {} copies", what, copies, owed.copies);
+    require(is_excused(owed), "{} is gone", what);
+    if (!has_alert(owed.run->id(), " lost")) return what + " is lost, and no alert says so";
+  }
+  for (const pb::Alert& alert : config_->alerts()) {
+    const auto says = [&](const char* words) { return alert.text().find(words) != std::string::npos; };
+    const bool may_be_true =
+        find_run(*config_, alert.run()) &&
+        (says("thinned") || (says("Kept step") && holds_lost_step(disks, *runs_.find(alert.run()))));
+    if (!may_be_true) return "this alert is not true: " + alert.text();
+  }
+  const pb::Shortfall& shortfall = config_->retention().shortfall();
+  if (shortfall.bytes() > 0) return fmt::format("the status says that {} bytes lack copies", shortfall.bytes());
+  return "";
+}
+
+// This goes by the pool's own list, as a pin that was never confirmed may hold a lost step too.
+bool StorageReferee::holds_lost_step(Autopsy& disks, RunRecord& run) {
+  std::set<Step> steps = driftwell::lasting_steps(*config_, run.id(), {run.end()});
+  steps.insert({run.end() - 1});
+  return std::ranges::any_of(steps, [&](Step step) { return disks.copies(run, step.value) == 0; });
+}
+
+}  // namespace driftwell::sim

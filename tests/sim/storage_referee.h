@@ -1,0 +1,85 @@
+// Checks the promises about old steps, by rebuilding them from the disks. It works out what is owed from what the
+// operator asked for and what clients were told, with none of the product's rules:
+//
+// - A run's first step, its newest, every k-th, the pinned ones and the finished checkpoints are "lasting". Each stays
+//   on two machines for as long as no disk is damaged, however many servers are removed.
+// - A damaged disk excuses the loss of a step only if the other disks did not hold it at that moment.
+// - Once the faults have ended, every lasting step gets all of its copies back, or an alert says that it is lost.
+// - A k-th step is dropped only for lack of room, evenly, and with an alert.
+// - A recent step stays for as long as a server has promised it to a client.
+#pragma once
+
+#include <map>
+
+#include "tests/sim/autopsy.h"
+
+namespace driftwell::sim {
+
+// More than can be stored and not yet shown.
+constexpr uint64_t kStepsInFlight = 6;
+constexpr double kFastestClock = 1.3, kSlowestClock = 0.7;
+
+class StorageReferee {
+ public:
+  StorageReferee(World& world, Runs& runs) : world_(world), runs_(runs) {}
+
+  // For every view that a server shows, and for each configuration that is newer than all before it.
+  void sample_promise(const Host& host, const PoolView& view);
+  void check_config(const PoolView& view);
+
+  // Rebuilds a few of the steps that are owed, or all of them.
+  enum class Depth { sample, all };
+  void inspect(Autopsy& disks, Depth depth);
+  // What repair and the alerts still lack, in words, or nothing. `machines`: how many the pool has now.
+  std::string unrepaired(Autopsy& disks, size_t machines);
+
+  // `rest` is what the other disks held when some were damaged.
+  void note_damage(std::unique_ptr<Autopsy> rest);
+  // Until its server has restarted, a damaged disk may spoil its copies of new steps too.
+  void extend_damage();
+  void note_full_disks() { disks_were_full_ = true; }
+  bool disks_were_full() const { return disks_were_full_; }
+  void note_pin(const std::string& owner, RunId run, uint64_t step, Instant until) {
+    pins_[owner] = {run, step, until};
+  }
+  void note_unpin(const std::string& owner) { pins_.erase(owner); }
+
+  // The run's k-th steps, as the newest configuration lists them to clients.
+  std::vector<uint64_t> listed_kept_steps(const RunRecord& run) const;
+
+ private:
+  struct Promise {
+    RunId run;
+    uint64_t step;
+    Instant until;
+  };
+  struct Owed {
+    RunRecord* run;
+    uint64_t step;
+    size_t copies;  // That repair must restore.
+    const char* why;
+  };
+
+  struct Damage {
+    std::unique_ptr<Autopsy> rest;
+    std::map<RunId, uint64_t> harmed_end;  // Later steps were stored after it.
+  };
+
+  std::vector<Owed> lasting_steps();
+  std::vector<Owed> recent_steps();
+  void check_kept_list(const RunRecord& run);
+  bool is_excused(const Owed& owed);
+  bool holds_lost_step(Autopsy& disks, RunRecord& run);
+  bool has_alert(RunId run, std::string_view words) const;
+
+  World& world_;
+  Runs& runs_;
+  std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<pb::ClusterConfig>();
+  std::map<std::string, Promise> pins_;  // By owner. Each pin has one of its own.
+  std::vector<Promise> promises_;
+  std::map<RunId, std::vector<uint64_t>> last_listed_;  // The kept steps of each run, before it was replaced.
+  std::vector<Damage> damages_;
+  bool disks_were_full_ = false;
+};
+
+}  // namespace driftwell::sim
