@@ -32,7 +32,10 @@ bool has_majority(const pb::ClusterConfig& config, const HostSet& servers) {
 }  // namespace
 
 Referee::Referee(World& world, const Options& options)
-    : world_(world), inspect_disks_(!options.calm), storage_(world, runs_) {
+    : world_(world),
+      inspect_disks_(!options.calm),
+      storage_(world, runs_),
+      servers_may_be_absent_(world.scenario.weather.lost + world.scenario.weather.late > 0) {
   runs_.add(world.scenario.job);
   world_.on_start = [this](Host& host) {
     Seen& seen = seen_[host.id] = {};
@@ -184,7 +187,7 @@ void Referee::check_commit(const Host& host, RunRecord& run, const pb::Commit& c
 // Promises 2, 3 and 5: a step that anyone sees is on two machines' disks, and in a majority's journals.
 void Referee::check_first_showing(RunRecord& run, const PoolView& view) {
   const pb::Commit& commit = history_of(view.histories, run.id()).newest();
-  if (std::exchange(last_epoch_, commit.epoch()) != commit.epoch()) note_fault();
+  if (std::exchange(last_epoch_, commit.epoch()) != commit.epoch()) close_looks_ = 2;
   if (close_looks_ == 0 && damaged_.empty() && !world_.timeline.chance.happens(kShareInspected)) return;
   close_looks_ = std::max(0, close_looks_ - 1);
   world_.timeline.count("referee", "(sim) disks inspected");
@@ -201,8 +204,10 @@ void Referee::check_first_showing(RunRecord& run, const PoolView& view) {
   if (copies >= 2) forget_repaired();
 }
 
-void Referee::inspect_all_steps() {
+void Referee::note_removed(const Host& host) {
   if (!judging_ || !promises_apply_) return;
+  if (servers_may_be_absent_)
+    storage_.note_removal_in_absence(std::ranges::find(leaving_, &host, &Removal::host)->asked);
   Autopsy autopsy(world_);
   storage_.inspect(autopsy, StorageReferee::Depth::all);
 }
@@ -244,7 +249,8 @@ std::set<std::string> Referee::machines_of(const HostSet& servers) const {
 }
 
 bool Referee::may_damage(const HostSet& servers, bool in_secret) {
-  if (shown() == 0 || std::ranges::any_of(leaving_, [&](const Host* host) { return is_member(*host); })) return false;
+  if (shown() == 0 || std::ranges::any_of(leaving_, [&](const Removal& each) { return is_member(*each.host); }))
+    return false;
   HostSet all = damaged();
   all.insert(servers.begin(), servers.end());
 

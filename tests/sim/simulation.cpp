@@ -84,7 +84,7 @@ class Simulation {
     world_.fabric.weather = scenario.weather;
     const uint64_t head_start = chance.among({0, 2, 2, 2, 10});
     timeline().run(10s, [&] { return referee_.shown() >= head_start; });
-    const double meddling = chance.among({0.0, 0.3, 0.6, 0.9});
+    const double meddling = chance.among({0.0, 0.0, 0.3, 0.3, 0.6, 0.6, 0.9, 1.0});
     for (const Instant end = timeline().now() + scenario.storm; timeline().now() < end;) {
       const bool meddles = chance.happens(meddling);
       meddles ? operator_.meddle() : faults_.strike();

@@ -235,8 +235,8 @@ void Leader::review_departures() {
   }
   for (const ServerId id : refused) {
     refuse_departure(id,
-                     "the server is absent, and may have the last copy of a kept step that cannot be read now; "
-                     "bring it back, or give up that step with --force");
+                     "the server is absent, and may have copies of kept steps that the others lack and cannot make; "
+                     "bring it back, free some disk space, or give up its copies with --force");
   }
 }
 

@@ -169,6 +169,10 @@ constexpr uint64_t kLongestReplayTurnMs = std::chrono::milliseconds(kLongestRepl
 
 }  // namespace
 
+bool is_being_branched(const pb::ClusterConfig& config, RunId run) {
+  return any_hold(config, [&](const Hold& hold) { return hold.reason() == Hold::BRANCH && hold.branch() == run; });
+}
+
 pb::Reply accept(std::string message) {
   pb::Reply reply;
   reply.set_message(std::move(message));

@@ -240,6 +240,12 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
 }
 
 void StorageManager::carry_out(RepairPlan plan, const std::set<ServerId>& present) {
+  const auto cannot_be_made_again = [&](const RunStep& step) {
+    const pb::Run* run = find_run(parts_.replicator.config(), step.first);
+    return run &&
+           !(parts_.metadata.history(run->id()).empty() && is_being_branched(parts_.replicator.config(), run->id()));
+  };
+  const bool lacks_copies = plan.shortfall.bytes() > 0 || std::ranges::any_of(plan.unreadable, cannot_be_made_again);
   // A run that has committed nothing has lost nothing: its first step may still be in the making.
   std::erase_if(plan.unreadable, [&](const RunStep& step) { return parts_.metadata.history(step.first).empty(); });
   plan.shortfall.set_unreadable_steps(plan.unreadable.size());
@@ -260,9 +266,9 @@ void StorageManager::carry_out(RepairPlan plan, const std::set<ServerId>& presen
       const bool is_needed = plan.still_needed.contains(server) && (leaving.for_good || !plan.orders.empty());
       leaving.progress = is_needed ? Progress::copying : Progress::done;
     } else if (leaving.in_inventory) {
-      leaving.progress = !plan.orders.empty()      ? Progress::copying
-                         : plan.unreadable.empty() ? Progress::done
-                                                   : Progress::may_hold_last_copy;
+      leaving.progress = !plan.orders.empty() ? Progress::copying
+                         : lacks_copies       ? Progress::may_hold_last_copy
+                                              : Progress::done;
     }
     waits |= leaving.progress == Progress::copying;
   }
