@@ -47,6 +47,7 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   if (run.has_replay()) return window.set_first(newest.value);  // No client can ask for its earlier steps.
   if (window.notice_ms() > 0 && (is_active ? inputs.disks.tight : window.first() < newest.value)) {
     Hold& promised = *retention.add_holds() = window;
+    if (is_active) promised.set_first(std::max(window.first(), std::min(inputs.oldest_owed, newest).value));
     promised.set_last(newest.value);
     promised.set_expires_ms(inputs.clock_ms + window.notice_ms());
     window.clear_notice_ms();
