@@ -26,6 +26,12 @@ void require_sender(bool is_allowed) {
   if (!is_allowed) throw DataError("its sender may not send it");
 }
 
+// A server whose epoch has ended finds that out within this many suspicion timeouts.
+constexpr int kTimeToWake = 4;
+
+// Clients are promised less time than a step really stays, and the difference covers a pause of this length.
+Duration longest_harmless_pause(const Timing& timing) { return std::max(timing.retention / 8, timing.suspicion); }
+
 }  // namespace
 
 Member::Member(Environment environment, NodeOptions options)
@@ -127,6 +133,7 @@ void Member::tick() {
   const Duration interval = now - std::exchange(ticked_, now);
   const bool was_paused = interval > timing.tick + context_.suspicion_timeout / 2;
   context_.clock.after(timing.tick, [this] { tick(); });
+  if (interval > longest_harmless_pause(timing)) woken_until_ = now + kTimeToWake * context_.suspicion_timeout;
   if (was_paused) spdlog::warn("This server stood still for {:.1f} s", seconds(interval));
 
   leader_client_.tick(leader());
@@ -533,12 +540,18 @@ pb::JoinRequest Member::join_request() const {
   return request;
 }
 
+// A server that wakes from a long pause believes for a while that its epoch goes on, though others may have ended it
+// long ago. It must not promise clients that steps will stay on the strength of that.
+bool Member::may_have_missed_news() const {
+  return context_.now() < woken_until_ || context_.now() - ticked_ > longest_harmless_pause(context_.options.timing);
+}
+
 void Member::publish() {
   ViewPublisher::Status status{.leader = leader(), .blocked_reason = blocked_reason_};
   if (in_open_epoch()) {
     status.plan = session_->plan();
     status.blocked_reason = session_->blocked_reason();
-    if (session_->confirmed()) status.last_heard = session_->last_heard();
+    if (session_->confirmed() && !may_have_missed_news()) status.last_heard = session_->last_heard();
   }
   if (!disk_.is_fit()) status.blocked_reason.why = "this server has given up its work, as " + disk_.why_unfit();
   publisher_.publish(std::move(status));

@@ -85,6 +85,7 @@ class Member {
   Turn turn() const;
   pb::NodeStatus node_status() const;
   pb::JoinRequest join_request() const;
+  bool may_have_missed_news() const;
   void publish();
 
   Context context_;
@@ -117,6 +118,7 @@ class Member {
   bool asked_to_leave_ = false;
   std::vector<EtcdCluster> seats_;
   Instant ticked_ = context_.now();
+  Instant woken_until_{};  // Until then, it has just woken from a long pause.
 };
 
 }  // namespace driftwell
