@@ -5,6 +5,7 @@ import re
 
 from support.consortium import Consortium
 from support.program import FAULTY_BINARY, evolve_digests, wait_until
+from support.stored_steps import alerts_with, exported_digest, get_json, pool_of, status_of, wait_for_step
 
 IC = "merger:n=20000,seed=11"
 
@@ -77,3 +78,28 @@ def test_a_barred_server_works_again_only_once_it_is_pardoned(tmp_path):
         wait_until(lambda: labs.states().get("d") == "working", "it to work again")
         labs.advance(50)
         assert len(wait_until(alerts, "the alerts")) == 2
+
+
+def test_the_doubtful_steps_include_the_first_that_one_flipped_bit_has_spoiled(tmp_path):
+    """Most audits miss a single wrong force, so the server passes many before it is caught."""
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", IC, "--steps", 25, "--keep-every", 10)
+        wait_for_step(labs, 25)
+        command = [FAULTY_BINARY, "server", *labs.flags("d", labs.invite("d"))]
+        labs.launch("d", command, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "one-force"})
+        labs.wait_for_members(*"abcd")
+        labs.operate("resume", "--steps", 100_000)
+        alert = wait_until(lambda: alerts_with(labs, "d is put out of work"), "it to be caught")[0]
+        labs.operate("pause")
+
+        first_doubtful = int(re.search(r"Steps (\d+) to \d+ are in doubt", alert)[1])
+        shown = {commit["step"]: commit["digest"] for commit in get_json(labs, "/v1/history")["commits"]}
+        sound = evolve_digests(IC, max(first_doubtful, 40))
+        assert [shown[step] for step in range(first_doubtful)] == sound[:first_doubtful]
+
+        trusted = int(re.search(r"Step (\d+) is the last stored one", alert)[1])
+        assert 20 <= trusted < first_doubtful
+        assert exported_digest(labs.pool, trusted) == sound[trusted]
+        labs.operate("submit", "--branch", trusted, "--replace", "--name", "again", "--steps", 40)
+        assert wait_for_step(labs, 40, "again")["digest"] == sound[40]
+        wait_until(lambda: status_of(labs)["alerts"] == [], "the alert to go with the spoiled steps")

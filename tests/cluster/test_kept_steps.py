@@ -4,9 +4,12 @@ import collections
 import contextlib
 import shutil
 
+import pytest
+
 from faults.disks import Disk
-from support.program import wait_until
+from support.program import TIMEOUT_S, wait_until
 from support.runs import Runs
+from support.stored_steps import exported_digest, return_on_empty_disks
 
 LAST_STEP = 60
 # A lab each, so that one step's three dozen slices cannot take up every pair of servers.
@@ -25,29 +28,31 @@ def holders_by_step(pool):
     return {step: list(slices.values()) for (step, _), slices in sorted(holders.items())}
 
 
-def return_on_empty_disks(servers):
-    for server in servers:
-        server.kill()
-    for server in servers:
-        shutil.rmtree(server.dir / "store")
-        server.start()
+def pair_with_the_only_copies_of_a_kept_step(pool):
+    """Returns the step and the two servers. The newest step must survive them, or all would be computed again."""
+    holders = holders_by_step(pool)
+    return next((step, pair) for step in range(1, LAST_STEP) for pair in holders[step]
+                if len(pair) == 2 and pair not in holders[LAST_STEP])
 
 
-def test_a_pinned_step_gets_its_second_copy_back(start_pool):
+def alerts_of(pool):
+    return wait_until(pool.status, "a status")["alerts"]
+
+
+@pytest.mark.parametrize("seconds", [90, 3600])
+def test_a_pinned_step_gets_its_second_copy_back(start_pool, seconds):
     pool = start_pool(*FLAGS)
     pool.wait_for_step(LAST_STEP)
-    assert pool.request("/v1/steps/30/pin?seconds=3600", method="POST", body=b"").status == 200
+    assert pool.request(f"/v1/steps/30/pin?seconds={seconds}", method="POST", body=b"").status == 200
     return_on_empty_disks([next(iter(min(holders_by_step(pool)[30], key=len)))])
-    wait_until(lambda: all(len(holders) >= 2 for holders in holders_by_step(pool)[30]), "the copies of step 30")
+    wait_until(lambda: all(len(holders) >= 2 for holders in holders_by_step(pool)[30]), "the copies of step 30",
+               min(seconds, TIMEOUT_S))
 
 
 def test_a_kept_step_that_is_lost_raises_an_alert(start_pool):
     pool = start_pool(*FLAGS, "--keep-every", 1)
     pool.wait_for_step(LAST_STEP)
-    holders = holders_by_step(pool)
-    # The newest step must survive, or all would be computed again.
-    step, pair = next((step, pair) for step in range(1, LAST_STEP) for pair in holders[step]
-                      if len(pair) == 2 and pair not in holders[LAST_STEP])
+    step, pair = pair_with_the_only_copies_of_a_kept_step(pool)
     return_on_empty_disks(pair)
     wait_until(lambda: any(" is lost" in alert for alert in (pool.status() or {}).get("alerts", [])),
                f"an alert about step {step}")
@@ -56,3 +61,37 @@ def test_a_kept_step_that_is_lost_raises_an_alert(start_pool):
     assert runs.ask(None, f"steps/{step}/replay", "POST").status == 202
     assert runs.get(None, f"steps/{step}/sums")["count"] == 200
     assert runs.get(None, f"steps/{step}/replay")["steps"] > 0
+
+
+def test_the_alert_comes_while_another_member_is_down(start_pool):
+    pool = start_pool(*FLAGS, "--keep-every", 1)
+    pool.wait_for_step(LAST_STEP)
+    step, pair = pair_with_the_only_copies_of_a_kept_step(pool)
+    newest = holders_by_step(pool)[LAST_STEP]
+    absent = next(server for server in pool.servers
+                  if server not in pair and all(holders - pair - {server} for holders in newest))
+    absent.kill()
+    return_on_empty_disks(pair)
+    wait_until(lambda: any("Kept step" in alert and "lost" in alert for alert in alerts_of(pool)),
+               f"an alert about step {step}", 90)
+    wait_until(lambda: pool.status()["short_of_copies"]["unreadable_steps"] > 0, "the status to count the step")
+
+
+def test_the_alert_ends_when_the_holders_return_with_their_disks(start_pool, reference):
+    pool = start_pool(*FLAGS, "--keep-every", 1)
+    pool.wait_for_step(LAST_STEP)
+    step, pair = pair_with_the_only_copies_of_a_kept_step(pool)
+    for server in pair:
+        server.kill()
+    for server in pair:
+        (server.dir / "store").rename(server.dir / "unmounted")
+        server.start()
+    wait_until(lambda: any(" lost" in alert for alert in alerts_of(pool)), f"an alert about step {step}")
+
+    for server in pair:
+        server.kill()
+        shutil.rmtree(server.dir / "store")
+        (server.dir / "unmounted").rename(server.dir / "store")
+        server.start()
+    wait_until(lambda: alerts_of(pool) == [], "the alert to end", 90)
+    assert exported_digest(pool.dir, step) == reference(FLAGS[1], LAST_STEP)[step]

@@ -1,0 +1,98 @@
+"""Disk space is planned: a run never fills the disks by itself, and a pool with full disks still obeys its operator."""
+
+import itertools
+import re
+
+from support.program import wait_until
+from support.stored_steps import alerts_with, exported_digest, get_json, pool_of, scheduled_steps, status_of, wait_for_step
+
+MEGABYTE = 10**6
+
+
+def stored_bytes(server):
+    total = 0
+    for path in (server.dir / "store").glob("*"):
+        try:
+            total += path.stat().st_size if path.name != "spare-room" else 0
+        except FileNotFoundError:
+            pass
+    return total
+
+
+def test_a_fast_run_never_waits_for_small_disks(tmp_path, reference):
+    """Each server writes several times its limit, and far more than its limit in the 45 s that a step usually stays."""
+    ic, steps, limit = "plummer:n=60000,seed=3", 900, 60 * MEGABYTE
+    with pool_of(tmp_path, "abcd", "--disk", limit) as labs:
+        labs.operate("submit", "--ic", ic, "--accuracy", 0.01, "--steps", steps)
+        labs.advance(1)
+
+        def has_ended():
+            status = status_of(labs)
+            assert status["alerts"] == [] and "disk" not in status["waiting"]
+            for server in status["servers"]:
+                assert "disk" not in server["why"]
+            assert max(map(stored_bytes, labs.servers.values())) <= limit
+            return status["step"] == steps
+
+        wait_until(has_ended, "the last step")
+        commits = get_json(labs, "/v1/history")["commits"]
+        # This bound is not about speed. A pool that waits for steps to expire stands still for tens of seconds.
+        assert max(commit["interval_s"] for commit in commits[2:]) < 10
+        assert exported_digest(labs.pool, steps) == reference(ic, steps, "--accuracy", 0.01)[steps]
+
+
+def test_with_most_disks_full_an_alert_names_them_and_commands_still_work(tmp_path, reference):
+    ic, limit = "plummer:n=60000,seed=4", 20 * MEGABYTE
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.operate("submit", "--ic", ic, "--name", "large", "--keep-every", 1, "--balance", "fixed")
+        full = [labs.servers[name] for name in "abc"]
+        wait_until(lambda: min(map(stored_bytes, full)) > 3 * limit, "the disks to hold more than the new limit")
+        for server in full:
+            server.kill()
+        for server in full:
+            server.start("--disk", limit)
+
+        wait_until(lambda: [alert for alert in alerts_with(labs, "full") if {*"abc"} <= {*re.split(r"\W", alert)} and
+                            "d" not in re.split(r"\W", alert)], "an alert that names the full disks", 60)
+        labs.operate("stop")
+        status = wait_until(lambda: (now := status_of(labs))["run"]["state"] == "stopped" and now, "the run to stop")
+        digests = reference(ic, status["step"])
+        for step in 1, status["step"]:
+            assert exported_digest(labs.pool, step) == digests[step]
+
+        deleted = labs.operate("delete", "large")
+        assert "kept steps" in deleted.stdout + deleted.stderr
+        wait_until(lambda: max(map(stored_bytes, full)) < limit / 2, "the room to be freed")
+        wait_until(lambda: status_of(labs)["alerts"] == [], "the alert to end")
+        labs.operate("submit", "--ic", ic, "--name", "next", "--steps", 3)
+        assert wait_for_step(labs, 3, "next")["digest"] == digests[3]
+
+
+def test_kept_steps_that_outgrow_the_disks_are_thinned_evenly_with_an_alert(tmp_path, reference):
+    ic, steps, every = "plummer:n=20000,seed=5", 200, 2
+    with pool_of(tmp_path, "abcd", "--disk", "200MB") as labs:
+        submitted = labs.operate("submit", "--ic", ic, "--steps", steps, "--keep-every", every, "--keep-bytes", "30MB")
+        wait_for_step(labs, steps)
+        alert = wait_until(lambda: alerts_with(labs, "thinned"), "an alert", 60)[0]
+        fit = int(re.search(r"room for (\d+) kept steps", submitted.stderr)[1])
+        kept = wait_until(lambda: len(now := scheduled_steps(labs)) <= fit and now, "the kept steps to fit")
+
+        assert len(kept) >= fit - 1 > 10, "more was dropped than had to be"
+        gaps = [later - earlier for earlier, later in itertools.pairwise(kept)]
+        assert kept[0] == 0 and steps - kept[-1] < max(gaps) <= 2 * min(gaps)
+        promised = int(re.search(r"one step in (\d+) is sure to stay", alert)[1])
+        assert set(range(0, steps + 1, promised)) <= set(kept)
+        digests = reference(ic, steps)
+        assert {step: exported_digest(labs.pool, step) for step in kept} == {step: digests[step] for step in kept}
+
+        labs.operate("submit", "--ic", ic, "--name", "next", "--steps", 1, "--replace")
+        wait_until(lambda: status_of(labs)["alerts"] == [], "the alert to go with its run")
+
+
+def test_the_room_for_kept_steps_follows_from_the_disks(tmp_path):
+    """A packed particle takes over 25 bytes, and has two copies."""
+    particles, limit = 200_000, 100 * MEGABYTE
+    with pool_of(tmp_path, "abc", "--disk", limit) as labs:
+        submitted = labs.operate("submit", "--ic", f"plummer:n={particles}", "--steps", 0, "--keep-every", 1)
+        fit = int(re.search(r"room for (\d+) kept steps", submitted.stderr)[1])
+        assert 2 <= fit < 3 * limit / (2 * 25 * particles)

@@ -1,0 +1,34 @@
+"""A pool that version 0.1 wrote keeps its run and its kept steps under this version.
+
+written_by_0.1.tar.gz holds the stores that these commands of version 0.1 left. The waits let the recent steps expire.
+
+    driftwell run --dir DIR --ic plummer:n=24,seed=5 --keep-every 5 --steps 22 --linger 55
+    driftwell run --dir DIR --steps 23 --linger 55
+"""
+
+import shutil
+from pathlib import Path
+
+from support.program import driftwell, wait_until
+from support.stored_steps import exported_digest, return_on_empty_disks, survives_loss_of_any
+
+IC = "plummer:n=24,seed=5"
+
+
+def test_the_kept_steps_of_version_0_1_stay_and_are_repaired(start_pool, reference, tmp_path):
+    digests = reference(IC, 31)
+    folder = tmp_path / "run"
+    shutil.unpack_archive(Path(__file__).with_name("written_by_0.1.tar.gz"), folder)
+    driftwell("found", "--pool", tmp_path / "keys", "--seed", "unused=127.0.0.1")  # The archive holds no secrets.
+    for name in "keys", "token":
+        (tmp_path / "keys" / name).rename(folder / name)
+    assert exported_digest(folder, 5) == digests[5]
+
+    pool = start_pool("--steps", 31, "--linger", 900)
+    pool.wait_for_step(31)
+    assert pool.digests == digests[23:]
+    kept = {step: digests[step] for step in range(0, 31, 5)}
+    assert wait_until(pool.status, "a status")["kept"] == list(kept)
+    return_on_empty_disks(pool.servers[:1])
+    wait_until(lambda: survives_loss_of_any(1, pool.servers, kept), "the lost copies")
+    assert {step: exported_digest(folder, step) for step in kept} == kept

@@ -1,0 +1,91 @@
+"""Pools for the tests of what stays on disk, and ways to ask them what they still have."""
+
+import contextlib
+import itertools
+import json
+import shutil
+import tempfile
+from pathlib import Path
+
+from support.consortium import Consortium
+from support.program import driftwell, wait_until
+
+
+@contextlib.contextmanager
+def pool_of(folder, names, *server_flags):
+    """A Consortium with one server in each lab, all of them enrolled. `names` has a letter for each."""
+    with Consortium(folder, list(names[:3])) as labs:
+        for name in names:
+            labs.start(name, labs.invite(name), *server_flags, *(["--found"] if name == names[0] else []))
+        labs.wait_for_members(*names)
+        yield labs
+
+
+def get_json(labs, path):
+    """From the first server that is up. It asks again for as long as the answer is a refusal that may pass."""
+    def attempt():
+        for name in labs.servers:
+            with contextlib.suppress(OSError):
+                answer = labs.request(name, path)
+                assert answer.status in (200, 429, 503), f"{path} gave {answer.status}: {answer.body}"
+                if answer.status == 200:
+                    return json.loads(answer.body)
+        return None
+    return wait_until(attempt, path)
+
+
+def status_of(labs):
+    return get_json(labs, "/v1/status")
+
+
+def wait_for_step(labs, step, run=None):
+    """Waits until the status shows exactly this step, of the run with that name if one is given."""
+    def shown():
+        status = status_of(labs)
+        return status["step"] == step and run in (None, status["run"]["name"]) and status
+    return wait_until(shown, f"step {step}")
+
+
+def alerts_with(labs, words):
+    return [alert for alert in status_of(labs)["alerts"] if words in alert]
+
+
+def scheduled_steps(labs):
+    return [entry["step"] for entry in get_json(labs, "/v1/steps")["kept"] if entry["scheduled"]]
+
+
+def exported_digest(source, step, *flags, check=True):
+    """Reads every particle of the step from a pool or from its folders. Without `check`, a failure gives None."""
+    with tempfile.TemporaryDirectory() as folder:
+        out = Path(folder) / "step.hdf5"
+        if driftwell("export", "--from", source, "--step", step, "--out", out, *flags, check=check).returncode != 0:
+            return None
+        again = driftwell("evolve", "--ic", out, "--steps", 0, "--out", Path(folder) / "again.hdf5", "--json",
+                          "--threads", 1)
+    return json.loads(again.stdout)["digest"]
+
+
+def survives_loss_of_any(count, servers, digests):
+    """Whether each of these {step: digest} can be exported from the servers' folders, whichever `count` are left out."""
+    with tempfile.TemporaryDirectory() as scratch:
+        copies = Path(scratch) / "copies"
+        for server in servers:
+            with contextlib.suppress(shutil.Error, FileNotFoundError):  # A live server deletes files.
+                shutil.copytree(server.dir / "store", copies / server.name / "store",
+                                ignore=shutil.ignore_patterns("spare-room"))
+        for number, rest in enumerate(itertools.combinations(servers, len(servers) - count)):
+            folder = Path(scratch) / str(number)
+            (folder / "servers").mkdir(parents=True)
+            for server in rest:
+                (folder / "servers" / server.name).symlink_to(copies / server.name)
+            if any(exported_digest(folder, step, check=False) != digest for step, digest in digests.items()):
+                return False
+    return True
+
+
+def return_on_empty_disks(servers):
+    for server in servers:
+        server.kill()
+    for server in servers:
+        shutil.rmtree(server.dir / "store")
+        server.start()
