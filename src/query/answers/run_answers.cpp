@@ -29,6 +29,9 @@ Json describe_run(const PoolView& view) { return run_json(*view.config, view.his
 std::string why_waiting(const PoolView& view) {
   const pb::Run& active = active_run(*view.config);
   if (view.leader == 0 || active.id() == 0 || active.id() == view.selected) return view.waiting;
+  if (active.replaces() == view.selected && !view.waiting.empty()) {
+    return fmt::format("run {}, which is to replace it, cannot start: {}", active.name(), view.waiting);
+  }
   if (!wants_steps(view.run(), view.history())) return "";
   if (!wants_steps(active, history_of(view.histories, active.id()))) return "it is about to start";
   if (view.config->turn().interrupted() == view.selected) return "";  // It goes on in a few seconds.
