@@ -6,6 +6,15 @@
 #include "cluster/state/storage_params.h"
 
 namespace driftwell {
+namespace {
+
+bool lacks_headroom(const pb::DiskReport* report) {
+  if (!report) return false;
+  const double limit = kFullShare * static_cast<double>(report->usable_bytes());
+  return static_cast<double>(report->used_bytes()) + kMinHeadroomBytes > limit;
+}
+
+}  // namespace
 
 void DiskPlanner::take(const pb::DiskReport& report) { reports_[report.server()] = report; }
 
@@ -75,7 +84,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
       full_.insert(server);
     } else {
       machines_with_room.insert(machine);
-      outlook_.tight |= share > kTightShare;
+      outlook_.tight |= share > kTightShare || lacks_headroom(report_of(server));
     }
   }
   // Absent members will probably return, with disks like the others'.

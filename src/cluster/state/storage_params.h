@@ -19,6 +19,9 @@ constexpr double kTightShare = 0.6;
 constexpr double kCrowdedShare = 0.75;
 // Beyond this, a server gets no new steps until it is no longer crowded. The rest is for the steps under way.
 constexpr double kFullShare = 0.85;
+// A disk is also tight when it is this close to full. The metadata log and the partly deleted files need room that does
+// not shrink with the disk: one of 60 MB took 11 MB more after it had become tight.
+constexpr double kMinHeadroomBytes = 24e6;
 static_assert(kLastingShare < kTightShare && kTightShare < kCrowdedShare && kCrowdedShare < kFullShare);
 
 // ---- Slow disks. journal/slow-disks.md has the trials. ----
