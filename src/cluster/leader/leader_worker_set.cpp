@@ -227,7 +227,7 @@ void Leader::review_departures() {
       }
     }
     if (departure.copied) continue;
-    storage.empty(id, departure.last_step, departure.for_good);
+    storage.empty(id, departure.last_step, departure.for_good, participant(id) != nullptr);
     const StorageManager::Progress progress = storage.progress_of(id);
     departure.copied = progress == StorageManager::Progress::done || (!departure.for_good && !participant(id));
     if (progress != StorageManager::Progress::may_hold_last_copy || departure.copied) continue;

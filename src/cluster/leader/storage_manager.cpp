@@ -121,10 +121,11 @@ void StorageManager::tick(bool stepping) {
   if (now >= next_inventory_ || (is_urgent && now >= last_inventory_ + rest())) take_inventory();
 }
 
-void StorageManager::empty(ServerId server, Step last_step, bool for_good) {
+void StorageManager::empty(ServerId server, Step last_step, bool for_good, bool takes_part) {
   const auto [entry, is_new] = leaving_.try_emplace(server);
-  if (!is_new && entry->second.last_step >= last_step && entry->second.for_good == for_good) return;
-  entry->second = {last_step, for_good};
+  Leaving& known = entry->second;
+  if (!is_new && known.last_step >= last_step && known.for_good == for_good && known.takes_part == takes_part) return;
+  known = {last_step, for_good, takes_part};
   next_inventory_ = std::min(next_inventory_, parts_.context.now() + rest());
 }
 
@@ -196,7 +197,8 @@ void StorageManager::take_inventory() {
   for (auto& [server, leaving] : leaving_) {
     const bool has_all_steps = !stepping_ || committed_end > leaving.last_step;
     const bool is_present = tree.parents.contains(server);
-    leaving.in_inventory = !is_present || (has_all_steps && !(leaving.for_good && has_recent_steps(leaving)));
+    leaving.in_inventory =
+        is_present ? has_all_steps && !(leaving.for_good && has_recent_steps(leaving)) : !leaving.takes_part;
   }
 
   PollTargets targets;

@@ -34,7 +34,8 @@ class StorageManager {
 
   // The server is leaving, and will get no step after `last_step`. Its copies no longer count, so repair replaces them.
   // `for_good`: its disk will never return, so it must also outlast the recent steps, which are not repaired.
-  void empty(ServerId server, Step last_step, bool for_good);
+  // `takes_part`: it is in this epoch, even if it has joined so lately that no committed plan has it yet.
+  void empty(ServerId server, Step last_step, bool for_good, bool takes_part);
   // The others are not leaving, or no longer.
   void keep_all_but(const std::set<ServerId>& leaving);
   enum class Progress {
@@ -49,6 +50,7 @@ class StorageManager {
   struct Leaving {
     Step last_step;
     bool for_good = false;
+    bool takes_part = false;
     bool in_inventory = false;  // The inventory under way covers all that it holds.
     Progress progress = Progress::copying;
   };
