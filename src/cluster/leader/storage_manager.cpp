@@ -161,7 +161,9 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
     WantedStep& entry = wanted.try_emplace({run.id(), step}, fresh).first->second;
     entry.copies = std::max(entry.copies, copies);
     entry.rank = std::min(entry.rank, rank_of(hold));
-    entry.may_drop_spares = step < oldest_recent_step(config, run.id());
+    // The epoch's first plan counts on every copy of the step from which it starts.
+    const bool is_start = run.id() == parts_.replicator.opening_run() && step == start_;
+    entry.may_drop_spares = step < oldest_recent_step(config, run.id()) && !is_start;
     if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
   };
 
