@@ -39,7 +39,7 @@ def test_a_branch_inherits_the_settings_the_numbering_and_the_earlier_kept_steps
         kept = list(range(0, 38, 5))
         assert scheduled_steps(labs) == kept
         assert [exported_digest(labs.pool, step) for step in kept] == [digests[step] for step in kept]
-        owed = {step: digests[step] for step in (5, 15, 35, 38)}
+        owed = 5, 15, 35, 38
         wait_until(lambda: survives_loss_of_any(2, list(labs.servers.values()), owed), "three copies", 60)
 
         def snapshots():
@@ -55,11 +55,8 @@ def test_a_branch_in_place_gets_the_three_copies_that_it_asks_for(tmp_path, refe
         wait_for_step(labs, 7)
         done = labs.operate("submit", "--branch", 5, "--replace", "--name", "branch", "--copies", 3, "--steps", 10)
         assert "through this machine" not in done.stderr
-        wait_for_step(labs, 10, "branch")
-        first = get_json(labs, "/v1/history")["commits"][0]
-        assert first["digest"] in (digests[0], digests[5])
-        owed = {5: digests[5], 10: digests[10]}
-        wait_until(lambda: survives_loss_of_any(2, list(labs.servers.values()), owed), "three copies", 60)
+        assert wait_for_step(labs, 10, "branch")["digest"] == digests[10]
+        wait_until(lambda: survives_loss_of_any(2, list(labs.servers.values()), [5, 10]), "three copies", 60)
 
 
 def test_a_pinned_step_never_turns_into_another_simulation_unannounced(tmp_path):

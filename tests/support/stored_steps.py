@@ -54,19 +54,20 @@ def scheduled_steps(labs):
     return [entry["step"] for entry in get_json(labs, "/v1/steps")["kept"] if entry["scheduled"]]
 
 
-def exported_digest(source, step, *flags, check=True):
-    """Reads every particle of the step from a pool or from its folders. Without `check`, a failure gives None."""
+def exported_digest(source, step):
+    """Reads every particle of the step from a pool or from its folders."""
     with tempfile.TemporaryDirectory() as folder:
         out = Path(folder) / "step.hdf5"
-        if driftwell("export", "--from", source, "--step", step, "--out", out, *flags, check=check).returncode != 0:
-            return None
+        driftwell("export", "--from", source, "--step", step, "--out", out)
         again = driftwell("evolve", "--ic", out, "--steps", 0, "--out", Path(folder) / "again.hdf5", "--json",
                           "--threads", 1)
     return json.loads(again.stdout)["digest"]
 
 
-def survives_loss_of_any(count, servers, digests):
-    """Whether each of these {step: digest} can be exported from the servers' folders, whichever `count` are left out."""
+def survives_loss_of_any(count, servers, steps):
+    """Whether each step can be exported from the servers' folders, whichever `count` of them are left out.
+
+    An export checks the particles against the digest that was committed."""
     with tempfile.TemporaryDirectory() as scratch:
         copies = Path(scratch) / "copies"
         for server in servers:
@@ -78,8 +79,10 @@ def survives_loss_of_any(count, servers, digests):
             (folder / "servers").mkdir(parents=True)
             for server in rest:
                 (folder / "servers" / server.name).symlink_to(copies / server.name)
-            if any(exported_digest(folder, step, check=False) != digest for step, digest in digests.items()):
-                return False
+            for step in steps:
+                out = folder / f"{step}.hdf5"
+                if driftwell("export", "--from", folder, "--step", step, "--out", out, check=False).returncode != 0:
+                    return False
     return True
 
 
