@@ -66,10 +66,10 @@ def test_a_kept_step_that_is_lost_raises_an_alert(start_pool):
 def test_the_alert_comes_while_another_member_is_down(start_pool):
     pool = start_pool(*FLAGS, "--keep-every", 1)
     pool.wait_for_step(LAST_STEP)
-    step, pair = pair_with_the_only_copies_of_a_kept_step(pool)
-    newest = holders_by_step(pool)[LAST_STEP]
-    absent = next(server for server in pool.servers
-                  if server not in pair and all(holders - pair - {server} for holders in newest))
+    holders = holders_by_step(pool)
+    step, pair, absent = next(
+        (step, pair, absent) for step in range(1, LAST_STEP) for pair in holders[step] for absent in pool.servers
+        if len(pair) == 2 and absent not in pair and all(others - pair - {absent} for others in holders[LAST_STEP]))
     absent.kill()
     return_on_empty_disks(pair)
     wait_until(lambda: any("Kept step" in alert and "lost" in alert for alert in alerts_of(pool)),
