@@ -251,6 +251,8 @@ void Leader::dismiss_departed() {
     const ServerId id = entry.first;
     const Departure& departure = entry.second;
     if (participant(id) || plan->parents.contains(id) || !departure.copied) return false;
+    // While the newest step is being recomputed, an absent server may have one of its two copies.
+    if (departure.for_good && leader_epoch.coordinator && leader_epoch.coordinator->replaying()) return false;
     if (departure.for_good && find_member(*parts_.metadata.config(), id)) {
       leader_epoch.replicator->strike(id);
       return false;
