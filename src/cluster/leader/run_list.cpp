@@ -185,10 +185,6 @@ pb::Reply refuse(std::string why) {
   return reply;
 }
 
-bool is_being_branched(const pb::ClusterConfig& config, RunId run) {
-  return any_hold(config, [&](const Hold& hold) { return hold.reason() == Hold::BRANCH && hold.branch() == run; });
-}
-
 pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command) {
   pb::Run run = command.submit().run();
   if (const pb::Run* known = find_run(config, run.id())) return accept(fmt::format("Run {} is added.", known->name()));

@@ -39,7 +39,4 @@ void note_removal(pb::ClusterConfig& config, ServerId server);
 std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& histories, const pb::MemberEntry& faulty,
                                    Step last_begun);
 
-// Whether the run still waits for its first step to be copied from its parent.
-bool is_being_branched(const pb::ClusterConfig& config, RunId run);
-
 }  // namespace driftwell
