@@ -11,7 +11,7 @@ constexpr size_t kSampledSteps = 2;
 // is later than 3 s here.
 constexpr Duration kLongestDelivery = 4s;
 constexpr size_t kCopiesOfACheckpoint = 3;
-constexpr uint64_t kMostBytesOfAParticle = 40;
+constexpr uint64_t kMostBytesOfAParticle = 41;  // In a base, with its last kick.
 
 size_t copies_asked_for(const RunRecord& run) { return std::max(run.job.run.copies(), 2U); }
 
