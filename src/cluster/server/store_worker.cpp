@@ -124,6 +124,8 @@ pb::DiskReport StoreWorker::disk_report() const {
 
 void StoreWorker::retain(const pb::ClusterConfig& config, const Version& committed) {
   context_.store.retain(store_retention(config, committed));
+  retained_runs_.clear();
+  for (const pb::Run& run : config.runs()) retained_runs_.insert(run.id());
   has_garbage_ = true;
   next_background_job();
 }
@@ -133,6 +135,8 @@ void StoreWorker::take_orders(const pb::ClusterConfig& config, const pb::RepairO
   for (const pb::RepairOrders::Order& order : orders.orders()) {
     const pb::Run* run = find_run(config, order.version().run());
     if (!run) continue;
+    // Until the store has heard of the branch it would delete the slice, perhaps after an inventory has counted it.
+    if (order.has_branch_run() && !retained_runs_.contains(order.branch_run())) continue;
     if (order.has_drop()) {
       // It is done at once, so that no later inventory can count this copy.
       context_.event("spare copy dropped");

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/server/disk_watch.h"
@@ -65,6 +66,7 @@ class StoreWorker {
   bool has_garbage_ = false;
   bool in_background_job_ = false;
   std::deque<std::pair<pb::RepairOrders::Order, Physics>> orders_;
+  std::set<RunId> retained_runs_;  // Those that the store was last told of.
   std::deque<SliceRecord> copies_;
   Instant next_order_{};
   Instant next_scrub_{};
