@@ -42,7 +42,7 @@ servers are from shortly before the last change below. The 80 and the 600 are ol
 
 With 600 servers the timeout alone is 2.25 s, so the bound for the leader is missed. A hung worker costs the timeout and about one
 step, which is more than two steps whenever a step is shorter than the timeout. In one of the two seeds with 600 servers, the
-leader's lossy lab was not back within 25 s of the end of its losses.
+leader's lossy lab was not back within 25 s of the end of its losses. In two later drills it was, after 10.5 and 23.2 s.
 
 On real processes, ten servers in five labs ran on four shared cores, and nftables dropped 10, 30 or 50% of one lab's packets. In six
 trials the longest gap had a median of 1.3 s and a maximum of 1.9 s, with steps of 0.05 s. Each trial cost one epoch, and each named the
