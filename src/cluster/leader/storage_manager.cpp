@@ -15,6 +15,7 @@ namespace {
 using Hold = pb::Hold;
 
 constexpr size_t kMaxListed = 8;  // In an alert.
+constexpr int kBriefRank = 2;
 
 // Whether the hold only keeps a step that a client may just have been told of.
 bool is_brief(const Hold& hold) {
@@ -23,7 +24,7 @@ bool is_brief(const Hold& hold) {
 
 // Steps from which others can be recomputed are repaired first, and those that only the pool asked for last.
 int rank_of(const Hold& hold) {
-  if (is_brief(hold)) return 2;
+  if (is_brief(hold)) return kBriefRank;
   return hold.reason() == Hold::KEPT || hold.reason() == Hold::PIN ? 1 : 0;
 }
 
@@ -303,10 +304,15 @@ void StorageManager::note_finished_copies(const RepairPlan& plan) {
 void StorageManager::report_unreadable(const RepairPlan& plan, const std::set<ServerId>& present) {
   const pb::ClusterConfig& config = parts_.replicator.config();
   const std::vector<std::string> absent = names_of_members(config, [&](ServerId id) { return !present.contains(id); });
+  // While a server leaves, the inventory also covers briefly held steps. Nobody was promised that those would last.
+  std::set<RunStep> lost;
+  for (const auto& [step, what] : wanted_steps()) {
+    if (what.rank < kBriefRank && plan.unreadable.contains(step)) lost.insert(step);
+  }
   for (int i = 0; i < config.runs_size(); ++i) {
     const pb::Run& run = config.runs(i);
     std::vector<uint64_t> steps;
-    for (const auto& [id, step] : plan.unreadable) {
+    for (const auto& [id, step] : lost) {
       if (id == run.id() && is_held(config, id, step)) steps.push_back(step.value);
     }
     const std::string text = steps.empty() ? "" : describe_loss(run, steps, absent);

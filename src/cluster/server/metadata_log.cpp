@@ -31,7 +31,8 @@ void absorb(MetadataLog::State& state, const pb::MetadataRecord& record) {
   }
   for (pb::Commit commit : record.commits()) {
     if (commit.run() == 0) commit.set_run(active_run(*state.config).id());  // As version 0.1 wrote it.
-    state.histories[commit.run()].add(std::move(commit));
+    History& history = state.histories[commit.run()];
+    history.add(std::move(commit));
   }
   trim_histories(state);
   state.incomplete = record.incomplete();
