@@ -9,15 +9,19 @@ Autopsy::Autopsy(const World& world, const HostSet& ignored) {
 }
 
 size_t Autopsy::copies(RunRecord& run, uint64_t step) {
+  return copies(run.job.physics, run.id(), step, run.expected(step).tally);
+}
+
+size_t Autopsy::copies(const Physics& physics, RunId run, uint64_t step, const Tally& whole) {
   std::set<Version> versions;
   for (const Remains& each : remains_) {
-    for (const Version& version : each.store.versions(run.id())) {
+    for (const Version& version : each.store.versions(run)) {
       if (version.step.value == step) versions.insert(version);
     }
   }
   size_t best = 0;
   for (const Version& version : versions) {
-    best = std::max(best, copies(run.job.physics, version, run.expected(step).tally));
+    best = std::max(best, copies(physics, version, whole));
   }
   return best;
 }

@@ -18,6 +18,7 @@ class Autopsy {
 
   // On how many machines each slice of the step can be rebuilt, in its best version whose slices have the right bits.
   size_t copies(RunRecord& run, uint64_t step);
+  size_t copies(const Physics& physics, RunId run, uint64_t step, const Tally& whole);
   // The servers whose journals hold the step's commit.
   HostSet witnesses(RunId run, Step step);
 

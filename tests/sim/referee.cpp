@@ -99,6 +99,7 @@ void Referee::observe(Host& host, const PoolView& view) {
   Ends ends;
   std::vector<RunRecord*> advanced;
   for (const pb::Run& listed : view.config->runs()) {
+    if (runs_.is_replay(listed.id())) continue;
     RunRecord* run = runs_.find(listed.id());
     require(run != nullptr, "{} shows a run that nobody submitted", host.name());
     const History& history = history_of(view.histories, listed.id());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "tests/sim/reference.h"
 #include "tests/sim/scenario.h"
@@ -32,6 +33,9 @@ class Runs {
   RunRecord& add(Job job);
   // Null if the operator never submitted such a run.
   RunRecord* find(RunId id);
+  // Replays are runs too. The Replayer checks their results.
+  void note_replay(RunId id) { replays_.insert(id); }
+  bool is_replay(RunId id) const { return replays_.contains(id); }
   auto begin() { return records_.begin(); }
   auto end() { return records_.end(); }
 
@@ -42,6 +46,7 @@ class Runs {
 
  private:
   std::deque<RunRecord> records_;  // In the order of their submission.
+  std::set<RunId> replays_;
 };
 
 }  // namespace driftwell::sim

@@ -3,6 +3,7 @@
 #include "tests/sim/drill.h"
 #include "tests/sim/faults.h"
 #include "tests/sim/operator.h"
+#include "tests/sim/replayer.h"
 #include "tests/sim/researchers.h"
 #include "tests/sim/wiretap.h"
 
@@ -22,6 +23,7 @@ class Simulation {
         faults_(world_, referee_),
         operator_(world_, referee_) {
     if (seed % kSeedsPerQueriedSeed == 0) researchers_.emplace(world_, referee_, seed);
+    if (seed % kSeedsPerQueriedSeed == 1) replayer_.emplace(world_, referee_, seed);
   }
 
   Outcome run() {
@@ -48,6 +50,7 @@ class Simulation {
 
   void suffer_and_recover() {
     if (researchers_) researchers_->start();
+    if (replayer_) replayer_->start();
     storm();
     faults_.heal();
     if (!referee_.promises_apply()) {
@@ -63,6 +66,7 @@ class Simulation {
     if (!std::ranges::all_of(members(), has_notes)) require_progress(*run, 1, "after a note was confirmed");
     for (const Host* host : members()) operator_.check_notes(*host->view()->config);
     if (researchers_) researchers_->require_answers(members());
+    if (replayer_) await("replay the steps that were asked for", 1s, [&] { return replayer_->outstanding(); });
     require_repair(*run);
     if (timeline().chance.happens(0.1)) suffer_full_disks(*run);
     if (!referee_.all_repaired() || timeline().chance.happens(0.5)) return;
@@ -204,6 +208,7 @@ class Simulation {
   Faults faults_;
   Operator operator_;
   std::optional<Researchers> researchers_;
+  std::optional<Replayer> replayer_;
 };
 
 }  // namespace

@@ -42,7 +42,7 @@ void StorageReferee::sample_promise(const Host& host, const PoolView& view) {
   Chance& chance = world_.timeline.chance;
   if (!world_.scenario.steady_clocks || view.config->runs().empty() || !chance.happens(kShareOfViewsAsked)) return;
   const PoolView of_run = view.for_run(chance.among(view.config->runs()).id());
-  if (of_run.history().empty()) return;
+  if (of_run.history().empty() || runs_.is_replay(of_run.selected)) return;
   const uint64_t newest = of_run.history().newest().step();
   const uint64_t step = chance.happens(0.5) ? newest : chance.between(of_run.run().first_step(), newest);
   const Duration promised = of_run.available_for({step}, host.now()) - kLongestDelivery;
@@ -195,6 +195,7 @@ std::string StorageReferee::unrepaired(Autopsy& disks, size_t machines) {
     if (!has_alert(owed.run->id(), " lost")) return what + " is lost, and no alert says so";
   }
   for (const pb::Alert& alert : config_->alerts()) {
+    if (runs_.is_replay(alert.run()) && !damages_.empty()) continue;
     const auto says = [&](const char* words) { return alert.text().find(words) != std::string::npos; };
     const bool may_be_true =
         find_run(*config_, alert.run()) &&

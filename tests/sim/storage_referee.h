@@ -43,6 +43,7 @@ class StorageReferee {
   // Nobody copies the recent steps of a server that is removed while it is absent, so they may be short of copies, and
   // so may a step that is pinned after the removal was asked for.
   void note_removal_in_absence(Instant asked);
+  bool may_be_short(RunId run) const { return short_end_.contains(run) && short_end_.at(run) > 0; }
   void note_unpin(const std::string& owner) { pins_.erase(owner); }
 
   // The run's k-th steps, as the newest configuration lists them to clients.
