@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import shutil
+import time
 
 import pytest
 
@@ -47,6 +48,32 @@ def test_a_pinned_step_gets_its_second_copy_back(start_pool, seconds):
     return_on_empty_disks([next(iter(min(holders_by_step(pool)[30], key=len)))])
     wait_until(lambda: all(len(holders) >= 2 for holders in holders_by_step(pool)[30]), "the copies of step 30",
                min(seconds, TIMEOUT_S))
+
+
+def test_a_step_that_lost_a_copy_before_its_pin_is_repaired_at_once(start_pool):
+    pool = start_pool(*FLAGS)
+    pool.wait_for_step(LAST_STEP)
+    return_on_empty_disks([next(iter(min(holders_by_step(pool)[30], key=len)))])
+    # Once the newest step has its copies, the next regular inventory is 30 s away.
+    wait_until(lambda: all(len(holders) >= 2 for holders in holders_by_step(pool)[LAST_STEP]),
+               "the newest step's copies")
+    time.sleep(3)
+    assert pool.request("/v1/steps/30/pin?seconds=3600", method="POST", body=b"").status == 200
+    wait_until(lambda: all(len(holders) >= 2 for holders in holders_by_step(pool)[30]), "the copies of step 30", 20)
+
+
+def test_a_recent_step_that_is_lost_gets_no_pin_and_can_be_replayed(start_pool):
+    pool = start_pool(*FLAGS)
+    pool.wait_for_step(LAST_STEP)
+    # A replay whose starting step is lost too must be asked for twice, which replay_list_test.cpp covers.
+    wait_until(lambda: all(len(holders) >= 3 for holders in holders_by_step(pool)[0]), "the third copy of step 0")
+    step, pair = pair_with_the_only_copies_of_a_kept_step(pool)
+    return_on_empty_disks(pair)
+    wait_until(lambda: all(pool.status(server) for server in pool.servers), "every server to answer")
+    runs = Runs(pool)
+    assert pool.request(f"/v1/steps/{step}/pin", method="POST", body=b"").status == 503
+    assert runs.ask(None, f"steps/{step}/replay", "POST").status == 202
+    assert runs.get(None, f"steps/{step}/sums")["count"] == 200
 
 
 def test_a_kept_step_that_is_lost_raises_an_alert(start_pool):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/leader/repair_plan.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
@@ -19,6 +20,13 @@ uint64_t distance(Step a, Step b) { return std::max(a, b).value - std::min(a, b)
 
 bool is_unreadable(const RetentionInputs& inputs, RunId run, Step step) {
   return inputs.unreadable && inputs.unreadable->contains({run, step});
+}
+
+RetentionInputs with_unreadable(RetentionInputs inputs, const RunStep& step) {
+  std::set<RunStep> steps = inputs.unreadable ? *inputs.unreadable : std::set<RunStep>{};
+  steps.insert(step);
+  inputs.unreadable = std::make_shared<const std::set<RunStep>>(std::move(steps));
+  return inputs;
 }
 
 // The commit of a step whose slices can be read, or null.
@@ -187,10 +195,12 @@ pb::Reply reply_for(const std::string& why_not) { return why_not.empty() ? accep
 
 }  // namespace
 
-pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command) {
+pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& known, const pb::Command& command) {
   const pb::Command::ReplayStep& request = command.replay();
   const pb::Command::Pin& pin = request.pin();
   const Step step{pin.step()};
+  // The leader's inventory leaves out the recent steps, so only the sender can know that one of those is lost.
+  const RetentionInputs inputs = request.is_unreadable() ? with_unreadable(known, {command.run(), step}) : known;
   const pb::Run* run = find_run(config, command.run());
   if (!run || run->has_replay()) return refuse("the run has been deleted");
   const History& history = history_of(inputs.histories, run->id());

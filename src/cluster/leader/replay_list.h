@@ -9,7 +9,7 @@
 namespace driftwell {
 
 // Begins a replay, or joins the one under way. A step that can be read is simply pinned. Repeating it changes nothing.
-pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command);
+pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& known, const pb::Command& command);
 
 // Whether the command is about a replay that is still computing, and for which its owner waits.
 bool waits_for_replay(const pb::ClusterConfig& config, const pb::Command& unpin);

@@ -115,6 +115,8 @@ void StorageManager::tick(bool stepping) {
   }
   if (inventory_) return;
   const auto awaits_copies = [&](const Hold& hold) {
+    // Recent steps are not repaired, so one that has just been pinned may be short of copies already.
+    if (is_clients_pin(hold)) return !pins_in_inventory_.contains({hold.run(), {hold.first()}});
     const bool is_stored = !parts_.metadata.history(hold.run()).empty();
     return hold.reason() == Hold::BRANCH || (is_checkpoint(hold) && !hold.complete() && is_stored);
   };
@@ -193,6 +195,10 @@ Duration StorageManager::rest() const {
 void StorageManager::take_inventory() {
   const Plan& tree = *parts_.replicator.committed_plan();
   last_inventory_ = parts_.context.now();
+  pins_in_inventory_.clear();
+  for (const Hold& hold : parts_.replicator.config().retention().holds()) {
+    if (is_clients_pin(hold)) pins_in_inventory_.insert({hold.run(), {hold.first()}});
+  }
   std::map<RunStep, WantedStep> wanted = wanted_steps();
   pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
   for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);

@@ -70,6 +70,7 @@ class StorageManager {
   const std::optional<Step> start_;
   bool stepping_ = true;
   std::shared_ptr<const std::set<RunStep>> unreadable_;
+  std::set<RunStep> pins_in_inventory_;  // The clients' pins that the newest inventory covered.
   std::map<ServerId, Leaving> leaving_;
   Instant next_review_{};
   Instant next_disk_reports_{};

@@ -17,6 +17,8 @@ constexpr uint32_t kCheckpointCopies = 3;
 pb::Hold hold_on_step(pb::Hold::Reason reason, RunId run, Step step, uint32_t copies);
 StepRange range_of(const pb::Hold& hold);
 
+// A pin that a client asked for, as opposed to the brief ones that the pool makes for itself.
+inline bool is_clients_pin(const pb::Hold& hold) { return hold.reason() == pb::Hold::PIN && !hold.owner().empty(); }
 // Whether clients may read the steps that the hold covers.
 bool is_readable(const pb::Hold& hold);
 // Whether a readable hold covers the step.

@@ -38,6 +38,19 @@ Json progress_json(const PoolView& view, Step step) {
   return json;
 }
 
+// Whether the run holds the step itself, and yet the servers that answer lack some of its slices.
+bool is_held_but_unreadable(const PoolAccess& pool, RunId run, Step step, Cancellation& cancellation) {
+  const PoolView view = pool.view().for_run(run);
+  if (!is_held(*view.config, run, step) || run_storing(*view.config, view.run(), step).id() != run) return false;
+  try {
+    pool.engine.locate({{run, step}}, true, cancellation);
+    return false;
+  } catch (const HttpError& error) {
+    if (error.status != 503) throw;
+    return true;
+  }
+}
+
 }  // namespace
 
 HttpResponse answer_record(const PoolAccess& pool, DigestLog& digests, const HttpRequest& request) {
@@ -75,6 +88,7 @@ HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, c
   std::random_device random;
   replay.set_id(std::uniform_int_distribution<RunId>(1)(random));
   *replay.mutable_expected() = to_wire(Tally{.state = *recorded});
+  replay.set_is_unreadable(is_held_but_unreadable(pool, run, step, *request.cancellation));
   replay.mutable_pin()->set_step(step.value);
   replay.mutable_pin()->set_seconds(seconds);
   replay.mutable_pin()->set_owner(request.caller.name);
