@@ -74,8 +74,8 @@ BUGS = {
     "thinning-without-an-alert": [("cluster/leader/retention_policy.cpp", "if (stride <= run.keep_every())", "if (stride)")],
     "thinning-drops-the-oldest": [
         ("cluster/leader/retention_policy.cpp", "  const std::vector<Step> steps = steps_of(fine, end);",
-         "  for (Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) hold->set_first(hold->first() + 1);"
-         " if (end.value > 0) return; const std::vector<Step> steps = steps_of(fine, end);"),
+         "  for (Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) { hold->set_first(hold->first() + 1); }"
+         " if (end.value > 0) { return; } const std::vector<Step> steps = steps_of(fine, end);"),
     ],
     "promised-steps-dropped": [
         ("cluster/leader/retention_policy.cpp", "promised.set_expires_ms(inputs.clock_ms + window.notice_ms());",
