@@ -65,8 +65,6 @@ def test_a_step_that_lost_a_copy_before_its_pin_is_repaired_at_once(start_pool):
 def test_a_recent_step_that_is_lost_gets_no_pin_and_can_be_replayed(start_pool):
     pool = start_pool(*FLAGS)
     pool.wait_for_step(LAST_STEP)
-    # A replay whose starting step is lost too must be asked for twice, which replay_list_test.cpp covers.
-    wait_until(lambda: all(len(holders) >= 3 for holders in holders_by_step(pool)[0]), "the third copy of step 0")
     step, pair = pair_with_the_only_copies_of_a_kept_step(pool)
     return_on_empty_disks(pair)
     wait_until(lambda: all(pool.status(server) for server in pool.servers), "every server to answer")

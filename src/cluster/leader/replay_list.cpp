@@ -100,7 +100,9 @@ void begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, cons
   const auto estimate_ms = static_cast<uint64_t>(1000 * seconds_left(replay, inputs.histories));
   state.set_allowed_ms(in_milliseconds(kReplaySlack) + kReplayTimeOverEstimate * estimate_ms);
 
-  if (const pb::Commit* commit = readable_commit(inputs, run, from)) {
+  // A model makes step 0 again even if it is stored, since the stored one may be lost without anyone knowing yet.
+  const bool starts_from_model = from == Step{0} && !run.model().empty();
+  if (const pb::Commit* commit = starts_from_model ? nullptr : readable_commit(inputs, run, from)) {
     *replay.mutable_initial() = commit->tally();
     const pb::Run& source = run_storing(config, run, from);
     Hold& hold = *config.mutable_retention()->add_holds();
