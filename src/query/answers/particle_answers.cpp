@@ -95,6 +95,12 @@ void check_room(const Room& room, uint64_t count) {
   if (room.disk_quota() != nullptr) bytes = std::min(bytes, room.disk_quota()->room(DiskQuota::Use::scratch));
   const uint64_t most = std::min(bytes / kScratchBytesPerParticle, kMaxParticles);
   if (count <= most) return;
+  if (most <= kMaxInMemory && count <= kMaxParticles) {
+    throw HttpError(503,
+                    "this server's disk has no room at present for an answer of more than {} particles; ask another "
+                    "server, or try again later",
+                    kMaxInMemory);
+  }
   throw HttpError(413,
                   "that is {} particles, and this server can give {} at a time; choose a smaller region, add "
                   "sample={:.2g}, or use `driftwell export`",

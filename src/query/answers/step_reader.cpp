@@ -109,7 +109,7 @@ PoolView view_of_committed_step(const PoolAccess& pool, RunId run, Step step) {
   return await_step(pool, run, step)->for_run(run).for_step(step);
 }
 
-StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& name, Asker asker)
+StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& name, Asker asker) try
     : pool_(pool), asker_(std::move(asker)) {
   const PoolView known = view_of_existing_run(pool_, run_id);
   const Step step = resolve(pool_, known.run(), name, *asker_.cancellation);
@@ -127,6 +127,12 @@ StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& 
   }
   physics_ = from_wire(run().physics());
   pool_.commands.keep_askable(key());
+} catch (const HttpError& error) {
+  // The run always has such a step. If the one that this server chose is gone, the server is behind, as after a pause.
+  if (error.status == 410 && (name == "latest" || name == "newest")) {
+    throw HttpError(503, "this server has yet to learn the run's {} step", name);
+  }
+  throw;
 }
 
 const pb::StepMap& StepReader::map() {
