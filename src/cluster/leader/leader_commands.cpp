@@ -223,6 +223,7 @@ pb::Reply Leader::status() const {
 
   pb::Reply reply;
   reply.set_run(leader_epoch_->replicator->opening_run());
+  reply.set_epoch(leader_epoch_->replicator->config().epoch());
   if (const std::optional<Step> shown = leader_epoch_->replicator->newest_shown()) reply.set_step(shown->value);
   for (const pb::MemberEntry& member : config().members()) {
     const ServerId id = id_of(member.server());

@@ -41,7 +41,8 @@ ViewPtr await_step(const PoolAccess& pool, RunId run, Step step) {
     if (now.run().id() == 0) throw HttpError(404, "the run has been deleted");
     if (status->run() == run) {
       if (status->has_step() && status->step() >= step.value) return view_with(pool.watch, run, step);
-    } else if (!now.run().has_suspended_at() || step.value < now.run().suspended_at()) {
+    } else if (now.config->epoch() < status->epoch() || !now.run().has_suspended_at() ||
+               step.value < now.run().suspended_at()) {
       continue;  // The leader works on another run, and this server has yet to learn where this one stopped.
     }
     throw HttpError(404, "step {} has not been committed yet", step.value);
