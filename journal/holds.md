@@ -57,3 +57,14 @@ parent's ID, and a replaced parent stays in the list, hidden, for as long as a b
 The old alert began after the last sample that passed. With one flipped bit in a step, the audit saw that begin 5 to 290 steps too late, five times of five: a
 sample of 1% says nothing about the other 99%. Nothing short of recomputing a whole step proves it sound, so the range now begins where the server could first have
 worked. For a founding member that is step 1, which is why every run now holds its first step. That costs one more stored step for runs from a built-in model.
+
+## What independent checks found
+
+A simulator's referee and system tests that were written by someone else found twelve bugs in this design's first version. Most were in
+the removal of servers, which let one go when it was wrongly taken for absent, when there was no room for its copies, or while the newest step was being recomputed.
+Almost every change that reshuffled the seeds showed another, so removal is the part that most needs long campaigns.
+
+A record of clients under faults then lost a confirmed pin. The step had lost a copy while it was only recent, and recent steps are not repaired. The
+pin made it worth repairing, but nothing looked at it until the next regular inventory, 30 s later, and a second disk went first. A new pin now starts
+an inventory at once, and a step that cannot be read gets no new pin. The pin is still confirmed before the missing copy is made, so a second
+loss within those seconds can take it, as it can take any step that is under repair.

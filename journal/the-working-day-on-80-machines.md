@@ -1,0 +1,51 @@
+# What the working day showed on 80 machines
+
+The rebuilt step, balancer, network layer and query engine took the working day from 5.0 times the ideal step to 4.0, and from
+nearly half of the queries unanswered to almost none. That is far less than we hoped for in steps. This entry records where
+the time still goes, so that the next change can start from figures. [Performance](../docs/performance.md#results-on-80-machines) has the table.
+
+## The slowest server sets the pace
+
+These are means over steps 36 to 249 of one day at ddfccb7, whose ideal step was 0.70 s.
+
+| | Seconds | Over the ideal |
+|---|---|---|
+| CPU time of the mean server, queries included | 1.01 | 1.5 |
+| Busy time of the mean server | 1.29 | 1.9 |
+| Busy time of the step's slowest server | 2.31 | 3.3 |
+| The step | 2.80 | 4.0 |
+
+We had expected the waits at the global barriers to be the largest loss. With the barriers gone, the largest is the slowest
+server's excess of 1.0 s over the mean. It has two parts.
+
+- **Chance.** On equal machines without researchers, the median server was busy for 0.51 s and the slowest for 0.9 s, and it was
+  another one in each step. No plan can foresee that. Only taking over a late server's work within the step would remove it.
+- **Servers that are slowest again and again.** Eight of the 80 were slowest in 80 of the 214 steps. We suspect the queries, since
+  the balancer has an input for CPU time spent outside the step (`other_cpu_s`) that nothing fills yet. We have not shown that.
+
+The last 0.5 s is the waiting between stages, and the faults. A fault that ends an epoch costs about three steps.
+
+## Guesses that were wrong
+
+**Thread priorities.** We thought that queries and background work took the core from the step. Three settings of the threads'
+niceness took turns in one run, and gave steps of 1.48, 1.47 and 1.48 s.
+
+**Records that arrive at the wrong time.** The slowest server was busy for 0.35 s more than its process used CPU, and we blamed the
+kernel's work for incoming records. They now [wait until the receiver is idle](when-to-send-records.md). The difference was still
+0.9 s on this day, though that includes slowed CPUs, which the earlier run did not have. So the change is not shown to help.
+It needs a run with it and one without it on the same machines.
+
+## Served steps fill the disks
+
+Each step that `latest` names is stored twice as an indexed base, at 66 bytes a particle in all, and stays for as long as a
+visitor asks about it. In a run without faults the fast servers' disks were 75 to 86% full after 400 s, and 26 servers were relieved.
+
+`latest` now lags more when a disk nears 80%. No disk filled in the 600 s day, but the lag passed 40 s after four minutes and reached
+123 s, against the 15 s that we want. While the lag was short, the pool wrote about 18 bytes a particle and step. It wrote 7 to 12 once
+it was long, so the day's mean of 13.5 flatters the design. Storing served steps without their last kicks would save 18%, which is not enough.
+The real remedy must avoid writing two whole bases for each served step.
+
+## The start is rough
+
+While the model's particles were generated, slowed servers stood still for up to 3.4 s. That ended six epochs in 16 s, and a
+healthy lab was left out for a while. The first plan also gives very slow servers a full share, so step 1 took 20 s.
