@@ -62,6 +62,7 @@ class TestPool : public Clock {
   std::map<ServerId, std::set<ServerId>> contacts;     // To whom each server has sent directly.
   // Sees each packet as it is sent, and returns whether it passes. May be unset.
   std::function<bool(ServerId from, ServerId to, const pb::Frame&, const SharedBytes& body)> filter;
+  std::function<bool()> repeats;  // Whether the next packet that passes arrives twice. May be unset.
 
  private:
   struct Port final : Network {
@@ -85,9 +86,11 @@ class TestPool : public Clock {
     contacts[from].insert(to);
     if (silent.contains(from) || silent.contains(to) || dead_links.contains({from, to})) return;
     if (pb::Frame frame; filter && frame.ParseFromString(packet.head) && !filter(from, to, frame, packet.body)) return;
-    after(latency, [this, from, to, lane, packet = std::move(packet)] {
+    const auto deliver = [this, from, to, lane, packet = std::move(packet)] {
       ports_.at(to).handlers[static_cast<size_t>(lane)](from, packet);
-    });
+    };
+    after(latency, deliver);
+    if (repeats && repeats()) after(2 * latency, deliver);
   }
 
   Instant now_ = 1h;

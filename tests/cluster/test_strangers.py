@@ -18,6 +18,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 
 from support.consortium import ETCD_PORTS, HTTP_PORT, PEER_PORT, Consortium
 from support.program import TIMEOUT_S, ROOT, wait_until
+from support.signing import authorization
 
 IC = "merger:n=3000,seed=9"
 WIRE_VERSION = int(re.search(r"kWireVersion = (\d+)", (ROOT / "src/platform/network/wire_version.h").read_text())[1])
@@ -230,10 +231,12 @@ def test_random_oversized_and_endless_requests(labs):
         attacks.append((socket.create_connection(address), b""))
 
     head = f"POST /v1/tracks HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {labs.token}\r\n".encode()
-    for opening, drip in [(head, b"X"), (head + b"X: ", b"x" * 100_000),
-                          (head + b"Content-Length: 9999999999\r\n\r\n", b"x")]:
-        attacks.append((socket.create_connection(http), drip))
-        attacks[-1][0].sendall(opening)
+    signature = authorization(labs.pool, "POST", "/v1/admin/commands")
+    signed_head = f"POST /v1/admin/commands HTTP/1.1\r\nHost: a\r\nAuthorization: {signature}\r\n".encode()
+    for start in (head, signed_head):
+        for rest, drip in [(b"", b"X"), (b"X: ", b"x" * 100_000), (b"Content-Length: 9999999999\r\n\r\n", b"x")]:
+            attacks.append((socket.create_connection(http), drip))
+            attacks[-1][0].sendall(start + rest)
     # A member's certificate gets past TLS, but no further.
     for address in ports:
         attacks.append((connect(address, identity_of(labs, "c")), chance.randbytes(1000)))

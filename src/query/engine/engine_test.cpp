@@ -77,6 +77,7 @@ TEST(QueryEngine, NarrowQueriesAllOverALargePoolOpenNoLinks) {
     EXPECT_EQ(picked(pool, i % 2 == 0 ? 299 : i / 2, task).id, std::vector{particle.id});
   }
   EXPECT_EQ(most_peers(pool), peers_before);
+  EXPECT_LE(most_peers(pool), 64U);
 }
 
 TEST(QueryEngine, AServerThatHearsNobodyDoesNotCallEverybody) {
@@ -113,10 +114,11 @@ TEST(QueryEngine, TheOtherHolderHelpsASlowOne) {
   EXPECT_LT(pool.now() - before, 1s);
 }
 
-TEST(QueryEngine, LostPacketsChangeNoAnswer) {
+TEST(QueryEngine, LostAndRepeatedPacketsChangeNoAnswer) {
   TestEngines pool(50, kParticles);
   std::mt19937_64 random(1);
   pool.filter = [&](auto&&...) { return random() % 20 != 0; };
+  pool.repeats = [&] { return random() % 20 == 0; };
   const Bytes expected = sums_on_two_servers();
   for (const size_t server : {0, 3, 49}) EXPECT_EQ(sums(pool, server), expected);
   const Particles all = picked(pool, 7);
