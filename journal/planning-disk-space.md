@@ -39,3 +39,9 @@ would shrink the plan and cost most of the kept steps for good.
 
 At 0514b6e, twelve virtual machines with 8 cores and 8 GiB of disk ran `merger:n=24e6` for ten minutes, with every 100th step kept: 4,584 steps, and a longest
 gap between commits of 0.38 s (one run). The fullest disk peaked at 5.6 GB. The window switched about once a minute, and the kept steps began to thin after five minutes.
+
+## One disk that another program fills
+
+The fault harness once saw steps vanish a second after a status had named them. It had just filled one of seven disks with a file of its own. By our reading,
+that disk passed through "tight" on its way to "full", which switched off the window for the whole pool for 45 s, although our steps were a tiny part of it. A disk that has lost
+over half of its space to others no longer counts as tight by itself. It becomes full and hands over its work. If many disks shrink together, the window still goes.

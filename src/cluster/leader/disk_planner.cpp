@@ -16,7 +16,17 @@ bool lacks_headroom(const pb::DiskReport* report) {
 
 }  // namespace
 
-void DiskPlanner::take(const pb::DiskReport& report) { reports_[report.server()] = report; }
+void DiskPlanner::take(const pb::DiskReport& report) {
+  reports_[report.server()] = report;
+  uint64_t& most = most_usable_bytes_[report.server()];
+  most = std::max(most, report.usable_bytes());
+}
+
+// Whether another program has taken most of the space that the server had.
+bool DiskPlanner::has_shrunk(ServerId server) const {
+  const pb::DiskReport* report = report_of(server);
+  return report && report->usable_bytes() < most_usable_bytes_.at(server) / 2;
+}
 
 const pb::DiskReport* DiskPlanner::report_of(ServerId server) const {
   const auto found = reports_.find(server);
@@ -84,7 +94,8 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
       full_.insert(server);
     } else {
       machines_with_room.insert(machine);
-      outlook_.tight |= share > kTightShare || lacks_headroom(report_of(server));
+      // A few disks that others are filling do not cost the whole pool its recent steps. They hand over their work.
+      outlook_.tight |= !has_shrunk(server) && (share > kTightShare || lacks_headroom(report_of(server)));
     }
   }
   // Absent members will probably return, with disks like the others'.

@@ -48,6 +48,7 @@ class DiskPlanner {
   // The share of its usable space that is used, or 0 if it has not reported.
   double used_share(ServerId server) const;
   const pb::DiskReport* report_of(ServerId server) const;
+  bool has_shrunk(ServerId server) const;
 
  private:
   bool refuses_writes(ServerId server) const;
@@ -55,6 +56,7 @@ class DiskPlanner {
 
   const Duration notice_;
   std::map<ServerId, pb::DiskReport> reports_;
+  std::map<ServerId, uint64_t> most_usable_bytes_;
   std::set<ServerId> full_;
   double median_bytes_per_s_ = 0;
   std::optional<Instant> many_full_since_;

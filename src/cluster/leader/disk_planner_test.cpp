@@ -1,0 +1,54 @@
+#include "cluster/leader/disk_planner.h"
+
+#include <gtest/gtest.h>
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kMegabyte = 1'000'000;
+constexpr ServerId kServers = 7;
+
+class DiskPlannerTest : public testing::Test {
+ protected:
+  DiskPlannerTest() {
+    for (ServerId server = 1; server <= kServers; ++server) {
+      machines_[server] = std::to_string(server);
+      report(server, 100, 1000);
+    }
+  }
+
+  void report(ServerId server, uint64_t used_mb, uint64_t usable_mb) {
+    pb::DiskReport disk;
+    disk.set_server(server);
+    disk.set_used_bytes(used_mb * kMegabyte);
+    disk.set_usable_bytes(usable_mb * kMegabyte);
+    planner_.take(disk);
+  }
+
+  bool is_tight() {
+    planner_.review(machines_, kServers, Instant(1h));
+    return planner_.outlook().tight;
+  }
+
+  std::map<ServerId, std::string> machines_;
+  DiskPlanner planner_{45s};
+};
+
+TEST_F(DiskPlannerTest, OneDiskThatTheRunFillsEndsTheWindowOfRecentSteps) {
+  EXPECT_FALSE(is_tight());
+  report(1, 700, 1000);
+  EXPECT_TRUE(is_tight());
+}
+
+TEST_F(DiskPlannerTest, DisksThatAnotherProgramFillsEndItOnlyIfTheyAreMany) {
+  report(1, 100, 125);
+  EXPECT_FALSE(is_tight());
+  report(2, 100, 125);
+  report(3, 100, 125);
+  EXPECT_TRUE(is_tight());
+}
+
+}  // namespace
+}  // namespace driftwell
