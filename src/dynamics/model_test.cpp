@@ -55,11 +55,12 @@ TEST(Model, HasTheReferenceDefaultsAtTwoMillion) {
   EXPECT_EQ(physics.G, 43007.1);
 }
 
-TEST(Model, KeepsBlocksCloseToTheirLandmarksAtFullSize) {
-  const auto model = Model::parse("merger:n=1.2e9");
+// For a sample of the model's blocks, how far the first particle of each is from the block's landmark.
+std::vector<double> sorted_landmark_distances(const std::string& description, size_t block_stride) {
+  const auto model = Model::parse(description);
   const Grid grid = model->physics().grid;
   std::vector<double> distances;
-  for (size_t block = 0; block < model->blocks(); block += 1009) {
+  for (size_t block = 0; block < model->blocks(); block += block_stride) {
     Particles particles;
     model->generate(grid, block, particles);
     const GridVector landmark = model->landmark(grid, block);
@@ -67,6 +68,11 @@ TEST(Model, KeepsBlocksCloseToTheirLandmarksAtFullSize) {
     distances.push_back(std::hypot(along(0), along(1), along(2)) * grid.position_unit);
   }
   std::sort(distances.begin(), distances.end());
+  return distances;
+}
+
+TEST(Model, KeepsBlocksCloseToTheirLandmarksAtFullSize) {
+  const std::vector<double> distances = sorted_landmark_distances("merger:n=1.2e9", 1009);
   EXPECT_LT(distances[distances.size() / 4], 0.25);
   EXPECT_LT(distances[distances.size() / 2], 1);
 }
@@ -102,17 +108,7 @@ TEST(Model, AnEncounterLabelsItsGalaxiesInTheIds) {
 }
 
 TEST(Model, KeepsAGalaxysBlocksCloseToTheirLandmarksAtFullSize) {
-  const auto model = Model::parse("encounter:n=1.2e9,2.inclination=50,2.node=20");
-  const Grid grid = model->physics().grid;
-  std::vector<double> distances;
-  for (size_t block = 0; block < model->blocks(); block += 3001) {
-    Particles particles;
-    model->generate(grid, block, particles);
-    const GridVector landmark = model->landmark(grid, block);
-    const auto along = [&](int axis) { return static_cast<double>(particles.position[axis][0] - landmark[axis]); };
-    distances.push_back(std::hypot(along(0), along(1), along(2)) * grid.position_unit);
-  }
-  std::sort(distances.begin(), distances.end());
+  const std::vector<double> distances = sorted_landmark_distances("encounter:n=1.2e9,2.inclination=50,2.node=20", 3001);
   EXPECT_LT(distances[distances.size() / 4], 0.25);
   EXPECT_LT(distances[distances.size() / 2], 1.5);
 }
