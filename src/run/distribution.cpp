@@ -94,7 +94,7 @@ std::optional<Forecast> Distribution::for_next_step(const Layout& next, ServerId
   for (size_t old = 0; old < overlap.size(); ++old) {
     if (overlap[old].first != overlap[old].last) continue;  // Its particles may all be on either side of a new cut.
     forecast.ranges[overlap[old].first].least_count +=
-        static_cast<uint64_t>(kLeastShareKept * static_cast<double>(counts_[old]));
+        static_cast<uint64_t>(kMinShareKept * static_cast<double>(counts_[old]));
   }
   for (const auto& [old_owner, senders] : successors(*layout_->plan, *next.plan)) {
     const bool self_sends = senders.contains(self);

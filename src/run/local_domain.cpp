@@ -345,7 +345,7 @@ void LocalDomain::add_substep(Slice& slice, SharedBytes change) const {
   if (is_stored_whole(physics_)) return;
   so_far.change_bytes += change->size();
   so_far.changes.push_back(std::move(change));
-  const bool has_outgrown = so_far.change_bytes > kMostPackedBytes * slice.stepper.particles().size();
+  const bool has_outgrown = so_far.change_bytes > kMaxPackedBytes * slice.stepper.particles().size();
   if (physics_.substeps > 1 && has_outgrown) so_far.changes.clear();
 }
 
@@ -372,7 +372,7 @@ std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size
   const SliceInfo& info = slice.finished.back();
   SharedBytes packed;
   bool is_base = slice.so_far.changes.size() < physics_.substeps || is_turn_for_base(slice, range);
-  if (!is_base && physics_.substeps > 1 && slice.so_far.change_bytes > kLeastPackedBytes * info.tally.count) {
+  if (!is_base && physics_.substeps > 1 && slice.so_far.change_bytes > kMinPackedBytes * info.tally.count) {
     packed = base_of(slice.stepper, physics_);
     is_base = packed->size() <= slice.so_far.change_bytes;
   }

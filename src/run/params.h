@@ -18,7 +18,7 @@ constexpr double kReachMargin = 1.25;
 
 // A range is expected to keep at least this share of its particles from one leapfrog step to the next. It matters only
 // for stretches of the curve with under 8,192 particles.
-constexpr double kLeastShareKept = 0.5;
+constexpr double kMinShareKept = 0.5;
 
 // A batch of migrants goes without asking the receiver if it is at most this many times the batch of the step before,
 // or if such batches from all servers would together be at most this many times the sender's own particles.
@@ -45,8 +45,8 @@ static_assert(kMaxUndoDepth > kRunAheadSteps);
 
 // Bytes a particle. A whole slice takes about 33, and hardly ever less than the first or more than the second of these.
 // Between them, the changes of a step's substeps are compared with the packed slice.
-constexpr size_t kLeastPackedBytes = 18;
-constexpr size_t kMostPackedBytes = 54;
+constexpr size_t kMinPackedBytes = 18;
+constexpr size_t kMaxPackedBytes = 54;
 // With this many substeps, even kicks of 1.2 bytes outgrow the packed slice. Such a run stores no changes, and so its
 // bases need no last kicks.
 constexpr uint32_t kSubstepsStoredWhole = 24;

@@ -22,9 +22,9 @@ class BitWriter {
     pending_ = used_ == 0 ? 0 : value >> (width - used_);
   }
   // The same bits as a `put` of each of the first `count`, with no branch that depends on the width.
-  template <size_t kMost>
-  void put_each(const std::array<uint64_t, kMost>& values, int count, int width) {
-    std::array<uint64_t, kMost + 1> words;
+  template <size_t kMaxCount>
+  void put_each(const std::array<uint64_t, kMaxCount>& values, int count, int width) {
+    std::array<uint64_t, kMaxCount + 1> words;
     size_t bit = used_;
     uint64_t word = pending_;
     for (int i = 0; i < count; ++i, bit += width) {
