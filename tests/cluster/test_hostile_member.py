@@ -1,7 +1,6 @@
 """A member that has been broken into can neither make servers exit, nor use up the epochs, nor have an honest one barred."""
 
 import contextlib
-import json
 
 import pytest
 
@@ -22,10 +21,9 @@ def attacked(tmp_path):
         labs.wait_for_members(*HONEST, "e")
         labs.operate("submit", "--ic", "plummer:n=2000,seed=5")
         labs.advance()
-        pool = json.loads(labs.request("a", "/v1/admin/config").body)["pool"]
         labs.servers.pop("e").kill()
         labs.advance(10)
-        yield labs, {name: stack.enter_context(HostileMember(labs, "e", name, pool)) for name in HONEST}
+        yield labs, {name: stack.enter_context(HostileMember(labs, "e", name)) for name in HONEST}
 
 
 def assert_unharmed(labs, links):
@@ -47,11 +45,11 @@ def test_no_server_exits_on_its_word(attacked):
 
 def test_it_cannot_use_up_the_epochs(attacked):
     labs, links = attacked
-    question = encode("cluster", "Poll.Question",
+    question = encode("Poll.Question",
                       f'kind: PREPARE origin {{ server: {server_id("e")} }} epoch: {LAST_EPOCH} pre_voted: true')
     for name, link in links.items():
         request = f"question: {quoted(question)} nodes {{ server: {server_id(name)} }}"
-        link.call("METHOD_POLL", encode("net", "TreeRequest", request))
+        link.call("METHOD_POLL", encode("TreeRequest", request))
         link.send_datagram(f'join_request {{ node_status {{ server {{ name: "e" lab: "e" }} promised: {LAST_EPOCH} }} }}')
     assert_unharmed(labs, links)
 

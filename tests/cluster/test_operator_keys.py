@@ -209,7 +209,6 @@ def test_a_member_cannot_give_the_leader_an_order_or_repeat_one(labs):
     labs.wait_for_members(*"abcde")
     labs.operate("submit", "--ic", IC)
     labs.advance()
-    pool = json.loads(labs.request("a", "/v1/admin/config").body)["pool"]
 
     # The hostile server is sent a genuine command, which is later undone. Then the leader changes.
     first_leader = labs.status()["leader"]
@@ -230,10 +229,10 @@ def test_a_member_cannot_give_the_leader_an_order_or_repeat_one(labs):
                (f'remove: "{leader}"', "not signed with an operator's key"),
                (f"set_state: STOPPED {genuine}", "not the command that was signed"),
                (f"set_state: PAUSED {genuine}", "has been used before")]
-    with HostileMember(labs, hostile, leader, pool) as member:
+    with HostileMember(labs, hostile, leader) as member:
         for number, (command, reason) in enumerate(attacks, 1):
             logged = len(labs.log(leader).read_text())
-            member.call("METHOD_COMMAND", encode("cluster", "Request", f"id: {number} command {{ {command} }}"))
+            member.call("METHOD_COMMAND", encode("Request", f"id: {number} command {{ {command} }}"))
             wait_until(lambda: re.search(f"{hostile} of the lab {hostile}.*{reason}",
                                          labs.log(leader).read_text()[logged:]), f"the leader to refuse {command}")
     labs.advance()
