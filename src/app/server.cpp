@@ -114,6 +114,7 @@ class Server {
   void run() {
     node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_}, node_options());
     observe(node_->view());
+    credentials_.save_access();  // What the disk says is revoked must be in force before etcd starts.
     pass_on_records_later();
     http_.emplace(http_config(), routes());
 
@@ -180,6 +181,7 @@ class Server {
 
   void observe(const std::shared_ptr<const PoolView>& view) {
     if (std::exchange(observed_config_, view->config) != view->config) credentials_.access().add_notes(*view->config);
+    credentials_.access().take_unsigned_revocations(*view->config, /*is_final=*/view->caught_up);
     peer_authorizer_.update(*view);
     queries_.update(view);
     certificate_renewer_.update(*view);

@@ -3,6 +3,8 @@
 #include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "store/wire.h"
 
 namespace driftwell {
@@ -13,6 +15,11 @@ constexpr size_t kSecretBytes = 24;
 // The first line keeps a record from passing for a request or a certificate, which the same key signs.
 std::string text_to_sign(uint64_t pool, const Bytes& record) {
   return fmt::format("driftwell access record\n{}\n{}", pool, record);
+}
+
+// Version 0.1 revoked a server or a lab with an empty note.
+bool is_unsigned_revocation(const std::string& key, const Bytes& value) {
+  return key.starts_with("revoked/") && value.empty();
 }
 
 }  // namespace
@@ -68,7 +75,7 @@ void AccessList::add_notes(const pb::ClusterConfig& config) {
     const std::lock_guard lock(mutex_);
     std::erase_if(notes_, [&](const auto& note) { return !config.notes().contains(note.first); });
     for (const auto& note : config.notes()) {
-      if (!is_access_note(note.first)) continue;
+      if (!is_access_note(note.first) || is_unsigned_revocation(note.first, note.second)) continue;
       const auto [seen, is_new] = notes_.try_emplace(note.first, note.second);
       if (!is_new && seen->second == note.second) continue;
       seen->second = note.second;
@@ -82,6 +89,36 @@ void AccessList::add_notes(const pb::ClusterConfig& config) {
       spdlog::warn("ignoring the note {:?} of the cluster configuration: {}", key, error.what());
     }
   }
+}
+
+void AccessList::take_unsigned_revocations(const pb::ClusterConfig& config, bool is_final) {
+  const std::lock_guard lock(mutex_);
+  if (unsigned_revocations_are_final_ || config.members().empty()) return;
+  std::set<std::string> keys;
+  for (const auto& note : config.notes()) {
+    if (is_unsigned_revocation(note.first, note.second)) keys.insert(note.first);
+  }
+  if (keys == unsigned_revocations_ && !is_final) return;
+  unsigned_revocations_ = std::move(keys);
+  unsigned_revocations_are_final_ = is_final;
+  ++version_;
+}
+
+pb::SavedAccess AccessList::save() const {
+  pb::SavedAccess saved;
+  for (Bytes& record : signed_records()) saved.add_records(std::move(record));
+  const std::lock_guard lock(mutex_);
+  saved.mutable_unsigned_revocations()->Add(unsigned_revocations_.begin(), unsigned_revocations_.end());
+  saved.set_is_final(unsigned_revocations_are_final_);
+  return saved;
+}
+
+void AccessList::restore(const pb::SavedAccess& saved) {
+  for (const Bytes& record : saved.records()) add(record);
+  const std::lock_guard lock(mutex_);
+  unsigned_revocations_ = {saved.unsigned_revocations().begin(), saved.unsigned_revocations().end()};
+  unsigned_revocations_are_final_ = saved.is_final();
+  ++version_;
 }
 
 uint64_t AccessList::version() const {
@@ -128,8 +165,10 @@ std::optional<pb::AccessRecord> AccessList::find_token(std::string_view secret) 
 }
 
 bool AccessList::is_revoked(pb::AccessRecord::Kind kind, const std::string& name) const {
-  const std::optional<pb::AccessRecord> record = find(kind, name);
-  return record && record->revoked();
+  const std::string key = note_key(kind, name);
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(key);
+  return entry != entries_.end() ? entry->second.record.revoked() : unsigned_revocations_.contains(key);
 }
 
 std::vector<std::string> AccessList::names(pb::AccessRecord::Kind kind, bool revoked) const {
@@ -138,6 +177,11 @@ std::vector<std::string> AccessList::names(pb::AccessRecord::Kind kind, bool rev
   for (const auto& [key, entry] : entries_) {
     if (entry.record.kind() == kind && entry.record.revoked() == revoked) names.push_back(entry.record.name());
   }
+  const std::string prefix = note_key(kind, "");
+  for (const std::string& key : unsigned_revocations_) {
+    if (revoked && key.starts_with(prefix) && !entries_.contains(key)) names.push_back(key.substr(prefix.size()));
+  }
+  std::ranges::sort(names);
   return names;
 }
 

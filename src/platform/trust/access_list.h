@@ -3,12 +3,18 @@
 // Records reach a server in the notes of the cluster configuration, and straight from the operator. The server checks
 // every signature itself, keeps the newest record for each name, and never forgets one. So no member, not even the
 // leader, can forge a token, take a revocation back or bring an old token back to life.
+//
+// Version 0.1 did not sign its revocations. A server takes those from its own disk and from the pool only until it has
+// caught up for the first time, and then remembers them. So they stay in force through an upgrade, and no later leader
+// can add one. A signed record for the same name overrides them.
+//
 // All methods may be called from any thread.
 #pragma once
 
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,7 +52,14 @@ class AccessList {
   // Adds the records in the notes. One that the pool's key has not signed is logged and ignored.
   void add_notes(const pb::ClusterConfig& config);
 
-  // Rises whenever a record is kept.
+  // Takes the revocations that version 0.1 left in the notes, in place of those taken before. Does nothing once it has
+  // been called with `is_final`.
+  void take_unsigned_revocations(const pb::ClusterConfig& config, bool is_final);
+
+  pb::SavedAccess save() const;
+  // Throws as `verify` does.
+  void restore(const pb::SavedAccess& saved);
+  // Rises whenever what `save` returns has changed.
   uint64_t version() const;
   std::vector<Bytes> signed_records() const;
   // The notes that `config` lacks, or has only an older record for.
@@ -68,8 +81,10 @@ class AccessList {
   const uint64_t pool_;
   const Bytes pool_public_key_;
   mutable std::mutex mutex_;
-  std::map<std::string, Entry> entries_;  // By note key.
-  std::map<std::string, Bytes> notes_;    // As they were last seen, so that each signature is checked only once.
+  std::map<std::string, Entry> entries_;        // By note key.
+  std::map<std::string, Bytes> notes_;          // As they were last seen, so that each signature is checked only once.
+  std::set<std::string> unsigned_revocations_;  // By note key.
+  bool unsigned_revocations_are_final_ = false;
   uint64_t version_ = 0;
 };
 

@@ -80,5 +80,29 @@ TEST_F(AccessListTest, AServerRemembersItsRecordsWithoutItsData) {
   EXPECT_THAT(pool_.enrol("a")->access().names(kLab, /*revoked=*/true), testing::ElementsAre("south"));
 }
 
+TEST_F(AccessListTest, AnUnsignedRevocationCountsOnlyIfItWasThereWhenTheServerFirstCaughtUp) {
+  const auto revoking = [](const char* lab) {
+    pb::ClusterConfig config = with_note(note_key(kLab, lab), "");
+    config.add_members();
+    return config;
+  };
+  const auto upgraded = pool_.enrol("a");
+  upgraded->access().take_unsigned_revocations(revoking("east"), /*is_final=*/false);
+  EXPECT_TRUE(upgraded->access().is_revoked(kLab, "east"));
+  upgraded->access().take_unsigned_revocations(revoking("south"), /*is_final=*/true);
+  upgraded->save_access();
+
+  const auto restarted = pool_.enrol("a");
+  restarted->access().take_unsigned_revocations(revoking("north"), /*is_final=*/true);
+  EXPECT_THAT(restarted->access().names(kLab, /*revoked=*/true), testing::ElementsAre("south"));
+
+  pb::AccessRecord withdrawal;
+  withdrawal.set_kind(kLab);
+  withdrawal.set_name("south");
+  restarted->access().add(sign_record(pool_.authority.signer(), withdrawal));
+  EXPECT_FALSE(restarted->access().is_revoked(kLab, "south"));
+  EXPECT_THAT(restarted->access().names(kLab, /*revoked=*/true), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -85,8 +85,7 @@ void Credentials::load_access() {
   access_.emplace(invitation_.pool_certificate());
   if (!std::filesystem::exists(access_file())) return;
   try {
-    const auto saved = parse<pb::SignedRecords>(read_file(access_file()));
-    for (const Bytes& record : saved.records()) access_->add(record);
+    access_->restore(parse<pb::SavedAccess>(read_file(access_file())));
   } catch (const DataError& error) {
     spdlog::warn("{} is damaged: {}", access_file().string(), error.what());
   }
@@ -96,9 +95,7 @@ void Credentials::save_access() {
   const std::lock_guard lock(saving_mutex_);
   const uint64_t version = access_->version();
   if (saved_access_version_ == version) return;
-  pb::SignedRecords all;
-  for (Bytes& record : access_->signed_records()) all.add_records(std::move(record));
-  write_secret(access_file(), all.SerializeAsString());
+  write_secret(access_file(), access_->save().SerializeAsString());
   write_secret(revocations_file(), make_revocation_list(key_, access_->names(pb::AccessRecord::SERVER, true),
                                                         access_->names(pb::AccessRecord::LAB, true)));
   saved_access_version_ = version;
