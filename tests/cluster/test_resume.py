@@ -9,6 +9,7 @@ import pytest
 from faults.disks import Disk
 from support.cloud import PHYSICS, cloud
 from support.program import json_lines
+from support.runs import Runs
 from support.snapshots import write_hdf5
 
 MERGER = "merger:n=3000,seed=43"
@@ -136,3 +137,16 @@ def test_an_export_is_what_evolve_writes_and_continues_with_the_same_bits(start_
     restarted = start_pool("--ic", out, "--steps", 10, "--servers", 4, name="restarted")
     assert restarted.wait() == 0
     assert restarted.digests == reference(MERGER, 20)[10:]
+
+
+def test_a_pin_outlasts_a_resume_with_fewer_servers(start_pool, reference, tmp_path):
+    runs = Runs(start_pool("--ic", MERGER, "--name", "run", "--steps", 12, "--servers", 5, "--stay"))
+    runs.wait_for("run")
+    assert runs.ask("run", "steps/7/pin?seconds=3600", "POST").status == 200
+    assert runs.pool.stop() == 0
+
+    resumed = start_pool("--steps", 14, "--servers", 2, "--stay")
+    resumed.wait_for_step(14)
+    runs = Runs(resumed)
+    assert [kept["step"] for kept in runs.get("run", "steps")["kept"] if kept["pinned"]] == [7]
+    assert runs.export(tmp_path / "pinned.hdf5", "--step", 7) == reference(MERGER, 7)[7]

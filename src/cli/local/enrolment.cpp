@@ -56,6 +56,10 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
   write_secret(folder.token_file(), token.secret + "\n");
 }
 
+// The pool's clock stands still while it is stopped, so a client's pin has the rest of its time after a restart. The
+// pool's own brief holds were for requests that are over.
+bool is_dropped_on_restart(const pb::Hold& hold) { return hold.has_expires_ms() && !is_clients_pin(hold); }
+
 // Opens an epoch later than any before, with these members and no etcd cluster.
 void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Server>& members,
            MetadataRecord& metadata_record) {
@@ -66,8 +70,7 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
   config.clear_etcd_cluster();
   config.clear_next_etcd_cluster();
   auto& holds = *config.mutable_retention()->mutable_holds();
-  const auto is_temporary = [](const pb::Hold& hold) { return hold.has_expires_ms(); };
-  holds.erase(std::remove_if(holds.begin(), holds.end(), is_temporary), holds.end());
+  holds.erase(std::remove_if(holds.begin(), holds.end(), is_dropped_on_restart), holds.end());
   config.clear_members();
   for (const pb::Server& member : members) *config.add_members()->mutable_server() = member;
   for (const pb::Server& member : members)
@@ -99,7 +102,7 @@ void gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata
   const pb::ClusterConfig& config = metadata_record.config;
   for (const pb::Hold& hold : config.retention().holds()) {
     const pb::Run* run = find_run(config, hold.run());
-    if (!run || hold.has_expires_ms()) continue;
+    if (!run || is_dropped_on_restart(hold)) continue;
     const History& history = history_of(metadata_record.histories, run->id());
     const Step newest = newest_or_first(*run, history);
     const uint32_t copies = std::max(copies_of(*run), hold.copies());
