@@ -101,6 +101,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The cost of TLS and audits](cost-of-tls-and-audits.md): what encryption and recomputed samples take of a step.
 - [Memory and priorities](memory-and-priorities.md): a server keeps its memory, and computes at a low priority.
 - [Local runs](local-runs.md): `run` founds and resumes its pool on the disks, before any server starts.
+- [Deleting and replacing runs](deleting-and-replacing-runs.md): a branch keeps its past, a replacement waits for a computed step, and revocations outlast an upgrade.
 
 ## Testing
 

@@ -77,9 +77,18 @@ const ListedRun& RunList::to_resume(const std::string& name) const {
   return at_work() ? *at_work() : to_read("");
 }
 
-const ListedRun& RunList::to_replace(const std::string& name) const {
+const ListedRun& RunList::to_discard(const std::string& name) const {
   if (name.empty() && runs_.size() > 1) {
     throw InputError("the pool has several runs, so name the one to replace with --run: {}", names());
+  }
+  std::vector<std::string> fitting;
+  for (const ListedRun& run : runs_) {
+    if (run.name != name && run_id_text(run.id) != name) continue;
+    fitting.push_back(fmt::format("{} ({})", run_id_text(run.id), describe_contents(run)));
+  }
+  if (fitting.size() > 1) {
+    throw InputError("several runs are called {}, so give the ID of the one that you mean: {}", name,
+                     fmt::join(fitting, " or "));
   }
   return to_read(name);
 }

@@ -40,8 +40,8 @@ class RunList {
   const ListedRun& to_halt(const std::string& name) const;
   // Without a name, it is the run that is paused.
   const ListedRun& to_resume(const std::string& name) const;
-  // Without a name, the pool must have only one run.
-  const ListedRun& to_replace(const std::string& name) const;
+  // To delete or replace. The name must fit only one run, and without a name the pool must have only one.
+  const ListedRun& to_discard(const std::string& name) const;
 
   // The run that advances, or else the first that waits for its turn. Null if there is none.
   const ListedRun* at_work() const;

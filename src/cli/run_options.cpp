@@ -5,6 +5,7 @@
 #include "balance/balancer.h"
 #include "base/errors.h"
 #include "cli/flags.h"
+#include "cluster/state/runs.h"
 #include "query/records.h"
 
 namespace driftwell {
@@ -28,7 +29,8 @@ double within(double value, double least, double most, const char* flag) {
 void RunOptions::add_to(CLI::App& command) {
   command.add_option("--steps", steps, "Stop when this step is committed (default: never)")
       ->check(whole_number(0, kMaxSteps));
-  command.add_option("--name", name, "A name for the run, by which commands and queries choose it");
+  command.add_option("--name", name, "A name for the run, by which commands and queries choose it")
+      ->check([](const std::string& given) { return flaw_of_name(given); });
   command.add_option("--copies", copies, "Machines that store each step (default 2)")
       ->check(whole_number(2, kMaxCopies));
   command.add_option("--keep-every", keep_every, "Keep every k-th step for queries and export")

@@ -36,6 +36,13 @@ void print_runs(const Json& runs) {
                number_text(run.at("n")), number_text(run.at("kept_steps")), origin_of(run));
   }
   fmt::print("* is the default run, which queries mean when they name none.\n");
+  for (const Json& run : runs) {
+    const auto old =
+        std::find_if(runs.begin(), runs.end(), [&](const Json& other) { return other.at("id") == run.at("replaces"); });
+    if (old == runs.end()) continue;
+    fmt::print("Run {} will be deleted once run {} has computed a step. To keep it, give `driftwell delete {}`.\n",
+               old->at("name").get<std::string>(), run.at("name").get<std::string>(), run.at("id").get<std::string>());
+  }
 }
 
 void list_runs(const Options& options) {
@@ -55,7 +62,7 @@ void list_runs(const Options& options) {
 void delete_run(const Options& options) {
   if (options.name.empty()) throw InputError("name the run to delete");
   RemotePool pool(options.pool);
-  const ListedRun run = pool.runs().to_read(options.name);
+  const ListedRun run = pool.runs().to_discard(options.name);
   spdlog::info("deleting run {}: {}", run.name, describe_contents(run));
   pb::Command command;
   command.set_run(run.id);
@@ -79,7 +86,7 @@ void add_runs_commands(CLI::App& app) {
   listing.add_flag("--json", options->json, "Print the list as one line of JSON");
   listing.callback([options] { list_runs(*options); });
 
-  CLI::App& deleting = *app.add_subcommand("delete", "Delete a run and all of its stored steps");
+  CLI::App& deleting = *app.add_subcommand("delete", "Delete a run, and those of its steps that no branch shares");
   deleting.add_option("name", options->name, "The run's name")->required();
   add_pool_option(deleting, options->pool)->required();
   deleting.callback([options] { delete_run(*options); });

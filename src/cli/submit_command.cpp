@@ -116,7 +116,7 @@ void submit(const Options& options) {
   pool.key();
   const RunList runs = pool.runs();
   const bool replaces = options.replace && !(runs.all().empty() && options.other_run.empty());
-  const ListedRun* replaced = replaces ? &runs.to_replace(options.other_run) : nullptr;
+  const ListedRun* replaced = replaces ? &runs.to_discard(options.other_run) : nullptr;
   check_name_is_free(runs, options, replaced);
 
   pb::Command command;
@@ -153,7 +153,7 @@ void add_submit_command(CLI::App& app) {
   options->run.add_to(command);
   command.add_option("--branch", options->branch, "Start from this kept step of a run, and not from --ic")
       ->check(whole_number(0, INT64_MAX));
-  command.add_flag("--replace", options->replace, "Stop a run, and delete it once the new one has committed a step");
+  command.add_flag("--replace", options->replace, "Stop a run, and delete it once the new one has computed a step");
   add_run_option(command, options->other_run,
                  "The run to branch from (default: the default run) or to replace (default: the only one)");
   command.add_flag("--json", options->json, "Print the new run's ID and name as one line of JSON");

@@ -93,6 +93,7 @@ uint64_t snapshot_period(const pb::Run& run) {
 Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
   if (run.id() == 0) return nullptr;
   const Units units = units_of(run);
+  const pb::Run* replaced = find_run(config, run.replaces());
   return {
       {"id", run_id_text(run.id())},
       {"name", run.name()},
@@ -101,6 +102,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
       {"stage", stage_text(config, run, history_of(histories, run.id()))},
       {"failure", run.failure()},
       {"parent", parent_json(config, run)},
+      {"replaces", replaced && !replaced->hidden() ? Json(run_id_text(replaced->id())) : Json()},
       {"first_step", run.first_step()},
       {"last_step", run.has_last_step() ? Json(run.last_step()) : Json()},
       {"start_time", run.start_time() - from_wire(run.physics()).time_since_start(run.start_time_step())},

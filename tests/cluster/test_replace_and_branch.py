@@ -3,7 +3,10 @@
 import json
 import re
 
+import pytest
+
 from support.program import wait_until
+from support.runs import Runs
 from support.stored_steps import (exported_digest, get_json, pool_of, scheduled_steps, status_of, survives_loss_of_any,
                                   wait_for_step)
 
@@ -73,3 +76,90 @@ def test_a_pinned_step_never_turns_into_another_simulation_unannounced(tmp_path)
         assert other.headers["Driftwell-Run"] != pinned.headers["Driftwell-Run"]
         own = f"/v1/runs/{pinned.headers['Driftwell-Run']}/steps/20"
         wait_until(lambda: labs.request("a", own).status in (404, 410), "the replaced run's step to be refused")
+
+
+@pytest.fixture
+def finished(start_pool):
+    """finished(name, ic, steps, *flags) starts a pool, and returns its Runs once that run has ended."""
+    def start(name, ic, steps, *flags):
+        runs = Runs(start_pool("--name", name, "--ic", ic, "--steps", steps, "--stay", *flags))
+        runs.wait_for(name)
+        return runs
+    return start
+
+
+def replayed(runs, name, step):
+    """The progress of the step's replay, once it has ended."""
+    assert runs.ask(name, f"steps/{step}/replay", "POST").status == 202
+    return wait_until(lambda: (progress := runs.get(name, f"steps/{step}/replay"))["stage"] != "computing" and progress,
+                      f"the replay of step {step}")
+
+
+@pytest.mark.parametrize("how", ["delete", "replace"])
+def test_a_branch_keeps_its_past_when_its_ancestors_go(finished, reference, tmp_path, how):
+    digests = reference(IC, 40)
+    runs = finished("grandparent", IC, 25, "--keep-every", 5)
+    for name, parent, first, last in ("parent", "grandparent", 15, 35), ("child", "parent", 30, 40):
+        runs.operate("submit", "--name", name, "--run", parent, "--branch", first, "--steps", last)
+        runs.wait_for(name)
+    record, history = runs.get("child", "record"), runs.get("child", "history")["commits"]
+
+    messages = []
+    for name in "parent", "grandparent":
+        command = ["delete", name] if how == "delete" else ["submit", "--ic", IC, "--steps", 1, "--replace", "--run", name]
+        messages.append(runs.operate(*command).stderr)
+        wait_until(lambda: name not in runs.listed(), f"{name} to go")
+
+    assert runs.get("child", "status")["kept"] == list(range(0, 41, 5))
+    assert [runs.export(tmp_path / "kept.hdf5", "--run", "child", "--step", step) for step in (0, 10, 20)] == digests[:21:10]
+    assert replayed(runs, "child", 12)["stage"] == "ready"
+    assert runs.get("child", "record") == record and record["stretches"][0]["model"]
+    assert runs.get("child", "history")["commits"] == history
+    assert "up to 30 stay, as part of run child" in messages[0] and "up to 15 stay, as part of run child" in messages[1]
+
+
+def test_a_replacement_that_fails_its_first_step_deletes_nothing(finished, reference, tmp_path):
+    ic = "merger:n=5000,seed=1"
+    runs = finished("good", ic, 30, "--keep-every", 10)
+    good = runs.listed()["good"]["id"]
+    typo = json.loads(runs.operate("submit", "--name", "good", "--branch", 10, "--external", "nfw:mass=8e12,scale=16",
+                                   "--steps", 50, "--replace", "--json").stdout)["id"]
+    wait_until(lambda: runs.get(typo, "status")["run"]["stage"] == "failed", "the replacement to fail")
+    assert runs.export(tmp_path / "late.hdf5", "--run", good, "--step", 30) == reference(ic, 30)[30]
+    assert any(f"driftwell delete {typo}" in alert for alert in runs.get(typo, "status")["alerts"])
+
+    ambiguous = runs.operate("delete", "good", check=False)
+    assert ambiguous.returncode == 2 and good in ambiguous.stderr and typo in ambiguous.stderr
+    runs.operate("delete", typo)
+    runs.operate("resume", "--run", "good", "--steps", 32)
+    assert runs.wait_for("good")["digest"] == reference(ic, 32)[32]
+
+
+def test_a_replacement_that_asks_for_no_step_waits_until_it_has_computed_one(finished):
+    runs = finished("old", IC, 10, "--keep-every", 5)
+    submitted = runs.operate("submit", "--name", "new", "--branch", 5, "--steps", 5, "--replace")
+    runs.wait_for("new")
+    assert runs.get("old", "steps/10")["step"] == 10
+    assert "It stays for now" in submitted.stderr and "Run old will be deleted" in runs.operate("runs").stdout
+    runs.operate("resume", "--run", "new", "--steps", 6)
+    wait_until(lambda: list(runs.listed()) == ["new"], "the old run to go")
+
+
+def test_no_run_can_be_named_like_an_id(finished):
+    runs = finished("first", IC, 1)
+    refused = runs.operate("submit", "--ic", IC, "--steps", 1, "--name", runs.listed()["first"]["id"], check=False)
+    assert refused.returncode == 2 and "ID" in refused.stderr
+
+
+def test_the_steps_just_before_a_replacing_branch_can_be_replayed_from_the_branch(finished, reference):
+    ic = "plummer:n=24,seed=1"
+    runs = finished("long", ic, 5700, "--keep-every", 1000, "--servers", 2)
+    wait_until(lambda: runs.ask("long", "steps/1999/replay").status == 410, "step 1,999 to be deleted")
+    runs.operate("resume", "--steps", 6700)
+    wait_until(lambda: runs.listed()["long"]["step"] == 6700, "the last step")
+    assert runs.get("long", "history?from=1999")["commits"][0]["step"] == 2000, "the history should be thinned here"
+    runs.operate("submit", "--name", "branch", "--branch", 2000, "--steps", 2002, "--replace")
+    wait_until(lambda: list(runs.listed()) == ["branch"], "the replacement")
+    progress = replayed(runs, "branch", 1999)
+    assert (progress["stage"], progress["from_step"]) == ("ready", 2000)
+    assert runs.get("branch", "steps/1999")["digest"] == reference(ic, 1999)[1999]

@@ -29,11 +29,17 @@ RetentionInputs with_unreadable(RetentionInputs inputs, const RunStep& step) {
   return inputs;
 }
 
-// The commit of a step whose slices can be read, or null.
-const pb::Commit* readable_commit(const RetentionInputs& inputs, const pb::Run& run, Step step) {
-  const RunId storing = run_storing(inputs.config, run, step).id();
-  if (!is_held(inputs.config, storing, step) || is_unreadable(inputs, storing, step)) return nullptr;
-  return history_of(inputs.histories, storing).find(step);
+// The run in whose slices this step of `run` can be read: itself, a replay or a branch. Null if there is none.
+const pb::Run* readable_copy(const RetentionInputs& inputs, const pb::Run& run, Step step) {
+  const auto can_be_read = [&](const pb::Run& storing) {
+    return is_held(inputs.config, storing.id(), step) && !is_unreadable(inputs, storing.id(), step) &&
+           history_of(inputs.histories, storing.id()).find(step) != nullptr;
+  };
+  if (const pb::Run& storing = run_storing(inputs.config, run, step); can_be_read(storing)) return &storing;
+  for (const pb::Run* branch : branches_with_copies(inputs.config, run)) {
+    if (branch->first_step() == step.value && can_be_read(*branch)) return branch;
+  }
+  return nullptr;
 }
 
 // The step from which the fewest steps lead to `wanted`, and of two the earlier. A model can always make step 0 again.
@@ -42,13 +48,14 @@ std::optional<Step> nearest_source(const RetentionInputs& inputs, const pb::Run&
   const History& history = history_of(inputs.histories, run.id());
   std::set<Step> stored = lasting_steps(config, run.id(), history.end());
   for (const Step step : replayed_steps(config, run.id())) stored.insert(step);
+  for (const pb::Run* branch : branches_with_copies(config, run)) stored.insert({branch->first_step()});
   stored.insert({oldest_recent_step(config, run.id()), newest_or_first(run, history)});
 
   std::optional<Step> nearest = run.model().empty() ? std::nullopt : std::optional(Step{0});
   for (const Step step : stored) {
     const bool can_be_numbered = distance(step, wanted) <= wanted.value;
     const bool is_nearer = !nearest || distance(step, wanted) < distance(*nearest, wanted);
-    if (can_be_numbered && is_nearer && readable_commit(inputs, run, step)) nearest = step;
+    if (can_be_numbered && is_nearer && readable_copy(inputs, run, step)) nearest = step;
   }
   return nearest;
 }
@@ -102,11 +109,10 @@ void begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, cons
 
   // A model makes step 0 again even if it is stored, since the stored one may be lost without anyone knowing yet.
   const bool starts_from_model = from == Step{0} && !run.model().empty();
-  if (const pb::Commit* commit = starts_from_model ? nullptr : readable_commit(inputs, run, from)) {
-    *replay.mutable_initial() = commit->tally();
-    const pb::Run& source = run_storing(config, run, from);
+  if (const pb::Run* source = starts_from_model ? nullptr : readable_copy(inputs, run, from)) {
+    *replay.mutable_initial() = history_of(inputs.histories, source->id()).find(from)->tally();
     Hold& hold = *config.mutable_retention()->add_holds();
-    hold = hold_on_step(Hold::BRANCH, source.id(), from, copies_of(source));
+    hold = hold_on_step(Hold::BRANCH, source->id(), from, copies_of(*source));
     hold.set_branch(replay.id());
   } else {
     replay.set_model(run.model());
@@ -129,13 +135,19 @@ bool is_meant_by(const pb::Run& run, const pb::Command& command) {
   return is_named && run.has_replay() && run.replay().waiting().contains(command.unpin().owner());
 }
 
+// A deleted run's step is of use only to the branches that share it, or that are being copied from it.
+bool is_wanted(const pb::ClusterConfig& config, RunId id, Step step) {
+  const pb::Run* run = find_run(config, id);
+  return run && (is_in_use(config, *run, step) || is_held(config, id, step));
+}
+
 enum class Next { nothing, give_up_on_source, give_up, conclude, end };
 
 Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   const pb::ClusterConfig& config = inputs.config;
   const Replay& replay = run.replay();
   if (!run.has_replay()) return Next::nothing;
-  if (!find_run(config, replay.run())) return Next::end;
+  if (!is_wanted(config, replay.run(), {run.last_step()})) return Next::end;
   const uint64_t age_ms = inputs.clock_ms - std::min(inputs.clock_ms, replay.stage_began_ms());
   if (replay.stage() == Replay::FAILED) return age_ms > in_milliseconds(kFailedReplayStays) ? Next::end : Next::nothing;
   if (replay.stage() == Replay::FINISHED) {
@@ -204,7 +216,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& known
   // The leader's inventory leaves out the recent steps, so only the sender can know that one of those is lost.
   const RetentionInputs inputs = request.is_unreadable() ? with_unreadable(known, {command.run(), step}) : known;
   const pb::Run* run = find_run(config, command.run());
-  if (!run || run->has_replay()) return refuse("the run has been deleted");
+  if (!is_wanted(config, command.run(), step) || run->has_replay()) return refuse("the run has been deleted");
   const History& history = history_of(inputs.histories, run->id());
   if (step.value < run->first_step() || step >= history.end()) return refuse("the run has not committed that step");
   if (request.id() == 0 || pin.owner().empty() || std::chrono::seconds(pin.seconds()) > kLongestPin) {

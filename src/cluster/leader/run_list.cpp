@@ -12,8 +12,10 @@ namespace {
 
 using Hold = pb::Hold;
 
-constexpr int kMaxRuns = 100;  // Every server keeps the history of each in memory.
-constexpr size_t kMaxNameLength = 64;
+// Every server keeps the history of each run in memory, which takes a few megabytes at most. The second limit also
+// counts the deleted runs that stay as the ancestors of a branch.
+constexpr size_t kMaxRuns = 100;
+constexpr int kMaxRunsWithAncestors = 500;
 
 std::vector<const pb::Run*> visible_runs(const pb::ClusterConfig& config) {
   std::vector<const pb::Run*> runs;
@@ -28,14 +30,41 @@ bool any_hold(const pb::ClusterConfig& config, Test test) {
   return std::ranges::any_of(config.retention().holds(), test);
 }
 
-std::string describe_contents(const pb::ClusterConfig& config, const History& history, RunId run, Step from) {
-  const auto count = [&](Hold::Reason reason) {
-    const std::set<Step> steps = steps_held_for(config, run, {reason}, history.end());
-    return std::distance(steps.lower_bound(from), steps.end());
-  };
-  if (history.empty()) return "no committed step";
-  return fmt::format("its newest step ({}), {} kept steps and {} pinned ones", history.newest().step(),
-                     count(Hold::KEPT), count(Hold::PIN));
+// How an operator can name the run in a command. While it replaces a run of the same name, the name means that one.
+std::string name_or_id(const pb::ClusterConfig& config, const pb::Run& run) {
+  return find_run(config, run.name()) == &run ? run.name() : run_id_text(run.id());
+}
+
+// The number of the run's steps from `from` to before `end` that are held for this reason.
+size_t count_held(const pb::ClusterConfig& config, RunId run, Hold::Reason reason, Step from, Step end) {
+  const std::set<Step> steps = steps_held_for(config, run, {reason}, end);
+  return std::distance(steps.lower_bound(from), steps.end());
+}
+
+// Says what goes with a run and what stays, in words that follow "deleted". It is hidden in `config` already.
+std::string describe_deletion(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
+  std::map<RunId, Step> shared = shared_ends(config);
+  size_t kept = 0;
+  size_t pinned = 0;
+  for (const pb::Run* source : lineage_of(config, run)) {
+    if (!source->hidden()) continue;
+    const Step end = history_of(histories, source->id()).end();
+    kept += count_held(config, source->id(), Hold::KEPT, shared[source->id()], end);
+    pinned += count_held(config, source->id(), Hold::PIN, shared[source->id()], end);
+  }
+  const History& history = history_of(histories, run.id());
+  std::string text =
+      fmt::format("with {}, {} kept steps and {} pinned ones.",
+                  history.empty() ? "no committed step" : fmt::format("its newest step ({})", history.newest().step()),
+                  kept, pinned);
+  for (const pb::Run* branch : visible_runs(config)) {
+    const std::vector<const pb::Run*> lineage = lineage_of(config, *branch);
+    const auto found = std::ranges::find(lineage, &run);
+    if (found == lineage.end()) continue;
+    const pb::Run* parting = *std::ranges::min_element(found + 1, lineage.end(), {}, &pb::Run::first_step);
+    text += fmt::format(" Its kept steps up to {} stay, as part of run {}.", parting->first_step(), branch->name());
+  }
+  return text;
 }
 
 // Why the run is senseless, or nothing.
@@ -46,10 +75,7 @@ std::string flaw_of(const pb::Run& run) {
   } catch (const Error& error) {
     return error.what();
   }
-  const auto is_allowed = [](char c) { return c >= ' ' && c <= '~' && c != '/'; };
-  if (run.name().size() > kMaxNameLength || !std::ranges::all_of(run.name(), is_allowed)) {
-    return fmt::format("a run's name has at most {} plain ASCII characters, and no '/'", kMaxNameLength);
-  }
+  if (std::string why = flaw_of_name(run.name()); !why.empty()) return why;
   const bool has_source = run.model().empty() ? run.has_initial() || run.parent() != 0 : !run.has_initial();
   if (run.id() == 0 || !has_source) return "a run needs an ID, and a model, uploaded slices or a parent";
   if (!run.model().empty() && (run.parent() != 0 || run.first_step() != 0)) return "a model starts at step 0";
@@ -62,7 +88,7 @@ std::string flaw_of(const pb::Run& run) {
 // Checks where the run's first step comes from, and for a copy of the parent's fills in its tally.
 std::string find_first_step(const pb::ClusterConfig& config, const Histories& histories, pb::Run& run) {
   const pb::Run* parent = find_run(config, run.parent());
-  if (run.parent() != 0 && !parent) return "the run to branch from has been deleted";
+  if (run.parent() != 0 && (!parent || parent->hidden())) return "the run to branch from has been deleted";
   if (run.has_initial()) {
     const auto is_its_upload = [&](const Hold& hold) {
       return hold.reason() == Hold::UPLOAD && hold.run() == run.id();
@@ -93,47 +119,59 @@ uint64_t particles_of(const pb::Run& run) {
   return run.model().empty() ? run.initial().count() : Model::parse(run.model())->count();
 }
 
-void hide(pb::ClusterConfig& config, pb::Run& run, bool keep_for_branches) {
+void hide(pb::ClusterConfig& config, pb::Run& run) {
   run.set_hidden(true);
   run.clear_replaces();
-  for (pb::Run& other : *config.mutable_runs()) {
-    if (other.parent() == run.id() && !keep_for_branches) other.clear_parent();
-  }
+  erase_holds(*config.mutable_retention(), [&](const Hold& hold) { return hold.branch() == run.id(); });
   auto& alerts = *config.mutable_alerts();
   const auto is_about_it = [&](const pb::Alert& alert) { return alert.run() == run.id(); };
   alerts.erase(std::remove_if(alerts.begin(), alerts.end(), is_about_it), alerts.end());
 }
 
-// The first step of a hidden run that none of its branches shares.
-Step shared_end(const pb::ClusterConfig& config, const pb::Run& run) {
-  Step end;
-  for (const pb::Run& other : config.runs()) {
-    if (other.parent() == run.id()) end = std::max(end, Step{other.first_step()});
-  }
-  return end;
-}
-
-bool is_unneeded(const pb::ClusterConfig& config, const pb::Run& run) {
-  const auto is_source = [&](const Hold& hold) { return hold.reason() == Hold::BRANCH && hold.run() == run.id(); };
-  return is_deleted(run) && run.has_suspended_at() && shared_end(config, run) == Step{} && !any_hold(config, is_source);
-}
-
-bool has_unshared_steps(const pb::ClusterConfig& config, const pb::Run& run) {
-  return is_deleted(run) && run.has_suspended_at() && Step{run.suspended_at()} > shared_end(config, run);
-}
-
 bool has_replaced(const pb::Run& run, const Histories& histories) {
-  return run.replaces() != 0 && !history_of(histories, run.id()).empty();
+  return run.replaces() != 0 && has_advanced(run, history_of(histories, run.id()));
 }
 
-void drop_unshared_steps(pb::ClusterConfig& config, pb::Run& run) {
-  const Step end = shared_end(config, run);
-  run.set_suspended_at(end.value);
-  const auto is_its = [&](const Hold& hold) { return hold.run() == run.id() && hold.reason() != Hold::BRANCH; };
-  erase_holds(*config.mutable_retention(), [&](const Hold& hold) { return is_its(hold) && hold.first() >= end.value; });
-  for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
-    if (is_its(hold)) hold.set_last(std::min(range_of(hold).last, end - 1).value);
+// What is left to remove of the deleted runs that are no longer active.
+class Leftovers {
+ public:
+  explicit Leftovers(const pb::ClusterConfig& config) {
+    const std::map<RunId, Step> shared = shared_ends(config);
+    for (const pb::Run& run : config.runs()) {
+      if (!is_deleted(run) || !run.has_suspended_at()) continue;
+      const auto end = shared.find(run.id());
+      ends_[run.id()] = end == shared.end() ? Step{} : end->second;
+      if (end == shared.end()) unneeded_.insert(run.id());
+    }
+    for (const Hold& hold : config.retention().holds()) {
+      if (hold.reason() == Hold::BRANCH) unneeded_.erase(hold.run());
+    }
   }
+
+  // The step before which the hold must end, if it reaches further now. A step that is being copied stays held.
+  std::optional<Step> limit_of(const Hold& hold) const {
+    const auto end = ends_.find(hold.run());
+    if (end == ends_.end() || hold.reason() == Hold::BRANCH || range_of(hold).last < end->second) return std::nullopt;
+    return end->second;
+  }
+  bool is_unneeded(const pb::Run& run) const { return unneeded_.contains(run.id()); }
+
+ private:
+  std::map<RunId, Step> ends_;
+  std::set<RunId> unneeded_;
+};
+
+std::string describe_replacement(pb::ClusterConfig config, const Histories& histories, RunId replacement) {
+  const pb::Run& run = *find_run(config, replacement);
+  pb::Run& old = *find_run(config, run.replaces());
+  std::string text = fmt::format(" Run {} is stopped.", old.name());
+  if (run.has_last_step() && run.last_step() == run.first_step()) {
+    text +=
+        fmt::format(" It stays for now, since the new run asks for no step beyond its first ({}).", run.first_step());
+  }
+  hide(config, old);
+  return text + fmt::format(" When the new run has computed and committed step {}, it will be deleted {}",
+                            run.first_step() + 1, describe_deletion(config, histories, old));
 }
 
 bool can_work(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
@@ -199,8 +237,15 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     old = find_run(config, command.run() != 0 ? command.run() : runs[0]->id());
     if (!old || old->hidden()) return refuse("the run to replace has been deleted");
   }
-  if (config.runs_size() - std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxRuns)
+  if (runs.size() - (old ? 1 : 0) >= kMaxRuns) {
     return refuse(fmt::format("the pool has {} runs, which is the most", kMaxRuns));
+  }
+  if (config.runs_size() - std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxRunsWithAncestors) {
+    return refuse(
+        fmt::format("the pool has {} runs with the deleted ancestors of its branches, which is the most; export a "
+                    "step of the branch with the most ancestors, delete that branch, and submit the file",
+                    kMaxRunsWithAncestors));
+  }
   const auto is_taken = [&](const std::string& name) {
     return std::ranges::any_of(runs, [&](const pb::Run* other) { return other->name() == name && other != old; });
   };
@@ -234,54 +279,51 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   message +=
       fmt::format(" There is room for {} kept steps{}.", kept_steps_that_fit(retention, inputs, run, particles_of(run)),
                   run.keep_every() > 0 ? "; beyond that they are thinned out evenly" : ", and none was asked for");
-  if (old) {
-    if (old->state() != pb::Run::FAILED) old->set_state(pb::Run::STOPPED);
-    const Step from = run.parent() == old->id() ? Step{run.first_step() + 1} : Step{};
-    message +=
-        fmt::format(" Run {} is stopped. When the new run has committed a step, it will be deleted with {}.",
-                    old->name(), describe_contents(config, history_of(inputs.histories, old->id()), old->id(), from));
-    if (from != Step{})
-      message += fmt::format(" Its kept steps up to {} stay, as part of the branch.", run.first_step());
-  }
-  *config.add_runs() = std::move(run);
-  return accept(message);
+  if (old && old->state() != pb::Run::FAILED) old->set_state(pb::Run::STOPPED);
+  const RunId id = (*config.add_runs() = std::move(run)).id();
+  return accept(old ? message + describe_replacement(config, inputs.histories, id) : message);
 }
 
 pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunId id) {
   pb::Run* run = find_run(config, id);
   if (!run || run->hidden()) return accept("The run is deleted.");
-  for (const Hold& hold : config.retention().holds()) {
-    const pb::Run* branch = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : nullptr;
-    if (branch && branch->parent() == id) {
-      return refuse(fmt::format("run {} is still being branched from it; wait, or delete that first", branch->name()));
-    }
-  }
-  const std::string contents = describe_contents(config, history_of(histories, id), id, {});
-  erase_holds(*config.mutable_retention(), [&](const Hold& hold) { return hold.branch() == id; });
-  hide(config, *run, false);
-  return accept(fmt::format("Run {} is deleted, with {}.", run->name(), contents));
+  hide(config, *run);
+  return accept(fmt::format("Run {} is deleted, {}", run->name(), describe_deletion(config, histories, *run)));
+}
+
+std::string describe_failed_replacement(const pb::ClusterConfig& config, const pb::Run& failed) {
+  const pb::Run* old = find_run(config, failed.replaces());
+  if (!old || old->hidden()) return "";
+  return fmt::format(
+      "Run {0} was not replaced, and has all of its steps. To go back to it, give `driftwell delete {1}` and "
+      "`driftwell resume --run {0}`.",
+      old->name(), name_or_id(config, failed));
 }
 
 bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories) {
-  return std::ranges::any_of(config.runs(), [&](const pb::Run& run) {
-    return has_replaced(run, histories) || has_unshared_steps(config, run) || is_unneeded(config, run);
-  });
+  const Leftovers leftovers(config);
+  const auto is_due = [&](const pb::Run& run) { return has_replaced(run, histories) || leftovers.is_unneeded(run); };
+  return std::ranges::any_of(config.runs(), is_due) ||
+         any_hold(config, [&](const Hold& hold) { return leftovers.limit_of(hold).has_value(); });
 }
 
 void sweep_runs(pb::ClusterConfig& config, const Histories& histories) {
   auto& runs = *config.mutable_runs();
   for (pb::Run& run : runs) {
     if (!has_replaced(run, histories)) continue;
-    if (pb::Run* old = find_run(config, run.replaces())) hide(config, *old, run.parent() == old->id());
+    if (pb::Run* old = find_run(config, run.replaces())) hide(config, *old);
     run.clear_replaces();
   }
-  // From the end, since a run may be needed only by a later one that is going too.
-  for (int i = runs.size() - 1; i >= 0; --i) {
-    if (has_unshared_steps(config, runs[i])) drop_unshared_steps(config, runs[i]);
-    if (!is_unneeded(config, runs[i])) continue;
-    erase_holds(*config.mutable_retention(), [&](const Hold& hold) { return hold.run() == runs[i].id(); });
-    runs.erase(runs.begin() + i);
+  const Leftovers leftovers(config);
+  erase_holds(*config.mutable_retention(), [&](const Hold& hold) {
+    const std::optional<Step> limit = leftovers.limit_of(hold);
+    return limit && Step{hold.first()} >= *limit;
+  });
+  for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
+    if (const std::optional<Step> limit = leftovers.limit_of(hold)) hold.set_last(limit->value - 1);
   }
+  const auto is_unneeded = [&](const pb::Run& run) { return leftovers.is_unneeded(run); };
+  runs.erase(std::remove_if(runs.begin(), runs.end(), is_unneeded), runs.end());
 }
 
 RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked, uint64_t clock_ms) {

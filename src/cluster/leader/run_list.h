@@ -1,8 +1,10 @@
 // Changes the pool's list of runs: submitting, deleting, and choosing the run to work on. These are pure functions on
 // the leader's draft of the cluster configuration.
 //
-// A run is removed in two stages, so that no step under way loses its data. First it is hidden, which takes its name
-// away. When it is no longer active, and no branch needs it, `sweep_runs` takes it and its holds out of the list.
+// Deleting a run and replacing it follow one rule. The run is hidden, which takes its name away. Once it is no longer
+// active, so that no step under way loses its data, `sweep_runs` ends its holds on the steps that no branch shares
+// (`shared_ends`). It stays in the list with its commits and its model for as long as it has a branch that is not
+// deleted.
 #pragma once
 
 #include "cluster/leader/retention_policy.h"
@@ -16,9 +18,12 @@ pb::Reply refuse(std::string why);
 pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command);
 pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunId run);
 
+// Tells the operator what becomes of the run that `failed` was to replace. Empty if there is none.
+std::string describe_failed_replacement(const pb::ClusterConfig& config, const pb::Run& failed);
+
 // Whether `sweep_runs` would change anything.
 bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories);
-// Hides each run whose replacement has committed a step, and removes what hidden runs no longer need.
+// Hides each run whose replacement has advanced (`has_advanced`), and removes what hidden runs no longer need.
 void sweep_runs(pb::ClusterConfig& config, const Histories& histories);
 
 // Whether the run still waits for its first step to be copied from another run.

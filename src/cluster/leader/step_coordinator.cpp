@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/leader/run_list.h"
 #include "dynamics/diagnostics.h"
 #include "run/reports.h"
 #include "store/wire.h"
@@ -48,7 +49,10 @@ void StepCoordinator::fail_run(const std::string& why) {
   pb::Run& run = *find_run(parts_.replicator.amend(), start_.run);
   run.set_state(pb::Run::FAILED);
   run.set_failure(why);
-  parts_.replicator.set_alert(fmt::format("failed {:x}", run.id()), why, run.id());
+  const std::string sequel =
+      has_advanced(run, parts_.metadata.history()) ? "" : describe_failed_replacement(parts_.replicator.config(), run);
+  parts_.replicator.set_alert(fmt::format("failed {:x}", run.id()), sequel.empty() ? why : why + ". " + sequel,
+                              run.id());
 }
 
 void StepCoordinator::proceed() {

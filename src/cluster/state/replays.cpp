@@ -36,6 +36,17 @@ const pb::Run& run_storing(const pb::ClusterConfig& config, const pb::Run& run, 
   return is_finished && is_held(config, replay->id(), step) ? *replay : run;
 }
 
+std::vector<const pb::Run*> branches_with_copies(const pb::ClusterConfig& config, const pb::Run& run) {
+  std::vector<const pb::Run*> branches;
+  for (const pb::Run& other : config.runs()) {
+    // A branch on another grid has rounded its particles anew.
+    const pb::Run* parent = other.has_parent_tally() ? nullptr : find_run(config, other.parent());
+    if (!parent || other.first_step() < run.first_step()) continue;
+    if (run_with_step(config, *parent, {other.first_step()}).id() == run.id()) branches.push_back(&other);
+  }
+  return branches;
+}
+
 std::vector<Step> replayed_steps(const pb::ClusterConfig& config, RunId run) {
   std::vector<Step> steps;
   for (const pb::Run& other : config.runs()) {

@@ -13,6 +13,8 @@ namespace driftwell {
 const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step);
 // The run in whose slices the step can be read: its finished replay if there is one, and otherwise `run` itself.
 const pb::Run& run_storing(const pb::ClusterConfig& config, const pb::Run& run, Step step);
+// The branches that began with an unchanged copy of one of the run's steps. Each holds that step as its own first.
+std::vector<const pb::Run*> branches_with_copies(const pb::ClusterConfig& config, const pb::Run& run);
 // The steps that finished replays hold.
 std::vector<Step> replayed_steps(const pb::ClusterConfig& config, RunId run);
 

@@ -40,6 +40,18 @@ const pb::Run* find_run_by_name_or_id(const pb::ClusterConfig& config, std::stri
 
 std::string run_id_text(RunId id) { return fmt::format("{:016x}", id); }
 
+std::string flaw_of_name(std::string_view name) {
+  constexpr size_t kMaxLength = 64;
+  const auto is_allowed = [](char c) { return c >= ' ' && c <= '~' && c != '/'; };
+  if (name.size() > kMaxLength || !std::ranges::all_of(name, is_allowed)) {
+    return fmt::format("a run's name has at most {} plain ASCII characters, and no '/'", kMaxLength);
+  }
+  if (name.size() == run_id_text(0).size() && name.find_first_not_of("0123456789abcdef") == std::string_view::npos) {
+    return "a run's name cannot be 16 hexadecimal digits, since it would pass for the ID of a run";
+  }
+  return "";
+}
+
 const pb::Run& active_run(const pb::ClusterConfig& config) {
   return or_none(last_run_that(config, [](const pb::Run& run) { return !run.has_suspended_at(); }));
 }
@@ -64,6 +76,22 @@ const pb::Run& run_with_step(const pb::ClusterConfig& config, const pb::Run& run
   const auto has_step = [&](const pb::Run* ancestor) { return ancestor->first_step() <= step.value; };
   const auto found = std::find_if(lineage.rbegin(), lineage.rend(), has_step);
   return found == lineage.rend() ? run : **found;
+}
+
+std::map<RunId, Step> shared_ends(const pb::ClusterConfig& config) {
+  std::map<RunId, Step> ends;
+  // From the end of the list, so that each run comes after all of its branches.
+  for (auto run = config.runs().rbegin(); run != config.runs().rend(); ++run) {
+    if (run->parent() == 0 || (run->hidden() && !ends.contains(run->id()))) continue;
+    Step inherited_end{run->first_step()};
+    if (run->hidden()) inherited_end = std::min(inherited_end, ends.at(run->id()));
+    ends[run->parent()] = std::max(ends[run->parent()], inherited_end);
+  }
+  return ends;
+}
+
+bool is_in_use(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
+  return !is_deleted(run) || step < shared_ends(config)[run.id()];
 }
 
 std::vector<const pb::Commit*> commits_since(const pb::ClusterConfig& config, const pb::Run& run,

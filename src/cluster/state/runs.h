@@ -29,17 +29,30 @@ const pb::Run* find_run(const pb::ClusterConfig& config, std::string_view name);
 // Finds a run that is not hidden, by what a user calls it: its name, or its ID as `run_id_text` writes it.
 const pb::Run* find_run_by_name_or_id(const pb::ClusterConfig& config, std::string_view text);
 std::string run_id_text(RunId id);
+// Why a run cannot have this name, or nothing.
+std::string flaw_of_name(std::string_view name);
 
 // These return a run whose ID is 0 if there is none.
 const pb::Run& active_run(const pb::ClusterConfig& config);
 // The run that a client means if it names none: the last submitted one that has committed a step, or else the last.
 const pb::Run& default_run(const pb::ClusterConfig& config, const Histories& histories);
 // The run whose slices and commits stand for this step of `run`. That is `run` itself, unless the step lies before the
-// start of a branch and the pool still has its parent.
+// start of a branch.
 const pb::Run& run_with_step(const pb::ClusterConfig& config, const pb::Run& run, Step step);
 
-// The run and those of its ancestors that the pool still has, the oldest first.
+// The run and its ancestors, deleted or not, the oldest first.
 std::vector<const pb::Run*> lineage_of(const pb::ClusterConfig& config, const pb::Run& run);
+
+// What the runs that are not deleted need of their ancestors. The map has each ancestor of such a run, through any
+// number of generations, with the first of its steps that no such descendant shares.
+std::map<RunId, Step> shared_ends(const pb::ClusterConfig& config);
+// Whether the pool still answers for this step of the run: the run is not deleted, or a branch shares the step.
+bool is_in_use(const pb::ClusterConfig& config, const pb::Run& run, Step step);
+
+// Whether the run has computed and committed a step beyond its first. From then on, the run that it replaces may go.
+inline bool has_advanced(const pb::Run& run, const History& history) {
+  return history.end() > Step{run.first_step() + 1};
+}
 
 // The run's commits from `from` on, with those that it shares with its ancestors. Rising.
 std::vector<const pb::Commit*> commits_since(const pb::ClusterConfig& config, const pb::Run& run,

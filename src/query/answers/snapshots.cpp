@@ -55,12 +55,7 @@ std::string note_after(const pb::ClusterConfig& config, RunId written, Step step
 // A hidden run needs only the snapshots that its branches share.
 Step end_of_snapshots(const PoolView& view, const pb::Run& run) {
   const Step end = history_of(view.histories, run.id()).end();
-  if (!run.hidden()) return end;
-  Step shared;
-  for (const pb::Run& other : view.config->runs()) {
-    if (other.parent() == run.id()) shared = std::max(shared, Step{other.first_step()});
-  }
-  return std::min(end, shared);
+  return run.hidden() ? std::min(end, shared_ends(*view.config)[run.id()]) : end;
 }
 
 bool is_pending(const PoolView& view, const pb::Run& run) {
