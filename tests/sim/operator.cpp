@@ -377,7 +377,7 @@ std::string Operator::outstanding() {
     } else if (runs_.is_wanted(run) && !is_visible) {
       what += fmt::format(" {} was confirmed, and is missing;", run.name());
     } else if (const pb::Run* old = find_run(referee_.config(), run.replaces); old && !old->hidden()) {
-      if (run.has_started() && is_visible) what += fmt::format(" {} is not replaced;", old->name());
+      if (run.has_advanced() && is_visible) what += fmt::format(" {} is not replaced;", old->name());
     }
   }
   return what;
