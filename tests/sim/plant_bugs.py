@@ -82,10 +82,15 @@ BUGS = {
          "promised.set_expires_ms(inputs.clock_ms);"),
     ],
     "replaced-before-the-start": [
-        ("cluster/leader/run_list.cpp", "run.replaces() != 0 && !history_of(histories, run.id()).empty()",
-         "run.replaces() != 0 && !histories.empty()"),
+        ("cluster/leader/run_list.cpp", "has_advanced(run, history_of(histories, run.id()))", "!histories.empty()"),
     ],
-    "branch-loses-earlier-steps": [("cluster/leader/run_list.cpp", "*old, run.parent() == old->id());", "*old, false);")],
+    "replaced-by-a-copied-step": [("cluster/state/runs.h", "Step{run.first_step() + 1};", "Step{run.first_step()};")],
+    "branch-loses-earlier-steps": [("cluster/leader/run_list.cpp", "? Step{} : end->second;", "? Step{} : Step{};")],
+    "deleted-parent-forgotten": [
+        ("cluster/leader/run_list.cpp", "  hide(config, *run);",
+         "  hide(config, *run); for (auto& other : *config.mutable_runs()) { if (other.parent() == id) other.clear_parent(); }"),
+    ],
+    "grandparent-forgotten": [("cluster/state/runs.cpp", "(run->hidden() && !ends.contains(run->id()))", "run->hidden()")],
     "full-server-cannot-vote": [("cluster/member.cpp", "} catch (const DiskFullError&) {\n    if (session_) session_->fail(failure);",
                                  "} catch (const DiskFullError&) {\n    disk_failed(failure);")],
     "plan-for-an-earlier-incarnation": [

@@ -102,6 +102,7 @@ void Referee::observe(Host& host, const PoolView& view) {
     if (runs_.is_replay(listed.id())) continue;
     RunRecord* run = runs_.find(listed.id());
     require(run != nullptr, "{} shows a run that nobody submitted", host.name());
+    run->is_listed = true;
     const History& history = history_of(view.histories, listed.id());
     for (const pb::Commit* commit : history.since({seen.ends[listed.id()]})) check_commit(host, *run, *commit);
     ends[listed.id()] = history.end().value;
@@ -153,9 +154,25 @@ void Referee::check_order(const Host& host, const Seen& seen, const Ends& ends, 
     require(!listed || !listed->hidden() || !runs_.is_wanted(run), "{} is deleted, though nobody asked", run.name());
     require(!listed || listed->state() != pb::Run::FAILED, "{} failed: {}", run.name(),
             listed ? listed->failure() : "");
+    if (listed && !listed->hidden()) check_ancestors(host, run, view);
   }
   for (const pb::MemberEntry& member : view.config->members()) {
     require(member.barred().empty(), "{} is barred, though honest: {}", member.server().name(), member.barred());
+  }
+}
+
+// A branch keeps its record: every ancestor, deleted or not, with its model and with the commits that the branch
+// shares.
+void Referee::check_ancestors(const Host& host, const RunRecord& run, const PoolView& view) {
+  const pb::Run* listed = find_run(*view.config, run.id());
+  uint64_t shared_end = run.first();
+  for (const RunRecord* ancestor : runs_.ancestors_of(run)) {
+    listed = find_run(*view.config, listed->parent());
+    require(listed && listed->id() == ancestor->id() && listed->model() == ancestor->job.run.model(),
+            "{} has forgotten that {} descends from {}", host.name(), run.name(), ancestor->name());
+    require(shared_end <= ancestor->first() || history_of(view.histories, ancestor->id()).end().value >= shared_end,
+            "{} lacks steps of {} that {} shares", host.name(), ancestor->name(), run.name());
+    shared_end = std::min(shared_end, ancestor->first());
   }
 }
 

@@ -72,6 +72,7 @@ class Referee {
   bool take_config(const PoolView& view);
   void note_shown(const Host& host, RunRecord& run, const pb::Commit& newest);
   void check_order(const Host& host, const Seen& seen, const Ends& ends, const PoolView& view);
+  void check_ancestors(const Host& host, const RunRecord& run, const PoolView& view);
   void check_floor(const Host& host, const Seen& seen, const PoolView& view) const;
   static void check_commit(const Host& host, RunRecord& run, const pb::Commit& commit);
   void check_first_showing(RunRecord& run, const PoolView& view);

@@ -16,6 +16,7 @@ struct RunRecord {
   const std::string& name() const { return job.run.name(); }
   uint64_t first() const { return job.run.first_step(); }
   bool has_started() const { return !first_shown.empty(); }
+  bool has_advanced() const { return first_shown.size() > 1; }
   // The first step that no server has shown yet.
   uint64_t end() const { return first() + first_shown.size(); }
   Reference::Result expected(uint64_t step) { return reference.at(step - first()); }
@@ -25,6 +26,7 @@ struct RunRecord {
   std::vector<Instant> first_shown;  // Of each step, from the run's first.
   RunId replaces = 0;
   bool given_up = false;     // The operator has asked to delete it, or was told that its submission is refused.
+  bool is_listed = false;    // Some server has shown that the pool accepted it.
   uint64_t intact_from = 0;  // No copy of this or a later step has been destroyed.
 };
 
@@ -40,9 +42,11 @@ class Runs {
   auto end() { return records_.end(); }
 
   // Whether nothing that the operator asked for allows the pool to forget this step. A run may go when it is deleted,
-  // or when its replacement has started. A branch that replaces its parent takes over the parent's earlier steps.
+  // or when its replacement has shown a step beyond its first. Even then, the steps that a branch shares must stay.
   bool is_wanted(const RunRecord& run, uint64_t step) const;
   bool is_wanted(const RunRecord& run) const { return is_wanted(run, UINT64_MAX); }
+  // The runs that this one descends from, its parent first.
+  std::vector<RunRecord*> ancestors_of(const RunRecord& run);
 
  private:
   std::deque<RunRecord> records_;  // In the order of their submission.
