@@ -208,6 +208,11 @@ void Member::serve_peers() {
     if (leader_) leader_->take(request.from, parse<pb::FailureReport>(*request.body));
     responder.respond(nullptr);
   });
+  rpc.serve(pb::METHOD_COPY, [this](const net::Request& request, const net::Responder& responder) {
+    require_sender(is_known_peer(request.from));
+    if (role_ == Role::dismissed) return responder.refuse("it has left the pool");
+    store_worker_.serve_copy(*metadata_.config(), request, responder);
+  });
   rpc.serve(pb::METHOD_COMMAND, [this](const net::Request& request, const net::Responder& responder) {
     if (!leader_) return responder.refuse("it does not lead");
     auto command = parse<pb::Request>(*request.body);
@@ -248,10 +253,6 @@ void Member::take_datagram(ServerId from, pb::Datagram datagram) {
       return;
     case pb::Datagram::kClose:
       if (session_ && session_->epoch() == Epoch{datagram.close()}) session_->close_if_parent(from);
-      return;
-    case pb::Datagram::kCopy:
-      require_sender(is_known_peer(from));
-      if (disk_.is_fit()) store_worker_.take_copy(from_wire(std::move(*datagram.mutable_copy())));
       return;
     case pb::Datagram::kRepairOrders:
       if (!in_open_epoch() || session_->leader() != from) return;

@@ -1,5 +1,7 @@
 #include "store/base_record.h"
 
+#include <tbb/task_arena.h>
+
 #include "dynamics/kick_codec.h"
 #include "store/indexed_slice.h"
 
@@ -36,6 +38,19 @@ void read_base_payload(ByteView payload, SliceState& slice) {
   if (!slice.last_kicks.empty() && slice.last_kicks.size() != slice.particles.size() * kCodedKickBytes) {
     throw DataError("a base does not have one last kick for each particle");
   }
+}
+
+void check_base_payload(ByteView payload, const SliceInfo& info) {
+  if (is_indexed(payload)) throw DataError("slice {} came in the indexed format", info.slice);
+  // The compute threads have a lower priority than the caller, which must not come to wait for them.
+  thread_local tbb::task_arena this_thread_alone(1);
+  this_thread_alone.execute([&] {
+    SliceState slice;
+    read_base_payload(payload, slice);
+    if (tally(slice.particles) != info.tally || bounds(slice.particles) != info.box) {
+      throw DataError("the particles of slice {} do not fit its description", info.slice);
+    }
+  });
 }
 
 }  // namespace driftwell

@@ -17,4 +17,8 @@ inline Bytes base_payload(const SliceState& slice) { return base_payload(pack(sl
 // Sets the slice's particles and last kicks. Throws DataError on bad bytes.
 void read_base_payload(ByteView payload, SliceState& slice);
 
+// Throws DataError unless the payload has packed particles with the tally and the box that `info` states. An indexed
+// payload is refused, since queries believe its directory, which no digest covers. Runs on the calling thread alone.
+void check_base_payload(ByteView payload, const SliceInfo& info);
+
 }  // namespace driftwell

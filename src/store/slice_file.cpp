@@ -12,7 +12,8 @@ struct Description {
   uint32_t slice;
   uint32_t is_change;
   Version version;
-  Epoch parent_epoch;  // The parent is in the same run, one step earlier.
+  // For a change, that of its parent, which is in the same run and one step earlier. For a base, `copied_in`.
+  Epoch epoch;
   Key from;
   Tally tally;
   GridBox box;
@@ -26,7 +27,7 @@ Description describe(const SliceRecord& record) {
   return {.slice = info.slice,
           .is_change = record.parent ? 1U : 0U,
           .version = info.version,
-          .parent_epoch = record.parent ? record.parent->epoch : Epoch{},
+          .epoch = record.parent ? record.parent->epoch : info.copied_in,
           .from = info.from,
           .tally = info.tally,
           .box = info.box,
@@ -42,8 +43,8 @@ std::vector<StoredRecord> records_in(const Frame& frame, uint64_t file) {
     const auto text = head.get<Description>();
     if (text.payload_size > frame.body_size - used) break;
     std::optional<Version> parent;
-    if (text.is_change != 0) parent = Version{text.version.run, text.version.step - 1, text.parent_epoch};
-    records.push_back({{text.slice, text.version, text.from, text.tally, text.box},
+    if (text.is_change != 0) parent = Version{text.version.run, text.version.step - 1, text.epoch};
+    records.push_back({{text.slice, text.version, text.from, text.tally, text.box, parent ? Epoch{} : text.epoch},
                        parent,
                        {file, frame.offset, frame.body_offset + used, text.payload_size, text.payload_checksum}});
     used += text.payload_size;

@@ -25,7 +25,7 @@ std::string name_of(SliceId slice, const Version& version) {
   return fmt::format("slice {} of step {} (epoch {})", slice, version.step.value, version.epoch.value);
 }
 
-// An indexed base takes the place of a plain one.
+// An indexed base takes the place of a plain one. Only this server makes those that it stores.
 bool improves_on(ByteView payload, const Location& base) {
   return is_indexed(payload) && checksum(payload) != base.checksum;
 }
@@ -94,7 +94,8 @@ Batch Store::Impl::select_new(const std::vector<SliceRecord>& records) const {
     const Catalog::Entry* held = catalog.find(info.slice, info.version);
     if (!record.payload) throw DataError("{} has no payload", name());
     if (held != nullptr && held->info.tally != info.tally) throw DataError("{} is held with another digest", name());
-    if (held != nullptr && (record.parent || (held->base && !improves_on(*record.payload, *held->base)))) continue;
+    if (held != nullptr && (record.from_peer || record.parent)) continue;
+    if (held != nullptr && held->base && !improves_on(*record.payload, *held->base)) continue;
     if (record.parent) {
       if (!follows(info.version, *record.parent)) throw DataError("{} does not follow its parent", name());
       if (!catalog.find(info.slice, *record.parent) && !earlier.contains({info.slice, *record.parent})) {
@@ -222,6 +223,7 @@ void Store::Impl::write(const std::vector<SliceRecord>& records, uint64_t limit_
   Batch changes;
   uint64_t bytes = 0;
   for (const SliceRecord* record : select_new(records)) {
+    if (record->from_peer && !record->parent) check_base_payload(*record->payload, record->info);
     (record->parent ? changes : bases).push_back(record);
     bytes += Disk::kBlockBytes + Disk::padded(record->payload->size());
   }
@@ -237,6 +239,12 @@ void Store::write(const std::vector<SliceRecord>& records) { impl_->write(record
 bool Store::holds(SliceId slice, const Version& version) const {
   const std::lock_guard lock(impl_->mutex);
   return impl_->catalog.find(slice, version) != nullptr;
+}
+
+bool Store::has_base(SliceId slice, const Version& version) const {
+  const std::lock_guard lock(impl_->mutex);
+  const Catalog::Entry* entry = impl_->catalog.find(slice, version);
+  return entry != nullptr && entry->base;
 }
 
 std::vector<Version> Store::versions(RunId run) const {

@@ -32,6 +32,9 @@ struct SliceInfo {
   Key from;  // Where its range began. Ownership follows mid-step positions, so route queries by `box` instead.
   Tally tally;
   GridBox box;
+  // The epoch in which this holder was given the slice, if that was after the version was made. Otherwise 0. The holder
+  // sets it, so that true slices can be told from false ones that were added later (whole_version.h).
+  Epoch copied_in;
 
   bool operator==(const SliceInfo&) const = default;
 };
@@ -42,6 +45,7 @@ struct SliceRecord {
   // base (base_record.h).
   std::optional<Version> parent;
   SharedBytes payload;
+  bool from_peer = false;  // Another server made the payload, so it is not trusted.
 };
 
 struct SliceState {
@@ -87,10 +91,14 @@ class Store {
   // would eat into the disk's reserve. Writing one again is harmless. Throws DataError
   // if a parent is neither held nor earlier in `records`, or is not of the step before. A base for a version that is
   // held as a change serves as a fold, and must have the particles in the same order.
+  //
+  // A peer's record is ignored if the slice is held. Otherwise a peer's base is unpacked, and DataError is thrown
+  // unless it fits its description. A change is too costly to check here, so it is checked when the slice is loaded.
   void write(const std::vector<SliceRecord>& records);
 
   // Everything that can be rebuilt from this disk alone, as far as is known.
   bool holds(SliceId slice, const Version& version) const;
+  bool has_base(SliceId slice, const Version& version) const;
   std::vector<Version> versions(RunId run) const;  // Rising.
   std::vector<SliceInfo> slices(const Version& version) const;
 

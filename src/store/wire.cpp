@@ -109,13 +109,15 @@ pb::SliceInfo to_wire(const SliceInfo& info) {
   *wire.mutable_tally() = to_wire(info.tally);
   wire.mutable_box()->Add(info.box.low.begin(), info.box.low.end());
   wire.mutable_box()->Add(info.box.high.begin(), info.box.high.end());
+  wire.set_copied_in(info.copied_in.value);
   return wire;
 }
 
 SliceInfo from_wire(const pb::SliceInfo& wire) {
   if (wire.box_size() != 6) throw DataError("a slice's box has {} bounds, not 6", wire.box_size());
   const GridBox box{{wire.box(0), wire.box(1), wire.box(2)}, {wire.box(3), wire.box(4), wire.box(5)}};
-  return {wire.slice(), from_wire(wire.version()), key_from_wire(wire.from()), from_wire(wire.tally()), box};
+  return {wire.slice(), from_wire(wire.version()), key_from_wire(wire.from()), from_wire(wire.tally()),
+          box,          Epoch{wire.copied_in()}};
 }
 
 Bytes key_to_wire(const Key& key) {

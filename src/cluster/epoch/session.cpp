@@ -82,7 +82,8 @@ void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) 
     case pb::Message::kStepPlan:
       if (early_plans_.size() >= kMaxEarlyPlans) throw DataError("too many plans came out of turn");
       early_plans_[{message.step_plan().step()}] = std::move(*message.mutable_step_plan());
-      return take_plans();
+      take_plans();
+      return take_records();
     case pb::Message::kReport:
       return relay_.receive(from, std::move(*message.mutable_report()));
     case pb::Message::kAppend:
@@ -91,7 +92,8 @@ void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) 
       return mark_committed(message.committed(), true);
     case pb::Message::kRecord:
       if (!payload) throw DataError("a record came without its payload");
-      return parts_.store_worker.store(from_wire(message.record(), std::move(payload)));
+      early_records_.emplace_back(from, from_wire(message.record(), std::move(payload)));
+      return take_records();
     case pb::Message::kStep:
       if (worker_) return worker_->runner().receive(from, std::move(*message.mutable_step()));
       return void(early_work_.emplace_back(from, std::move(*message.mutable_step())));
@@ -112,6 +114,30 @@ void Session::take_plans() {
       return close();
     }
     take_plan(early_plans_.extract(early_plans_.begin()).mapped());
+  }
+}
+
+// A record can overtake the plan of its step, and then waits for it. Only a slice's owner in that plan may send it, and
+// only to the slice's holders.
+void Session::take_records() {
+  if (closed_ || epoch_context_.layouts.empty()) return;
+  const Version start = from_wire(start_.version());
+  for (auto& [from, record] : std::exchange(early_records_, {})) {
+    const Version& version = record.info.version;
+    if (version.step > epoch_context_.layouts.rbegin()->first) {
+      early_records_.emplace_back(from, std::move(record));
+      continue;
+    }
+    const SharedLayout layout = epoch_context_.layout(version.step);
+    if (!layout) continue;  // The step is stored already.
+    const SlicePlan* slice = layout->find(record.info.slice);
+    const Version planned = version.step == start.step ? start : Version{start.run, version.step, epoch()};
+    // The step from which an epoch starts is not computed in it, so it has no changes.
+    if (!slice || slice->owner != from || version != planned || (record.parent && version == start)) {
+      throw DataError("a record came that the plan does not call for");
+    }
+    record.info.copied_in = version == start ? epoch() : Epoch{};
+    parts_.store_worker.store(std::move(record));
   }
 }
 

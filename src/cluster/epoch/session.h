@@ -59,6 +59,7 @@ class Session {
  private:
   void dispatch(ServerId from, pb::Message message, SharedBytes payload = nullptr);
   void take_plans();
+  void take_records();
   void take_plan(const pb::StepPlan& step_plan);
   void begin(const pb::StepPlan& step_plan, SharedLayout layout);
   void pass_on(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
@@ -83,6 +84,7 @@ class Session {
   std::map<ServerId, pb::Contact> contacts_;
   std::map<Step, pb::StepPlan> early_plans_;
   std::vector<std::pair<ServerId, pb::StepMessage>> early_work_;  // What came before the first plan.
+  std::vector<std::pair<ServerId, SliceRecord>> early_records_;
   std::optional<pb::Append> uncommitted_;
   std::shared_ptr<const Plan> committed_plan_;
   Instant opened_{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/common/context.h"
+#include "store/whole_version.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -18,28 +19,22 @@ std::optional<Tally> expected_tally(const pb::Run& run, const History& history, 
 }  // namespace
 
 std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Participants& servers) {
-  struct Pile {
-    std::map<SliceId, FoundSlice> slices;
-    Tally tally;
-  };
-  std::map<Version, Pile> piles;
+  std::map<Version, std::vector<Listing>> versions;
   for (const auto& [server, node_status] : servers) {
     for (const pb::SliceInfo& wire : node_status.slices()) {
       const SliceInfo info = from_wire(wire);
-      if (info.version.run != run.id()) continue;
-      Pile& pile = piles[info.version];
-      const auto [slice, is_new] =
-          pile.slices.try_emplace(info.slice, FoundSlice{info.slice, info.from, info.tally.count});
-      if (is_new) pile.tally += info.tally;
-      slice->second.holders.push_back(server);
+      if (info.version.run == run.id()) versions[info.version].push_back({server, info});
     }
   }
 
   std::map<Step, WholeVersion> whole;
-  for (auto& [version, pile] : piles) {
-    if (pile.tally != expected_tally(run, history, version.step)) continue;
+  for (const auto& [version, listings] : versions) {
+    const std::optional<Tally> expected = expected_tally(run, history, version.step);
+    const std::optional<HeldSlices> held = expected ? whole_slices(listings, *expected) : std::nullopt;
+    if (!held) continue;
     std::vector<FoundSlice> slices;
-    for (auto& entry : pile.slices) slices.push_back(std::move(entry.second));
+    for (const auto& [id, slice] : *held)
+      slices.push_back({id, slice.info.from, slice.info.tally.count, slice.holders});
     std::stable_sort(slices.begin(), slices.end(), [](const auto& a, const auto& b) { return a.from < b.from; });
     whole[version.step] = {version, std::move(slices)};
   }

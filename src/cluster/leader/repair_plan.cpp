@@ -4,42 +4,48 @@
 
 #include "cluster/state/holds.h"
 #include "cluster/state/storage_params.h"
+#include "store/whole_version.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
-struct StoredSlice {
-  uint64_t count = 0;
-  uint32_t digest = 0;
-  std::vector<ServerId> holders;
+// All that the servers say of one version. An inventory leaves out the tallies' `identity`, which the digest covers.
+struct StoredVersion {
+  std::vector<Listing> listings;
+  std::set<std::pair<SliceId, ServerId>> holders;  // Whatever digest they state.
+  std::set<std::pair<SliceId, ServerId>> unchecked;
 };
-using StoredVersion = std::map<SliceId, StoredSlice>;
 
 std::map<Version, StoredVersion> gather_versions(const Inventory& inventory) {
   std::map<Version, StoredVersion> versions;
   for (const auto& [server, entry] : inventory) {
     for (const pb::Holding& holding : entry.holdings) {
-      StoredVersion& version = versions[from_wire(holding.version())];
-      for (int i = 0; i < std::min({holding.slices_size(), holding.counts_size(), holding.digests_size()}); ++i) {
-        StoredSlice& slice = version[holding.slices(i)];
-        slice.count = holding.counts(i);
-        slice.digest = holding.digests(i);
-        slice.holders.push_back(server);
+      const Version version = from_wire(holding.version());
+      StoredVersion& stored = versions[version];
+      const int size = std::min({holding.slices_size(), holding.counts_size(), holding.digests_low_size(),
+                                 holding.digests_high_size(), holding.copied_in_size(), holding.has_base_size()});
+      for (int i = 0; i < size; ++i) {
+        const SliceInfo info{.slice = holding.slices(i),
+                             .version = version,
+                             .tally = {holding.counts(i), {holding.digests_low(i), holding.digests_high(i)}},
+                             .copied_in = {holding.copied_in(i)}};
+        if (stored.holders.emplace(info.slice, server).second) stored.listings.push_back({server, info});
+        if (!holding.has_base(i)) stored.unchecked.emplace(info.slice, server);
       }
     }
   }
   return versions;
 }
 
-bool is_whole(const StoredVersion& version, const WantedStep& wanted) {
-  uint64_t count = 0;
-  uint32_t digest = 0;
-  for (const auto& entry : version) {
-    count += entry.second.count;
-    digest += entry.second.digest;
+// Whether absent servers could have what these slices lack. If not, some holder's word is false.
+bool could_be_completed(const HeldSlices& slices, const WantedStep& wanted) {
+  uint64_t missing = wanted.count;
+  for (const auto& [id, slice] : slices) {
+    if (slice.info.tally.count >= missing) return false;
+    missing -= slice.info.tally.count;
   }
-  return count == wanted.count && digest == wanted.digest;
+  return true;
 }
 
 class RepairPlanner {
@@ -53,25 +59,29 @@ class RepairPlanner {
   void review(const RunStep& step, const WantedStep& wanted) {
     // Of several whole versions only the safest is repaired. Without a whole one every slice is, as the rest may
     // return.
-    std::vector<const Entry*> partial;
-    const Entry* safest = nullptr;
+    std::vector<HeldSlices> partial;
+    std::optional<HeldSlices> safest;
     const auto& [run, number] = step;
     const auto end = versions_.upper_bound({run, number, Epoch{UINT64_MAX}});
     for (auto version = versions_.lower_bound({run, number, Epoch{}}); version != end; ++version) {
-      if (!is_whole(version->second, wanted)) {
-        partial.push_back(&*version);
-      } else if (!safest || copies_of(version->second) >= copies_of(safest->second)) {
-        safest = &*version;
+      std::optional<HeldSlices> whole = whole_slices(version->second.listings, {wanted.count, wanted.digest});
+      if (!whole) {
+        partial.push_back(listed_slices(version->second.listings));
+      } else if (!safest || copies_of(*whole) >= copies_of(*safest)) {
+        safest = std::move(whole);
       }
     }
-    bool complete = safest != nullptr;
-    for (const Entry* version : safest ? std::vector{safest} : partial) {
-      for (const auto& [id, slice] : version->second) complete &= review(version->first, id, slice, wanted);
-    }
+    bool complete = safest.has_value();
     if (safest) {
-      plan_.copies[step] = copies_of(safest->second);
+      for (const auto& [id, slice] : *safest) complete &= review(slice, wanted, true);
+      plan_.copies[step] = copies_of(*safest);
       for (const RunStep& branch : wanted.branches) order_branch(*safest, branch);
     } else {
+      const bool is_credible =
+          std::ranges::all_of(partial, [&](const HeldSlices& slices) { return could_be_completed(slices, wanted); });
+      for (const HeldSlices& slices : partial) {
+        for (const auto& [id, slice] : slices) review(slice, wanted, is_credible);
+      }
       plan_.unreadable.insert(step);
     }
     if (complete) plan_.complete.insert(step);
@@ -86,7 +96,6 @@ class RepairPlanner {
   }
 
  private:
-  using Entry = std::pair<const Version, StoredVersion>;
   struct Spread {
     std::set<std::string_view> labs;
     std::set<std::string_view> machines;
@@ -108,28 +117,29 @@ class RepairPlanner {
     return spread;
   }
 
-  size_t copies_of(const StoredVersion& version) const {
+  size_t copies_of(const HeldSlices& version) const {
     size_t copies = available_.machines.size();
     for (const auto& entry : version) copies = std::min(copies, spread_of(entry.second.holders).machines.size());
     return copies;
   }
 
-  pb::RepairOrders::Order& add_order(std::pair<size_t, int> urgency, ServerId server, const Version& version,
-                                     SliceId id) {
+  pb::RepairOrders::Order& add_order(std::pair<size_t, int> urgency, ServerId server, const SliceInfo& info) {
     pb::RepairOrders::Order& order = orders_.emplace_back(Order{urgency, server}).wire;
-    *order.mutable_version() = to_wire(version);
-    order.set_slice(id);
+    *order.mutable_version() = to_wire(info.version);
+    order.set_slice(info.slice);
     return order;
   }
 
   // The first suitable server after the source, so that each sends to few others and each gets about as much.
-  ServerId choose_target(ServerId source, const Spread& spread, bool in_another_lab) const {
+  ServerId choose_target(const SliceInfo& info, ServerId source, const Spread& spread, bool in_another_lab) const {
     ServerId slow = 0;
     auto target = inventory_.find(source);
     for (size_t tried = 1; tried < inventory_.size(); ++tried) {
       if (++target == inventory_.end()) target = inventory_.begin();
       const InventoryEntry& entry = target->second;
       if (entry.leaving || !entry.has_room || spread.machines.contains(entry.machine)) continue;
+      // A server that has another slice under this name never replaces it.
+      if (versions_.at(info.version).holders.contains({info.slice, target->first})) continue;
       if (in_another_lab && spread.labs.contains(entry.lab)) continue;
       if (!entry.is_slow) return target->first;
       slow = target->first;
@@ -137,19 +147,44 @@ class RepairPlanner {
     return slow;
   }
 
+  // The other holders follow the first source, in case it fails or sends false particles.
+  void order_fetch(std::pair<size_t, int> urgency, const HeldSlice& slice, size_t first_source, ServerId target) {
+    pb::RepairOrders::Fetch& fetch = *add_order(urgency, target, slice.info).mutable_fetch();
+    *fetch.mutable_tally() = to_wire(slice.info.tally);
+    for (size_t i = 0; i < slice.holders.size(); ++i) {
+      fetch.add_sources(slice.holders[(first_source + i) % slice.holders.size()]);
+    }
+  }
+
+  // Returns whether every holder that stays has checked its copy already.
+  bool order_checks(std::pair<size_t, int> urgency, const HeldSlice& slice) {
+    bool all_checked = true;
+    for (const ServerId holder : slice.holders) {
+      const bool is_unchecked = versions_.at(slice.info.version).unchecked.contains({slice.info.slice, holder});
+      if (!is_unchecked || inventory_.at(holder).leaving) continue;
+      add_order(urgency, holder, slice.info).set_check(true);
+      all_checked = false;
+    }
+    return all_checked;
+  }
+
   // Returns whether the slice has all the copies that it can get.
-  bool review(const Version& version, SliceId id, const StoredSlice& slice, const WantedStep& wanted) {
+  bool review(const HeldSlice& slice, const WantedStep& wanted, bool may_copy) {
     const size_t machines = std::min<size_t>(wanted.copies, available_.machines.size());
     const size_t labs = std::min<size_t>(wanted.copies, available_.labs.size());
     const Spread spread = spread_of(slice.holders);
     const bool too_few = spread.machines.size() < machines;
-    const ServerId source = slice.holders[id % slice.holders.size()];
-    ServerId target = spread.labs.size() < labs ? choose_target(source, spread, true) : 0;
-    if (target == 0 && too_few) target = choose_target(source, spread, false);
-    if (target != 0) add_order({spread.machines.size(), wanted.rank}, source, version, id).set_copy_to(target);
+    const std::pair urgency(spread.machines.size(), wanted.rank);
+    const size_t first_source = slice.info.slice % slice.holders.size();
+    const ServerId source = slice.holders[first_source];
+    ServerId target = spread.labs.size() < labs ? choose_target(slice.info, source, spread, true) : 0;
+    if (target == 0 && too_few) target = choose_target(slice.info, source, spread, false);
+    if (target != 0 && may_copy) order_fetch(urgency, slice, first_source, target);
+    const bool is_checked = !wanted.needs_checked_copies || order_checks(urgency, slice);
 
     if (too_few) {
-      const uint64_t missing_bytes = (machines - spread.machines.size()) * slice.count * kPackedBytesPerParticle;
+      const uint64_t missing_bytes =
+          (machines - spread.machines.size()) * slice.info.tally.count * kPackedBytesPerParticle;
       plan_.shortfall.set_bytes(plan_.shortfall.bytes() + missing_bytes);
       for (const ServerId holder : slice.holders) {
         if (inventory_.at(holder).leaving) plan_.still_needed.insert(holder);
@@ -160,19 +195,19 @@ class RepairPlanner {
       const Spread rest = spread_of(slice.holders, fullest);
       if (inventory_.at(fullest).used_share > kTightShare && rest.machines.size() >= wanted.copies &&
           rest.labs.size() >= labs) {
-        add_order({}, fullest, version, id).set_drop(true);
+        add_order({}, fullest, slice.info).set_drop(true);
       }
     }
-    return !too_few && target == 0;
+    return !too_few && target == 0 && is_checked;
   }
 
   // Each holder stores its own slices again, so nothing crosses the network.
-  void order_branch(const Entry& source, const RunStep& branch) {
-    StoredVersion& made = versions_[{branch.first, branch.second, source.first.epoch}];
-    for (const auto& [id, slice] : source.second) {
+  void order_branch(const HeldSlices& source, const RunStep& branch) {
+    for (const auto& [id, slice] : source) {
+      const auto made = versions_.find({branch.first, branch.second, slice.info.version.epoch});
       for (const ServerId holder : slice.holders) {
-        if (made.contains(id) && std::ranges::count(made.at(id).holders, holder) > 0) continue;
-        pb::RepairOrders::Order& order = add_order({1, 0}, holder, source.first, id);
+        if (made != versions_.end() && made->second.holders.contains({id, holder})) continue;
+        pb::RepairOrders::Order& order = add_order({1, 0}, holder, slice.info);
         order.set_branch_run(branch.first);
         order.set_branch_step(branch.second.value);
       }
@@ -180,7 +215,7 @@ class RepairPlanner {
   }
 
   const Inventory& inventory_;
-  std::map<Version, StoredVersion> versions_;
+  const std::map<Version, StoredVersion> versions_;
   Spread available_;
   std::vector<Order> orders_;
   RepairPlan plan_;
@@ -206,7 +241,10 @@ void list_holdings(const Store& store, const google::protobuf::RepeatedPtrField<
       for (const SliceInfo& info : store.slices(version)) {
         holding.add_slices(info.slice);
         holding.add_counts(info.tally.count);
-        holding.add_digests(static_cast<uint32_t>(to_wire(info.tally).state_low()));
+        holding.add_digests_low(info.tally.state.low);
+        holding.add_digests_high(info.tally.state.high);
+        holding.add_copied_in(info.copied_in.value);
+        holding.add_has_base(store.has_base(info.slice, version));
       }
     }
   }

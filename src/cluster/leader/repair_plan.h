@@ -1,5 +1,5 @@
 // Works out which copies to make, from what the servers say that they store. It is a pure function, and gives the same
-// orders for the same inventory, so a copy that is still on its way is ordered again and not sent somewhere else.
+// orders for the same inventory, so a copy that is still on its way is not also made somewhere else.
 #pragma once
 
 #include <map>
@@ -16,11 +16,13 @@ using RunStep = std::pair<RunId, Step>;
 // A held step, and what it should be.
 struct WantedStep {
   uint32_t copies = 2;
-  uint64_t count = 0;   // A version is whole when its slices add up to these two.
-  uint32_t digest = 0;  // The lowest 32 bits.
+  uint64_t count = 0;  // A version is whole when its slices add up to these two.
+  Digest digest;
   // Which of two equally endangered steps is repaired first, from 0: those from which others are recomputed.
   int rank = 0;
   bool may_drop_spares = false;
+  // It is not complete until every holder has checked its copy against the digest. Older steps are deleted on its word.
+  bool needs_checked_copies = false;
   std::vector<RunStep> branches;  // These runs need it as their first step, which has that number there.
 };
 

@@ -8,6 +8,7 @@
 #include "cluster/leader/replay_list.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/storage_params.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -160,10 +161,11 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
     const pb::Run* first_of = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : &run;
     if (!commit && !(first_of && first_of->has_initial() && first_of->first_step() == step.value)) return;
     const pb::Tally& tally = commit ? commit->tally() : first_of->initial();
-    const WantedStep fresh{copies, tally.count(), static_cast<uint32_t>(tally.state_low()), rank_of(hold), true};
+    const WantedStep fresh{copies, tally.count(), from_wire(tally).state, rank_of(hold), true};
     WantedStep& entry = wanted.try_emplace({run.id(), step}, fresh).first->second;
     entry.copies = std::max(entry.copies, copies);
     entry.rank = std::min(entry.rank, rank_of(hold));
+    entry.needs_checked_copies |= is_checkpoint(hold) && !hold.complete();
     // The epoch's first plan counts on every copy of the step from which it starts.
     const bool is_start = run.id() == parts_.replicator.opening_run() && step == start_;
     entry.may_drop_spares = step < oldest_recent_step(config, run.id()) && !is_start;
@@ -230,8 +232,11 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
     const ServerId id = id_of(status.server());
     parts_.disks.take(status.disk());
     auto& holdings = *status.mutable_holdings();
-    inventory[id] = {status.server().lab(),
-                     status.server().machine(),
+    // A server cannot pass for another lab's copy by naming that lab in its answer.
+    const pb::MemberEntry* member = find_member(parts_.replicator.config(), id);
+    const pb::Server& server = member ? member->server() : status.server();
+    inventory[id] = {server.lab(),
+                     server.machine(),
                      leaving_.contains(id),
                      parts_.disks.used_share(id),
                      !parts_.disks.full_servers().contains(id) && parts_.disks.used_share(id) <= kCrowdedShare,

@@ -154,7 +154,10 @@ class RepairPlanTest : public testing::Test {
       *holding.mutable_version() = to_wire(Version{kRun, {step}, {1}});
       holding.add_slices(slice);
       holding.add_counts(1);
-      holding.add_digests(0);
+      holding.add_digests_low(0);
+      holding.add_digests_high(0);
+      holding.add_copied_in(0);
+      holding.add_has_base(true);
     }
   }
 
@@ -162,12 +165,12 @@ class RepairPlanTest : public testing::Test {
 };
 
 TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
-  store(10, 0, {1, 2});
+  store(10, 0, {1, 3});
   store(20, 0, {1});
   const WantedStep three{.copies = 3, .count = 1};
   const RepairPlan plan = plan_repairs({{{kRun, {10}}, three}, {{kRun, {20}}, three}}, inventory);
-  ASSERT_EQ(plan.orders.at(1).orders_size(), 2);
-  EXPECT_EQ(plan.orders.at(1).orders(0).version().step(), 20);
+  ASSERT_EQ(plan.orders.at(2).orders_size(), 2);
+  EXPECT_EQ(plan.orders.at(2).orders(0).version().step(), 20);
   EXPECT_EQ(plan.shortfall.steps(), 2);
 }
 
@@ -177,7 +180,7 @@ TEST_F(RepairPlanTest, ALeavingServerIsNeededEvenForAStepThatIsNotWhole) {
   const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 2}}}, inventory);
   EXPECT_THAT(plan.still_needed, ElementsAre(1));
   EXPECT_EQ(plan.unreadable.size(), 1);
-  EXPECT_EQ(plan.orders.at(1).orders(0).copy_to(), 3);
+  EXPECT_THAT(plan.orders.at(3).orders(0).fetch().sources(), ElementsAre(1, 2));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "cluster/state/storage_params.h"
 #include "store/base_record.h"
+#include "store/indexed_slice.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -15,7 +16,6 @@ constexpr size_t kScrubBytes = 4 << 20;
 // A disk that had no room for a step says so for this many suspicion timeouts, and twice as long if it happens again.
 constexpr int kFirstRefusal = 4;
 constexpr int kLongestRefusal = 64;
-constexpr size_t kMaxWaitingCopyBytes = 128 << 20;  // Beyond this, copies are dropped, and ordered again later.
 
 void write_test_file(Disk& disk, size_t bytes) {
   const std::string name = "disk-test";
@@ -37,21 +37,23 @@ pb::Record describe(const SliceRecord& record) {
   return wire;
 }
 
-pb::Record to_wire(const SliceRecord& record) {
-  pb::Record wire = describe(record);
-  wire.set_payload(*record.payload);
-  return wire;
-}
-
 SliceRecord from_wire(const pb::Record& record, SharedBytes payload) {
-  return {from_wire(record.info()), record.has_parent() ? std::optional(from_wire(record.parent())) : std::nullopt,
-          std::move(payload)};
+  return {.info = from_wire(record.info()),
+          .parent = record.has_parent() ? std::optional(from_wire(record.parent())) : std::nullopt,
+          .payload = std::move(payload),
+          .from_peer = true};
 }
-
-SliceRecord from_wire(pb::Record record) { return from_wire(record, share(std::move(*record.mutable_payload()))); }
 
 StoreWorker::StoreWorker(Context& context, Handlers handlers)
-    : context_(context), handlers_(std::move(handlers)), losses_(context.store.losses()) {}
+    : context_(context),
+      handlers_(std::move(handlers)),
+      copy_source_(context, handlers_.failed),
+      copy_fetcher_(context,
+                    [this](SliceRecord copy, OnFailure done) {
+                      copies_.emplace_back(std::move(copy), std::move(done));
+                      next_background_job();
+                    }),
+      losses_(context.store.losses()) {}
 
 void StoreWorker::store(SliceRecord record) {
   waiting_.push_back(std::move(record));
@@ -63,6 +65,7 @@ void StoreWorker::abandon() {
   waiting_.clear();
   epoch_.emplace();
   orders_.clear();
+  copy_fetcher_.take_orders({}, {});
   context_.store.retain(std::nullopt);
 }
 
@@ -131,6 +134,8 @@ void StoreWorker::retain(const pb::ClusterConfig& config, const Version& committ
 }
 
 void StoreWorker::take_orders(const pb::ClusterConfig& config, const pb::RepairOrders& orders) {
+  const Epoch epoch{orders.epoch()};
+  std::deque<pb::RepairOrders::Order> fetches;
   orders_.clear();
   for (const pb::RepairOrders::Order& order : orders.orders()) {
     const pb::Run* run = find_run(config, order.version().run());
@@ -142,19 +147,19 @@ void StoreWorker::take_orders(const pb::ClusterConfig& config, const pb::RepairO
       context_.event("spare copy dropped");
       context_.store.drop(order.slice(), from_wire(order.version()));
       has_garbage_ = true;
-    } else {
-      orders_.emplace_back(order, from_wire(run->physics()));
+    } else if (order.has_fetch()) {
+      fetches.push_back(order);
+    } else if (order.has_check() || order.has_branch_run()) {
+      orders_.push_back({order, from_wire(run->physics()), epoch});
     }
   }
+  copy_fetcher_.take_orders(epoch, std::move(fetches));
   next_background_job();
 }
 
-void StoreWorker::take_copy(SliceRecord record) {
-  if (record.parent) throw DataError("a copy must be a whole slice");
-  size_t waiting_bytes = 0;
-  for (const SliceRecord& copy : copies_) waiting_bytes += Disk::padded(copy.payload->size());
-  if (waiting_bytes < kMaxWaitingCopyBytes) copies_.push_back(std::move(record));
-  next_background_job();
+void StoreWorker::serve_copy(const pb::ClusterConfig& config, const net::Request& request,
+                             const net::Responder& responder) {
+  copy_source_.serve(config, request, responder);
 }
 
 void StoreWorker::test_disk(std::function<void(const std::exception_ptr&)> done) {
@@ -164,9 +169,10 @@ void StoreWorker::test_disk(std::function<void(const std::exception_ptr&)> done)
 }
 
 void StoreWorker::test_speed() {
-  background_job(
-      [&disk = context_.disk] { write_test_file(disk, kDiskTestBytes); },
-      [this, began = context_.now()] { speed_.add(kDiskTestBytes, context_.now() - began, context_.now()); });
+  background_job([&disk = context_.disk] { write_test_file(disk, kDiskTestBytes); },
+                 [this, began = context_.now()](const std::exception_ptr& failure) {
+                   if (!failure) speed_.add(kDiskTestBytes, context_.now() - began, context_.now());
+                 });
 }
 
 void StoreWorker::tick(bool was_paused) {
@@ -177,6 +183,7 @@ void StoreWorker::tick(bool was_paused) {
   }
   if (was_paused) watch_.forgive();
   if (const std::exception_ptr failure = watch_.failure()) handlers_.failed(failure);
+  copy_source_.tick();
   next_background_job();
 }
 
@@ -184,10 +191,10 @@ void StoreWorker::next_background_job() {
   if (in_background_job_) return;
   const bool may_load_disk = !speed_.is_slow() || !watch_.writing();
   if (!copies_.empty() && may_load_disk) {
-    background_job([this, copy = copies_.front()] { context_.store.write({copy}); });
+    background_job([this, copy = copies_.front().first] { context_.store.write({copy}); }, copies_.front().second);
     copies_.pop_front();
-  } else if (!orders_.empty() && context_.now() >= next_order_) {
-    carry_out(orders_.front().first, orders_.front().second);
+  } else if (!orders_.empty()) {
+    carry_out(orders_.front());
     orders_.pop_front();
   } else if (context_.now() >= next_scrub_ && may_load_disk) {
     next_scrub_ = context_.now() + kScrubEvery;
@@ -195,21 +202,22 @@ void StoreWorker::next_background_job() {
   } else if (has_garbage_) {
     has_garbage_ = false;
     const auto more = std::make_shared<bool>();
-    background_job([this, more] { *more = context_.store.collect_garbage(); }, [this, more] { has_garbage_ |= *more; });
+    background_job([this, more] { *more = context_.store.collect_garbage(); },
+                   [this, more](const std::exception_ptr&) { has_garbage_ |= *more; });
   } else if (speed_.needs_test(context_.now()) &&
              context_.disk.space().used + kDiskTestBytes < context_.disk.space().usable()) {
     test_speed();
   }
 }
 
-void StoreWorker::background_job(Task job, Task done) {
+void StoreWorker::background_job(Task job, OnFailure done) {
   in_background_job_ = true;
   context_.attempt(Queue::background, std::move(job),
                    [this, done = std::move(done)](const std::exception_ptr& failure) {
                      in_background_job_ = false;
+                     if (done) done(failure);
                      try {
                        if (failure) std::rethrow_exception(failure);
-                       if (done) done();
                      } catch (const DiskFullError&) {
                        context_.event("no room for background work");  // It is tried again later.
                      } catch (const DiskError&) {
@@ -221,29 +229,25 @@ void StoreWorker::background_job(Task job, Task done) {
                    });
 }
 
-void StoreWorker::carry_out(const pb::RepairOrders::Order& order, const Physics& physics) {
-  const auto datagram = std::make_shared<pb::Datagram>();
-  const auto job = [&store = context_.store, datagram, order, physics] {
-    SliceState slice = store.load(physics, order.slice(), from_wire(order.version()));
-    if (order.has_branch_run()) {
-      // The branch may have other physics, so all of its holders start without last kicks.
-      slice.info.version.run = order.branch_run();
-      slice.info.version.step = {order.branch_step()};
-      return store.write({{slice.info, std::nullopt, share(pack(slice.particles))}});
+void StoreWorker::carry_out(const LocalOrder& local) {
+  const auto job = [&store = context_.store, local] {
+    const pb::RepairOrders::Order& order = local.order;
+    const Version version = from_wire(order.version());
+    if (order.has_check() && store.has_base(order.slice(), version)) return;
+    SliceState slice = store.load(local.physics, order.slice(), version);
+    if (order.has_check()) {
+      return store.write(
+          {{slice.info, std::nullopt, share(base_payload(pack_indexed(slice.particles), slice.last_kicks))}});
     }
-    *datagram->mutable_copy()->mutable_info() = to_wire(slice.info);
-    datagram->mutable_copy()->set_payload(base_payload(slice));
+    // The branch may have other physics, so all of its holders start without last kicks.
+    slice.info.version.run = order.branch_run();
+    slice.info.version.step = {order.branch_step()};
+    slice.info.copied_in = local.epoch;
+    if (store.holds(slice.info.slice, slice.info.version)) return;
+    store.write({{slice.info, std::nullopt, share(pack(slice.particles))}});
   };
-  background_job(job, [this, datagram, order] {
-    if (!order.has_copy_to()) return context_.event("slice stored for a branch");
-    const double rate =
-        std::min(kRepairBytesPerSecond * std::max(context_.options.self.threads(), 1U), kMaxRepairBytesPerSecond);
-    const std::chrono::duration<double> rest(static_cast<double>(datagram->copy().payload().size()) / rate);
-    // Small copies go back to back, and do not each wait for a tick.
-    next_order_ = std::max(next_order_, context_.now() - context_.options.timing.tick) +
-                  std::chrono::duration_cast<Duration>(rest);
-    context_.event("old step copied");
-    context_.notify(order.copy_to(), *datagram, Lane::background);
+  background_job(job, [this, is_check = local.order.has_check()](const std::exception_ptr& failure) {
+    if (!failure) context_.event(is_check ? "slice checked for a checkpoint" : "slice stored for a branch");
   });
 }
 

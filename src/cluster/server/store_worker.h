@@ -8,13 +8,12 @@
 #include <vector>
 
 #include "cluster/server/disk_watch.h"
+#include "cluster/server/slice_copies.h"
 #include "cluster/server/write_speed.h"
 
 namespace driftwell {
 
-pb::Record to_wire(const SliceRecord& record);
-SliceRecord from_wire(pb::Record record);
-// These leave the payload to travel apart.
+// The payload travels apart.
 pb::Record describe(const SliceRecord& record);
 SliceRecord from_wire(const pb::Record& record, SharedBytes payload);
 
@@ -36,7 +35,8 @@ class StoreWorker {
 
   // Replaces the orders that are left. Throws DataError.
   void take_orders(const pb::ClusterConfig& config, const pb::RepairOrders& orders);
-  void take_copy(SliceRecord record);
+  // Answers a peer's request for a piece of a slice. Throws DataError.
+  void serve_copy(const pb::ClusterConfig& config, const net::Request& request, const net::Responder& responder);
 
   // Checks that the disk has room for more work, then calls `done` with the failure or null.
   void test_disk(std::function<void(const std::exception_ptr&)> done);
@@ -46,12 +46,20 @@ class StoreWorker {
   void tick(bool was_paused);
 
  private:
+  using OnFailure = std::function<void(const std::exception_ptr&)>;  // Is given null after a success.
+  // An order that needs no other server.
+  struct LocalOrder {
+    pb::RepairOrders::Order order;
+    Physics physics;
+    Epoch epoch;
+  };
+
   void write();
   void next_background_job();
-  void background_job(Task job, Task done = {});
+  void background_job(Task job, OnFailure done = {});
   void note_refusal();
   void test_speed();
-  void carry_out(const pb::RepairOrders::Order& order, const Physics& physics);
+  void carry_out(const LocalOrder& local);
 
   Context& context_;
   Handlers handlers_;
@@ -65,10 +73,11 @@ class StoreWorker {
 
   bool has_garbage_ = false;
   bool in_background_job_ = false;
-  std::deque<std::pair<pb::RepairOrders::Order, Physics>> orders_;
-  std::set<RunId> retained_runs_;  // Those that the store was last told of.
-  std::deque<SliceRecord> copies_;
-  Instant next_order_{};
+  std::deque<LocalOrder> orders_;
+  std::set<RunId> retained_runs_;                         // Those that the store was last told of.
+  std::deque<std::pair<SliceRecord, OnFailure>> copies_;  // Fetched, and waiting for the disk.
+  CopySource copy_source_;
+  CopyFetcher copy_fetcher_;
   Instant next_scrub_{};
   uint64_t losses_ = 0;
 };

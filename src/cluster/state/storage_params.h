@@ -41,7 +41,7 @@ constexpr double kSlowDiskBusyShare = 0.35;
 constexpr double kSlowSyncS = 0.03;
 
 // ---- Limits on holds. ----
-// An inventory sends the leader about 150 bytes for each server and held step, which this bounds at 30 MB a run.
+// An inventory sends the leader about 400 bytes for each server and held step, which this bounds at 80 MB a run.
 constexpr uint64_t kMaxServerStepsKept = 200'000;
 constexpr uint64_t kMaxKeptSteps = 1000;
 // A small run may have many pins, as its steps are short and need little room.

@@ -6,39 +6,28 @@
 #include <unordered_map>
 
 #include "query/params.h"
+#include "store/whole_version.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
-struct Copies {
-  SliceInfo info;
-  std::vector<ServerId> holders;
-};
-using Slices = std::map<SliceId, Copies>;
-
-std::map<Version, Slices> by_version(const pb::Inventory& inventory, RunId run, Step step) {
-  std::map<Version, Slices> versions;
+std::map<Version, std::vector<Listing>> by_version(const pb::Inventory& inventory, RunId run, Step step) {
+  std::map<Version, std::vector<Listing>> versions;
   for (const auto& holdings : inventory.holdings()) {
     for (const pb::SliceInfo& wire : holdings.slices()) {
       const SliceInfo info = from_wire(wire);
       if (info.version.run != run || info.version.step != step || info.tally.count == 0) continue;
-      Copies& copies = versions[info.version].try_emplace(info.slice, Copies{info}).first->second;
-      if (copies.info.tally == info.tally) copies.holders.push_back(holdings.server());
+      versions[info.version].push_back({holdings.server(), info});
     }
   }
   return versions;
 }
 
-// The copies of the slice that has fewest. It is 0 unless the slices are the whole world.
-size_t fewest_copies(const Slices& slices, const Tally& whole) {
-  Tally sum;
+size_t fewest_copies(const HeldSlices& slices) {
   size_t fewest = SIZE_MAX;
-  for (const auto& [id, copies] : slices) {
-    sum += copies.info.tally;
-    fewest = std::min(fewest, copies.holders.size());
-  }
-  return sum == whole ? fewest : 0;
+  for (const auto& [id, copies] : slices) fewest = std::min(fewest, copies.holders.size());
+  return fewest;
 }
 
 // A float that is certainly no further from `toward` than the value is.
@@ -49,7 +38,7 @@ float round_outward(double value, float toward) {
 // Puts first the holder that is to serve each slice. That is a backup where it can be: a server owns one region, and
 // would get all the queries about a dense one, while it backs up slices from all over. The balancer has given each
 // server particles in proportion to its speed, so those that it owns tell how many it can serve.
-void choose_holders(const Plan& plan, Slices& slices) {
+void choose_holders(const Plan& plan, HeldSlices& slices) {
   struct Load {
     double owned = 0;
     double served = 0;
@@ -73,7 +62,7 @@ void choose_holders(const Plan& plan, Slices& slices) {
   }
 }
 
-double spare_steps(const pb::Inventory& inventory, const Slices& slices) {
+double spare_steps(const pb::Inventory& inventory, const HeldSlices& slices) {
   std::unordered_map<ServerId, double> step_bytes;
   for (const auto& [id, copies] : slices) {
     const double bytes = static_cast<double>(copies.info.tally.count) * query_params::kStoredBytesPerParticle;
@@ -87,7 +76,7 @@ double spare_steps(const pb::Inventory& inventory, const Slices& slices) {
   return least;
 }
 
-void describe(const Copies& copies, const Grid& grid, pb::StepMap::Slice& slice) {
+void describe(const HeldSlice& copies, const Grid& grid, pb::StepMap::Slice& slice) {
   slice.set_id(copies.info.slice);
   slice.set_count(copies.info.tally.count);
   const GridBox& box = copies.info.box;
@@ -99,16 +88,13 @@ void describe(const Copies& copies, const Grid& grid, pb::StepMap::Slice& slice)
 }  // namespace
 
 std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& commit, const pb::Inventory& inventory) {
-  std::map<Version, Slices> versions = by_version(inventory, view.run().id(), Step{commit.step()});
-  auto best = versions.end();
-  size_t best_copies = 1;
-  for (auto version = versions.begin(); version != versions.end(); ++version) {
-    const size_t copies = fewest_copies(version->second, from_wire(commit.tally()));
-    if (copies < best_copies) continue;
-    best = version;
-    best_copies = copies;
+  std::optional<std::pair<Version, HeldSlices>> best;
+  for (const auto& [version, listings] : by_version(inventory, view.run().id(), Step{commit.step()})) {
+    std::optional<HeldSlices> slices = whole_slices(listings, from_wire(commit.tally()));
+    if (slices && (!best || fewest_copies(*slices) >= fewest_copies(best->second)))
+      best = {version, std::move(*slices)};
   }
-  if (best == versions.end()) return std::nullopt;
+  if (!best) return std::nullopt;
 
   choose_holders(*view.plan, best->second);
   const Grid grid = from_wire(view.run().physics()).grid;
