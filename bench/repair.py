@@ -30,22 +30,26 @@ def shell(command):
 
 
 def start_pool(labs):
-    """Each server runs under a group ID of its own, by which its packets are given its address as their source."""
+    """Sends every packet to the queue of its receiver. That is known by its address if it accepted the connection, and
+    otherwise by the group ID under which it opened it."""
     shell("ip link set lo up mtu 1500 gso_max_size 16384")
-    shell("nft 'add table ip repair; add chain ip repair sources { type nat hook postrouting priority 0; }'")
-    for group, name in enumerate(NAMES, FIRST_GROUP_ID):
-        shell(f"nft add rule ip repair sources meta skgid {group} snat to {labs.host(name)}")
+    shell("nft 'add table ip repair; add chain ip repair queues { type filter hook output priority 0; }'")
+    for queue, name in enumerate(NAMES, 1):
+        group = FIRST_GROUP_ID + queue
+        for rule in (f"ct direction original meta skgid {group} ct mark set {queue}",
+                     f"ct direction original ip daddr {labs.host(name)} meta priority set 1:{queue}",
+                     f"ct direction reply ct mark {queue} meta priority set 1:{queue}"):
+            shell(f"nft add rule ip repair queues {rule}")
         flags = labs.flags(name, labs.invite(name)) + (["--found"] if name == NAMES[0] else [])
         labs.launch(name, [BINARY, "server", *flags], group=group)
     labs.wait_for_members(*NAMES)
 
 
-def limit_what_each_receives(labs, mbit):
+def limit_what_each_receives(mbit):
     shell("tc qdisc add dev lo root handle 1: htb")  # It only sorts the packets into a queue for each server.
-    for queue, name in enumerate(NAMES, 1):
+    for queue in range(1, len(NAMES) + 1):
         shell(f"tc class add dev lo parent 1: classid 1:{queue} htb rate {UNLIMITED_MBIT}mbit burst 4m cburst 4m quantum 60000")
         shell(f"tc qdisc add dev lo parent 1:{queue} tbf rate {mbit}mbit burst 64k latency 50ms")
-        shell(f"tc filter add dev lo parent 1: protocol ip u32 match ip dst {labs.host(name)} flowid 1:{queue}")
 
 
 def bytes_received():
@@ -92,7 +96,7 @@ def main():
             wait_until(lambda: (status := status_of(labs))["run"]["name"] == "beside" and status["step"], "its start")
         wait_until(lambda: not any(status_of(labs)["short_of_copies"].values()), "all copies")
         leader = status_of(labs)["leader"]
-        limit_what_each_receives(labs, arguments.mbit)
+        limit_what_each_receives(arguments.mbit)
         labs.servers.pop(max(set(NAMES) - {leader})).kill()
         print(json.dumps({"mbit": arguments.mbit, **watch_repair(labs, leader, arguments.limit)}))
 
