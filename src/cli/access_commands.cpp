@@ -5,8 +5,9 @@
 #include <thread>
 
 #include "api/access_routes.h"
-#include "cli/admin/remote_pool.h"
+#include "cli/admin/departure.h"
 #include "cli/commands.h"
+#include "cluster/common/quorum.h"
 #include "formats/destination.h"
 #include "platform/files.h"
 #include "platform/proto_json.h"
@@ -166,6 +167,19 @@ void revoke_token(RemotePool& pool, const Options& options) {
   pool.command(release_pins);
 }
 
+// The server is shut out, so its copies are out of reach whether or not it is removed. `send_away` says which steps
+// that has cost.
+void remove_revoked(RemotePool& pool, const std::string& server) try {
+  pb::Command order;
+  order.set_remove(server);
+  order.set_force(true);
+  send_away(pool, order);
+} catch (const Error& error) {
+  if (const pb::ClusterConfig config = pool.config(); !find_member(config, server_id(server))) return;
+  throw Error("the revocation is in force, but {} is still enrolled, so give this command again: {}", server,
+              error.what());
+}
+
 // Revoked servers can never vote again, so they are also taken out of the membership.
 void revoke_servers(RemotePool& pool, const Options& options) {
   const auto kind = options.kind == "lab" ? pb::AccessRecord::LAB : pb::AccessRecord::SERVER;
@@ -183,12 +197,7 @@ void revoke_servers(RemotePool& pool, const Options& options) {
                      revoked.size(), editor.members().size());
   }
   announce(pool, editor, kind, options, others);
-  for (const Member& member : revoked) {
-    pb::Command command;
-    command.set_remove(member.name());
-    command.set_force(true);  // It can never return, whatever it may have the last copy of.
-    pool.command(command);
-  }
+  for (const Member& member : revoked) remove_revoked(pool, member.name());
   fmt::print("Revoked the {} {}, and removed {} enrolled servers.\n", options.kind, options.name, revoked.size());
 }
 

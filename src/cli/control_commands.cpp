@@ -5,12 +5,10 @@
 #include <thread>
 
 #include "app/server.h"
-#include "cli/admin/remote_pool.h"
+#include "cli/admin/departure.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
-#include "cluster/common/quorum.h"
 #include "platform/files.h"
-#include "query/json.h"
 
 namespace driftwell {
 namespace {
@@ -84,32 +82,12 @@ void resume(const Options& options) {
   spdlog::info("run {} is resumed", run.name);
 }
 
-// The leader answers when others have copies of all that the server stores, which can take longer than a request may
-// last. The order stands meanwhile, and repeating it is harmless.
 void send_away(const Options& options, bool for_good) {
   RemotePool pool(options.pool);
   pb::Command command;
   for_good ? command.set_remove(options.server) : command.set_drain(options.server);
   command.set_force(options.force);
-  const auto is_member = [&] {
-    const pb::ClusterConfig config = pool.config();
-    return find_member(config, server_id(options.server)) != nullptr;
-  };
-  const bool was_member = is_member();
-  for (;;) {
-    try {
-      pool.command(command);
-      return;
-    } catch (const InputError&) {
-      if (!was_member || is_member()) throw;
-      return;  // It was removed between two requests.
-    } catch (const Error&) {
-      const Json status = Json::parse(pool.request("GET", "/v1/status").body);
-      if (status.at("leader").is_null()) throw;
-      spdlog::info("waiting until the steps that {} stores are copied or have expired; {} bytes are left to copy",
-                   options.server, status.at("short_of_copies").at("bytes").get<uint64_t>());
-    }
-  }
+  send_away(pool, command);
 }
 
 // A lab's administrator has no operator's token, but may signal the server.
@@ -155,7 +133,7 @@ void add_control_commands(CLI::App& app) {
   CLI::App& removing = *app.add_subcommand("remove", "Have a server's data copied, and take it out of the membership");
   add_pool_option(removing, options->pool)->required();
   removing.add_option("server", options->server, "Its name")->required();
-  removing.add_flag("--force", options->force, "Remove an absent server even if it may have the last copy of a step");
+  removing.add_flag("--force", options->force, "Remove the server even if it may have the last copy of a step");
   removing.callback([options] { send_away(*options, true); });
   add_simple(app, options, "pardon", "Let a server that was caught computing wrongly work again",
              [](pb::Command& command, const Options& given) { command.set_pardon(given.server); })

@@ -375,7 +375,13 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
     list_slices(context_.store, question, own);
     list_holdings(context_.store, question.holds(), own);
   }
-  if (question.kind() == pb::Poll::INVENTORY) return reply(std::move(answers));
+  if (question.kind() == pb::Poll::INVENTORY) {
+    for (const pb::Run& run : metadata_.config()->runs()) {
+      const std::vector<Version> versions = context_.store.versions(run.id());
+      if (!versions.empty()) (*own.mutable_newest_stored())[run.id()] = versions.back().step.value;
+    }
+    return reply(std::move(answers));
+  }
 
   const pb::ClusterConfig& config = *metadata_.config();
   if (config_version(config) > std::pair(question.config_epoch(), question.config_revision())) {

@@ -1,5 +1,6 @@
 """A server is removed only once all that it stores has been copied, so its disk can be given up at once."""
 
+import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -38,3 +39,54 @@ def test_two_of_six_servers_are_removed_and_then_three_disks_are_wiped_in_turn(t
         assert {step: exported_digest(labs.pool, step) for step in owed} == owed
         wait_until(lambda: not any(status_of(labs)["short_of_copies"].values()), "the status to report no shortage")
         assert status_of(labs)["alerts"] == []
+
+
+def test_a_removal_ends_although_the_pool_turns_to_a_run_with_lower_steps(tmp_path):
+    with pool_of(tmp_path, "abcd") as labs, ThreadPoolExecutor() as threads:
+        labs.operate("submit", "--name", "fast", "--ic", "plummer:n=100,seed=1")
+        labs.operate("submit", "--name", "slow", "--ic", IC, "--substeps", 500)
+        labs.advance(1000)
+        leaver = max(set("abcd") - {status_of(labs)["leader"]})
+        removal = threads.submit(labs.operate, "remove", leaver)
+        wait_until(lambda: labs.states().get(leaver) == "draining", "the removal to begin")
+        labs.operate("stop", "--run", "fast")
+        removal.result()
+        status = status_of(labs)
+        assert status["run"]["name"] == "slow" and status["step"] < 1000, "it waited for the other run's step number"
+        assert leaver not in labs.states()
+
+
+def test_a_lost_recent_step_that_is_asked_for_does_not_make_a_removal_need_force(tmp_path):
+    last = 20
+    with pool_of(tmp_path, "abcde") as labs:
+        labs.operate("submit", "--ic", IC, "--steps", last, "--balance", "scrambled")
+        wait_for_step(labs, last)
+        # The first and the last step are repaired after each loss, and the recent ones are not.
+        for name in "cd":
+            return_on_empty_disks([labs.servers[name]])
+            labs.wait_for_members(*"abcde")
+            wait_until(lambda: survives_loss_of_any(1, list(labs.servers.values()), [0, last]), "the repair")
+        lost = next(step for step in range(1, last) if not survives_loss_of_any(0, list(labs.servers.values()), [step]))
+
+        def is_pinned_or_gone():
+            status = labs.request("a", f"/v1/steps/{lost}/sums").status
+            holds = json.loads(labs.request("a", "/v1/admin/config").body).get("retention", {}).get("holds", [])
+            return status == 410 or any(hold.get("reason") == "PIN" and hold.get("first") == str(lost) for hold in holds)
+
+        wait_until(is_pinned_or_gone, "the queries to pin the lost step")
+        labs.servers.pop("e").kill()
+        labs.operate("remove", "e")
+        labs.wait_for_members(*"abcd")
+
+
+def test_revoking_a_lab_names_the_steps_whose_last_copies_it_may_have(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        labs.operate("submit", "--name", "done", "--ic", IC, "--steps", 30, "--keep-every", 2, "--balance", "scrambled")
+        wait_for_step(labs, 30)
+        labs.operate("submit", "--name", "next", "--ic", "plummer:n=100,seed=1", "--steps", 1, "--copies", 3)
+        wait_for_step(labs, 1, "next")
+        for name in "de":
+            labs.servers.pop(name).kill()
+        warning = labs.operate("revoke", "lab", "e").stderr
+        assert "given up" in warning and "of run done" in warning and "of run next" not in warning
+        assert "e" not in labs.states()

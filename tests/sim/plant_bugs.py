@@ -61,7 +61,7 @@ BUGS = {
     "third-copy-ignored": [("cluster/leader/repair_plan.cpp", "machines = std::min<size_t>(wanted.copies,",
                             "machines = std::min<size_t>(2,"),
                            ("cluster/leader/repair_plan.cpp", "labs = std::min<size_t>(wanted.copies,", "labs = std::min<size_t>(2,")],
-    "removal-does-not-wait": [("cluster/leader/repair_plan.cpp", "plan_.still_needed.insert(holder);", "continue;")],
+    "removal-does-not-wait": [("cluster/leader/repair_plan.cpp", "plan_.still_needed.emplace(holder, step);", "continue;")],
     "needed-copy-dropped": [
         ("cluster/leader/repair_plan.cpp", "rest.machines.size() >= wanted.copies &&", "!rest.machines.empty() &&"),
         ("cluster/leader/repair_plan.cpp", "rest.labs.size() >= labs", "true"),

@@ -214,6 +214,13 @@ void Session::watch_neighbours() {
   epoch_context_.links.watch(neighbours);
 }
 
+bool Session::has_slices_for(ServerId server) const {
+  const auto is_held = [&](const SlicePlan& slice) { return holds(slice, server); };
+  return std::ranges::any_of(epoch_context_.layouts, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second->plan->slices, is_held);
+  });
+}
+
 bool Session::has_left(ServerId server) const {
   const auto includes = [&](const auto& entry) { return entry.second->plan->parents.contains(server); };
   return committed_plan_ && !committed_plan_->parents.contains(server) &&

@@ -56,6 +56,9 @@ class Session {
   void hangup(ServerId server);
   void tick(bool was_paused);
 
+  // Whether the server holds a slice in any plan that is not done with yet.
+  bool has_slices_for(ServerId server) const;
+
  private:
   void dispatch(ServerId from, pb::Message message, SharedBytes payload = nullptr);
   void take_plans();

@@ -78,9 +78,9 @@ class Leader {
     uint64_t incarnation = 0;
     pb::Command order;  // The server checks its signature before it exits.
     bool for_good = false;
-    bool force = false;   // An absent server goes even if it may have the last copy of something.
-    bool copied = false;  // Others have all that it stores.
-    Step last_step;       // The last that a plan gave it a part of.
+    bool force = false;    // It goes even if it may have the last copy of something.
+    bool copied = false;   // Nothing depends on what it stores, or that has been given up.
+    std::string given_up;  // Why it was still needed, if it was forced to go.
   };
 
   // leader.cpp: epochs.

@@ -99,9 +99,13 @@ void Leader::refuse_departure(ServerId server, const std::string& why) {
 
 void Leader::confirm(const pb::Request& request) {
   const pb::Command& command = request.command();
-  const bool departure = command.has_drain() || command.has_remove();
-  if (departure && departing_.contains(server_id(command.has_drain() ? command.drain() : command.remove()))) return;
-  respond(request, {});
+  const std::string& name = command.has_drain() ? command.drain() : command.remove();
+  if (departing_.contains(server_id(name))) return;
+  pb::Reply reply;
+  if (const auto gone = dismissed_.find(server_id(name)); gone != dismissed_.end() && !gone->second.given_up.empty()) {
+    reply.set_message(fmt::format("the copies of {} are given up, although {}", name, gone->second.given_up));
+  }
+  respond(request, std::move(reply));
 }
 
 void Leader::respond(const pb::Request& request, pb::Reply reply) {

@@ -212,31 +212,29 @@ void Leader::note_newcomers() {
 // A departing server stays in the epoch until others have copies of all that it stores.
 void Leader::review_departures() {
   StorageManager& storage = *leader_epoch_->storage;
-  const StepCoordinator* coordinator = leader_epoch_->coordinator.get();
-  storage.keep_all_but(ids_of(departing_));
-  std::vector<ServerId> refused;
+  std::map<ServerId, StorageManager::Leaving> leaving;
   for (auto& [id, departure] : departing_) {
-    if (departure.last_step == Step{})
-      departure.last_step = coordinator ? coordinator->planned() : parts_.metadata.history().end();
-    if (coordinator && steps_under_way()) {
-      const auto is_held = [id = id](const SlicePlan& slice) { return holds(slice, id); };
-      const bool has_work = std::ranges::any_of(coordinator->latest().plan->slices, is_held);
-      if (has_work) {
-        departure.last_step = coordinator->planned();
-        departure.copied = false;
-      }
-    }
-    if (departure.copied) continue;
-    storage.empty(id, departure.last_step, departure.for_good, participant(id) != nullptr);
-    const StorageManager::Progress progress = storage.progress_of(id);
-    departure.copied = progress == StorageManager::Progress::done || (!departure.for_good && !participant(id));
-    if (progress != StorageManager::Progress::may_hold_last_copy || departure.copied) continue;
-    departure.force ? void(departure.copied = true) : refused.push_back(id);
+    const bool has_work = steps_under_way() && parts_.session->has_slices_for(id);
+    leaving[id] = {.for_good = departure.for_good, .takes_part = participant(id) != nullptr, .has_work = has_work};
+    departure.copied &= !has_work;
   }
-  for (const ServerId id : refused) {
-    refuse_departure(id,
-                     "the server is absent, and may have copies of kept steps that the others lack and cannot make; "
-                     "bring it back, free some disk space, or give up its copies with --force");
+  storage.set_leaving(leaving);
+
+  for (const auto& [id, state] : leaving) {
+    using Kind = StorageManager::Verdict::Kind;
+    Departure& departure = departing_.at(id);
+    const StorageManager::Verdict& verdict = storage.verdict_on(id);
+    const bool is_gone_for_now = !state.for_good && !state.takes_part;
+    if (departure.copied || (verdict.kind == Kind::wait && !is_gone_for_now)) continue;
+    // A server that will return takes nothing away for good.
+    if (verdict.kind == Kind::needed && state.for_good && !departure.force) {
+      refuse_departure(id, fmt::format("the server's copies may still be needed, since {}. Bring absent servers back, "
+                                       "free some disk space, or give up its copies with --force",
+                                       verdict.why_needed));
+      continue;
+    }
+    departure.copied = true;
+    departure.given_up = state.for_good ? verdict.why_needed : "";
   }
 }
 

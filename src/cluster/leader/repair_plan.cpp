@@ -82,7 +82,9 @@ class RepairPlanner {
       for (const HeldSlices& slices : partial) {
         for (const auto& [id, slice] : slices) review(slice, wanted, is_credible);
       }
+      if (!is_credible) plan_.disputed.insert(step);
       plan_.unreadable.insert(step);
+      plan_.short_of_copies.insert(step);
     }
     if (complete) plan_.complete.insert(step);
     if (!safest || plan_.copies[step] < wanted.copies) plan_.shortfall.set_steps(plan_.shortfall.steps() + 1);
@@ -179,15 +181,20 @@ class RepairPlanner {
     const ServerId source = slice.holders[first_source];
     ServerId target = spread.labs.size() < labs ? choose_target(slice.info, source, spread, true) : 0;
     if (target == 0 && too_few) target = choose_target(slice.info, source, spread, false);
-    if (target != 0 && may_copy) order_fetch(urgency, slice, first_source, target);
+    const RunStep step{slice.info.version.run, slice.info.version.step};
+    if (target != 0 && may_copy) {
+      order_fetch(urgency, slice, first_source, target);
+      plan_.being_copied.insert(step);
+    }
     const bool is_checked = !wanted.needs_checked_copies || order_checks(urgency, slice);
 
     if (too_few) {
+      plan_.short_of_copies.insert(step);
       const uint64_t missing_bytes =
           (machines - spread.machines.size()) * slice.info.tally.count * kPackedBytesPerParticle;
       plan_.shortfall.set_bytes(plan_.shortfall.bytes() + missing_bytes);
       for (const ServerId holder : slice.holders) {
-        if (inventory_.at(holder).leaving) plan_.still_needed.insert(holder);
+        if (inventory_.at(holder).leaving) plan_.still_needed.emplace(holder, step);
       }
     } else if (target == 0 && wanted.may_drop_spares) {
       const ServerId fullest = *std::ranges::max_element(

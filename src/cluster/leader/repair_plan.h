@@ -23,6 +23,7 @@ struct WantedStep {
   bool may_drop_spares = false;
   // It is not complete until every holder has checked its copy against the digest. Older steps are deleted on its word.
   bool needs_checked_copies = false;
+  bool is_promised = false;       // Its last copy is given up only on the operator's word.
   std::vector<RunStep> branches;  // These runs need it as their first step, which has that number there.
 };
 
@@ -41,10 +42,14 @@ struct RepairPlan {
   std::map<ServerId, pb::RepairOrders> orders;  // For each server, the slices with the fewest copies first.
   pb::Shortfall shortfall;
   std::set<RunStep> unreadable;  // Some slice is on none of these servers.
+  std::set<RunStep> disputed;    // They are unreadable, and some server's word about them must be false.
   // For each whole step, on how many staying machines its scarcest slice is.
   std::map<RunStep, size_t> copies;
-  std::set<RunStep> complete;       // They have all the copies that this pool can give them.
-  std::set<ServerId> still_needed;  // Leaving servers with a slice that has too few copies elsewhere.
+  std::set<RunStep> complete;         // They have all the copies that this pool can give them.
+  std::set<RunStep> short_of_copies;  // Some slice is on too few staying machines, or on none.
+  std::set<RunStep> being_copied;     // Some of the orders are for copies of them.
+  // Leaving servers, with the steps of which they hold a slice that has too few copies elsewhere.
+  std::set<std::pair<ServerId, RunStep>> still_needed;
 };
 
 RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inventory& inventory);

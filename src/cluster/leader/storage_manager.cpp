@@ -31,6 +31,28 @@ int rank_of(const Hold& hold) {
 
 bool is_checkpoint(const Hold& hold) { return hold.reason() == Hold::INITIAL || hold.reason() == Hold::CHECKPOINT; }
 
+// Whether anybody was promised that the hold's steps will last. The pool holds the others for its own purposes, or only
+// for a moment.
+bool is_promised(const pb::ClusterConfig& config, const History& history, const pb::Run& run, const Hold& hold) {
+  if (is_clients_pin(hold)) return true;
+  // A branch's first step can be made again from its source.
+  const bool has_nothing_yet =
+      history.empty() && (is_being_branched(config, run.id()) || run.state() == pb::Run::FAILED);
+  if (run.has_replay() || has_nothing_yet) return false;
+  if (hold.reason() == Hold::BRANCH) {
+    const pb::Run* branch = find_run(config, hold.branch());
+    return branch && !branch->has_replay();
+  }
+  return hold.reason() == Hold::CHECKPOINT ? hold.complete() : !is_brief(hold);
+}
+
+bool stores_any_from(const pb::NodeStatus& status, const std::map<RunId, Step>& first_steps) {
+  return std::ranges::any_of(first_steps, [&](const auto& first) {
+    const auto newest = status.newest_stored().find(first.first);
+    return newest != status.newest_stored().end() && Step{newest->second} >= first.second;
+  });
+}
+
 template <class Item>
 std::string list_some(const std::vector<Item>& items) {
   const size_t listed = std::min(items.size(), kMaxListed);
@@ -52,6 +74,21 @@ std::string describe_loss(const pb::Run& run, const std::vector<uint64_t>& steps
   if (steps.size() > 1) lost += fmt::format(", with {},", list_some(std::vector(steps.begin() + 1, steps.end())));
   if (absent.empty()) return fmt::format("{} from run {}: no server holds some slices", lost, run.name());
   return fmt::format("{} from run {} unless an absent server returns: {}", lost, run.name(), list_some(absent));
+}
+
+// For example "steps 10, 20 of run a, and step 0 of run b".
+std::string name_steps(const pb::ClusterConfig& config, const std::set<RunStep>& steps) {
+  std::vector<std::string> parts;
+  for (const pb::Run& run : config.runs()) {
+    std::vector<uint64_t> numbers;
+    for (const auto& [id, step] : steps) {
+      if (id == run.id()) numbers.push_back(step.value);
+    }
+    if (numbers.empty()) continue;
+    parts.push_back(
+        fmt::format("{} {} of run {}", numbers.size() == 1 ? "step" : "steps", list_some(numbers), run.name()));
+  }
+  return fmt::to_string(fmt::join(parts, ", and "));
 }
 
 }  // namespace
@@ -125,32 +162,62 @@ void StorageManager::tick(bool stepping) {
   if (now >= next_inventory_ || (is_urgent && now >= last_inventory_ + rest())) take_inventory();
 }
 
-void StorageManager::empty(ServerId server, Step last_step, bool for_good, bool takes_part) {
-  const auto [entry, is_new] = leaving_.try_emplace(server);
-  Leaving& known = entry->second;
-  if (!is_new && known.last_step >= last_step && known.for_good == for_good && known.takes_part == takes_part) return;
-  known = {last_step, for_good, takes_part};
-  next_inventory_ = std::min(next_inventory_, parts_.context.now() + rest());
+void StorageManager::set_leaving(const std::map<ServerId, Leaving>& leaving) {
+  std::erase_if(leaving_, [&](const auto& entry) {
+    return !leaving.contains(entry.first) || leaving.at(entry.first) != entry.second.state;
+  });
+  for (const auto& [server, state] : leaving) {
+    if (!leaving_.try_emplace(server, LeavingServer{state}).second) continue;
+    next_inventory_ = std::min(next_inventory_, parts_.context.now() + rest());
+  }
 }
 
-void StorageManager::keep_all_but(const std::set<ServerId>& leaving) {
-  std::erase_if(leaving_, [&](const auto& entry) { return !leaving.contains(entry.first); });
-}
-
-StorageManager::Progress StorageManager::progress_of(ServerId server) const {
-  const auto found = leaving_.find(server);
-  return found == leaving_.end() ? Progress::copying : found->second.progress;
-}
-
-// Whether it may hold recent steps that no inventory covers.
-bool StorageManager::has_recent_steps(const Leaving& leaving) const {
+// The steps that are not committed yet, and perhaps the recent ones. Each of them either expires or comes to be
+// repaired.
+StorageManager::Unrepaired StorageManager::unrepaired_steps(bool with_recent) const {
   const pb::ClusterConfig& config = *parts_.metadata.config();
   const RunId active = active_run(config).id();
-  return std::ranges::any_of(config.retention().holds(), [&](const Hold& hold) {
-    if (hold.reason() != Hold::RECENT || (hold.run() == active && Step{hold.first()} > leaving.last_step)) return false;
-    const bool is_only_newest = Step{hold.first() + 1} >= parts_.metadata.history(hold.run()).end();
-    return !is_only_newest || (hold.run() == active && stepping_);
-  });
+  Unrepaired unrepaired;
+  if (stepping_) unrepaired[active] = parts_.replicator.committed_end();
+  for (const Hold& hold : config.retention().holds()) {
+    if (!with_recent || hold.reason() != Hold::RECENT) continue;
+    const Step first{hold.first()};
+    const bool is_only_newest = first + 1 >= parts_.metadata.history(hold.run()).end();
+    if (is_only_newest && !(hold.run() == active && stepping_)) continue;
+    Step& known = unrepaired.try_emplace(hold.run(), first).first->second;
+    known = std::min(known, first);
+  }
+  return unrepaired;
+}
+
+// A server that is present says what it stores. One that is absent may have any copy that is lacking.
+StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan& plan,
+                                              const std::set<ServerId>& present) const {
+  const pb::ClusterConfig& config = parts_.replicator.config();
+  const bool is_present = present.contains(server);
+  const bool is_anyone_absent = !names_of_members(config, [&](ServerId id) { return !present.contains(id); }).empty();
+  std::set<RunStep> unreadable;
+  std::set<RunStep> without_room;
+  for (const auto& [step, wanted] : wanted_steps()) {
+    const bool depends_on_it = is_present ? plan.still_needed.contains({server, step})
+                                          : wanted.is_promised && plan.short_of_copies.contains(step);
+    if (!depends_on_it) continue;
+    if (plan.being_copied.contains(step)) return {Verdict::Kind::wait};
+    if (!wanted.is_promised) continue;
+    if (!plan.unreadable.contains(step)) {
+      without_room.insert(step);
+    } else if (is_anyone_absent || plan.disputed.contains(step)) {  // Or else it is lost with this server too.
+      unreadable.insert(step);
+    }
+  }
+  std::vector<std::string> reasons;
+  if (!unreadable.empty()) {
+    reasons.push_back(fmt::format("the servers that are here lack some slices of {}", name_steps(config, unreadable)));
+  }
+  if (!without_room.empty()) {
+    reasons.push_back(fmt::format("there is no room for more copies of {}", name_steps(config, without_room)));
+  }
+  return {reasons.empty() ? Verdict::Kind::free : Verdict::Kind::needed, fmt::to_string(fmt::join(reasons, "; "))};
 }
 
 std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
@@ -165,6 +232,7 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
     WantedStep& entry = wanted.try_emplace({run.id(), step}, fresh).first->second;
     entry.copies = std::max(entry.copies, copies);
     entry.rank = std::min(entry.rank, rank_of(hold));
+    entry.is_promised |= is_promised(config, parts_.metadata.history(run.id()), run, hold);
     entry.needs_checked_copies |= is_checkpoint(hold) && !hold.complete();
     // The epoch's first plan counts on every copy of the step from which it starts.
     const bool is_start = run.id() == parts_.replicator.opening_run() && step == start_;
@@ -204,12 +272,9 @@ void StorageManager::take_inventory() {
   std::map<RunStep, WantedStep> wanted = wanted_steps();
   pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
   for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);
-  const Step committed_end = parts_.replicator.committed_end();
   for (auto& [server, leaving] : leaving_) {
-    const bool has_all_steps = !stepping_ || committed_end > leaving.last_step;
-    const bool is_present = tree.parents.contains(server);
-    leaving.in_inventory =
-        is_present ? has_all_steps && !(leaving.for_good && has_recent_steps(leaving)) : !leaving.takes_part;
+    const bool can_be_judged = tree.parents.contains(server) ? !leaving.state.has_work : !leaving.state.takes_part;
+    leaving.unrepaired = can_be_judged ? std::optional(unrepaired_steps(leaving.state.for_good)) : std::nullopt;
   }
 
   PollTargets targets;
@@ -231,6 +296,10 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
   for (pb::NodeStatus& status : *answers.mutable_servers()) {
     const ServerId id = id_of(status.server());
     parts_.disks.take(status.disk());
+    if (const auto leaving = leaving_.find(id); leaving != leaving_.end()) {
+      std::optional<Unrepaired>& unrepaired = leaving->second.unrepaired;
+      if (unrepaired && stores_any_from(status, *unrepaired)) unrepaired.reset();
+    }
     auto& holdings = *status.mutable_holdings();
     // A server cannot pass for another lab's copy by naming that lab in its answer.
     const pb::MemberEntry* member = find_member(parts_.replicator.config(), id);
@@ -256,12 +325,9 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
 }
 
 void StorageManager::carry_out(RepairPlan plan, const std::set<ServerId>& present) {
-  const auto cannot_be_made_again = [&](const RunStep& step) {
-    const pb::Run* run = find_run(parts_.replicator.config(), step.first);
-    return run &&
-           !(parts_.metadata.history(run->id()).empty() && is_being_branched(parts_.replicator.config(), run->id()));
-  };
-  const bool lacks_copies = plan.shortfall.bytes() > 0 || std::ranges::any_of(plan.unreadable, cannot_be_made_again);
+  for (auto& [server, leaving] : leaving_) {
+    leaving.verdict = std::exchange(leaving.unrepaired, std::nullopt) ? judge(server, plan, present) : Verdict{};
+  }
   // A run that has committed nothing has lost nothing: its first step may still be in the making.
   std::erase_if(plan.unreadable, [&](const RunStep& step) { return parts_.metadata.history(step.first).empty(); });
   plan.shortfall.set_unreadable_steps(plan.unreadable.size());
@@ -276,18 +342,7 @@ void StorageManager::carry_out(RepairPlan plan, const std::set<ServerId>& presen
   report_unreadable(plan, present);
 
   bool waits = !plan.orders.empty() || plan.shortfall.bytes() > 0;
-  for (auto& [server, leaving] : leaving_) {
-    if (leaving.in_inventory && present.contains(server)) {
-      // A server that will return need not wait for copies that nobody has room for.
-      const bool is_needed = plan.still_needed.contains(server) && (leaving.for_good || !plan.orders.empty());
-      leaving.progress = is_needed ? Progress::copying : Progress::done;
-    } else if (leaving.in_inventory) {
-      leaving.progress = !plan.orders.empty() ? Progress::copying
-                         : lacks_copies       ? Progress::may_hold_last_copy
-                                              : Progress::done;
-    }
-    waits |= leaving.progress == Progress::copying;
-  }
+  for (const auto& entry : leaving_) waits |= entry.second.verdict.kind == Verdict::Kind::wait;
   if (!waits) next_inventory_ = parts_.context.now() + std::max(rest(), parts_.context.options.timing.inventory_every);
 }
 

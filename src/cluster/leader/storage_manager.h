@@ -32,30 +32,39 @@ class StorageManager {
   // `stepping`: the active run's newest step gets its copies from the step itself, and needs no repair.
   void tick(bool stepping);
 
-  // The server is leaving, and will get no step after `last_step`. Its copies no longer count, so repair replaces them.
-  // `for_good`: its disk will never return, so it must also outlast the recent steps, which are not repaired.
-  // `takes_part`: it is in this epoch, even if it has joined so lately that no committed plan has it yet.
-  void empty(ServerId server, Step last_step, bool for_good, bool takes_part);
-  // The others are not leaving, or no longer.
-  void keep_all_but(const std::set<ServerId>& leaving);
-  enum class Progress {
-    copying,
-    done,
-    // It is absent, and some held step cannot be read, so it may have the last copy of something.
-    may_hold_last_copy,
+  // A server that leaves. Its copies no longer count, so repair replaces them.
+  struct Leaving {
+    bool for_good = false;    // Its disk will never return, so it must also outlast its recent steps.
+    bool takes_part = false;  // It is in this epoch, even if it has joined so lately that no committed plan has it yet.
+    bool has_work = false;    // It has a part in a step that is under way.
+
+    bool operator==(const Leaving&) const = default;
   };
-  Progress progress_of(ServerId server) const;
+  // A server is free to go when an inventory that began after its last work shows that nothing depends on it.
+  struct Verdict {
+    enum class Kind {
+      wait,
+      free,
+      needed,  // Promised steps depend on it, or may, and repair can do nothing about that.
+    };
+    Kind kind = Kind::wait;
+    std::string why_needed;
+  };
+  // Replaces the list of servers that leave.
+  void set_leaving(const std::map<ServerId, Leaving>& leaving);
+  const Verdict& verdict_on(ServerId server) const { return leaving_.at(server).verdict; }
 
  private:
-  struct Leaving {
-    Step last_step;
-    bool for_good = false;
-    bool takes_part = false;
-    bool in_inventory = false;  // The inventory under way covers all that it holds.
-    Progress progress = Progress::copying;
+  // For each run, the first step that a leaving server must not store. Repair covers the earlier ones.
+  using Unrepaired = std::map<RunId, Step>;
+  struct LeavingServer {
+    Leaving state;
+    std::optional<Unrepaired> unrepaired;  // Set while an inventory is under way by which it can be judged.
+    Verdict verdict;
   };
 
-  bool has_recent_steps(const Leaving& leaving) const;
+  Unrepaired unrepaired_steps(bool with_recent) const;
+  Verdict judge(ServerId server, const RepairPlan& plan, const std::set<ServerId>& present) const;
   std::map<RunStep, WantedStep> wanted_steps() const;
   void take_inventory();
   void plan(std::map<RunStep, WantedStep> wanted, pb::Answers answers);
@@ -71,7 +80,7 @@ class StorageManager {
   bool stepping_ = true;
   std::shared_ptr<const std::set<RunStep>> unreadable_;
   std::set<RunStep> pins_in_inventory_;  // The clients' pins that the newest inventory covered.
-  std::map<ServerId, Leaving> leaving_;
+  std::map<ServerId, LeavingServer> leaving_;
   Instant next_review_{};
   Instant next_disk_reports_{};
   Instant next_inventory_{};

@@ -178,7 +178,7 @@ TEST_F(RepairPlanTest, ALeavingServerIsNeededEvenForAStepThatIsNotWhole) {
   store(10, 0, {1, 2});
   inventory[1].leaving = true;
   const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 2}}}, inventory);
-  EXPECT_THAT(plan.still_needed, ElementsAre(1));
+  EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
   EXPECT_EQ(plan.unreadable.size(), 1);
   EXPECT_THAT(plan.orders.at(3).orders(0).fetch().sources(), ElementsAre(1, 2));
 }

@@ -1,0 +1,35 @@
+#include "cli/admin/departure.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/common/quorum.h"
+#include "query/json.h"
+
+namespace driftwell {
+
+// The leader answers when others have copies of all that the server stores, which can take longer than a request may
+// last. The order stands meanwhile, and repeating it is harmless.
+void send_away(RemotePool& pool, const pb::Command& order) {
+  const std::string& server = order.has_remove() ? order.remove() : order.drain();
+  const auto is_member = [&] {
+    const pb::ClusterConfig config = pool.config();
+    return find_member(config, server_id(server)) != nullptr;
+  };
+  const bool was_member = is_member();
+  for (;;) {
+    try {
+      if (const std::string loss = pool.command(order); !loss.empty()) spdlog::warn("{}", loss);
+      return;
+    } catch (const InputError&) {
+      if (!was_member || is_member()) throw;
+      return;  // It was removed between two requests.
+    } catch (const Error&) {
+      const Json status = Json::parse(pool.request("GET", "/v1/status").body);
+      if (status.at("leader").is_null()) throw;
+      spdlog::info("waiting until the steps that {} stores are copied or have expired; {} bytes are left to copy",
+                   server, status.at("short_of_copies").at("bytes").get<uint64_t>());
+    }
+  }
+}
+
+}  // namespace driftwell
