@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "env/memory_disk.h"
+#include "store/base_record.h"
+#include "store/indexed_slice.h"
 #include "store/sample_run.h"
 
 namespace driftwell {
@@ -62,6 +64,49 @@ TEST_F(StoreTest, RebuildsSlicesAfterARestart) {
   EXPECT_EQ(reopened.versions(kRun).size(), 6);
   EXPECT_EQ(reopened.slices(run.version()), store.slices(run.version()));
   EXPECT_EQ(reopened.load(run.physics(), 1, run.version()).particles, run.particles(1));
+}
+
+TEST_F(StoreTest, APeersBaseNeverReplacesAHeldSlice) {
+  advance(1);
+  const uint64_t written = disk.bytes_written();
+  for (const Version& version : store.versions(kRun)) {
+    const SliceState held = store.load(run.physics(), 1, version);
+    store.write({{.info = held.info, .payload = share(pack_indexed(held.particles)), .from_peer = true}});
+    store.write({{.info = held.info, .payload = share(base_payload(held)), .from_peer = true}});
+  }
+  EXPECT_EQ(disk.bytes_written(), written);
+}
+
+TEST_F(StoreTest, APeersBaseMustBePackedAndFitItsDescription) {
+  const SliceState slice = store.load(run.physics(), 1, run.version());
+  MemoryDisk other_disk;
+  Store other(other_disk, kSmall);
+  const auto offer = [&](const SliceInfo& info, Bytes payload) {
+    other.write({{.info = info, .payload = share(std::move(payload)), .from_peer = true}});
+  };
+  Particles heavier = slice.particles;
+  heavier.mass[0] *= 2;
+  SliceInfo elsewhere = slice.info;
+  elsewhere.box.high[0] -= 1;
+  EXPECT_THROW(offer(slice.info, pack(heavier)), DataError);
+  EXPECT_THROW(offer(elsewhere, pack(slice.particles)), DataError);
+  EXPECT_THROW(offer(slice.info, pack_indexed(slice.particles)), DataError);
+  EXPECT_FALSE(other.holds(1, run.version()));
+
+  SliceInfo copy = slice.info;
+  copy.copied_in = {7};
+  offer(copy, pack(slice.particles));
+  MemoryDisk after_cut = other_disk.durable();
+  EXPECT_EQ(Store(after_cut, {.read_only = true}).slices(run.version()), std::vector{copy});
+}
+
+TEST_F(StoreTest, APeersCopyReplacesASliceThatIsFoundDamaged) {
+  std::vector<SliceRecord> copies = run.bases();
+  for (SliceRecord& copy : copies) copy.from_peer = true;
+  for (uint64_t seed = 0; load_all(store, run.physics()) == 0; ++seed) disk.corrupt(seed);
+  store.write(copies);
+  EXPECT_EQ(store.slices(run.version()).size(), copies.size());
+  EXPECT_EQ(load_all(store, run.physics()), 0);
 }
 
 TEST_F(StoreTest, WritingAgainCostsNothingAndAMissingParentIsRefused) {

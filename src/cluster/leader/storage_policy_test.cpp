@@ -174,6 +174,29 @@ TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
   EXPECT_EQ(plan.shortfall.steps(), 2);
 }
 
+TEST_F(RepairPlanTest, ACheckpointIsNotCompleteWhileACopyIsUnchecked) {
+  store(10, 0, {1, 2, 3});
+  inventory[2].holdings[0].set_has_base(0, false);
+  const RepairPlan plan =
+      plan_repairs({{{kRun, {10}}, {.copies = 3, .count = 1, .needs_checked_copies = true}}}, inventory);
+  EXPECT_THAT(plan.complete, testing::IsEmpty());
+  EXPECT_TRUE(plan.orders.at(2).orders(0).check());
+}
+
+TEST_F(RepairPlanTest, AHolderThatStatesAnotherDigestIsNoCopyAndGetsNone) {
+  store(10, 0, {1, 2});
+  inventory[2].holdings[0].set_digests_high(0, 1);
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory);
+  EXPECT_THAT(plan.orders, ElementsAre(testing::Key(3)));
+  EXPECT_THAT(plan.orders.at(3).orders(0).fetch().sources(), ElementsAre(1));
+}
+
+TEST_F(RepairPlanTest, ASliceThatAMemberAddsToAWholeStepIsNotCopied) {
+  store(10, 0, {1, 2});
+  store(10, 1, {3});
+  EXPECT_THAT(plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory).orders, testing::IsEmpty());
+}
+
 TEST_F(RepairPlanTest, ALeavingServerIsNeededEvenForAStepThatIsNotWhole) {
   store(10, 0, {1, 2});
   inventory[1].leaving = true;
