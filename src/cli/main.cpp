@@ -24,7 +24,8 @@ int run_program(int argc, char** argv) {
   spdlog::set_pattern("%H:%M:%S %^%l%$ %v");
 
   CLI::App app("Driftwell runs one gravity simulation on many servers.", "driftwell");
-  app.set_version_flag("--version", fmt::format("driftwell {} (physics {})", DRIFTWELL_VERSION, kPhysicsVersion));
+  app.set_version_flag("--version", fmt::format("driftwell {} (physics {}, and back to {})", DRIFTWELL_VERSION,
+                                                kPhysicsVersion, kOldestPhysicsVersion));
   app.require_subcommand(0, 1);
   add_run_command(app);
   add_evolve_command(app);

@@ -82,6 +82,13 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
            [this](const std::string& text) { choices.kernel = parse_kernel(text); });
   add_number("--accuracy", "A", "The median relative force error not to exceed (default 1e-3)", choices.accuracy);
   command
+      .add_option("--physics-version", choices.version,
+                  fmt::format("Compute the same bits as an older program (default: the input's, or the newest, {})",
+                              kPhysicsVersion))
+      ->type_name("V")
+      ->check(whole_number(kOldestPhysicsVersion, kPhysicsVersion))
+      ->group("Physics");
+  command
       .add_option_function<std::vector<std::string>>(
           "--external", [this](const std::vector<std::string>& texts) { choices.external = parse_external(texts); },
           "A fixed potential about the origin, as in nfw:mass=80,scale=16. May be repeated. The kinds are nfw, "

@@ -116,9 +116,7 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const RunO
   if (options.steps && !history.empty() && *options.steps < history.newest().step()) {
     throw InputError("--steps {} is in the past: step {} is committed", *options.steps, history.newest().step());
   }
-  if (run.physics().version() != kPhysicsVersion) {
-    throw InputError("this run has physics {}, and this program has {}", run.physics().version(), kPhysicsVersion);
-  }
+  require_physics_version(run.physics().version());
   run.set_state(pb::Run::RUNNING);
   run.clear_failure();
 }

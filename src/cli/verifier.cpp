@@ -39,9 +39,7 @@ Record read_record(const std::string& path) try {
   Record record{.name = json.at("name")};
   for (const Json& stretch : json.at("stretches")) {
     const auto physics = from_json<pb::Physics>(stretch.at("physics").dump());
-    if (physics.version() != kPhysicsVersion) {
-      throw InputError("the run has physics {}, and this program has {}", physics.version(), kPhysicsVersion);
-    }
+    require_physics_version(physics.version());
     record.stretches.push_back({.first_step = stretch.at("first_step"),
                                 .model = stretch.at("model").is_null() ? "" : stretch.at("model"),
                                 .physics = from_wire(physics),
@@ -74,6 +72,7 @@ PhysicsChoices choices_of(const Physics& physics) {
           .G = physics.G,
           .kernel = physics.kernel,
           .accuracy = physics.accuracy,
+          .version = physics.version,
           .external = physics.external,
           .gas_as_collisionless = true};
 }

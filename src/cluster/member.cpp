@@ -526,7 +526,7 @@ pb::NodeStatus Member::node_status() const {
   pb::NodeStatus status;
   *status.mutable_server() = context_.options.self;
   status.set_incarnation(context_.incarnation);
-  status.set_physics(known_answer());
+  status.mutable_known_answers()->insert(known_answers().begin(), known_answers().end());
   status.set_promised(metadata_.promised().value);
   *status.mutable_history_ends() = metadata_.history_ends();
   *status.mutable_disk() = store_worker_.disk_report();

@@ -54,7 +54,18 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
                   .kernel = choices.kernel.value_or(given.kernel),
                   .accuracy = choices.accuracy.value_or(given.accuracy),
                   .external = choices.external.value_or(given.external),
+                  .version = choices.version.value_or(given.version),
                   .substeps = choices.substeps.value_or(given.substeps)};
+  if (!choices.version && (given.version < kOldestPhysicsVersion || given.version > kPhysicsVersion)) {
+    throw InputError(
+        "the input has physics version {}, which this program lacks: --physics-version {} continues it with other bits",
+        given.version, kPhysicsVersion);
+  }
+  require_physics_version(physics.version);
+  if (!choices.version && physics.version < kPhysicsVersion) {
+    spdlog::info("the input's physics version, {}, is kept; --physics-version {} gives the newest forces",
+                 physics.version, kPhysicsVersion);
+  }
   for (int type = 0; type < kTypes; ++type) {
     double& softening = physics.softening[type];
     if (!std::isfinite(softening) || softening < 0 || (present[type] && softening == 0)) {

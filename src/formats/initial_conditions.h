@@ -23,6 +23,7 @@ struct PhysicsChoices {
   std::optional<double> G;
   std::optional<Kernel> kernel;
   std::optional<double> accuracy;
+  std::optional<uint32_t> version;
   std::optional<ExternalPotentials> external;  // These replace the input's own, and may be empty.
   std::optional<double> unit_length_cm;
   std::optional<double> unit_mass_g;

@@ -60,6 +60,8 @@ std::optional<Provenance> read_provenance(const hdf5::Handle& file) {
   physics.external = ExternalPotentials::decode(hdf5::read_attribute<double>(group, kExternalAttribute));
   const auto substeps = hdf5::read_attribute<uint32_t>(group, "Substeps");  // Older files have none.
   if (substeps.size() == 1) physics.substeps = substeps[0];
+  const auto version = hdf5::read_attribute<uint32_t>(group, "PhysicsVersion");
+  if (version.size() == 1) physics.version = version[0];
   return Provenance{physics, step[0], {.low = digest[1], .high = digest[0]}};
 }
 

@@ -12,8 +12,8 @@ namespace {
 constexpr ServerId kOnlyServer = 1;
 
 // Two softenings, a dense core, a wide halo and an outlier, so that every kernel takes part.
-uint64_t fingerprint(Kernel kernel, double accuracy, uint64_t count) {
-  const Physics physics{.softening = {0, 0x1p14, 0x1p15}, .kernel = kernel, .accuracy = accuracy};
+uint64_t fingerprint(uint32_t version, Kernel kernel, double accuracy, uint64_t count) {
+  const Physics physics{.softening = {0, 0x1p14, 0x1p15}, .kernel = kernel, .accuracy = accuracy, .version = version};
   std::mt19937_64 random(count);
   Particles particles;
   for (uint64_t id = 0; id < count; ++id) {
@@ -51,10 +51,16 @@ void finish_alone(ForcePass& pass, uint64_t count) {
   while (!pass.finished()) pass.advance();
 }
 
-uint64_t known_answer() {
-  static const uint64_t answer =
-      kPhysicsVersion ^ fingerprint(Kernel::spline, 1e-3, 4200) ^ fingerprint(Kernel::plummer, 1e-4, 300);
-  return answer;
+const std::map<uint32_t, uint64_t>& known_answers() {
+  static const std::map<uint32_t, uint64_t> answers = [] {
+    std::map<uint32_t, uint64_t> found;
+    for (uint32_t version = kOldestPhysicsVersion; version <= kPhysicsVersion; ++version) {
+      found[version] =
+          version ^ fingerprint(version, Kernel::spline, 1e-3, 4200) ^ fingerprint(version, Kernel::plummer, 1e-4, 300);
+    }
+    return found;
+  }();
+  return answers;
 }
 
 struct Gravity::Memory {

@@ -7,6 +7,7 @@
 // walks the tree, and fetches deeper cells from the servers near it.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -34,8 +35,9 @@ ForceUnits force_units(const Physics& physics);
 // The whole calculation in one process. The result is in the order of `particles`.
 std::vector<Force> compute_forces(const Physics& physics, const Particles& particles);
 
-// A fingerprint of a small fixed force calculation. Servers that differ in it must not work together.
-uint64_t known_answer();
+// For each physics version that this program has, a fingerprint of a small fixed force calculation. Servers that differ
+// in one must not work together.
+const std::map<uint32_t, uint64_t>& known_answers();
 
 // Who owns each range of the curve. A server may own any set of ranges, and a range may be empty.
 struct Decomposition {

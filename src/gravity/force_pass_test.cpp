@@ -102,8 +102,16 @@ TEST(ForcePass, GivesTheSameBitsOnEveryInstructionSet) {
   EXPECT_THROW(limit_simd("mmx"), InputError);
 }
 
-// If this fails, a step gives other bits than it did. Then raise kPhysicsVersion, or find the compiler's mistake.
-TEST(ForcePass, GivesTheKnownAnswer) { EXPECT_EQ(known_answer(), 0x819177e0452edda9U); }
+// If this fails, a step gives other bits than it did. Then make the change a new physics version, or find the
+// compiler's mistake. Never edit an answer.
+TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
+  EXPECT_EQ(known_answers(), (std::map<uint32_t, uint64_t>{{4, 0x819177e0452edda9U}, {5, 0x60ceedf4c9578119U}}));
+}
+
+TEST(ForcePass, RefusesAVersionThatItLacks) {
+  for (const uint32_t version : {kOldestPhysicsVersion - 1, kPhysicsVersion + 1})
+    EXPECT_THROW(Gravity(Physics{.softening = {1}, .version = version}), InputError);
+}
 
 // Stands in for the force law. Each particle collects a token from every source that it meets, directly or through the
 // cells above it, and must end with exactly one of each.
@@ -205,6 +213,17 @@ TEST(ForcePass, AnExpensiveRegionChangesCostsAndNoForce) {
     middles.insert(expensive.servers()[0].pass->profile(0, 2)[1].from);
   }
   EXPECT_EQ(middles.size(), 3U);
+}
+
+TEST(Audit, UsesThePhysicsVersionOfTheRun) {
+  const Particles particles = menagerie(5000, 5);
+  Physics old = menagerie_physics();
+  old.version = kOldestPhysicsVersion;
+  SimulatedPass simulated_pass(old, particles, random_decomposition(particles, 3, 3, 5));
+  simulated_pass.run(shuffled(5));
+  const Bytes sample = simulated_pass.servers().front().pass->audit_sample(1, 1);
+  EXPECT_TRUE(audit(old, sample));
+  EXPECT_FALSE(audit(menagerie_physics(), sample));
 }
 
 TEST(Audit, PassesHonestWorkAndCatchesFlippedBits) {

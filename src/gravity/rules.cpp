@@ -7,11 +7,43 @@
 namespace driftwell::fmm {
 namespace {
 
-// Fitted so that the reference accuracy holds with a margin on many kinds of input: see journal/force-accuracy.md.
 constexpr double kReferenceAccuracy = 1e-3;
-constexpr double kReferenceTolerance = 9.3e-4;
-constexpr double kReferenceAngle = 0.9;
-constexpr double kReferenceUpperAngle = 0.75;
+
+// Criteria at the reference accuracy.
+struct ReferenceCriteria {
+  double tolerance;
+  double angle;
+  float graininess;
+  float octupole_share;
+
+  Criteria scaled(double accuracy_ratio, double crowding, double angle_factor) const {
+    return {static_cast<float>(tolerance * accuracy_ratio * crowding), static_cast<float>(angle * angle_factor),
+            graininess, octupole_share};
+  }
+};
+
+struct VersionConstants {
+  ReferenceCriteria upper;
+  ReferenceCriteria lower;
+  float opening_ratio_for_leaves;
+  double min_share_for_small_runs;
+};
+
+// One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
+constexpr VersionConstants kVersions[] = {
+    // Version 4: see journal/force-accuracy.md. It misses the reference accuracy by a few percent in a cold collapse.
+    {.upper = {.tolerance = 9.3e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F},
+     .lower = {.tolerance = 9.3e-4, .angle = 0.9, .graininess = 10, .octupole_share = 0.62F},
+     .opening_ratio_for_leaves = 1.5F,
+     .min_share_for_small_runs = 0.3},
+    // Version 5: see journal/physics-versions.md.
+    {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F},
+     .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F},
+     .opening_ratio_for_leaves = 1.2F,
+     .min_share_for_small_runs = 0.15},
+};
+static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
+
 constexpr double kClassesForFree = 2.2;
 
 // The fast pair force is off by up to 1e-4, and by 5e-4 inside the spline.
@@ -21,7 +53,6 @@ constexpr double kFinestAccuracy = 1e-6;  // Floats give no more.
 // In a small run time hardly matters, and a few particles make up a whole percentile, so it gets a wider margin.
 // With very few, single orbits matter.
 constexpr double kSmallRun = 200'000;
-constexpr double kMinShareForSmallRuns = 0.3;
 constexpr uint64_t kFewBodies = 256;
 
 }  // namespace
@@ -46,9 +77,12 @@ Rules::Rules(const Physics& physics)
   // The errors of all interactions add up. A finer tolerance makes more of them, and so do interleaved classes.
   const double crowding = std::min(1.0, std::sqrt(ratio * std::sqrt(fourth_root))) *
                           std::min(1.0, kClassesForFree / static_cast<double>(lengths.size()));
-  tolerance = static_cast<float>(kReferenceTolerance * ratio * crowding);
-  angle = static_cast<float>(kReferenceAngle * std::min(1.0, std::sqrt(fourth_root)));
-  upper_angle = static_cast<float>(kReferenceUpperAngle * std::min(1.0, fourth_root));
+  require_physics_version(physics.version);
+  const VersionConstants& constants = kVersions[physics.version - kOldestPhysicsVersion];
+  upper = constants.upper.scaled(ratio, crowding, std::min(1.0, fourth_root));
+  lower = constants.lower.scaled(ratio, crowding, std::min(1.0, std::sqrt(fourth_root)));
+  opening_ratio_for_leaves = constants.opening_ratio_for_leaves;
+  min_share_for_small_runs = constants.min_share_for_small_runs;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;
@@ -58,7 +92,9 @@ Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   Rules rules = *this;
   rules.precise |= count <= kFewBodies;
   const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
-  rules.tolerance *= static_cast<float>(std::clamp(smallness, kMinShareForSmallRuns, 1.0));
+  const auto share = static_cast<float>(std::clamp(smallness, min_share_for_small_runs, 1.0));
+  rules.upper.tolerance *= share;
+  rules.lower.tolerance *= share;
   rules.compact = root.radius < 0x1p49F * kGridStep;
   if (mixed && !plummer) rules.wide_kernel_mass = kShareInWideKernel * root.mass;
   return rules;

@@ -14,32 +14,42 @@ constexpr double kSplineReach = 2.8;  // The spline is Newtonian from this many 
 
 constexpr int kPacketLevels = 4;  // Of the tree, from a target to its lanes.
 
+// All physics versions share the constants of this file. One that a new version changes moves into the table of
+// rules.cpp, where the older versions keep their value.
+
 // A source is opened when the target's radius is below this many of its own, and else left to the target's children.
-// The larger figure is for targets that are leaves, whose particles are more expensive to visit than a source's
-// children.
 constexpr float kOpeningRatio = 1;
-constexpr float kOpeningRatioForLeaves = 1.5F;
 
 // A lane's tolerance comes from a rough sum of the pulls on it. Its outermost particles feel less than its centre, so
 // this many of its squared radii are added to each squared distance.
 constexpr float kLaneBlur = 3;
 constexpr float kSplineAsPlummer = 0.2F;  // The squared length that gives the same force near 0.
 constexpr float kShareOfPulls = 0.022F;   // Where pulls cancel, this share of their sum still counts.
-// Where a lane's own field rivals the whole, its many neighbours all err by the full tolerance, which must shrink.
-constexpr float kGraininess = 10;
 
 // The spline bends more sharply at its edge than Newton's law does anywhere. That tells where one kernel holds much of
 // all the mass, and where other classes make a lane wide for its particles: its tolerance then shrinks.
 constexpr float kShareInWideKernel = 0.2F;
 constexpr float kToleranceInWideKernel = 0.4F;
 
-// The first term that a source's moments leave out is the octupole. It gets this share of the tolerance.
+// The first term that a source's moments leave out is the octupole. It gets this share of the tolerance when the source
+// acts on particles (M2P).
 constexpr float kOctupoleShare = 0.62F;
 
 // Float offsets within a cell of radius r are good to 2^-24 r, which is too coarse for distances below this times r.
 constexpr float kBlur = 0x1p-11F;
 
+// When the lanes of a packet accept a source.
+struct Criteria {
+  float tolerance;  // The error allowed to one interaction, as a share of the target's acceleration.
+  float angle;      // The most that the radii of an accepted pair may sum to, over their distance.
+  // Where a lane's own field rivals the whole, its many neighbours all err by the full tolerance, which must shrink. It
+  // is divided by 1 + graininess * own field / whole field.
+  float graininess;
+  float octupole_share;  // Of the tolerance, for the source's missing octupole.
+};
+
 struct Rules {
+  // Throws InputError for a physics version that this program lacks.
   explicit Rules(const Physics& physics);
 
   bool plummer;
@@ -54,11 +64,16 @@ struct Rules {
   std::array<float, 8> kernel_size{};  // For each class: the spline's reach, or Plummer's length.
   double inverse_mass_scale;
 
-  float tolerance;    // The error allowed to one interaction, as a share of the target's acceleration.
-  float angle;        // The most that the radii of an accepted pair may sum to, over their distance.
-  float upper_angle;  // The same for targets above the buckets, whose acceleration is known only roughly.
-  float core;         // In kernel sizes: nearer than this, the softened field is no rougher than here.
-  float clearance;    // In kernel sizes: from here on, the difference between two softenings does not matter.
+  Criteria upper;  // For targets above the buckets, whose acceleration is known only roughly.
+  Criteria lower;  // For the buckets and all that is inside them.
+  // Replaces kOpeningRatio for targets that are leaves, whose particles are more expensive to visit than a source's
+  // children.
+  float opening_ratio_for_leaves;
+  double min_share_for_small_runs;  // Of the tolerance.
+  float core;                       // In kernel sizes: nearer than this, the softened field is no rougher than here.
+  float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
+
+  const Criteria& criteria_for(const Cell& target) const { return target.is_upper ? upper : lower; }
 
   // For the walk of a tree with this many particles.
   Rules for_tree(const Cell& root, uint64_t count) const;

@@ -112,6 +112,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
       {"softening", run.physics().softening()},
       {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},
       {"accuracy", run.physics().accuracy()},
+      {"physics_version", run.physics().version()},
       {"external", from_wire(run.physics()).external.texts()},
       {"copies", copies_of(run)},
       {"keep_every", run.keep_every()},

@@ -9,8 +9,13 @@
 
 namespace driftwell {
 
-// Rises whenever a step would give other bits.
-constexpr uint32_t kPhysicsVersion = 4;
+// The physics version rises whenever a step would give other bits. New runs get the newest. A run keeps its version,
+// and this program computes each one from the oldest to the newest with the bits that it always had.
+constexpr uint32_t kOldestPhysicsVersion = 4;
+constexpr uint32_t kPhysicsVersion = 5;
+
+// Throws InputError if this program cannot compute that version.
+void require_physics_version(uint32_t version);
 
 using Vector = std::array<double, 3>;
 

@@ -25,6 +25,17 @@ def test_a_collapse_at_its_densest(rng, evolve):
     assert_accurate(evolve(workload, 96, "--forces"), workload)
 
 
+def test_the_hardest_steps_of_a_collapse_have_a_margin_of_a_tenth(evolve):
+    # The sphere is clumpiest just before it bounces, at step 45. A smaller run would get a finer tolerance.
+    state = "collapse:n=2e5,seed=3"
+    for steps in 42, 2:
+        result = evolve(state, steps, "--forces")
+        state = result.path
+        truth = evolve(state, 0, "--forces", "--accuracy", 3e-5).snapshot().acceleration
+        errors = np.linalg.norm(result.snapshot().acceleration - truth, axis=1) / np.linalg.norm(truth, axis=1)
+        assert np.all(np.percentile(errors, direct.PERCENTILES) <= 0.9 * np.array(direct.REFERENCE))
+
+
 @pytest.mark.parametrize("name", workloads.AWKWARD)
 def test_awkward_input(name, rng, evolve):
     workload = workloads.AWKWARD[name](rng, 20_000)

@@ -16,7 +16,7 @@ IC = "plummer:n=24,seed=5"
 
 
 def test_the_kept_steps_of_version_0_1_stay_and_are_repaired(start_pool, reference, tmp_path):
-    digests = reference(IC, 31)
+    digests = reference(IC, 31, "--physics-version", 4)
     folder = tmp_path / "run"
     shutil.unpack_archive(Path(__file__).with_name("written_by_0.1.tar.gz"), folder)
     driftwell("found", "--pool", tmp_path / "keys", "--seed", "unused=127.0.0.1")  # The archive holds no secrets.

@@ -4,7 +4,7 @@
 
 #include "cluster/leader/etcd_committer.h"
 #include "cluster/leader/holdings.h"
-#include "gravity/force_pass.h"
+#include "cluster/leader/physics_support.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -25,10 +25,8 @@ bool names_a_leader(const pb::Answers& answers) {
 
 std::string refusal(const Context& context, const pb::ClusterConfig& config, const pb::NodeStatus& node_status) {
   const pb::Server& server = node_status.server();
-  if (node_status.physics() != known_answer()) {
-    return fmt::format("its physics gives other bits than the pool's (it runs {}, and the leader {})",
-                       server.software(), context.options.self.software());
-  }
+  if (const std::string why = physics_mismatch(config, node_status); !why.empty())
+    return fmt::format("{} (it runs {}, and the leader {})", why, server.software(), context.options.self.software());
   const pb::MemberEntry* member = find_member(config, id_of(server));
   if (member && (member->server().name() != server.name() || member->server().lab() != server.lab())) {
     return fmt::format("its name is taken by {} of lab {}", member->server().name(), member->server().lab());

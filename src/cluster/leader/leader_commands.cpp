@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/leader/leader.h"
+#include "cluster/leader/physics_support.h"
 #include "cluster/leader/replay_list.h"
 #include "cluster/leader/run_list.h"
 #include "store/wire.h"
@@ -135,8 +136,10 @@ pb::Reply Leader::amend(const pb::Command& command) {
       if (!find_run(config(), command.expect_run())) expect_upload(retention, inputs, command.expect_run());
       replicator.set_retention(std::move(retention));
       return accept();
-    case pb::Command::kSubmit:
-      return submit_run(replicator.amend(), inputs, command);
+    case pb::Command::kSubmit: {
+      const std::string lack = lack_of_version(leader_epoch_->participants, command.submit().run().physics().version());
+      return lack.empty() ? submit_run(replicator.amend(), inputs, command) : refuse(lack);
+    }
     case pb::Command::kDeleteRun:
       if (command.run() == 0) return refuse("name the run to delete");
       return delete_run(replicator.amend(), inputs.histories, command.run());

@@ -70,7 +70,7 @@ std::string describe_deletion(const pb::ClusterConfig& config, const Histories& 
 // Why the run is senseless, or nothing.
 std::string flaw_of(const pb::Run& run) {
   try {
-    if (from_wire(run.physics()).version != kPhysicsVersion) return "the run is for another version of the physics";
+    require_physics_version(from_wire(run.physics()).version);
     if (!run.model().empty()) Model::parse(run.model());
   } catch (const Error& error) {
     return error.what();

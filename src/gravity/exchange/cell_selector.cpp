@@ -41,7 +41,8 @@ class ToleranceGuess {
   float value() const {
     const double field = std::sqrt(sum_[0] * sum_[0] + sum_[1] * sum_[1] + sum_[2] * sum_[2]) + kShareOfPulls * pulls_;
     const double own = target_.mass / (target_.radius * target_.radius + softening_);
-    return field > 0 ? rules_.tolerance * static_cast<float>(field * field / (field + kGraininess * own)) : 0;
+    const Criteria& criteria = rules_.criteria_for(target_);
+    return field > 0 ? criteria.tolerance * static_cast<float>(field * field / (field + criteria.graininess * own)) : 0;
   }
 
  private:
@@ -154,8 +155,8 @@ CellSelector::CellSelector(const Rules& rules, std::span<const Target> targets)
     block.error_factor[lane] = rough_two_fifths_power(kOctupoleShare * target.tolerance);
     block.largest_lane[lane] =
         target.kind == Target::Kind::lane ? -1 : (is_bucket ? kLaneShareOfBucket : 1) * target.radius;
-    block.opening_ratio[lane] = is_bucket ? kOpeningRatioForLeaves : kOpeningRatio;
-    block.angle[lane] = is_bucket ? rules.angle : rules.upper_angle;
+    block.opening_ratio[lane] = is_bucket ? rules.opening_ratio_for_leaves : kOpeningRatio;
+    block.angle[lane] = is_bucket ? rules.lower.angle : rules.upper.angle;
   }
 }
 
@@ -174,7 +175,7 @@ inline uint32_t CellSelector::lanes_that_open(const Block& block, const Cell& ce
   const float size = std::max(cell.radius, rules_.core * rules_.kernel_size[cell.finest]), unit = 1 / size;
   const float core = rules_.core * rules_.kernel_size[cell.finest] * unit;
   const float radius = cell.radius * unit, spread = cell.spread * unit, weight = cell.mass * unit * unit;
-  const float error_size = cell.error_size * unit * unit, upper_angle = rules_.upper_angle;
+  const float error_size = cell.error_size * unit * unit, upper_angle = rules_.upper.angle;
   const float unmixed_from =
       cell.finest == cell.widest ? -INFINITY : rules_.clearance * rules_.kernel_size[cell.widest] * unit + radius;
   const float inner_radius = cell.is_leaf ? 0 : radius;  // Only particles open a leaf.

@@ -15,6 +15,7 @@ class Packet {
  public:
   Packet(const Walk& walk, const Cell& target)
       : rules_(walk.rules),
+        criteria_(walk.rules.criteria_for(target)),
         target_(target),
         scale_(std::max(target.radius, kMinScale)),
         lane_limit_(target.count > kLanes * kLanes ? kLanes * kLanes : kLanes) {
@@ -48,15 +49,15 @@ class Packet {
       store(tolerance_for(lane, {terms[1], terms[2], terms[3]}, sources, count), &tolerance_[lane]);
     }
     for (int lane = 0; lane < kLanes; ++lane)
-      error_factor_[lane] = 1 / rough_two_fifths_power(kOctupoleShare * tolerance_[lane]);
+      error_factor_[lane] = 1 / rough_two_fifths_power(criteria_.octupole_share * tolerance_[lane]);
   }
 
   // Fills in the masks of these sources. With D the distance, or the core's size if that is more, a lane accepts if
   //   r_t + r_s < angle D   and   m (r_t + spread_s)^4 <= tolerance D^6.
   template <bool kMixed>
   HWY_NOINLINE void judge(const Sources sources, int begin, int end) const {
-    const float inverse_scale = 1 / scale_, angle = target_.is_upper ? rules_.upper_angle : rules_.angle;
-    const float ratio = target_.is_upper || lane_limit_ > kLanes ? kOpeningRatio : kOpeningRatioForLeaves;
+    const float inverse_scale = 1 / scale_, angle = criteria_.angle;
+    const float ratio = target_.is_upper || lane_limit_ > kLanes ? kOpeningRatio : rules_.opening_ratio_for_leaves;
     const Floats unit = all(inverse_scale), core = all(rules_.core * rules_.core), angle_squared = all(angle * angle);
     const Floats newtonian = all(rules_.plummer ? INFINITY : 1);
     for (int lane = 0; lane < count_; lane += kWidth) {
@@ -172,7 +173,7 @@ class Packet {
     }
     const Floats field = fma(pulls, -kShareOfPulls, length_of(acceleration)) + all(0x1p-126F);
     const Floats own_field = (load(&mass_[lane]) - heaviest) / fma(radius, radius, softening);
-    const Floats tolerance = field * (field / fma(own_field, kGraininess, field)) * all(rules_.tolerance);
+    const Floats tolerance = field * (field / fma(own_field, criteria_.graininess, field)) * all(criteria_.tolerance);
     const Mask kernel_is_wide = field * size * size > all(rules_.wide_kernel_mass);
     return hn::IfThenElse(kernel_is_wide, tolerance * all(kToleranceInWideKernel), tolerance);
   }
@@ -202,6 +203,7 @@ class Packet {
   }
 
   const Rules& rules_;
+  const Criteria& criteria_;
   const Cell& target_;
   float scale_;
   int lane_limit_;
