@@ -95,7 +95,6 @@ void Operator::meddle() {
     case 5:
       return interrupt_run();
     case 6:
-      referee_.note_drain();
       command.set_drain(host.name());
       return ask(command);
     case 7:
@@ -348,7 +347,7 @@ void Operator::retire_removed() {
     host->removed = true;
     // This may be called from within that very server.
     world_.timeline.after({}, [host] { host->wanted ? void() : host->crash(); });
-    referee_.note_removed(*host);
+    referee_.inspect_all_steps();
   }
 }
 

@@ -32,10 +32,7 @@ bool has_majority(const pb::ClusterConfig& config, const HostSet& servers) {
 }  // namespace
 
 Referee::Referee(World& world, const Options& options)
-    : world_(world),
-      inspect_disks_(!options.calm),
-      storage_(world, runs_),
-      servers_may_be_absent_(world.scenario.weather.lost + world.scenario.weather.late > 0) {
+    : world_(world), inspect_disks_(!options.calm), storage_(world, runs_) {
   runs_.add(world.scenario.job);
   world_.on_start = [this](Host& host) {
     Seen& seen = seen_[host.id] = {};
@@ -222,10 +219,8 @@ void Referee::check_first_showing(RunRecord& run, const PoolView& view) {
   if (copies >= 2) forget_repaired();
 }
 
-void Referee::note_removed(const Host& host) {
+void Referee::inspect_all_steps() {
   if (!judging_ || !promises_apply_) return;
-  if (servers_may_be_absent_)
-    storage_.note_removal_in_absence(std::ranges::find(leaving_, &host, &Removal::host)->asked);
   Autopsy autopsy(world_);
   storage_.inspect(autopsy, StorageReferee::Depth::all);
 }
@@ -267,8 +262,7 @@ std::set<std::string> Referee::machines_of(const HostSet& servers) const {
 }
 
 bool Referee::may_damage(const HostSet& servers, bool in_secret) {
-  if (shown() == 0 || std::ranges::any_of(leaving_, [&](const Removal& each) { return is_member(*each.host); }))
-    return false;
+  if (shown() == 0 || std::ranges::any_of(leaving_, [&](const Host* host) { return is_member(*host); })) return false;
   HostSet all = damaged();
   all.insert(servers.begin(), servers.end());
 

@@ -36,15 +36,11 @@ class Referee {
   bool is_judging() const { return judging_; }
 
   // Something was done to the pool, so the next steps deserve a close look.
-  void note_fault() {
-    close_looks_ = 2;
-    servers_may_be_absent_ = true;
-  }
-  void note_drain() { servers_may_be_absent_ = true; }
+  void note_fault() { close_looks_ = 2; }
   // Its disk may leave with it at any moment.
-  void note_removal(const Host& host) { leaving_.push_back({&host, world_.timeline.now()}); }
-  // Its disk has been given up, so every step that is owed is checked without it.
-  void note_removed(const Host& host);
+  void note_removal(const Host& host) { leaving_.push_back(&host); }
+  // Checks every step that is owed. Call it when a removed server's disk has been given up.
+  void inspect_all_steps();
   // What repair and the alerts still lack, in words, or nothing.
   std::string unrepaired();
 
@@ -57,10 +53,6 @@ class Referee {
     bool caught_up = false;
     RunId active = 0;
     std::vector<std::pair<Instant, uint64_t>> advances;  // When this process first showed each end of the active run.
-  };
-  struct Removal {
-    const Host* host;
-    Instant asked;
   };
   struct Damage {
     uint64_t shown;
@@ -90,8 +82,7 @@ class Referee {
   std::vector<Instant> first_shown_;  // Of each step of any run.
   std::map<ServerId, Seen> seen_;
   std::map<ServerId, Damage> damaged_;
-  std::vector<Removal> leaving_;
-  bool servers_may_be_absent_;
+  std::vector<const Host*> leaving_;
   uint64_t last_epoch_ = 0;
   int close_looks_ = 0;
   bool ever_damaged_ = false;

@@ -51,8 +51,8 @@ void Replayer::check_stored(const Wish& wish, const pb::Run& replay) {
                         went_backward ? "(sim) a step is replayed backward" : "(sim) a step is replayed forward");
   const Physics physics = from_wire(replay.physics());
   const size_t copies = Autopsy(world_).copies(physics, replay.id(), wish.step, wish.run->expected(wish.step).tally);
-  require(copies >= 2 || wish.run->intact_from > 0 || referee_.storage().may_be_short(wish.run->id()),
-          "replayed step {} of {} has {} copies", wish.step, wish.run->name(), copies);
+  require(copies >= 2 || wish.run->intact_from > 0, "replayed step {} of {} has {} copies", wish.step, wish.run->name(),
+          copies);
 }
 
 std::string Replayer::outstanding() {

@@ -30,12 +30,7 @@ bool StorageReferee::has_alert(RunId run, std::string_view words) const {
 }
 
 void StorageReferee::note_pin(const std::string& owner, RunId run, uint64_t step, Instant until) {
-  pins_[owner] = {run, step, until, world_.timeline.now(), step < short_end_[run]};
-}
-
-void StorageReferee::note_removal_in_absence(Instant asked) {
-  for (const RunRecord& run : runs_) short_end_[run.id()] = run.end() + kStepsInFlight;
-  for (auto& [owner, pin] : pins_) pin.may_be_short |= pin.since >= asked;
+  pins_[owner] = {run, step, until};
 }
 
 void StorageReferee::sample_promise(const Host& host, const PoolView& view) {
@@ -111,8 +106,8 @@ void StorageReferee::check_kept_list(const RunRecord& run) {
 
 std::vector<StorageReferee::Owed> StorageReferee::lasting_steps() {
   std::vector<Owed> owed;
-  const auto add = [&](RunRecord& run, uint64_t step, size_t copies, const char* why, bool may_be_short = false) {
-    if (step < run.end() && runs_.is_wanted(run, step)) owed.push_back({&run, step, copies, why, may_be_short});
+  const auto add = [&](RunRecord& run, uint64_t step, size_t copies, const char* why) {
+    if (step < run.end() && runs_.is_wanted(run, step)) owed.push_back({&run, step, copies, why});
   };
   for (RunRecord& run : runs_) {
     if (!run.has_started()) continue;
@@ -125,7 +120,7 @@ std::vector<StorageReferee::Owed> StorageReferee::lasting_steps() {
   }
   for (const auto& [owner, pin] : pins_) {
     RunRecord& run = *runs_.find(pin.run);
-    if (world_.timeline.now() < pin.until) add(run, pin.step, copies_asked_for(run), "pinned", pin.may_be_short);
+    if (world_.timeline.now() < pin.until) add(run, pin.step, copies_asked_for(run), "pinned");
   }
   return owed;
 }
@@ -135,7 +130,7 @@ std::vector<StorageReferee::Owed> StorageReferee::recent_steps() {
   const Instant now = world_.timeline.now();
   std::vector<Owed> owed;
   const auto add = [&](RunRecord& run, uint64_t step, const char* why) {
-    if (step < std::max(run.intact_from, short_end_[run.id()])) return;
+    if (step < run.intact_from) return;
     if (step < run.end() && runs_.is_wanted(run, step)) owed.push_back({&run, step, 1, why});
   };
   const Instant since = now - std::chrono::duration_cast<Duration>(world_.scenario.timing.retention / kFastestClock);
@@ -165,7 +160,7 @@ bool StorageReferee::is_excused(const Owed& owed) {
   const auto lacked_it = [&](Damage& damage) {
     return owed.step < damage.harmed_end[owed.run->id()] && damage.rest->copies(*owed.run, owed.step) == 0;
   };
-  return owed.may_be_short || std::ranges::any_of(damages_, lacked_it);
+  return std::ranges::any_of(damages_, lacked_it);
 }
 
 void StorageReferee::inspect(Autopsy& disks, Depth depth) {
@@ -180,7 +175,7 @@ void StorageReferee::inspect(Autopsy& disks, Depth depth) {
     if (depth == Depth::sample && owed.why != std::string_view("pinned") && ++others > kSampledSteps) continue;
     const size_t copies = disks.copies(*owed.run, owed.step);
     require(copies > 0 || is_excused(owed), "{} step {} of {} is gone", owed.why, owed.step, owed.run->name());
-    require(copies >= 2 || owed.may_be_short || owed.step < owed.run->intact_from,
+    require(copies >= 2 || owed.step < owed.run->intact_from,
             "{} step {} of {} is down to one copy, with no damage to blame", owed.why, owed.step, owed.run->name());
   }
 }

@@ -40,10 +40,6 @@ class StorageReferee {
   void note_full_disks() { disks_were_full_ = true; }
   bool disks_were_full() const { return disks_were_full_; }
   void note_pin(const std::string& owner, RunId run, uint64_t step, Instant until);
-  // Nobody copies the recent steps of a server that is removed while it is absent, so they may be short of copies, and
-  // so may a step that is pinned after the removal was asked for.
-  void note_removal_in_absence(Instant asked);
-  bool may_be_short(RunId run) const { return short_end_.contains(run) && short_end_.at(run) > 0; }
   void note_unpin(const std::string& owner) { pins_.erase(owner); }
 
   // The run's k-th steps, as the newest configuration lists them to clients.
@@ -54,15 +50,12 @@ class StorageReferee {
     RunId run;
     uint64_t step;
     Instant until;
-    Instant since{};
-    bool may_be_short = false;
   };
   struct Owed {
     RunRecord* run;
     uint64_t step;
     size_t copies;  // That repair must restore.
     const char* why;
-    bool may_be_short = false;
   };
 
   struct Damage {
@@ -84,7 +77,6 @@ class StorageReferee {
   std::vector<Promise> promises_;
   std::map<RunId, std::vector<uint64_t>> last_listed_;  // The kept steps of each run, before it was replaced.
   std::vector<Damage> damages_;
-  std::map<RunId, uint64_t> short_end_;  // Earlier recent steps may have lost copies with an absent server.
   bool disks_were_full_ = false;
 };
 
