@@ -5,6 +5,8 @@
 namespace driftwell::sim {
 namespace {
 
+constexpr Duration kSlowBackgroundDelay = 1500ms;
+
 uint64_t link(ServerId from, ServerId to) { return uint64_t{from} << 32 | to; }
 
 }  // namespace
@@ -33,7 +35,8 @@ void Fabric::Port::send(ServerId to, Lane lane, Packet packet) {
   if (!known_.contains(to)) return timeline.count("network", "(sim) packet for an unknown address");
   const bool passes = fabric_.passes(self_, to);
   const bool arrives = passes && fabric_.sites_.at(to).port;
-  const Instant departure = fabric_.contacts ? fabric_.contacts->send(self_, to, arrives) : timeline.now();
+  Instant departure = fabric_.contacts ? fabric_.contacts->send(self_, to, arrives) : timeline.now();
+  if (lane == Lane::background && departure < fabric_.background_is_slow_until) departure += kSlowBackgroundDelay;
   if (!passes || timeline.chance.happens(weather.lost)) return;
 
   const auto deliver_after = [&](Duration delay) {

@@ -70,6 +70,8 @@ class Fabric {
   void arrive(ServerId from, ServerId to, Lane lane, Packet packet);
 
   Weather weather;
+  // Until then, other traffic leaves so little of every link that a packet on the background lane takes seconds.
+  Instant background_is_slow_until{};
   std::optional<Contacts> contacts;  // Without it, first contact is as quick as any.
   // Sees each packet as it arrives, and may change it. May be unset.
   std::function<void(ServerId from, ServerId to, Lane, Packet&)> tap;

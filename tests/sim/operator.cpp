@@ -329,6 +329,10 @@ void Operator::remove(Host& host) {
                         removed_.empty() ? "(operator) removes a server" : "(operator) removes another server");
   removed_.push_back(&host);
   referee_.note_removal(host);
+  if (world_.scenario.slow_repair) {
+    world_.timeline.count("operator", "(fault) slow links during a removal");
+    world_.fabric.background_is_slow_until = world_.timeline.now() + world_.scenario.timing.retention + 20s;
+  }
   ask_removal(host);
 }
 

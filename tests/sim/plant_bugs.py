@@ -62,6 +62,10 @@ BUGS = {
                             "machines = std::min<size_t>(2,"),
                            ("cluster/leader/repair_plan.cpp", "labs = std::min<size_t>(wanted.copies,", "labs = std::min<size_t>(2,")],
     "removal-does-not-wait": [("cluster/leader/repair_plan.cpp", "plan_.still_needed.emplace(holder, step);", "continue;")],
+    "copies-fetched-again": [
+        ("cluster/server/slice_copies.cpp", "fetches_.contains(name) || context_.store.holds(name.second, name.first)",
+         "fetches_.contains(name)"),
+    ],
     "needed-copy-dropped": [
         ("cluster/leader/repair_plan.cpp", "rest.machines.size() >= wanted.copies &&", "!rest.machines.empty() &&"),
         ("cluster/leader/repair_plan.cpp", "rest.labs.size() >= labs", "true"),

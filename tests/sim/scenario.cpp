@@ -80,6 +80,7 @@ void Scenario::choose_hardships(Chance& chance) {
   // As `driftwell run` does it. A later run is uploaded to a live pool instead.
   if (job.uploaded()) founding = Founding::with_run;
   routed = job.run.id() % 3 == 0;
+  slow_repair = job.run.id() % 13 < 6;
   if (job.run.id() % 7 < 2) reach_margin = 0;
   for (int left = chance.among({0, 0, 0, 1, 1, 3}); left > 0; --left) {
     later_jobs.push_back(choose_job(chance, {}));

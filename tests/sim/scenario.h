@@ -63,9 +63,10 @@ struct Scenario {
   size_t pioneers = 0;
   Duration submit_after{};
 
-  Duration storm{};       // How long faults keep coming,
-  Duration lull{};        // and the longest wait between two.
-  bool reckless = false;  // Disks are damaged beyond what the promises cover.
+  Duration storm{};          // How long faults keep coming,
+  Duration lull{};           // and the longest wait between two.
+  bool slow_repair = false;  // After each order to remove a server, copies crawl until its recent steps have expired.
+  bool reckless = false;     // Disks are damaged beyond what the promises cover.
 
  private:
   void choose_servers(Chance& chance, const Options& options);

@@ -1,5 +1,6 @@
 #include "tests/sim/simulation.h"
 
+#include "tests/sim/copy_referee.h"
 #include "tests/sim/drill.h"
 #include "tests/sim/faults.h"
 #include "tests/sim/operator.h"
@@ -58,6 +59,7 @@ class Simulation {
       timeline().run(10s);
       return;
     }
+    copy_referee_.begin();
     const RunRecord* run = require_progress_of_each_run();
     if (!run) return;
     // A server may have shown enough steps, and have been left out just before a note was confirmed. Its view is then
@@ -68,6 +70,7 @@ class Simulation {
     if (researchers_) researchers_->require_answers(members());
     if (replayer_) await("replay the steps that were asked for", 1s, [&] { return replayer_->outstanding(); });
     require_repair(*run);
+    copy_referee_.end();
     if (timeline().chance.happens(0.1)) suffer_full_disks(*run);
     if (!referee_.all_repaired() || timeline().chance.happens(0.5)) return;
     require_progress(*run, 4, "after its repair");
@@ -205,6 +208,7 @@ class Simulation {
   Options options_;
   World world_;
   Referee referee_;
+  CopyReferee copy_referee_{world_};
   Faults faults_;
   Operator operator_;
   std::optional<Researchers> researchers_;
