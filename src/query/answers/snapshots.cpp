@@ -32,15 +32,20 @@ constexpr uint64_t kMaxPinnedAhead = 16;
 constexpr uint64_t kBytesPerParticle = 80;
 constexpr uint64_t kDiskShare = 4;  // A file may take one part in so many of the free disk; the run needs the rest.
 
-Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
+// The run's snapshots before this step have been dealt with.
+uint64_t noted_end(const pb::ClusterConfig& config, const pb::Run& run) {
   uint64_t next = run.first_step();
   if (const auto note = config.notes().find(kNextNote); note != config.notes().end()) {
     const std::string start = run_id_text(run.id()) + " ";
     const size_t line = note->second.find(start);
     if (line != std::string::npos) next = std::strtoull(note->second.c_str() + line + start.size(), nullptr, 10);
   }
+  return next;
+}
+
+Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
   const uint64_t period = std::max<uint64_t>(snapshot_period(run), 1);
-  return Step{(next + period - 1) / period * period};
+  return Step{(noted_end(config, run) + period - 1) / period * period};
 }
 
 std::string note_after(const pb::ClusterConfig& config, RunId written, Step step) {
@@ -75,10 +80,12 @@ const pb::Run& next_pending_run(const PoolView& view, RunId last) {
 
 bool is_own_duty(const PoolView& view) { return view.leader == view.self && any_snapshots_pending(view); }
 
+Step step_of_snapshot(const std::string& name) { return {std::strtoull(name.c_str() + kPrefix.size(), nullptr, 10)}; }
+
 // The run that wrote a snapshot of the selected run. A branch and its parent both have the step at which they part, but
 // they split it into different files, so only one of them may count.
 const pb::Run& writer_of(const PoolView& view, const std::string& name) {
-  const Step step{std::strtoull(name.c_str() + kPrefix.size(), nullptr, 10)};
+  const Step step = step_of_snapshot(name);
   const std::vector<const pb::Run*> lineage = lineage_of(*view.config, view.run());
   for (auto run = lineage.rbegin(); run != lineage.rend(); ++run) {
     const uint64_t period = snapshot_period(**run);
@@ -125,6 +132,11 @@ void Snapshots::join() {
 }
 
 void Snapshots::notice(const PoolView& view) {
+  for (const pb::Run& run : view.config->runs()) {
+    if (snapshot_period(run) == 0) continue;
+    const std::lock_guard lock(finished_mutex_);
+    finished_end_[run.id()] = std::max(finished_end_[run.id()], Step{noted_end(*view.config, run)});
+  }
   if (!is_own_duty(view)) return;
   const std::lock_guard lock(mutex_);
   if (!leading_.joinable()) leading_ = std::thread([this] { lead(); });
@@ -268,10 +280,34 @@ pb::SnapshotFiles Snapshots::list_files(RunId id) const {
   return files;
 }
 
+// Any member may lead, and a leader can turn the note back. So this server also goes by what it has seen of the note
+// before, and by its own later files.
+bool Snapshots::is_finished(RunId run, Step step) const {
+  std::error_code missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(run), missing)) {
+    const std::string name = entry.path().filename();
+    if (is_snapshot_name(name) && step_of_snapshot(name) > step) return true;
+  }
+  const std::lock_guard lock(finished_mutex_);
+  return finished_end_.contains(run) && step < finished_end_.at(run);
+}
+
+// A snapshot that was interrupted is written again. One that is finished never is, and none is written before its turn.
+bool Snapshots::is_to_be_written(RunId id, Step step) const {
+  const auto has_come_to_it = [&](const PoolView& view) {
+    const pb::Run* run = find_run(*view.config, id);
+    return run && snapshot_period(*run) > 0 && step <= next_due(*view.config, *run);
+  };
+  const ViewPtr view = pool_.watch.wait(kListingTime, has_come_to_it);
+  if (!has_come_to_it(*view)) throw DataError("that snapshot is not due");
+  return step == next_due(*view->config, *find_run(*view->config, id)) && !is_finished(id, step);
+}
+
 void Snapshots::write_file(const pb::SnapshotTask& task, const pb::Share& share) {
   const auto number = task.file_of_server().find(pool_.watch.view()->self);
   if (number == task.file_of_server().end() || task.type_counts_size() != kTypes)
     throw DataError("a bad snapshot task");
+  if (!is_to_be_written(task.version().run(), {task.version().step()})) return;
   const fs::path folder = folder_of(task.version().run());
   StepReader reader(pool_, task.version().run(), std::to_string(task.version().step()), {kUser});
   reader.set_urgency(pb::QueryTask::BULK);

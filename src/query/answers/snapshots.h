@@ -38,6 +38,8 @@ class Snapshots {
  private:
   void take_task(const net::TreeTask& request, const net::Responder& responder);
   pb::SnapshotFiles list_files(RunId run) const;
+  bool is_finished(RunId run, Step step) const;
+  bool is_to_be_written(RunId run, Step step) const;
   void write_file(const pb::SnapshotTask& task, const pb::Share& share);
   void lead();
   void pin_due_steps(const PoolView& view);
@@ -51,6 +53,8 @@ class Snapshots {
   DiskQuota* const quota_;
   std::mutex mutex_;
   std::thread leading_;
+  mutable std::mutex finished_mutex_;
+  std::map<RunId, Step> finished_end_;  // Each run's snapshots before this step have been seen to be dealt with.
   std::list<std::future<void>> tasks_;  // Each blocks on a thread of its own. Used on the loop.
   int failures_in_a_row_ = 0;           // Used by the leading thread alone, as is the next.
   RunId last_served_ = 0;
