@@ -25,7 +25,7 @@ struct EtcdCluster {
   bool operator==(const EtcdCluster&) const = default;
 };
 
-// Used on the loop. Only a voter of an etcd cluster can read or write it. Each callback runs once, on the loop, later,
+// Used on the loop. Only a voter of an etcd cluster can write to it. Each callback runs once, on the loop, later,
 // and within about a second.
 class Consensus {
  public:
@@ -38,8 +38,6 @@ class Consensus {
   // Whether this server's voter in that etcd cluster is still running.
   virtual bool sitting(uint64_t etcd_cluster) const = 0;
 
-  // The value is empty if none was ever written.
-  virtual void read(uint64_t etcd_cluster, std::function<void(Outcome, Bytes value)> done) = 0;
   // Atomically: unless a later epoch has written, stores the value.
   virtual void write(uint64_t etcd_cluster, Epoch epoch, Bytes value, std::function<void(Outcome)> done) = 0;
 };

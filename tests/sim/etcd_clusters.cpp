@@ -42,32 +42,21 @@ void EtcdClusters::Seat::kill_voters() {
   while (!sitting_.empty()) leave(*sitting_.begin());
 }
 
-void EtcdClusters::Seat::read(uint64_t etcd_cluster, std::function<void(Outcome, Bytes)> done) {
-  runtime_.after(etcd_clusters_.round_trip(), [this, etcd_cluster, done] {
-    if (etcd_clusters_.has_quorum(etcd_cluster, *this)) {
-      runtime_.after(etcd_clusters_.round_trip(),
-                     [done, value = etcd_clusters_.registers_.at(etcd_cluster).value] { done(Outcome::done, value); });
-    } else {
-      runtime_.after(etcd_clusters_.time_out(), [done] { done(Outcome::unavailable, {}); });
-    }
-  });
-}
-
-void EtcdClusters::Seat::write(uint64_t etcd_cluster, Epoch epoch, Bytes value, std::function<void(Outcome)> done) {
-  runtime_.after(etcd_clusters_.round_trip(), [this, etcd_cluster, epoch, value = std::move(value), done] {
+void EtcdClusters::Seat::write(uint64_t etcd_cluster, Epoch epoch, Bytes, std::function<void(Outcome)> done) {
+  runtime_.after(etcd_clusters_.round_trip(), [this, etcd_cluster, epoch, done] {
     Timeline& timeline = etcd_clusters_.timeline_;
     const bool answered =
         etcd_clusters_.has_quorum(etcd_cluster, *this) && !timeline.chance.happens(etcd_clusters_.fabric_.weather.lost);
     if (answered) {
-      const Outcome outcome = etcd_clusters_.store(etcd_cluster, epoch, value);
+      const Outcome outcome = etcd_clusters_.store(etcd_cluster, epoch);
       return runtime_.after(etcd_clusters_.round_trip(), [done, outcome] { done(outcome); });
     }
     runtime_.after(etcd_clusters_.time_out(), [done] { done(Outcome::unavailable); });
     if (!sitting(etcd_cluster) || !timeline.chance.happens(0.3)) return;
     // The write reached a log, and may be committed long after its writer gave up.
-    timeline.after(timeline.chance.skewed(1ms, 3s), [&etcd_clusters = etcd_clusters_, etcd_cluster, epoch, value] {
+    timeline.after(timeline.chance.skewed(1ms, 3s), [&etcd_clusters = etcd_clusters_, etcd_cluster, epoch] {
       etcd_clusters.timeline_.count("etcd_cluster", "(sim) a write that timed out took effect");
-      etcd_clusters.store(etcd_cluster, epoch, value);
+      etcd_clusters.store(etcd_cluster, epoch);
     });
   });
 }
@@ -101,11 +90,10 @@ bool EtcdClusters::has_quorum(uint64_t etcd_cluster, const Seat& seat) {
   return in_touch(shared, seat.self_, shared.chief);
 }
 
-Consensus::Outcome EtcdClusters::store(uint64_t etcd_cluster, Epoch epoch, const Bytes& value) {
+Consensus::Outcome EtcdClusters::store(uint64_t etcd_cluster, Epoch epoch) {
   Register& shared = registers_.at(etcd_cluster);
   if (epoch < shared.epoch) return Consensus::Outcome::fenced;
   shared.epoch = epoch;
-  shared.value = value;
   return Consensus::Outcome::done;
 }
 

@@ -21,7 +21,6 @@ class EtcdClusters {
 
     void sit(const std::vector<EtcdCluster>& etcd_clusters) override;
     bool sitting(uint64_t etcd_cluster) const override { return sitting_.contains(etcd_cluster); }
-    void read(uint64_t etcd_cluster, std::function<void(Outcome, Bytes)> done) override;
     void write(uint64_t etcd_cluster, Epoch epoch, Bytes value, std::function<void(Outcome)> done) override;
 
     void kill_voters();
@@ -52,13 +51,12 @@ class EtcdClusters {
     ServerId chief = 0;                     // etcd's own leader, through which every request goes.
     Instant opens{};
     Epoch epoch;
-    Bytes value;
   };
 
   bool in_touch(const Register& shared, ServerId one, ServerId other) const;
   bool could_preside(const Register& shared, ServerId voter) const;
   bool has_quorum(uint64_t etcd_cluster, const Seat& seat);
-  Consensus::Outcome store(uint64_t etcd_cluster, Epoch epoch, const Bytes& value);
+  Consensus::Outcome store(uint64_t etcd_cluster, Epoch epoch);
   Duration round_trip() { return timeline_.chance.skewed(1ms, 60ms); }
   Duration time_out() { return timeline_.chance.between(100ms, 1000ms); }
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/leader/etcd_committer.h"
 #include "cluster/leader/holdings.h"
 #include "cluster/leader/physics_support.h"
 #include "store/wire.h"
@@ -66,18 +65,7 @@ Campaign::Campaign(Context& context, MetadataLog& metadata, Polls& polls, Option
       done_(std::move(done)),
       polls_left_(kMaxPolls) {
   campaign_options_.above = std::max(campaign_options_.above, metadata.promised());
-  if (!campaign_options_.incumbent) read_register();
   ask(campaign_options_.incumbent || campaign_options_.successor ? pb::Poll::PREPARE : pb::Poll::PRE_VOTE);
-}
-
-// The last leader may have committed a step that it had no time to announce. Nobody has seen that step, so it is not
-// waited for, but if it comes in time it need not be computed again.
-void Campaign::read_register() {
-  const uint64_t etcd_cluster = metadata_.config()->etcd_cluster().id();
-  if (!context_.consensus.sitting(etcd_cluster)) return;
-  context_.consensus.read(etcd_cluster, lifetime_.guard([this](Consensus::Outcome outcome, const Bytes& value) {
-    if (outcome != Consensus::Outcome::done || !register_.ParseFromString(value)) register_.Clear();
-  }));
 }
 
 PollTargets Campaign::targets() const {
@@ -124,15 +112,6 @@ bool Campaign::learn(pb::Answers& answers) {
   news.mutable_commits()->Swap(answers.mutable_commits());
   if (new_config) news.mutable_config()->Swap(answers.mutable_config());
   metadata_.learn(std::move(news));
-
-  const auto& registered = register_.commits();
-  if (!registered.empty() && registered.begin()->run() == active_run(*metadata_.config()).id() &&
-      Step{registered.begin()->step()} <= metadata_.history().end()) {
-    if (Step{registered.rbegin()->step()} >= metadata_.history().end()) context_.event("commit found in the register");
-    pb::MetadataRecord late;
-    *late.mutable_commits() = registered;
-    metadata_.learn(std::move(late));
-  }
   return new_config || metadata_.history().end() != end;
 }
 

@@ -49,7 +49,6 @@ class Campaign {
            std::function<void(Outcome)> done);
 
  private:
-  void read_register();
   void ask(pb::Poll::Kind kind);
   PollTargets targets() const;
   void weigh(const pb::Poll::Question& question, pb::Answers answers);
@@ -73,7 +72,6 @@ class Campaign {
   bool fast_ = true;
   int most_answers_ = 0;
   int polls_left_;
-  pb::Register register_;
   Lifetime lifetime_;
 };
 

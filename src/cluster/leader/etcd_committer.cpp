@@ -35,13 +35,12 @@ std::vector<EtcdCluster> seats_of(const pb::ClusterConfig& config, ServerId serv
 }
 
 EtcdCommitter::EtcdCommitter(Context& context, LogReplicator& replicator, const Participants& participants, Epoch epoch,
-                             std::function<bool(ServerId)> shunned, Task fenced)
+                             std::function<bool(ServerId)> shunned)
     : context_(context),
       replicator_(replicator),
       participants_(participants),
       epoch_(epoch),
       shunned_(std::move(shunned)),
-      fenced_(std::move(fenced)),
       founded_(context.now()) {
   keep_etcd_cluster();
 }
@@ -175,7 +174,6 @@ void EtcdCommitter::try_next_etcd_cluster() {
   context_.consensus.write(next, epoch_, last_written_.SerializeAsString(),
                            lifetime_.guard([this, next](Consensus::Outcome outcome) {
                              trying_next_ = false;
-                             if (outcome == Consensus::Outcome::fenced) return fenced_();
                              if (outcome != Consensus::Outcome::done) return;
                              if (replicator_.config().next_etcd_cluster().id() != next) return;
                              pb::ClusterConfig& config = replicator_.amend();
@@ -201,9 +199,8 @@ void EtcdCommitter::write() {
       etcd_cluster, epoch_, last_written_.SerializeAsString(),
       lifetime_.guard([this, count = queue_.size(), began = context_.now()](Consensus::Outcome outcome) {
         writing_ = false;
-        if (outcome == Consensus::Outcome::fenced) return fenced_();
-        if (outcome == Consensus::Outcome::unavailable) {
-          context_.event("register unavailable");
+        if (outcome != Consensus::Outcome::done) {
+          context_.event(outcome == Consensus::Outcome::fenced ? "leader fenced" : "register unavailable");
           failing_since_ = failing_since_.value_or(began);
           return;  // The next tick tries again.
         }

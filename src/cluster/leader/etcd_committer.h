@@ -1,6 +1,10 @@
 // Commits stored steps in the register (etcd) and hands them to the log replicator, in order. It also sees to it that
 // there is an etcd cluster to write to: when a voter is gone, it founds a new etcd cluster beside the old one and moves
 // over.
+//
+// Any server of the pool can reach etcd's ports and write there, so nothing that etcd says is believed. The register is
+// never read, and an etcd cluster that reports a later epoch is replaced like any that fails. A leader that really has
+// been deposed can commit nothing, since a majority ignores its appends.
 #pragma once
 
 #include <deque>
@@ -18,9 +22,9 @@ std::vector<EtcdCluster> seats_of(const pb::ClusterConfig& config, ServerId serv
 
 class EtcdCommitter {
  public:
-  // `fenced`: a later epoch has written. `shunned` servers get no seat.
+  // `shunned` servers get no seat.
   EtcdCommitter(Context& context, LogReplicator& replicator, const Participants& participants, Epoch epoch,
-                std::function<bool(ServerId)> shunned, Task fenced);
+                std::function<bool(ServerId)> shunned);
 
   void commit(StoredStep step);
   void voter_died(ServerId server, uint64_t etcd_cluster);
@@ -41,7 +45,6 @@ class EtcdCommitter {
   const Participants& participants_;
   const Epoch epoch_;
   std::function<bool(ServerId)> shunned_;
-  Task fenced_;
 
   std::deque<StoredStep> queue_;
   pb::Register last_written_;

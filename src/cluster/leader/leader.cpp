@@ -130,13 +130,9 @@ void Leader::announce(Planned planned) {
       context_, parts_.metadata, session, leader_epoch.participants, start.step, planned.plan,
       LogReplicator::Handlers{[this] { leader_epoch_->storage->review_holds(); },
                               [this] { return disks_.slow_to_sync(); }, [this] { committed(); }});
-  leader_epoch.committer = std::make_unique<EtcdCommitter>(
-      context_, *leader_epoch.replicator, leader_epoch.participants, epoch_,
-      [this](ServerId id) { return unfit_to_vote(id); },
-      [this] {
-        context_.event("leader fenced");
-        resign({}, false);
-      });
+  leader_epoch.committer =
+      std::make_unique<EtcdCommitter>(context_, *leader_epoch.replicator, leader_epoch.participants, epoch_,
+                                      [this](ServerId id) { return unfit_to_vote(id); });
   const bool has_start = recovery_point.found || recovery_point.steps;
   leader_epoch.storage =
       std::make_unique<StorageManager>(StorageManager::Parts{context_, parts_.metadata, parts_.polls,

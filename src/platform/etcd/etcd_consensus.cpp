@@ -22,7 +22,6 @@ constexpr auto kConnectTimeout = 10s;  // etcd accepts connections at once, but 
 // The register is one key. Its value starts with a stamp, the epoch and then a count of the writer's own writes, so a
 // write that was given up on and arrives late cannot undo a later one either.
 constexpr const char* kKey = "register";
-constexpr size_t kStampBytes = 32;
 
 etcd::Transaction write_unless_later(const std::string& stamp, const Bytes& value) {
   etcd::Put put;
@@ -157,33 +156,17 @@ bool EtcdConsensus::sitting(uint64_t etcd_cluster) const {
   return seat != seats_.end() && (!seat->second || seat->second->running());
 }
 
-template <class Answer, class Request>
-void EtcdConsensus::call(uint64_t etcd_cluster, const char* method, const Request& request,
-                         std::function<void(std::optional<Answer>)> done) {
-  const auto on_loop = [this, done = std::move(done)](std::optional<Answer> answer) {
-    clock_.after(Duration::zero(), [done, answer = std::move(answer)] { done(answer); });
-  };
-  if (!sitting(etcd_cluster) || !seats_.at(etcd_cluster)) return on_loop(std::nullopt);
-  seats_.at(etcd_cluster)->call<Answer>(method, request, on_loop);
-}
-
-void EtcdConsensus::read(uint64_t etcd_cluster, std::function<void(Outcome, Bytes value)> done) {
-  etcd::Range range;
-  range.set_key(kKey);
-  call<etcd::RangeAnswer>(etcd_cluster, "/etcdserverpb.KV/Range", range, [done = std::move(done)](const auto& answer) {
-    if (!answer) return done(Outcome::unavailable, {});
-    const Bytes stored = value_of(*answer);
-    done(Outcome::done, stored.substr(std::min(kStampBytes, stored.size())));
-  });
-}
-
 void EtcdConsensus::write(uint64_t etcd_cluster, Epoch epoch, Bytes value, std::function<void(Outcome)> done) {
+  const auto on_loop = [this, done = std::move(done)](Outcome outcome) {
+    clock_.after(Duration::zero(), [done, outcome] { done(outcome); });
+  };
+  if (!sitting(etcd_cluster) || !seats_.at(etcd_cluster)) return on_loop(Outcome::unavailable);
   const std::string digits = fmt::format("{:016x}", epoch.value);
   const auto transaction = write_unless_later(fmt::format("{}{:016x}", digits, ++writes_), value);
-  const auto conclude = [digits, done = std::move(done)](const auto& answer) {
-    done(!answer ? Outcome::unavailable : fenced(*answer, digits) ? Outcome::fenced : Outcome::done);
+  const auto conclude = [digits, on_loop](const auto& answer) {
+    on_loop(!answer ? Outcome::unavailable : fenced(*answer, digits) ? Outcome::fenced : Outcome::done);
   };
-  call<etcd::TransactionAnswer>(etcd_cluster, "/etcdserverpb.KV/Txn", transaction, conclude);
+  seats_.at(etcd_cluster)->call<etcd::TransactionAnswer>("/etcdserverpb.KV/Txn", transaction, conclude);
 }
 
 }  // namespace driftwell

@@ -19,7 +19,6 @@ class EtcdConsensus final : public Consensus {
 
   void sit(const std::vector<EtcdCluster>& etcd_clusters) override;
   bool sitting(uint64_t etcd_cluster) const override;
-  void read(uint64_t etcd_cluster, std::function<void(Outcome, Bytes value)> done) override;
   void write(uint64_t etcd_cluster, Epoch epoch, Bytes value, std::function<void(Outcome)> done) override;
 
  private:
@@ -27,10 +26,6 @@ class EtcdConsensus final : public Consensus {
 
   void take_seat(const EtcdCluster& etcd_cluster);
   void give_up(const EtcdCluster& etcd_cluster, const Error& error);
-
-  template <class Answer, class Request>
-  void call(uint64_t etcd_cluster, const char* method, const Request& request,
-            std::function<void(std::optional<Answer>)> done);
 
   Clock& clock_;
   EtcdConfig config_;

@@ -31,33 +31,18 @@ class EtcdClusterTest : public testing::Test {
     etcd_cluster_ = etcd_cluster;
   }
 
+  Outcome try_write(size_t voter, uint64_t epoch) {
+    std::optional<Outcome> outcome;
+    voters_[voter]->write(kEtcdCluster, Epoch{epoch}, "value", [&](Outcome result) { outcome = result; });
+    run_until(loop_, [&] { return outcome.has_value(); });
+    return outcome.value();
+  }
+
   // Tries until the etcd cluster answers.
-  Outcome write(size_t voter, uint64_t epoch, const Bytes& value) {
-    std::optional<Outcome> outcome = Outcome::unavailable;
-    run_until(loop_, [&] {
-      if (outcome != Outcome::unavailable) return outcome.has_value();
-      outcome.reset();
-      voters_[voter]->write(kEtcdCluster, Epoch{epoch}, value, [&](Outcome result) { outcome = result; });
-      return false;
-    });
-    return outcome.value_or(Outcome::unavailable);
-  }
-
-  std::optional<Bytes> try_read(size_t voter) {
-    bool answered = false;
-    std::optional<Bytes> result;
-    voters_[voter]->read(kEtcdCluster, [&](Outcome outcome, Bytes value) {
-      answered = true;
-      if (outcome == Outcome::done) result = value;
-    });
-    run_until(loop_, [&] { return answered; });
-    return result;
-  }
-
-  Bytes read(size_t voter) {
-    std::optional<Bytes> value;
-    run_until(loop_, [&] { return (value = try_read(voter)).has_value(); });
-    return value.value_or("no answer");
+  Outcome write(size_t voter, uint64_t epoch) {
+    Outcome outcome = Outcome::unavailable;
+    run_until(loop_, [&] { return (outcome = try_write(voter, epoch)) != Outcome::unavailable; });
+    return outcome;
   }
 
   TestBed pool_;
@@ -68,25 +53,24 @@ class EtcdClusterTest : public testing::Test {
 };
 
 TEST_F(EtcdClusterTest, ALaterEpochFencesAnEarlierOne) {
-  EXPECT_EQ(read(0), "");
-  EXPECT_EQ(write(0, 1, "one"), Outcome::done);
-  EXPECT_EQ(write(0, 1, "again"), Outcome::done);
-  EXPECT_EQ(read(1), "again");
-  EXPECT_EQ(write(1, 16, "sixteen"), Outcome::done);
-  EXPECT_EQ(write(0, 2, "late"), Outcome::fenced);
-  EXPECT_EQ(read(2), "sixteen");
+  EXPECT_EQ(write(0, 1), Outcome::done);
+  EXPECT_EQ(write(0, 1), Outcome::done);
+  EXPECT_EQ(write(1, 16), Outcome::done);
+  EXPECT_EQ(write(0, 2), Outcome::fenced);
+  EXPECT_EQ(write(2, 15), Outcome::fenced);
+  EXPECT_EQ(write(2, 17), Outcome::done);
 }
 
 TEST_F(EtcdClusterTest, NeedsAMajorityAndTakesNobodyBack) {
-  ASSERT_EQ(write(0, 1, "one"), Outcome::done);
+  ASSERT_EQ(write(0, 1), Outcome::done);
   voters_[0]->sit({});
-  EXPECT_EQ(write(1, 2, "two"), Outcome::done);
+  EXPECT_EQ(write(1, 2), Outcome::done);
 
   voters_[0]->sit({etcd_cluster_});
   EXPECT_FALSE(voters_[0]->sitting(kEtcdCluster));
   voters_[1]->sit({});
   EXPECT_TRUE(voters_[2]->sitting(kEtcdCluster));
-  EXPECT_EQ(try_read(2), std::nullopt);
+  EXPECT_EQ(try_write(2, 3), Outcome::unavailable);
 }
 
 }  // namespace
