@@ -172,7 +172,13 @@ class Server {
       return authorize_command(credentials_.access(), server_id(config_.name), command, sender, config,
                                std::chrono::system_clock::now());
     };
-    node.is_signed = [this](const pb::Command& command) { return was_signed(credentials_.access(), command); };
+    node.is_signed = [this](const pb::Command& command) {
+      return was_signed_since(credentials_.access(), command, started_);
+    };
+    node.sign = [this](ByteView text) { return credentials_.sign(text); };
+    node.verify = [](const pb::Server& signer, ByteView text, ByteView signature) {
+      return is_signed_by_server(signer.credential(), text, signature);
+    };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
     node.on_dismissed = [this](bool refused, const std::string& why) { exit(refused ? kRefusedStatus : 0, why); };
     node.on_event = [this](const char* event) { metrics_.count_event(event); };
@@ -241,9 +247,13 @@ class Server {
   }
 
   // One peer's refusal may come from an old cluster configuration. It counts only if the pool then stays out of reach.
+  // A hostile member can cause both, so a server that has caught up also needs the signed record of its revocation.
   void heed_refusal(const std::string& why) {
     loop_.after(kLeaderless, [this, why] {
-      if (leaderless()) exit(kRefusedStatus, why);
+      const AccessList& access = credentials_.access();
+      const bool is_revoked = access.is_revoked(pb::AccessRecord::SERVER, config_.name) ||
+                              access.is_revoked(pb::AccessRecord::LAB, credentials_.identity().lab);
+      if (leaderless() && (is_revoked || !node_->view()->caught_up)) exit(kRefusedStatus, why);
     });
   }
 
@@ -273,6 +283,7 @@ class Server {
   }
 
   const ServerConfig& config_;
+  const WallTime started_ = std::chrono::system_clock::now();
   Descriptor lock_;
   EventLoop loop_;
   Credentials credentials_;

@@ -31,6 +31,7 @@ struct Options {
   std::string key_out;
   bool for_operator = false;
   bool undo = false;
+  bool force = false;
 };
 
 // The pool's records and members, as the first server to answer knows them, and the means to add a record.
@@ -86,7 +87,7 @@ class AccessEditor {
       expect_success(pool_.client(server.url()).with_timeout(kTimeForAServer).request("POST", kAccessPath, record));
       return true;
     } catch (const Error& error) {
-      spdlog::warn("{} will hear of it from the leader: {}", server.name(), error.what());
+      spdlog::warn("{} could not be told directly: {}", server.name(), error.what());
       return false;
     }
   }
@@ -138,13 +139,13 @@ void issue_token(RemotePool& pool, const Options& options) {
 
 // Puts a revocation, or its withdrawal, in force on `servers` at once, and then on all through the leader. In that
 // order it works with no leader, and a revoked leader is cut off before it could refuse.
-void announce(RemotePool& pool, AccessEditor& editor, pb::AccessRecord::Kind kind, const Options& options,
-              const std::vector<Member>& servers) {
+pb::Command::Note announce(RemotePool& pool, AccessEditor& editor, pb::AccessRecord::Kind kind, const Options& options,
+                           const std::vector<Member>& servers) {
   pb::AccessRecord record;
   record.set_kind(kind);
   record.set_name(options.name);
   record.set_revoked(!options.undo);
-  const pb::Command::Note note = editor.sign(record);
+  pb::Command::Note note = editor.sign(record);
   const std::vector<std::string> reached = editor.deliver(note, servers);
   pool.also_try(reached);
   try {
@@ -153,6 +154,7 @@ void announce(RemotePool& pool, AccessEditor& editor, pb::AccessRecord::Kind kin
     throw Error("it is in force on {} of {} servers, which will pass it on, but no leader has confirmed it: {}",
                 reached.size(), servers.size(), error.what());
   }
+  return note;
 }
 
 void revoke_token(RemotePool& pool, const Options& options) {
@@ -184,21 +186,30 @@ void remove_revoked(RemotePool& pool, const std::string& server) try {
 void revoke_servers(RemotePool& pool, const Options& options) {
   const auto kind = options.kind == "lab" ? pb::AccessRecord::LAB : pb::AccessRecord::SERVER;
   AccessEditor editor(pool);
-  if (options.undo) return announce(pool, editor, kind, options, editor.members());
+  if (options.undo) return void(announce(pool, editor, kind, options, editor.members()));
 
+  const auto is_named = [&](const auto& server) {
+    return (kind == pb::AccessRecord::LAB ? server.lab() : server.name()) == options.name;
+  };
   std::vector<Member> revoked;
   std::vector<Member> others;
-  for (const Member& member : editor.members()) {
-    const std::string& name = kind == pb::AccessRecord::LAB ? member.lab() : member.name();
-    (name == options.name ? revoked : others).push_back(member);
+  for (const Member& member : editor.members()) (is_named(member) ? revoked : others).push_back(member);
+  if (!options.force && !revoked.empty() && revoked.size() >= others.size()) {
+    throw InputError(
+        "that would cut off {} of {} servers, and leave no majority: remove some of them first, or give --force",
+        revoked.size(), editor.members().size());
   }
-  if (!revoked.empty() && revoked.size() >= others.size()) {
-    throw InputError("that would cut off {} of {} servers, and leave no majority: remove some of them first",
-                     revoked.size(), editor.members().size());
+  const pb::Command::Note note = announce(pool, editor, kind, options, others);
+  // The first list may have come from a hostile server, and the lab may have enrolled more servers since.
+  const pb::ClusterConfig config = pool.config();
+  size_t removed = 0;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (!is_named(member.server())) continue;
+    ++removed;
+    remove_revoked(pool, member.server().name());
   }
-  announce(pool, editor, kind, options, others);
-  for (const Member& member : revoked) remove_revoked(pool, member.name());
-  fmt::print("Revoked the {} {}, and removed {} enrolled servers.\n", options.kind, options.name, revoked.size());
+  editor.deliver(note, revoked);  // An honest server exits only if it has the signed record.
+  fmt::print("Revoked the {} {}, and removed {} enrolled servers.\n", options.kind, options.name, removed);
 }
 
 }  // namespace
@@ -223,6 +234,7 @@ void add_access_commands(CLI::App& app) {
   revoke.add_option("kind", options->kind)->required()->check(CLI::IsMember({"server", "lab", "token"}));
   revoke.add_option("name", options->name)->required();
   revoke.add_flag("--undo", options->undo, "Let the server or the lab join again");
+  revoke.add_flag("--force", options->force, "Revoke even if the other servers seem to be no majority");
   revoke.callback([options] {
     check_name(options->name);
     RemotePool pool(options->pool);

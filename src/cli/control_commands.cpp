@@ -20,6 +20,7 @@ struct Options {
   std::string dir;
   std::optional<uint64_t> steps;
   bool force = false;
+  bool all = false;
 };
 
 using Compose = std::function<void(pb::Command&, const Options&)>;
@@ -104,6 +105,13 @@ void leave(const Options& options) {
   send_away(options, false);
 }
 
+void pardon(const Options& options) {
+  if (!options.all && options.server.empty()) throw InputError("name a server, or give --all");
+  pb::Command command;
+  options.all ? command.set_pardon_all(true) : command.set_pardon(options.server);
+  fmt::print("{}", RemotePool(options.pool).command(command));
+}
+
 }  // namespace
 
 void add_control_commands(CLI::App& app) {
@@ -135,10 +143,11 @@ void add_control_commands(CLI::App& app) {
   removing.add_option("server", options->server, "Its name")->required();
   removing.add_flag("--force", options->force, "Remove the server even if it may have the last copy of a step");
   removing.callback([options] { send_away(*options, true); });
-  add_simple(app, options, "pardon", "Let a server that was caught computing wrongly work again",
-             [](pb::Command& command, const Options& given) { command.set_pardon(given.server); })
-      .add_option("server", options->server, "Its name")
-      ->required();
+  CLI::App& pardoning = *app.add_subcommand("pardon", "Let a server that was caught computing wrongly work again");
+  add_pool_option(pardoning, options->pool)->required();
+  pardoning.add_flag("--all", options->all, "After an attack: pardon every server, and withdraw every alert")
+      ->excludes(pardoning.add_option("server", options->server, "Its name"));
+  pardoning.callback([options] { pardon(*options); });
   add_simple(app, options, "trust-disks", "After an outage, vouch that no running server was restored from a backup",
              [](pb::Command& command, const Options&) { command.set_trust_disks(true); });
 }

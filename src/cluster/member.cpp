@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/common/log_text.h"
 #include "cluster/leader/holdings.h"
 #include "store/wire.h"
 
@@ -196,20 +197,20 @@ void Member::report_dead_voters() {
 
 void Member::serve_peers() {
   net::Overlay& overlay = context_.net.overlay;
+  overlay.require_enrolment(std::bind_front(&Member::is_known_peer, this));
   overlay.on_frame(pb::Frame::kChannel, [this](const net::Arrival& arrival) { take_channel_frame(arrival); });
   overlay.on_frame(pb::Frame::kDatagram, [this](const net::Arrival& arrival) {
-    if (role_ != Role::dismissed && arrival.body) take_datagram(arrival.from, parse<pb::Datagram>(*arrival.body));
+    if (role_ != Role::dismissed && arrival.body) take_datagram(arrival.path, parse<pb::Datagram>(*arrival.body));
   });
   overlay.on_hangup([this](ServerId peer) {
     if (session_) session_->hangup(peer);
   });
   net::Rpc& rpc = context_.net.rpc;
   rpc.serve(pb::METHOD_FAILURE_REPORT, [this](const net::Request& request, const net::Responder& responder) {
-    if (leader_) leader_->take(request.from, parse<pb::FailureReport>(*request.body));
+    if (leader_) leader_->take(request.path, parse<pb::FailureReport>(*request.body));
     responder.respond(nullptr);
   });
   rpc.serve(pb::METHOD_COPY, [this](const net::Request& request, const net::Responder& responder) {
-    require_sender(is_known_peer(request.from));
     if (role_ == Role::dismissed) return responder.refuse("it has left the pool");
     store_worker_.serve_copy(*metadata_.config(), request, responder);
   });
@@ -217,6 +218,7 @@ void Member::serve_peers() {
     if (!leader_) return responder.refuse("it does not lead");
     auto command = parse<pb::Request>(*request.body);
     command.mutable_from()->set_server(request.from);
+    if (!command.command().has_status()) note_sender("The command " + describe(command.command()), request.path);
     leader_->take(command, responder);
   });
 }
@@ -228,6 +230,10 @@ bool Member::is_known_peer(ServerId server) const {
          session_->plan()->parents.contains(server);
 }
 
+void Member::note_sender(const std::string& what, const net::Path& path) const {
+  spdlog::info("{} came from {}", what, describe(*metadata_.config(), path));
+}
+
 void Member::take_channel_frame(const net::Arrival& arrival) {
   if (role_ == Role::dismissed || !session_) return;
   const Epoch epoch{arrival.frame.channel().channel()};
@@ -236,23 +242,29 @@ void Member::take_channel_frame(const net::Arrival& arrival) {
   if (is_ping && epoch < session_->epoch() && session_->open()) redirect(arrival.from);
 }
 
-void Member::take_datagram(ServerId from, pb::Datagram datagram) {
+void Member::take_datagram(const net::Path& path, pb::Datagram datagram) {
+  const ServerId from = path.origin;
+  if (!datagram.has_join_request() && !is_known_peer(from)) {
+    return context_.event("packet from a server that is not enrolled");
+  }
   switch (datagram.kind_case()) {
     case pb::Datagram::kJoinRequest:
-      return take_join_request(from, datagram.join_request());
+      return take_join_request(path, datagram.join_request());
     case pb::Datagram::kRedirect:
-      return take_redirect(from, datagram.redirect());
+      return take_redirect(path, datagram.redirect());
     case pb::Datagram::kLeadershipTransfer:
-      return take_transfer(from, datagram.leadership_transfer());
+      return take_transfer(path, datagram.leadership_transfer());
     case pb::Datagram::kDecommission:
       return take_decommission(datagram.decommission());
     case pb::Datagram::kAudit:
-      return take_audit(from, std::move(*datagram.mutable_audit()));
+      return take_audit(path, std::move(*datagram.mutable_audit()));
     case pb::Datagram::kDelays:
-      if (leader_) leader_->take(from, datagram.delays());
+      if (leader_) leader_->take(path, datagram.delays());
       return;
     case pb::Datagram::kClose:
-      if (session_ && session_->epoch() == Epoch{datagram.close()}) session_->close_if_parent(from);
+      if (!in_open_epoch() || session_->epoch() != Epoch{datagram.close()}) return;
+      session_->close_if_parent(from);
+      if (session_->closed()) note_sender("The end of the epoch", path);
       return;
     case pb::Datagram::kRepairOrders:
       if (!in_open_epoch() || session_->leader() != from) return;
@@ -263,10 +275,11 @@ void Member::take_datagram(ServerId from, pb::Datagram datagram) {
   }
 }
 
-void Member::take_join_request(ServerId from, const pb::JoinRequest& request) {
+void Member::take_join_request(const net::Path& path, const pb::JoinRequest& request) {
+  const ServerId from = path.origin;
   require_sender(from == id_of(request.node_status().server()));
   polls_.sight(request.node_status());
-  if (leader_) return leader_->take(from, request);
+  if (leader_) return leader_->take(path, request);
   if (leader() != 0) redirect(from);
 }
 
@@ -277,13 +290,14 @@ void Member::redirect(ServerId to) {
   context_.notify(to, datagram);
 }
 
-void Member::take_redirect(ServerId from, const pb::Redirect& redirect) {
+void Member::take_redirect(const net::Path& path, const pb::Redirect& redirect) {
+  const ServerId from = path.origin;
   const ServerId named = redirect.leader().server();
   if (named == context_.self) return;
   const bool is_later = !session_ || Epoch{redirect.epoch()} > session_->epoch();
   if (in_open_epoch()) {
     if (!is_later) return;
-    require_sender(is_known_peer(from));
+    note_sender("Word of a later epoch", path);
     context_.event("woke in a later epoch");
     become_follower();
     session_->close();
@@ -306,10 +320,12 @@ void Member::take_redirect(ServerId from, const pb::Redirect& redirect) {
     store_worker_.retain(redirect.config(), {});
 }
 
-void Member::take_transfer(ServerId from, const pb::LeadershipTransfer& transfer) {
-  const bool is_from_leader = session_ && session_->epoch() <= Epoch{transfer.epoch()} && session_->leader() == from;
+void Member::take_transfer(const net::Path& path, const pb::LeadershipTransfer& transfer) {
+  const bool is_from_leader =
+      session_ && session_->epoch() <= Epoch{transfer.epoch()} && session_->leader() == path.origin;
   if (!is_from_leader || !disk_.is_fit() || role_ == Role::leader) return;
   if (std::exchange(last_transfer_, session_->epoch()) == session_->epoch()) return;
+  note_sender("The request to take the lead", path);
   become_follower();
   become_candidate(transfer.relief());
 }
@@ -324,19 +340,20 @@ void Member::take_decommission(const pb::Decommission& order) {
   const auto& is_signed = context_.options.is_signed;
   if (order.refused()) {
     require_sender(!publisher_.draft().caught_up);
-  } else {
-    require_sender(asked_to_leave_ || (names_this_server && (!is_signed || is_signed(command))));
+  } else if (!asked_to_leave_ && !(names_this_server && (!is_signed || is_signed(command)))) {
+    if (std::exchange(has_declined_to_leave_, true)) return;
+    return spdlog::warn("This server was told to leave, but stays: no operator has signed that since it started");
   }
   become_dismissed(order);
 }
 
-void Member::take_audit(ServerId from, pb::Audit audit) {
+void Member::take_audit(const net::Path& path, pb::Audit audit) {
   if (audit.stage() != pb::Audit::FIRST && audit.stage() != pb::Audit::APPEAL) {
-    if (leader_) leader_->take(from, std::move(audit));
+    if (leader_) leader_->take(path, std::move(audit));
     return;
   }
   if (leader() == 0) return;
-  require_sender(is_known_peer(from) && from == (audit.stage() == pb::Audit::FIRST ? audit.subject() : leader()));
+  require_sender(path.origin == (audit.stage() == pb::Audit::FIRST ? audit.subject() : leader()));
   auditor_.check(std::move(audit), leader());
 }
 
@@ -400,8 +417,8 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
 bool Member::cast_vote(const pb::Poll::Question& question, const Polls::Asking& asking) {
   const ServerId origin = question.origin().server();
   // A campaign of this server's own that has been given up must not bind it.
-  if (origin == context_.self && (role_ == Role::follower || asking.caller != context_.self)) return false;
-  if (!is_known_peer(origin) || !is_known_peer(asking.caller)) return false;
+  if (origin == context_.self && (role_ == Role::follower || asking.path.origin != context_.self)) return false;
+  if (!is_known_peer(origin)) return false;
 
   VoterState voter{.can_take_part = disk_.is_fit() && role_ != Role::dismissed,
                    .promised = metadata_.promised(),
@@ -419,6 +436,11 @@ bool Member::cast_vote(const pb::Poll::Question& question, const Polls::Asking& 
       if (origin != context_.self) defer_to_candidate(question, asking.vouched);
       return true;
     case Vote::promise:
+      if (origin != context_.self) {
+        note_sender(fmt::format("The call to follow {} in epoch {:x}", name_and_lab(*metadata_.config(), origin),
+                                question.epoch()),
+                    asking.path);
+      }
       promise(question);
       break;
     case Vote::confirm:
@@ -466,6 +488,8 @@ void Member::promise(const pb::Poll::Question& question) {
 
 void Member::accepted() {
   log_is_current_ |= promise_.vouched;
+  // The view must have the new commits' numbers before this server acknowledges them. LatestRegister relies on that.
+  if (publisher_.has_new_commits()) publish();
   std::vector<EtcdCluster> seats = seats_of(*metadata_.config(), context_.self, context_.incarnation);
   if (seats == seats_) return;
   seats_ = std::move(seats);
@@ -544,6 +568,7 @@ pb::JoinRequest Member::join_request() const {
   pb::JoinRequest request;
   *request.mutable_node_status() = node_status();
   request.set_orphaned(!session_ || session_->closed());
+  request.set_asked_to_leave(asked_to_leave_);
   return request;
 }
 

@@ -56,13 +56,14 @@ class Member {
   // Messages.
   void serve_peers();
   bool is_known_peer(ServerId server) const;
+  void note_sender(const std::string& what, const net::Path& path) const;
   void take_channel_frame(const net::Arrival& arrival);
-  void take_datagram(ServerId from, pb::Datagram datagram);
-  void take_join_request(ServerId from, const pb::JoinRequest& request);
-  void take_redirect(ServerId from, const pb::Redirect& redirect);
-  void take_transfer(ServerId from, const pb::LeadershipTransfer& transfer);
+  void take_datagram(const net::Path& path, pb::Datagram datagram);
+  void take_join_request(const net::Path& path, const pb::JoinRequest& request);
+  void take_redirect(const net::Path& path, const pb::Redirect& redirect);
+  void take_transfer(const net::Path& path, const pb::LeadershipTransfer& transfer);
   void take_decommission(const pb::Decommission& order);
-  void take_audit(ServerId from, pb::Audit audit);
+  void take_audit(const net::Path& path, pb::Audit audit);
   void redirect(ServerId to);
   pb::Reply trust_disks();
 
@@ -116,6 +117,7 @@ class Member {
   bool log_is_current_ = false;  // A leader has brought its metadata log up to date since it started.
   bool operator_trusts_disks_ = false;
   bool asked_to_leave_ = false;
+  bool has_declined_to_leave_ = false;
   std::vector<EtcdCluster> seats_;
   Instant ticked_ = context_.now();
   Instant woken_until_{};  // Until then, it has just woken from a long pause.

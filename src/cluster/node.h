@@ -58,9 +58,14 @@ struct NodeOptions {
   std::function<std::string(const pb::Server&, const pb::ClusterConfig&)> admit;
   // Run by the leader once on every command but a request for the status. If it is unset, all are allowed.
   std::function<CommandVerdict(const pb::Command&, ServerId sender, const pb::ClusterConfig&)> authorize;
-  // Whether an operator has signed the command, at any time. A server asks this before it obeys an order to leave. If
-  // it is unset, every command counts as signed.
+  // Whether an operator has signed the command since this process started. A server asks this before it obeys an order
+  // to leave. If it is unset, every command counts as signed.
   std::function<bool(const pb::Command&)> is_signed;
+  // Signs with this server's own key, and checks another server's signature. Both are called from any thread.
+  std::function<Bytes(ByteView text)> sign = [](ByteView) { return Bytes(); };
+  std::function<bool(const pb::Server& signer, ByteView text, ByteView signature)> verify = [](auto&&...) {
+    return true;
+  };
 
   // All of these run on the loop, and may be unset.
   std::function<void(std::shared_ptr<const PoolView>)> on_view;

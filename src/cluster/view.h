@@ -32,7 +32,9 @@ struct PoolView {
   // history is empty, and it must not answer for the pool.
   bool caught_up = false;
   Histories histories;  // A majority has stored each of these commits.
-  RunId selected = 0;   // The default run (runs.h), unless `for_run` chose another.
+  // For each run, the step after the last commit in this server's own log, which a majority may not have yet.
+  std::map<RunId, Step> logged_ends;
+  RunId selected = 0;  // The default run (runs.h), unless `for_run` chose another.
 
   ServerId leader = 0;                   // 0 while there is none.
   Instant last_heard{};                  // From a leader with a majority.

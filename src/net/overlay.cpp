@@ -131,12 +131,22 @@ bool Overlay::belongs_to_this_pool(const pb::Frame& frame) {
   return false;
 }
 
+// An honest newcomer may be a moment ahead of this server. What it sends too early is sent again, as if it were lost.
+bool Overlay::senders_are_allowed(ServerId hop, const pb::Frame& frame) const {
+  if (!is_enrolled_) return true;
+  if (frame.origin() != 0 && !is_enrolled_(hop)) return false;
+  const bool is_request = frame.has_rpc() && frame.rpc().kind() == pb::RpcFrame::REQUEST;
+  if (frame.destination() != 0 || !(is_request || frame.has_channel())) return true;
+  return is_enrolled_(frame.origin() != 0 ? frame.origin() : hop);
+}
+
 void Overlay::receive(ServerId hop, Lane lane, const Packet& packet) {
   pb::Frame frame;
   if (!frame.ParseFromString(packet.head) || frame.origin() == self() || frame.destination() == self()) {
     return event("bad packet");
   }
   if (!belongs_to_this_pool(frame)) return;
+  if (!senders_are_allowed(hop, frame)) return event("packet from a server that is not enrolled");
   const Instant now = clock_.now();
   Link& link = links_[hop];
   link.used = link.heard = now;
@@ -156,6 +166,7 @@ void Overlay::forward(ServerId hop, Lane lane, pb::Frame frame, SharedBytes body
   const ServerId next = is_first_forwarder ? route(to, hop) : to;
   // A detour should need no new link, so a probe that tries one out goes over none.
   if (frame.probe().first_hop() != 0 && !is_connected(next)) return;
+  frame.set_first_forwarder(is_first_forwarder ? 0 : hop);
   if (is_first_forwarder) {
     frame.set_origin(hop);
   } else {
@@ -187,8 +198,9 @@ void Overlay::deliver(ServerId hop, Lane lane, const pb::Frame& frame, SharedByt
   } else if (frame.has_connect_back()) {
     if (links_.size() < kMaxLinks) keep_warm(from);
   } else if (const auto handler = handlers_.find(frame.kind_case()); handler != handlers_.end()) {
+    const Path path = frame.origin() == 0 ? Path{from} : Path{from, frame.first_forwarder(), hop};
     try {
-      handler->second({from, lane, frame, std::move(body), is_answer});
+      handler->second({from, lane, frame, std::move(body), is_answer, path});
     } catch (const DataError& error) {
       spdlog::debug("Ignored a packet from server {:x}: {}", from, error.what());
       event("bad packet");

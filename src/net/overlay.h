@@ -28,6 +28,14 @@ struct OverlayOptions {
   std::function<void(const char* event)> on_event;  // A rare path was taken. May be unset.
 };
 
+// The servers through which a packet came. Only the last of them has proved its name, by its certificate, and each
+// vouches for the one before it. So whoever forged a packet is one of these three.
+struct Path {
+  ServerId origin = 0;
+  ServerId first_forwarder = 0;  // 0 unless there were two.
+  ServerId last_forwarder = 0;   // 0 if the packet came directly.
+};
+
 // A packet that has reached its destination.
 struct Arrival {
   ServerId from = 0;  // Its origin, not the last forwarder.
@@ -35,6 +43,7 @@ struct Arrival {
   const pb::Frame& frame;
   SharedBytes body;
   bool is_answer = false;  // It proves that the sender has heard something new from this server.
+  Path path;
 };
 
 struct SendOptions {
@@ -68,6 +77,9 @@ class Overlay {
   // Only `active` members forward packets and have their links kept warm. Until the first call, all members are active.
   // Links to the `neighbours` are kept warm too.
   void set_active(const std::vector<ServerId>& active, std::vector<ServerId> neighbours);
+  // A server that fails the test may not forward packets or make calls, and its channels are ignored. It may probe,
+  // respond to calls and send datagrams, which is enough to join. Until the first call, every server passes.
+  void require_enrolment(std::function<bool(ServerId)> is_enrolled) { is_enrolled_ = std::move(is_enrolled); }
 
   // ---- Sending and receiving ----
 
@@ -126,6 +138,7 @@ class Overlay {
   void forward(ServerId hop, Lane lane, pb::Frame frame, SharedBytes body);
   void transmit(ServerId hop, ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
   bool belongs_to_this_pool(const pb::Frame& frame);
+  bool senders_are_allowed(ServerId hop, const pb::Frame& frame) const;
   void take_probe_reply(ServerId from, const pb::Probe& probe);
 
   bool is_active(ServerId server) const;
@@ -154,6 +167,7 @@ class Overlay {
   PeerHealth health_;
   std::map<pb::Frame::KindCase, std::function<void(const Arrival&)>> handlers_;
   std::vector<std::function<void(ServerId)>> hangup_handlers_;
+  std::function<bool(ServerId)> is_enrolled_;
 
   Topology topology_;
   Instant groups_settled_{};

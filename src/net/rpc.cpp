@@ -163,7 +163,8 @@ void Rpc::take_request(const Arrival& arrival) {
                         .lane = arrival.lane,
                         .deadline = clock_.now() + std::chrono::milliseconds(frame.timeout_ms()),
                         .body = or_empty(arrival.body),
-                        .cancellation = std::make_shared<Cancellation>()};
+                        .cancellation = std::make_shared<Cancellation>(),
+                        .path = arrival.path};
   incoming_[key] = {.lane = request.lane, .expires = request.deadline, .cancellation = request.cancellation};
 
   const auto handler = handlers_.find(frame.method());

@@ -75,6 +75,7 @@ struct Request {
   Instant deadline{};  // By this server's clock.
   SharedBytes body;    // Not null.
   std::shared_ptr<Cancellation> cancellation;
+  Path path;
 };
 
 // Ends a request. Call one of the two, once, from any thread, at any later time. It may be copied.

@@ -221,7 +221,8 @@ Handle TreeReduce::run(pb::Method method, Bytes question, const TreeTargets& tar
   TreeTask task{.question = share(std::move(question)),
                 .task = own != targets.end() ? own->second.task : Bytes(),
                 .deadline = overlay_.clock().now() + options.call.timeout,
-                .caller = overlay_.self()};
+                .caller = overlay_.self(),
+                .path = {overlay_.self()}};
   const auto reduction = std::make_shared<Reduction>(
       *this, method, std::move(task), options, [left_out, done = std::move(done)](TreeResult result) {
         result.unasked.insert(result.unasked.end(), left_out.begin(), left_out.end());
@@ -242,7 +243,8 @@ void TreeReduce::take_request(pb::Method method, const Request& request, const R
   TreeTask task{.question = share(std::move(*tree.mutable_question())),
                 .task = tree.nodes(0).task(),
                 .deadline = request.deadline - left / kTreeLevelsPerDeadline,
-                .caller = request.from};
+                .caller = request.from,
+                .path = request.path};
   const TreeOptions options{
       .call = {.lane = request.lane,
                .max_silence = std::chrono::milliseconds(tree.max_silence_ms()),

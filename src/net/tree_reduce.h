@@ -19,6 +19,7 @@ struct TreeTask {
   Instant deadline{};
   std::shared_ptr<Cancellation> cancellation;
   ServerId caller = 0;  // The server above this one in the tree. The origin is its own caller.
+  Path path;            // From the caller.
 };
 
 // Both functions run on the loop and must not block. They may hand their work to another thread, and respond from

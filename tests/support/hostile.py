@@ -328,7 +328,7 @@ def require_whole_pool(labs, honest=HONEST, ic=IC):
     assert [name for name in honest if not labs.servers[name].alive()] == [], "these servers have exited"
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: labs.states() == dict.fromkeys(honest, "working"), "all to work", RECOVERY_TIMEOUT_S)
-    assert labs.states() == dict.fromkeys(honest, "working"), labs.status()
+    assert labs.states() == dict.fromkeys(honest, "working"), f"the servers are {labs.states()}"
     goal = (labs.status()["step"] or 0) + 10
     wait_until(lambda: (labs.status().get("step") or 0) >= goal, "the run to advance", RECOVERY_TIMEOUT_S)
     for name in honest:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/common/log_text.h"
 #include "run/plan_wire.h"
 #include "store/wire.h"
 
@@ -62,6 +63,7 @@ void Session::receive(const net::Arrival& arrival) {
   try {
     epoch_context_.links.receive(arrival);
   } catch (const DataError&) {
+    spdlog::warn("A message that ends the epoch came from {}", describe(*parts_.metadata.config(), arrival.path));
     fail(std::current_exception());
   }
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/common/log_text.h"
 #include "cluster/leader/run_list.h"
 #include "store/wire.h"
 
@@ -199,9 +200,11 @@ void Leader::resign(Campaign::Outcome lost, bool retires) {
   if (stage_ != Stage::stopped) parts_.resign(std::move(lost), retires);
 }
 
-void Leader::take(ServerId from, const pb::FailureReport& failure_report) {
+void Leader::take(const net::Path& path, const pb::FailureReport& failure_report) {
+  const ServerId from = path.origin;
   if (!in_epoch() || Epoch{failure_report.epoch()} != epoch_ || !participant(from)) return;
-  const auto name = [&](ServerId id) { return participant(id)->server().name(); };
+  spdlog::info("The failure report {} came from {}", quote_briefly(failure_report.ShortDebugString()),
+               describe(config(), path));
   if (failure_report.has_voter_died()) {
     if (leader_epoch_->committer) leader_epoch_->committer->voter_died(from, failure_report.voter_died());
   } else if (failure_report.has_off_grid()) {
@@ -212,11 +215,12 @@ void Leader::take(ServerId from, const pb::FailureReport& failure_report) {
   } else if (failure_report.has_overdue()) {
     leader_epoch_->stragglers.add(from, {failure_report.step()}, context_.now());
   } else if (failure_report.has_stuck()) {
-    reopen(fmt::format("{} says that {}", name(from), failure_report.stuck()));
+    reopen(fmt::format("{} says that {}", participant(from)->server().name(), quote_briefly(failure_report.stuck())));
   }
 }
 
-void Leader::take(ServerId from, pb::Delays delays) {
+void Leader::take(const net::Path& path, pb::Delays delays) {
+  const ServerId from = path.origin;
   if (!in_epoch() || Epoch{delays.epoch()} != epoch_ || !participant(from)) return;
   const auto is_irrelevant = [&](ServerId id) { return id == from || !participant(id); };
   auto& slow = *delays.mutable_slow();
@@ -224,7 +228,9 @@ void Leader::take(ServerId from, pb::Delays delays) {
   auto& silent = *delays.mutable_silent();
   silent.erase(std::remove_if(silent.begin(), silent.end(), [&](auto& each) { return is_irrelevant(each.server()); }),
                silent.end());
-  if (const auto verdict = health_.take_report(from, delays)) reopen(verdict->why, verdict->suspected);
+  if (const auto verdict = health_.take_report(from, delays)) {
+    reopen(fmt::format("{}, as reported by {}", verdict->why, describe(config(), path)), verdict->suspected);
+  }
 }
 
 void Leader::review_health() {

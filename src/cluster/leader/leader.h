@@ -32,13 +32,13 @@ class Leader {
   Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan,
          const std::optional<pb::Relief>& inherited);
 
-  void take(ServerId from, const pb::JoinRequest& join_request);
-  void take(ServerId from, const pb::FailureReport& failure_report);
-  void take(ServerId from, pb::Delays delays);
+  void take(const net::Path& path, const pb::JoinRequest& join_request);
+  void take(const net::Path& path, const pb::FailureReport& failure_report);
+  void take(const net::Path& path, pb::Delays delays);
   void take(const pb::Request& request, const net::Responder& responder);
   void take(pb::Report report);
   // A dispute about some forces, or the verdict on it.
-  void take(ServerId from, pb::Audit audit);
+  void take(const net::Path& path, pb::Audit audit);
   void tick(bool was_paused);
   // From now on it does nothing. Commands that it has not answered are turned away, so that they go to the next leader.
   void stop();
@@ -113,6 +113,8 @@ class Leader {
   WorkerSet next_worker_set(const Plan& current);
   bool can_spare(const Participants& participants, ServerId server) const;
   bool can_spare_all(const Participants& participants, const std::set<ServerId>& servers) const;
+  void cancel_unwanted_drain(ServerId server);
+  void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);
   void welcome();
   void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
   void note_newcomers();
@@ -121,6 +123,11 @@ class Leader {
   void hand_over();
   void dismiss(ServerId server, const Departure& departure);
   void turn_away(ServerId server, uint64_t incarnation, const std::string& why);
+
+  // leader_audits.cpp.
+  void take_dispute(const net::Path& path, pb::Audit audit);
+  bool bar(ServerId server, const std::string& why);
+  pb::Reply pardon_all();
 
   // leader_commands.cpp.
   bool authorize(const pb::Request& request);
@@ -160,8 +167,8 @@ class Leader {
   std::map<uint64_t, pb::Request> requests_;
   std::map<uint64_t, CommandVerdict> verdicts_;  // Of those requests that have been carried out in some epoch.
   std::map<uint64_t, net::Responder> responders_;
-  // The third server to which each dispute was sent, by its subject, its auditor and its step.
-  std::map<std::tuple<ServerId, ServerId, uint64_t>, ServerId> appeals_;
+  // The third server to which each dispute was sent, by its subject, its auditor, its step and its sample's signature.
+  std::map<std::tuple<ServerId, ServerId, uint64_t, Bytes>, ServerId> appeals_;
   Lifetime lifetime_;
 };
 

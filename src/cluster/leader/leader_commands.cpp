@@ -161,6 +161,8 @@ pb::Reply Leader::amend(const pb::Command& command) {
       }
       find_member(replicator.amend(), server_id(command.pardon()))->clear_barred();
       return accept();
+    case pb::Command::kPardonAll:
+      return pardon_all();
     default:
       return refuse("the leader does not know this command");
   }

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "cluster/common/log_text.h"
+#include "cluster/election/params.h"
 #include "cluster/leader/leader.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/server/store_worker.h"
@@ -118,18 +120,19 @@ WorkerSet Leader::next_worker_set(const Plan& current) {
   return worker_set();
 }
 
-void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
+void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
+  const ServerId from = path.origin;
   const pb::NodeStatus& node_status = join_request.node_status();
   if (const std::string why = refusal(context_, config(), node_status); !why.empty()) {
     context_.event("server refused");
     return turn_away(from, node_status.incarnation(), why);
   }
+  if (!join_request.asked_to_leave()) cancel_unwanted_drain(from);
   if (const auto gone = dismissed_.find(from); gone != dismissed_.end()) {
     if (gone->second.incarnation == node_status.incarnation()) return dismiss(from, gone->second);  // It has not heard.
     dismissed_.erase(gone);
   }
-  // No epoch of this leader could take it in.
-  if (Epoch{node_status.promised()} >= parts_.metadata.epoch_ceiling()) return context_.event("epoch too far ahead");
+  if (Epoch{node_status.promised()} >= parts_.metadata.epoch_ceiling()) return climb_toward(path, node_status);
   highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
   health_.take_join_request(node_status, [this](ServerId id) { return leader_epoch_ && participant(id); });
 
@@ -155,11 +158,43 @@ void Leader::take(ServerId from, const pb::JoinRequest& join_request) {
     const bool restarted = participant(from)->incarnation() != node_status.incarnation();
     const Epoch promised{node_status.promised()};
     if (restarted || promised > epoch_ || (promised == epoch_ && join_request.orphaned())) {
-      reopen(fmt::format("{} has dropped out", node_status.server().name()));
+      reopen(fmt::format("{} has dropped out, says {}", node_status.server().name(), describe(config(), path)));
     }
   } else if (may_join(from)) {
     pending_joins_.insert(from);
   }
+}
+
+// A drain that no operator has signed is the server's own wish, but a forwarder can make that up.
+void Leader::cancel_unwanted_drain(ServerId server) {
+  const auto is_unwanted = [&](const auto& entry) {
+    return entry.first == server && context_.options.is_signed && !entry.second.order.has_signed_request();
+  };
+  if (std::erase_if(departing_, is_unwanted) + std::erase_if(dismissed_, is_unwanted) == 0) return;
+  spdlog::warn("{} did not ask to be drained, and returns", name_and_lab(config(), server));
+  context_.event("drain cancelled");
+  for (const auto& [id, request] : std::map(requests_)) {
+    if (request.command().has_drain() && server_id(request.command().drain()) == server) {
+      respond(request, refuse("the server does not want to leave"));
+    }
+  }
+}
+
+// No epoch that this leader may open now could take the server in. The pool's ceiling rises only while part of its
+// allowance is spent (EpochLimiter), so the leader spends half. If the promise is beyond reach, that costs one epoch
+// every few hours.
+void Leader::climb_toward(const net::Path& path, const pb::NodeStatus& node_status) {
+  context_.event("epoch too far ahead");
+  if (!in_epoch() || !find_member(config(), path.origin)) return;
+  if (!participant(path.origin)) {
+    pb::NodeStatus waiting = node_status;  // So that the pool's status says why it is left out.
+    waiting.set_unfit("it was led to promise an epoch that is far ahead of the pool's");
+    health_.take_join_request(waiting, [](ServerId) { return false; });
+  }
+  constexpr uint64_t kHalfBurst = static_cast<uint64_t>(election::kEpochBurst / 2) << kEpochRandomBits;
+  if (parts_.metadata.epoch_ceiling().value - epoch_.value < kHalfBurst * 3 / 2) return;
+  highest_promise_ = std::max(highest_promise_, Epoch{epoch_.value + kHalfBurst});
+  reopen(fmt::format("the far later epoch {:x} was promised by {}", node_status.promised(), describe(config(), path)));
 }
 
 // Takes servers into the running epoch, with a prepare round of their own. The next plan gives them a place.
@@ -296,57 +331,6 @@ void Leader::turn_away(ServerId server, uint64_t incarnation, const std::string&
   order.set_refused(true);
   order.set_why(why);
   context_.notify(server, datagram);
-}
-
-void Leader::take(ServerId from, pb::Audit audit) {
-  if (!in_epoch() || !leader_epoch_->coordinator) return;
-  const Participants& participants = leader_epoch_->participants;
-  if (!participants.contains(audit.subject()) || !participants.contains(audit.auditor())) return;
-  if (shunned(audit.subject()) || shunned(audit.auditor())) return;
-  const auto server = [&](ServerId id) -> const pb::Server& { return participants.at(id).server(); };
-
-  const auto dispute = std::tuple(audit.subject(), audit.auditor(), audit.step());
-  if (audit.stage() == pb::Audit::DISPUTED) {
-    if (from != audit.auditor()) return;
-    const auto merit = [&](ServerId id) {
-      if (id == audit.subject() || id == audit.auditor() || shunned(id)) return 0;
-      return 1 + (server(id).lab() != server(audit.subject()).lab()) +
-             (server(id).lab() != server(audit.auditor()).lab());
-    };
-    const auto less_fit = [&](const auto& a, const auto& b) { return merit(a.first) < merit(b.first); };
-    const ServerId third = std::max_element(participants.begin(), participants.end(), less_fit)->first;
-    if (merit(third) == 0) {
-      leader_epoch_->replicator->set_alert(
-          "undecided audit",
-          fmt::format("{} and {} disagree on forces of step {}, and no third server can decide",
-                      server(audit.subject()).name(), server(audit.auditor()).name(), audit.step()),
-          audit.run());
-      return;
-    }
-    constexpr size_t kMaxAppeals = 1024;
-    if (appeals_.size() >= kMaxAppeals) appeals_.erase(appeals_.begin());
-    appeals_[dispute] = third;
-    pb::Datagram datagram;
-    *datagram.mutable_audit() = std::move(audit);
-    datagram.mutable_audit()->set_stage(pb::Audit::APPEAL);
-    return context_.notify(third, datagram, Lane::background);
-  }
-
-  // Only the server that was asked can decide a dispute.
-  const auto appeal = appeals_.find(dispute);
-  if (appeal == appeals_.end() || appeal->second != from) return;
-  appeals_.erase(appeal);
-  const bool subject_wrong = audit.stage() == pb::Audit::REJECTED;
-  const ServerId faulty = subject_wrong ? audit.subject() : audit.auditor();
-  pb::MemberEntry* member = find_member(leader_epoch_->replicator->amend(), faulty);
-  if (!member) return;
-  context_.event("server barred");
-  member->set_barred(fmt::format("it computed wrong forces for step {}", audit.step()));
-  LogReplicator& replicator = *leader_epoch_->replicator;
-  const Step last_begun = leader_epoch_->coordinator->planned() + 1;
-  for (const pb::Alert& alert : doubt_steps(replicator.amend(), parts_.metadata.histories(), *member, last_begun)) {
-    replicator.set_alert(alert.key(), alert.text(), alert.run());
-  }
 }
 
 }  // namespace driftwell

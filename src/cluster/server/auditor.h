@@ -35,7 +35,9 @@ class Auditor {
   const MetadataLog& metadata_;
   bool busy_ = false;
   std::deque<Request> put_off_;
-  size_t waiting_ = 0;  // For the background work' thread.
+  // Samples that wait for the background queue.
+  size_t waiting_ = 0;
+  size_t signing_ = 0;
 };
 
 }  // namespace driftwell

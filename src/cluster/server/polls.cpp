@@ -96,7 +96,7 @@ void Polls::answer(const net::TreeTask& task, const net::Responder& responder) {
   const auto question = parse<pb::Poll::Question>(*task.question);
   context_.meet(question.origin());
   const bool vouched = parse<pb::Poll::Task>(task.task).incarnation() == context_.incarnation;
-  responder_(question, {task.caller, vouched},
+  responder_(question, {task.path, vouched},
              [responder](const pb::Answers& answers) { responder.respond(share(answers.SerializeAsString())); });
 }
 

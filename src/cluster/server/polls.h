@@ -21,7 +21,7 @@ class Polls {
  public:
   using Reply = std::function<void(pb::Answers)>;
   struct Asking {
-    ServerId caller = 0;   // The origin, or the server that has passed the question on.
+    net::Path path;        // From the origin, or from the server that has passed the question on.
     bool vouched = false;  // The origin knew of this process before it began to ask.
   };
   // Gives this server's own answer.

@@ -25,6 +25,12 @@ void ViewPublisher::take_commit(Step end) {
   if (std::exchange(sighted_run_, active) != active) draft_.sightings.clear();
 }
 
+std::map<RunId, Step> ViewPublisher::logged_ends() const {
+  std::map<RunId, Step> ends;
+  for (const auto& [run, history] : metadata_.histories()) ends[run] = history.end();
+  return ends;
+}
+
 void ViewPublisher::note_sighting() {
   constexpr int kSightingsKept = 64;
   const History& history = history_of(draft_.histories, sighted_run_);
@@ -38,6 +44,7 @@ void ViewPublisher::note_sighting() {
 void ViewPublisher::publish(Status status) {
   published_ = context_.now();
   if (!draft_.caught_up) draft_.config = metadata_.config();
+  draft_.logged_ends = logged_ends();
   draft_.leader = status.leader;
   if (status.plan) draft_.plan = std::move(status.plan);
   draft_.last_heard = std::max(draft_.last_heard, status.last_heard);

@@ -30,9 +30,12 @@ class ViewPublisher {
   // An append has been committed. It vouches for the log's configuration, and for the active run's steps before `end`.
   void take_commit(Step end);
   bool is_due() const { return context_.now() - published_ >= context_.repeat_every(); }
+  // Whether the log has changed from what `PoolView::logged_ends` says.
+  bool has_new_commits() const { return logged_ends() != draft_.logged_ends; }
   void publish(Status status);
 
  private:
+  std::map<RunId, Step> logged_ends() const;
   void note_sighting();
 
   Context& context_;

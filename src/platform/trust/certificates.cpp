@@ -133,10 +133,11 @@ std::string subject_field(X509* certificate, int field) {
   return text;
 }
 
+Bytes fingerprint_of_key(ByteView public_key) { return sha256(public_key).substr(0, kFingerprintBytes); }
+
 Bytes fingerprint(X509* certificate) {
   const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificate);
-  return sha256({reinterpret_cast<const char*>(key->data), static_cast<size_t>(key->length)})
-      .substr(0, kFingerprintBytes);
+  return fingerprint_of_key({reinterpret_cast<const char*>(key->data), static_cast<size_t>(key->length)});
 }
 
 // The lab is read from the certificate that the pool signed, so no lab can speak for another.
@@ -229,6 +230,13 @@ bool is_valid_signature(ByteView public_key, ByteView message, ByteView signatur
                                       message.size()) == 1;
   ERR_clear_error();  // A TLS connection on this thread would take the errors for its own.
   return valid;
+}
+
+bool is_signed_by_server(ByteView fingerprint, ByteView message, ByteView signature) {
+  constexpr size_t kPublicKeyBytes = 65;
+  const ByteView public_key = signature.substr(0, kPublicKeyBytes);
+  return fingerprint_of_key(public_key) == fingerprint &&
+         is_valid_signature(public_key, message, signature.substr(public_key.size()));
 }
 
 std::string make_pool_certificate(const std::string& key) {

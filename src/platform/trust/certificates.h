@@ -31,6 +31,9 @@ Bytes public_half_of_key(const std::string& key);
 Bytes public_key_in_certificate(const std::string& certificate);
 Bytes make_signature(const std::string& key, ByteView message);
 bool is_valid_signature(ByteView public_key, ByteView message, ByteView signature);
+// The cluster configuration has only the fingerprint of a server's key, so a server's signature is its public key
+// followed by the signature proper.
+bool is_signed_by_server(ByteView fingerprint, ByteView message, ByteView signature);
 
 struct Signer {
   std::string certificate;

@@ -3,6 +3,8 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/common/log_text.h"
+#include "cluster/common/quorum.h"
 #include "platform/proto_json.h"
 #include "platform/trust/signed_request.h"
 
@@ -10,31 +12,6 @@ namespace driftwell {
 namespace {
 
 using std::chrono::system_clock;
-
-const pb::Server* server_in(const pb::ClusterConfig& config, ServerId id) {
-  for (const pb::MemberEntry& member : config.members()) {
-    if (server_id(member.server().name()) == id) return &member.server();
-  }
-  return nullptr;
-}
-
-std::string name_of(const pb::ClusterConfig& config, ServerId id) {
-  const pb::Server* const server = server_in(config, id);
-  if (server == nullptr) return fmt::format("the server {:08x}, which is not a member", id);
-  return fmt::format("{} of the lab {}", server->name(), server->lab());
-}
-
-// Names the command for the log. Text that a peer chose is quoted and cut short.
-std::string describe(const pb::Command& command) {
-  constexpr size_t kMaxLength = 80;
-  const auto* const kind = pb::Command::descriptor()->FindFieldByNumber(command.kind_case());
-  if (kind == nullptr) return "nothing";
-  if (command.has_note()) return fmt::format("the note {:?}", command.note().key().substr(0, kMaxLength));
-  if (command.has_submit()) return fmt::format("submit {:?}", command.submit().run().name().substr(0, kMaxLength));
-  pb::Command unsigned_part = command;
-  unsigned_part.clear_signed_request();
-  return fmt::format("{{{}}}", unsigned_part.ShortDebugString().substr(0, kMaxLength));
-}
 
 bool is_access_change(const pb::Command& command) { return command.has_note() && is_access_note(command.note().key()); }
 
@@ -57,7 +34,7 @@ void check_members_own(const pb::Command& command, ServerId sender, ServerId lea
   const bool is_for_researchers = command.has_pin() || command.has_unpin() || command.has_replay();
   const bool is_own_departure = command.has_drain() && server_id(command.drain()) == sender;
   const bool is_leaders_note = command.has_note() && sender == leader;
-  if (server_in(config, sender) == nullptr || !(is_for_researchers || is_own_departure || is_leaders_note)) {
+  if (!find_member(config, sender) || !(is_for_researchers || is_own_departure || is_leaders_note)) {
     throw DataError("it is not signed with an operator's key");
   }
 }
@@ -92,9 +69,8 @@ CommandVerdict use_once(const VerifiedRequest& request, const pb::ClusterConfig&
 
 }  // namespace
 
-bool was_signed(const AccessList& access, const pb::Command& command) try {
-  check_signature(access, command, std::nullopt);
-  return true;
+bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time) try {
+  return check_signature(access, command, std::nullopt).signed_at >= system_clock::to_time_t(time);
 } catch (const Error&) {
   return false;
 }
@@ -109,11 +85,11 @@ CommandVerdict authorize_command(const AccessList& access, ServerId leader, cons
   const VerifiedRequest request = check_signature(access, command, now);
   // Repeating a record changes nothing, so its signature need not take room in the configuration.
   CommandVerdict verdict = is_access_change(command) ? CommandVerdict{} : use_once(request, config, now);
-  spdlog::info("the operator {} asks for {}, through {}{}", request.signer, describe(command), name_of(config, sender),
-               verdict.why.empty() ? "" : ", but " + verdict.why);
+  spdlog::info("the operator {} asks for {}, through {}{}", request.signer, describe(command),
+               name_and_lab(config, sender), verdict.why.empty() ? "" : ", but " + verdict.why);
   return verdict;
 } catch (const Error& error) {
-  spdlog::warn("refused {} from {}: {}", describe(command), name_of(config, sender), error.what());
+  spdlog::warn("refused {} from {}: {}", describe(command), name_and_lab(config, sender), error.what());
   return {.outcome = pb::Reply::REFUSED, .why = fmt::format("the leader refuses the command: {}", error.what())};
 }
 

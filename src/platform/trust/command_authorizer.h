@@ -16,8 +16,8 @@ namespace driftwell {
 // POST a pb::Command as JSON. The answer is {"message": ...}; a refusal is 409, and no leader is 503.
 constexpr const char* kCommandPath = "/v1/admin/commands";
 
-// For NodeOptions.is_signed. The signature may be of any age, since handing over a server's data can take hours.
-bool was_signed(const AccessList& access, const pb::Command& command);
+// For NodeOptions.is_signed. The signature may be hours old, since handing over a server's data can take that long.
+bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time);
 
 // For NodeOptions.authorize. It logs who sent each command that an operator has signed, and each that it refuses.
 CommandVerdict authorize_command(const AccessList& access, ServerId leader, const pb::Command& command, ServerId sender,

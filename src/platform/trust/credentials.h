@@ -36,6 +36,8 @@ class Credentials {
   std::chrono::seconds lifetime() const { return lifetime_; }
   AccessList& access() { return *access_; }
   const AccessList& access() const { return *access_; }
+  // In the form that `is_signed_by_server` checks.
+  Bytes sign(ByteView message) const { return public_key_ + make_signature(key_, message); }
 
   // etcd reads these again from time to time.
   std::filesystem::path key_file() const { return folder_ / "server.key"; }
@@ -68,6 +70,7 @@ class Credentials {
   std::vector<std::string> hosts_;
   std::chrono::seconds lifetime_;
   std::string key_;
+  Bytes public_key_;
   Identity identity_;
   uint64_t pool_ = 0;
   std::optional<AccessList> access_;  // Set by the constructor.

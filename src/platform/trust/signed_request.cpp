@@ -46,9 +46,8 @@ VerifiedRequest verify_request(const AccessList& access, std::string_view author
   }
   const std::string_view claims = authorization.substr(0, authorization.rfind(' '));
   VerifiedRequest request;
-  std::time_t signed_at = 0;
   std::istringstream fields{std::string(claims)};
-  fields.ignore(kScheme.size()) >> request.signer >> signed_at >> request.nonce >> request.body_hash;
+  fields.ignore(kScheme.size()) >> request.signer >> request.signed_at >> request.nonce >> request.body_hash;
   if (!fields) throw DataError("the signature is malformed");
 
   Bytes public_key = access.pool_public_key();
@@ -66,10 +65,10 @@ VerifiedRequest verify_request(const AccessList& access, std::string_view author
   if (!now) return request;
   const std::time_t earliest = system_clock::to_time_t(*now - kSignatureLifetime);
   const std::time_t latest = system_clock::to_time_t(*now + kSignatureLifetime);
-  if (signed_at <= earliest || signed_at > latest) {
+  if (request.signed_at <= earliest || request.signed_at > latest) {
     throw DataError("the signature is more than {} minutes old or early: check the clocks", kSignatureLifetime.count());
   }
-  request.expires = system_clock::from_time_t(signed_at) + kSignatureLifetime;
+  request.expires = system_clock::from_time_t(request.signed_at) + kSignatureLifetime;
   return request;
 }
 

@@ -25,6 +25,7 @@ struct VerifiedRequest {
   std::string signer;
   uint64_t signer_serial = 0;  // Of the record that gave the signer's key. It is 0 for the pool's own key.
   uint64_t nonce = 0;          // Random, and different for every signature.
+  std::time_t signed_at = 0;
   WallTime expires;
   std::string body_hash;
 

@@ -36,7 +36,14 @@ void LatestRegister::notice_view() {
     const RunState first_state{.first_seen = newest, .newest = newest};
     RunState& state = runs_.try_emplace(run.id(), first_state).first->second;
     if (std::exchange(state.newest, newest) != newest) state.newest_seen = now;
+    // Only a step that a hostile member named, and that was never committed, can be taken back here.
+    if (state.latest && !may_be_committed(run.id(), *state.latest)) state.latest = newest;
   }
+}
+
+bool LatestRegister::may_be_committed(RunId run, Step step) const {
+  const auto logged_end = view_->logged_ends.find(run);
+  return step <= runs_.at(run).newest || (logged_end != view_->logged_ends.end() && step < logged_end->second);
 }
 
 void LatestRegister::read(RunId run, QueryCallback<Step> done) {
@@ -129,6 +136,7 @@ pb::LatestVotes LatestRegister::vote(const pb::LatestProposal& proposal) {
   if (found == runs_.end()) return votes;
   RunState& state = found->second;
   const Step proposed{proposal.step()};
+  if (!may_be_committed(proposal.run(), proposed)) return votes;
   if (state.latest > proposed) votes.add_later_steps(state.latest->value);
   state.latest = std::max(state.latest.value_or(proposed), proposed);
   if (proposal.max_lag_ms() > 0 && state.latest == proposed) {

@@ -6,6 +6,9 @@
 // majority. If one of them has a later step, it tells a majority that one. Any two majorities share a server, so no
 // later read can give an earlier step. This is the register of Attiya, Bar-Noy and Dolev (1995), and needs no leader,
 // no lease and no clock. A server that restarts forgets, so it abstains for steps from before its start.
+//
+// A server ignores a step that is not in its own metadata log, or one message could name a step that never comes. That
+// holds up no honest read, since a majority has logged a step before any server shows it.
 #pragma once
 
 #include "query/engine/common.h"
@@ -49,6 +52,7 @@ class LatestRegister {
     bool is_write_back = false;  // The step came from a majority, so later ones no longer matter.
   };
 
+  bool may_be_committed(RunId run, Step step) const;
   void begin_read(RunId run);
   Step step_to_propose(RunId run) const;
   void propose(Attempt attempt, QueryCallback<Step> done);
