@@ -47,17 +47,26 @@ class TestEngines : public net::TestPool {
   static ServerId id(size_t server) { return server_id(std::to_string(server)); }
 
   // Stores one more step, which no server has been shown yet.
-  void step() { commit(sample.step()); }
+  // As in a real pool, the servers log a commit before any of them shows it.
+  void step() {
+    commit(sample.step());
+    for (const auto& [i, shown] : views_) {
+      PoolView view = shown;
+      view.logged_ends = {{SampleRun::kRun, history_.end()}};
+      hosts[i].engine.update(std::make_shared<PoolView>(std::move(view)));
+    }
+  }
   // Shows every step to the servers in [first, end).
   void show(size_t first, size_t end) {
     for (size_t i = first; i < end; ++i) {
-      hosts[i].engine.update(std::make_shared<PoolView>(PoolView{.self = id(i),
-                                                                 .config = config,
-                                                                 .caught_up = true,
-                                                                 .histories = {{SampleRun::kRun, history_}},
-                                                                 .selected = SampleRun::kRun,
-                                                                 .leader = id(0),
-                                                                 .plan = plan_}));
+      views_[i] = {.self = id(i),
+                   .config = config,
+                   .caught_up = true,
+                   .histories = {{SampleRun::kRun, history_}},
+                   .selected = SampleRun::kRun,
+                   .leader = id(0),
+                   .plan = plan_};
+      hosts[i].engine.update(std::make_shared<PoolView>(views_[i]));
     }
   }
   void cut_off(const std::vector<size_t>& servers) {
@@ -110,6 +119,7 @@ class TestEngines : public net::TestPool {
 
   const std::shared_ptr<Plan> plan_ = std::make_shared<Plan>();
   History history_;
+  std::map<size_t, PoolView> views_;
 };
 
 }  // namespace driftwell
