@@ -28,6 +28,10 @@ Duration PoolView::available_for(Step step, Instant now) const {
       Instant expires = config_received + milliseconds(std::clamp<int64_t>(left_ms, 0, INT32_MAX));
       // Its owner may end a pin at any time.
       if (!hold.owner().empty()) expires = std::min<Instant>(expires, last_heard + milliseconds(hold.notice_ms()));
+      // While the run advances, a recent step goes when its own time is up.
+      if (hold.reason() == pb::Hold::RECENT && !run().has_suspended_at()) {
+        expires = std::min<Instant>(expires, last_newest + milliseconds(hold.notice_ms()));
+      }
       until = std::max(until, expires);
     } else {
       const Instant known = hold.reason() == pb::Hold::RECENT ? last_newest : last_heard;

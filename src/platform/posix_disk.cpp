@@ -47,6 +47,7 @@ class PosixDisk::File final : public Disk::Appender {
     disk_.claim(padded(total));
 
     const uint64_t start = end_;
+    may_use_spare_room_ = total <= kSpareBytes / 4;
     try {
       write_parts(parts);
     } catch (const DiskError&) {
@@ -89,7 +90,8 @@ class PosixDisk::File final : public Disk::Appender {
         done += count;
       } else if (errno == EINVAL && std::exchange(direct_, false)) {
         ::fcntl(file_.get(), F_SETFL, 0);  // Some file systems accept the flag, and then refuse the write.
-      } else if (errno != EINTR && !(errno == ENOSPC && disk_.release_spare_room())) {
+      } else if (errno != EINTR &&
+                 !(errno == ENOSPC && may_use_spare_room_ && disk_.release_spare_room(blocks.size()))) {
         fail("write", path_);
       }
     }
@@ -102,7 +104,8 @@ class PosixDisk::File final : public Disk::Appender {
   Descriptor file_;
   uint64_t end_ = 0;
   bool direct_ = false;
-  bool named_ = false;  // Whether the folder's entry is durable.
+  bool may_use_spare_room_ = false;  // The append under way is small enough to be the metadata log's.
+  bool named_ = false;               // Whether the folder's entry is durable.
 };
 
 PosixDisk::PosixDisk(std::filesystem::path folder, uint64_t limit_bytes)
@@ -135,6 +138,7 @@ Disk::Space PosixDisk::space() const {
 }
 
 void PosixDisk::keep_spare_room() {
+  spare_bytes_ = size(kSpareFile).value_or(0);
   wants_spare_room_ = true;
   measure_free_space();
 }
@@ -143,18 +147,34 @@ void PosixDisk::measure_free_space() {
   struct statvfs status {};
   if (::fstatvfs(directory_.get(), &status) != 0) return;
   free_bytes_ = uint64_t{status.f_bavail} * status.f_frsize;
-  if (!wants_spare_room_ || free_bytes_ < 4 * kSpareBytes || has_spare_room_.exchange(true)) return;
-  const Descriptor file(::open((folder_ / kSpareFile).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  if (file) ::fallocate(file.get(), 0, 0, kSpareBytes);  // A file system that cannot do this has no spare room.
+  if (free_bytes_ >= 4 * kSpareBytes) grow_spare_room(kSpareBytes);
 }
 
-bool PosixDisk::release_spare_room() {
-  const bool released = ::unlink((folder_ / kSpareFile).c_str()) == 0;
-  if (released) ::fsync(directory_.get());  // A journalling file system frees the blocks only then.
-  has_spare_room_ = false;
+void PosixDisk::grow_spare_room(uint64_t bytes) {
+  if (!wants_spare_room_ || spare_bytes_ >= kSpareBytes) return;
+  const std::lock_guard lock(spare_mutex_);
+  const uint64_t wanted = std::min(spare_bytes_ + bytes, kSpareBytes);
+  const Descriptor file(::open((folder_ / kSpareFile).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!file) return;
+  if (::fallocate(file.get(), 0, 0, static_cast<off_t>(wanted)) == 0) {
+    spare_bytes_ = wanted;
+  } else if (errno == EOPNOTSUPP) {
+    wants_spare_room_ = false;
+  }
+}
+
+// Only what the write needs is given up, since the program that filled the file system would take the rest at once.
+bool PosixDisk::release_spare_room(uint64_t bytes) {
+  std::unique_lock lock(spare_mutex_);
+  const uint64_t had = size(kSpareFile).value_or(0);
+  const Descriptor file(::open((folder_ / kSpareFile).c_str(), O_WRONLY | O_CLOEXEC));
+  spare_bytes_ = had - std::min(had, bytes);
+  const bool released = had > 0 && file && ::ftruncate(file.get(), static_cast<off_t>(spare_bytes_)) == 0;
+  if (released) ::fsync(file.get());  // A journalling file system frees the blocks only then.
+  lock.unlock();
   measure_free_space();
   errno = ENOSPC;
-  return released && !has_spare_room_;
+  return released && spare_bytes_ < had;
 }
 
 void PosixDisk::claim(uint64_t bytes) {
@@ -227,6 +247,8 @@ void PosixDisk::remove(const std::string& name) {
   const uint64_t freed = size(name).value_or(0);
   if (::unlink((folder_ / name).c_str()) == 0) {
     used_ -= static_cast<int64_t>(freed);
+    if (wants_spare_room_ && spare_bytes_ < kSpareBytes) ::fsync(directory_.get());
+    grow_spare_room(freed);
     measure_free_space();
   } else if (errno != ENOENT) {
     fail("remove", folder_ / name);

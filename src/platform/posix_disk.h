@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <mutex>
 
 #include "env/disk.h"
 #include "platform/files.h"
@@ -25,8 +26,9 @@ class PosixDisk final : public Disk {
   uint64_t bytes_written() const override { return written_; }
   Space space() const override;
 
-  // From now on a spare file occupies some room in the file system. It is given up when a write finds no room, so that
-  // the server can still vote and obey commands after something else has filled the file system.
+  // From now on a spare file occupies some room in the file system. It gives way to small writes that find no room, so
+  // that the server can still vote and obey commands after something else has filled the file system. It takes back the
+  // room of the files that are removed.
   void keep_spare_room();
 
   // For FolderQuota, which counts the files outside this folder.
@@ -40,8 +42,9 @@ class PosixDisk final : public Disk {
   void claim(uint64_t bytes);
   // Asks the file system how much is free. Blocks.
   void measure_free_space();
+  void grow_spare_room(uint64_t bytes);
   // Returns whether there was any.
-  bool release_spare_room();
+  bool release_spare_room(uint64_t bytes);
 
   std::filesystem::path folder_;
   Descriptor directory_;
@@ -50,7 +53,8 @@ class PosixDisk final : public Disk {
   std::atomic<uint64_t> written_ = 0;
   std::atomic<uint64_t> free_bytes_ = 0;
   std::atomic<bool> wants_spare_room_ = false;
-  std::atomic<bool> has_spare_room_ = false;
+  std::mutex spare_mutex_;  // Held while the spare file's size changes.
+  std::atomic<uint64_t> spare_bytes_ = 0;
 };
 
 }  // namespace driftwell

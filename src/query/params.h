@@ -26,12 +26,9 @@ constexpr double kSmallRunParticlesPerServer = 1e5;
 static_assert(kCheckLagEvery + kPublishingTime < kPublishBeforeMaxLag);
 
 // Visitors stay on a step for minutes, and it cannot be deleted while they do. So when the disks are short of room,
-// `latest` lags more: for long enough that it would take kTimeToFillDisk to use up what room is left. The limit is
-// below the share at which a server gets no new steps (cluster/leader/retention_params.h).
-constexpr double kMaxDiskShare = 0.8;
+// `latest` lags more: for long enough that it would take kTimeToFillDisk to use up the room that is left for readers.
 constexpr Duration kTimeToFillDisk = 150s;
 constexpr Duration kMaxLagOnFullDisks = 120s;
-constexpr double kStoredBytesPerParticle = 33;
 
 // ---- Finding and asking the holders ----
 

@@ -25,12 +25,22 @@ ViewPtr select_run(const ViewWatch& watch, const HttpRequest& request) {
   throw HttpError(404, "the pool has no run {}; /v1/runs lists its runs", named->second);
 }
 
+// A run always has a latest and a newest step. If the one that this server chose is gone, the server was behind.
+HttpResponse answer_or_retry_later(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) try {
+  return handler(pool, request);
+} catch (const HttpError& error) {
+  const auto step = request.captures.find("step");
+  const bool is_chosen_here = step != request.captures.end() && (step->second == "latest" || step->second == "newest");
+  if (error.status != 410 || !is_chosen_here) throw;
+  throw HttpError(503, "this server has yet to learn the run's {} step", step->second);
+}
+
 HttpResponse answer_about_run(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
   const ViewPtr view = select_run(pool.watch, request);
   const pb::Run& run = view->run();
   HttpResponse response;
   try {
-    response = handler({pool.watch, pool.engine, pool.commands, run.id()}, request);
+    response = answer_or_retry_later({pool.watch, pool.engine, pool.commands, run.id()}, handler, request);
   } catch (const BeingReplayed& error) {
     response = error_response(error);
     response.headers[kReplayHeader] = "computing";

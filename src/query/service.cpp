@@ -73,7 +73,7 @@ struct QueryService::Parts {
     StepReader reader(access, access.run, request.captures.at("step"), asker_of(request));
     HttpResponse response =
         lend(answers.get(key_of(reader, request), kAnswersLast, [&] { return answerer(reader, room); }));
-    commands.keep_askable(reader.key());
+    reader.keep_askable();
     response.headers[kStepHeader] = std::to_string(reader.step().value);
     return response;
   }

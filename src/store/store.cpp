@@ -356,8 +356,6 @@ uint64_t Store::losses() const {
   return impl_->losses;
 }
 
-Disk::Space Store::disk_space() const { return impl_->disk.space(); }
-
 const Store::Options& Store::options() const { return impl_->options; }
 
 uint64_t Store::bytes_stored() const {

@@ -122,7 +122,6 @@ class Store {
   uint64_t losses() const;
 
   uint64_t bytes_stored() const;
-  Disk::Space disk_space() const;
   const Options& options() const;
 
  private:

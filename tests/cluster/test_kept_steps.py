@@ -50,7 +50,7 @@ def test_a_pinned_step_gets_its_second_copy_back(start_pool, seconds):
                min(seconds, TIMEOUT_S))
 
 
-def test_a_step_that_lost_a_copy_before_its_pin_is_repaired_at_once(start_pool):
+def test_a_pin_is_confirmed_only_once_the_step_has_its_lost_copy_back(start_pool):
     pool = start_pool(*FLAGS)
     pool.wait_for_step(LAST_STEP)
     return_on_empty_disks([next(iter(min(holders_by_step(pool)[30], key=len)))])
@@ -59,7 +59,9 @@ def test_a_step_that_lost_a_copy_before_its_pin_is_repaired_at_once(start_pool):
                "the newest step's copies")
     time.sleep(3)
     assert pool.request("/v1/steps/30/pin?seconds=3600", method="POST", body=b"").status == 200
-    wait_until(lambda: all(len(holders) >= 2 for holders in holders_by_step(pool)[30]), "the copies of step 30", 20)
+    for server in pool.servers:
+        server.kill()
+    assert all(len(holders) >= 2 for holders in holders_by_step(pool)[30])
 
 
 def test_a_recent_step_that_is_lost_gets_no_pin_and_can_be_replayed(start_pool):

@@ -53,7 +53,7 @@ BUGS = {
         ("cluster/leader/storage_manager.cpp", "} else if (hold.copies() > 0) {",
          "} else if (hold.copies() > 0 && hold.reason() != Hold::KEPT) {"),
     ],
-    "pins-not-repaired": [("cluster/leader/storage_manager.cpp", "Hold::PIN && hold.owner().empty());", "Hold::PIN);")],
+    "pins-not-repaired": [("cluster/leader/storage_manager.cpp", "rank_of(hold) == Rank::served;", "rank_of(hold) >= Rank::pinned;")],
     "suspended-run-not-repaired": [
         ("cluster/leader/storage_manager.cpp", "at_rest = run->has_suspended_at() || !stepping_;",
          "at_rest = !run->has_suspended_at() && !stepping_;"),

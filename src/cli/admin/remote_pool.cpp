@@ -133,8 +133,9 @@ std::string RemotePool::command(const pb::Command& command) {
 
 RunList RemotePool::runs() { return RunList(Json::parse(request("GET", "/v1/runs").body)); }
 
-void RemotePool::expect_run(RunId run) {
+void RemotePool::expect_run(RunId run, uint64_t particles) {
   pb::Command announcement;
+  announcement.set_particles(particles);
   announcement.set_expect_run(run);
   command(announcement);
 }

@@ -45,7 +45,7 @@ class RemotePool {
   // Returns what the leader says, once a majority has stored the change.
   std::string command(const pb::Command& command);
   // From now on the servers take and keep the first step of this run.
-  void expect_run(RunId run);
+  void expect_run(RunId run, uint64_t particles);
   pb::ClusterConfig config();
   RunList runs();
 

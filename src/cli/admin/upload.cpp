@@ -78,7 +78,7 @@ class Uploader {
 }  // namespace
 
 Tally upload(RemotePool& pool, const InitialConditions& ic, const pb::Run& run, const std::filesystem::path& scratch) {
-  pool.expect_run(run.id());
+  pool.expect_run(run.id(), ic.count);
   Uploader uploader(pool, run.copies());
   const size_t slices = std::max<size_t>(kSlicesPerServer * uploader.servers(), ic.count / kMaxInSlice + 1);
   PosixDisk disk(scratch);

@@ -81,13 +81,13 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   const auto are_many = [&](size_t servers) { return 3 * servers > machines.size(); };
   const std::set<ServerId> was_full = std::exchange(full_, {});
   std::set<std::string> machines_with_room;
-  size_t crowded = 0;
+  std::vector<double> shares;
   size_t beyond_full = 0;
   double usable_bytes = 0;
   outlook_.tight = false;
   for (const auto& [server, machine] : machines) {
     const double share = used_share(server);
-    crowded += share > kCrowdedShare;
+    shares.push_back(share);
     beyond_full += share > kFullShare || refuses_writes(server);
     if (const pb::DiskReport* report = report_of(server)) usable_bytes += static_cast<double>(report->usable_bytes());
     if (refuses_writes(server) || share > (was_full.contains(server) ? kCrowdedShare : kFullShare)) {
@@ -101,7 +101,9 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   // Absent members will probably return, with disks like the others'.
   const double scale = static_cast<double>(members) / static_cast<double>(std::max<size_t>(machines.size(), 1));
   outlook_.usable_bytes = static_cast<uint64_t>(std::min(usable_bytes * std::max(scale, 1.0), 1e18));
-  outlook_.crowded = are_many(crowded);
+  std::ranges::sort(shares, std::greater());
+  outlook_.used_share = shares.empty() ? 0 : shares[shares.size() / 3];
+  outlook_.crowded = outlook_.used_share > kCrowdedShare;
   outlook_.tight |= outlook_.crowded;
 
   // A few full servers hand their work to the others. Many would only fill the others too, so the run first waits for
@@ -117,9 +119,18 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   many_full_since_ = many_full_since_.value_or(now);
   outlook_.full = !can_do_without || now - *many_full_since_ < notice_;
   outlook_.tight = outlook_.crowded = true;
-  if (outlook_.full && now >= next_stuck_) {
+  outlook_.used_share = std::max(outlook_.used_share, kFullShare);
+
+  // Another program may take whatever room is freed. It must not cost the run all of its kept steps.
+  constexpr double kClearlyLess = 0.98;
+  const bool was_in_vain =
+      now < last_stuck_ + kRestAfterVainThinning &&
+      static_cast<double>(outlook_.usable_bytes) < kClearlyLess * static_cast<double>(usable_when_stuck_);
+  if (outlook_.full && now >= next_stuck_ && !was_in_vain) {
     outlook_.stuck = true;
     next_stuck_ = now + 2 * notice_;
+    last_stuck_ = now;
+    usable_when_stuck_ = outlook_.usable_bytes;
   }
 }
 

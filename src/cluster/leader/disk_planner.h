@@ -18,6 +18,7 @@ namespace driftwell {
 // The state of the disks that get new steps.
 struct DiskOutlook {
   uint64_t usable_bytes = 0;  // Of all members together.
+  double used_share = 0;      // Many of them are at least this full.
   bool tight = false;         // Any of them is.
   bool crowded = false;       // Many of them are.
   bool full = false;          // Many of them are, so the run waits.
@@ -61,6 +62,8 @@ class DiskPlanner {
   double median_bytes_per_s_ = 0;
   std::optional<Instant> many_full_since_;
   Instant next_stuck_{};
+  uint64_t usable_when_stuck_ = 0;
+  Instant last_stuck_{};
   DiskOutlook outlook_;
 };
 

@@ -50,5 +50,18 @@ TEST_F(DiskPlannerTest, DisksThatAnotherProgramFillsEndItOnlyIfTheyAreMany) {
   EXPECT_TRUE(is_tight());
 }
 
+TEST_F(DiskPlannerTest, AProgramThatTakesAllFreedRoomCostsKeptStepsOnlyOnce) {
+  int thinnings = 0;
+  uint64_t used_mb = 400;
+  for (Instant now = 1h; now < 1h + 30min; now += 1s) {
+    for (ServerId server = 1; server <= kServers; ++server) report(server, used_mb, used_mb);
+    planner_.review(machines_, kServers, now);
+    if (!planner_.take_outlook().stuck) continue;
+    ++thinnings;
+    used_mb = used_mb * 3 / 4;
+  }
+  EXPECT_EQ(thinnings, 1);
+}
+
 }  // namespace
 }  // namespace driftwell

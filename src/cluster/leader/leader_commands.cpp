@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/leader/disk_budget.h"
 #include "cluster/leader/leader.h"
 #include "cluster/leader/physics_support.h"
 #include "cluster/leader/replay_list.h"
@@ -133,6 +134,9 @@ pb::Reply Leader::amend(const pb::Command& command) {
     case pb::Command::kReplay:
       return request_replay(replicator.amend(), inputs, command);
     case pb::Command::kExpectRun:
+      if (std::string why = why_run_cannot_fit(retention, inputs, command.particles(), 0); !why.empty()) {
+        return refuse(why);
+      }
       if (!find_run(config(), command.expect_run())) expect_upload(retention, inputs, command.expect_run());
       replicator.set_retention(std::move(retention));
       return accept();
@@ -176,9 +180,9 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
   if (command.has_pin()) {
     pb::Retention retention = config().retention();
     const pb::Run& source = run_with_step(config(), *found, {command.pin().step()});
-    const std::string why_not = add_pin(retention, leader_epoch_->storage->inputs(), source, command.pin());
+    pb::Reply reply = reply_to_pin(retention, leader_epoch_->storage->inputs(), source, command.pin());
     replicator.set_retention(std::move(retention));
-    return why_not.empty() ? accept() : refuse(why_not);
+    return reply;
   }
 
   if (found->hidden()) return refuse("the run has been deleted");

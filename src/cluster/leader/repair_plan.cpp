@@ -103,7 +103,7 @@ class RepairPlanner {
     std::set<std::string_view> machines;
   };
   struct Order {
-    std::pair<size_t, int> urgency;  // The copies that are left, and the step's rank.
+    std::pair<size_t, Rank> urgency;  // The copies that are left, and the step's rank.
     ServerId server;
     pb::RepairOrders::Order wire;
   };
@@ -125,7 +125,7 @@ class RepairPlanner {
     return copies;
   }
 
-  pb::RepairOrders::Order& add_order(std::pair<size_t, int> urgency, ServerId server, const SliceInfo& info) {
+  pb::RepairOrders::Order& add_order(std::pair<size_t, Rank> urgency, ServerId server, const SliceInfo& info) {
     pb::RepairOrders::Order& order = orders_.emplace_back(Order{urgency, server}).wire;
     *order.mutable_version() = to_wire(info.version);
     order.set_slice(info.slice);
@@ -150,7 +150,7 @@ class RepairPlanner {
   }
 
   // The other holders follow the first source, in case it fails or sends false particles.
-  void order_fetch(std::pair<size_t, int> urgency, const HeldSlice& slice, size_t first_source, ServerId target) {
+  void order_fetch(std::pair<size_t, Rank> urgency, const HeldSlice& slice, size_t first_source, ServerId target) {
     pb::RepairOrders::Fetch& fetch = *add_order(urgency, target, slice.info).mutable_fetch();
     *fetch.mutable_tally() = to_wire(slice.info.tally);
     for (size_t i = 0; i < slice.holders.size(); ++i) {
@@ -159,7 +159,7 @@ class RepairPlanner {
   }
 
   // Returns whether every holder that stays has checked its copy already.
-  bool order_checks(std::pair<size_t, int> urgency, const HeldSlice& slice) {
+  bool order_checks(std::pair<size_t, Rank> urgency, const HeldSlice& slice) {
     bool all_checked = true;
     for (const ServerId holder : slice.holders) {
       const bool is_unchecked = versions_.at(slice.info.version).unchecked.contains({slice.info.slice, holder});
@@ -214,7 +214,7 @@ class RepairPlanner {
       const auto made = versions_.find({branch.first, branch.second, slice.info.version.epoch});
       for (const ServerId holder : slice.holders) {
         if (made != versions_.end() && made->second.holders.contains({id, holder})) continue;
-        pb::RepairOrders::Order& order = add_order({1, 0}, holder, slice.info);
+        pb::RepairOrders::Order& order = add_order({1, Rank::recovery}, holder, slice.info);
         order.set_branch_run(branch.first);
         order.set_branch_step(branch.second.value);
       }

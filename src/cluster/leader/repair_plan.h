@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/state/holds.h"
 #include "proto/cluster.pb.h"
 #include "store/store.h"
 
@@ -18,8 +19,7 @@ struct WantedStep {
   uint32_t copies = 2;
   uint64_t count = 0;  // A version is whole when its slices add up to these two.
   Digest digest;
-  // Which of two equally endangered steps is repaired first, from 0: those from which others are recomputed.
-  int rank = 0;
+  Rank rank = Rank::recovery;  // Of two equally endangered steps, the one of the higher rank is repaired first.
   bool may_drop_spares = false;
   // It is not complete until every holder has checked its copy against the digest. Older steps are deleted on its word.
   bool needs_checked_copies = false;

@@ -205,8 +205,6 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
   replay.clear_waiting();
 }
 
-pb::Reply reply_for(const std::string& why_not) { return why_not.empty() ? accept() : refuse(why_not); }
-
 }  // namespace
 
 pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& known, const pb::Command& command) {
@@ -242,7 +240,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& known
     end_replay(config, *find_run(config, earlier->id()));
   }
   if (const pb::Run& storing = run_storing(config, *run, step); can_be_read(storing.id())) {
-    return reply_for(add_pin(*config.mutable_retention(), inputs, storing, pin));
+    return reply_to_pin(*config.mutable_retention(), inputs, storing, pin);
   }
   if (std::string why_not = check_quota(config, inputs, pin.owner()); !why_not.empty()) return refuse(why_not);
   const std::optional<Step> from = nearest_source(inputs, *run, step);

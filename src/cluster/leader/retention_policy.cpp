@@ -1,7 +1,9 @@
 #include "cluster/leader/retention_policy.h"
 
 #include <algorithm>
+#include <cmath>
 
+#include "cluster/leader/disk_budget.h"
 #include "cluster/state/storage_params.h"
 
 namespace driftwell {
@@ -34,32 +36,61 @@ bool covers(const pb::Retention& retention, RunId run, Step step) {
 }
 
 // While there is room, a step stays for Timing::retention after the next one is shown, so that servers can name any
-// new step to a client without asking the leader. When disks get tight, the steps that were promised so far get a hold
-// of their own that runs out, and from then on only the newest step stays.
-void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
+// new step to a client without asking the leader. When there is not, the steps that were promised so far get a hold
+// of their own that runs out, and from then on only the newest few stay.
+void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, bool has_room) {
   const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::RECENT);
   const auto moving = std::ranges::find_if(holds, [](const Hold* hold) { return !hold->has_expires_ms(); });
   if (moving == holds.end()) return;
   Hold& window = **moving;
   const bool is_active = !run.has_suspended_at();
-  const Step newest = newest_or_first(run, history_of(inputs.histories, run.id()));
+  const History& history = history_of(inputs.histories, run.id());
+  const Step newest = newest_or_first(run, history);
 
   if (run.has_replay()) return window.set_first(newest.value);  // No client can ask for its earlier steps.
-  if (window.notice_ms() > 0 && (is_active ? inputs.disks.tight : window.first() < newest.value)) {
+  if (window.notice_ms() > 0 && (is_active ? !has_room : window.first() < newest.value)) {
     Hold& promised = *retention.add_holds() = window;
     if (is_active) promised.set_first(std::max(window.first(), std::min(inputs.oldest_owed, newest).value));
     promised.set_last(newest.value);
     promised.set_expires_ms(inputs.clock_ms + window.notice_ms());
     window.clear_notice_ms();
   }
-  const Step first = window.notice_ms() > 0 && is_active ? inputs.oldest_owed : newest;
+  Step first = is_active ? inputs.oldest_owed : newest;
+  if (window.notice_ms() == 0) {
+    const double step_s = history.typical_step_s();
+    const bool advances = step_s > 0 && wants_steps(run, history) && !inputs.disks.crowded;
+    const uint64_t steps_to_pin = advances ? static_cast<uint64_t>(std::ceil(seconds(kTimeToPin) / step_s)) : 0;
+    first = std::max(first, newest - std::min(newest.value, steps_to_pin));
+  }
   window.set_first(std::max(window.first(), std::min(first, newest).value));
+  // The promised steps go one by one, as they would have. The pool's clock alone is not enough: it stops in an outage.
+  for (Hold* promised : holds_of(retention, run.id(), Hold::RECENT)) {
+    if (!is_active || !promised->has_expires_ms()) continue;
+    promised->set_first(std::max(promised->first(), std::min(inputs.oldest_owed, newest).value));
+    if (promised->first() > promised->last()) promised->set_expires_ms(0);
+  }
   // Waiting for the earlier promises to run out keeps the list short when disks hover about the limit.
   const bool has_promises = std::ranges::count(holds_of(retention, run.id(), Hold::RECENT), true,
                                                [](const Hold* hold) { return hold->has_expires_ms(); }) > 0;
-  if (!is_active || (!inputs.disks.tight && !has_promises))
-    window.set_notice_ms(milliseconds_in(inputs.timing.retention));
+  if (!is_active || (has_room && !has_promises)) window.set_notice_ms(milliseconds_in(inputs.timing.retention));
   is_active ? window.clear_last() : window.set_last(newest.value);
+  if (is_active) retention.set_lacks_recent_steps(window.notice_ms() == 0);
+}
+
+// The same goes for the kept steps. While there is room, one that is thinned out stays for Timing::retention more.
+void review_notice(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, bool has_room) {
+  const Step end = history_of(inputs.histories, run.id()).end();
+  const std::vector<Hold*> unpinned = holds_of(retention, run.id(), Hold::UNPINNED);
+  const bool has_promises = std::ranges::any_of(unpinned, [](const Hold* hold) { return hold->stride() > 0; });
+  for (Hold* kept : holds_of(retention, run.id(), Hold::KEPT)) {
+    if (has_room && !has_promises) kept->set_notice_ms(milliseconds_in(inputs.timing.retention));
+    if (has_room || kept->notice_ms() == 0 || end == Step{}) continue;
+    Hold& promised = *retention.add_holds() = *kept;
+    promised.set_reason(Hold::UNPINNED);
+    promised.set_last(std::min(range_of(*kept).last, end - 1).value);
+    promised.set_expires_ms(inputs.clock_ms + kept->notice_ms());
+    kept->clear_notice_ms();
+  }
 }
 
 void review_recovery(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
@@ -93,12 +124,8 @@ void review_checkpoints(pb::Retention& retention, const RetentionInputs& inputs,
       hold_on_step(Hold::CHECKPOINT, run.id(), {history.newest().step()}, std::max(copies_of(run), kCheckpointCopies));
 }
 
-std::set<Step> kept_steps(const pb::Retention& retention, RunId run, Step end) {
-  std::set<Step> steps;
-  for (const Hold* hold : holds_of(retention, run, Hold::KEPT)) {
-    for (const Step step : steps_of(*hold, end)) steps.insert(step);
-  }
-  return steps;
+size_t count_kept_steps(const pb::Retention& retention, RunId run, Step end) {
+  return steps_held_for(retention, run, {Hold::KEPT}, end).size();
 }
 
 // Drops one kept step. At first one hold covers every k-th step. Then one covers every 2k-th, and another every k-th
@@ -117,26 +144,33 @@ void drop_one_kept_step(pb::Retention& retention, const RetentionInputs& inputs,
     });
   }
   fine.set_first(odd->value + 1);
-  // A client may just have been told of it.
-  Hold& notice = *retention.add_holds() = hold_on_step(Hold::PIN, run.id(), *odd, copies_of(run));
+  if (fine.notice_ms() == 0) return;
+  Hold& notice = *retention.add_holds() = hold_on_step(Hold::UNPINNED, run.id(), *odd, copies_of(run));
   notice.set_expires_ms(inputs.clock_ms + fine.notice_ms());
 }
 
 // An old step goes only to make room for a new one, so disks that something else fills for a while cost few steps.
-void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
+// It never goes for room that a lower rank takes.
+void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                       const DiskBudget& budget) {
   const History& history = history_of(inputs.histories, run.id());
   const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::KEPT);
   if (holds.empty() || history.empty()) return;
   const Step end = history.end();
-  const size_t kept = kept_steps(retention, run.id(), end).size();
-  const size_t reviewed = kept_steps(retention, run.id(), {holds[0]->reviewed_end()}).size();
-  size_t allowed =
-      inputs.disks.crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
+  const size_t kept = count_kept_steps(retention, run.id(), end);
+  const size_t reviewed = count_kept_steps(retention, run.id(), {holds[0]->reviewed_end()});
+  const DiskOutlook& disks = inputs.disks;
+  const double readers_share = budget.taken_by_readers() / std::max(static_cast<double>(disks.usable_bytes), 1.0);
+  const bool is_crowded = disks.used_share - readers_share > kCrowdedShare;
+  size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
   allowed = std::max({allowed, reviewed, size_t{1}});
-  if (inputs.disks.stuck) allowed = std::max<size_t>(kept * 3 / 4, 1);
+  // Pins cannot be renewed while the disks are full, so the run first waits for them to end.
+  if (disks.stuck && wants_steps(run, history) && budget.taken(Rank::pinned) == 0) {
+    allowed = std::max<size_t>(kept * 3 / 4, 1);
+  }
 
   constexpr int kMaxTries = 2 * kMaxKeptSteps;
-  for (int i = 0; i < kMaxTries && kept_steps(retention, run.id(), end).size() > allowed; ++i) {
+  for (int i = 0; i < kMaxTries && count_kept_steps(retention, run.id(), end) > allowed; ++i) {
     drop_one_kept_step(retention, inputs, run, end);
   }
   for (Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) {
@@ -144,9 +178,62 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
   }
 }
 
-// What one step of the run takes on all disks together.
-uint64_t bytes_of_a_step(uint64_t particles, uint32_t copies) {
-  return (particles + 1) * kPackedBytesPerParticle * std::max(copies, 2U);
+void note_spare_steps(pb::Retention& retention, const RetentionInputs& inputs, RunId run) {
+  const DiskBudget budget(retention, inputs);
+  const double spare = (budget.room(Rank::served, run) - budget.taken(Rank::served)) / budget.step_bytes(run);
+  if (spare < kFewSpareSteps) retention.set_spare_served_steps(static_cast<uint32_t>(std::max(spare, 0.0)));
+}
+
+// Whether the run, or the pin's token, has more pins of this kind than it may have. `retention` includes the pin.
+std::string check_number_of_pins(const pb::Retention& retention, const Hold& pin, uint64_t particles) {
+  // Clients' pins and the pool's own brief ones are counted apart, so that neither kind can crowd out the other.
+  std::set<uint64_t> pinned;
+  uint64_t of_token = 0;
+  for (const Hold* hold : holds_of(retention, pin.run(), Hold::PIN)) {
+    if (rank_of(*hold) != rank_of(pin)) continue;
+    pinned.insert(hold->first());
+    of_token += hold->owner() == pin.owner() && hold->charged_to() == pin.charged_to();
+  }
+  const uint64_t most =
+      std::clamp(kMaxPinnedParticles / std::max<uint64_t>(particles, 1), kMaxPinsOfALargeRun, kMaxPinsOfASmallRun);
+  if (is_clients_pin(pin) && of_token > kMaxPinsOfAnOwner) {
+    return fmt::format("this token has pinned {} steps, which is the most; release one first", kMaxPinsOfAnOwner);
+  }
+  if (!pin.charged_to().empty() && of_token > most / kBriefPinsPerTokensShare) {
+    return fmt::format("this token is reading {} recent steps, which is the most; wait, or pin the step", of_token - 1);
+  }
+  return pinned.size() > most ? fmt::format("{} steps are pinned already, which is the most", most) : "";
+}
+
+// Whether the pin takes room that its rank, or its token, does not have. `retention` includes the pin.
+std::string check_room_for_pin(const pb::Retention& retention, const RetentionInputs& inputs, const Hold& pin,
+                               bool is_renewal) {
+  const DiskBudget budget(retention, inputs);
+  const Rank rank = rank_of(pin);
+  const double step = budget.step_bytes(pin.run());
+  const double room = budget.room(rank, pin.run());
+  const auto is_on_another_step = [&](const Hold& hold) {
+    return hold.run() != pin.run() || hold.first() != pin.first();
+  };
+  if (budget.taken(rank) == budget.taken(rank, is_on_another_step)) return "";
+
+  // When the room has shrunk, the newest steps that fit in it can still be renewed, and the older ones run out.
+  const double taken = budget.taken(rank, [&](const Hold& hold) {
+    return !is_renewal || (hold.reason() == Hold::PIN && (hold.run() != pin.run() || hold.first() >= pin.first()));
+  });
+  const double by_token = budget.taken(rank, [&](const Hold& hold) {
+    return hold.reason() == Hold::PIN && hold.owner() == pin.owner() && hold.charged_to() == pin.charged_to();
+  });
+  if (rank == Rank::pinned) {
+    if (taken > room) return "the pool's disks have no room for another pinned step";
+    if (!is_renewal && budget.is_overdrawn(pin.run())) return "the pool is making room for pins; ask again in a minute";
+    return "";
+  }
+  const char* const no_room = "the pool's disks have no room to keep another step for readers; ask for `latest`";
+  // The pool's own pins are for `latest`, which tokens must not be able to hold back.
+  if (pin.charged_to().empty()) return taken > room && by_token > std::min(room, kMinServedSteps * step) ? no_room : "";
+  if (taken + (is_renewal ? 0 : step) > room) return no_room;
+  return by_token > std::max(room / 2, step) ? "this token's queries take half of the room for readers; wait" : "";
 }
 
 }  // namespace
@@ -160,16 +247,20 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
   erase_holds(retention,
               [&](const Hold& hold) { return hold.has_expires_ms() && hold.expires_ms() <= inputs.clock_ms; });
   for (Hold& hold : *retention.mutable_holds()) {
-    if (hold.reason() == Hold::KEPT || hold.reason() == Hold::INITIAL) {
-      hold.set_notice_ms(milliseconds_in(inputs.timing.retention));
-    }
+    if (hold.reason() == Hold::INITIAL) hold.set_notice_ms(milliseconds_in(inputs.timing.retention));
   }
+  retention.clear_lacks_recent_steps();
+  retention.clear_spare_served_steps();
+  const DiskBudget budget(retention, inputs);
   for (const pb::Run& run : inputs.config.runs()) {
-    review_recent_steps(retention, inputs, run);
-    if (run.has_suspended_at()) continue;
+    const bool is_active = !run.has_suspended_at();
+    review_recent_steps(retention, inputs, run, is_active && budget.has_room_for_recent_steps(run.id()));
+    review_notice(retention, inputs, run, budget.has_room_for_notice(run.id()));
+    if (!is_active) continue;
     review_recovery(retention, inputs, run);
     review_checkpoints(retention, inputs, run);
-    review_kept_steps(retention, inputs, run);
+    review_kept_steps(retention, inputs, run, budget);
+    note_spare_steps(retention, inputs, run.id());
   }
 }
 
@@ -181,37 +272,41 @@ std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, con
   if (!covers(retention, run.id(), step)) return fmt::format("step {} is no longer kept", step.value);
   if (std::chrono::seconds(pin.seconds()) > kLongestPin)
     return fmt::format("a pin lasts at most {} s", kLongestPin.count());
-  const uint64_t expires_ms = expiry_after(std::chrono::seconds(pin.seconds()), inputs);
 
-  // Clients' pins and the pool's own brief ones are counted apart, so that neither kind can crowd out the other.
-  std::set<uint64_t> pinned;
-  uint64_t owned = 0;
-  for (Hold* hold : holds_of(retention, run.id(), Hold::PIN)) {
-    if (hold->owner() == pin.owner() && hold->first() == step.value) {
-      hold->set_expires_ms(std::max(hold->expires_ms(), expires_ms));
-      return "";
-    }
-    if (hold->owner().empty() == pin.owner().empty()) pinned.insert(hold->first());
-    owned += hold->owner() == pin.owner();
+  pb::Retention draft = retention;
+  auto* hold = const_cast<Hold*>(find_pin(draft, run.id(), step, pin.owner()));
+  if (!hold) *(hold = draft.add_holds()) = hold_on_step(Hold::PIN, run.id(), step, copies_of(run));
+  hold->set_owner(pin.owner());
+  Duration term = std::chrono::seconds(pin.seconds());
+  if (pin.owner().empty()) {
+    hold->set_charged_to(pin.charged_to());
+  } else {
+    hold->set_notice_ms(milliseconds_in(inputs.timing.retention));
+    hold->set_asked_ms(inputs.clock_ms);
+    term += kLongestWaitForCopies;  // The client counts from the confirmation.
   }
-  const uint64_t particles = std::max<uint64_t>(history.newest().tally().count(), 1);
-  const uint64_t most = std::clamp(kMaxPinnedParticles / particles, kMaxPinsOfALargeRun, kMaxPinsOfASmallRun);
-  if (!pin.owner().empty() && owned >= kMaxPinsOfAnOwner) {
-    return fmt::format("this token has pinned {} steps, which is the most; release one first", owned);
+  hold->set_expires_ms(std::max(hold->expires_ms(), expiry_after(term, inputs)));
+
+  const bool is_renewal = std::ranges::any_of(retention.holds(), [&](const Hold& other) {
+    return other.run() == run.id() && other.reason() != Hold::RECENT && rank_of(other) == rank_of(*hold) &&
+           range_of(other).contains(step);
+  });
+  std::string why_not = check_number_of_pins(draft, *hold, history.newest().tally().count());
+  if (why_not.empty()) why_not = check_room_for_pin(draft, inputs, *hold, is_renewal);
+  if (why_not.empty()) retention = std::move(draft);
+  return why_not;
+}
+
+pb::Reply reply_to_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                       const pb::Command::Pin& pin) {
+  pb::Reply reply;
+  reply.set_message(add_pin(retention, inputs, run, pin));
+  if (!reply.message().empty()) {
+    reply.set_outcome(pb::Reply::REFUSED);
+  } else if (!pin.owner().empty()) {
+    reply.set_pin_asked_ms(find_pin(retention, run.id(), {pin.step()}, pin.owner())->asked_ms());
   }
-  if (!pinned.contains(step.value)) {
-    if (pinned.size() >= most) return fmt::format("{} steps are pinned already, which is the most", most);
-    // Queries must be able to go on to a newer step for as long as the run itself has room.
-    const bool lacks_room =
-        pin.owner().empty() && pinned.size() < kPinsOnCrowdedDisks ? inputs.disks.full : inputs.disks.crowded;
-    const bool needs_room = !kept_steps(retention, run.id(), history.end()).contains(step) && step + 1 < history.end();
-    if (needs_room && lacks_room) return "the pool's disks have no room for another pinned step";
-  }
-  Hold& hold = *retention.add_holds() = hold_on_step(Hold::PIN, run.id(), step, copies_of(run));
-  hold.set_owner(pin.owner());
-  if (!pin.owner().empty()) hold.set_notice_ms(milliseconds_in(inputs.timing.retention));
-  hold.set_expires_ms(expires_ms);
-  return "";
+  return reply;
 }
 
 void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin) {
@@ -224,14 +319,17 @@ void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId 
     hold.clear_owner();
   }
   // Only the hold that lasts longest stays for each step, so that pinning and unpinning cannot swell the list.
+  const auto is_one_unpinned_step = [](const Hold& hold) {
+    return hold.reason() == Hold::UNPINNED && hold.stride() == 0;
+  };
   std::map<std::pair<RunId, uint64_t>, uint64_t> last_expiry;
   for (const Hold& hold : retention.holds()) {
-    if (hold.reason() != Hold::UNPINNED) continue;
+    if (!is_one_unpinned_step(hold)) continue;
     uint64_t& expiry = last_expiry[{hold.run(), hold.first()}];
     expiry = std::max(expiry, hold.expires_ms());
   }
   erase_holds(retention, [&](const Hold& hold) {
-    if (hold.reason() != Hold::UNPINNED) return false;
+    if (!is_one_unpinned_step(hold)) return false;
     const auto last = last_expiry.find({hold.run(), hold.first()});
     if (last == last_expiry.end() || hold.expires_ms() < last->second) return true;
     last_expiry.erase(last);
@@ -248,23 +346,6 @@ void expect_upload(pb::Retention& retention, const RetentionInputs& inputs, RunI
   hold.set_reason(Hold::UPLOAD);
   hold.set_run(run);
   hold.set_expires_ms(expiry_after(kLongestUpload, inputs));
-}
-
-uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
-                             uint64_t particles) {
-  // The run also needs room for its first step, and for one checkpoint.
-  uint64_t taken = 2 * bytes_of_a_step(particles, kCheckpointCopies);
-  for (const Hold& hold : retention.holds()) {
-    const History& history = history_of(inputs.histories, hold.run());
-    if (hold.run() == run.id() || hold.has_expires_ms() || history.empty()) continue;
-    const uint64_t steps = hold.reason() == Hold::KEPT ? steps_of(hold, history.end()).size() : 1;
-    taken += steps * bytes_of_a_step(history.newest().tally().count(), hold.copies());
-  }
-  const auto room = static_cast<uint64_t>(kLastingShare * static_cast<double>(inputs.disks.usable_bytes));
-  uint64_t budget = room - std::min(room, taken);
-  if (run.keep_bytes() > 0) budget = std::min(budget, run.keep_bytes());
-  const uint64_t most = std::min(kMaxKeptSteps, kMaxServerStepsKept / std::max(inputs.config.members_size(), 1));
-  return std::clamp<uint64_t>(budget / bytes_of_a_step(particles, copies_of(run)), 1, most);
 }
 
 std::string describe_thinning(const pb::Retention& retention, const pb::Run& run) {

@@ -28,17 +28,18 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs);
 // When a hold must expire so that it lasts this long from its commit, which comes later than the decision.
 uint64_t expiry_after(Duration term, const RetentionInputs& inputs);
 
-// Returns why the step cannot be pinned, or nothing.
+// Returns why the step cannot be pinned, or nothing. A pin gets only the room that is left to its rank (disk_budget.h).
+// A client's pin starts unconfirmed, until an inventory has found its copies.
 std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                     const pb::Command::Pin& pin);
+// The same, as the answer to a command.
+pb::Reply reply_to_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                       const pb::Command::Pin& pin);
 // Their steps stay for Timing::retention more, since a server may have promised them to other clients.
 void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin);
 // Has the servers keep the first step of a run that is about to be uploaded.
 void expect_upload(pb::Retention& retention, const RetentionInputs& inputs, RunId run);
 
-// How many steps of this run fit in the room for kept steps, beside what the other runs hold.
-uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
-                             uint64_t particles);
 // What the operator must know if some of the run's k-th steps were dropped, or else nothing.
 std::string describe_thinning(const pb::Retention& retention, const pb::Run& run);
 

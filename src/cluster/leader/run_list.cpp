@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/leader/disk_budget.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
 #include "dynamics/model.h"
@@ -250,6 +251,9 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     return std::ranges::any_of(runs, [&](const pb::Run* other) { return other->name() == name && other != old; });
   };
   if (is_taken(run.name())) return refuse(fmt::format("the pool has a run named {} already", run.name()));
+  if (std::string why = why_run_cannot_fit(config.retention(), inputs, particles_of(run), run.copies()); !why.empty()) {
+    return refuse(why);
+  }
   config.set_runs_submitted(config.runs_submitted() + 1);
   for (uint64_t number = config.runs_submitted(); run.name().empty(); ++number) {
     if (const std::string name = fmt::format("run-{}", number); !find_run(config, name)) run.set_name(name);

@@ -16,18 +16,11 @@ namespace {
 using Hold = pb::Hold;
 
 constexpr size_t kMaxListed = 8;  // In an alert.
-constexpr int kBriefRank = 2;
 
 // Whether the hold only keeps a step that a client may just have been told of.
-bool is_brief(const Hold& hold) {
-  return hold.reason() == Hold::UNPINNED || (hold.reason() == Hold::PIN && hold.owner().empty());
-}
+bool is_brief(const Hold& hold) { return rank_of(hold) == Rank::served; }
 
-// Steps from which others can be recomputed are repaired first, and those that only the pool asked for last.
-int rank_of(const Hold& hold) {
-  if (is_brief(hold)) return kBriefRank;
-  return hold.reason() == Hold::KEPT || hold.reason() == Hold::PIN ? 1 : 0;
-}
+bool awaits_confirmation(const Hold& hold) { return is_clients_pin(hold) && hold.copies_seen_ms() <= hold.asked_ms(); }
 
 bool is_checkpoint(const Hold& hold) { return hold.reason() == Hold::INITIAL || hold.reason() == Hold::CHECKPOINT; }
 
@@ -154,7 +147,7 @@ void StorageManager::tick(bool stepping) {
   if (inventory_) return;
   const auto awaits_copies = [&](const Hold& hold) {
     // Recent steps are not repaired, so one that has just been pinned may be short of copies already.
-    if (is_clients_pin(hold)) return !pins_in_inventory_.contains({hold.run(), {hold.first()}});
+    if (is_clients_pin(hold)) return awaits_confirmation(hold) && hold.asked_ms() >= inventory_began_ms_;
     const bool is_stored = !parts_.metadata.history(hold.run()).empty();
     return hold.reason() == Hold::BRANCH || (is_checkpoint(hold) && !hold.complete() && is_stored);
   };
@@ -250,7 +243,7 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
     } else if (is_brief(hold) && leaving_.empty()) {
       continue;  // Like a recent step, it would probably expire before it is copied.
     } else if (hold.copies() > 0) {
-      const Step end = hold.reason() == Hold::KEPT ? history.end() : Step{hold.first() + 1};
+      const Step end = hold.stride() > 0 ? history.end() : Step{hold.first() + 1};
       for (const Step step : steps_of(hold, end)) want(*run, step, hold, hold.copies());
     }
   }
@@ -265,10 +258,7 @@ Duration StorageManager::rest() const {
 void StorageManager::take_inventory() {
   const Plan& tree = *parts_.replicator.committed_plan();
   last_inventory_ = parts_.context.now();
-  pins_in_inventory_.clear();
-  for (const Hold& hold : parts_.replicator.config().retention().holds()) {
-    if (is_clients_pin(hold)) pins_in_inventory_.insert({hold.run(), {hold.first()}});
-  }
+  inventory_began_ms_ = parts_.metadata.clock_ms();
   std::map<RunStep, WantedStep> wanted = wanted_steps();
   pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
   for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);
@@ -350,7 +340,10 @@ void StorageManager::note_finished_copies(const RepairPlan& plan) {
   pb::Retention retention = parts_.replicator.config().retention();
   *retention.mutable_shortfall() = plan.shortfall;
   for (Hold& hold : *retention.mutable_holds()) {
-    if (!is_checkpoint(hold) || hold.complete() || !plan.complete.contains({hold.run(), {hold.first()}})) continue;
+    const RunStep step{hold.run(), {hold.first()}};
+    if (!plan.complete.contains(step)) continue;
+    if (awaits_confirmation(hold) && plan.copies.at(step) >= 2) hold.set_copies_seen_ms(inventory_began_ms_);
+    if (!is_checkpoint(hold) || hold.complete()) continue;
     hold.set_complete(true);
     parts_.context.event("checkpoint completed");
   }
@@ -373,7 +366,7 @@ void StorageManager::report_unreadable(const RepairPlan& plan, const std::set<Se
   // While a server leaves, the inventory also covers briefly held steps. Nobody was promised that those would last.
   std::set<RunStep> lost;
   for (const auto& [step, what] : wanted_steps()) {
-    if (what.rank < kBriefRank && plan.unreadable.contains(step)) lost.insert(step);
+    if (what.rank != Rank::served && plan.unreadable.contains(step)) lost.insert(step);
   }
   for (int i = 0; i < config.runs_size(); ++i) {
     const pb::Run& run = config.runs(i);

@@ -79,7 +79,7 @@ class StorageManager {
   const std::optional<Step> start_;
   bool stepping_ = true;
   std::shared_ptr<const std::set<RunStep>> unreadable_;
-  std::set<RunStep> pins_in_inventory_;  // The clients' pins that the newest inventory covered.
+  uint64_t inventory_began_ms_ = 0;  // Of the newest, by the pool's clock.
   std::map<ServerId, LeavingServer> leaving_;
   Instant next_review_{};
   Instant next_disk_reports_{};

@@ -35,10 +35,27 @@ class RetentionPolicyTest : public testing::Test {
     for (uint64_t step = histories[kRun].end().value; step <= last; ++step) {
       pb::Commit commit;
       commit.set_step(step);
+      commit.set_interval_s(1);
       commit.mutable_tally()->set_count(kParticles);
       histories[kRun].add(commit);
       review_holds(*config.mutable_retention(), inputs());
     }
+  }
+
+  void set_room_for_steps(uint64_t steps) {
+    disks.usable_bytes = steps * (kParticles + 1) * kPackedBytesPerParticle * 2;
+  }
+
+  // These two return whether it is granted.
+  bool pin(uint64_t step, const std::string& owner) { return ask(step, 3600, owner, ""); }
+  bool read(uint64_t step, const std::string& token) { return ask(step, 75, "", token); }
+  bool ask(uint64_t step, uint32_t seconds, const std::string& owner, const std::string& charged_to) {
+    pb::Command::Pin pin;
+    pin.set_step(step);
+    pin.set_seconds(seconds);
+    pin.set_owner(owner);
+    pin.set_charged_to(charged_to);
+    return add_pin(*config.mutable_retention(), inputs(), config.runs(0), pin).empty();
   }
 
   std::vector<uint64_t> kept() const { return kept_step_numbers(config, config.runs(0), histories); }
@@ -79,6 +96,7 @@ TEST_F(RetentionPolicyTest, DisksThatAreCrowdedForAWhileCostOneKeptStepForEachNe
   start(10, 100);
   commit_up_to(95);
   disks.crowded = true;
+  disks.used_share = 0.8;
   commit_up_to(115);
   EXPECT_EQ(kept().size(), 10);
 }
@@ -88,12 +106,90 @@ TEST_F(RetentionPolicyTest, TightDisksShrinkTheWindowOnlyAfterItsPromisesHaveRun
   commit_up_to(100);
   EXPECT_EQ(oldest_recent_step(config, kRun), Step{56});
   disks.tight = true;
-  commit_up_to(145);
+  commit_up_to(144);
   EXPECT_TRUE(is_held(config, kRun, {100}));
   EXPECT_FALSE(is_held(config, kRun, {120}));
   commit_up_to(150);
   EXPECT_FALSE(is_held(config, kRun, {100}));
-  EXPECT_EQ(oldest_recent_step(config, kRun), Step{150});
+  EXPECT_EQ(oldest_recent_step(config, kRun), Step{149});  // One second is for a pin to arrive.
+}
+
+TEST_F(RetentionPolicyTest, FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn) {
+  start(10, 100);
+  commit_up_to(115);
+  disks.stuck = true;
+  for (const pb::Run::State state : {pb::Run::PAUSED, pb::Run::STOPPED, pb::Run::RUNNING}) {
+    config.mutable_runs(0)->set_state(state);
+    review_holds(*config.mutable_retention(), inputs());
+    EXPECT_EQ(kept().size(), state == pb::Run::RUNNING ? 9 : 12);
+  }
+}
+
+TEST_F(RetentionPolicyTest, KeptStepsDoNotGiveWayToPins) {
+  start(10, 100);
+  set_room_for_steps(100);
+  commit_up_to(95);
+  for (uint64_t step = 71; step < 90; ++step) ASSERT_TRUE(pin(step, "ada"));
+  disks = {.usable_bytes = disks.usable_bytes, .used_share = 0.8, .tight = true, .crowded = true};
+  commit_up_to(115);
+  EXPECT_EQ(kept().size(), 12);
+
+  disks.full = disks.stuck = true;
+  commit_up_to(116);
+  EXPECT_EQ(kept().size(), 12);
+  EXPECT_FALSE(pin(71, "ada"));
+  EXPECT_TRUE(is_held(config, kRun, {71}));
+}
+
+TEST_F(RetentionPolicyTest, PinsGetOnlyTheRoomThatKeptStepsWillNotNeed) {
+  start(10, 100);
+  set_room_for_steps(50);
+  int granted = 0;
+  for (uint64_t step = 11; step < 20; ++step) {
+    commit_up_to(step);
+    granted += pin(step, "ada");
+  }
+  // Of the 42 steps that may be used, 22 are for the kept steps to come, 9 for the run's logs, and 3 for readers.
+  EXPECT_EQ(granted, 8);
+  EXPECT_TRUE(pin(11, "ada"));
+  EXPECT_TRUE(pin(0, "ada"));  // The first step stays anyway.
+}
+
+TEST_F(RetentionPolicyTest, OneTokenCannotTakeAllTheRoomForReaders) {
+  start(0, 0);
+  set_room_for_steps(30);
+  int granted = 0;
+  for (uint64_t step = 1; step <= 30; ++step) {
+    commit_up_to(step);
+    granted += read(step, "greedy");
+  }
+  EXPECT_THAT(granted, testing::AllOf(testing::Gt(1), testing::Le(7)));
+  EXPECT_TRUE(read(30, "modest"));
+  commit_up_to(31);
+  EXPECT_TRUE(read(31, ""));
+}
+
+TEST_F(RetentionPolicyTest, OneTokenGetsAQuarterOfTheBriefPins) {
+  start(0, 0);
+  commit_up_to(1);
+  pb::Hold& every_step = *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::BRANCH, kRun, {}, 2);
+  every_step.clear_last();
+  commit_up_to(kMaxPinsOfASmallRun);
+  uint64_t granted = 0;
+  for (uint64_t step = 1; step <= kMaxPinsOfASmallRun / 2; ++step) granted += read(step, "greedy");
+  EXPECT_EQ(granted, kMaxPinsOfASmallRun / 4);
+  EXPECT_TRUE(read(kMaxPinsOfASmallRun, "modest"));
+}
+
+TEST_F(RetentionPolicyTest, FastThinningOnSmallDisksEndsTheNoticeAfterItsPromisesHaveRunOut) {
+  start(1, 0);
+  commit_up_to(5);
+  set_room_for_steps(30);
+  commit_up_to(40);
+  EXPECT_TRUE(is_held(config, kRun, {5}));
+  EXPECT_FALSE(is_held(config, kRun, {7}));
+  commit_up_to(52);
+  EXPECT_FALSE(is_held(config, kRun, {5}));
 }
 
 TEST(DiskPlanner, RelievesAFewFullServersAndWaitsForMany) {

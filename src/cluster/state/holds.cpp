@@ -25,6 +25,21 @@ void add_kept_hold(pb::ClusterConfig& config, const pb::Run& run, uint64_t first
 
 }  // namespace
 
+Rank rank_of(const pb::Hold& hold) {
+  switch (hold.reason()) {
+    case pb::Hold::KEPT:
+      return Rank::kept;
+    case pb::Hold::PIN:
+      return is_clients_pin(hold) ? Rank::pinned : Rank::served;
+    case pb::Hold::UNPINNED:
+      return Rank::served;
+    case pb::Hold::RECENT:
+      return hold.has_expires_ms() ? Rank::served : Rank::recovery;
+    default:
+      return Rank::recovery;
+  }
+}
+
 pb::Hold hold_on_step(pb::Hold::Reason reason, RunId run, Step step, uint32_t copies) {
   pb::Hold hold;
   hold.set_reason(reason);
@@ -37,6 +52,19 @@ pb::Hold hold_on_step(pb::Hold::Reason reason, RunId run, Step step, uint32_t co
 
 StepRange range_of(const pb::Hold& hold) {
   return {{hold.first()}, {hold.has_last() ? hold.last() : UINT64_MAX}, std::max<uint64_t>(hold.stride(), 1)};
+}
+
+const pb::Hold* find_pin(const pb::Retention& retention, RunId run, Step step, const std::string& owner) {
+  const auto found = std::ranges::find_if(retention.holds(), [&](const pb::Hold& hold) {
+    return hold.reason() == pb::Hold::PIN && hold.run() == run && hold.first() == step.value && hold.owner() == owner;
+  });
+  return found == retention.holds().end() ? nullptr : &*found;
+}
+
+bool is_pin_confirmed(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner,
+                      uint64_t asked_ms) {
+  const pb::Hold* pin = find_pin(config.retention(), run, step, owner);
+  return pin && pin->copies_seen_ms() > asked_ms;
 }
 
 bool is_readable(const pb::Hold& hold) {
@@ -60,10 +88,10 @@ std::vector<Step> steps_of(const pb::Hold& hold, Step end) {
   return steps;
 }
 
-std::set<Step> steps_held_for(const pb::ClusterConfig& config, RunId run,
+std::set<Step> steps_held_for(const pb::Retention& retention, RunId run,
                               std::initializer_list<pb::Hold::Reason> reasons, Step end) {
   std::set<Step> steps;
-  for (const pb::Hold& hold : config.retention().holds()) {
+  for (const pb::Hold& hold : retention.holds()) {
     if (hold.run() != run || std::ranges::find(reasons, hold.reason()) == reasons.end()) continue;
     for (const Step step : steps_of(hold, end)) steps.insert(step);
   }

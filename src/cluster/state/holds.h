@@ -14,11 +14,26 @@ namespace driftwell {
 // A checkpoint must outlast the loss of two machines.
 constexpr uint32_t kCheckpointCopies = 3;
 
+// What stays on disk has a rank, and these are the ranks from the highest to the lowest. A lower rank gets only the
+// room that the higher ones will not need (leader/disk_budget.h), and is repaired after them.
+enum class Rank {
+  recovery,  // The steps from which a run goes on, and those from which lost ones are recomputed.
+  kept,      // The operator's k-th steps.
+  pinned,    // Researchers' pins.
+  served,    // Steps that stay only because a client may just have been told of them.
+};
+Rank rank_of(const pb::Hold& hold);
+
 pb::Hold hold_on_step(pb::Hold::Reason reason, RunId run, Step step, uint32_t copies);
 StepRange range_of(const pb::Hold& hold);
 
 // A pin that a client asked for, as opposed to the brief ones that the pool makes for itself.
 inline bool is_clients_pin(const pb::Hold& hold) { return hold.reason() == pb::Hold::PIN && !hold.owner().empty(); }
+// The pin that this owner has on the step, or null. The pool's own brief pins have an empty owner.
+const pb::Hold* find_pin(const pb::Retention& retention, RunId run, Step step, const std::string& owner);
+// Whether the pin that a command asked for at `asked_ms` (pb::Reply) has been found to have all of its copies.
+bool is_pin_confirmed(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner,
+                      uint64_t asked_ms);
 // Whether clients may read the steps that the hold covers.
 bool is_readable(const pb::Hold& hold);
 // Whether a readable hold covers the step.
@@ -27,8 +42,12 @@ bool is_held(const pb::ClusterConfig& config, RunId run, Step step);
 // The steps before `end` that the hold covers.
 std::vector<Step> steps_of(const pb::Hold& hold, Step end);
 // The run's steps before `end` that are held for one of these reasons.
-std::set<Step> steps_held_for(const pb::ClusterConfig& config, RunId run,
+std::set<Step> steps_held_for(const pb::Retention& retention, RunId run,
                               std::initializer_list<pb::Hold::Reason> reasons, Step end);
+inline std::set<Step> steps_held_for(const pb::ClusterConfig& config, RunId run,
+                                     std::initializer_list<pb::Hold::Reason> reasons, Step end) {
+  return steps_held_for(config.retention(), run, reasons, end);
+}
 // Those that are held one by one, and not just for being recent.
 std::set<Step> lasting_steps(const pb::ClusterConfig& config, RunId run, Step end);
 

@@ -9,12 +9,26 @@ namespace driftwell {
 
 // A particle takes 33 to 41 bytes in a base, with its last kick.
 constexpr uint64_t kPackedBytesPerParticle = 41;
+// A change takes 3.5 bytes in a merger. The run's own figure is used as soon as it is known.
+constexpr double kChangeBytesPerParticle = 3.5;
+
+// ---- Room, as a number of whole steps. journal/ranks-on-disk.md has the trials. ----
+// An advancing run's newest step is a base and a log of up to 96 changes.
+constexpr double kStepsOfRoomToAdvance = 1 + 96 * kChangeBytesPerParticle / kPackedBytesPerParticle;
+// A store that is short of space writes a new base after 20 changes, and must hold the old one meanwhile.
+constexpr double kMinStepsOfRoomToAdvance = 3;
+// Readers always get this much, so that `latest` can move on while one token stays on an earlier step.
+constexpr double kMinServedSteps = 3;
+// The leader says how many more steps can be served only when they are this few.
+constexpr uint32_t kFewSpareSteps = 16;
 
 // ---- Shares of a server's usable disk space. ----
 // Kept steps, checkpoints and first steps are planned to take at most this much.
 constexpr double kLastingShare = 0.45;
 // Beyond this, the recent steps shrink to the newest one, and spare copies are dropped.
 constexpr double kTightShare = 0.6;
+// Pins and served steps are granted only while the disks stay below this.
+constexpr double kReadersShare = 0.7;
 // Beyond this, a server gets no more copies, and the number of kept steps stops growing.
 constexpr double kCrowdedShare = 0.75;
 // Beyond this, a server gets no new steps until it is no longer crowded. The rest is for the steps under way.
@@ -22,7 +36,8 @@ constexpr double kFullShare = 0.85;
 // A disk is also tight when it is this close to full. The metadata log and the partly deleted files need room that does
 // not shrink with the disk: one of 60 MB took 11 MB more after it had become tight.
 constexpr double kMinHeadroomBytes = 24e6;
-static_assert(kLastingShare < kTightShare && kTightShare < kCrowdedShare && kCrowdedShare < kFullShare);
+static_assert(kLastingShare < kTightShare && kTightShare < kReadersShare && kReadersShare < kCrowdedShare &&
+              kCrowdedShare < kFullShare);
 
 // ---- Slow disks. journal/slow-disks.md has the trials. ----
 // The time of a smaller write says more about the disk's latency than about its speed.
@@ -50,8 +65,15 @@ constexpr uint64_t kMaxPinsOfALargeRun = 64;
 constexpr uint64_t kMaxPinsOfASmallRun = 2048;
 constexpr uint64_t kMaxPinsOfAnOwner = 32;
 static_assert(kMaxPinsOfAnOwner < kMaxPinsOfALargeRun);
-constexpr size_t kPinsOnCrowdedDisks = 4;  // Enough to offer a new step every 10 s, each for 40 s.
-constexpr std::chrono::seconds kLongestPin = std::chrono::hours(24);
+// One token's queries may take this part of the brief pins, which is 16 in a large run.
+constexpr uint64_t kBriefPinsPerTokensShare = 4;
+constexpr std::chrono::seconds kLongestPin = std::chrono::hours(1);
+// A client waits this long for a pin to be confirmed, and is then told to ask again. Clients give up after about 30 s.
+constexpr std::chrono::seconds kLongestWaitForCopies(20);
+// Even without room for recent steps, a step stays long enough for a query's request for a pin to reach the leader.
+constexpr std::chrono::seconds kTimeToPin(1);
+// If others took the room that the thinning of kept steps had freed, no more are dropped for their sake for this long.
+constexpr std::chrono::seconds kRestAfterVainThinning = std::chrono::hours(1);
 // An upload that was given up is deleted after this long, or when so many later ones have been announced.
 constexpr std::chrono::seconds kLongestUpload = std::chrono::hours(24);
 constexpr int kMaxUploads = 4;

@@ -39,6 +39,15 @@ void check_members_own(const pb::Command& command, ServerId sender, ServerId lea
   }
 }
 
+// A pin lasts long after its sender has been revoked, so it must belong to someone whom the operator knows.
+void check_tokens_of_pin(const AccessList& access, const pb::Command::Pin& pin) {
+  for (const std::string& name : {pin.owner(), pin.charged_to()}) {
+    if (name.empty() || name == kPoolSigner) continue;
+    const std::optional<pb::AccessRecord> token = access.find(pb::AccessRecord::TOKEN, name);
+    if (!token || token->revoked()) throw DataError("the pin is not for one of the pool's tokens");
+  }
+}
+
 VerifiedRequest check_signature(const AccessList& access, pb::Command command, std::optional<WallTime> now) {
   const pb::Command::SignedRequest original = command.signed_request();
   command.clear_signed_request();
@@ -80,6 +89,7 @@ CommandVerdict authorize_command(const AccessList& access, ServerId leader, cons
   if (is_access_change(command)) check_record(access, command.note(), config);
   if (!command.has_signed_request()) {
     if (!is_access_change(command)) check_members_own(command, sender, leader, config);
+    check_tokens_of_pin(access, command.has_replay() ? command.replay().pin() : command.pin());
     return {};
   }
   const VerifiedRequest request = check_signature(access, command, now);

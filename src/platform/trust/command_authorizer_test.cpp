@@ -70,6 +70,18 @@ TEST_F(CommandAuthorizerTest, AMemberMayOnlyPinAndHandOverItsOwnWork) {
   EXPECT_TRUE(allows(note("any", ""), "leader"));
 }
 
+TEST_F(CommandAuthorizerTest, APinMustBeForOneOfThePoolsTokens) {
+  access_.add(sign_record(pool_.authority.signer(), make_token("ada", false).record));
+  for (const char* json : {R"({"pin": {"owner": "NAME"}})", R"({"pin": {"charged_to": "NAME"}})",
+                           R"({"replay": {"pin": {"owner": "NAME"}}})"}) {
+    const auto naming = [&](const std::string& name) {
+      return from_json<pb::Command>(std::string(json).replace(std::string(json).find("NAME"), 4, name));
+    };
+    EXPECT_TRUE(allows(naming("ada"))) << json;
+    EXPECT_FALSE(allows(naming("eve"))) << json;
+  }
+}
+
 TEST_F(CommandAuthorizerTest, ASignatureIsGoodForItsOwnCommandAlone) {
   pb::Command other_run = sign(kStop);
   other_run.set_run(7);

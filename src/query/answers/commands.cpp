@@ -33,12 +33,12 @@ pb::Reply await_reply(Clock& clock, const CommandSender& sender, pb::Command com
   return reply.wait_for(longest) == std::future_status::ready ? reply.get() : unavailable();
 }
 
-pb::Command pin_command(const StepKey& step, std::chrono::seconds duration, const std::string& owner) {
+pb::Command pin_command(const StepKey& step, std::chrono::seconds duration, const std::string& user) {
   pb::Command command;
   command.set_run(step.run);
   command.mutable_pin()->set_step(step.step.value);
   command.mutable_pin()->set_seconds(static_cast<uint32_t>(duration.count()));
-  command.mutable_pin()->set_owner(owner);
+  command.mutable_pin()->set_charged_to(user);
   return command;
 }
 
@@ -63,9 +63,8 @@ std::shared_ptr<const pb::Reply> Commands::status(Duration max_age) {
   });
 }
 
-void Commands::pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner) {
-  const Instant asked = watch_.now();
-  const pb::Reply reply = send(pin_command(step, duration, owner));
+pb::Reply Commands::send_pin(const StepKey& step, const pb::Command& command) {
+  pb::Reply reply = send(command);
   if (reply.outcome() == pb::Reply::REFUSED) {
     // If the step is still there, too many are pinned, or it is about to go.
     const int status = watch_.view()->for_run(step.run).is_held(step.step) ? 429 : 410;
@@ -74,7 +73,26 @@ void Commands::pin(const StepKey& step, std::chrono::seconds duration, const std
   if (reply.outcome() != pb::Reply::DONE) {
     throw HttpError(503, "the pool has no leader to promise that step {} will be kept", step.step.value);
   }
-  if (!owner.empty()) return;  // Its owner may end it early.
+  return reply;
+}
+
+void Commands::pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner) {
+  pb::Command command = pin_command(step, duration, "");
+  command.mutable_pin()->set_owner(owner);
+  await_copies(step, owner, send_pin(step, command));
+}
+
+void Commands::await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply) const {
+  const auto is_confirmed = [&](const PoolView& view) {
+    return is_pin_confirmed(*view.config, step.run, step.step, owner, reply.pin_asked_ms());
+  };
+  if (is_confirmed(*watch_.wait(kLongestWaitForCopies, is_confirmed))) return;
+  throw HttpError(503, "step {} is pinned, but it does not have all of its copies yet; ask again", step.step.value);
+}
+
+void Commands::pin_briefly(const StepKey& step, std::chrono::seconds duration, const std::string& user) {
+  const Instant asked = watch_.now();
+  send_pin(step, pin_command(step, duration, user));
   const std::lock_guard lock(mutex_);
   std::erase_if(pinned_until_, [&](const auto& pinned) { return pinned.second < asked; });
   Instant& until = pinned_until_[step];
@@ -99,26 +117,27 @@ Duration Commands::available_for(const StepKey& step) const {
 
 bool Commands::will_stay(const StepKey& step) const { return available_for(step) >= kPromised; }
 
-void Commands::keep_askable(const StepKey& step) {
+void Commands::keep_askable(const StepKey& step, const std::string& user) {
   const Duration left = available_for(step);
   if (left >= kPromised) {
     const ViewPtr view = watch_.view();
     const Duration early_by = is_held_as(*view, pb::Hold::PIN, step) ? kRenewEarlyBy : kPinEarlyBy;
-    if (left < kPromised + early_by && !is_held_as(*view, pb::Hold::KEPT, step)) pin_in_background(step);
+    if (left < kPromised + early_by && !is_held_as(*view, pb::Hold::KEPT, step)) pin_in_background(step, user);
     return;
   }
   replies_.sweep(kPromised);
-  replies_.get(fmt::format("pin {} {}", step.run, step.step.value), Duration(0), [&] {  // One for all who need it now.
-    pin(step, kBriefPin);
+  // One command serves all of this user's queries that need it now.
+  replies_.get(fmt::format("pin {} {} {}", step.run, step.step.value, user), Duration(0), [&] {
+    pin_briefly(step, kBriefPin, user);
     return pb::Reply();
   });
 }
 
-void Commands::pin_in_background(const StepKey& step) {
+void Commands::pin_in_background(const StepKey& step, const std::string& user) {
   const std::lock_guard lock(mutex_);
   if (!being_pinned_.insert(step).second) return;
-  clock_.after({}, [this, step] {
-    sender_(pin_command(step, kBriefPin, ""), [this, step](const pb::Reply&) {
+  clock_.after({}, [this, step, user] {
+    sender_(pin_command(step, kBriefPin, user), [this, step](const pb::Reply&) {
       const std::lock_guard held(mutex_);
       being_pinned_.erase(step);
     });

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "cluster/state/storage_params.h"
 #include "query/memo.h"
 #include "query/service.h"
 
@@ -11,7 +12,7 @@ namespace driftwell {
 
 // For the pins of clients.
 constexpr uint64_t kUsualPinSeconds = 600;
-constexpr uint64_t kLongestPinSeconds = 3600;
+constexpr uint64_t kLongestPinSeconds = kLongestPin.count();
 
 // Any thread but the loop, unless a method says otherwise. Methods block.
 class Commands {
@@ -25,17 +26,26 @@ class Commands {
 
   // Whether a step will last for 30 s more without a pin.
   bool will_stay(const StepKey& step) const;
-  // Both throw a 410 if the step is gone, a 429 if too many are pinned, and a 503 if there is no leader to ask.
-  void pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner = "");
+  // These three throw a 410 if the step is gone, a 429 if there is no room for it, and a 503 if there is no leader to
+  // ask. `user` is the token that a brief pin is charged to, or nothing if the pool needs the step for its own sake.
+
+  // Pins the step for a client, and returns once it has all of its copies. Throws a 503 if that takes long.
+  void pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner);
+  // Has the step stay while work on it is under way.
+  void pin_briefly(const StepKey& step, std::chrono::seconds duration, const std::string& user = "");
+  // Makes sure that a step can be asked for for 30 s more. A kept step usually needs no pin for that. Another is pinned
+  // briefly, and usually before it has to be, so that the query need not wait.
+  void keep_askable(const StepKey& step, const std::string& user);
+
+  // Returns once the pin that the leader has granted with this reply has all of its copies, or throws a 503.
+  void await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply) const;
   // Ends this owner's pin, if it has one. Throws a 503 if there is no leader to ask.
   void unpin(const StepKey& step, const std::string& owner);
-  // Makes sure that a step can be asked for for 30 s more. A kept step needs no pin for that. Another is pinned
-  // briefly, and usually before it has to be, so that the query need not wait.
-  void keep_askable(const StepKey& step);
   // Asks for a brief pin, and does not wait for it. Any thread.
-  void pin_in_background(const StepKey& step);
+  void pin_in_background(const StepKey& step, const std::string& user = "");
 
  private:
+  pb::Reply send_pin(const StepKey& step, const pb::Command& command);
   Duration available_for(const StepKey& step) const;
 
   Clock& clock_;

@@ -97,6 +97,12 @@ HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, c
     throw HttpError(429, "step {} cannot be replayed now: {}", step.value, reply.message());
   if (reply.outcome() != pb::Reply::DONE) throw HttpError(503, "the pool has no leader to begin the replay");
 
+  // The step was stored, and has only been pinned.
+  if (reply.has_pin_asked_ms() && !replay.is_unreadable()) {
+    const PoolView view = pool.view().for_run(run);
+    pool.commands.await_copies({run_storing(*view.config, view.run(), step).id(), step}, request.caller.name, reply);
+  }
+
   Json progress;
   pool.watch.wait(kReplayArrives, [&](const PoolView& view) {
     progress = progress_json(view.for_run(run), step);

@@ -279,7 +279,7 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   Parameters parameters(request);
   const std::chrono::seconds duration(parameters.whole("seconds", 1, kLongestPinSeconds).value_or(kUsualPinSeconds));
   parameters.finish();
-  const StepReader reader(pool, pool.run, request.captures.at("step"), asker_of(request));
+  const StepReader reader(pool, pool.run, request.captures.at("step"), asker_of(request), StepReader::Purpose::pinning);
   // A step that cannot be read gets no new pin. A pin that exists can still be renewed, as its holders may return.
   const auto is_its_pin = [&](const pb::Hold& hold) {
     return is_clients_pin(hold) && hold.run() == reader.key().run && Step{hold.first()} == reader.step();
@@ -288,6 +288,7 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
     pool.engine.locate({reader.key()}, true, *request.cancellation);
   }
   pool.commands.pin(reader.key(), duration, request.caller.name);
+  reader.keep_askable();
   return about_step({{"pinned_s", duration.count()}}, reader);
 }
 

@@ -166,7 +166,7 @@ void Snapshots::pin_due_steps(const PoolView& view) {
     for (uint64_t i = 0; i <= kMaxPinnedAhead && step < end_of_snapshots(view, run); ++i) {
       try {
         const bool is_safe = of_run.available_for(step, pool_.watch.now()) > kWritingTime / 2;
-        if (!is_safe && of_run.is_held(step)) pool_.commands.pin({run.id(), step}, kWritingTime);
+        if (!is_safe && of_run.is_held(step)) pool_.commands.pin_briefly({run.id(), step}, kWritingTime);
       } catch (const HttpError& error) {
         if (error.status == 503) throw;
         spdlog::warn("the snapshot of step {} of run {} may be missed: {}", step.value, run.name(), error.what());

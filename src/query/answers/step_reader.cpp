@@ -110,8 +110,8 @@ PoolView view_of_committed_step(const PoolAccess& pool, RunId run, Step step) {
   return await_step(pool, run, step)->for_run(run).for_step(step);
 }
 
-StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& name, Asker asker) try
-    : pool_(pool), asker_(std::move(asker)) {
+StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& name, Asker asker, Purpose purpose)
+    : pool_(pool), asker_(std::move(asker)), is_latest_(name == "latest") {
   const PoolView known = view_of_existing_run(pool_, run_id);
   const Step step = resolve(pool_, known.run(), name, *asker_.cancellation);
   PoolView view = name == "latest" ? view_with(pool_.watch, run_id, step)->for_run(run_id)
@@ -127,13 +127,7 @@ StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& 
     *commit_.mutable_tally() = stored_commit(*view_, step)->tally();
   }
   physics_ = from_wire(run().physics());
-  pool_.commands.keep_askable(key());
-} catch (const HttpError& error) {
-  // The run always has such a step. If the one that this server chose is gone, the server is behind, as after a pause.
-  if (error.status == 410 && (name == "latest" || name == "newest")) {
-    throw HttpError(503, "this server has yet to learn the run's {} step", name);
-  }
-  throw;
+  if (purpose == Purpose::reading) keep_askable();
 }
 
 const pb::StepMap& StepReader::map() {
@@ -175,7 +169,7 @@ void StepReader::compute(uint64_t items, const Task& work) const {
 }
 
 pb::PartialResult StepReader::scan(pb::QueryTask task, std::vector<pb::Part> parts) {
-  pool_.commands.keep_askable(key());
+  keep_askable();
   task.set_user(asker_.user);
   task.set_urgency(urgency_);
   return pool_.engine.scan({{map_}, std::move(task), std::move(parts)}, *asker_.cancellation);

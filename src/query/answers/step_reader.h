@@ -55,7 +55,13 @@ class StepReader {
   using PackedSink = std::function<void(std::span<const Bytes>)>;
 
   // `name` is a number, "latest" or "newest". Also throws 400, 404 and 410, and a 503 while the step is being replayed.
-  StepReader(const PoolAccess& pool, RunId run, const std::string& name, Asker asker);
+  // The step is kept askable, unless the caller is about to pin it.
+  enum class Purpose { reading, pinning };
+  StepReader(const PoolAccess& pool, RunId run, const std::string& name, Asker asker,
+             Purpose purpose = Purpose::reading);
+
+  // Makes sure that the step can be asked for for 30 s more. Throws as Commands::keep_askable does.
+  void keep_askable() const { pool_.commands.keep_askable(key(), is_latest_ ? "" : asker_.user); }
 
   Step step() const { return Step{commit_.step()}; }
   // Names the run that stores the step, which may be a replay.
@@ -103,6 +109,7 @@ class StepReader {
   Asker asker_;
   Urgency urgency_ = pb::QueryTask::SMALL;
   ViewPtr view_;
+  bool is_latest_;  // The pool chose the step, so the asker is not charged for keeping it.
   RunId stored_in_ = 0;
   pb::Commit commit_;
   Physics physics_;

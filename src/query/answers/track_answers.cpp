@@ -111,7 +111,7 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
     append(coordinates, coordinates_of(readers[index].physics().grid, found[index]));
     append(velocities, velocities_of(readers[index].physics().grid, found[index]));
   }
-  pool.commands.keep_askable(readers.back().key());
+  readers.back().keep_askable();
   const std::vector<uint64_t> shape{steps.size(), particles.size(), 3};
   HttpResponse response =
       stream_arrays(with_provenance(readers.back(), {make_array("steps", steps), make_array("times", times),
@@ -139,7 +139,7 @@ Answerer ask_force_check(Parameters& parameters) {
       throw HttpError(400, "the next step is on another grid, so the forces of step {} cannot be read from it",
                       reader.step().value);
     }
-    reader.pool().commands.pin(reader.key(), kDirectSumPin);
+    reader.pool().commands.pin_briefly(reader.key(), kDirectSumPin, reader.asker().user);
     reader.set_urgency(pb::QueryTask::UNMETERED);
     next.set_urgency(pb::QueryTask::UNMETERED);
     const Particles before =

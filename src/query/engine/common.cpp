@@ -1,5 +1,7 @@
 #include "query/engine/common.h"
 
+#include <limits>
+
 namespace driftwell {
 
 ViewPtr empty_view() {
@@ -41,6 +43,11 @@ bool is_held_as(const PoolView& view, pb::Hold::Reason reason, const StepKey& st
   return std::any_of(holds.begin(), holds.end(), [&](const pb::Hold& hold) {
     return hold.run() == step.run && hold.reason() == reason && range_of(hold).contains(step.step);
   });
+}
+
+double spare_served_steps(const PoolView& view) {
+  const pb::Retention& retention = view.config->retention();
+  return retention.has_spare_served_steps() ? retention.spare_served_steps() : std::numeric_limits<double>::infinity();
 }
 
 bool is_at_rest(const PoolView& view) {

@@ -218,7 +218,7 @@ TEST(Latest, ALargeRunMovesOnInTimeToAStepThatIsStoredForReading) {
   EXPECT_EQ(sums(pool, 2, *steps.rbegin()), sums(unasked, 0, *steps.rbegin()));
 }
 
-TEST(Latest, LagsMoreWhileADiskIsShortOfRoom) {
+TEST(Latest, LagsMoreWhileTheDisksAreShortOfRoom) {
   TestEngines pool(3, kParticles, {.small_run_particles_per_server = 0});
   const auto steps_in_two_minutes = [&] {
     std::set<uint64_t> steps;
@@ -231,11 +231,10 @@ TEST(Latest, LagsMoreWhileADiskIsShortOfRoom) {
     return steps.size();
   };
   EXPECT_GE(steps_in_two_minutes(), 9U);
-  MemoryDisk& disk = pool.hosts[1].disk;
-  disk.set_capacity(200 << 20);
-  const Bytes ballast(disk.space().usable() * 8 / 10 - disk.space().used, '\0');
-  disk.create("ballast")->append(std::array{ByteView(ballast)});
+  pool.config->mutable_retention()->set_spare_served_steps(1);
   EXPECT_LE(steps_in_two_minutes(), 4U);
+  pool.config->mutable_retention()->set_spare_served_steps(0);
+  EXPECT_EQ(steps_in_two_minutes(), 1U);
 }
 
 }  // namespace

@@ -83,7 +83,8 @@ Step LatestRegister::step_to_propose(RunId run) const {
   const RunState& state = runs_.at(run);
   const PoolView view = view_->for_run(run);
   if (!state.latest) return state.newest;
-  const bool is_usable = !is_always_newest(run) && lag_left(run) > Duration{} && view.is_held(*state.latest);
+  const bool must_stay = lag_left(run) > Duration{} || spare_served_steps(view) == 0;
+  const bool is_usable = !is_always_newest(run) && must_stay && view.is_held(*state.latest);
   return is_usable ? *state.latest : std::max(*state.latest, state.newest);
 }
 
@@ -154,6 +155,7 @@ pb::LatestVotes LatestRegister::vote(const pb::LatestProposal& proposal) {
 bool LatestRegister::is_always_newest(RunId run) const {
   const PoolView view = view_->for_run(run);
   if (is_at_rest(view) || view.history().empty() || active_run(*view.config).id() != view.run().id()) return true;
+  if (view.config->retention().lacks_recent_steps()) return false;  // Each step that is read then takes much room.
   const auto servers = static_cast<double>(std::max<size_t>(view.plan->parents.size(), 1));
   return static_cast<double>(view.history().newest().tally().count()) <= servers * small_run_particles_per_server_;
 }

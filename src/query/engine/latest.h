@@ -33,7 +33,7 @@ class LatestRegister {
 
   // How much more the latest step may lag, as far as this server knows. Its lag is the time since a newer step came.
   Duration lag_left(RunId run) const;
-  // Whether `latest` is simply the run's newest step, because the run is small or is not advancing.
+  // Whether `latest` is simply the run's newest step, because the run is not advancing, or is small and has room.
   bool is_always_newest(RunId run) const;
 
  private:

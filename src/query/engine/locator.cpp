@@ -134,9 +134,6 @@ pb::Inventory Locator::own_inventory(const pb::Locate& request) const {
   pb::Inventory inventory;
   pb::Inventory::Holdings& holdings = *inventory.add_holdings();
   holdings.set_server(net_.overlay.self());
-  const Disk::Space space = store_.disk_space();
-  const auto allowed = static_cast<uint64_t>(kMaxDiskShare * static_cast<double>(space.usable()));
-  holdings.set_spare_bytes(allowed - std::min(allowed, space.used));
   for (const Version& version : store_.versions(request.run())) {
     if (version.step.value != request.step()) continue;
     for (const SliceInfo& info : store_.slices(version)) *holdings.add_slices() = to_wire(info);

@@ -16,7 +16,7 @@ void Publisher::wait() {
   const PoolView view = view_->for_run(in_demand_.value_or(0));
   if (!in_demand_ || view.leader != view.self || latest_.is_always_newest(*in_demand_)) {
     stage_ = Stage::idle;
-  } else if (latest_.lag_left(*in_demand_) > kPublishBeforeMaxLag) {
+  } else if (latest_.lag_left(*in_demand_) > kPublishBeforeMaxLag || spare_served_steps(view) == 0) {
     stage_ = Stage::waiting;
     publish_kept_step(view);
     net_.overlay.clock().after(kCheckLagEvery, lifetime_.guard([this] { wait(); }));
@@ -47,7 +47,6 @@ void Publisher::publish(const StepKey& step, net::Handle& scan) {
   locator_.locate({step}, false, [this, &scan](const QueryOutcome<StepMaps>& outcome) {
     const auto* maps = std::get_if<StepMaps>(&outcome);
     if (maps == nullptr) return;
-    spare_steps_ = maps->front()->spare_steps();
     ScanRequest request{.maps = *maps, .parts = parts_touched(*maps, {})};
     request.task.set_publish(true);
     request.task.set_urgency(pb::QueryTask::WIDE);
@@ -56,9 +55,10 @@ void Publisher::publish(const StepKey& step, net::Handle& scan) {
 }
 
 void Publisher::raise(const StepKey& step) {
+  if (!view_->for_run(step.run).is_held(step.step)) return wait();  // The leader had no room for it after all.
   stage_ = Stage::raising;
   const double to_spare_disks_s =
-      std::min(seconds(kTimeToFillDisk) / std::max(spare_steps_, 1.0), seconds(kMaxLagOnFullDisks));
+      std::min(seconds(kTimeToFillDisk) / std::max(spare_served_steps(*view_), 1.0), seconds(kMaxLagOnFullDisks));
   const Duration max_lag = std::max<Duration>(kMaxLag, std::chrono::seconds(static_cast<int64_t>(to_spare_disks_s)));
   if (max_lag > kMaxLag) net_.overlay.event("let the latest step lag to save disk space");
   latest_.raise(step, max_lag, [this] { wait(); });

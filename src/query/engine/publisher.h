@@ -3,8 +3,6 @@
 // since the last time, so a pool that nobody queries spends nothing. Without it, the next read chooses the newest step.
 #pragma once
 
-#include <cmath>
-
 #include "query/engine/latest.h"
 #include "query/engine/scan.h"
 
@@ -39,8 +37,7 @@ class Publisher {
   Stage stage_ = Stage::idle;
   std::optional<RunId> in_demand_;
   StepKey newest_kept_;
-  double spare_steps_ = INFINITY;  // By the newest map.
-  net::Handle next_latest_;        // The scans that store the two kinds of step for reading.
+  net::Handle next_latest_;  // The scans that store the two kinds of step for reading.
   net::Handle next_kept_;
   Lifetime lifetime_;
 };

@@ -62,20 +62,6 @@ void choose_holders(const Plan& plan, HeldSlices& slices) {
   }
 }
 
-double spare_steps(const pb::Inventory& inventory, const HeldSlices& slices) {
-  std::unordered_map<ServerId, double> step_bytes;
-  for (const auto& [id, copies] : slices) {
-    const double bytes = static_cast<double>(copies.info.tally.count) * query_params::kStoredBytesPerParticle;
-    for (const ServerId holder : copies.holders) step_bytes[holder] += bytes;
-  }
-  double least = INFINITY;
-  for (const auto& holdings : inventory.holdings()) {
-    const double bytes = step_bytes[holdings.server()];
-    if (bytes > 0) least = std::min(least, static_cast<double>(holdings.spare_bytes()) / bytes);
-  }
-  return least;
-}
-
 void describe(const HeldSlice& copies, const Grid& grid, pb::StepMap::Slice& slice) {
   slice.set_id(copies.info.slice);
   slice.set_count(copies.info.tally.count);
@@ -101,7 +87,6 @@ std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& comm
   pb::StepMap map;
   *map.mutable_version() = to_wire(best->first);
   *map.mutable_tally() = commit.tally();
-  map.set_spare_steps(spare_steps(inventory, best->second));
   for (const auto& [id, copies] : best->second) describe(copies, grid, *map.add_slices());
   return map;
 }

@@ -1,0 +1,226 @@
+#include "cluster/leader/disk_budget.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/state/storage_params.h"
+
+namespace driftwell {
+namespace {
+
+using Hold = pb::Hold;
+
+uint64_t particles_in(const History& history) { return history.empty() ? 0 : history.newest().tally().count(); }
+
+// What the holds of the two highest ranks take now, apart from those of one run.
+uint64_t lasting_bytes(const pb::Retention& retention, const Histories& histories, RunId except = 0) {
+  uint64_t bytes = 0;
+  for (const Hold& hold : retention.holds()) {
+    const History& history = history_of(histories, hold.run());
+    if (hold.run() == except || hold.has_expires_ms() || history.empty()) continue;
+    const uint64_t steps = hold.reason() == Hold::KEPT ? steps_of(hold, history.end()).size() : 1;
+    bytes += steps * bytes_of_a_step(particles_in(history), hold.copies());
+  }
+  return bytes;
+}
+
+// Whether the run advances, or will when it has its turn or is resumed.
+bool may_advance(const pb::Run& run, const History& history) {
+  if (run.state() != pb::Run::PAUSED) return wants_steps(run, history);
+  return !is_deleted(run) && (!run.has_last_step() || history.end().value <= run.last_step());
+}
+
+// What a step adds to the logs. It is the median of the last few, since some steps also write bases.
+double change_bytes(const pb::Run& run, const History& history) {
+  constexpr uint64_t kSteps = 20;
+  std::vector<uint64_t> written;
+  for (const pb::Commit* commit : history.since(history.end() - std::min(history.end().value, kSteps))) {
+    const auto& bytes = commit->costs().bytes();
+    if (const auto found = bytes.find("written"); found != bytes.end()) written.push_back(found->second);
+  }
+  if (written.size() < kSteps)
+    return kChangeBytesPerParticle * copies_of(run) * static_cast<double>(particles_in(history));
+  std::ranges::sort(written);
+  return static_cast<double>(written[written.size() / 2]);
+}
+
+// The stride of the run's coming kept steps, or 0 if it keeps none.
+uint64_t coming_stride(const pb::Retention& retention, RunId run) {
+  uint64_t stride = 0;
+  for (const Hold& hold : retention.holds()) {
+    if (hold.run() != run || hold.reason() != Hold::KEPT || hold.has_last()) continue;
+    if (stride == 0 || range_of(hold).stride < stride) stride = range_of(hold).stride;
+  }
+  return stride;
+}
+
+}  // namespace
+
+uint64_t bytes_of_a_step(uint64_t particles, uint32_t copies) {
+  return (particles + 1) * kPackedBytesPerParticle * std::max(copies, 2U);
+}
+
+uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                             uint64_t particles) {
+  // The run also needs room for its first step, and for one checkpoint.
+  const uint64_t taken =
+      2 * bytes_of_a_step(particles, kCheckpointCopies) + lasting_bytes(retention, inputs.histories, run.id());
+  const auto room = static_cast<uint64_t>(kLastingShare * static_cast<double>(inputs.disks.usable_bytes));
+  uint64_t budget = room - std::min(room, taken);
+  if (run.keep_bytes() > 0) budget = std::min(budget, run.keep_bytes());
+  const uint64_t most = std::min(kMaxKeptSteps, kMaxServerStepsKept / std::max(inputs.config.members_size(), 1));
+  return std::clamp<uint64_t>(budget / bytes_of_a_step(particles, copies_of(run)), 1, most);
+}
+
+std::string why_run_cannot_fit(const pb::Retention& retention, const RetentionInputs& inputs, uint64_t particles,
+                               uint32_t copies) {
+  if (inputs.disks.usable_bytes == 0) return "";      // No disk has been reported yet.
+  const double steps = 1 + kMinStepsOfRoomToAdvance;  // Its first step stays too.
+  const double needed = steps * static_cast<double>(bytes_of_a_step(particles, copies));
+  const double all = kFullShare * static_cast<double>(inputs.disks.usable_bytes);
+  const double left = std::max(all - static_cast<double>(lasting_bytes(retention, inputs.histories)), 0.0);
+  if (needed <= left) return "";
+  return fmt::format(
+      "the run needs at least {:.0f} MB of disk space, and the pool has {:.0f} MB for it; add servers, raise their "
+      "--disk, or "
+      "delete a run",
+      std::ceil(needed / 1e6), std::floor(left / 1e6));
+}
+
+DiskBudget::DiskBudget(const pb::Retention& retention, const RetentionInputs& inputs)
+    : retention_(retention),
+      inputs_(inputs),
+      for_pins_(forecast(Rank::pinned)),
+      for_served_steps_(forecast(Rank::served)),
+      taken_by_pins_(taken(Rank::pinned)),
+      taken_by_served_steps_(taken(Rank::served)),
+      recent_bytes_(bytes_of_recent_steps()) {}
+
+double DiskBudget::step_bytes(RunId id) const {
+  const pb::Run* run = find_run(inputs_.config, id);
+  const uint64_t particles = particles_in(history_of(inputs_.histories, id));
+  return static_cast<double>(bytes_of_a_step(particles, run ? copies_of(*run) : 0));
+}
+
+// It is 0 until the run has shown its pace.
+double DiskBudget::steps_within(const pb::Run& run, Duration time) const {
+  const History& history = history_of(inputs_.histories, run.id());
+  const double step_s = history.typical_step_s();
+  if (step_s <= 0 || !may_advance(run, history)) return 0;
+  const uint64_t left = run.has_last_step() ? run.last_step() - history.newest().step() : UINT64_MAX;
+  return std::min(seconds(time) / step_s, static_cast<double>(left));
+}
+
+DiskBudget::Forecast DiskBudget::forecast(Rank rank) const {
+  const auto usable = static_cast<double>(inputs_.disks.usable_bytes);
+  const auto lasting_now = static_cast<double>(lasting_bytes(retention_, inputs_.histories));
+  double lasting = lasting_now;
+  double to_advance = 0;  // Only one run advances at a time.
+  Forecast forecast;
+  for (const pb::Run& run : inputs_.config.runs()) {
+    const History& history = history_of(inputs_.histories, run.id());
+    // A pin lasts so long that it may see any run have its turn.
+    if (!may_advance(run, history) || (run.has_suspended_at() && rank != Rank::pinned)) continue;
+    to_advance = std::max(to_advance, kStepsOfRoomToAdvance * step_bytes(run.id()));
+    const uint64_t stride = coming_stride(retention_, run.id());
+    if (stride == 0) continue;
+    if (rank == Rank::pinned && history.typical_step_s() <= 0) lasting = INFINITY;
+
+    const Duration time = rank == Rank::pinned ? kLongestPin : inputs_.timing.retention;
+    const double coming = std::ceil(steps_within(run, time) / static_cast<double>(stride));
+    const auto kept = static_cast<double>(steps_held_for(retention_, run.id(), {Hold::KEPT}, history.end()).size());
+    const auto fit = static_cast<double>(kept_steps_that_fit(retention_, inputs_, run, particles_in(history)));
+    const double added = std::clamp(fit - kept, 0.0, coming);
+    lasting += added * step_bytes(run.id());
+    forecast.dropped_steps[run.id()] = coming - added;
+  }
+  lasting = std::max(lasting_now, std::min(lasting, kLastingShare * usable));
+  forecast.room = kFullShare * usable - lasting - to_advance;
+  return forecast;
+}
+
+// What readers may take in all, by the disks' own reports.
+double DiskBudget::measured_room() const {
+  const DiskOutlook& disks = inputs_.disks;
+  return taken_by_readers() + (kReadersShare - disks.used_share) * static_cast<double>(disks.usable_bytes);
+}
+
+double DiskBudget::room(Rank rank, RunId run) const {
+  const double step = step_bytes(run);
+  const double for_readers = std::min(forecast_for(rank).room, measured_room());
+  if (rank == Rank::pinned) return inputs_.disks.crowded ? 0 : std::max(for_readers - kMinServedSteps * step, step);
+  const pb::Run& active = active_run(inputs_.config);
+  const bool run_waits = inputs_.disks.full && wants_steps(active, history_of(inputs_.histories, active.id()));
+  return run_waits ? 0 : std::max(for_readers - taken_by_pins_ - recent_bytes_, kMinServedSteps * step);
+}
+
+bool DiskBudget::is_overdrawn(RunId run) const {
+  const double slack = kMinServedSteps * step_bytes(run);
+  return taken_by_served_steps_ > room(Rank::served, run) + slack;
+}
+
+std::set<Step> DiskBudget::steps_sure_to_stay(Rank rank, const pb::Run& run) const {
+  const History& history = history_of(inputs_.histories, run.id());
+  std::set<Step> steps = steps_held_for(retention_, run.id(), {Hold::INITIAL, Hold::TRUSTED}, history.end());
+  const bool stands_still = !wants_steps(run, history) || (rank == Rank::served && inputs_.disks.full);
+  if (stands_still) steps.insert(newest_or_first(run, history));
+  for (const Hold& hold : retention_.holds()) {
+    if (rank == Rank::served && hold.run() == run.id() && is_clients_pin(hold)) steps.insert({hold.first()});
+  }
+  return steps;
+}
+
+double DiskBudget::taken(Rank rank, const HoldTest& test) const {
+  std::map<RunId, std::set<Step>> steps;
+  for (const Hold& hold : retention_.holds()) {
+    if (rank_of(hold) != rank || hold.reason() == Hold::RECENT || (test && !test(hold))) continue;
+    const std::vector<Step> held = steps_of(hold, history_of(inputs_.histories, hold.run()).end());
+    steps[hold.run()].insert(held.begin(), held.end());
+  }
+
+  const std::map<RunId, double>& dropped = forecast_for(rank).dropped_steps;
+  double bytes = 0;
+  for (const auto& [id, held] : steps) {
+    const pb::Run* run = find_run(inputs_.config, id);
+    if (!run) continue;
+    const std::set<Step> sure = steps_sure_to_stay(rank, *run);
+    const std::set<Step> kept = steps_held_for(retention_, id, {Hold::KEPT}, history_of(inputs_.histories, id).end());
+    double also_kept = 0;
+    double not_kept = 0;
+    for (const Step step : held) {
+      if (!sure.contains(step)) ++(kept.contains(step) ? also_kept : not_kept);
+    }
+    // A kept step takes room of its own only once it has been thinned out.
+    bytes += (not_kept + std::min(also_kept, dropped.contains(id) ? dropped.at(id) : 0)) * step_bytes(id);
+  }
+  return bytes;
+}
+
+double DiskBudget::bytes_of_recent_steps() const {
+  double bytes = 0;
+  for (const Hold& hold : retention_.holds()) {
+    const pb::Run* run = hold.reason() == Hold::RECENT ? find_run(inputs_.config, hold.run()) : nullptr;
+    if (!run) continue;
+    const History& history = history_of(inputs_.histories, run->id());
+    const Step last = std::min(range_of(hold).last, newest_or_first(*run, history));
+    if (last.value <= hold.first()) continue;
+    bytes += static_cast<double>(last.value - hold.first()) * change_bytes(*run, history);
+  }
+  return bytes;
+}
+
+// The recent steps and the notices may each take half of what the pins leave. Brief pins get the rest.
+bool DiskBudget::has_room_for_recent_steps(RunId id) const {
+  const pb::Run& run = *find_run(inputs_.config, id);
+  const double bytes =
+      steps_within(run, inputs_.timing.retention) * change_bytes(run, history_of(inputs_.histories, id));
+  return !inputs_.disks.tight && bytes <= std::max((for_served_steps_.room - taken_by_pins_) / 2, step_bytes(id));
+}
+
+bool DiskBudget::has_room_for_notice(RunId run) const {
+  const std::map<RunId, double>& dropped = for_served_steps_.dropped_steps;
+  const double bytes = dropped.contains(run) ? dropped.at(run) * step_bytes(run) : 0;
+  return bytes <= std::max((for_served_steps_.room - taken_by_pins_) / 2, step_bytes(run));
+}
+
+}  // namespace driftwell

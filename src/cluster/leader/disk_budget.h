@@ -1,0 +1,73 @@
+// Divides the pool's disk space between the ranks of holds (state/holds.h). It only reads the list of holds, and
+// retention_policy.h acts on what it says.
+//
+// A confirmed pin, or a step that was promised to a client, is never taken back. So the lower ranks are granted only
+// the room that the higher ones will not need before that promise ends, at the pace at which the runs advance. The plan
+// assumes disks that fill evenly. What the servers report of their disks lowers it where they do not.
+#pragma once
+
+#include <functional>
+
+#include "cluster/leader/retention_policy.h"
+
+namespace driftwell {
+
+// What one step of this many particles takes on all disks together, at most.
+uint64_t bytes_of_a_step(uint64_t particles, uint32_t copies);
+
+// How many steps of this run fit in the room for kept steps, beside what the other runs hold.
+uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                             uint64_t particles);
+
+// Why a new run could not advance even with no kept step and no reader, or nothing.
+std::string why_run_cannot_fit(const pb::Retention& retention, const RetentionInputs& inputs, uint64_t particles,
+                               uint32_t copies);
+
+// It keeps the references, and makes its forecasts once, when it is created. Sizes are bytes on all disks together.
+class DiskBudget {
+ public:
+  using HoldTest = std::function<bool(const pb::Hold&)>;
+
+  DiskBudget(const pb::Retention& retention, const RetentionInputs& inputs);
+
+  // In these, `rank` is Rank::pinned or Rank::served.
+
+  // What holds of that rank may take. There is always room for a few steps of `run`, unless the disks are too full.
+  double room(Rank rank, RunId run) const;
+  // What they take, beyond the steps that a higher rank is sure to keep. With a test, only those that pass it count.
+  double taken(Rank rank, const HoldTest& test = {}) const;
+  double taken_by_readers() const { return taken_by_pins_ + taken_by_served_steps_ + recent_bytes_; }
+  // Whether pins and served steps together take more than is planned for them, by more than a few steps of `run`.
+  bool is_overdrawn(RunId run) const;
+
+  // Whether every new step of the run can stay for Timing::retention, so that readers need no pin for it.
+  bool has_room_for_recent_steps(RunId run) const;
+  // Whether every kept step that is thinned out can stay for Timing::retention more, with the same effect.
+  bool has_room_for_notice(RunId run) const;
+
+  double step_bytes(RunId run) const;
+
+ private:
+  // What the higher ranks will do while a promise of some rank lasts.
+  struct Forecast {
+    double room = 0;                        // What they leave.
+    std::map<RunId, double> dropped_steps;  // How many kept steps of each run are thinned out meanwhile.
+  };
+
+  Forecast forecast(Rank rank) const;
+  const Forecast& forecast_for(Rank rank) const { return rank == Rank::pinned ? for_pins_ : for_served_steps_; }
+  double measured_room() const;
+  double steps_within(const pb::Run& run, Duration time) const;
+  double bytes_of_recent_steps() const;
+  std::set<Step> steps_sure_to_stay(Rank rank, const pb::Run& run) const;
+
+  const pb::Retention& retention_;
+  const RetentionInputs& inputs_;
+  const Forecast for_pins_;
+  const Forecast for_served_steps_;
+  const double taken_by_pins_;
+  const double taken_by_served_steps_;
+  const double recent_bytes_;
+};
+
+}  // namespace driftwell
