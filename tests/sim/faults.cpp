@@ -278,6 +278,7 @@ std::vector<Host*> Faults::fill_most_disks() {
 
 void Faults::free_disks() {
   world_.timeline.trace("every disk has room");
+  referee_.storage().note_room();
   for (Host& host : world_.hosts) {
     host.disk.set_capacity(MemoryDisk::kUnlimited);
     host.disk.set_ballast(0);

@@ -270,8 +270,9 @@ void Operator::pin() {
   command.mutable_pin()->set_step(step);
   command.mutable_pin()->set_seconds(length.count());
   const Instant until = world_.timeline.now() + std::chrono::duration_cast<Duration>(length / kFastestClock);
-  ask(command, [this, run, step, owner, until] {
-    referee_.storage().note_pin(owner, run->id(), step, until);
+  ask_and_listen(command, [this, run, step, owner, until, asked = world_.timeline.now()](const pb::Reply& reply) {
+    if (reply.outcome() != pb::Reply::DONE) return;
+    referee_.storage().note_pin(owner, run->id(), step, until, asked, reply);
     pin_owners_.push_back(owner);
   });
 }

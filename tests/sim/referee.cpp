@@ -176,10 +176,9 @@ void Referee::check_ancestors(const Host& host, const RunRecord& run, const Pool
 // Old steps go, however briefly this server has led. It chose the floor after it showed the step before.
 void Referee::check_floor(const Host& host, const Seen& seen, const PoolView& view) const {
   // When disks get tight, the steps that were promised until then stay for one more period.
-  const int periods = storage_.disks_were_full() ? 2 : 1;
   if (seen.advances.empty()) return;
-  const auto retention =
-      std::chrono::duration_cast<Duration>(periods * world_.scenario.timing.retention / kSlowestClock);
+  auto retention = std::chrono::duration_cast<Duration>(world_.scenario.timing.retention / kSlowestClock);
+  if (storage_.was_short_of_room(world_.timeline.now() - 2 * retention)) retention *= 2;
   const auto is_old = [&](const auto& advance) { return advance.first + retention < seen.advances.back().first; };
   const auto old = std::find_if(seen.advances.rbegin(), seen.advances.rend(), is_old);
   if (old == seen.advances.rend()) return;
@@ -304,7 +303,7 @@ void Referee::note_damage(const HostSet& servers, bool in_secret) {
   promises_apply_ = promises_apply_ && may_damage(servers, in_secret);
   for (const ServerId id : servers)
     damaged_[id] = {shown(), in_secret || (damaged_.contains(id) && damaged_.at(id).in_secret)};
-  if (inspect_disks_) storage_.note_damage(disks_without(damaged()));
+  if (inspect_disks_) storage_.note_damage(disks_without(damaged()), in_secret);
   ever_damaged_ = true;
 }
 

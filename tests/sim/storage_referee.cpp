@@ -10,6 +10,8 @@ constexpr size_t kSampledSteps = 2;
 // A server cannot know how long a message took, so the product promises clients 10 s less than it believes. No packet
 // is later than 3 s here.
 constexpr Duration kLongestDelivery = 4s;
+// A server that had no room for a step goes on saying so for a while.
+constexpr Duration kTimeToLearnOfRoom = 10s;
 constexpr size_t kCopiesOfACheckpoint = 3;
 constexpr uint64_t kMostBytesOfAParticle = 41;  // In a base, with its last kick.
 
@@ -29,8 +31,22 @@ bool StorageReferee::has_alert(RunId run, std::string_view words) const {
   });
 }
 
-void StorageReferee::note_pin(const std::string& owner, RunId run, uint64_t step, Instant until) {
-  pins_[owner] = {run, step, until};
+void StorageReferee::note_pin(const std::string& owner, RunId run, uint64_t step, Instant until, Instant asked,
+                              const pb::Reply& reply) {
+  pins_[owner] = {run, step, until, asked, reply.pin_asked_ms()};
+}
+
+uint64_t StorageReferee::steps_of_all_runs() const {
+  uint64_t steps = 0;
+  for (const RunRecord& run : runs_) steps += run.first_shown.size();
+  return steps;
+}
+
+void StorageReferee::note_room() {
+  if (disks_ != Disks::full) return;
+  disks_ = Disks::freed;
+  freed_at_ = world_.timeline.now();
+  steps_when_freed_ = steps_of_all_runs();
 }
 
 void StorageReferee::sample_promise(const Host& host, const PoolView& view) {
@@ -50,6 +66,12 @@ void StorageReferee::sample_promise(const Host& host, const PoolView& view) {
 void StorageReferee::check_config(const PoolView& view) {
   config_ = view.config;
   const Instant now = world_.timeline.now();
+  if (disks_ == Disks::freed && now > freed_at_ + kTimeToLearnOfRoom &&
+      steps_of_all_runs() > steps_when_freed_ + kStepsInFlight) {
+    disks_ = Disks::roomy;
+    roomy_since_ = now;
+    world_.timeline.count("referee", "(referee) expects the pool to know that it has room again");
+  }
   std::erase_if(promises_, [&](const Promise& promise) { return promise.until <= now; });
   std::erase_if(pins_, [&](const auto& entry) { return entry.second.until <= now; });
   const auto check_held = [&](const Promise& promise, const char* why) {
@@ -76,7 +98,7 @@ void StorageReferee::check_kept_list(const RunRecord& run) {
     }
     return;
   }
-  last_listed_[run.id()] = listed;
+  const std::vector<uint64_t> listed_before = std::exchange(last_listed_[run.id()], listed);
 
   std::vector<uint64_t> asked;
   for (uint64_t step = (run.first() + every - 1) / every * every; step < run.end(); step += every)
@@ -86,11 +108,18 @@ void StorageReferee::check_kept_list(const RunRecord& run) {
 
   const uint64_t step_bytes = (run.job.initial.size() + 1) * kMostBytesOfAParticle * copies_asked_for(run);
   const uint64_t budget = run.job.run.keep_bytes();
-  require(disks_were_full_ || (budget > 0 && (asked.size() * step_bytes > budget)),
-          "step {} of {} is let go, but one in {} is to be kept, and there is room", *dropped, run.name(), every);
   require(has_alert(run.id(), "thinned"), "kept step {} of {} is dropped without an alert", *dropped, run.name());
-  require(disks_were_full_ || (listed.size() + 1) * step_bytes > budget,
-          "{} keeps only {} steps, though its budget has room for more", run.name(), listed.size());
+  if (was_short_of_room(world_.timeline.now())) {
+    thinned_for_room_.insert(run.id());
+  } else if (!thinned_for_room_.contains(run.id())) {
+    require(budget > 0 && asked.size() * step_bytes > budget,
+            "step {} of {} is let go, but one in {} is to be kept, and there is room", *dropped, run.name(), every);
+    require((listed.size() + 1) * step_bytes > budget, "{} keeps only {} steps, though its budget has room for more",
+            run.name(), listed.size());
+  } else if (const auto gone = std::ranges::find_if_not(listed_before, is_listed); gone != listed_before.end()) {
+    require(budget > 0 && (listed.size() + 1) * step_bytes > budget,
+            "step {} of {} is let go, though the disks have room again", *gone, run.name());
+  }
 
   // Evenly: the gaps differ by a factor of two at most, and neither end of the run is bare.
   require(!listed.empty(), "{} has no kept step left", run.name());
@@ -136,7 +165,9 @@ std::vector<StorageReferee::Owed> StorageReferee::recent_steps() {
   const Instant since = now - std::chrono::duration_cast<Duration>(world_.scenario.timing.retention / kFastestClock);
   for (RunRecord& run : runs_) {
     const uint64_t oldest = run.first() + (std::ranges::lower_bound(run.first_shown, since) - run.first_shown.begin());
-    if (!disks_were_full_) add(run, std::max(oldest, run.intact_from), "recent");
+    // The promises that were made before the disks filled must run out before new ones are made.
+    const auto to_run_out = std::chrono::duration_cast<Duration>(world_.scenario.timing.retention / kSlowestClock);
+    if (!was_short_of_room(since - to_run_out)) add(run, std::max(oldest, run.intact_from), "recent");
   }
   if (!promises_.empty()) {
     const Promise& promise = world_.timeline.chance.among(promises_);
@@ -145,12 +176,14 @@ std::vector<StorageReferee::Owed> StorageReferee::recent_steps() {
   return owed;
 }
 
-void StorageReferee::note_damage(std::unique_ptr<Autopsy> rest) {
+void StorageReferee::note_damage(std::unique_ptr<Autopsy> rest, bool in_secret) {
   damages_.push_back({std::move(rest)});
+  if (in_secret) last_damage_ = Instant::max();  // A server may list a damaged copy until it next reads it.
   extend_damage();
 }
 
 void StorageReferee::extend_damage() {
+  last_damage_ = std::max(last_damage_, world_.timeline.now());
   for (RunRecord& run : runs_) {
     run.intact_from = damages_.back().harmed_end[run.id()] = run.end() + kStepsInFlight;
   }
@@ -163,7 +196,18 @@ bool StorageReferee::is_excused(const Owed& owed) {
   return std::ranges::any_of(damages_, lacked_it);
 }
 
+void StorageReferee::check_confirmed_pins(Autopsy& disks) {
+  for (const auto& [owner, pin] : pins_) {
+    RunRecord& run = *runs_.find(pin.run);
+    if (pin.asked <= last_damage_ || pin.until <= world_.timeline.now() || !runs_.is_wanted(run, pin.step)) continue;
+    if (!is_pin_confirmed(*config_, pin.run, {pin.step}, owner, pin.asked_ms)) continue;
+    require(disks.copies(run, pin.step) >= 2, "the pin of step {} of {} is confirmed, but the step lacks copies",
+            pin.step, run.name());
+  }
+}
+
 void StorageReferee::inspect(Autopsy& disks, Depth depth) {
+  check_confirmed_pins(disks);
   for (const Owed& owed : recent_steps()) {
     require(disks.copies(*owed.run, owed.step) > 0, "{} step {} of {} is gone", owed.why, owed.step, owed.run->name());
   }

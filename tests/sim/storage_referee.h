@@ -5,6 +5,7 @@
 //   on two machines for as long as no disk is damaged, however many servers are removed.
 // - A damaged disk excuses the loss of a step only if the other disks did not hold it at that moment.
 // - Once the faults have ended, every lasting step gets all of its copies back, or an alert says that it is lost.
+// - A pin is confirmed only when its step is on two machines.
 // - A k-th step is dropped only for lack of room, evenly, and with an alert.
 // - A recent step stays for as long as a server has promised it to a client.
 #pragma once
@@ -34,22 +35,29 @@ class StorageReferee {
   std::string unrepaired(Autopsy& disks, size_t machines);
 
   // `rest` is what the other disks held when some were damaged.
-  void note_damage(std::unique_ptr<Autopsy> rest);
+  void note_damage(std::unique_ptr<Autopsy> rest, bool in_secret);
   // Until its server has restarted, a damaged disk may spoil its copies of new steps too.
   void extend_damage();
-  void note_full_disks() { disks_were_full_ = true; }
-  bool disks_were_full() const { return disks_were_full_; }
-  void note_pin(const std::string& owner, RunId run, uint64_t step, Instant until);
+  void note_full_disks() { disks_ = Disks::full; }
+  void note_room();
+  // Whether the pool may have been short of room at any time since then.
+  bool was_short_of_room(Instant since) const { return disks_ != Disks::roomy || since < roomy_since_; }
+  // `asked`: when the command was sent. `reply` says what the client then waits for.
+  void note_pin(const std::string& owner, RunId run, uint64_t step, Instant until, Instant asked,
+                const pb::Reply& reply);
   void note_unpin(const std::string& owner) { pins_.erase(owner); }
 
   // The run's k-th steps, as the newest configuration lists them to clients.
   std::vector<uint64_t> listed_kept_steps(const RunRecord& run) const;
 
  private:
+  enum class Disks { roomy, full, freed };  // `freed`: they have room again, but the pool may not know it yet.
   struct Promise {
     RunId run;
     uint64_t step;
     Instant until;
+    Instant asked{};
+    uint64_t asked_ms = 0;
   };
   struct Owed {
     RunRecord* run;
@@ -65,7 +73,9 @@ class StorageReferee {
 
   std::vector<Owed> lasting_steps();
   std::vector<Owed> recent_steps();
+  uint64_t steps_of_all_runs() const;
   void check_kept_list(const RunRecord& run);
+  void check_confirmed_pins(Autopsy& disks);
   bool is_excused(const Owed& owed);
   bool holds_lost_step(Autopsy& disks, RunRecord& run);
   bool has_alert(RunId run, std::string_view words) const;
@@ -77,7 +87,12 @@ class StorageReferee {
   std::vector<Promise> promises_;
   std::map<RunId, std::vector<uint64_t>> last_listed_;  // The kept steps of each run, before it was replaced.
   std::vector<Damage> damages_;
-  bool disks_were_full_ = false;
+  Instant last_damage_ = Instant::min();
+  Disks disks_ = Disks::roomy;
+  Instant freed_at_{};
+  uint64_t steps_when_freed_ = 0;
+  Instant roomy_since_ = Instant::min();
+  std::set<RunId> thinned_for_room_;
 };
 
 }  // namespace driftwell::sim
