@@ -77,6 +77,8 @@ TEST(QueryEngine, NarrowQueriesAllOverALargePoolOpenNoLinks) {
     EXPECT_EQ(picked(pool, i % 2 == 0 ? 299 : i / 2, task).id, std::vector{particle.id});
   }
   EXPECT_EQ(most_peers(pool), peers_before);
+  // The count includes the overlay's standing links, which exist before any query. The topology promises no more than
+  // about three times the square root of the pool's size, which is 52 here, and 64 is that with some slack.
   EXPECT_LE(most_peers(pool), 64U);
 }
 

@@ -1,0 +1,101 @@
+// How many servers the leader leaves out on a guess, or for mere delays.
+#include "cluster/health/health_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include "env/memory_disk.h"
+#include "net/test_pool.h"
+#include "query/test_executor.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kLabs = 6;
+constexpr int kLabSize = 4;
+
+struct NoConsensus final : Consensus {
+  void sit(const std::vector<EtcdCluster>&) override {}
+  bool sitting(uint64_t) const override { return false; }
+  void read(uint64_t, std::function<void(Outcome, Bytes)>) override {}
+  void write(uint64_t, Epoch, Bytes, std::function<void(Outcome)>) override {}
+};
+
+// 24 servers in six labs, so a third of the pool is two labs. The leader is in lab 0.
+class HealthMonitorTest : public testing::Test {
+ protected:
+  HealthMonitorTest() { begin_epoch(); }
+
+  static pb::Server server(int lab, int machine) {
+    pb::Server server;
+    server.set_name(fmt::format("s{}-{}", lab, machine));
+    server.set_lab(fmt::format("lab{}", lab));
+    server.set_machine(server.name());
+    return server;
+  }
+  static ServerId id(int lab, int machine) { return id_of(server(lab, machine)); }
+
+  // In the prepare round, two servers of `failing_lab` report stalled links to two healthy labs.
+  void begin_epoch(int failing_lab = -1) {
+    pb::ClusterConfig config;
+    Participants present;
+    for (int lab = 0; lab < kLabs; ++lab) {
+      for (int machine = 0; machine < kLabSize; ++machine) {
+        *config.add_members()->mutable_server() = server(lab, machine);
+        if (!monitor.eligibility().may_work(id(lab, machine))) continue;
+        pb::NodeStatus& status = present[id(lab, machine)];
+        *status.mutable_server() = server(lab, machine);
+        if (lab != failing_lab || machine >= 2) continue;
+        for (const ServerId peer : {id(0, 1 + machine), id(4, machine), id(5, machine)}) status.add_stalled_links(peer);
+      }
+    }
+    monitor.begin_epoch(config, present);
+  }
+
+  // Steps are late for a while, and servers of two labs say that they wait for this one. Returns whether it is
+  // relieved.
+  bool holds_up_the_steps(ServerId slow) {
+    pb::Delays delays;
+    delays.add_slow(slow);
+    for (int tick = 0; tick < 200; ++tick) {
+      pool.run(50ms);
+      for (const ServerId reporter : {id(0, 1), id(5, 1)}) monitor.take_report(reporter, delays);
+      if (monitor.tick(/*steps_are_late=*/true, [](const auto&) { return true; })) return true;
+    }
+    return false;
+  }
+
+  net::TestPool pool{{1}};
+  TestExecutor executor{pool};
+  NoConsensus consensus;
+  MemoryDisk disk;
+  Store store{disk, {}};
+  Context context{{pool, executor, pool[1], consensus, disk, store}, {.self = server(0, 0)}};
+  HealthMonitor monitor{context, std::nullopt};
+};
+
+TEST_F(HealthMonitorTest, TheRestOfAFailingLabIsLeftOutOnlyUpToAThirdOfThePool) {
+  begin_epoch(1);
+  begin_epoch(2);
+  EXPECT_EQ(monitor.eligibility().left_out(), 2 * kLabSize);
+  begin_epoch(3);
+  EXPECT_FALSE(monitor.eligibility().may_work(id(3, 0)) || monitor.eligibility().may_work(id(3, 1)));
+  EXPECT_TRUE(monitor.eligibility().may_work(id(3, 2)) && monitor.eligibility().may_work(id(3, 3)));
+}
+
+TEST_F(HealthMonitorTest, DelaysRelieveAServerOnlyUpToAThirdOfThePool) {
+  for (int lab = 1; lab <= 2; ++lab) {
+    for (int machine = 0; machine < kLabSize; ++machine) {
+      if (monitor.eligibility().may_work(id(lab, machine))) {
+        EXPECT_TRUE(holds_up_the_steps(id(lab, machine)));
+      }
+      begin_epoch();
+    }
+  }
+  EXPECT_EQ(monitor.eligibility().left_out(), 2 * kLabSize);
+  EXPECT_FALSE(holds_up_the_steps(id(3, 0)));
+}
+
+}  // namespace
+}  // namespace driftwell
