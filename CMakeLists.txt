@@ -23,7 +23,7 @@ driftwell_module(dynamics USES gravity)
 driftwell_module(balance USES world)
 # No input or output above this line.
 driftwell_module(formats USES dynamics hdf5::hdf5 PkgConfig::tomlplusplus)
-driftwell_module(env USES base nlohmann_json::nlohmann_json)
+driftwell_module(env USES Boost::headers base nlohmann_json::nlohmann_json)
 driftwell_module(store USES env dynamics driftwell_proto)
 driftwell_module(net USES env driftwell_proto)
 driftwell_module(run USES store balance)

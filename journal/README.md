@@ -102,6 +102,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The cost of TLS and audits](cost-of-tls-and-audits.md): what encryption and recomputed samples take of a step.
 - [Memory and priorities](memory-and-priorities.md): a server keeps its memory, and computes at a low priority.
 - [Local runs](local-runs.md): `run` founds and resumes its pool on the disks, before any server starts.
+- [When a server may refuse for good](final-refusals.md): a read barrier before every 404 and 410, and the HTTP handlers in the simulator.
 - [Deleting and replacing runs](deleting-and-replacing-runs.md): a branch keeps its past, a replacement waits for a computed step, and revocations outlast an upgrade.
 
 ## Testing

@@ -107,7 +107,7 @@ class Server {
         network_(loop_, credentials_, network_config()),
         net_(loop_, network_, overlay_options()),
         queries_(
-            net_, workers_, store_,
+            net_, workers_, system_threads(), store_,
             [this](pb::Command command, auto done) { node_->command(std::move(command), std::move(done)); },
             query_config()) {}
 
@@ -150,7 +150,8 @@ class Server {
                       .scratch_folder = scratch_folder(config_.dir),
                       .snapshot_folder = config_.snapshot_dir,
                       .digests_folder = digests_folder(config_.dir),
-                      .disk_quota = &quota_};
+                      .disk_quota = &quota_,
+                      .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
     // The run may fill most of an owner's limit, but seldom most of a machine.
     query.memory_bytes = config_.memory_bytes > 0
                              ? config_.memory_bytes / kQueryShareOfLimit

@@ -499,7 +499,7 @@ void Member::accepted() {
 void Member::committed(const pb::Append& append) {
   log_is_current_ = true;
   operator_trusts_disks_ = false;
-  publisher_.take_commit({append.history_end()});
+  publisher_.take_commit(append.number(), {append.history_end()});
   const pb::ClusterConfig& config = *metadata_.config();
   const RunId active = active_run(config).id();
   const History& history = publisher_.draft().histories.at(active);

@@ -34,6 +34,8 @@ struct PoolView {
   Histories histories;  // A majority has stored each of these commits.
   // For each run, the step after the last commit in this server's own log, which a majority may not have yet.
   std::map<RunId, Step> logged_ends;
+  // The last committed append that this view reflects: its epoch, and its number within that epoch.
+  std::pair<uint64_t, uint64_t> last_append;
   RunId selected = 0;  // The default run (runs.h), unless `for_run` chose another.
 
   ServerId leader = 0;                   // 0 while there is none.

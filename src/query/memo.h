@@ -19,6 +19,7 @@ template <class Value>
 class Memo {
  public:
   using Shared = std::shared_ptr<const Value>;
+  static constexpr Duration kOnlyIfUnderWay{-1};  // A `max_age` that no finished result meets.
 
   Memo(const ViewWatch& watch, size_t most_bytes, std::function<size_t(const Value&)> bytes_of)
       : watch_(watch), most_bytes_(most_bytes), bytes_of_(std::move(bytes_of)) {}
@@ -29,16 +30,20 @@ class Memo {
     if (const auto found = index_.find(key); found != index_.end()) {
       if (!found->second->done || watch_.now() - found->second->begun <= max_age) {
         const auto result = found->second->result;
+        const std::shared_ptr<Latch> made = found->second->made;
         lock.unlock();
+        watch_.await(*made);
         return result.get();
       }
       erase(found->second);
     }
     std::packaged_task<Shared()> task([&] { return std::make_shared<const Value>(make()); });
-    const auto entry = entries_.insert(entries_.end(), Entry{key, watch_.now(), task.get_future().share()});
+    const auto made = std::make_shared<Latch>(watch_.threads());
+    const auto entry = entries_.insert(entries_.end(), Entry{key, watch_.now(), task.get_future().share(), made});
     index_[entry->key] = entry;
     lock.unlock();
     task();
+    made->open();
     lock.lock();
     return finish(entry);
   }
@@ -64,6 +69,7 @@ class Memo {
     std::string key;
     Instant begun;
     std::shared_future<Shared> result;
+    std::shared_ptr<Latch> made;
     bool done = false;
     size_t bytes = 0;
   };

@@ -8,19 +8,14 @@ namespace {
 
 constexpr std::string_view kApiRoot = "/v1";
 constexpr std::string_view kRunPrefix = "/runs/{run}";
-// Another server may have confirmed a submission a moment before this one hears of it.
-constexpr std::chrono::milliseconds kNewRunArrives(500);
 
 // Returns a view with the request's run selected. Without a prefix, that is the default run or none.
 ViewPtr select_run(const ViewWatch& watch, const HttpRequest& request) {
   ViewPtr view = watch.trusted_view();
   const auto named = request.captures.find("run");
   if (named == request.captures.end()) return view;
-  const auto find = [&](const PoolView& now) { return find_run_by_name_or_id(*now.config, named->second); };
-  view = watch.wait(kNewRunArrives, [&](const PoolView& now) { return find(now) != nullptr; });
-  if (const pb::Run* run = find(*view)) return std::make_shared<PoolView>(view->for_run(run->id()));
-  if (view->leader == 0) {
-    throw HttpError(503, "this server is out of touch with the pool, and knows of no run {}", named->second);
+  if (const pb::Run* run = find_run_by_name_or_id(*view->config, named->second)) {
+    return std::make_shared<PoolView>(view->for_run(run->id()));
   }
   throw HttpError(404, "the pool has no run {}; /v1/runs lists its runs", named->second);
 }
@@ -35,23 +30,33 @@ HttpResponse answer_or_retry_later(const PoolAccess& pool, const RunHandler& han
   throw HttpError(503, "this server has yet to learn the run's {} step", step->second);
 }
 
-HttpResponse answer_about_run(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
-  const ViewPtr view = select_run(pool.watch, request);
-  const pb::Run& run = view->run();
+HttpResponse answer_from_view(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
+  ViewPtr view;
   HttpResponse response;
   try {
-    response = answer_or_retry_later({pool.watch, pool.engine, pool.commands, run.id()}, handler, request);
+    view = select_run(pool.watch, request);
+    response = answer_or_retry_later({pool.watch, pool.engine, pool.commands, view->selected}, handler, request);
   } catch (const BeingReplayed& error) {
     response = error_response(error);
     response.headers[kReplayHeader] = "computing";
   } catch (const std::exception& error) {
     response = error_response(error);
   }
-  if (run.id() != 0) {
-    response.headers[kRunHeader] = run.name();
-    response.headers[kRunIdHeader] = run_id_text(run.id());
+  if (view && view->run().id() != 0) {
+    response.headers[kRunHeader] = view->run().name();
+    response.headers[kRunIdHeader] = run_id_text(view->selected);
   }
   return response;
+}
+
+HttpResponse answer_about_run(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
+  HttpResponse first = answer_from_view(pool, handler, request);
+  if (first.status != 404 && first.status != 410) return first;
+  if (pool.commands.catch_up()) return answer_from_view(pool, handler, request);
+  HttpResponse unsure = error_response(503, "this server is out of touch with the pool, so it cannot be sure that " +
+                                                Json::parse(first.body).value("error", "this does not exist"));
+  unsure.headers.merge(first.headers);
+  return unsure;
 }
 
 bool is_about_run(const std::string& path) {

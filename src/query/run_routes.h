@@ -1,5 +1,9 @@
 // Lets a request choose its run. Every route about a run exists twice: as /v1/runs/{run}/..., where {run} is a name or
 // an ID, and as /v1/..., which means the default run. The run is chosen once, so an answer is never about two.
+//
+// A 404 or a 410 is final, so a client gets one only from a view that has all that the pool had committed when the
+// request arrived. Handlers need not care: after such a refusal the server catches up and runs the handler again. If it
+// cannot catch up, the answer is a 503.
 #pragma once
 
 #include "query/answers/step_reader.h"

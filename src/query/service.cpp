@@ -50,21 +50,23 @@ HttpResponse lend(const std::shared_ptr<const HttpResponse>& kept) {
 }  // namespace
 
 struct QueryService::Parts {
-  Parts(net::Endpoint& net, Executor& executor, Store& store, CommandSender send_command, const QueryConfig& config)
+  Parts(net::Endpoint& net, Executor& executor, Threads& threads, Store& store, CommandSender send_command,
+        const QueryConfig& config)
       : clock(net.overlay.clock()),
-        watch(clock),
-        commands(clock, watch, std::move(send_command)),
+        watch(clock, threads),
+        commands(clock, watch, std::move(send_command), config.seed),
         engine(net, executor, store, engine_options(config)),
         client(net, engine, watch),
         snapshots(pool, net.tree, config.snapshot_folder, config.disk_quota),
         digests(watch, client, net.tree, config.digests_folder),
-        room(config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
+        room(threads, config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
         answers(watch, config.memory_bytes / kMemoryParts * kAnswerParts, kept_bytes) {}
 
   QueryEngineOptions engine_options(const QueryConfig& config) {
     return {.threads = config.threads,
             .cpu_share = config.cpu_share,
             .memory_bytes = config.memory_bytes / kMemoryParts * (kMemoryParts - kAnswerParts - kAssemblyParts),
+            .small_run_particles_per_server = config.small_run_particles_per_server,
             .hold = [this](const StepKey& step) { commands.pin_in_background(step); }};
   }
 
@@ -140,9 +142,9 @@ struct QueryService::Parts {
   std::atomic<bool> sweep_due = false;
 };
 
-QueryService::QueryService(net::Endpoint& net, Executor& executor, Store& store, CommandSender send_command,
-                           QueryConfig config)
-    : parts_(std::make_unique<Parts>(net, executor, store, std::move(send_command), config)) {
+QueryService::QueryService(net::Endpoint& net, Executor& executor, Threads& threads, Store& store,
+                           CommandSender send_command, QueryConfig config)
+    : parts_(std::make_unique<Parts>(net, executor, threads, store, std::move(send_command), config)) {
   remove_unused_names(config.scratch_folder);
 }
 

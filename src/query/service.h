@@ -11,7 +11,9 @@
 #include "cluster/view.h"
 #include "env/disk_quota.h"
 #include "env/http.h"
+#include "env/threads.h"
 #include "net/endpoint.h"
+#include "query/params.h"
 #include "store/store.h"
 
 namespace driftwell {
@@ -27,12 +29,15 @@ struct QueryConfig {
   std::filesystem::path snapshot_folder;  // This server's files of scheduled snapshots. Made when needed.
   std::filesystem::path digests_folder;   // Made when needed.
   DiskQuota* disk_quota = nullptr;        // For the files in both. If it is null, only the file system limits them.
+  uint64_t seed = 0;                      // Must differ at every start.
+  double small_run_particles_per_server = query_params::kSmallRunParticlesPerServer;
 };
 
 // Make it before the loop runs. All methods but `update` may be called from any thread.
 class QueryService {
  public:
-  QueryService(net::Endpoint& net, Executor& executor, Store& store, CommandSender send_command, QueryConfig config);
+  QueryService(net::Endpoint& net, Executor& executor, Threads& threads, Store& store, CommandSender send_command,
+               QueryConfig config);
   // Only once the loop and the HTTP server have stopped.
   ~QueryService();
 

@@ -11,12 +11,13 @@ HttpError stopping() { return {503, "this server is stopping; ask another"}; }
 
 }  // namespace
 
-ViewWatch::ViewWatch(Clock& clock) : clock_(clock), view_(empty_view()) {}
+ViewWatch::ViewWatch(Clock& clock, Threads& threads)
+    : clock_(clock), threads_(threads), changed_(threads.make_condition()), stopping_(threads), view_(empty_view()) {}
 
 void ViewWatch::update(ViewPtr view) {
   const std::lock_guard lock(mutex_);
   view_.swap(view);
-  changed_.notify_all();
+  changed_->notify_all();
 }
 
 ViewPtr ViewWatch::view() const {
@@ -35,19 +36,24 @@ ViewPtr ViewWatch::trusted_view() const {
 
 ViewPtr ViewWatch::wait(Duration longest, const std::function<bool(const PoolView&)>& ready) const {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, longest, [&] { return stopped_ || ready(*view_); });
+  changed_->wait_for(lock, longest, [&] { return stopped_ || ready(*view_); });
   if (stopped_) throw stopping();
   return view_;
 }
 
 void ViewWatch::sleep(Duration duration) const {
-  wait(duration, [](const PoolView&) { return false; });
+  if (stopping_.wait_for(duration)) throw stopping();
+}
+
+void ViewWatch::await(Latch& latch) const {
+  while (!latch.wait_for(std::chrono::milliseconds(500))) throw_if_stopped();
 }
 
 void ViewWatch::stop() {
   const std::lock_guard lock(mutex_);
   stopped_ = true;
-  changed_.notify_all();
+  changed_->notify_all();
+  stopping_.open();
 }
 
 void ViewWatch::throw_if_stopped() const {

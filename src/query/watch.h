@@ -1,11 +1,11 @@
 // The newest view of the pool, for threads that want to read it or wait for it to change.
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <memory>
 #include <mutex>
 
+#include "env/threads.h"
 #include "query/engine/common.h"
 
 namespace driftwell {
@@ -13,9 +13,10 @@ namespace driftwell {
 // Any thread.
 class ViewWatch {
  public:
-  explicit ViewWatch(Clock& clock);
+  ViewWatch(Clock& clock, Threads& threads);
 
   Instant now() const { return clock_.now(); }
+  Threads& threads() const { return threads_; }
   void update(ViewPtr view);
   ViewPtr view() const;
   // The same, but throws a 503 if this server may not answer for the pool.
@@ -24,6 +25,8 @@ class ViewWatch {
   // Returns the view that satisfies `ready`, or the newest once the time is up. Both throw a 503 after `stop`.
   ViewPtr wait(Duration longest, const std::function<bool(const PoolView&)>& ready) const;
   void sleep(Duration duration) const;
+  // For a latch that the loop or a worker opens. Throws a 503 after `stop`, since those may have ended.
+  void await(Latch& latch) const;
 
   void stop();
   void throw_if_stopped() const;
@@ -31,8 +34,10 @@ class ViewWatch {
 
  private:
   Clock& clock_;
+  Threads& threads_;
   mutable std::mutex mutex_;
-  mutable std::condition_variable changed_;
+  const std::unique_ptr<Condition> changed_;
+  mutable Latch stopping_;
   ViewPtr view_;
   bool stopped_ = false;
 };

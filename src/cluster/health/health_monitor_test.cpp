@@ -18,7 +18,6 @@ constexpr int kLabSize = 4;
 struct NoConsensus final : Consensus {
   void sit(const std::vector<EtcdCluster>&) override {}
   bool sitting(uint64_t) const override { return false; }
-  void read(uint64_t, std::function<void(Outcome, Bytes)>) override {}
   void write(uint64_t, Epoch, Bytes, std::function<void(Outcome)>) override {}
 };
 

@@ -194,6 +194,7 @@ void Leader::stop() {
   stage_ = Stage::stopped;
   campaign_.reset();
   for (const auto& [id, responder] : std::exchange(responders_, {})) responder.refuse("it no longer leads");
+  for (const auto& [id, responder] : std::exchange(read_barriers_, {})) responder.refuse("it no longer leads");
 }
 
 void Leader::resign(Campaign::Outcome lost, bool retires) {
@@ -399,6 +400,7 @@ void Leader::tick(bool was_paused) {
   review_health();
   if (!in_epoch()) return;
   leader_epoch_->committer->tick();
+  issue_read_barrier();
   if (context_.now() >= next_disk_review_) review_disks(leader_epoch_->participants);
   if (leader_epoch_->coordinator) leader_epoch_->coordinator->wait_for_room(disks_.outlook().full);
   leader_epoch_->storage->tick(steps_under_way());

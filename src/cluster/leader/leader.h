@@ -138,6 +138,7 @@ class Leader {
   void refuse_departure(ServerId server, const std::string& why);
   void confirm(const pb::Request& request);
   void respond(const pb::Request& request, pb::Reply reply);
+  void issue_read_barrier();
   bool has_time_for_status();
   pb::Reply status() const;
 
@@ -167,6 +168,8 @@ class Leader {
   std::map<uint64_t, pb::Request> requests_;
   std::map<uint64_t, CommandVerdict> verdicts_;  // Of those requests that have been carried out in some epoch.
   std::map<uint64_t, net::Responder> responders_;
+  std::map<uint64_t, net::Responder> read_barriers_;  // Apart from the commands, so that they cannot crowd those out.
+  Instant next_read_barrier_{};
   // The third server to which each dispute was sent, by its subject, its auditor, its step and its sample's signature.
   std::map<std::tuple<ServerId, ServerId, uint64_t, Bytes>, ServerId> appeals_;
   Lifetime lifetime_;

@@ -15,6 +15,9 @@ namespace driftwell {
 namespace {
 
 constexpr size_t kMaxRequests = 256;
+constexpr size_t kMaxReadBarriers = 4096;  // An honest server waits for one at a time.
+// Each costs every server a small write, so clients that ask for missing steps must not be able to cause many.
+constexpr std::chrono::milliseconds kReadBarrierEvery(250);
 constexpr size_t kMaxConfigBytes = 4 << 20;
 
 void describe_work(const Planned& planned, std::map<ServerId, pb::ServerStatus>& servers) {
@@ -49,9 +52,33 @@ void Leader::take(const pb::Request& request, const net::Responder& responder) {
     const bool can_answer = is_running && leader_epoch_->replicator->committed_plan() && has_time_for_status();
     return can_answer ? responder.respond(share(status().SerializeAsString())) : responder.refuse("it is busy");
   }
+  if (request.command().has_read_barrier()) {
+    if (read_barriers_.size() >= kMaxReadBarriers) return responder.refuse("it is busy");
+    read_barriers_[request.id()] = responder;
+    return issue_read_barrier();
+  }
   if (requests_.size() >= kMaxRequests) return responder.refuse("it has too many commands to carry out");
   responders_[request.id()] = responder;
   if (requests_.try_emplace(request.id(), request).second && is_running) carry_out(request);
+}
+
+// One append serves all who are waiting. Only a majority can commit it, so a leader that has been replaced without
+// knowing it cannot vouch for its old state. If the epoch ends first, the next one issues another.
+void Leader::issue_read_barrier() {
+  if (stage_ != Stage::running || read_barriers_.empty() || context_.now() < next_read_barrier_) return;
+  next_read_barrier_ = context_.now() + kReadBarrierEvery;
+  std::vector<uint64_t> ids;
+  for (const auto& entry : read_barriers_) ids.push_back(entry.first);
+  const auto answer = [this, ids = std::move(ids)] {
+    pb::Reply reply;
+    reply.set_epoch(epoch_.value);
+    reply.set_append(leader_epoch_->replicator->committed_number());
+    const SharedBytes body = share(reply.SerializeAsString());
+    for (const uint64_t id : ids) {
+      if (const auto waiting = read_barriers_.extract(id)) waiting.mapped().respond(body);
+    }
+  };
+  leader_epoch_->replicator->when_committed(answer);
 }
 
 // Each status describes every server. When 600 servers asked at once, the leader fell silent and was replaced.
@@ -236,7 +263,6 @@ pb::Reply Leader::status() const {
 
   pb::Reply reply;
   reply.set_run(leader_epoch_->replicator->opening_run());
-  reply.set_epoch(leader_epoch_->replicator->config().epoch());
   if (const std::optional<Step> shown = leader_epoch_->replicator->newest_shown()) reply.set_step(shown->value);
   for (const pb::MemberEntry& member : config().members()) {
     const ServerId id = id_of(member.server());

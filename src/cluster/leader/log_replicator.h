@@ -49,6 +49,7 @@ class LogReplicator {
   const std::optional<Version>& stored_version() const { return stored_; }
   // Of the last committed append.
   const std::optional<Version>& committed_version() const { return committed_version_; }
+  uint64_t committed_number() const { return in_flight_ ? number_ - 1 : number_; }
   Step committed_end() const { return committed_end_; }
   std::optional<Step> newest_shown() const;
   const Plan* committed_plan() const { return committed_plan_.get(); }

@@ -7,6 +7,7 @@ namespace {
 // steps.
 int time_allowed(const pb::Command& command) {
   if (command.has_status()) return 1;
+  if (command.has_read_barrier()) return 4;
   return command.has_drain() || command.has_remove() ? 128 : 16;
 }
 

@@ -14,9 +14,10 @@ std::shared_ptr<const PoolView> ViewPublisher::view() const {
   return view_;
 }
 
-void ViewPublisher::take_commit(Step end) {
+void ViewPublisher::take_commit(uint64_t append_number, Step end) {
   if (!std::exchange(draft_.caught_up, true)) context_.event("caught up");
   draft_.config = metadata_.config();
+  draft_.last_append = {draft_.config->epoch(), append_number};
   draft_.config_received = metadata_.config_received();
   draft_.histories = metadata_.histories();
   const RunId active = active_run(*draft_.config).id();

@@ -28,7 +28,7 @@ class ViewPublisher {
   const PoolView& draft() const { return draft_; }
 
   // An append has been committed. It vouches for the log's configuration, and for the active run's steps before `end`.
-  void take_commit(Step end);
+  void take_commit(uint64_t append_number, Step end);
   bool is_due() const { return context_.now() - published_ >= context_.repeat_every(); }
   // Whether the log has changed from what `PoolView::logged_ends` says.
   bool has_new_commits() const { return logged_ends() != draft_.logged_ends; }

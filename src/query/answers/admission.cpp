@@ -11,16 +11,16 @@ using namespace query_params;
 
 Admission::Ticket Admission::admit(const std::string& user, double cost, const Cancellation& cancellation) {
   constexpr auto kCheckClientEvery = 100ms;
-  const auto deadline = std::chrono::steady_clock::now() + kAdmissionTime;
   std::unique_lock lock(mutex_);
   const auto is_own = [&](const Claim& claim) { return claim.user == user; };
   const bool may_wait =
       static_cast<size_t>(std::count_if(waiting_.begin(), waiting_.end(), is_own)) < kMaxWaitingOfUser;
   const auto claim = waiting_.insert(waiting_.end(), {user, std::min(cost, kMaxShareOfUser)});
-  while (!may_enter(*claim) && may_wait && !cancellation.cancelled() && std::chrono::steady_clock::now() < deadline) {
-    changed_.wait_for(lock, kCheckClientEvery);
+  for (Duration waited{}; may_wait && waited < kAdmissionTime && !cancellation.cancelled();
+       waited += kCheckClientEvery) {
+    if (changed_->wait_for(lock, kCheckClientEvery, [&] { return may_enter(*claim); })) break;
   }
-  changed_.notify_all();
+  changed_->notify_all();
   if (!may_enter(*claim)) {
     waiting_.erase(claim);
     if (cancellation.cancelled()) throw ClientGone();
@@ -30,7 +30,7 @@ Admission::Ticket Admission::admit(const std::string& user, double cost, const C
   return {this, [this, claim](void*) {
             const std::lock_guard held(mutex_);
             admitted_.erase(claim);
-            changed_.notify_all();
+            changed_->notify_all();
           }};
 }
 

@@ -2,7 +2,6 @@
 // the servers that it reaches queue its work, and never refuse it.
 #pragma once
 
-#include <condition_variable>
 #include <list>
 #include <map>
 #include <memory>
@@ -10,6 +9,7 @@
 #include <string>
 
 #include "env/http.h"
+#include "env/threads.h"
 
 namespace driftwell {
 
@@ -17,6 +17,8 @@ namespace driftwell {
 class Admission {
  public:
   using Ticket = std::shared_ptr<void>;  // The capacity is free again when the last copy goes.
+
+  explicit Admission(Threads& threads) : changed_(threads.make_condition()) {}
 
   // Waits until `cost` fits. The user who has least under way goes first. Throws a 429 if the wait gets too long.
   Ticket admit(const std::string& user, double cost, const Cancellation& cancellation);
@@ -31,7 +33,7 @@ class Admission {
   bool may_enter(const Claim& claim) const;
 
   std::mutex mutex_;
-  std::condition_variable changed_;
+  const std::unique_ptr<Condition> changed_;
   std::list<Claim> waiting_;  // Oldest first.
   std::list<Claim> admitted_;
 };

@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(Admission, OneUserCannotTakeItAll) {
-  Admission admission;
+  Admission admission(system_threads());
   Cancellation waiting, gone;
   gone.cancel();
   const Admission::Ticket huge = admission.admit("mallory", 100, waiting);
@@ -21,7 +21,7 @@ TEST(Admission, OneUserCannotTakeItAll) {
 }
 
 TEST(Admission, AQueryWaitsForItsTurnAndIsNotRefused) {
-  Admission admission;
+  Admission admission(system_threads());
   const Cancellation waiting;
   Admission::Ticket first = admission.admit("ada", 0.6, waiting);
   auto second = std::async(std::launch::async, [&] { return admission.admit("bob", 0.6, waiting); });

@@ -17,8 +17,13 @@ namespace driftwell {
 // What a server has for putting answers together.
 class Room {
  public:
-  Room(std::filesystem::path scratch_folder, DiskQuota* disk_quota, uint64_t memory_bytes)
-      : scratch_folder_(std::move(scratch_folder)), disk_quota_(disk_quota), memory_bytes_(memory_bytes) {}
+  Room(Threads& threads, std::filesystem::path scratch_folder, DiskQuota* disk_quota, uint64_t memory_bytes)
+      : scratch_folder_(std::move(scratch_folder)),
+        disk_quota_(disk_quota),
+        memory_bytes_(memory_bytes),
+        small_(threads),
+        wide_(threads),
+        bulk_(threads) {}
 
   const std::filesystem::path& scratch_folder() const { return scratch_folder_; }
   DiskQuota* disk_quota() const { return disk_quota_; }  // May be null.

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReplyTime = 3s;
 constexpr Duration kStatusTime = 700ms;  // Better the local view than a long wait.
+constexpr Duration kAppendArrives = 1s;  // Far longer than it takes, unless this server is left out.
 constexpr Duration kPromised = 35s;      // 30 s, and some for the answer to arrive.
 // A pin waits for a majority's disks, and for seconds while the pool recovers from a failure. So it is asked for before
 // it is needed. A visitor thinks for about 10 s between queries, and seldom for longer than a renewal is early. A
@@ -24,15 +25,6 @@ pb::Reply unavailable() {
   return reply;
 }
 
-pb::Reply await_reply(Clock& clock, const CommandSender& sender, pb::Command command, Duration longest) {
-  const auto promise = std::make_shared<std::promise<pb::Reply>>();
-  std::future<pb::Reply> reply = promise->get_future();
-  clock.after(Duration(0), [&sender, promise, command = std::move(command)] {
-    sender(command, [promise](pb::Reply given) { promise->set_value(std::move(given)); });
-  });
-  return reply.wait_for(longest) == std::future_status::ready ? reply.get() : unavailable();
-}
-
 pb::Command pin_command(const StepKey& step, std::chrono::seconds duration, const std::string& user) {
   pb::Command command;
   command.set_run(step.run);
@@ -44,15 +36,50 @@ pb::Command pin_command(const StepKey& step, std::chrono::seconds duration, cons
 
 }  // namespace
 
-Commands::Commands(Clock& clock, const ViewWatch& watch, CommandSender sender)
+Commands::Commands(Clock& clock, const ViewWatch& watch, CommandSender sender, uint64_t seed)
     : clock_(clock),
       watch_(watch),
       sender_(std::move(sender)),
-      replies_(watch, kReplyBytes, [](const pb::Reply& reply) { return reply.SpaceUsedLong(); }) {}
+      replies_(watch, kReplyBytes, [](const pb::Reply& reply) { return reply.SpaceUsedLong(); }),
+      read_barriers_(watch, kReplyBytes, [](const ReadBarrier&) { return size_t{0}; }),
+      random_(seed) {}
 
 pb::Reply Commands::send(const pb::Command& command) {
-  if (command.has_status() && watch_.view()->leader == 0) return unavailable();
-  return await_reply(clock_, sender_, command, command.has_status() ? kStatusTime : kReplyTime);
+  const bool only_reads = command.has_status() || command.has_read_barrier();
+  if (only_reads && watch_.view()->leader == 0) return unavailable();
+  const auto reply = std::make_shared<pb::Reply>();
+  const auto replied = std::make_shared<Latch>(watch_.threads());
+  clock_.after({}, [this, command, reply, replied] {
+    sender_(command, [reply, replied](pb::Reply given) {
+      *reply = std::move(given);
+      replied->open();
+    });
+  });
+  return replied->wait_for(command.has_status() ? kStatusTime : kReplyTime) ? std::move(*reply) : unavailable();
+}
+
+bool Commands::catch_up() {
+  const auto ask = [&] {
+    pb::Command command;
+    command.set_read_barrier(true);
+    const uint64_t number = ++read_barriers_asked_;
+    return ReadBarrier{number, send(command)};
+  };
+  // Requests share a barrier, but one that was asked for before this call proves nothing, so the next is waited for.
+  const uint64_t too_early = read_barriers_asked_;
+  std::shared_ptr<const ReadBarrier> barrier;
+  while (!barrier || barrier->number <= too_early) {
+    barrier = read_barriers_.get("", Memo<ReadBarrier>::kOnlyIfUnderWay, ask);
+    if (barrier->reply.outcome() != pb::Reply::DONE) return false;
+  }
+  const std::pair append(barrier->reply.epoch(), barrier->reply.append());
+  const auto has_append = [&](const PoolView& view) { return view.last_append >= append; };
+  return has_append(*watch_.wait(kAppendArrives, has_append));
+}
+
+RunId Commands::new_run_id() {
+  const std::lock_guard lock(mutex_);
+  return std::uniform_int_distribution<RunId>(1)(random_);
 }
 
 std::shared_ptr<const pb::Reply> Commands::status(Duration max_age) {

@@ -1,8 +1,10 @@
 // What queries ask of the leader: the state of the servers, and that a step be kept.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
+#include <random>
 
 #include "cluster/state/storage_params.h"
 #include "query/memo.h"
@@ -17,12 +19,17 @@ constexpr uint64_t kLongestPinSeconds = kLongestPin.count();
 // Any thread but the loop, unless a method says otherwise. Methods block.
 class Commands {
  public:
-  Commands(Clock& clock, const ViewWatch& watch, CommandSender sender);
+  Commands(Clock& clock, const ViewWatch& watch, CommandSender sender, uint64_t seed);
 
   // UNAVAILABLE if there is no reply in good time.
   pb::Reply send(const pb::Command& command);
   // At most `max_age` old.
   std::shared_ptr<const pb::Reply> status(Duration max_age);
+  // Waits until this server's view has all that the pool had committed when the call began. Returns false if that
+  // cannot be made sure in good time.
+  bool catch_up();
+  // A random ID for a run that a command is to add.
+  RunId new_run_id();
 
   // Whether a step will last for 30 s more without a pin.
   bool will_stay(const StepKey& step) const;
@@ -45,6 +52,11 @@ class Commands {
   void pin_in_background(const StepKey& step, const std::string& user = "");
 
  private:
+  struct ReadBarrier {
+    uint64_t number = 0;  // Counts those that this server has asked for.
+    pb::Reply reply;
+  };
+
   pb::Reply send_pin(const StepKey& step, const pb::Command& command);
   Duration available_for(const StepKey& step) const;
 
@@ -52,8 +64,11 @@ class Commands {
   const ViewWatch& watch_;
   const CommandSender sender_;
   Memo<pb::Reply> replies_;
+  Memo<ReadBarrier> read_barriers_;
+  std::atomic<uint64_t> read_barriers_asked_ = 0;
 
   mutable std::mutex mutex_;
+  std::mt19937_64 random_;
   std::map<StepKey, Instant> pinned_until_;  // By the leader's replies, which may come before the view shows the pin.
   std::set<StepKey> being_pinned_;
 };

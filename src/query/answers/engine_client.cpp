@@ -3,37 +3,30 @@
 #include <future>
 
 namespace driftwell {
-namespace {
-
-// A stopped loop never answers.
-template <class Value>
-Value wait_for(std::future<Value> future, const ViewWatch& watch) {
-  while (future.wait_for(std::chrono::milliseconds(500)) != std::future_status::ready) watch.throw_if_stopped();
-  return future.get();
-}
-
-}  // namespace
 
 template <class Value>
 Value EngineClient::await(Cancellation& cancellation, std::function<net::Handle(QueryCallback<Value>)> start) {
   using Result = std::optional<QueryOutcome<Value>>;  // Empty if the client has gone.
-  // Used on the loop.
+  // Used on the loop until `over` is open.
   struct Call {
-    void finish(Result result) {
-      if (!std::exchange(is_over, true)) promise.set_value(std::move(result));
+    explicit Call(Threads& threads) : over(threads) {}
+
+    void finish(Result outcome) {
+      if (!std::exchange(is_over, true)) result = std::move(outcome);
+      over.open();
       work = {};
     }
 
-    std::promise<Result> promise;
+    Latch over;
+    Result result;
     bool is_over = false;
     net::Handle work;
   };
 
   if (cancellation.cancelled()) throw ClientGone();
-  auto call = std::make_shared<Call>();
-  std::future<Result> future = call->promise.get_future();
+  const auto call = std::make_shared<Call>(watch_.threads());
   const std::weak_ptr weak = call;
-  clock_.after({}, [call = std::move(call), start = std::move(start)] {
+  clock_.after({}, [call, start = std::move(start)] {
     net::Handle work = start([call](QueryOutcome<Value> outcome) { call->finish(std::move(outcome)); });
     if (!call->is_over) call->work = std::move(work);
   });
@@ -43,7 +36,8 @@ Value EngineClient::await(Cancellation& cancellation, std::function<net::Handle(
     });
   });
 
-  Result result = wait_for(std::move(future), watch_);
+  watch_.await(call->over);
+  Result result = std::move(call->result);
   if (!result) throw ClientGone();
   if (const auto* failure = std::get_if<QueryFailure>(&*result)) {
     if (failure->kind == QueryFailure::Kind::version_changed) throw VersionChanged();
@@ -86,16 +80,20 @@ net::TreeResult EngineClient::ask(pb::Method method, Bytes question, net::TreeTa
 void EngineClient::compute(WorkClass work_class, const std::string& user, double estimated_seconds, const Task& work) {
   // The work refers to the caller's stack, so it must not begin after the caller has given up, and must not be left.
   struct Turn {
+    explicit Turn(Threads& threads) : over(threads) {}
+
+    Latch over;
     std::mutex mutex;
     bool is_abandoned = false;
     std::packaged_task<void()> task;
   };
-  const auto turn = std::make_shared<Turn>();
+  const auto turn = std::make_shared<Turn>(watch_.threads());
   turn->task = std::packaged_task<void()>(work);
   std::future<void> future = turn->task.get_future();
   const auto run = [turn]() -> uint64_t {
     const std::lock_guard lock(turn->mutex);
     if (!turn->is_abandoned) turn->task();
+    turn->over.open();
     return 0;
   };
   clock_.after({}, [=, this] {
@@ -103,7 +101,8 @@ void EngineClient::compute(WorkClass work_class, const std::string& user, double
         {.work_class = work_class, .user = user, .estimated_seconds = estimated_seconds, .run = run});
   });
   try {
-    wait_for(std::move(future), watch_);
+    watch_.await(turn->over);
+    future.get();
   } catch (...) {
     const std::lock_guard lock(turn->mutex);
     turn->is_abandoned = true;

@@ -1,7 +1,6 @@
 #include "query/answers/replay_answers.h"
 
 #include <cmath>
-#include <random>
 
 #include "cluster/state/replays.h"
 #include "query/answers/parameters.h"
@@ -85,8 +84,7 @@ HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, c
   pb::Command command;
   command.set_run(run);
   pb::Command::ReplayStep& replay = *command.mutable_replay();
-  std::random_device random;
-  replay.set_id(std::uniform_int_distribution<RunId>(1)(random));
+  replay.set_id(pool.commands.new_run_id());
   *replay.mutable_expected() = to_wire(Tally{.state = *recorded});
   replay.set_is_unreadable(is_held_but_unreadable(pool, run, step, *request.cancellation));
   replay.mutable_pin()->set_step(step.value);

@@ -16,13 +16,11 @@ namespace {
 
 using namespace query_params;
 
-constexpr int kAttemptsAtLeader = 3;
-constexpr Duration kShowingTakes = 300ms;  // Far longer than a commit takes to reach every server.
 constexpr Duration kLongestShowing = 2s;
 
 bool has_shown(const PoolView& view, RunId run, Step step) { return has_shown(view.for_run(run).for_step(step), step); }
 
-// Waits briefly for a step that another server has shown to reach this one, if there is a leader to bring it.
+// Waits briefly for a step that is known to be committed to reach this server, if there is a leader to bring it.
 ViewPtr view_with(const ViewWatch& watch, RunId run, Step step) {
   ViewPtr view =
       watch.wait(kLongestShowing, [&](const PoolView& now) { return has_shown(now, run, step) || now.leader == 0; });
@@ -30,29 +28,16 @@ ViewPtr view_with(const ViewWatch& watch, RunId run, Step step) {
   return view;
 }
 
-// Another server may have shown the step a moment ago, so only the leader's own word justifies a 404.
-ViewPtr await_step(const PoolAccess& pool, RunId run, Step step) {
-  for (int attempt = 0; attempt < kAttemptsAtLeader; ++attempt) {
-    ViewPtr view = pool.watch.wait(kShowingTakes, [&](const PoolView& now) { return has_shown(now, run, step); });
-    if (has_shown(*view, run, step)) return view;
-    const auto status = pool.commands.status(Duration(0));
-    if (status->outcome() != pb::Reply::DONE) continue;
-    const PoolView now = pool.watch.view()->for_run(run);
-    if (now.run().id() == 0) throw HttpError(404, "the run has been deleted");
-    if (status->run() == run) {
-      if (status->has_step() && status->step() >= step.value) return view_with(pool.watch, run, step);
-    } else if (now.config->epoch() < status->epoch() || !now.run().has_suspended_at() ||
-               step.value < now.run().suspended_at()) {
-      continue;  // The leader works on another run, and this server has yet to learn where this one stopped.
-    }
-    throw HttpError(404, "step {} has not been committed yet", step.value);
-  }
-  throw HttpError(503, "this server is out of touch with the pool, and knows of no step {}", step.value);
+// Returns the newest view, if it shows the step.
+ViewPtr require_committed(const PoolAccess& pool, RunId run, Step step) {
+  ViewPtr view = pool.watch.view();
+  if (!has_shown(*view, run, step)) throw HttpError(404, "step {} has not been committed yet", step.value);
+  return view;
 }
 
 Step resolve(const PoolAccess& pool, const pb::Run& run, const std::string& name, Cancellation& cancellation) {
   if (name != "latest" && name != "newest") return parse_step(name);
-  const ViewPtr view = await_step(pool, run.id(), Step{run.first_step()});
+  const ViewPtr view = require_committed(pool, run.id(), Step{run.first_step()});
   if (name == "latest") return pool.engine.latest(run.id(), cancellation);
   const Step known = newest_or_first(run, history_of(view->histories, run.id()));
   const auto status = pool.commands.status(Duration(0));
@@ -71,12 +56,8 @@ const pb::Commit* stored_commit(const PoolView& view, Step step) {
   return is_held(*view.config, storing, step) ? history_of(view.histories, storing).find(step) : nullptr;
 }
 
-// For a step that is not stored. Another server may have begun or finished its replay a moment ago.
-PoolView await_replay(const ViewWatch& watch, RunId run, Step step) {
-  const auto is_known = [&](const PoolView& now) { return find_replay(*now.config, run, step) != nullptr; };
-  PoolView view = watch.wait(kShowingTakes, is_known)->for_run(run);
-  if (stored_commit(view, step)) return view;
-  const pb::Run* replay = find_replay(*view.config, run, step);
+[[noreturn]] void refuse_unstored_step(const PoolView& view, Step step) {
+  const pb::Run* replay = find_replay(*view.config, view.selected, step);
   if (replay && replay->replay().stage() == pb::Replay::COMPUTING) {
     throw BeingReplayed(503, "step {} is being recomputed, with {} of {} steps left", step.value,
                         steps_left(*replay, view.histories), steps_to_replay(*replay));
@@ -107,16 +88,16 @@ PoolView view_of_committed_step(const PoolAccess& pool, RunId run, Step step) {
   if (step.value < known.for_step(step).run().first_step()) {
     throw HttpError(410, "step {} was deleted with the run that this one branched from", step.value);
   }
-  return await_step(pool, run, step)->for_run(run).for_step(step);
+  return require_committed(pool, run, step)->for_run(run).for_step(step);
 }
 
 StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& name, Asker asker, Purpose purpose)
     : pool_(pool), asker_(std::move(asker)), is_latest_(name == "latest") {
   const PoolView known = view_of_existing_run(pool_, run_id);
   const Step step = resolve(pool_, known.run(), name, *asker_.cancellation);
-  PoolView view = name == "latest" ? view_with(pool_.watch, run_id, step)->for_run(run_id)
-                                   : view_of_committed_step(pool_, run_id, step);
-  if (!stored_commit(view, step)) view = await_replay(pool_.watch, view.selected, step);
+  PoolView view = name == "latest" || name == "newest" ? view_with(pool_.watch, run_id, step)->for_run(run_id)
+                                                       : view_of_committed_step(pool_, run_id, step);
+  if (!stored_commit(view, step)) refuse_unstored_step(view, step);
   view_ = std::make_shared<const PoolView>(std::move(view));
   stored_in_ = run_storing(*view_->config, run(), step).id();
   if (const pb::Commit* original = view_->history().find(step)) {

@@ -32,7 +32,8 @@ struct PoolAccess {
 // Throws a 400 unless the text is a step's number.
 Step parse_step(const std::string& text);
 
-// Returns a view that shows the step, with the run selected that first computed it. Throws 404, 410 and 503.
+// Returns a view that shows the step, with the run selected that first computed it. Throws 404, 410 and 503. Here and
+// below, a 404 or a 410 goes by this server's view, which may be old. run_routes.h checks it before a client gets it.
 PoolView view_of_committed_step(const PoolAccess& pool, RunId run, Step step);
 
 // The step will be stored again soon.

@@ -71,12 +71,15 @@ Digests stored_digests(const std::vector<fs::path>& folders, const History& hist
 }
 
 DigestLog::DigestLog(const ViewWatch& watch, EngineClient& engine, net::TreeReduce& tree, fs::path folder)
-    : watch_(watch), engine_(engine), folder_(std::move(folder)), thread_([this] { keep_up(); }) {
+    : watch_(watch),
+      engine_(engine),
+      folder_(std::move(folder)),
+      thread_(watch.threads().start([this] { keep_up(); })) {
   tree.serve(pb::METHOD_DIGESTS, {std::bind_front(&DigestLog::answer, this), merge_answers});
 }
 
 void DigestLog::join() {
-  if (thread_.joinable()) thread_.join();
+  thread_ = nullptr;
   answering_.clear();
 }
 

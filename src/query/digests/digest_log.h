@@ -5,7 +5,6 @@
 
 #include <future>
 #include <list>
-#include <thread>
 
 #include "query/answers/engine_client.h"
 #include "query/digests/digest_file.h"
@@ -49,7 +48,7 @@ class DigestLog {
   const std::filesystem::path folder_;
   std::list<std::future<void>> answering_;  // Each reads the disk on a thread of its own. Used on the loop.
   std::map<RunId, Progress> progress_;      // Used by `thread_` alone.
-  std::thread thread_;
+  Threads::Handle thread_;
 };
 
 }  // namespace driftwell
