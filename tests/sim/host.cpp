@@ -22,8 +22,30 @@ Host::Process::Process(World& world, Host& host)
       port(world.fabric, host.id, runtime),
       net(runtime, port, host.overlay_options()),
       seat(world.etcd_clusters, host.id, runtime),
-      store(host.disk, world.scenario.store),
-      queries(net, runtime, store, world.query_options) {}
+      store(host.disk, world.scenario.store) {
+  if (!world.serves_requests) {
+    queries.emplace(net, runtime, store, world.query_options);
+    return;
+  }
+  // Files outside the store are not simulated, so they cannot be written. Only large answers and long runs need them.
+  const std::filesystem::path nowhere = "/dev/null/nowhere";
+  const QueryConfig config{.memory_bytes = world.query_options.memory_bytes,
+                           .scratch_folder = nowhere,
+                           .snapshot_folder = nowhere,
+                           .digests_folder = nowhere,
+                           .seed = world.timeline.chance.bits(),
+                           .small_run_particles_per_server = world.query_options.small_run_particles_per_server};
+  const auto send_command = [this, &world](pb::Command command, std::function<void(pb::Reply)> done) {
+    world.on_query_command(command);
+    node->command(std::move(command), std::move(done));
+  };
+  routes = service.emplace(net, runtime, threads, store, send_command, config).routes();
+}
+
+Host::Process::~Process() {
+  threads.kill_all();
+  runtime.halt();
+}
 
 Host::Host(World& world, const pb::Server& description) : server(description), id(server_id(name())), world_(world) {
   world_.fabric.place(id, server.lab(), server.address());
@@ -51,7 +73,7 @@ NodeOptions Host::config() {
   config.on_view = [this](const std::shared_ptr<const PoolView>& view) {
     if (view->caught_up) note_membership(*view->config);
     world_.on_view(*this, *view);
-    process_->queries.update(view);
+    process_->service ? process_->service->update(view) : process_->queries->update(view);
   };
   config.reach_margin = world_.scenario.reach_margin;
   config.seen_config = seen_config_;
@@ -160,6 +182,21 @@ void Host::slow_down(Queue queue, int factor) {
 
 void Host::kill_voters() {
   if (up()) process_->seat.kill_voters();
+}
+
+void Host::request(HttpRequest request, std::function<void(const HttpResponse&)> done) {
+  Process& process = *process_;
+  const auto route = std::ranges::find_if(process.routes, [&](const Route& candidate) {
+    return candidate.method == request.method && match_path(candidate.pattern, request.path);
+  });
+  DW_CHECK(route != process.routes.end());
+  request.captures = *match_path(route->pattern, request.path);
+  process.threads.start([&process, route, request = std::move(request), done = std::move(done)] {
+    HttpResponse response = respond(*route, request);
+    if (response.shared_body) response.body = *response.shared_body;
+    request.cancellation->finish();
+    process.runtime.after({}, [done, response = std::move(response)] { done(response); });
+  });
 }
 
 void Host::command(const pb::Command& command, std::function<void(pb::Reply)> done) {

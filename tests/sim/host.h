@@ -1,12 +1,14 @@
-// One simulated server: a disk that lasts, and a process, running the product's Node, Store and QueryEngine, that comes
-// and goes.
+// One simulated server: a disk that lasts, and a process, that comes and goes. It runs the product's Node and Store,
+// and either its whole QueryService or only the QueryEngine.
 #pragma once
 
 #include <deque>
 #include <memory>
 
+#include "env/lockstep_threads.h"
 #include "env/memory_disk.h"
 #include "query/engine/engine.h"
+#include "query/service.h"
 #include "tests/sim/etcd_clusters.h"
 #include "tests/sim/scenario.h"
 
@@ -27,11 +29,13 @@ struct World {
   EtcdClusters etcd_clusters;
   std::deque<Host> hosts;
   QueryEngineOptions query_options;
+  bool serves_requests = false;  // Whether the hosts run the whole QueryService. Set it before any starts.
 
   std::function<void(Host&)> on_start;
   std::function<void(Host&)> on_exit;  // A while after the pool dismissed it.
   std::function<void(Host&, std::string_view event)> on_event;
   std::function<void(Host&, const PoolView&)> on_view;
+  std::function<void(const pb::Command&)> on_query_command;  // A QueryService sends this to the leader.
 };
 
 class Host {
@@ -46,7 +50,10 @@ class Host {
   // Null while it is down.
   std::shared_ptr<const PoolView> view() const { return up() ? process_->node->view() : nullptr; }
   // Only while it is responsive. Callbacks are lost if its process ends.
-  QueryEngine& queries() { return process_->queries; }
+  QueryEngine& queries() { return *process_->queries; }
+  // In place of that if the world serves requests. It must be up. `done` runs on its loop, or never if its process
+  // ends.
+  void request(HttpRequest request, std::function<void(const HttpResponse&)> done);
 
   // Returns whether the record is now durable here.
   bool upload(const SliceRecord& record);
@@ -76,14 +83,17 @@ class Host {
  private:
   struct Process {
     Process(World& world, Host& host);
-    ~Process() { runtime.halt(); }
+    ~Process();
 
     Runtime runtime;
     Fabric::Port port;
     net::Endpoint net;
     EtcdClusters::Seat seat;
     Store store;
-    QueryEngine queries;
+    LockstepThreads threads{runtime};
+    std::optional<QueryEngine> queries;
+    std::optional<QueryService> service;
+    std::vector<Route> routes;
     std::unique_ptr<Node> node;
   };
 

@@ -46,7 +46,7 @@ BUGS = {
     ],
     "uncommitted-step-shown": [
         ("cluster/member.cpp", "void Member::accepted() {",
-         "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(metadata_.history().end()); publish(); }"),
+         "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(0, metadata_.history().end()); publish(); }"),
     ],
     "pins-ignored": [("cluster/state/holds.cpp", "holds()) retention.runs[", "holds()) if (hold.reason() != pb::Hold::PIN) retention.runs[")],
     "kept-steps-not-repaired": [
@@ -117,6 +117,17 @@ BUGS = {
     "latest-from-one-server": [
         ("query/engine/latest.cpp", "if (is_majority(", "if (votes.servers_size() > 0 || is_majority("),
     ],
+    "refusal-from-an-old-view": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.size())")],
+    "gone-from-an-old-view": [("query/run_routes.cpp", " && first.status != 410)", ")")],
+    "barrier-not-awaited": [("query/answers/commands.cpp", "view.last_append >= append", "view.caught_up")],
+    "barrier-without-a-majority": [
+        ("cluster/leader/leader_commands.cpp", "leader_epoch_->replicator->when_committed(answer);", "answer();"),
+    ],
+    "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
+    "answered-step-not-kept": [
+        ("query/answers/commands.cpp", "::keep_askable(const StepKey& step) {", "::keep_askable(const StepKey& step) { if (step.run) return;"),
+    ],
+    "cached-answer-of-another-step": [("query/service.cpp", "  key.put(reader.step());", "")],
 }
 # Storms meet these too seldom, so the drill stages them.
 DRILLED = {"plan-for-an-earlier-incarnation"}

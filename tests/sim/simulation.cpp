@@ -1,5 +1,6 @@
 #include "tests/sim/simulation.h"
 
+#include "tests/sim/clients.h"
 #include "tests/sim/copy_referee.h"
 #include "tests/sim/drill.h"
 #include "tests/sim/faults.h"
@@ -25,6 +26,8 @@ class Simulation {
         operator_(world_, referee_) {
     if (seed % kSeedsPerQueriedSeed == 0) researchers_.emplace(world_, referee_, seed);
     if (seed % kSeedsPerQueriedSeed == 1) replayer_.emplace(world_, referee_, seed);
+    const bool has_storm = !options.drill && !options.calm && !options.garbled;
+    if (seed % kSeedsPerQueriedSeed == 2 && has_storm) clients_.emplace(world_, referee_, seed);
   }
 
   Outcome run() {
@@ -52,6 +55,7 @@ class Simulation {
   void suffer_and_recover() {
     if (researchers_) researchers_->start();
     if (replayer_) replayer_->start();
+    if (clients_) clients_->start();
     storm();
     faults_.heal();
     if (!referee_.promises_apply()) {
@@ -68,6 +72,7 @@ class Simulation {
     if (!std::ranges::all_of(members(), has_notes)) require_progress(*run, 1, "after a note was confirmed");
     for (const Host* host : members()) operator_.check_notes(*host->view()->config);
     if (researchers_) researchers_->require_answers(members());
+    if (clients_) clients_->require_final_answers(members(), *run);
     if (replayer_) await("replay the steps that were asked for", 1s, [&] { return replayer_->outstanding(); });
     require_repair(*run);
     copy_referee_.end();
@@ -213,6 +218,7 @@ class Simulation {
   Operator operator_;
   std::optional<Researchers> researchers_;
   std::optional<Replayer> replayer_;
+  std::optional<Clients> clients_;
 };
 
 }  // namespace
