@@ -97,6 +97,9 @@ struct Balancer::State {
     observed = false;
     split_due = true;
     estimate(draft, opening.plan);
+    for (DraftSlice& slice : draft.slices) {
+      if (opening.unable.contains(slice.id)) slice.unable = opening.unable.at(slice.id);
+    }
     assign_bins(draft, partition, {.lend = knows_loads()});
     promote_backups(draft);
     for (const DraftSlice& slice : draft.slices) draft.assign(slice, slice.owner);

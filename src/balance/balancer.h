@@ -63,6 +63,7 @@ struct FoundSlice {
   Key from;
   uint64_t count = 0;
   std::vector<ServerId> holders;  // At least one, all in the worker set.
+  std::vector<ServerId> unable;   // They hold a false slice under this name, and so cannot be given the true one.
 };
 
 // What a plan expects of one server.

@@ -56,6 +56,7 @@ struct DraftSlice {
   double work = 0;  // Without hot bins.
   WorkerIndex owner = kNobody;
   std::vector<WorkerIndex> backups;
+  std::vector<ServerId> unable;      // See FoundSlice.
   WorkerIndex next_owner = kNobody;  // A backup beyond the usual number, which is to own it in the next step.
   bool lent = false;                 // It lies in another server's domain, and moves only as a whole.
   bool in_transit = false;           // It is changing owner, so it must not be split or merged.

@@ -18,7 +18,8 @@ HeldSlices slices_among(std::span<const Listing> listings, const Test& is_believ
   }
   for (const auto& [holder, info] : listings) {
     const auto slice = slices.find(info.slice);
-    if (slice != slices.end() && slice->second.info.tally == info.tally) slice->second.holders.push_back(holder);
+    if (slice == slices.end()) continue;
+    (slice->second.info.tally == info.tally ? slice->second.holders : slice->second.unable).push_back(holder);
   }
   return slices;
 }

@@ -24,6 +24,7 @@ struct Listing {
 struct HeldSlice {
   SliceInfo info;                 // As the holder that has had it longest gives it.
   std::vector<ServerId> holders;  // Those who state that same tally, in the order of the listings.
+  std::vector<ServerId> unable;   // Those who state another. A held slice is never replaced, so they can get no copy.
 };
 using HeldSlices = std::map<SliceId, HeldSlice>;
 

@@ -12,10 +12,10 @@ import pytest
 import xxhash
 
 from faults.disks import INDEXED_MAGIC, sound_frames
-from support.hostile import (HONEST, HOSTILE, KEEP_EVERY, links_to, pb, pool_with_hostile_lab,
+from support.hostile import (HONEST, HOSTILE, KEEP_EVERY, links_to, pb, pool_with_hostile_lab, require_whole_pool,
                              revoke_and_require_recovery, server_id)
 from support.program import wait_until
-from support.stored_steps import get_json
+from support.stored_steps import get_json, return_on_empty_disks, wait_for_step
 
 # docs/formats.md describes both: a record in a frame's head, and an entry of an indexed base with one species of type 1.
 DESCRIPTION = struct.Struct("<II4Q32s4Q6q2Q")
@@ -76,11 +76,11 @@ def wait_for_the_disks(links):
     time.sleep(3)
 
 
-def invented(true_slice, version):
-    """True particles under a name that the version does not have. They fit their own digest, but not the step's."""
+def renamed(true_slice, version, number=INVENTED_SLICE):
+    """A slice's particles under another name. They fit their own digest, but not the step's."""
     info = pb.SliceInfo()
     info.CopyFrom(true_slice.info)
-    info.slice = INVENTED_SLICE
+    info.slice = number
     info.version.CopyFrom(version)
     return Stored(info, true_slice.payload)
 
@@ -139,50 +139,70 @@ def test_a_member_cannot_add_a_slice_to_a_step(tmp_path):
             for name, link in links.items():
                 slices = kept_slices(labs, name)
                 for version in versions_of(slices):
-                    push_copy(link, *invented(first_slice(slices), version))
+                    push_copy(link, *renamed(first_slice(slices), version))
             wait_for_the_disks(links)
         revoke_and_require_recovery(labs)
 
 
-def test_a_leader_that_orders_false_copies_spoils_no_step(tmp_path):
-    """It offers every server an invented slice of each kept step, and other particles under every true slice's name."""
+def lead_and_order_copies(labs, offers):
+    """Takes the lead, and orders every honest server to fetch each of the offered slices from the hostile one."""
+    by_name = {(offer.info.version.SerializeToString(), offer.info.slice): offer for offer in offers}
+    fetched = set()
+
+    def serve(request):
+        request = pb.CopyRequest.FromString(request)
+        name = request.version.SerializeToString(), request.slice
+        info, payload = by_name[name]
+        fetched.add(name)
+        return pb.CopyPiece(info=info, total_size=len(payload), bytes=payload[request.offset:][:request.size])
+
+    epochs, leader = itertools.count(current_epoch(labs) + 100 * EPOCH_STEP, 100 * EPOCH_STEP), server_id(HOSTILE)
+    orders = pb.RepairOrders(orders=[
+        {"version": info.version, "slice": info.slice, "fetch": {"sources": [leader], "tally": info.tally}}
+        for info, _ in by_name.values()])
+
+    def lead(links):
+        """The honest servers may soon elect another leader, so this is repeated until all has been fetched."""
+        epoch = orders.epoch = next(epochs)
+        for name, link in links.items():
+            link.poll(name, wait=False, kind="PREPARE", epoch=epoch, pre_voted=True)
+            plan = {"servers": [leader, server_id(name)], "parents": [0, leader]}
+            Channel(link, epoch).send(pb.Message(step_plan={"start": {}, "plan": plan, "suspicion_timeout_ms": 5000}))
+            link.send_datagram(pb.Datagram(repair_orders=orders))
+        time.sleep(2)
+        return fetched == set(by_name)
+
+    with links_to(labs, handlers={"METHOD_COPY": serve}) as links:
+        wait_until(lambda: lead(links), "the orders to be obeyed", 60)
+        wait_for_the_disks(links)
+
+
+def all_kept_slices(labs):
+    return [stored for name in HONEST for stored in kept_slices(labs, name)]
+
+
+def test_a_leader_cannot_plant_particles_under_a_true_digest_or_spoil_a_step_with_invented_slices(tmp_path):
     with pool_with_hostile_lab(tmp_path, True) as labs:
-        slices = [stored for name in HONEST for stored in kept_slices(labs, name)]
+        slices = all_kept_slices(labs)
         bait = first_slice(slices)
-        offers = [invented(bait, version) for version in versions_of(slices)]
-        offers += [Stored(info, bait.payload) for info, _ in slices if info.tally != bait.info.tally]
-        by_name = {(offer.info.version.SerializeToString(), offer.info.slice): offer for offer in offers}
-        fetched = set()
-
-        def serve(request):
-            request = pb.CopyRequest.FromString(request)
-            name = request.version.SerializeToString(), request.slice
-            info, payload = by_name[name]
-            fetched.add(name)
-            return pb.CopyPiece(info=info, total_size=len(payload), bytes=payload[request.offset:][:request.size])
-
-        epochs, leader = itertools.count(current_epoch(labs) + 100 * EPOCH_STEP, 100 * EPOCH_STEP), server_id(HOSTILE)
-        orders = pb.RepairOrders(orders=[
-            {"version": info.version, "slice": info.slice, "fetch": {"sources": [leader], "tally": info.tally}}
-            for info, _ in by_name.values()])
-
-        def lead(links):
-            """The honest servers may soon elect another leader, so this is repeated until all has been fetched."""
-            epoch = orders.epoch = next(epochs)
-            for name, link in links.items():
-                link.poll(name, wait=False, kind="PREPARE", epoch=epoch, pre_voted=True)
-                plan = {"servers": [leader, server_id(name)], "parents": [0, leader]}
-                Channel(link, epoch).send(pb.Message(step_plan={"start": {}, "plan": plan, "suspicion_timeout_ms": 5000}))
-                link.send_datagram(pb.Datagram(repair_orders=orders))
-            time.sleep(2)
-            return fetched == set(by_name)
-
-        with links_to(labs, handlers={"METHOD_COPY": serve}) as links:
-            wait_until(lambda: lead(links), "the orders to be obeyed", 60)
-            wait_for_the_disks(links)
-        stored = [each for name in HONEST for each in kept_slices(labs, name) if each.payload == bait.payload]
-        assert {each.info.slice for each in stored} == {bait.info.slice, INVENTED_SLICE}
+        under_true_digests = [Stored(info, bait.payload) for info, _ in slices if info.tally != bait.info.tally]
+        lead_and_order_copies(labs, [renamed(bait, version) for version in versions_of(slices)] + under_true_digests)
+        with_the_bait = {stored.info.slice for stored in all_kept_slices(labs) if stored.payload == bait.payload}
+        assert with_the_bait == {bait.info.slice, INVENTED_SLICE}
         revoke_and_require_recovery(labs)
+
+
+def test_false_slices_under_true_names_do_not_stop_the_recovery_from_a_later_loss(tmp_path):
+    last = 2 * KEEP_EVERY
+    with pool_with_hostile_lab(tmp_path, True, "--steps", last) as labs:
+        wait_for_step(labs, last)
+        slices = all_kept_slices(labs)
+        bait = first_slice(slices)
+        lead_and_order_copies(labs, [renamed(bait, info.version, info.slice) for info, _ in slices])
+        labs.operate("revoke", "lab", HOSTILE)
+        return_on_empty_disks([labs.servers["e"]])
+        labs.operate("resume", "--steps", 10**9)
+        require_whole_pool(labs)
 
 
 def test_a_finished_snapshot_is_not_written_again(tmp_path):
@@ -192,8 +212,7 @@ def test_a_finished_snapshot_is_not_written_again(tmp_path):
 
         wait_until(lambda: files_of(2 * KEEP_EVERY), "the third snapshot")
         finished = files_of(KEEP_EVERY)
-        slices = [stored for name in HONEST for stored in kept_slices(labs, name)]
-        version = next(each for each in versions_of(slices) if each.step == KEEP_EVERY)
+        version = next(each for each in versions_of(all_kept_slices(labs)) if each.step == KEEP_EVERY)
         with links_to(labs) as links:
             for name, link in links.items():
                 for number in range(len(HONEST) + 1):

@@ -101,6 +101,7 @@ Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, co
     SlicePlan slice{found[i].id, cuts[i], before[i], found[i].holders};
     if (std::erase(slice.backups, slice.owner) == 0) slice.owner = 0;
     owned[slice.owner] += static_cast<double>(found[i].count);
+    if (!found[i].unable.empty()) opening.unable[slice.id] = found[i].unable;
     opening.plan.slices.push_back(std::move(slice));
     opening.counts.push_back(static_cast<double>(found[i].count));
   }

@@ -9,9 +9,10 @@ namespace driftwell::balance {
 
 struct Opening {
   Plan plan;
-  std::vector<double> counts;  // Of each slice.
-  Plan former_plan;            // The same slices with the owners that they had, even those that have left.
-  bool continues = false;      // Most of the slices are those of the previous plan.
+  std::vector<double> counts;                       // Of each slice.
+  std::map<SliceId, std::vector<ServerId>> unable;  // See FoundSlice.
+  Plan former_plan;        // The same slices with the owners that they had, even those that have left.
+  bool continues = false;  // Most of the slices are those of the previous plan.
 };
 
 // The particles for each worker. If they do not fit, all limits are overstepped alike.

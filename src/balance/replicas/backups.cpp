@@ -110,6 +110,7 @@ class Matcher {
     Choice best;
     for (const WorkerIndex candidate : candidates) {
       if (draft_.shares_machine(slice, candidate, replaced)) continue;
+      if (std::ranges::count(slice.unable, draft_.workers[candidate].id) > 0) continue;
       const double against = penalty(slice, candidate, replaced);
       if (against < best.penalty) best = {candidate, against};
     }

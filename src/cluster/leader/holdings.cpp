@@ -34,7 +34,7 @@ std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& h
     if (!held) continue;
     std::vector<FoundSlice> slices;
     for (const auto& [id, slice] : *held)
-      slices.push_back({id, slice.info.from, slice.info.tally.count, slice.holders});
+      slices.push_back({id, slice.info.from, slice.info.tally.count, slice.holders, slice.unable});
     std::stable_sort(slices.begin(), slices.end(), [](const auto& a, const auto& b) { return a.from < b.from; });
     whole[version.step] = {version, std::move(slices)};
   }

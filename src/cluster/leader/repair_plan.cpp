@@ -133,15 +133,14 @@ class RepairPlanner {
   }
 
   // The first suitable server after the source, so that each sends to few others and each gets about as much.
-  ServerId choose_target(const SliceInfo& info, ServerId source, const Spread& spread, bool in_another_lab) const {
+  ServerId choose_target(const HeldSlice& slice, ServerId source, const Spread& spread, bool in_another_lab) const {
     ServerId slow = 0;
     auto target = inventory_.find(source);
     for (size_t tried = 1; tried < inventory_.size(); ++tried) {
       if (++target == inventory_.end()) target = inventory_.begin();
       const InventoryEntry& entry = target->second;
       if (entry.leaving || !entry.has_room || spread.machines.contains(entry.machine)) continue;
-      // A server that has another slice under this name never replaces it.
-      if (versions_.at(info.version).holders.contains({info.slice, target->first})) continue;
+      if (std::ranges::count(slice.unable, target->first) > 0) continue;
       if (in_another_lab && spread.labs.contains(entry.lab)) continue;
       if (!entry.is_slow) return target->first;
       slow = target->first;
@@ -179,8 +178,8 @@ class RepairPlanner {
     const std::pair urgency(spread.machines.size(), wanted.rank);
     const size_t first_source = slice.info.slice % slice.holders.size();
     const ServerId source = slice.holders[first_source];
-    ServerId target = spread.labs.size() < labs ? choose_target(slice.info, source, spread, true) : 0;
-    if (target == 0 && too_few) target = choose_target(slice.info, source, spread, false);
+    ServerId target = spread.labs.size() < labs ? choose_target(slice, source, spread, true) : 0;
+    if (target == 0 && too_few) target = choose_target(slice, source, spread, false);
     const RunStep step{slice.info.version.run, slice.info.version.step};
     if (target != 0 && may_copy) {
       order_fetch(urgency, slice, first_source, target);
