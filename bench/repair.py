@@ -98,7 +98,12 @@ def main():
         leader = status_of(labs)["leader"]
         limit_what_each_receives(arguments.mbit)
         labs.servers.pop(max(set(NAMES) - {leader})).kill()
-        print(json.dumps({"mbit": arguments.mbit, **watch_repair(labs, leader, arguments.limit)}))
+        result = {"mbit": arguments.mbit, **watch_repair(labs, leader, arguments.limit)}
+        if arguments.beside:
+            step = status_of(labs)["step"]
+            time.sleep(10)
+            result["steps_in_10_s_afterwards"] = status_of(labs)["step"] - step
+        print(json.dumps(result))
 
 
 if __name__ == "__main__":

@@ -59,6 +59,9 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
 - [What grew in a long run](what-grows.md): old steps go whoever leads, and slices that churn get more bases.
+- [The receiver fetches its copies](fetching-copies.md): pushed copies collapsed on a slow link.
+- [Checking a peer's slices](checking-copies.md): a member could replace stored steps, and a leader could add false slices to them.
+- [When a server may be removed](removing-a-server.md): one rule in place of a remembered step number.
 - [Copies of kept steps](copies-of-kept-steps.md): repair that went two steps at a time lost half of them.
 - [Reading and exporting](reading-and-exporting.md): input is read twice, and an export proves that it is unedited.
 - [Branching a run](branching-a-run.md): the holders of a kept step store it again, and no particle moves.
