@@ -30,7 +30,8 @@ invented, with a digest that fits. That replaces nothing. But the step's slices 
 | **Each holder notes the epoch in which it was given a copy** | Chosen. When the slices do not add up, readers leave out those of some stretch of epochs until they do |
 
 The note takes a field that a base did not use, so the files keep their format. Recovery, repair and queries had each added up slices in their own way, and now share
-`store/whole_version.h`. A server that holds a false slice under a true name is not chosen as that slice's backup or copy. NAMES
+`store/whole_version.h`. A server that holds a false slice under a true name is not chosen as that slice's backup or copy. That was an afterthought, and a test confirmed the need:
+without it, the run never went on after the next loss of a disk.
 
 ## The cost
 

@@ -40,7 +40,9 @@ missing differs from try to try. It is the pool's own estimate at 41 bytes a par
 
 Three links of 20 Mbit/s need at least 12.5 s for 94 MB, and the receivers do not get equal shares.
 
-BESIDE
+With `--beside merger:n=2e4`, another run advances on the same links of 20 Mbit/s. With pushed copies it made 43 steps in 90 s, with a gap of 5.7 s and a change of leader,
+and repair did not finish. With fetched copies it made 57 steps in 23.5 s, and in a second try 80 in 28.7 s, with gaps of at most 1.3 s. After the repair it made 8.7 steps a second.
+So a run whose steps are this short, on links this slow, keeps about a third of its pace during repair.
 
 ## What went wrong on the way
 

@@ -20,7 +20,8 @@ servers too, but a small run has thousands of them.
 ## The simulator
 
 Its referee had excused the loss of recent steps and late pins in 865 of 891 removals. That excuse is deleted. The planted bug `removal-does-not-wait` escaped 2,000 seeds, because simulated
-repair always finished while the recent steps expired. In about half of the seeds, copies now crawl after each order to remove a server. PLANTED
+repair always finished while the recent steps expired. In about half of the seeds, copies now crawl after each order to remove a server. That bug then failed 12 of 600 seeds, first seed 90.
+A new check, that no copy is sent twice once the faults have ended, catches the planted `copies-fetched-again` in 20 of 286 seeds.
 
 ## What is left
 

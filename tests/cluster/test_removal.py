@@ -1,9 +1,11 @@
 """A server is removed only once all that it stores has been copied, so its disk can be given up at once."""
 
+import collections
 import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+from faults.disks import Disk
 from support.program import wait_until
 from support.stored_steps import (exported_digest, pool_of, return_on_empty_disks, scheduled_steps, status_of,
                                   survives_loss_of_any, wait_for_step)
@@ -56,13 +58,24 @@ def test_a_removal_ends_although_the_pool_turns_to_a_run_with_lower_steps(tmp_pa
         assert leaver not in labs.states()
 
 
+def pair_that_shares_most(labs, steps):
+    """The two servers that alone hold the most slices of these steps. A few slices are empty, and so cost nothing if lost."""
+    holders = collections.defaultdict(list)
+    for server in labs.servers.values():
+        disk = Disk(server.dir)
+        for name in {*disk.bases, *disk.changes}:
+            holders[name].append(server.name)
+    pairs = collections.Counter(tuple(pair) for name, pair in holders.items() if name.step in steps and len(pair) == 2)
+    return pairs.most_common(1)[0][0]
+
+
 def test_a_lost_recent_step_that_is_asked_for_does_not_make_a_removal_need_force(tmp_path):
     last = 20
     with pool_of(tmp_path, "abcde") as labs:
         labs.operate("submit", "--ic", IC, "--steps", last, "--balance", "scrambled")
         wait_for_step(labs, last)
         # The first and the last step are repaired after each loss, and the recent ones are not.
-        for name in "cd":
+        for name in pair_that_shares_most(labs, range(1, last)):
             return_on_empty_disks([labs.servers[name]])
             labs.wait_for_members(*"abcde")
             wait_until(lambda: survives_loss_of_any(1, list(labs.servers.values()), [0, last]), "the repair")
@@ -85,8 +98,10 @@ def test_revoking_a_lab_names_the_steps_whose_last_copies_it_may_have(tmp_path):
         wait_for_step(labs, 30)
         labs.operate("submit", "--name", "next", "--ic", "plummer:n=100,seed=1", "--steps", 1, "--copies", 3)
         wait_for_step(labs, 1, "next")
-        for name in "de":
+        wait_until(lambda: not any(status_of(labs)["short_of_copies"].values()), "all copies")
+        pair = pair_that_shares_most(labs, range(2, 30, 2))
+        for name in pair:
             labs.servers.pop(name).kill()
-        warning = labs.operate("revoke", "lab", "e").stderr
+        warning = labs.operate("revoke", "lab", pair[0]).stderr
         assert "given up" in warning and "of run done" in warning and "of run next" not in warning
-        assert "e" not in labs.states()
+        assert pair[0] not in labs.states()
