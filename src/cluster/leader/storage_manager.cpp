@@ -27,7 +27,8 @@ bool is_checkpoint(const Hold& hold) { return hold.reason() == Hold::INITIAL || 
 // Whether anybody was promised that the hold's steps will last. The pool holds the others for its own purposes, or only
 // for a moment.
 bool is_promised(const pb::ClusterConfig& config, const History& history, const pb::Run& run, const Hold& hold) {
-  if (is_clients_pin(hold)) return true;
+  // A pin counts once it has been confirmed. Older releases confirmed pins at once, and noted neither time.
+  if (is_clients_pin(hold)) return hold.copies_seen_ms() > 0 || hold.asked_ms() == 0;
   // A branch's first step can be made again from its source.
   const bool has_nothing_yet =
       history.empty() && (is_being_branched(config, run.id()) || run.state() == pb::Run::FAILED);
