@@ -97,6 +97,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [Links between servers](links-between-servers.md): one TLS connection for each pair, with our own lanes and beats.
 - [An asynchronous HTTP server](http-server.md): one thread for all connections, and limits for each token.
+- [Metering every request](metering-requests.md): one token could nearly stop the run, and now waits for its share on every route.
 - [Building beside SciPy](building-beside-scipy.md): either Boost will do, and the installer never removes a package.
 - [The operator signs](signed-commands.md): every request, token and revocation, so that no secret reaches a server.
 - [Everything counts against `--disk`](everything-counts-against-disk.md): snapshots, etcd and large answers too.

@@ -226,6 +226,8 @@ class Server {
     http.authenticate = std::bind_front(&Authenticator::authenticate, &authenticator_);
     http.on_answer = std::bind_front(&Metrics::count_answer, &metrics_);
     http.limits = HttpLimits::for_memory(config_.memory_bytes > 0 ? config_.memory_bytes : available_memory_bytes());
+    http.run_is_computing = [this] { return workers_.is_busy(Queue::compute); };
+    http.metered_cores = config_.threads * query_config().cpu_share;
     return http;
   }
 

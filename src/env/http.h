@@ -52,6 +52,20 @@ class Cancellation {
   std::vector<std::function<void()>> callbacks_;
 };
 
+// What a handler tells the HTTP server about its request's needs. This base class sets no limits. Any thread.
+class RequestBudget {
+ public:
+  virtual ~RequestBudget() = default;
+
+  // To be called before a large answer is computed, with about the memory that it will take. Blocks until the caller's
+  // limit has room for it, or throws a 429.
+  virtual void reserve_answer(uint64_t /*bytes*/, const Cancellation& /*cancellation*/) {}
+  // For CPU time that another thread has spent on the request. The handler's own is charged without asking.
+  virtual void charge(double /*cpu_seconds*/) {}
+  // To be called before a long wait after which little work is left, so that the caller's other requests can start.
+  virtual void end_turn() {}
+};
+
 struct HttpRequest {
   std::string method;
   std::string path;      // Decoded, as all of these are.
@@ -60,6 +74,7 @@ struct HttpRequest {
   Bytes body;
   Caller caller;
   std::shared_ptr<Cancellation> cancellation = std::make_shared<Cancellation>();
+  std::shared_ptr<RequestBudget> budget = std::make_shared<RequestBudget>();
 };
 
 // Blocks while the client is behind, and throws if it has gone.
@@ -89,7 +104,8 @@ struct HttpResponse {
   // Is asked for the next piece each time the last has been sent. It must not block, and a slow client holds no thread.
   std::function<void(PieceCallback)> source;
   // The memory that `stream` or `source` keeps until the answer has been sent. It counts against the caller's limit of
-  // unsent bytes, as a body does. An answer that is over that limit is replaced by a 429.
+  // unsent bytes, as a body does. An answer that is over that limit is replaced by a 429, unless room was reserved for
+  // it.
   uint64_t held_bytes = 0;
 };
 

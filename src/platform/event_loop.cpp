@@ -1,9 +1,7 @@
 #include "platform/event_loop.h"
 
-#include <sys/resource.h>
 #include <tbb/global_control.h>
 #include <tbb/task_scheduler_observer.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
@@ -14,6 +12,8 @@
 #include <ctime>
 #include <list>
 
+#include "platform/machine.h"
+
 namespace driftwell {
 namespace asio = boost::asio;
 namespace {
@@ -21,11 +21,6 @@ namespace {
 // Against an ordinary thread, Linux gives one at niceness 5 a third of the weight, and one at 10 a ninth.
 constexpr int kComputeNiceness = 5;
 constexpr int kBackgroundNiceness = 10;
-
-// Relative to the process, which its owner may have made nicer already. On Linux each thread has its own.
-void set_thread_niceness(int niceness) {
-  ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::getpid()) + niceness);
-}
 
 double process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 

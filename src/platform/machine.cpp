@@ -70,6 +70,10 @@ uint64_t available_memory_bytes() {
   return least;
 }
 
+void set_thread_niceness(int niceness) {
+  ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::getpid()) + niceness);
+}
+
 void allow_many_open_files() {
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);

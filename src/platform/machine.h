@@ -21,4 +21,7 @@ void allow_many_open_files();
 // For a long-running server with that many compute threads. Call it before any other thread starts.
 void tune_process(unsigned threads);
 
+// Relative to the process, which its owner may have made nicer already. On Linux each thread has its own.
+void set_thread_niceness(int niceness);
+
 }  // namespace driftwell

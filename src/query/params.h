@@ -78,6 +78,9 @@ constexpr double kSecondsPerParticleScanned = 5e-9;
 constexpr double kSecondsPerParticleIndexed = 100e-9;
 constexpr double kSecondsPerItemEncoded = 30e-9;  // For a particle or a pixel of an answer.
 constexpr double kSecondsPerSmallPiece = 100e-6;
+// What a token is charged for a pin or a replay request. Every server writes the changed cluster configuration to its
+// disk, which the request's own thread does not show.
+constexpr double kSecondsPerChange = 10e-3;
 // To encode fewer items takes less than a millisecond, which is not worth a turn in a queue.
 constexpr uint64_t kMinItemsToSchedule = 20'000;
 // Every server waits for the slowest in each step, so wide work may save up only a fraction of a step. Small work
@@ -95,6 +98,11 @@ constexpr double kMinSpeed = 0.05;
 // Some server is nearly always sending a large cutout, and every step waits for that server. So bulk work lives mostly
 // on idle time.
 constexpr double kBulkPartOfShare = 0.25;
+// Work that starts while the step waits may run this far into the next steps before it has to wait for its share. That
+// is several ordinary pieces.
+constexpr double kOverrunBurstSeconds = 0.5;
+// A step that has waited this long is not about to compute, so any work may start.
+constexpr Duration kLongWait = 500ms;
 // While work waits for its share, this is how often the scheduler looks whether the step has begun to wait too.
 constexpr Duration kRecheckEvery = 10ms;
 // Merging fewer bytes of sums than this counts as small work.
@@ -110,8 +118,7 @@ constexpr double kMaxBulkQueries = 4;
 constexpr double kMaxWideSeconds = 0.5;
 // No user gets more than this share of any of those.
 constexpr double kMaxShareOfUser = 0.75;
-// A query waits this long for its turn before it is refused. Only so many of a user's queries may wait.
+// A query waits this long for its turn before it is refused. The HTTP server limits how many of a token's wait.
 constexpr Duration kAdmissionTime = 10s;
-constexpr size_t kMaxWaitingOfUser = 16;
 
 }  // namespace driftwell::query_params

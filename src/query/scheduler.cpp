@@ -105,7 +105,9 @@ void QueryScheduler::dispatch() {
 bool QueryScheduler::may_start(WorkClass work_class) {
   refill();
   const auto has_balance = [&](WorkClass of) { return queues_[index_of(of)].balance > 0; };
-  if (!executor_.is_busy(Queue::compute)) return true;
+  if (!executor_.is_busy(Queue::compute)) {
+    return queues_[index_of(work_class)].overrun_balance >= 0 || clock_.now() - last_computing_ > kLongWait;
+  }
   return has_balance(work_class) && (work_class != WorkClass::bulk || has_balance(WorkClass::wide));
 }
 
@@ -124,7 +126,8 @@ void QueryScheduler::start(WorkClass work_class, Waiting next) {
     queue.running = false;
     queue.arrivals.erase(queue.arrivals.find(since));
     const bool is_computing = executor_.is_busy(Queue::compute);
-    if (metered) spend(work_class, *cost, (was_computing ? 0.5 : 0) + (is_computing ? 0.5 : 0));
+    if (metered && !was_computing && is_computing) queue.overrun_balance -= *cost;
+    if (metered) spend(work_class, *cost, is_computing ? 1 : was_computing ? 0.5 : 0);
     if (done) done();
     dispatch();
   };
@@ -133,11 +136,14 @@ void QueryScheduler::start(WorkClass work_class, Waiting next) {
 
 void QueryScheduler::refill() {
   const Instant now = clock_.now();
+  if (executor_.is_busy(Queue::compute)) last_computing_ = now;
   const double speed = speed_.speed();
   const double earned = speed * rate_ * seconds(now - std::exchange(refilled_, now));
   for (size_t index = 0; index < queues_.size(); ++index) {
     double& balance = queues_[index].balance;
     balance = std::min(balance + earned * kRules[index].part_of_share, speed * threads_ * kRules[index].burst_seconds);
+    double& overrun = queues_[index].overrun_balance;
+    overrun = std::min(overrun + earned * kRules[index].part_of_share, threads_ * kOverrunBurstSeconds);
   }
 }
 

@@ -88,6 +88,9 @@ class QueryScheduler {
     bool running = false;
     // A token bucket, in CPU seconds. Work is charged after it has run, so it can be negative. No debt is forgiven.
     double balance = 0;
+    // A second bucket, for work that starts while the step waits and goes on after the step has begun to compute.
+    // Without it, long pieces of work would start in every short wait, whatever the debt.
+    double overrun_balance = 0;
   };
 
   void dispatch();
@@ -103,6 +106,7 @@ class QueryScheduler {
 
   SpeedGauge speed_;
   Instant refilled_{};
+  Instant last_computing_{};  // When the step was last seen to compute.
   bool recheck_due_ = false;
 
   std::atomic<double> cpu_seconds_ = 0;

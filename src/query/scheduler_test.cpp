@@ -69,6 +69,19 @@ TEST_F(SchedulerTest, ForgivesNoDebtAndStillLetsSmallWorkPass) {
   EXPECT_EQ(finished.size(), 3U);
 }
 
+TEST_F(SchedulerTest, LongWorkCannotStartInEveryShortWaitOfTheStep) {
+  constexpr int kSteps = 600;
+  executor.job_time = 50ms;
+  for (int piece = 0; piece < 1000; ++piece) submit("mallory", WorkClass::wide, 0.05);
+  for (int step = 0; step < kSteps; ++step) {
+    executor.is_computing = true;
+    clock.run(80ms);
+    executor.is_computing = false;
+    clock.run(20ms);
+  }
+  EXPECT_LT(finished.size(), kSteps / 3U);
+}
+
 TEST_F(SchedulerTest, OneUsersQueueDoesNotHoldUpAnother) {
   for (int piece = 0; piece < 100; ++piece) submit("mallory", WorkClass::wide, 0.01);
   submit("ada", WorkClass::wide, 0.01);

@@ -26,7 +26,7 @@ constexpr uint64_t kBytesPerTurn = 1 << 20;
 using Question = Answerer (*)(Parameters&);
 
 // A stream is never kept, since it holds a slot and a file.
-size_t kept_bytes(const HttpResponse& response) { return response.stream ? SIZE_MAX / 4 : response.body.size(); }
+size_t kept_bytes(const HttpResponse& response) { return response.stream ? SIZE_MAX / 4 : response.body.capacity(); }
 
 std::string key_of(const StepReader& reader, const HttpRequest& request) {
   ByteWriter key;
@@ -70,11 +70,23 @@ struct QueryService::Parts {
             .hold = [this](const StepKey& step) { commands.pin_in_background(step); }};
   }
 
-  // Equal requests share one answer.
+  // Equal requests share one answer. They do not share a 429, which may be about another token's limits.
+  std::shared_ptr<const HttpResponse> shared_answer(const std::string& key, const std::function<HttpResponse()>& make) {
+    for (bool is_own = false;;) {
+      try {
+        return answers.get(key, kAnswersLast, [&] {
+          is_own = true;
+          return make();
+        });
+      } catch (const HttpError& error) {
+        if (is_own || error.status != 429) throw;
+      }
+    }
+  }
+
   HttpResponse answer_once(const PoolAccess& access, const Answerer& answerer, const HttpRequest& request) {
     StepReader reader(access, access.run, request.captures.at("step"), asker_of(request));
-    HttpResponse response =
-        lend(answers.get(key_of(reader, request), kAnswersLast, [&] { return answerer(reader, room); }));
+    HttpResponse response = lend(shared_answer(key_of(reader, request), [&] { return answerer(reader, room); }));
     reader.keep_askable();
     response.headers[kStepHeader] = std::to_string(reader.step().value);
     return response;
@@ -174,10 +186,16 @@ std::vector<Route> QueryService::routes() {
   add("GET", "/v1/history", answer_history);
   add("GET", "/v1/steps", answer_step_list);
   add("GET", "/v1/steps/{step}", answer_step);
-  add("POST", "/v1/steps/{step}/pin", answer_pin);
-  add("DELETE", "/v1/steps/{step}/pin", answer_unpin);
-  add("POST", "/v1/steps/{step}/replay",
-      [&parts](auto& pool, auto& request) { return answer_replay_request(pool, parts.digests, request); });
+  const auto add_change = [&](const char* method, const char* pattern, auto answer) {
+    add(method, pattern, [answer](const PoolAccess& pool, const HttpRequest& request) {
+      request.budget->charge(query_params::kSecondsPerChange);
+      return answer(pool, request);
+    });
+  };
+  add_change("POST", "/v1/steps/{step}/pin", answer_pin);
+  add_change("DELETE", "/v1/steps/{step}/pin", answer_unpin);
+  add_change("POST", "/v1/steps/{step}/replay",
+             [&parts](auto& pool, auto& request) { return answer_replay_request(pool, parts.digests, request); });
   add("GET", "/v1/steps/{step}/replay", answer_replay_progress);
   add("GET", "/v1/record", [&parts](auto& pool, auto& request) { return answer_record(pool, parts.digests, request); });
   add("GET", "/v1/steps/{step}/download",

@@ -1,14 +1,13 @@
-"""One researcher's token cannot take a server's memory, or keep the operator and other researchers out."""
+"""One researcher's token cannot take a server's memory or CPU time, or keep the operator and other researchers out."""
 
 import contextlib
-import re
 import resource
 import select
 import socket
-from pathlib import Path
 
 import pytest
 
+from floods import Flood, Flooding, id_list, peak_memory_bytes
 from support.consortium import HTTP_PORT, Consortium
 from support.program import TIMEOUT_S, wait_until
 
@@ -22,7 +21,8 @@ def labs(tmp_path):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with Consortium(tmp_path, ["a", "b", "c"]) as consortium:
         for name in "abc":
-            consortium.start(name, consortium.invite(name), "--memory", "1GiB", *(["--found"] if name == "a" else []))
+            consortium.start(name, consortium.invite(name), "--memory", "1GiB", "--query-share", 0.02,
+                             *(["--found"] if name == "a" else []))
         consortium.wait_for_members(*"abc")
         consortium.operate("submit", "--ic", IC, "--steps", 2)
         consortium.mallory, consortium.ada = (consortium.operate("token", name).stdout.strip()
@@ -42,10 +42,6 @@ def ask_and_never_read(labs):
                 connection.sendall(f"GET {path} HTTP/1.1\r\nAuthorization: Bearer {labs.mallory}\r\n\r\n".encode())
             return connection
         yield ask
-
-
-def peak_memory_bytes(server):
-    return 1024 * int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{server.pid}/status").read_text())[1])
 
 
 def has_news(connection):
@@ -73,3 +69,51 @@ def test_long_polls_keep_nobody_out_and_end_with_their_token(labs, ask_and_never
     for poll in waiting:
         with contextlib.suppress(ConnectionError):
             assert not poll.recv(12).endswith(b"200")
+
+
+def flood(labs, what, answers):
+    """Floods one server with Mallory's token until it has given so many answers, and returns their statuses."""
+    with Flooding(what, labs.host("a"), labs.mallory) as flooding:
+        wait_until(lambda: flooding.statuses.total() >= answers, f"{answers} answers")
+    return flooding.statuses
+
+
+def test_a_body_of_commas_takes_no_more_memory_than_its_own_length(labs):
+    before = peak_memory_bytes(labs.servers["a"])
+    assert set(flood(labs, Flood("/v1/steps/2/sums", 6, b"," * 2_400_000), 30)) == {400}
+    assert peak_memory_bytes(labs.servers["a"]) - before < MEMORY_BYTES / 16
+
+
+def test_a_tokens_waiting_requests_do_not_get_its_answers_thrown_away(labs):
+    labs.operate("submit", "--name", "large", "--ic", "plummer:n=1e5,seed=3", "--steps", 1)
+    wait_until(lambda: labs.request("a", "/v1/runs/large/steps/1").status == 200, "the large run")
+    body = ",".join(map(str, range(1, 100_000))).encode()
+    cutouts = Flood("/v1/runs/large/steps/1/particles?format=json&sphere=0,0,0,1000.{n}", 8, body)
+    assert set(flood(labs, cutouts, 8)) == {200}
+
+
+def test_a_token_may_use_all_the_time_of_a_pool_with_no_advancing_run(labs):
+    assert set(flood(labs, Flood("/v1/steps/2/sums", 6, id_list(100_000)), 300)) == {200}
+
+
+def test_a_token_over_its_share_is_refused_on_every_route_and_others_are_served(labs):
+    labs.operate("submit", "--name", "endless", "--ic", "plummer:n=2e5,seed=3")
+    wait_until(lambda: labs.request("a", "/v1/runs/endless/steps/1").status == 200, "the endless run")
+    # Long URLs are charged at a fixed price, so a token's savings pay for fewer than 2,000 of them on any machine. Its
+    # queue of 250 then takes over 10 s. Without the meter, none of these would ever be refused.
+    zeros = "0" * 55_000
+    routes = [("a", f"/v1/status?{zeros}", 200), ("b", f"/v1/history?from={zeros}", 200),
+              ("c", f"/metrics?{zeros}", 200), ("c", f"/v1/steps/x{zeros}", 400)]
+    tokens = [labs.operate("token", f"flooder-{number}").stdout.strip() for number in range(len(routes))]
+    floods = [Flooding(Flood(path, 250), labs.host(name), token) for (name, path, _), token in zip(routes, tokens)]
+    with contextlib.ExitStack() as stack:
+        for flooding in floods:
+            stack.enter_context(flooding)
+        wait_until(lambda: all(each.statuses[429] for each in floods), "refusals")
+        for name in "abc":
+            assert labs.request(name, "/v1/status").status == 200
+            assert labs.request(name, "/v1/runs/endless/steps/0/sums", token=labs.ada).status == 200
+    for flooding, (_, _, usual_status) in zip(floods, routes):
+        # A flood's own connections may be cut, if too many of them are idle at once or one is slow to send its header.
+        assert set(flooding.statuses) - {0} == {usual_status, 429}
+        assert int(flooding.retry_after) >= 1

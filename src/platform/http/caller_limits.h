@@ -1,11 +1,14 @@
 // Keeps one caller from taking a server's threads and memory, by counting the requests that each has in progress and
-// the bytes that the server buffers for them.
+// the bytes that the server buffers for them. The bodies of requests and the answers are counted apart, or a caller's
+// waiting requests could keep out every answer to them.
 //
 // Every caller has limits of its own. Researchers also share a limit for all of them together. Operators do not count
 // against that one, and so get through however many researchers' tokens are abused.
 // All methods may be called from any thread.
 #pragma once
 
+#include <array>
+#include <condition_variable>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -36,24 +39,31 @@ class CallerLimits : public std::enable_shared_from_this<CallerLimits> {
 
   // These throw HttpError with status 429.
   Reservation reserve_request(const Caller& caller);
-  // A caller that has nothing buffered may exceed its own limit with one body, or large answers could never be sent.
-  Reservation reserve_bytes(const Caller& caller, uint64_t bytes);
+  // A caller that has nothing buffered may exceed its own limit with one body or answer, or a large one could never
+  // pass.
+  Reservation reserve_body(const Caller& caller, uint64_t bytes);
+  // For an answer that has yet to be computed. It blocks while the answers in its way are likely to be gone soon.
+  Reservation plan_answer(const Caller& caller, uint64_t bytes, const Cancellation& cancellation);
+  // For an answer that is ready to be sent. One that was planned is refused only if other tokens have filled the
+  // server.
+  Reservation reserve_answer(const Caller& caller, uint64_t bytes, bool was_planned);
 
  private:
-  struct Usage {
-    size_t requests = 0;
-    uint64_t bytes = 0;
-  };
+  enum Resource { kRequests, kBodyBytes, kPlannedBytes, kUnreadBytes, kResources };
+  using Usage = std::array<uint64_t, kResources>;
   using Key = std::pair<Role, std::string>;
 
   Usage usage_of(const Caller& caller) const;
-  Reservation add(const Caller& caller, Usage amount);
-  void subtract(const Caller& caller, Usage amount);
+  bool fits_own_limit(uint64_t held, uint64_t more) const;
+  bool fits_shared_limit(const Caller& caller, Resource resource) const;
+  Reservation add(const Caller& caller, Resource resource, uint64_t amount);
+  void subtract(const Caller& caller, Resource resource, uint64_t amount);
 
   const HttpLimits limits_;
   std::mutex mutex_;
+  std::condition_variable freed_;
   std::map<Key, Usage> callers_;  // Only those that use something.
-  Usage researchers_;
+  Usage researchers_{};
 };
 
 }  // namespace driftwell

@@ -40,18 +40,36 @@ HttpError body_too_large(const Route& route) {
   return {413, "the body may have at most {} bytes", route.max_body_bytes};
 }
 
-// Runs either kind of handler. A blocking handler's stream runs here too, on the same thread.
-void run_handler(const Route& route, HttpRequest request, const Responder& responder) {
-  if (route.async_handler) {
-    try {
-      route.async_handler(std::move(request), responder);
-    } catch (const std::exception& error) {
-      responder(error_response(error));
-    }
-    return;
+// Runs a response's stream, and charges its CPU time piece by piece.
+std::function<void()> pipe_metered_stream(HttpResponse& response, const std::shared_ptr<MeteredRequest>& budget) {
+  if (!response.stream) return nullptr;
+  response.stream = [budget, stream = std::move(response.stream)](const BodySink& sink) {
+    CpuStopwatch stopwatch;
+    stream([&](ByteView bytes) {
+      budget->charge_if_computing(stopwatch.lap());
+      sink(bytes);
+    });
+  };
+  return pipe_stream(response);
+}
+
+void run_async_handler(const Route& route, HttpRequest request, const Responder& responder) {
+  try {
+    route.async_handler(std::move(request), responder);
+  } catch (const std::exception& error) {
+    responder(error_response(error));
   }
+}
+
+// The handler is charged for before its answer is given, and so before its caller's next request. Its stream runs here
+// too, on the same thread.
+void run_blocking_handler(const Route& route, HttpRequest request, const std::shared_ptr<MeteredRequest>& budget,
+                          const Responder& responder) {
+  CpuStopwatch stopwatch;
   HttpResponse response = respond(route, request);
-  const std::function<void()> run_stream = response.stream ? pipe_stream(response) : nullptr;
+  Bytes().swap(request.body);
+  budget->charge(stopwatch.lap());
+  const std::function<void()> run_stream = pipe_metered_stream(response, budget);
   responder(std::move(response));
   if (run_stream) run_stream();
 }
@@ -91,6 +109,8 @@ struct HttpConnection::Exchange {
   Authenticated sender;
   // Handlers and streams share this one, so that a request counts for as long as any of its work goes on.
   CallerLimits::Reservation request_reservation;
+  std::optional<std::string> account;           // Is set once the request has been admitted. See `payer`.
+  std::shared_ptr<MeteredRequest> budget;       // Null until the request has its turn.
   CallerLimits::Reservation bytes_reservation;  // First for the request's body, and then for the answer's.
   size_t body_bytes_at_deadline = 0;            // How much of the body had come when the deadline was last set.
   bool keep_alive = false;
@@ -103,8 +123,13 @@ struct HttpConnection::Exchange {
   uint64_t source_bytes = 0;
 };
 
-HttpConnection::HttpConnection(HttpServices& services, asio::ip::tcp::socket socket, SSL_CTX* tls)
-    : services_(services), tcp_(std::move(socket)), buffer_(2 * kPieceBytes), exchange_(std::make_unique<Exchange>()) {
+HttpConnection::HttpConnection(HttpServices& services, asio::ip::tcp::socket socket, SSL_CTX* tls,
+                               std::string address_account)
+    : services_(services),
+      address_account_(std::move(address_account)),
+      tcp_(std::move(socket)),
+      buffer_(2 * kPieceBytes),
+      exchange_(std::make_unique<Exchange>()) {
   ErrorCode ignored;
   tcp_.socket().set_option(asio::ip::tcp::no_delay(true), ignored);
   ::setsockopt(tcp_.socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxKernelUnsentBytes, sizeof(int));
@@ -129,12 +154,21 @@ void HttpConnection::with_stream(const Operation& operation) {
 template <class Action>
 void HttpConnection::proceed(const Action& action) {
   if (closed()) return;
+  // A step may cause another at once, whose time is part of its own.
+  std::optional<CpuStopwatch> stopwatch;
+  if (!std::exchange(is_proceeding_, true)) stopwatch.emplace();
+  const std::optional<std::string> account = exchange_->account;  // The step may end the request, or admit it.
+  const bool is_streaming = exchange_->response.source != nullptr;
   try {
     action();
   } catch (const std::exception& failure) {
     spdlog::debug("an HTTP connection was cut: {}", failure.what());
     close();
   }
+  if (!stopwatch) return;
+  is_proceeding_ = false;
+  if (is_streaming && !services_.meter.run_is_computing()) return;
+  services_.meter.charge(account.value_or(payer()), stopwatch->lap());
 }
 
 auto HttpConnection::then(void (HttpConnection::*method)(ErrorCode)) {
@@ -152,7 +186,27 @@ std::function<void(Value)> HttpConnection::from_any_thread(void (HttpConnection:
   };
 }
 
-void HttpConnection::start() {
+const std::string& HttpConnection::payer() const { return exchange_->account ? *exchange_->account : address_account_; }
+
+void HttpConnection::charge_for_sending(uint64_t bytes) {
+  if (!services_.meter.run_is_computing()) return;
+  services_.meter.charge(payer(), static_cast<double>(bytes) * kSecondsPerByte);
+}
+
+void HttpConnection::after_debt(void (HttpConnection::*method)(), bool closes_if_late) {
+  if (payer().empty()) return (this->*method)();
+  const auto call = [weak = weak_from_this()](void (HttpConnection::*next)()) {
+    if (const auto self = weak.lock()) self->proceed([&] { ((*self).*next)(); });
+  };
+  ClientMeter::Waiter waiter{.start = [=] { call(method); }};
+  if (closes_if_late) waiter.refuse = [=](double) { call(&HttpConnection::close); };
+  services_.meter.enqueue(payer(), std::move(waiter));
+}
+
+void HttpConnection::start() { after_debt(&HttpConnection::shake_hands, true); }
+
+void HttpConnection::shake_hands() {
+  services_.meter.charge(payer(), kSecondsPerConnection + (tls_ ? kSecondsPerHandshake : 0));
   tcp_.expires_after(kFirstHeaderTime);
   if (tls_) {
     tls_->async_handshake(asio::ssl::stream_base::server, then(&HttpConnection::read_header));
@@ -180,6 +234,8 @@ void HttpConnection::close() {
   exchange_->response.source = nullptr;
   exchange_->request_reservation = nullptr;
   exchange_->bytes_reservation = nullptr;
+  exchange_->budget = nullptr;  // A handler that is still running has its own copy, and so keeps the turn.
+  exchange_->request.budget = nullptr;
 }
 
 // ---- The request's header ----
@@ -209,7 +265,7 @@ void HttpConnection::on_header(ErrorCode error) {
   } catch (const HttpError& refusal) {
     return send(error_response(refusal));
   }
-  begin_body();
+  wait_for_turn();
 }
 
 // Throws HttpError if the request is refused on its header alone.
@@ -222,12 +278,13 @@ void HttpConnection::admit() {
   authenticate(exchange.route->role);
   exchange.request.caller = exchange.sender.caller;
   exchange.request_reservation = services_.limits->reserve_request(exchange.sender.caller);
-  if (exchange.parser.is_done()) return;
-
-  const uint64_t body_bytes = exchange.parser.content_length().value_or(exchange.route->max_body_bytes);
-  if (body_bytes > exchange.route->max_body_bytes) throw body_too_large(*exchange.route);
+  if (exchange.parser.content_length().value_or(0) > exchange.route->max_body_bytes) {
+    throw body_too_large(*exchange.route);
+  }
   exchange.parser.body_limit(exchange.route->max_body_bytes);
-  exchange.bytes_reservation = services_.limits->reserve_bytes(exchange.sender.caller, body_bytes);
+  const Caller& caller = exchange.sender.caller;
+  if (caller.role == Role::researcher) exchange.account = "token " + caller.name;
+  if (caller.role > Role::researcher) exchange.account = "";
 }
 
 void HttpConnection::find_route() {
@@ -260,6 +317,47 @@ void HttpConnection::authenticate(Role needed) {
   if (exchange_->sender.caller.role >= needed) return;
   if (needed == Role::administrator) throw HttpError(403, "this needs an operator's token");
   throw HttpError(403, "this must be signed with an operator's key: name the pool's folder, or set DRIFTWELL_KEY");
+}
+
+// ---- The request's turn ----
+
+// The body is not read before, so a request that waits takes next to no memory.
+void HttpConnection::wait_for_turn() {
+  stage_ = Stage::waiting_for_turn;
+  const auto start = [&services = services_, weak = weak_from_this(), caller = exchange_->sender.caller,
+                      account = payer()] {
+    auto budget = std::make_shared<MeteredRequest>(services.meter, services.inbox, services.limits, caller, account);
+    if (const auto self = weak.lock()) self->proceed([&] { self->take_turn(std::move(budget)); });
+  };
+  if (payer().empty()) return start();
+  const auto refuse = [weak = weak_from_this()](double debt_seconds) {
+    if (const auto self = weak.lock()) self->proceed([&] { self->refuse_turn(debt_seconds); });
+  };
+  services_.meter.enqueue(payer(), {.needs_turn = true, .start = start, .refuse = refuse});
+}
+
+void HttpConnection::take_turn(std::shared_ptr<MeteredRequest> budget) {
+  DW_CHECK(stage_ == Stage::waiting_for_turn);
+  Exchange& exchange = *exchange_;
+  exchange.budget = std::move(budget);
+  exchange.request.budget = exchange.budget;
+  const uint64_t body_bytes =
+      exchange.parser.is_done() ? 0 : exchange.parser.content_length().value_or(exchange.route->max_body_bytes);
+  try {
+    exchange.bytes_reservation = services_.limits->reserve_body(exchange.sender.caller, body_bytes);
+  } catch (const HttpError& refusal) {
+    return send(error_response(refusal));
+  }
+  const size_t header_bytes = exchange.parser.get().target().size();
+  services_.meter.charge(payer(),
+                         kSecondsPerRequest + static_cast<double>(header_bytes + body_bytes) * kSecondsPerByte);
+  begin_body();
+}
+
+void HttpConnection::refuse_turn(double debt_seconds) {
+  HttpResponse response = error_response(429, "this client is over its share of this server; send fewer requests");
+  response.headers["Retry-After"] = std::to_string(1 + static_cast<uint64_t>(debt_seconds));
+  send(std::move(response));
 }
 
 // ---- The request's body ----
@@ -300,14 +398,15 @@ void HttpConnection::handle() {
   exchange.request.body = std::move(exchange.parser.get().body());
   const Route& route = *exchange.route;
   if (route.async_handler && !exchange.sender.covers_body) {
-    return run_handler(route, std::move(exchange.request), make_responder());
+    return run_async_handler(route, std::move(exchange.request), make_responder());
   }
   start_job([&route, request = std::move(exchange.request), covers_body = exchange.sender.covers_body,
-             responder = make_responder()]() mutable {
+             budget = exchange.budget, responder = make_responder()]() mutable {
     if (covers_body && !covers_body(request.body)) {
       return responder(error_response(401, "the body is not the one that was signed"));
     }
-    run_handler(route, std::move(request), responder);
+    if (route.async_handler) return run_async_handler(route, std::move(request), responder);
+    run_blocking_handler(route, std::move(request), budget, responder);
   });
 }
 
@@ -318,7 +417,9 @@ Responder HttpConnection::make_responder() {
 
 void HttpConnection::start_job(std::function<void()> job) {
   try {
-    services_.jobs.start([job = std::move(job), reservation = exchange_->request_reservation] { job(); });
+    BlockingJobs& jobs =
+        exchange_->sender.caller.role > Role::researcher ? services_.operator_jobs : services_.other_jobs;
+    jobs.start([job = std::move(job), reservation = exchange_->request_reservation] { job(); });
   } catch (const std::system_error& error) {
     spdlog::warn("cannot start a thread for a request: {}", error.what());
     close();
@@ -328,7 +429,7 @@ void HttpConnection::start_job(std::function<void()> job) {
 // ---- The answer ----
 
 void HttpConnection::send(HttpResponse response) {
-  DW_CHECK(stage_ == Stage::idle || stage_ == Stage::reading_body || stage_ == Stage::handling);
+  DW_CHECK(stage_ < Stage::sending);
   stage_ = Stage::sending;
   try {
     prepare(std::move(response));
@@ -339,6 +440,8 @@ void HttpConnection::send(HttpResponse response) {
 
   Exchange& exchange = *exchange_;
   const bool only_header = exchange.parser.get().method() == http::verb::head;
+  if (!only_header) charge_for_sending(exchange.unsent.size());
+  if (exchange.budget) exchange.budget->end_turn();
   if (!only_header && !exchange.response.source) return send_piece();  // The header goes with the first piece.
   tcp_.expires_after(kPieceTime);
   with_stream([&](auto& stream) {
@@ -350,16 +453,16 @@ void HttpConnection::send(HttpResponse response) {
 // Makes the response the exchange's own, and fills in the header. Throws HttpError if it must not be sent.
 void HttpConnection::prepare(HttpResponse response) {
   Exchange& exchange = *exchange_;
-  const std::function<void()> run_stream = response.stream ? pipe_stream(response) : nullptr;
+  const std::function<void()> run_stream = pipe_metered_stream(response, exchange.budget);
   const bool chunked = response.source && !response.stream_bytes;
   if (chunked && exchange.parser.get().version() < 11) {
     throw HttpError(505, "use HTTP/1.1, in which a cut-off answer can be told from a whole");
   }
   const size_t body_bytes = response.shared_body ? response.shared_body->size() : response.body.size();
   exchange.bytes_reservation = nullptr;
-  if (response.status / 100 == 2) {
+  if (exchange.budget) {
     exchange.bytes_reservation =
-        services_.limits->reserve_bytes(exchange.sender.caller, body_bytes + response.held_bytes);
+        exchange.budget->count_answer(response.status / 100 == 2 ? body_bytes + response.held_bytes : 0);
   }
 
   auto& message = exchange.message;
@@ -388,14 +491,17 @@ void HttpConnection::next_piece(ErrorCode error) {
   if (error && error != http::error::need_buffer) return close();
   if (exchange.serializer.is_done()) return finish({});
   if (!exchange.unsent.empty()) return send_piece();
-  exchange.response.source(from_any_thread(&HttpConnection::take_piece));
+  after_debt(&HttpConnection::ask_source, false);
 }
+
+void HttpConnection::ask_source() { exchange_->response.source(from_any_thread(&HttpConnection::take_piece)); }
 
 void HttpConnection::take_piece(BodyPiece piece) {
   DW_CHECK(stage_ == Stage::sending && exchange_->unsent.empty());
   Exchange& exchange = *exchange_;
   if (piece.then == BodyPiece::Then::failure) return close();
   exchange.source_bytes += piece.bytes.size();
+  charge_for_sending(piece.bytes.size());
   if (const std::optional<uint64_t> promised = exchange.response.stream_bytes) {
     const bool ends_early = piece.then == BodyPiece::Then::end && exchange.source_bytes < *promised;
     if (ends_early || exchange.source_bytes > *promised) return close();

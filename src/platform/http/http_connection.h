@@ -1,7 +1,7 @@
 // The server's side of one HTTP connection. It reads a request, authenticates it, runs its route's handler and sends
 // the answer, and then either waits for the next request or closes.
 //
-//   idle -> reading_body -> handling -> sending -> idle, or closing
+//   idle -> waiting_for_turn -> reading_body -> handling -> sending -> idle, or closing
 //
 // A refused request goes straight to `sending`, and any stage may end in `closed`. Only the server's thread uses a
 // connection. Other threads reach it through the inbox, and hold only weak pointers to it.
@@ -12,7 +12,7 @@
 #include <boost/beast/ssl/ssl_stream.hpp>
 
 #include "platform/http/http_server.h"
-#include "platform/http/http_threads.h"
+#include "platform/http/metered_request.h"
 
 namespace driftwell {
 
@@ -22,15 +22,18 @@ struct HttpServices {
   const std::vector<Route> routes;
   const std::shared_ptr<CallerLimits> limits;
   const std::shared_ptr<HttpInbox> inbox;
-  BlockingJobs jobs;
+  RunningMeter meter;
+  BlockingJobs operator_jobs{};
+  BlockingJobs other_jobs{http_params::kRequestNiceness};
 };
 
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
   using SteadyTime = std::chrono::steady_clock::time_point;
 
-  // `tls` is null for plain HTTP.
-  HttpConnection(HttpServices& services, boost::asio::ip::tcp::socket socket, SSL_CTX* tls);
+  // `tls` is null for plain HTTP. `address_account` pays for whatever is done without a valid token.
+  HttpConnection(HttpServices& services, boost::asio::ip::tcp::socket socket, SSL_CTX* tls,
+                 std::string address_account);
   ~HttpConnection();
 
   void start();
@@ -45,7 +48,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   SteadyTime idle_since() const { return idle_since_; }
 
  private:
-  enum class Stage { idle, reading_body, handling, sending, closing, closed };
+  enum class Stage { idle, waiting_for_turn, reading_body, handling, sending, closing, closed };
   using ErrorCode = boost::system::error_code;
   struct Exchange;
 
@@ -60,11 +63,23 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   template <class Value>
   std::function<void(Value)> from_any_thread(void (HttpConnection::*method)(Value));
 
+  // The account that pays for the present work. It is empty for an operator's.
+  const std::string& payer() const;
+  // Bytes are free while the step waits for other servers, so that downloads can use that time.
+  void charge_for_sending(uint64_t bytes);
+  // Proceeds with `method` once the payer is out of debt.
+  void after_debt(void (HttpConnection::*method)(), bool closes_if_late);
+
+  void shake_hands();
   void read_header(ErrorCode error);
   void on_header(ErrorCode error);
   void admit();
   void find_route();
   void authenticate(Role needed);
+
+  void wait_for_turn();
+  void take_turn(std::shared_ptr<MeteredRequest> budget);
+  void refuse_turn(double debt_seconds);
 
   void begin_body();
   void read_body(ErrorCode error);
@@ -76,6 +91,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void send(HttpResponse response);
   void prepare(HttpResponse response);
   void next_piece(ErrorCode error);
+  void ask_source();
   void take_piece(BodyPiece piece);
   void send_piece();
   void finish(ErrorCode error);
@@ -84,10 +100,12 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void discard(ErrorCode error);
 
   HttpServices& services_;
+  const std::string address_account_;
   boost::beast::tcp_stream tcp_;
   std::optional<boost::beast::ssl_stream<boost::beast::tcp_stream&>> tls_;
   boost::beast::flat_buffer buffer_;
   Stage stage_ = Stage::idle;
+  bool is_proceeding_ = false;
   SteadyTime idle_since_ = std::chrono::steady_clock::now();
   std::unique_ptr<Exchange> exchange_;  // The request that is awaited or in progress.
 };

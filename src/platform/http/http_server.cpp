@@ -25,21 +25,31 @@ tcp::acceptor listen_on(asio::io_context& context, const Address& address) try {
   throw Error("cannot listen on {}: {}", address.text(), error.code().message());
 }
 
+// One machine can use any address of its IPv6 network, so those share an account.
+std::string account_of(const asio::ip::address& address) {
+  constexpr size_t kNetworkBytes = 8;
+  if (address.is_v4() || address.to_v6().is_v4_mapped()) return "address " + address.to_string();
+  auto bytes = address.to_v6().to_bytes();
+  std::fill(bytes.begin() + kNetworkBytes, bytes.end(), 0);
+  return "address " + asio::ip::address_v6(bytes).to_string();
+}
+
 }  // namespace
 
 class HttpServer::Impl {
  public:
-  Impl(HttpServerConfig config, std::vector<Route> routes)
-      : services_{.config = std::move(config),
+  Impl(const HttpServerConfig& config, std::vector<Route> routes)
+      : services_{.config = config,
                   .routes = std::move(routes),
-                  .limits = std::make_shared<CallerLimits>(services_.config.limits),
-                  .inbox = std::make_shared<HttpInbox>(context_)} {
+                  .limits = std::make_shared<CallerLimits>(config.limits),
+                  .inbox = std::make_shared<HttpInbox>(context_),
+                  .meter = {context_, config.metered_cores, config.run_is_computing}} {
     for (const HttpListener& listener : services_.config.listeners) {
       accept(ports_.emplace_back(Port{listener, listen_on(context_, listener.address), asio::steady_timer(context_)}));
     }
     if (!ports_.empty()) first_port_ = ports_.front().acceptor.local_endpoint().port();
     thread_ = std::thread([this] {
-      pthread_setname_np(pthread_self(), "http");  // The threads of blocking jobs inherit the name.
+      pthread_setname_np(pthread_self(), "http");
       context_.run();
     });
   }
@@ -48,6 +58,7 @@ class HttpServer::Impl {
   ~Impl() {
     services_.inbox->post([this] {
       services_.inbox->close();
+      services_.meter.stop();
       for (Port& port : ports_) port.acceptor.close();
       for (const auto& connection : connections_) connection->close();
       connections_.clear();
@@ -77,11 +88,15 @@ class HttpServer::Impl {
   }
 
   void open(const HttpListener& listener, tcp::socket socket) try {
+    error_code gone;
+    std::string account = account_of(socket.remote_endpoint(gone).address());
+    if (gone || services_.meter.waiting(account) >= http_params::kMaxWaitingConnections) return;
     ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
     make_room();
     const std::shared_ptr<SSL_CTX> tls = listener.tls ? listener.tls() : nullptr;
     DW_CHECK(tls || !listener.tls);
-    connections_.push_back(std::make_shared<HttpConnection>(services_, std::move(socket), tls.get()));
+    connections_.push_back(
+        std::make_shared<HttpConnection>(services_, std::move(socket), tls.get(), std::move(account)));
     connections_.back()->start();
     check_later();
   } catch (const std::exception& error) {
@@ -106,7 +121,8 @@ class HttpServer::Impl {
 
   void forget_finished() {
     std::erase_if(connections_, [](const auto& connection) { return connection->closed(); });
-    services_.jobs.reap();
+    services_.operator_jobs.reap();
+    services_.other_jobs.reap();
   }
 
   // The timer runs only while there are connections, so a server that nobody asks spends nothing on HTTP.
@@ -117,6 +133,7 @@ class HttpServer::Impl {
       check_due_ = false;
       for (const auto& connection : connections_) connection->check();
       forget_finished();
+      services_.meter.tick();
       if (!connections_.empty()) check_later();
     });
   }
@@ -131,8 +148,8 @@ class HttpServer::Impl {
   std::thread thread_;
 };
 
-HttpServer::HttpServer(HttpServerConfig config, std::vector<Route> routes)
-    : impl_(std::make_unique<Impl>(std::move(config), std::move(routes))) {}
+HttpServer::HttpServer(const HttpServerConfig& config, std::vector<Route> routes)
+    : impl_(std::make_unique<Impl>(config, std::move(routes))) {}
 
 HttpServer::~HttpServer() = default;
 

@@ -4,6 +4,9 @@
 // Every read and write has a deadline. A body is read only after its sender has been authenticated, and each caller's
 // requests and buffered bytes are limited (caller_limits.h). When too many connections have no authenticated request in
 // progress, the one that has waited longest is cut, so strangers cannot keep anyone out.
+//
+// All work is charged to the researcher's token that it is for, or else to the client's address, and waits while that
+// account is in debt (meter.h). Operators' requests are not metered, and only their threads have ordinary priority.
 #pragma once
 
 #include <openssl/types.h>
@@ -50,12 +53,16 @@ struct HttpServerConfig {
   // Is called after each answer, for metrics. `pattern` is empty if no route matched. May be unset.
   std::function<void(const std::string& pattern, int status, double seconds)> on_answer;
   HttpLimits limits;
+  // Whether CPU time would now be taken from the run. It is called on any thread. If it is unset, all time is free.
+  std::function<bool()> run_is_computing;
+  // How many CPU seconds a second the clients that are over their share may take from the run (meter.h).
+  double metered_cores = 0;
 };
 
 class HttpServer {
  public:
   // Listens at once. Throws Error if it cannot.
-  HttpServer(HttpServerConfig config, std::vector<Route> routes);
+  HttpServer(const HttpServerConfig& config, std::vector<Route> routes);
   // Cuts all connections, cancels their requests, and waits for blocking handlers. Responders may still be called.
   ~HttpServer();
 

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -42,6 +43,10 @@ void from_source(const HttpRequest& request, const Responder& respond) {
   }};
   if (request.parameters.contains("length")) response.stream_bytes = std::stoull(request.parameters.at("length"));
   respond(std::move(response));
+}
+
+HttpResponse tell_niceness(const HttpRequest&) {
+  return {.body = std::to_string(::getpriority(PRIO_PROCESS, ::gettid()))};
 }
 
 size_t threads_of_process() {
@@ -110,6 +115,12 @@ class Http : public testing::Test {
     });
   }
 
+  HttpResponse compute_planned_answer(const HttpRequest& request) {
+    request.budget->reserve_answer(kLargeBytes, *request.cancellation);
+    ++computed_;
+    return {.body = Bytes(kLargeBytes, 'p')};
+  }
+
   std::vector<Route> routes() {
     const auto large = [body = std::make_shared<const Bytes>(kLargeBytes, 'l')](auto, const Responder& respond) {
       respond({.shared_body = body});
@@ -117,6 +128,8 @@ class Http : public testing::Test {
     return {
         {"POST", "/v1/echo/{word}", Role::researcher, echo, kMaxBody},
         {"GET", "/v1/stream", Role::researcher, stream},
+        {"GET", "/v1/planned", Role::researcher, std::bind_front(&Http::compute_planned_answer, this)},
+        {"GET", "/v1/niceness", Role::researcher, tell_niceness},
         {"GET", "/v1/control", Role::administrator, stream},
         {.method = "GET", .pattern = "/v1/source", .async_handler = from_source},
         {.method = "GET", .pattern = "/v1/large", .async_handler = large},
@@ -126,6 +139,7 @@ class Http : public testing::Test {
 
   std::atomic<bool> revoked_ = false;
   std::atomic<size_t> waiting_ = 0;
+  std::atomic<size_t> computed_ = 0;
   boost::asio::io_context context_;
   std::vector<Socket> held_;
   HttpServer server_{{.listeners = {{{"127.0.0.1", 0}}},
@@ -237,6 +251,18 @@ TEST_F(Http, LimitsTheRequestsOfEachTokenAndKeepsRoomForOperators) {
   wait_until([&] { return client().get("/v1/source").status == 200; });
 }
 
+TEST_F(Http, RefusesAnAnswerOverTheTokensLimitBeforeItIsComputed) {
+  for (const char* status : {"HTTP/1.1 200", "HTTP/1.1 200", "HTTP/1.1 429"}) {
+    EXPECT_THAT(start_of_answer(held_.emplace_back(ask("/v1/planned"))), StartsWith(status));
+  }
+  EXPECT_EQ(computed_, 2U);
+}
+
+TEST_F(Http, OnlyOperatorsRequestsHaveOrdinaryPriority) {
+  EXPECT_EQ(client().get("/v1/niceness").body, "19");
+  EXPECT_EQ(client("operator secret").get("/v1/niceness").body, tell_niceness({}).body);
+}
+
 TEST_F(Http, LimitsTheUnsentBytesOfEachTokenAndKeepsRoomForOperators) {
   for (const char* token : {"secret", "second secret"}) {
     for (const char* status : {"HTTP/1.1 200", "HTTP/1.1 200", "HTTP/1.1 429"}) {
@@ -245,6 +271,8 @@ TEST_F(Http, LimitsTheUnsentBytesOfEachTokenAndKeepsRoomForOperators) {
   }
   EXPECT_EQ(client().request("POST", "/v1/echo/small").status, 200);
   EXPECT_EQ(client().request("POST", "/v1/echo/large", Bytes(kMaxBody, 'b')).status, 429);
+  EXPECT_EQ(client("third secret").get("/v1/planned").status, 429);
+  EXPECT_EQ(computed_, 0U);
   EXPECT_EQ(client("third secret").get("/v1/large").status, 429);
   EXPECT_EQ(client("operator secret").get("/v1/large").body.size(), kLargeBytes);
 

@@ -1,9 +1,12 @@
 #include "platform/http/http_threads.h"
 
+#include <pthread.h>
+
 #include <boost/asio/post.hpp>
 #include <utility>
 
 #include "platform/http/params.h"
+#include "platform/machine.h"
 
 namespace driftwell {
 
@@ -35,6 +38,8 @@ void BlockingJobs::start(std::function<void()> job) {
 }
 
 void BlockingJobs::work() {
+  ::pthread_setname_np(::pthread_self(), "request");
+  set_thread_niceness(niceness_);
   std::unique_lock lock(mutex_);
   while (true) {
     has_work_.wait_for(lock, http_params::kThreadIdleTime, [this] { return stopping_ || !jobs_.empty(); });

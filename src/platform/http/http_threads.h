@@ -29,6 +29,8 @@ class HttpInbox {
 // without work. The limit on requests in progress is what bounds their number. Used on the server's thread.
 class BlockingJobs {
  public:
+  // A higher `niceness` makes its threads give way to the process's others.
+  explicit BlockingJobs(int niceness = 0) : niceness_(niceness) {}
   // Waits for the jobs that are running.
   ~BlockingJobs();
 
@@ -40,6 +42,7 @@ class BlockingJobs {
  private:
   void work();
 
+  const int niceness_;
   std::mutex mutex_;
   std::condition_variable has_work_;
   std::deque<std::function<void()>> jobs_;  // There is a free thread for each.

@@ -40,13 +40,40 @@ constexpr size_t kMaxIdleConnections = 512;
 // fill the server.
 constexpr size_t kMaxRequestsOfCaller = 256;
 constexpr size_t kMaxRequestsOfResearchers = 3 * kMaxRequestsOfCaller;
-// Buffered bodies may take this part of the server's memory, and one caller's may take this part of that. With 4 GiB
-// that is 64 MiB for each token, which holds two of the largest pictures.
+// Answers may take this part of the server's memory, and one caller's may take this part of that. So may the bodies of
+// requests. With 4 GiB that is 64 MiB for each token, which holds two of the largest pictures.
 constexpr uint64_t kBufferShareOfMemory = 16;
 constexpr uint64_t kCallerShareOfBuffers = 4;
 // A body up to this size is never refused, so a caller at its limit still gets its status and its error messages.
 constexpr uint64_t kSmallBodyBytes = 64 << 10;
+// An answer waits this long for its caller to read the earlier ones. A client nearby needs far less.
+constexpr auto kMaxWaitForReader = std::chrono::milliseconds(500);
 
+// ---- The meter. journal/metering-requests.md has the figures. ----
+
+// An account can save up this much CPU time, which pays for three of the largest pictures.
+constexpr double kBurstSeconds = 1;
+// How many of one account's requests are worked on at once. A browser sends six.
+constexpr size_t kMaxTurns = 16;
+// A request waits this long for its turn, or for room for its answer, before it is refused. Clients give up after 30 s.
+constexpr auto kMaxWait = std::chrono::seconds(10);
+// Further connections from an address in debt are closed at once. This leaves room for other addresses' connections.
+constexpr size_t kMaxWaitingConnections = 384;
+// The gaps between the steps of a run that advances are shorter than this.
+constexpr auto kRunIsIdleAfter = std::chrono::seconds(2);
+constexpr auto kMeterTickEvery = std::chrono::milliseconds(20);
+// Even a server that gives queries no share of its CPU must answer about its status.
+constexpr double kMinCores = 0.02;
+// The work of the kernel, of TLS and of Asio cannot be timed for one connection, so it is charged at these prices.
+// Bytes cost what they do in query/params.h.
+constexpr double kSecondsPerByte = 10e-9;
+constexpr double kSecondsPerRequest = 30e-6;
+constexpr double kSecondsPerConnection = 100e-6;
+constexpr double kSecondsPerHandshake = 1e-3;
+// Added to the niceness of the threads that work for researchers and strangers. Linux has none higher.
+constexpr int kRequestNiceness = 19;
+
+static_assert(kMaxWaitingConnections < kMaxIdleConnections);
 static_assert(kMaxRequestsOfResearchers > 2 * kMaxRequestsOfCaller);
 static_assert(kPipeBytes <= kPieceBytes);
 

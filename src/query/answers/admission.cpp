@@ -12,12 +12,8 @@ using namespace query_params;
 Admission::Ticket Admission::admit(const std::string& user, double cost, const Cancellation& cancellation) {
   constexpr auto kCheckClientEvery = 100ms;
   std::unique_lock lock(mutex_);
-  const auto is_own = [&](const Claim& claim) { return claim.user == user; };
-  const bool may_wait =
-      static_cast<size_t>(std::count_if(waiting_.begin(), waiting_.end(), is_own)) < kMaxWaitingOfUser;
   const auto claim = waiting_.insert(waiting_.end(), {user, std::min(cost, kMaxShareOfUser)});
-  for (Duration waited{}; may_wait && waited < kAdmissionTime && !cancellation.cancelled();
-       waited += kCheckClientEvery) {
+  for (Duration waited{}; waited < kAdmissionTime && !cancellation.cancelled(); waited += kCheckClientEvery) {
     if (changed_->wait_for(lock, kCheckClientEvery, [&] { return may_enter(*claim); })) break;
   }
   changed_->notify_all();

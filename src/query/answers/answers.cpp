@@ -12,6 +12,7 @@ Admission::Ticket Room::admit_small(const Asker& asker) {
 
 Admission::Ticket Room::admit_wide(StepReader& reader, const pb::Selection& selection, uint64_t cells) {
   constexpr double kBytesPerCell = 3 * sizeof(double);  // Its sum, its value, and that again in the body.
+  if (cells > 0) reader.asker().reserve_answer(cells * sizeof(double));
   const double cost = std::max({1 / kMaxSmallQueries, reader.estimate_seconds(selection) / kMaxWideSeconds,
                                 static_cast<double>(cells) * kBytesPerCell / static_cast<double>(memory_bytes_)});
   reader.set_urgency(pb::QueryTask::WIDE);

@@ -140,6 +140,11 @@ void write_json(const std::vector<Array>& arrays, const BodySink& sink) {
 
 size_t size_of(Element element) { return element == Element::uint8 ? sizeof(uint8_t) : sizeof(uint64_t); }
 
+size_t encoded_size_of(Element element, const std::string& format) {
+  if (format != "json") return size_of(element);
+  return element == Element::float64 ? 26 : element == Element::uint64 ? 21 : 4;
+}
+
 HttpResponse stream_arrays(std::vector<Array> arrays, const std::string& format) {
   uint64_t held_bytes = 0;
   for (const Array& array : arrays) held_bytes += array.memory_bytes;
@@ -162,9 +167,9 @@ Bytes npy_record_header(const std::vector<Array>& fields, uint64_t rows) {
   return npy_header(fmt::format("[{}]", fmt::join(types, ", ")), {rows});
 }
 
-HttpResponse collect_body(HttpResponse response) {
+HttpResponse collect_body(HttpResponse response, uint64_t expected_bytes) {
   if (!response.stream) return response;
-  response.body.reserve(response.stream_bytes.value_or(0));
+  response.body.reserve(response.stream_bytes.value_or(expected_bytes));
   std::exchange(response.stream, nullptr)([&](ByteView bytes) { response.body += bytes; });
   response.stream_bytes.reset();
   response.held_bytes = 0;

@@ -47,6 +47,8 @@ Array make_scalar(std::string name, T value) {
 }
 
 size_t size_of(Element element);
+// The most that an element takes in that format. In JSON this includes its comma and its share of the brackets.
+size_t encoded_size_of(Element element, const std::string& format);
 
 // `format` is "json" for an object, "npz" for an archive, or "npy" for the first array alone.
 HttpResponse stream_arrays(std::vector<Array> arrays, const std::string& format);
@@ -54,7 +56,7 @@ HttpResponse stream_arrays(std::vector<Array> arrays, const std::string& format)
 // The start of a .npy file of `rows` records, with a field for each array. Their shapes start with `rows`.
 Bytes npy_record_header(const std::vector<Array>& fields, uint64_t rows);
 
-// Runs the stream, to make an answer that can be kept.
-HttpResponse collect_body(HttpResponse response);
+// Runs the stream, to make an answer that can be kept. If its length is not known, `expected_bytes` saves copying.
+HttpResponse collect_body(HttpResponse response, uint64_t expected_bytes = 0);
 
 }  // namespace driftwell

@@ -15,14 +15,26 @@ namespace {
 
 constexpr double kLargestNumber = 1e100;  // So that no square or cube of one overflows.
 
-std::vector<std::string> split(std::string_view text, std::string_view separators) {
+std::vector<std::string> split_at_commas(std::string_view text) {
   std::vector<std::string> words;
   for (size_t begin = 0; begin <= text.size();) {
-    const size_t end = std::min(text.find_first_of(separators, begin), text.size());
+    const size_t end = std::min(text.find(',', begin), text.size());
     words.emplace_back(text.substr(begin, end - begin));
     begin = end + 1;
   }
   return words;
+}
+
+// Between the IDs of a body, which is a JSON array or plain text.
+bool is_separator(char c) {
+  return c == ',' || c == '[' || c == ']' || c == ' ' || c == '\t' || c == '\r' || c == '\n';
+}
+
+// Sorts them and drops repeats.
+void tidy_ids(std::vector<uint64_t>& ids) {
+  std::sort(ids.begin(), ids.end());
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  if (ids.size() > kMaxIds) throw HttpError(413, "ask for at most {} IDs at a time", kMaxIds);
 }
 
 template <class Number>
@@ -34,7 +46,7 @@ std::optional<Number> parse_number(std::string_view word) {
   return value;
 }
 
-uint64_t parse_whole(const std::string& name, const std::string& word, uint64_t least, uint64_t most) {
+uint64_t parse_whole(std::string_view name, std::string_view word, uint64_t least, uint64_t most) {
   const auto value = parse_number<uint64_t>(word);
   if (value && *value >= least && *value <= most) return *value;
   throw HttpError(400, "{}: '{:.40}' is not a whole number from {} to {}", name, word, least, most);
@@ -62,7 +74,7 @@ std::optional<std::string> Parameters::text(const std::string& name) {
 
 std::vector<std::string> Parameters::words(const std::string& name) {
   const auto given = text(name);
-  return given ? split(*given, ",") : std::vector<std::string>();
+  return given ? split_at_commas(*given) : std::vector<std::string>();
 }
 
 std::string Parameters::choice(const std::string& name, const std::vector<std::string>& options) {
@@ -82,7 +94,7 @@ std::vector<std::string> Parameters::choices(const std::string& name, const std:
 std::vector<double> Parameters::numbers(const std::string& name, const std::string& form) {
   std::vector<double> values;
   for (const std::string& word : words(name)) values.push_back(parse_finite(name, word));
-  if (!values.empty() && values.size() != split(form, ",").size()) throw HttpError(400, "write {}={}", name, form);
+  if (!values.empty() && values.size() != split_at_commas(form).size()) throw HttpError(400, "write {}={}", name, form);
   return values;
 }
 
@@ -107,13 +119,15 @@ std::optional<uint64_t> Parameters::whole(const std::string& name, uint64_t leas
 
 std::vector<uint64_t> Parameters::ids() {
   std::vector<uint64_t> ids = wholes("ids", 0, UINT64_MAX);
-  for (const std::string& word : split(request_.body, ",[] \t\r\n")) {
-    if (!word.empty()) ids.push_back(parse_whole("the body's IDs", word, 0, UINT64_MAX));
+  const auto end = request_.body.end();
+  for (auto word = std::find_if_not(request_.body.begin(), end, is_separator); word != end;) {
+    const auto word_end = std::find_if(word, end, is_separator);
+    ids.push_back(parse_whole("the body's IDs", {word, word_end}, 0, UINT64_MAX));
+    if (ids.size() == 2 * kMaxIds) tidy_ids(ids);  // So that repeats cannot fill the memory.
+    word = std::find_if_not(word_end, end, is_separator);
   }
   if (ids.empty() && request_.method == "POST") throw HttpError(400, "the body must list at least one ID");
-  std::sort(ids.begin(), ids.end());
-  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
-  if (ids.size() > kMaxIds) throw HttpError(413, "ask for at most {} IDs at a time", kMaxIds);
+  tidy_ids(ids);
   return ids;
 }
 

@@ -12,11 +12,17 @@
 namespace driftwell {
 namespace {
 
+// Small queries have a higher priority than the run. Every slice looks up every ID, and JSON takes far longer
+// to write than the other formats, so beyond these sizes a cutout gives way to the run as a wide query does.
+constexpr int kMaxSmallIds = 10'000;
+constexpr size_t kMaxSmallJson = 20'000;
 constexpr uint64_t kMaxInMemory = 200'000;
 constexpr uint64_t kMaxParticles = 50'000'000;     // Keeps a .npz under 4 GiB.
 constexpr uint64_t kScratchBytesPerParticle = 65;  // In HDF5. Packed particles never take more.
 // An answer may take one part in so many of the free disk, so that all those under way cannot fill it.
 constexpr uint64_t kScratchShare = static_cast<uint64_t>(query_params::kMaxBulkQueries) + 1;
+// About what the HTTP server holds of an answer that it sends as a stream.
+constexpr uint64_t kStreamBytes = 256 << 10;
 constexpr const char* kHdf5 = "application/x-hdf5";
 
 // Some of the particles of an answer.
@@ -68,6 +74,13 @@ std::vector<Column> read_fields(Parameters& parameters) {
 
 bool has(const std::vector<Column>& fields, std::string_view name) {
   return std::any_of(fields.begin(), fields.end(), [&](const Column& field) { return field.name == name; });
+}
+
+uint64_t encoded_bytes(const std::vector<Column>& fields, const std::string& format, uint64_t count) {
+  constexpr uint64_t kHeaderBytes = 4 << 10;
+  uint64_t bytes = kHeaderBytes;
+  for (const Column& field : fields) bytes += count * field.components * encoded_size_of(field.element, format);
+  return bytes;
 }
 
 // The selected particles: in memory and sorted by ID if they are few, and otherwise in a file.
@@ -129,13 +142,15 @@ SnapshotOptions hdf5_options(const StepReader& reader, const std::vector<Column>
 // Fetches the selected particles into a ResultSet.
 class Fetcher {
  public:
-  Fetcher(StepReader& reader, Room& room, const std::vector<Column>& fields, bool as_hdf5)
-      : reader_(reader), room_(room), fields_(fields), as_hdf5_(as_hdf5) {}
+  Fetcher(StepReader& reader, Room& room, const std::vector<Column>& fields, const std::string& format)
+      : reader_(reader), room_(room), fields_(fields), format_(format) {}
 
   std::shared_ptr<const ResultSet> fetch(const pb::Selection& selection) {
     const bool scans_all =
         (selection.has_sample() || selection.has_id_range() || !selection.cuts().empty()) && selection.ids().empty();
     result_->physics = reader_.physics();
+    if (!selection.ids().empty()) reserve_answer(selection.ids_size());
+    if (selection.ids_size() > kMaxSmallIds) reader_.set_urgency(pb::QueryTask::WIDE);
     result_->ticket = scans_all ? room_.admit_wide(reader_, selection) : room_.admit_small(reader_.asker());
     pb::Pick pick;
     pick.set_without_positions(!has(fields_, "coordinates") && !has(fields_, "potential"));
@@ -153,10 +168,18 @@ class Fetcher {
   }
 
  private:
+  void reserve_answer(uint64_t count) {
+    if (!std::exchange(is_answer_reserved_, true))
+      reader_.asker().reserve_answer(encoded_bytes(fields_, format_, count));
+  }
+
   // The count is the first good estimate of a cutout's cost. Little has been spent on it so far.
   void make_room(uint64_t total) {
     result_->count = total;
-    if (total <= kMaxInMemory) return result_->few.reserve(total);
+    if (total <= kMaxInMemory) {
+      reserve_answer(total);
+      return result_->few.reserve(total);
+    }
     if (has(fields_, "potential")) {
       throw HttpError(413,
                       "that is {} particles, and potentials come for {} at a time; choose fewer, or use `driftwell "
@@ -165,9 +188,10 @@ class Fetcher {
     }
     check_room(room_, total);
     result_->ticket.reset();
+    reader_.asker().reserve_answer(kStreamBytes);
     result_->ticket = room_.admit_bulk(reader_);
     result_->room_for_file = reserve_room(room_, total);
-    if (as_hdf5_) {
+    if (format_ == "hdf5") {
       path_ = unused_name(room_.scratch_folder());
       writer_.emplace(path_, hdf5_options(reader_, fields_, total));
     } else {
@@ -204,7 +228,8 @@ class Fetcher {
   StepReader& reader_;
   Room& room_;
   const std::vector<Column>& fields_;
-  const bool as_hdf5_;
+  const std::string& format_;
+  bool is_answer_reserved_ = false;
   const std::shared_ptr<ResultSet> result_ = std::make_shared<ResultSet>();
   std::filesystem::path path_;
   std::optional<SnapshotWriter> writer_;  // Of an HDF5 file that is too large for memory.
@@ -268,7 +293,8 @@ void send_frame(const BodySink& sink, ByteView frame) {
 Answerer ask_particles(Parameters& parameters) {
   return [selection = parameters.selection(), fields = read_fields(parameters),
           format = parameters.choice("format", {"hdf5", "npz", "npy", "json"})](StepReader& reader, Room& room) {
-    const auto result_set = Fetcher(reader, room, fields, format == "hdf5").fetch(selection);
+    const auto result_set = Fetcher(reader, room, fields, format).fetch(selection);
+    if (format == "json" && result_set->few.size() > kMaxSmallJson) reader.set_urgency(pb::QueryTask::WIDE);
     HttpResponse response;
     reader.compute(result_set->few.size(), [&] {
       if (format == "hdf5") {
@@ -278,7 +304,8 @@ Answerer ask_particles(Parameters& parameters) {
       } else {
         response = stream_arrays(with_provenance(reader, as_columns(result_set, fields)), format);
       }
-      if (!result_set->file) response = collect_body(std::move(response));
+      if (result_set->file) return;
+      response = collect_body(std::move(response), encoded_bytes(fields, format, result_set->count));
     });
     response.headers["Driftwell-Count"] = std::to_string(result_set->count);
     return response;
@@ -288,6 +315,7 @@ Answerer ask_particles(Parameters& parameters) {
 // A whole step would not fit on one server's disk, so this alone is sent while it is fetched. It proves itself whole.
 Answerer ask_download(Parameters&) {
   return [](StepReader& reader, Room& room) {
+    reader.asker().reserve_answer(kStreamBytes);
     const Admission::Ticket ticket = room.admit_bulk(reader);
     pb::StepHeader header;
     *header.mutable_run() = reader.run();

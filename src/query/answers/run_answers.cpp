@@ -19,6 +19,7 @@ using namespace std::chrono_literals;
 constexpr Duration kStatusLasts = 300ms;
 constexpr uint64_t kPaceSteps = 20;
 constexpr uint64_t kCommitsAPage = 5000;
+constexpr uint64_t kBytesPerCommit = 1000;  // About what one takes in JSON.
 constexpr double kLongestWaitSeconds = 60;
 
 std::string lower(const std::string& name) { return boost::algorithm::to_lower_copy(name); }
@@ -162,6 +163,19 @@ std::vector<const pb::Commit*> thin_out(const std::vector<const pb::Commit*>& co
   return some;
 }
 
+// Encodes one commit at a time, since a whole page takes several times as much memory as a tree of values as it does as
+// text.
+HttpResponse history_as_json(const PoolView& view, const std::vector<const pb::Commit*>& commits) {
+  Bytes body = fmt::format(R"({{"run":{},"waiting":{},"commits":[)", json_text(describe_run(view)),
+                           json_text(why_waiting(view)));
+  for (const pb::Commit* commit : commits) {
+    if (commit != commits.front()) body += ',';
+    body += json_text(commit_json(run_with_step(*view.config, view.run(), {commit->step()}), *commit));
+  }
+  body += "]}\n";
+  return {.body = std::move(body)};
+}
+
 HttpResponse about_step(Json json, const StepReader& reader) {
   json.update(commit_json(reader.run(), reader.commit()));
   HttpResponse response = json_response(json);
@@ -215,20 +229,15 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request) 
     const PoolView now = newest.for_run(pool.run);
     return has_shown(now.for_step(Step{from}), Step{from}) || has_changed(before, now);
   };
+  if (longest > 0s && !has_news(*pool.watch.view())) request.budget->end_turn();
   const PoolView view = pool.watch.wait(std::chrono::duration_cast<Duration>(longest), has_news)->for_run(pool.run);
   std::vector<const pb::Commit*> commits = commits_since(*view.config, view.run(), view.histories, Step{from});
   if (points) commits = thin_out(commits, *points);
   commits.resize(std::min<size_t>(commits.size(), kCommitsAPage));
 
   const pb::Run& run = view.run();
-  if (format == "json") {
-    Json described = Json::array();
-    for (const pb::Commit* commit : commits) {
-      described.push_back(commit_json(run_with_step(*view.config, run, {commit->step()}), *commit));
-    }
-    return json_response(
-        {{"run", describe_run(view)}, {"waiting", why_waiting(view)}, {"commits", std::move(described)}});
-  }
+  request.budget->reserve_answer(commits.size() * kBytesPerCommit, *request.cancellation);
+  if (format == "json") return history_as_json(view, commits);
   pb::HistoryPage page;
   *page.mutable_run() = run;
   for (const pb::Commit* commit : commits) *page.add_commits() = *commit;

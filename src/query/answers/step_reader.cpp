@@ -146,7 +146,13 @@ double StepReader::estimate_seconds(const pb::Selection& selection) {
 void StepReader::compute(uint64_t items, const Task& work) const {
   if (asker_.cancellation->cancelled()) throw ClientGone();
   if (items < kMinItemsToSchedule) return work();
-  pool_.engine.compute(class_of(urgency_), asker_.user, static_cast<double>(items) * kSecondsPerItemEncoded, work);
+  const WorkClass work_class = class_of(urgency_);
+  pool_.engine.compute(work_class, asker_.user, static_cast<double>(items) * kSecondsPerItemEncoded, [&] {
+    const Duration before = pool_.engine.thread_cpu_time();
+    work();
+    // Bulk work lives mostly on idle time, and the scheduler holds the rest of it to less than a token's share.
+    if (work_class != WorkClass::bulk) asker_.budget->charge(seconds(pool_.engine.thread_cpu_time() - before));
+  });
 }
 
 pb::PartialResult StepReader::scan(pb::QueryTask task, std::vector<pb::Part> parts) {

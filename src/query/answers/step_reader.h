@@ -45,8 +45,14 @@ struct BeingReplayed : HttpError {
 struct Asker {
   std::string user;
   std::shared_ptr<Cancellation> cancellation = std::make_shared<Cancellation>();
+  std::shared_ptr<RequestBudget> budget = std::make_shared<RequestBudget>();
+
+  // Waits until an answer of about that size may be computed for this user, or throws a 429.
+  void reserve_answer(uint64_t bytes) const { budget->reserve_answer(bytes, *cancellation); }
 };
-inline Asker asker_of(const HttpRequest& request) { return {request.caller.name, request.cancellation}; }
+inline Asker asker_of(const HttpRequest& request) {
+  return {request.caller.name, request.cancellation, request.budget};
+}
 
 // One thread. Methods block, and throw a 503 if they cannot give a whole result.
 class StepReader {

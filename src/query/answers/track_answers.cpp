@@ -96,6 +96,9 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
                     kMaxTrackSteps, kMaxTrackPoints);
   }
 
+  constexpr uint64_t kBytesPerPoint = 6 * sizeof(double);
+  asker_of(request).reserve_answer(steps.size() * selection.ids_size() * kBytesPerPoint);
+
   std::vector<StepReader> readers;
   for (const uint64_t step : steps) readers.emplace_back(pool, run, std::to_string(step), asker_of(request));
   const bool is_small = steps.size() * selection.ids_size() <= kMaxSmallTrackPoints;
@@ -104,6 +107,8 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
 
   const Particles& particles = found.back();
   std::vector<double> times, coordinates, velocities;
+  coordinates.reserve(3 * steps.size() * particles.size());
+  velocities.reserve(coordinates.capacity());
   for (size_t index = 0; index < readers.size(); ++index) {
     if (found[index].id != particles.id)
       throw HttpError(400, "the run does not have the same particles in all those steps");

@@ -1,0 +1,80 @@
+// Connects one request to the meter and to its caller's limits, for the server's thread and for the handler's.
+#pragma once
+
+#include <atomic>
+#include <boost/asio/steady_timer.hpp>
+
+#include "platform/http/caller_limits.h"
+#include "platform/http/http_threads.h"
+#include "platform/http/meter.h"
+
+namespace driftwell {
+
+// Drives a ClientMeter with the real clock. Used on the server's thread, except for `run_is_computing`.
+class RunningMeter {
+ public:
+  RunningMeter(boost::asio::io_context& context, double cores, std::function<bool()> run_is_computing)
+      : meter_(cores), run_is_computing_(std::move(run_is_computing)), timer_(context) {}
+
+  bool run_is_computing() const { return run_is_computing_ && run_is_computing_(); }
+  void enqueue(const std::string& account, ClientMeter::Waiter waiter);
+  void end_turn(const std::string& account);
+  void charge(const std::string& account, double cpu_seconds);
+  size_t waiting(const std::string& account) const { return meter_.waiting(account); }
+  void tick();
+  // Lets the server's thread run out of work.
+  void stop();
+
+ private:
+  // Returns the time.
+  ClientMeter::Time look_at_run();
+  void tick_later();
+
+  ClientMeter meter_;
+  const std::function<bool()> run_is_computing_;
+  boost::asio::steady_timer timer_;
+  bool tick_due_ = false;
+  bool stopped_ = false;
+};
+
+// Measures the calling thread's CPU time.
+class CpuStopwatch {
+ public:
+  CpuStopwatch() { lap(); }
+
+  // The CPU seconds since the last lap.
+  double lap();
+
+ private:
+  double cpu_seconds_ = 0;
+};
+
+// All methods may be called from any thread.
+class MeteredRequest final : public RequestBudget {
+ public:
+  // Takes over a turn of `account`. An empty name means that the caller is not metered.
+  MeteredRequest(RunningMeter& meter, std::shared_ptr<HttpInbox> inbox, std::shared_ptr<CallerLimits> limits,
+                 Caller caller, std::string account);
+  ~MeteredRequest() override;
+
+  void reserve_answer(uint64_t bytes, const Cancellation& cancellation) override;
+  void charge(double cpu_seconds) override;
+  void end_turn() override;
+
+  // For a stream's work. A download may use all the time in which the step waits for other servers.
+  void charge_if_computing(double cpu_seconds) { charge(meter_.run_is_computing() ? cpu_seconds : 0); }
+  // Counts the finished answer in place of what was reserved for it. Throws a 429 if it does not fit.
+  CallerLimits::Reservation count_answer(uint64_t bytes);
+
+ private:
+  RunningMeter& meter_;  // It outlives the handlers' threads, and the inbox drops work once it has gone.
+  const std::shared_ptr<HttpInbox> inbox_;
+  const std::shared_ptr<CallerLimits> limits_;
+  const Caller caller_;
+  const std::string account_;
+  std::atomic<bool> has_turn_;
+  std::mutex mutex_;
+  CallerLimits::Reservation planned_answer_;
+};
+
+}  // namespace driftwell
