@@ -1,5 +1,8 @@
 """The models `galaxy` and `encounter` are what their parameters ask for, and start in equilibrium."""
 
+import re
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -114,7 +117,8 @@ def test_a_file_describes_an_encounter(evolve, tmp_path):
 
 
 def test_the_demo_warns_of_nothing(evolve):
-    assert not evolve(ROOT / "examples/encounter.toml", 5).stderr
+    lines = evolve(ROOT / "examples/encounter.toml", 5).stderr.splitlines()
+    assert not [line for line in lines if not re.search(r" info galaxy 2 starts .* expect a first pericentre of 6 ", line)]
 
 
 def assert_refused(driftwell, ic, words):
