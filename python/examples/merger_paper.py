@@ -20,10 +20,10 @@ def nucleus(step, galaxy):
     return step.centres(count=1, galaxy=galaxy, types=[BULGE]).centres[0]
 
 
-def bar_amplitude(step, **galaxy):
-    frame = step.frame(radius=BAR_RADIUS, types=[DISC, BULGE], **galaxy)
+def bar_amplitude(step):
+    frame = step.frame(radius=BAR_RADIUS, galaxy=1, types=[DISC, BULGE])
     ring = step.profile(rmax=BAR_RADIUS, bins=1, scale="linear", geometry="cylindrical", fourier=2, types=[DISC],
-                        **galaxy, **frame)
+                        galaxy=1, **frame)
     return ring.fourier_amplitude[0, 2]
 
 
@@ -63,7 +63,7 @@ def main():
     stripping.set(xlabel="Time (Gyr)", ylabel="The companion's self-bound fraction")
     stripping.legend()
 
-    bar.plot(*through_time(merger, lambda step: bar_amplitude(step, galaxy=1)), label="with the companion")
+    bar.plot(*through_time(merger, bar_amplitude), label="with the companion")
     bar.plot(*through_time(control, bar_amplitude), label="alone")
     bar.set(xlabel="Time (Gyr)", ylabel=f"The primary's m = 2 amplitude within {BAR_RADIUS} kpc")
     bar.legend()

@@ -121,6 +121,7 @@ void evolve(const EvolveOptions& options) {
   }
 
   SerialRun run(physics, load(initial));
+  print_notes(initial);
   StepPrinter printer({options.json, initial.start_time, physics.dt, last_step, started, physics.substeps});
   pb::Commit first;
   *first.mutable_tally() = to_wire(tally(run.particles()));

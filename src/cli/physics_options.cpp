@@ -1,5 +1,7 @@
 #include "cli/physics_options.h"
 
+#include <spdlog/spdlog.h>
+
 #include <charconv>
 
 #include "base/errors.h"
@@ -26,6 +28,10 @@ ExternalPotentials parse_external(const std::vector<std::string>& texts) {
 }
 
 }  // namespace
+
+void print_notes(const InitialConditions& initial) {
+  for (const std::string& note : initial.notes) spdlog::info("{}", note);
+}
 
 std::array<double, kTypes> parse_softening(const std::string& text) {
   std::vector<double> lengths;
@@ -101,8 +107,7 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   add_number("--unit-length", "CM", "Labels snapshots (default: the input's, or a kiloparsec)", choices.unit_length_cm);
   add_number("--unit-mass", "GRAMS", "Labels snapshots (default: the input's, or 1e10 solar masses)",
              choices.unit_mass_g);
-  add_number("--unit-velocity", "CM/S", "Labels snapshots (default: the input's, or 1 km/s)",
-             choices.unit_velocity_cm_s);
+  add_number("--unit-velocity", "CM/S", "Labels snapshots (default: what agrees with G)", choices.unit_velocity_cm_s);
   return option;
 }
 

@@ -21,6 +21,10 @@ struct PhysicsOptions {
   InitialConditions resolve() const;
 };
 
+// Prints what the user should know about the input. Call it once nothing more can be refused, so that bad input gives
+// one message only.
+void print_notes(const InitialConditions& initial);
+
 // Parsers for those flags' values. They throw InputError.
 std::array<double, kTypes> parse_softening(const std::string& text);
 Kernel parse_kernel(const std::string& text);

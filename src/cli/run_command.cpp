@@ -205,6 +205,7 @@ void run(const Options& options) {
   const Descriptor lock = lock_folder(folder.root());
   catch_signals();
   const Started started = is_new ? found(folder, pool, *ic, settings) : resume(folder, pool, options);
+  if (ic) print_notes(*ic);
   ic.reset();
   announce(folder, pool, shape, proxy, options.print_link);
   try {

@@ -68,6 +68,7 @@ void apply_settings(const std::string& file, CLI::App& command) try {
 
 // Puts the particles on the servers, unless they come from a model.
 pb::Run start_from(RemotePool& pool, const InitialConditions& ic, const pb::Run& settings, const Options& options) {
+  print_notes(ic);
   pb::Run run = describe_run(ic, settings);
   if (ic.model) return run;
   const ScratchFolder scratch(options.scratch);

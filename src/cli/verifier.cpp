@@ -77,8 +77,7 @@ PhysicsChoices choices_of(const Physics& physics) {
           .gas_as_collisionless = true};
 }
 
-Particles load(const std::string& ic, const PhysicsChoices& choices) {
-  const InitialConditions initial = open_initial_conditions(ic, choices);
+Particles load(const InitialConditions& initial) {
   Particles particles;
   particles.reserve(initial.count);
   initial.read([&](const Particles& chunk) { particles.append(chunk); });
@@ -95,11 +94,11 @@ State find_start(const Record& record, const std::string& given) {
   if (given.empty() && first.model.empty()) {
     throw InputError("this run did not start from a built-in model: give its input, or an export, with --ic");
   }
-  if (given.empty()) return {0, load(first.model, choices_of(first.physics))};
+  if (given.empty()) return {0, load(open_stored_model(first.model, choices_of(first.physics)))};
 
   // An export is restored exactly when it is opened with the physics of its own stretch.
   for (const Stretch& stretch : record.stretches) {
-    Particles particles = load(given, choices_of(stretch.physics));
+    Particles particles = load(open_initial_conditions(given, choices_of(stretch.physics)));
     const std::string digest = tally(particles).state.hex();
     for (const auto& [step, listed] : record.digests) {
       if (listed == digest) return {step, std::move(particles)};
@@ -174,7 +173,7 @@ class Verifier {
       SnapshotWriter writer(file, {.physics = record_.stretches[i - 1].physics, .step = {state_.step}});
       writer.append(state_.particles);
       writer.finish();
-      state_.particles = load(file, choices_of(stretch.physics));
+      state_.particles = load(open_initial_conditions(file, choices_of(stretch.physics)));
     }
   }
 

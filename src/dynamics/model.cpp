@@ -84,9 +84,19 @@ const std::map<std::string, RecipeReader>& recipe_readers() {
   return readers;
 }
 
+std::string with_entry(const std::string& ic, const std::string& entry) {
+  const bool has_no_list = ic.find(':') == std::string::npos;
+  return ic + (has_no_list ? ":" : ic.ends_with(':') || ic.ends_with(',') ? "" : ",") + entry;
+}
+
 }  // namespace
 
 bool is_model(const std::string& ic) { return recipe_readers().contains(ic.substr(0, ic.find(':'))); }
+
+std::string with_newest_version(const std::string& ic) {
+  if (ic.substr(0, ic.find(':')) != "encounter" || KeyValues("model", ic).has("version")) return ic;
+  return with_entry(ic, fmt::format("version={}", galaxy::kEncounterVersion));
+}
 
 std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double> G) {
   if (!is_model(ic)) {
@@ -96,8 +106,7 @@ std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double>
   KeyValues parameters("model", ic);
   model->name_ = ic;
   if (G && !parameters.has("G")) {
-    const char* separator = ic == parameters.name() ? ":" : ic.ends_with(':') || ic.ends_with(',') ? "" : ",";
-    model->name_ += fmt::format("{}G={}", separator, *G);
+    model->name_ = with_entry(ic, fmt::format("G={}", *G));
     parameters = KeyValues("model", model->name_);
   }
   const uint64_t count = parameters.whole("n", 100'000, 1, kMaxModelParticles);
@@ -115,10 +124,12 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
   const uint64_t block_size = std::max(kMinBlockSize, total / kMaxBlocks);
 
   extent_.size = recipe.size;
-  uint64_t id_offset = 0;
+  uint64_t id_offset = 0, numbered = 0;
   for (Recipe::Part& part : recipe.parts) {
     if (part.count == 0) continue;
-    const uint64_t first_id = galaxy_id_base(part.galaxy) + count() + 1;
+    const uint64_t first_id = galaxy_id_base(part.galaxy) + numbered + 1;
+    numbered += part.count;
+    if (part.is_left_out) continue;
     // A galaxy's random numbers do not depend on the others, so the first one of an encounter is the same as alone.
     if (galaxy_of(id_offset) != part.galaxy) id_offset = first_id - 1;
     const Component::Population population{.type = part.type,
@@ -135,6 +146,7 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
   time_step_ = std::move(recipe.time_step);
   defaults_.dt = time_step_(recipe.softening);
   check_ = std::move(recipe.check);
+  notes_ = std::move(recipe.notes);
 }
 
 void Model::check() const {

@@ -15,6 +15,10 @@ namespace driftwell {
 // Whether `ic` names a model, such as "merger:n=2e6,seed=1", and not a file.
 bool is_model(const std::string& ic);
 
+// A model's text that names no version means the first version, because that is how older runs have stored it. This
+// adds the newest version to such a text, as a user means it for a new run. Throws InputError.
+std::string with_newest_version(const std::string& ic);
+
 class Model {
  public:
   // Velocities are in equilibrium for the model's parameter G, which defaults to this `G` and then to GADGET's.
@@ -27,6 +31,8 @@ class Model {
 
   // Text from which `parse` alone makes this same model.
   const std::string& name() const { return name_; }
+  // What the user should know before the run starts, such as the orbit to expect.
+  const std::vector<std::string>& notes() const { return notes_; }
   uint64_t count() const { return extent_.count; }
   const InputExtent& extent() const { return extent_; }
   // The softening, dt and G that suit the model. Has no grid.
@@ -48,6 +54,7 @@ class Model {
   size_t component_of(size_t block) const;
 
   std::string name_;
+  std::vector<std::string> notes_;
   InputExtent extent_;
   Physics defaults_;
   std::function<double(double softening)> time_step_;

@@ -94,6 +94,15 @@ TEST(Model, AGalaxyHasTheSameBitsEverywhereAndInAnyOrderOfBlocks) {
   EXPECT_EQ(tally(reversed).state.hex(), "1b35f711c409d8f96e133427d182726e");
 }
 
+// Runs store such a text, so its particles must never change. The test above does the same for version 1.
+TEST(Model, ANewEncounterIsOfTheNewestVersionWhoseBitsAreFixedToo) {
+  const std::string text = with_newest_version("encounter:n=500,galaxies=3,2.eccentricity=0.8,3.black_hole_mass=1e-3");
+  EXPECT_TRUE(text.ends_with(",version=2"));
+  EXPECT_EQ(tally(generate_all(*Model::parse(text))).state.hex(), "e51c96a22ea6817f94cb23ac7a6aef5e");
+  EXPECT_EQ(with_newest_version("encounter:version=1"), "encounter:version=1");
+  EXPECT_EQ(with_newest_version("merger:n=5"), "merger:n=5");
+}
+
 TEST(Model, AnEncounterLabelsItsGalaxiesInTheIds) {
   const Particles particles =
       generate_all(*Model::parse("encounter:galaxies=3,n=1000,1.n=400,2.mass_factor=0.5,3.disc_mass=0,3.bulge_mass=0"));

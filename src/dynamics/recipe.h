@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 #include <vector>
 
 #include "dynamics/component.h"
@@ -25,7 +26,8 @@ struct Recipe {
     Placement placement;
     uint8_t type = 0;
     uint64_t count = 0;
-    uint64_t galaxy = 0;  // The label in the particles' IDs (galaxy_ids.h). A galaxy's parts follow one another.
+    uint64_t galaxy = 0;       // The label in the particles' IDs (galaxy_ids.h). A galaxy's parts follow one another.
+    bool is_left_out = false;  // It has no particles, but keeps its IDs, so that those of other parts do not change.
   };
 
   std::vector<Part> parts;
@@ -35,6 +37,7 @@ struct Recipe {
   std::function<double(double softening)> time_step;
   // Does the checks that are too slow to repeat whenever the model's text is read. Throws InputError. May be empty.
   std::function<void()> check;
+  std::vector<std::string> notes;  // For the user who starts the run.
 };
 
 }  // namespace driftwell

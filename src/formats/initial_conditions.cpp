@@ -88,10 +88,34 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
   return physics;
 }
 
-Units settle_units(const PhysicsChoices& choices, const Units& defaults) {
+Units chosen_units(const PhysicsChoices& choices, const Units& defaults) {
   return {positive("--unit-length", choices.unit_length_cm.value_or(defaults.length_cm)),
           positive("--unit-mass", choices.unit_mass_g.value_or(defaults.mass_g)),
           positive("--unit-velocity", choices.unit_velocity_cm_s.value_or(defaults.velocity_cm_s))};
+}
+
+// For an input with no G of its own. Nothing if GADGET's will do.
+std::optional<double> implied_G(const PhysicsChoices& choices) {
+  const Units units = chosen_units(choices, {});
+  return units.agree_with(kGadgetG) ? std::nullopt : std::optional(units.G());
+}
+
+// Applies the choices to the input's own units. Three units fix G, so one that was not chosen may have to give way.
+void settle_units(const PhysicsChoices& choices, InitialConditions& initial) {
+  const double G = initial.physics.G;
+  const Units chosen = chosen_units(choices, initial.units);
+  const std::optional<Units> units = chosen.fitted_to(G, {.length = choices.unit_length_cm.has_value(),
+                                                          .mass = choices.unit_mass_g.has_value(),
+                                                          .velocity = choices.unit_velocity_cm_s.has_value()});
+  if (!units) {
+    throw InputError("G is {:g}, but in the given units it would be {:g}; leave out a unit, and it is derived from G",
+                     G, chosen.G());
+  }
+  initial.units = *units;
+  if (*units == chosen) return;
+  initial.notes.push_back(fmt::format(
+      "to agree with G = {:g}, the units are taken as {}; if yours differ, give --unit-length and --unit-mass", G,
+      units->describe()));
 }
 
 void read_model(const Model& model, const Grid& grid, const InitialConditions::Sink& sink) {
@@ -112,20 +136,6 @@ void read_model(const Model& model, const Grid& grid, const InitialConditions::S
     for (const Particles& part : parts) chunk.append(part);
     sink(std::move(chunk));
   }
-}
-
-InitialConditions open_model(const std::string& ic, const PhysicsChoices& choices) {
-  if (choices.G) positive("--G", *choices.G);
-  const std::shared_ptr<const Model> model = Model::parse(ic, choices.G);
-  Physics physics = settle_physics(choices, model->defaults(), softened_types(model->defaults()));
-  if (!choices.dt) physics.dt = std::copysign(model->time_step(smallest_softening(physics)), physics.dt);
-  physics.grid = choose_grid(model->extent(), physics);
-  model->check();
-  return {.physics = physics,
-          .units = settle_units(choices, {}),
-          .count = model->count(),
-          .model = model,
-          .read = [model, grid = physics.grid](const auto& sink) { read_model(*model, grid, sink); }};
 }
 
 // Nothing if a value is off the grid. With `restore` it undoes what SnapshotWriter did, and always gives particles.
@@ -213,7 +223,8 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
   for (int type = 0; type < kTypes; ++type) present[type] = header.counts[type] > 0;
   InitialConditions initial{.physics = settle_physics(choices, exported, present),
                             .start_time = header.time,
-                            .units = settle_units(choices, header.units.value_or(Units{}))};
+                            .units = header.units.value_or(Units{})};
+  settle_units(choices, initial);
 
   Inspection found = inspect(reader, ic);
   const InputExtent extent = found.survey.extent();
@@ -239,19 +250,38 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
 
 }  // namespace
 
+InitialConditions open_stored_model(const std::string& text, const PhysicsChoices& choices) {
+  if (choices.G) positive("--G", *choices.G);
+  const std::shared_ptr<const Model> model = Model::parse(text, choices.G ? choices.G : implied_G(choices));
+  Physics physics = settle_physics(choices, model->defaults(), softened_types(model->defaults()));
+  if (!choices.dt) physics.dt = std::copysign(model->time_step(smallest_softening(physics)), physics.dt);
+  physics.grid = choose_grid(model->extent(), physics);
+  InitialConditions initial{.physics = physics,
+                            .count = model->count(),
+                            .notes = model->notes(),
+                            .model = model,
+                            .read = [model, grid = physics.grid](const auto& sink) { read_model(*model, grid, sink); }};
+  settle_units(choices, initial);
+  model->check();
+  return initial;
+}
+
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices) {
-  if (const std::optional<std::string> encounter = read_encounter_file(ic)) return open_model(*encounter, choices);
+  const auto open_model = [&](const std::string& text) {
+    return open_stored_model(with_newest_version(text), choices);
+  };
+  if (const std::optional<std::string> encounter = read_encounter_file(ic)) return open_model(*encounter);
   std::error_code ignored;
   const bool meant_as_model =
       ic.find(':') != std::string::npos && ic.find('/') > ic.find(':') && !std::filesystem::exists(ic, ignored);
-  return is_model(ic) || meant_as_model ? open_model(ic, choices) : open_file(ic, choices);
+  return is_model(ic) || meant_as_model ? open_model(ic) : open_file(ic, choices);
 }
 
 std::optional<InitialConditions> continue_on_grid(InitialConditions step, const PhysicsChoices& choices) {
   const Physics before = step.physics;
   step.physics = settle_physics(choices, before, softened_types(before));
   step.physics.grid = before.grid;
-  step.units = settle_units(choices, step.units);
+  settle_units(choices, step);
   return suits_same_grid(step.physics, before) ? std::optional(std::move(step)) : std::nullopt;
 }
 

@@ -41,6 +41,7 @@ struct InitialConditions {
   double start_time = 0;
   Units units;
   uint64_t count = 0;
+  std::vector<std::string> notes;  // To be shown to the user once all the input has been accepted.
 
   // Null for a file.
   std::shared_ptr<const Model> model;
@@ -54,6 +55,9 @@ struct InitialConditions {
 
 // Reads a file through, with bounded memory, and throws InputError for whatever is wrong with it or with the choices.
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices);
+
+// The same for the text of a model as a run has stored it, which may be of an older version (dynamics/model.h).
+InitialConditions open_stored_model(const std::string& text, const PhysicsChoices& choices);
 
 // `step` with the choices applied, as if it had been exported and opened again. Nothing if they call for another grid,
 // so that its particles would change. Throws InputError.

@@ -56,7 +56,9 @@ double time_of(const pb::Run& run, Step step) {
 
 Units units_of(const pb::Run& run) {
   const auto label = run.labels().find(Units::kLabel);
-  return Units::decode(label == run.labels().end() ? "" : label->second);
+  const Units stored = Units::decode(label == run.labels().end() ? "" : label->second);
+  // Earlier versions stored labels that could disagree with G. A view with no run has no G.
+  return run.physics().g() > 0 ? *stored.fitted_to(run.physics().g(), {}) : stored;
 }
 
 bool has_diagnostics(const pb::Commit& commit) { return commit.step() > 0 && commit.momentum_size() == 3; }

@@ -106,3 +106,33 @@ def test_the_units_group_and_the_time_in_gigayears(flags, length_cm, evolve):
         assert units["UnitMass_in_g"] == units["Unit mass in cgs (U_M)"][0] == 1.989e43
         assert units["UnitTime_in_s"] == units["Unit time in cgs (U_t)"][0] == length_cm / 1e5
         assert file["Header"].attrs["Time_GYR"] == pytest.approx(0.977792 * length_cm / 3.085678e21, rel=1e-6)
+
+
+KPC, MSUN, KM = 3.085678e21, 1.989e33, 1e5
+
+
+@pytest.mark.parametrize("ic, flags, G, units", [
+    ("plummer:n=10", [], 43007.1, [KPC, 1e10 * MSUN, KM]),
+    ("plummer:n=10", ["--G", 1], 1, [KPC, 1e10 * MSUN, 207.38 * KM]),
+    ("plummer:n=10,G=1", ["--unit-velocity", KM], 1, [KPC, 232_520 * MSUN, KM]),
+    ("plummer:n=10", ["--G", 4.301e-6], 4.301e-6, [KPC, MSUN, KM]),
+    ("plummer:n=10", ["--unit-length", KPC / 1000, "--unit-mass", MSUN], 4.30071e-3, [KPC / 1000, MSUN, KM]),
+    ("export", ["--G", 1], 1, [KPC, 1e10 * MSUN, 207.38 * KM]),
+    ("export", ["--unit-mass", 100 * MSUN], 43007.1, [KPC, 100 * MSUN, 1e-4 * KM]),
+])
+def test_the_units_agree_with_G(ic, flags, G, units, evolve):
+    result = evolve(evolve("plummer:n=10", 0).path if ic == "export" else ic, 1, *flags)
+    with h5py.File(result.path) as file:
+        header = file["Header"].attrs
+        written = [header[name] for name in ("UnitLength_in_cm", "UnitMass_in_g", "UnitVelocity_in_cm_per_s")]
+        assert written == pytest.approx(units, rel=1e-4)
+        assert file["Driftwell"].attrs["G"] == pytest.approx(G, rel=1e-4)
+        gigayears = np.sqrt(G * written[0]**3 / (6.674e-8 * written[1])) / 3.15576e16
+        assert header["Time_GYR"] == pytest.approx(header["Time"] * gigayears, rel=1e-3)
+
+
+def test_the_user_is_told_of_a_derived_unit_and_a_contradiction_is_refused(evolve, driftwell):
+    assert "207.4 km/s" in evolve("plummer:n=10", 0, "--G", 1).stderr
+    done = driftwell("evolve", "--ic", "plummer:n=10", "--steps", 0, "--out", "/dev/null", "--G", 1, "--unit-length", KPC,
+                     "--unit-mass", 1e10 * MSUN, "--unit-velocity", KM, check=False)
+    assert done.returncode == 2 and done.stderr.count("\n") == 1 and "43007" in done.stderr

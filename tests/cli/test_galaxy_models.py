@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from support.discs import G, Disc
+from support.encounters import first_pericentre, separations
 from support.program import ROOT
 
 SCALE, HEIGHT = 3, 0.54
@@ -82,10 +83,10 @@ def test_the_same_bits_on_any_cpu_and_threads(evolve):
 
 
 @pytest.mark.parametrize("eccentricity", [0, 0.8, 1, 1.5])
-def test_an_encounter_starts_on_its_kepler_orbit(eccentricity, evolve):
+def test_an_encounter_of_version_1_starts_on_its_kepler_orbit(eccentricity, evolve):
     separation = 60 if eccentricity else 20
     snapshot = evolve(f"encounter:n=1e5,2.mass_factor=0.25,pericentre=20,eccentricity={eccentricity},"
-                      f"separation={separation},2.orbit_inclination=90", 0).snapshot()
+                      f"separation={separation},2.orbit_inclination=90,version=1", 0).snapshot()
     (x1, v1), (x2, v2) = (centre_of_mass(snapshot[galaxy_of(snapshot) == number]) for number in (1, 2))
     x, v, gm = x2 - x1, v2 - v1, G * snapshot.mass.sum()
     momentum = np.cross(x, v)
@@ -94,6 +95,63 @@ def test_an_encounter_starts_on_its_kepler_orbit(eccentricity, evolve):
     assert np.cross(v, momentum) / gm - x / np.linalg.norm(x) == pytest.approx([eccentricity, 0, 0], abs=0.05)
     assert eccentricity == 0 or x @ v < 0
     assert np.abs(list(centre_of_mass(snapshot))).max() < 2
+
+
+def test_the_record_of_an_encounter_with_no_version_is_still_verified(driftwell, tmp_path):
+    """The record is of a run from before encounters had versions, so its model's text names none."""
+    record = Path(__file__).with_name("record_of_an_early_encounter.json")
+    assert "all 5 digests agree" in driftwell("verify", record, "--threads", 1, "--scratch", tmp_path).stdout
+
+
+def relative_state(snapshot):
+    (x1, v1), (x2, v2) = (centre_of_mass(snapshot[galaxy_of(snapshot) == number]) for number in (1, 2))
+    return x2 - x1, v2 - v1
+
+
+@pytest.mark.parametrize("eccentricity", [0, 0.8, 1, 1.5])
+def test_galaxies_that_never_overlap_are_on_a_kepler_orbit(eccentricity, evolve):
+    snapshot = evolve(f"encounter:n=1e5,2.mass_factor=0.25,pericentre=600,eccentricity={eccentricity},"
+                      f"separation={1800 if eccentricity else 600},2.orbit_inclination=90", 0).snapshot()
+    (x, v), gm = relative_state(snapshot), G * snapshot.mass.sum()
+    momentum = np.cross(x, v)
+    assert momentum / np.sqrt(gm * 600 * (1 + eccentricity)) == pytest.approx([0, -1, 0], abs=0.05)
+    assert np.cross(v, momentum) / gm - x / np.linalg.norm(x) == pytest.approx([eccentricity, 0, 0], abs=0.1)
+
+
+@pytest.mark.parametrize("orbit, asked", [("pericentre=10,separation=60", 10),
+                                          ("2.mass_factor=0.2,pericentre=12,eccentricity=0.7,separation=50", 12)])
+def test_the_nuclei_pass_at_the_pericentre_that_is_asked_for_and_printed(orbit, asked, evolve, tmp_path):
+    ic = f"encounter:n=2e4,softening=0.4,{orbit}"
+    time, pericentre = first_pericentre(*separations(ic, 0.002, 120, tmp_path, every=5))
+    assert pericentre == pytest.approx(asked, rel=0.2)
+    printed = re.search(r"pericentre of (\S+) at the time (\S+)", evolve(ic, 0).stderr)
+    assert list(map(float, printed.groups())) == pytest.approx([asked, time], rel=0.15)
+
+
+def test_a_light_satellite_stays_on_its_circle(tmp_path):
+    ic = "encounter:1.n=2e4,2.n=1000,softening=0.4,2.mass_factor=0.005,2.eccentricity=0,2.pericentre=30"
+    assert separations(ic, 0.002, 200, tmp_path, every=20)[1] == pytest.approx(30, rel=0.15)
+
+
+def test_the_user_is_told_of_an_orbit_that_friction_does_not_allow(evolve):
+    assert "spiral in" in evolve("encounter:n=100,pericentre=30,eccentricity=0.3", 0).stderr
+
+
+def test_a_galaxy_can_be_given_a_position_and_a_velocity(evolve):
+    position, velocity = relative_state(evolve("encounter:n=1e5,2.x=700,2.z=-30,2.vx=-110,2.vy=40", 0).snapshot())
+    assert position == pytest.approx([700, 0, -30], abs=0.5) and velocity == pytest.approx([-110, 40, 0], abs=2)
+
+
+@pytest.mark.parametrize("galaxy", [1, 2])
+def test_a_control_run_has_the_same_particles_ids_and_time_step(galaxy, evolve):
+    ic = "encounter:n=2e4,2.mass_factor=0.5,2.bulge_scale=0.2"
+    together, control = evolve(ic, 1), evolve(f"{ic},alone={galaxy}", 1)
+    assert control.lines[1]["time"] == together.lines[1]["time"]
+    first, alone = evolve(ic, 0).snapshot(), evolve(f"{ic},alone={galaxy}", 0).snapshot()
+    first = first[galaxy_of(first) == galaxy]
+    assert np.array_equal(first.id, alone.id) and np.abs(list(centre_of_mass(alone))).max() < 5
+    assert np.ptp(first.position - alone.position, axis=0).max() < 1e-4
+    assert np.ptp(first.velocity - alone.velocity, axis=0).max() < 1e-4
 
 
 def test_a_file_describes_an_encounter(evolve, tmp_path):
@@ -110,7 +168,7 @@ def test_a_file_describes_an_encounter(evolve, tmp_path):
     spin = np.cross(disc.position - centre, disc.velocity - velocity).sum(axis=0)
     assert spin / np.linalg.norm(spin) == pytest.approx([np.sqrt(0.75), 0, 0.5], abs=0.01)
 
-    # The first galaxy has the same particles as it has alone, which makes that a control run.
+    # The first galaxy has the same particles as the model `galaxy`.
     first, alone = snapshot[galaxy_of(snapshot) == 1], evolve("galaxy:n=20000,seed=4", 0).snapshot()
     assert np.ptp(first.position - alone.position, axis=0).max() < 1e-4
     assert np.ptp(first.velocity - alone.velocity, axis=0).max() < 1e-4
@@ -137,7 +195,8 @@ def assert_refused(driftwell, ic, words):
     ("encounter:eccentricity=0.5,separation=100", "apocentre 30"), ("encounter:separation=5", "never has"),
     ("encounter:3.inclination=5", "no parameter '3.inclination'"), ("encounter:1.pericentre=5", "galaxy 1 has no"),
     ("encounter:n=100,1.n=100", "add up to 100"), ("encounter:n=100,1.n=40,2.n=40", "add up to 80"),
-    ("missing.toml", "no such file"),
+    ("encounter:alone=3", "alone must"), ("encounter:version=3", "version must"),
+    ("encounter:2.x=5,2.pericentre=3", "no parameter 'pericentre'"), ("missing.toml", "no such file"),
 ])
 def test_senseless_parameters_are_refused_with_the_reason(ic, words, driftwell):
     assert_refused(driftwell, ic, words)

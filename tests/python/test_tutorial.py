@@ -13,7 +13,7 @@ import driftwell
 from support import program
 from support.program import ROOT
 
-SMALLER = {"n=150000": "n=9000", "n=100000": "n=6000", "--steps 2000": "--steps 200", "examples/e": f"{ROOT}/examples/e"}
+SMALLER = {"n=150000": "n=9000", "--steps 2000": "--steps 200", "examples/e": f"{ROOT}/examples/e"}
 
 
 def test_the_tutorial(start_pool, tmp_path):
@@ -33,10 +33,10 @@ def test_the_tutorial(start_pool, tmp_path):
     assert Image.open(tmp_path / draw[2]).getbbox()
 
     merger, control = (driftwell.connect(url, pool.token, run=name).at(0) for name in ("merger", "control"))
-    offsets = merger.particles(galaxy=1).coordinates - control.particles().coordinates
+    offsets = merger.particles(galaxy=1).coordinates - control.particles(galaxy=1).coordinates
     assert np.ptp(offsets, axis=0).max() < 1e-4, "the control run has the primary's very particles"
 
-    # The densest point of so few stars is off centre, and moves with the disc's rotation.
+    # So few stars have no clear densest point, so the centre must come from a wide sphere.
     frame = control.frame(radius=6, types=[2])
     assert np.linalg.norm(frame["centre"]) < 0.3 and np.linalg.norm(frame["velocity"]) < 20
     assert frame["pole"] @ [0, -np.sin(np.radians(15)), np.cos(np.radians(15))] > 0.99

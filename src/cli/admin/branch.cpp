@@ -1,6 +1,7 @@
 #include "cli/admin/branch.h"
 
 #include "cli/new_run.h"
+#include "cli/physics_options.h"
 #include "query/records.h"
 #include "store/wire.h"
 
@@ -25,6 +26,7 @@ std::optional<pb::Run> branch_in_place(const pb::Run& source, const PhysicsChoic
   const std::optional<InitialConditions> ic = continue_on_grid(
       {.physics = from_wire(source.physics()), .start_time = time, .units = units_of(source)}, choices);
   if (!ic) return std::nullopt;
+  print_notes(*ic);
   pb::Run run = describe_run(*ic, settings);
   // With the same time step, its times are the parent's to the last bit.
   if (run.physics().dt() == source.physics().dt() && run.physics().substeps() == source.physics().substeps()) {

@@ -198,6 +198,15 @@ double GalaxyDescription::default_softening() const {
   return reference * portable::cbrt(kReferenceCount / static_cast<double>(std::max<uint64_t>(count, 1)));
 }
 
+std::vector<Profile> GalaxyDescription::mass_profiles() const {
+  std::vector<Profile> profiles;
+  if (shape.halo) profiles.push_back(outline(*shape.halo));
+  if (shape.disc) profiles.push_back(outline(*shape.disc));
+  if (shape.bulge) profiles.push_back(outline(*shape.bulge));
+  if (shape.black_hole_mass > 0) profiles.push_back(black_hole(shape.black_hole_mass));
+  return profiles;
+}
+
 Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyValues& given, double G) {
   double suitable = INFINITY, scale = INFINITY;
   for (const GalaxyDescription& galaxy : galaxies) {

@@ -13,6 +13,8 @@ struct GalaxyDescription {
 
   // It follows the galaxy's smallest lengths, and the spacing of its particles.
   double default_softening() const;
+  // The mass within each radius, for each component.
+  std::vector<Profile> mass_profiles() const;
 
   std::string subject;  // Starts the messages about it.
   GalaxyShape shape;

@@ -1,8 +1,10 @@
 #include "dynamics/galaxy/models.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "dynamics/galaxy/galaxy.h"
+#include "dynamics/galaxy/orbit.h"
 
 namespace driftwell::galaxy {
 namespace {
@@ -14,6 +16,8 @@ constexpr double kFarthest = 1e12;  // Also the greatest speed.
 constexpr double kPericentre = 10;
 constexpr double kEccentricity = 1;
 constexpr double kSeparation = 150;
+
+constexpr double kCloseToAsked = 0.9;  // The user is told if the pericentre falls short of this share of the one given.
 
 struct State {
   Vector position{};
@@ -27,7 +31,7 @@ void shift(Placement& placement, const State& by, double factor) {
   }
 }
 
-State read_centre_of_mass(KeyValues& given) {
+State read_state(KeyValues& given) {
   State state;
   for (int axis = 0; axis < 3; ++axis) {
     const std::string name(1, "xyz"[axis]);
@@ -37,41 +41,60 @@ State read_centre_of_mass(KeyValues& given) {
   return state;
 }
 
+bool has_state(const KeyValues& given) {
+  return std::ranges::any_of(std::array{"x", "y", "z", "vx", "vy", "vz"},
+                             [&](const char* key) { return given.has(key); });
+}
+
 struct Orbit {
-  double pericentre = kPericentre;
-  double eccentricity = kEccentricity;
+  OrbitShape shape{kPericentre, kEccentricity};
   double separation = 0;  // At the start. 0 if it has not been given.
 
   // Returns this orbit with whatever `given` changes.
   Orbit read(KeyValues& given) const {
-    return {given.number("pericentre", pericentre, 1e-12, kFarthest),
-            given.number("eccentricity", eccentricity, 0, 100),
+    return {{given.number("pericentre", shape.pericentre, 1e-12, kFarthest),
+             given.number("eccentricity", shape.eccentricity, 0, 100)},
             given.number("separation", separation, 1e-12, kFarthest)};
   }
 };
 
-// The state of a galaxy relative to those before it, on its way in. `gm` is G times the mass of them all. Unless the
-// orbit is turned, its angular momentum points along z and its pericentre lies on the x axis.
-State read_approach(KeyValues& given, const Orbit& usual, double gm) {
-  const Orbit orbit = usual.read(given);
-  const double e = orbit.eccentricity;
-  const double semi_latus_rectum = orbit.pericentre * (1 + e);
-  const double apocentre = e < 1 ? semi_latus_rectum / (1 - e) : INFINITY;
-  const double separation =
-      orbit.separation > 0 ? orbit.separation : std::min(std::max(kSeparation, orbit.pericentre), apocentre);
+// Also settles the separation.
+Orbit read_orbit(KeyValues& given, const Orbit& usual) {
+  Orbit orbit = usual.read(given);
+  const double pericentre = orbit.shape.pericentre, apocentre = orbit.shape.apocentre();
+  if (orbit.separation == 0) orbit.separation = std::min(std::max(kSeparation, pericentre), apocentre);
   constexpr double kRounding = 1e-9;  // An apocentre that the user worked out may differ from ours in its last digits.
-  if (separation < orbit.pericentre || separation > apocentre * (1 + kRounding)) {
+  if (orbit.separation < pericentre || orbit.separation > apocentre * (1 + kRounding)) {
     throw given.error("its orbit never has the separation {:g}: its pericentre is {:g} and its apocentre {:g}",
-                      separation, orbit.pericentre, apocentre);
+                      orbit.separation, pericentre, apocentre);
   }
-  const double cos = e > 0 ? std::clamp((semi_latus_rectum / separation - 1) / e, -1.0, 1.0) : 1;
-  const double sin = -std::sqrt(1 - cos * cos);
-  const double speed = std::sqrt(gm / semi_latus_rectum);
+  return orbit;
+}
 
+// Turns the orbit by the angles that are given.
+State orient(KeyValues& given, const Approach& approach) {
   const portable::Direction argument = read_angle(given, "orbit_argument");
   const Placement plane{.tilt = read_angle(given, "orbit_inclination"), .node = read_angle(given, "orbit_node")};
   const auto turned = [&](const Vector& v) { return plane.rotate(Placement{.node = argument}.rotate(v)); };
-  return {turned({separation * cos, separation * sin, 0}), turned({-speed * sin, speed * (e + cos), 0})};
+  return {turned(approach.position), turned(approach.velocity)};
+}
+
+std::string describe_orbit(uint64_t number, const Orbit& asked, const SolvedOrbit& solved) {
+  const Passage& passage = solved.passage;
+  const std::string start =
+      fmt::format("galaxy {} starts {:.4g} from {}, at a speed of {:.4g}", number, asked.separation,
+                  number == 2 ? "galaxy 1" : "the earlier ones, which are taken as one galaxy",
+                  std::hypot(solved.start.velocity[0], solved.start.velocity[1]));
+  if (passage.time == 0) {
+    return fmt::format("{}, {}; friction will shrink the orbit", start,
+                       asked.shape.eccentricity == 0 ? "on a circle" : "at its pericentre");
+  }
+  if (!passage.is_pericentre || passage.separation < kCloseToAsked * asked.shape.pericentre) {
+    return fmt::format("{}; friction is too strong for a pericentre of {:.4g}, so expect it to spiral in", start,
+                       asked.shape.pericentre);
+  }
+  return fmt::format("{}; expect a first pericentre of {:.3g} at the time {:.3g}", start, passage.separation,
+                     passage.time);
 }
 
 // Galaxies that have no count of their own share the rest of the model's particles in proportion to their masses.
@@ -106,36 +129,57 @@ void share_particles(std::vector<GalaxyDescription>& galaxies, const KeyValues& 
 Recipe single_galaxy(KeyValues& given, uint64_t count, double G) {
   GalaxyDescription galaxy = GalaxyDescription::read(given);
   galaxy.count = count;
-  shift(galaxy.placement, read_centre_of_mass(given), 1);
+  shift(galaxy.placement, read_state(given), 1);
   return recipe_of_galaxies({galaxy}, given, G);
 }
 
 Recipe encounter(KeyValues& given, uint64_t count, double G) {
+  const bool has_point_masses = given.whole("version", 1, 1, kEncounterVersion) == 1;
   const uint64_t number_of_galaxies = given.whole("galaxies", 2, 1, kMaxGalaxies);
+  const uint64_t alone = given.whole("alone", 0, 1, static_cast<double>(number_of_galaxies));
   const Orbit usual_orbit = Orbit().read(given);
 
   std::vector<GalaxyDescription> galaxies;
+  MassModel earlier_components;
+  std::vector<std::string> notes;
   double mass_so_far = 0;  // Their centre of mass is kept at rest at the origin.
   for (uint64_t number = 1; number <= number_of_galaxies; ++number) {
     KeyValues own = given.take_group(fmt::format("{}.", number), fmt::format("galaxy {}", number));
     GalaxyDescription galaxy = GalaxyDescription::read(own);
     galaxy.number = number;
     galaxy.count = own.whole("n", 0, 1, kMaxModelParticles);
+    const MassModel components = galaxy.mass_profiles();
     const double mass = galaxy.shape.mass();
+    const auto read_start = [&] {
+      if (has_state(own)) return read_state(own);
+      const Orbit orbit = read_orbit(own, usual_orbit);
+      if (has_point_masses)
+        return orient(own, kepler_approach(orbit.shape, orbit.separation, G * (mass_so_far + mass)));
+      const SolvedOrbit solved = solve_orbit(orbit.shape, orbit.separation, G, earlier_components, components);
+      notes.push_back(describe_orbit(number, orbit, solved));
+      return orient(own, solved.start);
+    };
     if (number > 1) {
-      const State approach = read_approach(own, usual_orbit, G * (mass_so_far + mass));
-      for (GalaxyDescription& earlier : galaxies) shift(earlier.placement, approach, -mass / (mass_so_far + mass));
-      shift(galaxy.placement, approach, mass_so_far / (mass_so_far + mass));
+      const State start = read_start();
+      for (GalaxyDescription& earlier : galaxies) shift(earlier.placement, start, -mass / (mass_so_far + mass));
+      shift(galaxy.placement, start, mass_so_far / (mass_so_far + mass));
     }
     own.refuse_unknown();
     mass_so_far += mass;
+    earlier_components.insert(earlier_components.end(), components.begin(), components.end());
     galaxies.push_back(std::move(galaxy));
   }
 
-  const State centre_of_mass = read_centre_of_mass(given);
-  for (GalaxyDescription& galaxy : galaxies) shift(galaxy.placement, centre_of_mass, 1);
+  const State centre_of_mass = read_state(given);
+  for (GalaxyDescription& galaxy : galaxies) {
+    if (alone > 0) galaxy.placement.centre = galaxy.placement.motion = {};
+    shift(galaxy.placement, centre_of_mass, 1);
+  }
   share_particles(galaxies, given, count);
-  return recipe_of_galaxies(galaxies, given, G);
+  Recipe recipe = recipe_of_galaxies(galaxies, given, G);
+  for (Recipe::Part& part : recipe.parts) part.is_left_out = alone > 0 && part.galaxy != alone;
+  if (alone == 0) recipe.notes = std::move(notes);
+  return recipe;
 }
 
 }  // namespace driftwell::galaxy

@@ -8,8 +8,13 @@ namespace driftwell::galaxy {
 
 Recipe single_galaxy(KeyValues& given, uint64_t count, double G);
 
+// Runs keep their model's text and make step 0 from it again, so the particles of a text must never change. A change to
+// `encounter` therefore gets a new value of its key `version`. A text without that key is of version 1, whose orbits
+// are those of point masses. In version 2 they are solved in the galaxies' mass profiles.
+constexpr int kEncounterVersion = 2;
+
 // The keys of galaxy k start with "k.", as in "2.inclination=60". Each galaxy after the first approaches those before
-// it on the Kepler orbit that two point masses would follow.
+// it, on an orbit with the given pericentre and eccentricity or from a given position and velocity.
 Recipe encounter(KeyValues& given, uint64_t count, double G);
 
 }  // namespace driftwell::galaxy
