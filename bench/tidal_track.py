@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Strips an NFW subhalo in an isothermal host, and compares it with the tidal track of Errani and Navarro (2021)."""
+"""Strips an NFW subhalo in an isothermal host, and compares it with the tidal track of Errani and Navarro (2021).
+
+The remnant is found by the query `bound`, which a small pool answers at each output.
+"""
 
 import argparse
 import sys
@@ -11,7 +14,9 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
+from support.pool import Pool
 from support.program import driftwell
+from support.queries import arrays
 from support.snapshots import read_hdf5
 
 G = 43007.1
@@ -22,6 +27,7 @@ CROSSING_OVER_PERIOD = 0.9
 CUTOFF_IN_SCALES = 10  # The default of the model.
 SOFTENING_OVER_PEAK_RADIUS = 0.008
 ORBITS, OUTPUTS = 5, 10
+SAMPLE = 200_000  # The top of the rotation curve is flat, so its radius needs more particles than the bound mass does.
 
 
 def published_track(radius_ratio):
@@ -45,20 +51,15 @@ def subhalo():
     return parameters, radius, np.sqrt(G * PEAK_MASS / radius)
 
 
-def bound_radii(snapshot, guess, first_radius):
-    """The sorted radii of the self-bound particles, by shrinking spheres and then unbinding in a spherical potential."""
-    core, centre, reach = snapshot, guess, 10 * first_radius
-    while len(inside := core[np.linalg.norm(core.position - centre, axis=1) < reach]) > 300:
-        core, centre, reach = inside, inside.position.mean(axis=0), 0.9 * reach
-    radii = np.linalg.norm(snapshot.position - centre, axis=1)
-    order = np.argsort(radii)
-    radii, kinetic = radii[order], ((snapshot.velocity[order] - core.velocity.mean(axis=0))**2).sum(axis=1) / 2
-    while True:
-        from_outside = np.cumsum(1 / radii[::-1])[::-1]
-        bound = kinetic < G * snapshot.mass[0] * (np.arange(len(radii)) / radii + from_outside)
-        if bound.all():
-            return radii
-        radii, kinetic = radii[bound], kinetic[bound]
+def bound_part(path):
+    """The sorted radii of the sampled particles that `bound` finds, and the mass that each of them stands for."""
+    with tempfile.TemporaryDirectory() as folder:
+        with Pool(Path(folder, "pool"), "--ic", path, "--steps", 0, "--servers", 2, "--stay") as pool:
+            pool.wait_for_step(0)
+            bound = arrays(pool, "bound", count=SAMPLE, members="true")
+    snapshot = read_hdf5(path)
+    members = snapshot.position[np.isin(snapshot.id, bound["ids"])]
+    return np.sort(np.linalg.norm(members - bound["centre"], axis=1)), bound["mass"] / len(members)
 
 
 def peak_of(radii, mass):
@@ -94,24 +95,24 @@ def main():
 
     parameters, first_radius, first_speed = subhalo()
     ic = f"galaxy:n={options.n},seed={options.seed},{parameters}"
-    print(f"{ic}\n\n| Orbits | Peak's radius | Peak speed | Their track | Difference | Mass within the peak |")
-    print("|---" * 6 + "|")
+    print(f"{ic}\n\n| Orbits | Peak's radius | Peak speed | Their track | Difference | Mass within the peak | "
+          "Bound fraction |")
+    print("|---" * 7 + "|")
     points = []
     with tempfile.TemporaryDirectory() as folder:
         state = Path(folder) / "state.hdf5"
         driftwell("evolve", "--ic", ic, "--external", f"logarithmic:speed={HOST_SPEED},core=0.01", "--steps", 0,
                   "--out", state)
+        total_mass = read_hdf5(state).mass.sum()
         for orbits in np.linspace(0, ORBITS, OUTPUTS + 1)[1:]:
             driftwell("evolve", "--ic", state, "--until", orbits * PERIOD, "--out", state, "--threads", options.threads,
                       timeout_s=None)
-            snapshot = read_hdf5(state)
-            # The halo's IDs rise with the first radius, and its innermost particles stay in the remnant.
-            guess = np.median(snapshot.position[:1000], axis=0)
-            radius, speed = peak_of(bound_radii(snapshot, guess, first_radius), snapshot.mass[0])
+            radii, mass = bound_part(state)
+            radius, speed = peak_of(radii, mass)
             r, v = radius / first_radius, speed / first_speed
             points.append((r, v))
             print(f"| {orbits:g} | {r:.3f} | {v:.3f} | {published_track(r):.3f} | {v / published_track(r) - 1:+.1%} | "
-                  f"{r * v * v:.3f} |", flush=True)
+                  f"{r * v * v:.3f} | {mass * len(radii) / total_mass:.4f} |", flush=True)
     if options.plot:
         plot(options.plot, *zip(*points))
 

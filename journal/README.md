@@ -39,6 +39,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Reproducible sums](reproducible-sums.md): energies have the same bits however the particles are split.
 - [Built-in models](built-in-models.md): each server generates only the particles near its own slices.
 - [Galaxies in equilibrium](equilibrium-galaxies.md): distribution functions that every server can solve in 0.2 s.
+- [The orbit of an encounter](orbits-of-encounters.md): solved in the real mass profiles, with friction, and old runs keep theirs.
 - [External potentials](external-potentials.md): a second kick, which is recomputed and never stored.
 - [Sorting the input of `evolve`](evolve.md): it pays only once the particles outgrow the caches.
 
@@ -90,6 +91,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
 - [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
+- [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
 - [The Python package](python-package.md): a thin client, with its care spent on failures.
 

@@ -37,8 +37,8 @@ be the next thing to try.
 
 **Bound mass from a sample.** Unbinding a whole selection would need a distributed force calculation for each of ten or
 more rounds. A sample of 30,000 particles gives the mass to about 1% whatever the size of the run, fits on one server, and
-has the same bits on any split. It cannot resolve a remnant of under 0.1% of the selection, unless the client raises the
-sample's size or narrows the selection.
+has the same bits on any split. We thought that it could resolve a remnant of 0.1% of the selection, but it failed below 3%.
+[A later entry](bound-mass-and-nuclei.md) has the cause and the repair.
 
-**The rotation curve** reuses the direct sums of the operators' force check, for at most 256 points. It shares their
-two oddities: the force is that of half a step later, and its last digits depend on the split.
+**The rotation curve** first reused the direct sums of the operators' force check, for at most 256 points. So its force was
+that of half a step later, and its last digits depended on the split. That entry describes what replaced it.

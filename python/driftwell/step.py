@@ -22,8 +22,6 @@ from .units import AXES, NUMBER
 PIN_S = 60
 RENEW_EVERY_S = 15
 REPLAY_POLL_S = 0.25
-# The densest point of a disc can be a spiral arm. `frame` moves from there this many times.
-CENTRING_ROUNDS = 6
 
 
 def id_list(ids):
@@ -115,20 +113,20 @@ class Step:
         return dataset
 
     def frame(self, radius, **selection):
-        """The frame of a disc, as keywords for other queries. A sphere of that radius starts at the selection's densest
-        point and moves to its own centre of mass. Its `centre`, mean `velocity` and direction of angular momentum
-        (`pole`) are the frame. Select the bulge too if there is one, since it marks the centre best."""
+        """The frame of a disc, as keywords for other queries. Its `centre` is the selection's nucleus, as `centres` finds
+        it. The `velocity` and the direction of angular momentum (`pole`) are those of all that lies within `radius` of
+        there. Select the bulge too if there is one, since it marks the centre best."""
         peak = self.centres(count=1, **selection)
         if len(peak.centres) == 0:
             raise BadRequest("the selection has too few particles to have a centre")
         same_step = copy.copy(self)
         same_step.step = peak.step
-        centre, velocity = peak.centres[0], peak.velocities[0]
-        for _ in range(CENTRING_ROUNDS):
-            sphere = same_step.sums(centre, velocity, **dict(selection, sphere=(centre, radius)))
-            if sphere.mass == 0:
-                raise BadRequest("the selection has no mass within that radius of its densest point")
-            centre, velocity, spin = sphere.centre_of_mass, sphere.mean_velocity, sphere.angular_momentum
+        centre = peak.centres[0]
+        sphere = same_step.sums(centre, **dict(selection, sphere=(centre, radius)))
+        if sphere.mass == 0:
+            raise BadRequest("the selection has no mass within that radius of its densest point")
+        velocity = sphere.mean_velocity
+        spin = same_step.sums(centre, velocity, **dict(selection, sphere=(centre, radius))).angular_momentum
         if not spin.any():
             raise BadRequest("the selection has no angular momentum within that radius")
         return dict(centre=centre, velocity=velocity, pole=spin / np.linalg.norm(spin))
@@ -156,7 +154,8 @@ class Step:
     def projection(self, axis="z", centre=None, width=None, pixels=512, weight="mass", **selection):
         """Surface `density`, bottom row first, seen along "x", "y", "z" or any direction, with its `centre`, `width`,
         `height`, and the directions `right` and `up`. `pixels` may be (columns, rows), and `weight` "count".
-        `mean="vlos"` adds a velocity map, as `mean_vlos` and `dispersion_vlos`. With a `pole`, `axis` is in that frame."""
+        `mean="vlos"` adds a velocity map, as `mean_vlos` and `dispersion_vlos`. With a `pole`, `axis` is in that frame.
+        "y" looks from (0, -1, 0), and a velocity map needs that written out."""
         parameters = dict(selection, axis=axis, centre=centre, width=width, pixels=pixels, weight=weight)
         return self._arrays("/projection", parameters, density=(-2, int(weight == "mass"), 0))
 

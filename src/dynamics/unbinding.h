@@ -1,6 +1,8 @@
 // Finds the part of a set of particles that its own gravity holds together, such as what is left of a satellite.
 #pragma once
 
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "world/physics.h"
@@ -8,8 +10,8 @@
 namespace driftwell {
 
 // Each round computes the potential of the remaining particles alone, with the run's own method. It then removes those
-// with positive energy in the frame of the particles that lie deepest in that potential. The result has the same bits
-// on every machine, provided that the particles come in the same order.
+// with positive energy in the frame of the bound particles that lie deepest in that potential. The result has the same
+// bits on every machine, provided that the particles come in the same order.
 class Unbinding {
  public:
   Unbinding(const Physics& physics, Particles particles) : physics_(physics), remaining_(std::move(particles)) {}
@@ -23,12 +25,19 @@ class Unbinding {
   // The mean position and velocity of the deepest particles. Both are NaN if none remain.
   const Vector& centre() const { return centre_; }
   const Vector& velocity() const { return velocity_; }
+  // The particle that lay deepest in the first round, bound or not. Nothing if there were too few for a round.
+  const std::optional<Particle>& deepest() const { return deepest_; }
 
  private:
-  void find_frame(const std::vector<double>& potentials);
+  bool is_bound(size_t i, const Vector& frame) const;
+  Vector median_velocity(std::span<const size_t> some) const;
+  void find_frame();
 
   Physics physics_;
   Particles remaining_;
+  std::vector<double> potentials_;  // During a round, of the remaining particles.
+  double mass_ = 0;                 // Likewise.
+  std::optional<Particle> deepest_;
   Vector centre_{};
   Vector velocity_{};
   bool finished_ = false;

@@ -71,26 +71,13 @@ class ProbeLanes {
   }
 
   void sum(const Particles& sources, Field* fields) const {
-    const hn::RebindToUnsigned<decltype(kDoubles)> ids;
     const double inverse_unit = 1 / physics_.grid.position_unit;
     Doubles sums[4] = {all(0), all(0), all(0), all(0)};
     for (size_t j = 0; j < sources.size(); ++j) {
-      Doubles d[3];
-      for (int axis = 0; axis < 3; ++axis) {
-        const int64_t x = sources.position[axis][j];
-        d[axis] = (all(high_half(x)) - hn::LoadU(kDoubles, high_[axis])) +
-                  (all(low_half(x)) - hn::LoadU(kDoubles, low_[axis]));
-      }
-      const Doubles square = d[0] * d[0] + d[1] * d[1] + d[2] * d[2];
-      const Doubles length =
-          hn::Max(hn::LoadU(kDoubles, softening_), all(physics_.softening[sources.type[j]] * inverse_unit));
-      const Pair pair = physics_.kernel == Kernel::plummer ? newtonian(square + length * length)
-                                                           : spline(square, length * all(fmm::kSplineReach));
-      const auto itself =
-          hn::And(hn::LoadU(ids, id_) == hn::Set(ids, sources.id[j]), hn::MaskFromVec(hn::LoadU(ids, has_id_)));
-      const Doubles mass = hn::IfThenZeroElse(hn::RebindMask(kDoubles, itself), all(sources.mass[j]));
-      for (int axis = 0; axis < 3; ++axis) sums[axis] += mass * pair.strength * d[axis];
-      sums[3] -= mass * pair.depth;
+      Doubles terms[4];
+      find_terms(sources, j, inverse_unit, terms);
+      for (int axis = 0; axis < 3; ++axis) sums[axis] += terms[axis];
+      sums[3] -= terms[3];
     }
     double lanes[4][kWidth];
     const double potential_unit = physics_.G * inverse_unit;
@@ -100,7 +87,50 @@ class ProbeLanes {
       fields[lane] = {{lanes[0][lane], lanes[1][lane], lanes[2][lane]}, lanes[3][lane]};
   }
 
+  void list_pulls(const Particles& sources, size_t first_probe, const PullSink& sink) const {
+    constexpr size_t kSourcesAtOnce = 200;  // Their pulls fit in the fastest cache.
+    const double inverse_unit = 1 / physics_.grid.position_unit;
+    const Doubles acceleration_unit = all(physics_.G * inverse_unit * inverse_unit);
+    double pulls[3][kWidth][kSourcesAtOnce];
+    for (size_t first = 0; first < sources.size(); first += kSourcesAtOnce) {
+      const size_t count = std::min(kSourcesAtOnce, sources.size() - first);
+      for (size_t j = 0; j < count; ++j) {
+        Doubles terms[4];
+        find_terms(sources, first + j, inverse_unit, terms);
+        for (int axis = 0; axis < 3; ++axis) {
+          double lanes[kWidth];
+          hn::StoreU(terms[axis] * acceleration_unit, kDoubles, lanes);
+          for (size_t lane = 0; lane < kWidth; ++lane) pulls[axis][lane][j] = lanes[lane];
+        }
+      }
+      for (size_t lane = 0; lane < count_; ++lane) {
+        for (int axis = 0; axis < 3; ++axis) sink(first_probe + lane, axis, {pulls[axis][lane], count});
+      }
+    }
+  }
+
  private:
+  // The acceleration due to source j, and then minus its potential, without G.
+  HWY_INLINE void find_terms(const Particles& sources, size_t j, double inverse_unit, Doubles* terms) const {
+    const hn::RebindToUnsigned<decltype(kDoubles)> ids;
+    Doubles d[3];
+    for (int axis = 0; axis < 3; ++axis) {
+      const int64_t x = sources.position[axis][j];
+      d[axis] =
+          (all(high_half(x)) - hn::LoadU(kDoubles, high_[axis])) + (all(low_half(x)) - hn::LoadU(kDoubles, low_[axis]));
+    }
+    const Doubles square = d[0] * d[0] + d[1] * d[1] + d[2] * d[2];
+    const Doubles length =
+        hn::Max(hn::LoadU(kDoubles, softening_), all(physics_.softening[sources.type[j]] * inverse_unit));
+    const Pair pair = physics_.kernel == Kernel::plummer ? newtonian(square + length * length)
+                                                         : spline(square, length * all(fmm::kSplineReach));
+    const auto itself =
+        hn::And(hn::LoadU(ids, id_) == hn::Set(ids, sources.id[j]), hn::MaskFromVec(hn::LoadU(ids, has_id_)));
+    const Doubles mass = hn::IfThenZeroElse(hn::RebindMask(kDoubles, itself), all(sources.mass[j]));
+    for (int axis = 0; axis < 3; ++axis) terms[axis] = mass * pair.strength * d[axis];
+    terms[3] = mass * pair.depth;
+  }
+
   const Physics& physics_;
   size_t count_;
   double high_[3][kWidth], low_[3][kWidth], softening_[kWidth];
@@ -115,6 +145,14 @@ void sum_directly(const Physics& physics, const Particles& sources, std::span<co
   }
 }
 
+void list_pulls(const Physics& physics, const Particles& sources, std::span<const Probe> probes, size_t first_probe,
+                const PullSink& sink) {
+  for (size_t first = 0; first < probes.size(); first += kWidth) {
+    ProbeLanes(physics, probes.subspan(first, std::min(kWidth, probes.size() - first)))
+        .list_pulls(sources, first_probe + first, sink);
+  }
+}
+
 }  // namespace driftwell::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -122,19 +160,29 @@ HWY_AFTER_NAMESPACE();
 namespace driftwell {
 
 HWY_EXPORT(sum_directly);
+HWY_EXPORT(list_pulls);
+
+constexpr size_t kProbesInTask = 8;
 
 Probe probe_of(const Physics& physics, const Particle& particle) {
   return {particle.position, physics.softening[particle.type], particle.id};
 }
 
 std::vector<Field> direct_field(const Physics& physics, const Particles& sources, std::span<const Probe> probes) {
-  constexpr size_t kProbesInTask = 8;
   std::vector<Field> fields(probes.size());
   tbb::parallel_for(size_t{0}, probes.size(), kProbesInTask, [&](size_t first) {
     const auto some = probes.subspan(first, std::min(kProbesInTask, probes.size() - first));
     HWY_DYNAMIC_DISPATCH(sum_directly)(physics, sources, some, &fields[first]);
   });
   return fields;
+}
+
+void direct_pulls(const Physics& physics, const Particles& sources, std::span<const Probe> probes,
+                  const PullSink& sink) {
+  tbb::parallel_for(size_t{0}, probes.size(), kProbesInTask, [&](size_t first) {
+    const auto some = probes.subspan(first, std::min(kProbesInTask, probes.size() - first));
+    HWY_DYNAMIC_DISPATCH(list_pulls)(physics, sources, some, first, sink);
+  });
 }
 
 }  // namespace driftwell

@@ -83,7 +83,7 @@ def assert_means(answer, names, values, masses, coordinates, edges):
 
 
 def test_a_galaxy_and_a_range_of_ids(pool, world):
-    for galaxy in 1, 2, 3:
+    for galaxy in 1, 2:
         expected = world[world.id >> np.uint64(40) == galaxy]
         assert_same(as_snapshot(arrays(pool, "particles", galaxy=galaxy)), expected)
         assert arrays(pool, "sums", galaxy=galaxy)["count"] == len(expected)
@@ -201,7 +201,7 @@ def test_a_sample_gives_the_bound_mass_and_a_stream_has_none(pool, world):
     whole, sampled = (arrays(pool, "bound", galaxy=2, count=count) for count in (200_000, 3000))
     assert whole["mass"] == pytest.approx(world.mass[world.id >> np.uint64(40) == 2].sum(), rel=0.01)
     assert sampled["mass"] == pytest.approx(whole["mass"], rel=0.03) and sampled["sample_count"] < 3500
-    for selection in dict(galaxy=2, sample=0.01), dict(galaxy=3):
+    for selection in dict(galaxy=2, sample=0.01), dict(galaxy=2, types=4):
         nothing = arrays(pool, "bound", **selection)
         assert nothing["mass"] == 0 and np.isnan(nothing["centre"]).all()
 
@@ -210,22 +210,22 @@ def test_the_rotation_curve(pool, world, frame):
     found = arrays(pool, "rotation-curve", rmax=12, count=6, **frame)
     angles = np.arange(8) * np.pi / 4
     outward = np.column_stack([np.cos(angles), np.sin(angles), 0 * angles]) @ rotation(frame["pole"]).T
-    half_step = pool.lines[1]["time"] / 2
-    points = frame["centre"] + half_step * frame["velocity"] + found["radii"][:, None, None] * outward
-    sources = Snapshot.of(world.position + half_step * world.velocity, mass=world.mass)
-    together = Snapshot.of(points.reshape(-1, 3), mass=0) + sources
+    points = frame["centre"] + found["radii"][:, None, None] * outward
+    together = Snapshot.of(points.reshape(-1, 3), mass=0) + world
     acceleration = direct.field(together, Workload(None, SOFTENING), np.arange(48))[0].reshape(6, 8, 3)
     expected = np.sqrt(-(acceleration * outward).sum(axis=2).mean(axis=1) * found["radii"])
-    np.testing.assert_allclose(found["circular_speed"], expected, rtol=1e-5)
+    np.testing.assert_allclose(found["circular_speed"], expected, rtol=1e-6)
 
 
 def test_the_bits_do_not_depend_on_the_split(pool, other_pool, frame):
     for kind, parameters in [
         ("profile", dict(geometry="cylindrical", rmax=30, mean=["vphi", "phi"], fourier=6)),
-        ("projection", dict(axis="y", width=100, pixels=200, mean="vlos", cut="R::50")),
+        ("projection", dict(axis=[0, -1, 0], width=100, pixels=200, mean="vlos", cut="R::50")),
         ("histogram", dict(x="vR", xrange=[-99, 99], y="vphi", yrange=[0, 300], mean="z", galaxy=2)),
         ("bound", dict(cut="r::8", count=1000, members="true")),
         ("nearest", dict(count=100, cut="vphi:0:")),
+        ("centres", dict(cut="r::100")),
+        ("rotation-curve", dict(rmax=30, count=32)),
     ]:
         here, there = (arrays(one, kind, **parameters, **frame) for one in (pool, other_pool))
         assert {name: here[name].tobytes() for name in here} == {name: there[name].tobytes() for name in there}
@@ -243,7 +243,18 @@ def test_the_bits_do_not_depend_on_the_split(pool, other_pool, frame):
     ("nearest", dict(centre=[0, 0, 0], sphere=[0, 0, 0, 1]), 400, "cut=r"),
     ("bound", dict(count=10**6), 400, "200000"), ("rotation-curve", {}, 400, "rmax"),
     ("rotation-curve", dict(rmax=1e90), 400, "too far"),
+    ("projection", dict(axis="y", mean="vlos", pixels=8, format="npz"), 400, "0,-1,0"),
+    ("projection", dict(axis="y", cut="vlos:0:"), 400, "0,-1,0"),
+    *((kind, dict(galaxy=3), 400, "no galaxy 3") for kind in ("particles", "sums", "centres", "bound", "nearest")),
+    ("profile", dict(galaxy=7, rmax=5), 400, "no galaxy 7"),
+    ("projection", dict(galaxy=3, centre=[0, 0, 0], width=9), 400, "no galaxy 3"),
 ])
 def test_senseless_requests_are_refused(kind, parameters, status, words, pool):
     answer = pool.request(target(f"steps/{STEPS}/{kind}", **parameters))
     assert answer.status == status and words in answer.body.decode(), answer.body
+
+
+def test_tracks_of_nothing_are_refused(pool, world):
+    for selection, words in (dict(ids=world.id[:3], galaxy=3), "no galaxy 3"), (dict(ids=[1, 2]), "any of those IDs"):
+        answer = pool.request(target("tracks", **selection))
+        assert answer.status == 400 and words in answer.body.decode(), answer.body

@@ -60,18 +60,4 @@ std::vector<double> velocities_of(const Grid& grid, const Particles& particles) 
   return values;
 }
 
-Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t count) {
-  uint64_t selected = reader.commit().tally().count();
-  if (selection.ByteSizeLong() > 0) {
-    pb::Binning counting;
-    counting.set_count(true);
-    selected = reader.bin(selection, counting).words[0];
-  }
-  if (selected > count) {
-    const double share = selection.has_sample() ? selection.sample() : 1;
-    selection.set_sample(share * static_cast<double>(count) / static_cast<double>(selected));
-  }
-  return reader.pick_all(selection);
-}
-
 }  // namespace driftwell

@@ -77,7 +77,4 @@ SnapshotOptions snapshot_options(const StepReader& reader);
 std::vector<double> coordinates_of(const Grid& grid, const Particles& particles);
 std::vector<double> velocities_of(const Grid& grid, const Particles& particles);
 
-// About `count` of the selected particles, the same whatever the slices, sorted by ID.
-Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t count);
-
 }  // namespace driftwell

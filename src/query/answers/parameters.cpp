@@ -136,6 +136,7 @@ void Parameters::read_id_range(pb::Selection& selection) {
   std::vector<uint64_t> range = wholes("id_range", 0, UINT64_MAX);
   if (!range.empty() && (range.size() != 2 || range[0] > range[1])) throw HttpError(400, "write id_range=FIRST,LAST");
   if (const auto galaxy = whole("galaxy", 1, galaxy_of(UINT64_MAX))) {
+    selection.set_galaxy(*galaxy);
     if (range.empty()) range = {0, UINT64_MAX};
     range = {std::max(range[0], galaxy_id_base(*galaxy)), std::min(range[1], galaxy_id_base(*galaxy + 1) - 1)};
   }

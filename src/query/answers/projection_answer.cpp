@@ -8,6 +8,7 @@
 #include "query/answers/cells.h"
 #include "query/answers/frames.h"
 #include "query/answers/image.h"
+#include "query/answers/samples.h"
 
 namespace driftwell {
 namespace {
@@ -45,6 +46,17 @@ Vector read_axis(Parameters& parameters) {
   const std::vector<double> given = parameters.numbers("axis", "x,y,z");
   if (given == std::vector<double>(3)) throw HttpError(400, "axis: a direction cannot be 0,0,0");
   return {given[0], given[1], given[2]};
+}
+
+// "y" looks from the other side than 0,1,0 does, so it would give a line-of-sight velocity an unexpected sign.
+void check_side_is_clear(Parameters& parameters, const pb::Binning& binning, const pb::Selection& selection) {
+  const bool uses_vlos = std::ranges::count(binning.moments(), pb::QUANTITY_VLOS, &pb::Binning::Moment::first) > 0 ||
+                         std::ranges::count(selection.cuts(), pb::QUANTITY_VLOS, &pb::Selection::Cut::quantity) > 0;
+  if (!uses_vlos || parameters.text("axis") != "y") return;
+  throw HttpError(
+      400,
+      "with vlos, say on which side the observer is: axis=0,-1,0 gives the picture of axis=y, with x to the "
+      "right, and axis=0,1,0 looks from the other side");
 }
 
 Camera read_camera(Parameters& parameters) {
@@ -140,6 +152,7 @@ Answerer ask_projection(Parameters& parameters) {
   unplaced.set_count(by_count);
   unplaced.set_mass_words(by_count && means.empty() ? 0 : 1);
   pb::Selection selection = parameters.selection();
+  check_side_is_clear(parameters, unplaced, selection);
   if (!selection.cuts().empty()) *selection.mutable_orientation() = unplaced.orientation();
 
   return [=](StepReader& reader, Room& room) {

@@ -3,7 +3,6 @@
 
 #include "dynamics/external_field.h"
 #include "dynamics/grid_choice.h"
-#include "dynamics/motion.h"
 #include "dynamics/portable_math.h"
 #include "query/answers/answers.h"
 #include "query/answers/frames.h"
@@ -31,20 +30,17 @@ uint8_t least_softened_type(const Physics& physics) {
   return best;
 }
 
-// Massless particles that move with the frame. A direct sum leaves out the source with its target's ID, so they all
-// have one that is unlikely to be in use.
+// Massless particles on the circles.
 Particles make_points(const Physics& physics, const ReferenceFrame& frame, const std::vector<double>& radii) {
   Particles points;
   for (const double radius : radii) {
     for (size_t k = 0; k < kPointsOnCircle; ++k) {
-      Particle point{.id = UINT64_MAX, .type = least_softened_type(physics)};
+      Particle point{.type = least_softened_type(physics)};
       const Vector outward = outward_at(frame, k);
       for (int axis = 0; axis < 3; ++axis) {
         const auto position = position_on_grid(physics.grid, axis, frame.centre[axis] + radius * outward[axis]);
-        const auto velocity = velocity_on_grid(physics.grid, frame.velocity[axis]);
-        if (!position || !velocity) throw HttpError(400, "the circles lie too far out, or move too fast, for this run");
+        if (!position) throw HttpError(400, "the circles lie too far out for this run");
         point.position[axis] = *position;
-        point.velocity[axis] = *velocity;
       }
       points.push_back(point);
     }
@@ -65,19 +61,15 @@ Answerer ask_rotation_curve(Parameters& parameters) {
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     const Physics& physics = reader.physics();
     const Particles points = make_points(physics, frame, radii);
-    Particles at_mid_step = points;
-    if (Motion(physics).drift(at_mid_step, 0, points.size(), Direction::forward)) {
-      throw HttpError(400, "the circles move too fast for this run");
-    }
     const Admission::Ticket ticket = room.admit_bulk(reader);
-    const Sums sums = reader.field_at(points, pb::FieldAt::DIRECT_AT_MID_STEP);
+    const Sums sums = reader.field_at(points, pb::FieldAt::DIRECT_ACCELERATION);
 
     std::vector<double> pulls(count), speeds;
     for (size_t i = 0; i < points.size(); ++i) {
       const Vector outward = outward_at(frame, i % kPointsOnCircle);
-      const Vector external = external_force(physics, at_mid_step, i).acceleration;
+      const Vector external = external_force(physics, points, i).acceleration;
       for (int axis = 0; axis < 3; ++axis) {
-        const double acceleration = sums.moments.at(kFieldTerms * i + axis).value() + external[axis];
+        const double acceleration = sums.moments.at(3 * i + axis).value() + external[axis];
         pulls[i / kPointsOnCircle] -= acceleration * outward[axis] / kPointsOnCircle;
       }
     }

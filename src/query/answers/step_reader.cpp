@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <boost/sort/spreadsort/integer_sort.hpp>
 #include <charconv>
+#include <utility>
 
 #include "cluster/state/replays.h"
+#include "dynamics/galaxy_ids.h"
 #include "dynamics/migration.h"
 #include "query/engine/step_map.h"
 #include "query/holder/binner.h"
@@ -162,6 +164,24 @@ pb::PartialResult StepReader::scan(pb::QueryTask task, std::vector<pb::Part> par
   return pool_.engine.scan({{map_}, std::move(task), std::move(parts)}, *asker_.cancellation);
 }
 
+// This takes a scan of all IDs, so it is done only after a selection has come back empty.
+void StepReader::check_galaxy_exists(const pb::Selection& selection) {
+  if (selection.galaxy() == 0) return;
+  pb::Selection whole_galaxy;
+  whole_galaxy.mutable_id_range()->set_first(galaxy_id_base(selection.galaxy()));
+  whole_galaxy.mutable_id_range()->set_last(galaxy_id_base(selection.galaxy() + 1) - 1);
+  pb::Binning counting;
+  counting.set_count(true);
+  const Urgency before = std::exchange(urgency_, urgency_ == pb::QueryTask::SMALL ? pb::QueryTask::WIDE : urgency_);
+  const uint64_t count = bin(whole_galaxy, counting).words[0];
+  urgency_ = before;
+  if (count > 0) return;
+  throw HttpError(400,
+                  "this run has no galaxy {0}: no particle has id >> {1} equal to {0}. Of the built-in models, only "
+                  "encounter numbers its galaxies",
+                  selection.galaxy(), kGalaxyIdShift);
+}
+
 Sums StepReader::reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums) {
   const pb::PartialResult result = scan(task, touched_by(task.selection()));
   uint64_t bytes = 0;
@@ -180,7 +200,11 @@ Sums StepReader::bin(const pb::Selection& selection, const pb::Binning& binning)
   *task.mutable_selection() = selection;
   *task.mutable_binning() = binning;
   const BinLayout layout(binning, physics_.grid);
-  return reduce(task, [&] { return layout.empty_sums(); });
+  Sums sums = reduce(task, [&] { return layout.empty_sums(); });
+  if (selection.galaxy() != 0 && std::ranges::all_of(sums.words, [](uint64_t word) { return word == 0; })) {
+    check_galaxy_exists(selection);
+  }
+  return sums;
 }
 
 std::array<uint64_t, kTypes> StepReader::count_types() {
@@ -194,7 +218,7 @@ std::array<uint64_t, kTypes> StepReader::count_types() {
 
 Sums StepReader::field_at(Particles targets, pb::FieldAt::Method method) {
   if (targets.empty()) return {};
-  if (method == pb::FieldAt::TREE_POTENTIAL) blank(targets.velocity);
+  if (method != pb::FieldAt::DIRECT_AT_MID_STEP) blank(targets.velocity);
   pb::QueryTask task;
   task.mutable_field_at()->set_targets(pack(targets));
   task.mutable_field_at()->set_method(method);
@@ -228,6 +252,7 @@ void StepReader::pick(const pb::Selection& selection, pb::Pick pick, const std::
       pieces.push_back({part, picked.count() / picked.piece_ends_size()});
     }
   }
+  if (total == 0) check_galaxy_exists(selection);
   on_total(total);
 
   task.mutable_pick()->set_max_per_part(UINT64_MAX);
@@ -281,6 +306,7 @@ std::vector<Particles> StepReader::pick_all(std::span<StepReader> readers, const
     found.at(picked.part().version()).append(unpack(picked.particles()));
   }
   for (Particles& particles : found) particles = sorted_by_id(particles);
+  if (found.back().empty()) readers.back().check_galaxy_exists(selection);
   return found;
 }
 

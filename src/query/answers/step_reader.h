@@ -54,7 +54,8 @@ inline Asker asker_of(const HttpRequest& request) {
   return {request.caller.name, request.cancellation, request.budget};
 }
 
-// One thread. Methods block, and throw a 503 if they cannot give a whole result.
+// One thread. Methods block, and throw a 503 if they cannot give a whole result. They throw a 400 if a selection names
+// a galaxy that the run does not have.
 class StepReader {
  public:
   using Urgency = pb::QueryTask::Urgency;
@@ -109,6 +110,7 @@ class StepReader {
 
  private:
   std::vector<pb::Part> touched_by(const pb::Selection& selection);
+  void check_galaxy_exists(const pb::Selection& selection);
   Sums reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums);
   pb::PartialResult scan(pb::QueryTask task, std::vector<pb::Part> parts);
 

@@ -5,6 +5,7 @@
 #include "dynamics/external_field.h"
 #include "dynamics/motion.h"
 #include "query/answers/answers.h"
+#include "query/answers/samples.h"
 #include "query/holder/fields.h"
 
 namespace driftwell {
@@ -106,6 +107,7 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
   const std::vector<Particles> found = StepReader::pick_all(readers, selection);
 
   const Particles& particles = found.back();
+  if (particles.empty()) throw HttpError(400, "this run has no selected particle with any of those IDs");
   std::vector<double> times, coordinates, velocities;
   coordinates.reserve(3 * steps.size() * particles.size());
   velocities.reserve(coordinates.capacity());

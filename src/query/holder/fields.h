@@ -7,11 +7,13 @@
 
 namespace driftwell {
 
-// A direct sum has this many moments for each target: the acceleration, then the potential.
+// DIRECT_AT_MID_STEP has this many moments for each target: the acceleration, then the potential.
 constexpr size_t kFieldTerms = 4;
 
-// A direct sum is made at the positions of half a step later, where the next step's forces are found. A tree potential
-// is computed with the run's own method and accuracy, and takes one word for each target. Throws DataError.
+// DIRECT_AT_MID_STEP sums at the positions of half a step later, where the next step's forces are found.
+// DIRECT_ACCELERATION has three moments for each target. Every pair enters them as a term of its own, so their total
+// does not depend on the slices. TREE_POTENTIAL uses the run's own method and accuracy, and takes one word for each
+// target. Throws DataError.
 Sums field_of_slice(const Physics& physics, Particles slice, const pb::FieldAt& task);
 
 // Reads the words of tree potentials. The accelerations are left at zero.

@@ -1,0 +1,25 @@
+// Samples of a selection, for answers that are worked out on the server that takes the query. A sample does not depend
+// on how the particles are split.
+#pragma once
+
+#include "query/answers/step_reader.h"
+
+namespace driftwell {
+
+// About `count` of the selected particles, sorted by ID.
+Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t count);
+
+struct WeightedSample {
+  Particles particles;  // Sorted by ID. Their masses are scaled so that each type has its mass in the selection.
+  double selected_mass = 0;
+  bool is_whole = false;  // It has all the selected particles.
+};
+
+// About `count` particles, and more of any type that would otherwise have few. So black holes are all in it, unless
+// there are over a hundred.
+WeightedSample draw_weighted_sample(StepReader& reader, const pb::Selection& selection, uint64_t count);
+
+// The part of the selection that lies within a cube.
+pb::Selection within_cube(pb::Selection selection, const Vector& centre, double half_width);
+
+}  // namespace driftwell
