@@ -5,8 +5,10 @@
 #include <set>
 
 #include "cluster/node.h"
+#include "cluster/state/config_check.h"
 #include "platform/event_loop.h"
 #include "platform/files.h"
+#include "platform/trust/pool_signatures.h"
 #include "proto/net.pb.h"
 
 namespace driftwell {
@@ -50,7 +52,8 @@ MetadataRecord first_metadata_record(const pb::Server& self, const Credentials& 
   first.config.set_pool(credentials.pool());
   first.config.set_founding(ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>() | 1);
   first.config.set_epoch(first.promised.value);
-  *first.config.add_members()->mutable_server() = self;
+  first.config.set_is_checked(true);
+  enrol(first.config, self, sign_enrolment(credentials.invitation(), self));
   *first.config.mutable_notes() = credentials.invitation().founding_notes();
   return first;
 }

@@ -23,6 +23,7 @@
 #include "platform/posix_disk.h"
 #include "platform/trust/certificate_renewer.h"
 #include "platform/trust/peer_authorizer.h"
+#include "platform/trust/pool_signatures.h"
 #include "query/service.h"
 
 namespace driftwell {
@@ -112,7 +113,7 @@ class Server {
             query_config()) {}
 
   void run() {
-    node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_}, node_options());
+    node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_, signatures_}, node_options());
     observe(node_->view());
     credentials_.save_access();  // What the disk says is revoked must be in force before etcd starts.
     pass_on_records_later();
@@ -292,6 +293,7 @@ class Server {
   Credentials credentials_;
   CertificateRenewer certificate_renewer_;
   PeerAuthorizer peer_authorizer_{credentials_.access()};
+  PoolSignatures signatures_{credentials_.invitation(), credentials_.access()};
   Authenticator authenticator_{credentials_.access(), [this] { return node_->view()->caught_up; }};
   Metrics metrics_;
   PosixDisk disk_;

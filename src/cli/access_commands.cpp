@@ -62,7 +62,7 @@ class AccessEditor {
   void commit(const pb::Command::Note& note) {
     pb::Command command;
     *command.mutable_note() = note;
-    pool_.command(command);
+    if (const std::string message = pool_.command(command); !message.empty()) spdlog::info("{}", message);
   }
 
   // Gives the record to each of these servers directly, and returns the URLs of those that took it.

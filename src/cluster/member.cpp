@@ -4,6 +4,7 @@
 
 #include "cluster/common/log_text.h"
 #include "cluster/leader/holdings.h"
+#include "cluster/state/config_check.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -29,6 +30,9 @@ void require_sender(bool is_allowed) {
 
 // A server whose epoch has ended finds that out within this many suspicion timeouts.
 constexpr int kTimeToWake = 4;
+// A leader that has sent something forged gets no vote for this many suspicion timeouts. It is not for ever, since the
+// forger may have been a server between the two.
+constexpr int kDistrustTimeouts = 10;
 
 // Clients are promised less time than a step really stays, and the difference covers a pause of this length.
 Duration longest_harmless_pause(const Timing& timing) { return std::max(timing.retention / 8, timing.suspicion); }
@@ -43,7 +47,7 @@ Member::Member(Environment environment, NodeOptions options)
                                },
                                [this](const std::exception_ptr& failure) { store_worker_failed(failure); }}),
       local_domain_(context_.self, context_.store),
-      polls_(context_, std::bind_front(&Member::answer, this)),
+      polls_(context_, metadata_, std::bind_front(&Member::answer, this)),
       finder_(context_, metadata_, [this] { return join_request(); }) {
   context_.suspicion_timeout =
       least_suspicion_timeout(context_.options.timing.suspicion, metadata_.config()->members().size());
@@ -316,8 +320,15 @@ void Member::take_redirect(const net::Path& path, const pb::Redirect& redirect) 
   // A server that cannot write at all is told what it may delete.
   const bool is_current = config_version(redirect.config()) >= config_version(*metadata_.config());
   const bool is_from_leader = from == named && find_member(*metadata_.config(), from);
-  if (!disk_.is_fit() && redirect.has_config() && is_current && is_from_leader)
-    store_worker_.retain(redirect.config(), {});
+  if (!disk_.is_fit() && redirect.has_config() && is_current && is_from_leader) make_room(from, redirect.config());
+}
+
+void Member::make_room(ServerId from, const pb::ClusterConfig& config) {
+  const std::string why = check_runs(metadata_.committed_config(), config, context_.signatures);
+  if (why.empty()) return store_worker_.retain(metadata_.retention(config, {}));
+  spdlog::warn("Refused the cluster configuration in a redirect from {}: {}", name_and_lab(*metadata_.config(), from),
+               why);
+  context_.event("configuration refused");
 }
 
 void Member::take_transfer(const net::Path& path, const pb::LeadershipTransfer& transfer) {
@@ -401,8 +412,10 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
   }
 
   const pb::ClusterConfig& config = *metadata_.config();
-  if (config_version(config) > std::pair(question.config_epoch(), question.config_revision())) {
-    *answers.mutable_config() = config;
+  const ConfigVersion origins_version(question.config_epoch(), question.config_revision());
+  if (config_version(config) > origins_version) *answers.mutable_config() = config;
+  if (config_version(config) != origins_version || !is_enrolled_as(config, context_.options.self)) {
+    *own.mutable_enrolment() = context_.signatures.sign_enrolment(context_.options.self);
   }
   // A server that returns to a pool with a leader may ask again and again. It gets the commits when it joins.
   const bool turned_away = question.kind() == pb::Poll::PRE_VOTE && own.has_leader();
@@ -419,6 +432,8 @@ bool Member::cast_vote(const pb::Poll::Question& question, const Polls::Asking& 
   // A campaign of this server's own that has been given up must not bind it.
   if (origin == context_.self && (role_ == Role::follower || asking.path.origin != context_.self)) return false;
   if (!is_known_peer(origin)) return false;
+
+  if (distrusted_until_.contains(origin) && context_.now() < distrusted_until_.at(origin)) return false;
 
   VoterState voter{.can_take_part = disk_.is_fit() && role_ != Role::dismissed,
                    .promised = metadata_.promised(),
@@ -475,7 +490,8 @@ void Member::promise(const pb::Poll::Question& question) {
                              [this](pb::Report report) {
                                if (leader_) leader_->take(std::move(report));
                              },
-                             [this](const std::exception_ptr& failure) { disk_failed(failure); }};
+                             [this](const std::exception_ptr& failure) { disk_failed(failure); },
+                             [this] { refused(); }};
   metadata_.promise({question.epoch()});
   session_ =
       std::make_unique<Session>(Session::Parts{context_, metadata_, store_worker_, local_domain_, auditor_, step_pace_},
@@ -499,14 +515,21 @@ void Member::accepted() {
 void Member::committed(const pb::Append& append) {
   log_is_current_ = true;
   operator_trusts_disks_ = false;
+  metadata_.mark_committed();
   publisher_.take_commit(append.number(), {append.history_end()});
   const pb::ClusterConfig& config = *metadata_.config();
   const RunId active = active_run(config).id();
   const History& history = publisher_.draft().histories.at(active);
   if (!history.empty()) retention_window_.shown(active, history.end() - 1, context_.now());
-  store_worker_.retain(config, from_wire(append.stored()));
+  store_worker_.retain(metadata_.retention(config, from_wire(append.stored())));
   if (append.has_stored() && append.stored().step() + 1 >= append.history_end()) session_->clear_blocked_reason();
   publish();
+}
+
+void Member::refused() {
+  if (session_->leader() == context_.self) return take_defeat({});
+  std::erase_if(distrusted_until_, [&](const auto& entry) { return entry.second <= context_.now(); });
+  distrusted_until_[session_->leader()] = context_.now() + kDistrustTimeouts * context_.suspicion_timeout;
 }
 
 void Member::store_worker_failed(const std::exception_ptr& failure) {
@@ -567,6 +590,7 @@ pb::NodeStatus Member::node_status() const {
 pb::JoinRequest Member::join_request() const {
   pb::JoinRequest request;
   *request.mutable_node_status() = node_status();
+  *request.mutable_node_status()->mutable_enrolment() = context_.signatures.sign_enrolment(context_.options.self);
   request.set_orphaned(!session_ || session_->closed());
   request.set_asked_to_leave(asked_to_leave_);
   return request;

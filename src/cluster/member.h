@@ -62,6 +62,7 @@ class Member {
   void take_join_request(const net::Path& path, const pb::JoinRequest& request);
   void take_redirect(const net::Path& path, const pb::Redirect& redirect);
   void take_transfer(const net::Path& path, const pb::LeadershipTransfer& transfer);
+  void make_room(ServerId from, const pb::ClusterConfig& config);
   void take_decommission(const pb::Decommission& order);
   void take_audit(const net::Path& path, pb::Audit audit);
   void redirect(ServerId to);
@@ -76,6 +77,7 @@ class Member {
   // What the session and the disk report.
   void accepted();
   void committed(const pb::Append& append);
+  void refused();
   void store_worker_failed(const std::exception_ptr& failure);
   void disk_failed(const std::exception_ptr& failure);
 
@@ -111,7 +113,8 @@ class Member {
   std::unique_ptr<Leader> former_leader_;  // Stopped, but it may still be on the call stack.
 
   Promise promise_;
-  Epoch last_transfer_;  // A transfer comes in several copies, and only the first counts.
+  std::map<ServerId, Instant> distrusted_until_;  // Leaders that have sent something forged.
+  Epoch last_transfer_;                           // A transfer comes in several copies, and only the first counts.
   std::optional<Instant> leaderless_since_;
   BlockedReason blocked_reason_{"this server is looking for the pool's leader"};
   bool log_is_current_ = false;  // A leader has brought its metadata log up to date since it started.

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/state/signatures.h"
 #include "cluster/view.h"
 #include "env/consensus.h"
 #include "net/endpoint.h"
@@ -24,6 +25,7 @@ struct Environment {
   Consensus& consensus;
   Disk& disk;
   Store& store;  // On the same disk.
+  Signatures& signatures;
 };
 
 struct Timing {
@@ -42,6 +44,7 @@ struct CommandVerdict {
   std::string why;
   // If set, the leader commits this change of the cluster configuration with the command.
   std::function<void(pb::ClusterConfig&)> amend;
+  std::string signer_record;  // See Command.SignedRequest.
 };
 
 struct NodeOptions {

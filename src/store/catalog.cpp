@@ -98,6 +98,23 @@ void Catalog::prune(const Retention& retention) {
     erase_unless_needed(entry->first, entry->second);
 }
 
+std::set<uint64_t> Catalog::files_needed_for(const Retention& retention) const {
+  std::set<uint64_t> files;
+  std::set<std::pair<SliceId, Version>> parents;
+  for (auto version = versions_.rbegin(); version != versions_.rend(); ++version) {
+    const bool is_held = retention.holds(version->first.run, version->first.step);
+    for (const auto& [slice, entry] : version->second) {
+      if (parents.erase({slice, version->first}) == 0 && !is_held) continue;
+      if (entry.base) files.insert(entry.base->file);
+      if (!entry.base) parents.emplace(slice, entry.parent);
+      if (entry.change && (!entry.base || retention.holds(entry.parent.run, entry.parent.step))) {
+        files.insert(entry.change->file);
+      }
+    }
+  }
+  return files;
+}
+
 size_t Catalog::depth(const Entry& entry) const {
   size_t depth = 0;
   for (const Entry* at = &entry; !at->base; at = &parent_of(*at)) ++depth;

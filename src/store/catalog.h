@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "store/store.h"
@@ -53,6 +54,8 @@ class Catalog {
   void erase_unless_needed(SliceId slice, const Version& version);
   // Forgets all that need not stay.
   void prune(const Retention& retention);
+  // The files that would be left after that.
+  std::set<uint64_t> files_needed_for(const Retention& retention) const;
 
   // The records that rebuild an entry, in the order in which to apply them. The first is a base, unless it is quicker
   // to go on from `start`.

@@ -8,6 +8,7 @@
 #include "store/catalog.h"
 #include "store/compaction_schedule.h"
 #include "store/delta_chain.h"
+#include "store/floor_keeper.h"
 #include "store/indexed_slice.h"
 #include "store/slice_file.h"
 
@@ -28,6 +29,10 @@ std::string name_of(SliceId slice, const Version& version) {
 // An indexed base takes the place of a plain one. Only this server makes those that it stores.
 bool improves_on(ByteView payload, const Location& base) {
   return is_indexed(payload) && checksum(payload) != base.checksum;
+}
+
+bool is_short(const Disk::Space& space) {
+  return static_cast<double>(space.used) > Floor::kShortShare * static_cast<double>(space.usable());
 }
 
 }  // namespace
@@ -51,6 +56,7 @@ struct Store::Impl {
   void append(SliceFileWriter& file, const Batch& records);
   void close_file(uint64_t number, uint64_t size);
   bool remove_unused_files();
+  uint64_t bytes_of_floor(const Retention& with_floor) const;
   void mark_corrupt(const StoredRecord& record);
   std::vector<StoredRecord> next_to_scrub();
 
@@ -65,6 +71,9 @@ struct Store::Impl {
   std::map<uint64_t, File> files;
   uint64_t next_file = 1;
   std::optional<Retention> retention;
+  std::map<RunId, Floor> floors;  // Of the last retention, even if there is none now.
+  FloorKeeper floor_keeper;
+  uint64_t floor_bytes = 0;
   CompactionSchedule schedule;
   std::optional<std::pair<Version, SliceId>> scrubbed;
   uint64_t losses = 0;
@@ -188,6 +197,17 @@ bool Store::Impl::remove_unused_files() {
   return !unused.empty();
 }
 
+// The caller holds `mutex`.
+uint64_t Store::Impl::bytes_of_floor(const Retention& with_floor) const {
+  if (std::ranges::all_of(with_floor.runs, [](const auto& run) { return run.second.spared.empty(); })) return 0;
+  const std::set<uint64_t> needed = catalog.files_needed_for(*retention);
+  uint64_t bytes = 0;
+  for (const auto& [number, file] : files) {
+    if (!file.writing && catalog.uses(number) && !needed.contains(number)) bytes += file.size;
+  }
+  return bytes;
+}
+
 void Store::Impl::mark_corrupt(const StoredRecord& record) {
   const std::lock_guard lock(mutex);
   if (catalog.drop(record)) ++losses;
@@ -295,36 +315,54 @@ std::optional<Bytes> Store::read_base(SliceId slice, const Version& version, uin
 
 bool Retention::holds(RunId run, Step step) const {
   const auto found = runs.find(run);
+  const auto has_it = [&](const StepRange& range) { return range.contains(step); };
   return found != runs.end() &&
-         std::ranges::any_of(found->second.held, [&](const StepRange& range) { return range.contains(step); });
+         (std::ranges::any_of(found->second.held, has_it) || found->second.spared.contains(step));
 }
 
 void Store::retain(std::optional<Retention> retention) {
   const std::lock_guard lock(impl_->mutex);
   impl_->retention = std::move(retention);
+  if (!impl_->retention) return;
+  impl_->floors.clear();
+  for (const auto& [run, of_run] : impl_->retention->runs) impl_->floors[run] = of_run.floor;
 }
 
-void Store::drop(SliceId slice, const Version& version) {
+bool Store::drop(SliceId slice, const Version& version) {
+  const bool has_room = !is_short(impl_->disk.space());
   const std::lock_guard lock(impl_->mutex);
+  if (const auto found = impl_->floors.find(version.run); found != impl_->floors.end()) {
+    const Floor& floor = found->second;
+    if (floor.covers(version.step) && has_room) return false;
+    if (floor.first == version.step && floor.first_is_irreplaceable) return false;
+  }
   impl_->catalog.erase_unless_needed(slice, version);
+  return true;
 }
 
 bool Store::collect_garbage() {
   DW_CHECK(!impl_->options.read_only);
+  const bool lacks_room = is_short(impl_->disk.space());
   std::unique_lock lock(impl_->mutex);
   if (!impl_->retention) return false;
-  impl_->catalog.prune(*impl_->retention);
+  const Retention with_floor = impl_->floor_keeper.widen(*impl_->retention, impl_->catalog, lacks_room);
+  impl_->catalog.prune(with_floor);
+  impl_->floor_bytes = impl_->bytes_of_floor(with_floor);
+  const bool lowers_floor = lacks_room && impl_->floor_keeper.can_give_up_more();
   lock.unlock();
   // Deleting comes before compacting, which needs room.
-  if (impl_->remove_unused_files()) return true;
+  if (impl_->remove_unused_files() || lowers_floor) return true;
 
   const Disk::Space space = impl_->disk.space();
   lock.lock();
   if (!impl_->retention) return false;
   const bool short_of_space = space.used > space.usable() / kShortOfSpaceDivisor * kShortOfSpaceParts;
-  const std::vector<SliceInfo> due = impl_->schedule.next(impl_->catalog, *impl_->retention, short_of_space);
+  // The held steps come first, and must not depend on those that may be given up.
+  const Retention* served = &*impl_->retention;
+  std::vector<SliceInfo> due = impl_->schedule.next(impl_->catalog, *served, short_of_space);
+  if (due.empty() && !lacks_room) due = impl_->schedule.next(impl_->catalog, *(served = &with_floor), short_of_space);
   if (due.empty()) return false;
-  const Physics physics = *impl_->retention->runs.at(due[0].version.run).physics;
+  const Physics physics = *served->runs.at(due[0].version.run).physics;
   lock.unlock();
   std::vector<SliceRecord> bases;
   for (const SliceInfo& info : due) {
@@ -354,6 +392,18 @@ void Store::scrub(size_t bytes) {
 uint64_t Store::losses() const {
   const std::lock_guard lock(impl_->mutex);
   return impl_->losses;
+}
+
+uint64_t Store::floor_bytes() const {
+  const std::lock_guard lock(impl_->mutex);
+  return impl_->floor_bytes;
+}
+
+bool Store::must_lower_floor() const {
+  std::unique_lock lock(impl_->mutex);
+  const bool can = impl_->retention && impl_->floor_keeper.can_give_up_more();
+  lock.unlock();
+  return can && is_short(impl_->disk.space());
 }
 
 const Store::Options& Store::options() const { return impl_->options; }

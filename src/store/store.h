@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -63,11 +64,30 @@ struct StepRange {
   bool contains(Step step) const { return first <= step && step <= last && step.value % stride == 0; }
 };
 
+// The steps of a run that a store keeps even if they are not held, as far as it has room.
+struct Floor {
+  // A disk is short when more than this share of its usable space is used.
+  static constexpr double kShortShare = 0.6;
+
+  // The store never gives these two up by itself.
+  std::optional<Step> first;
+  std::optional<Step> newest_checkpoint;
+  bool first_is_irreplaceable = false;  // Nor does it obey an order to drop it.
+  // On a short disk it gives up the kept steps, evenly, and then the older checkpoints.
+  std::optional<StepRange> kept;
+  uint64_t max_kept = UINT64_MAX;
+  std::set<Step> older_checkpoints;
+
+  bool covers(Step step) const;
+};
+
 // What must stay loadable. Everything else may be deleted.
 struct Retention {
   struct OfRun {
     std::optional<Physics> physics;  // Unknown for a run that is still being uploaded.
     std::vector<StepRange> held;     // Every version of these steps stays.
+    Floor floor;
+    std::set<Step> spared;  // Those that stay for the floor alone. The store fills this in.
   };
   std::map<RunId, OfRun> runs;
   Version committed;  // The newest version that is safe on all of its holders, if there is one.
@@ -115,13 +135,18 @@ class Store {
   // Blocks, briefly. Does one piece of deleting or compacting, and returns whether there is more to do now.
   bool collect_garbage();
   // Stops listing a slice that is held, unless a later step is rebuilt from it. Its space is freed with the garbage.
-  void drop(SliceId slice, const Version& version);
+  // A step of the floor is dropped only from a short disk. Returns false if the floor forbids it.
+  bool drop(SliceId slice, const Version& version);
   // Blocks. Checks about `bytes` more of what is stored, going round and round. Damaged copies are no longer listed.
   void scrub(size_t bytes);
   // How many times a listed copy has turned out to be damaged or missing.
   uint64_t losses() const;
 
   uint64_t bytes_stored() const;
+  // The part of them that only the floor keeps, as of the last `collect_garbage`.
+  uint64_t floor_bytes() const;
+  // Whether `collect_garbage` would give up some of the floor now.
+  bool must_lower_floor() const;
   const Options& options() const;
 
  private:

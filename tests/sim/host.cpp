@@ -111,7 +111,8 @@ void Host::start() {
   world_.on_start(*this);
   Process& process = *process_;
   process.node = std::make_unique<Node>(
-      Environment{process.runtime, process.runtime, process.net, process.seat, disk, process.store}, config());
+      Environment{process.runtime, process.runtime, process.net, process.seat, disk, process.store, world_.signatures},
+      config());
 }
 
 bool Host::upload(const SliceRecord& record) {

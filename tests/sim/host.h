@@ -11,6 +11,7 @@
 #include "query/service.h"
 #include "tests/sim/etcd_clusters.h"
 #include "tests/sim/scenario.h"
+#include "tests/sim/stand_in_signatures.h"
 
 namespace driftwell::sim {
 
@@ -27,6 +28,7 @@ struct World {
   const Scenario scenario;
   Fabric fabric;
   EtcdClusters etcd_clusters;
+  StandInSignatures signatures{timeline};
   std::deque<Host> hosts;
   QueryEngineOptions query_options;
   bool serves_requests = false;  // Whether the hosts run the whole QueryService. Set it before any starts.

@@ -1,5 +1,6 @@
 #include "tests/sim/operator.h"
 
+#include "cluster/state/config_check.h"
 #include "store/wire.h"
 
 namespace driftwell::sim {
@@ -19,9 +20,15 @@ void Operator::found_pool() {
   MetadataRecord metadata_record{.promised = Epoch{1}};
   metadata_record.config.set_pool(kPoolId);
   metadata_record.config.set_epoch(metadata_record.promised.value);
-  for (size_t i = 0; i < founders; ++i) *metadata_record.config.add_members()->mutable_server() = scenario.servers[i];
+  metadata_record.config.set_is_checked(true);
+  for (size_t i = 0; i < founders; ++i) {
+    enrol(metadata_record.config, scenario.servers[i], signed_by_lab(scenario.servers[i], world_.timeline));
+  }
   if (scenario.founding == Scenario::Founding::with_run) {
-    add_first_holds(metadata_record.config, *metadata_record.config.add_runs() = scenario.job.run);
+    pb::Command submission;
+    pb::Run& run = *metadata_record.config.add_runs() = *submission.mutable_submit()->mutable_run() = scenario.job.run;
+    *run.mutable_submission() = signed_by_operator(submission, world_.timeline).signed_request();
+    add_first_holds(metadata_record.config, run);
   }
   for (size_t i = 0; i < founders; ++i) write_metadata_record(world_.hosts[i].disk, metadata_record);
   for (const SliceRecord& record : slices_of(scenario.job)) {
@@ -67,7 +74,8 @@ void Operator::ask_and_listen(const pb::Command& command, OnReply on_reply) {
     if (host.responsive()) reachable.push_back(&host);
   }
   if (reachable.empty()) return;
-  chance_.among(reachable)->command(command, [this, on_reply = std::move(on_reply)](const pb::Reply& reply) {
+  const pb::Command sent = signed_by_operator(command, world_.timeline);
+  chance_.among(reachable)->command(sent, [this, on_reply = std::move(on_reply)](const pb::Reply& reply) {
     world_.timeline.count("operator", "(sim) command " + pb::Reply::Outcome_Name(reply.outcome()));
     if (!reply.message().empty()) world_.timeline.trace("operator: is told that {}", reply.message());
     on_reply(reply);
@@ -291,6 +299,12 @@ void Operator::leave_note() {
   command.mutable_note()->set_key(fmt::format("note {}", notes_left_++));
   command.mutable_note()->set_value("kept");
   ask(command, [this, key = command.note().key()] { confirmed_notes_.insert(key); });
+}
+
+void Operator::revoke_stranger(Task on_done) {
+  pb::Command command;
+  *command.mutable_note() = revocation_of("a lab without servers", world_.timeline);
+  ask(command, std::move(on_done));
 }
 
 bool Operator::has_notes(const pb::ClusterConfig& config) const {

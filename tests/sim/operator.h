@@ -21,6 +21,7 @@ class Operator {
   void focus_on(const RunRecord* run);
   // Leaves a note in the cluster configuration. Each one that the pool confirms must stay there.
   void leave_note();
+  void revoke_stranger(Task on_done);
   size_t confirmed_notes() const { return confirmed_notes_.size(); }
   void check_notes(const pb::ClusterConfig& config) const;
   bool has_notes(const pb::ClusterConfig& config) const;

@@ -74,6 +74,7 @@ class Simulation {
     if (researchers_) researchers_->require_answers(members());
     if (clients_) clients_->require_final_answers(members(), *run);
     if (replayer_) await("replay the steps that were asked for", 1s, [&] { return replayer_->outstanding(); });
+    revoke_stranger();
     require_repair(*run);
     copy_referee_.end();
     if (timeline().chance.happens(0.1)) suffer_full_disks(*run);
@@ -88,6 +89,21 @@ class Simulation {
     timeline().count("referee", delay < 2   ? "(gap) two steps and under 2 s"
                                 : delay < 5 ? "(gap) two steps and 2 to 5 s"
                                             : "(gap) two steps and over 5 s");
+  }
+
+  // A revocation has the leader restore the holds, which must do no harm when nobody has tampered with them. But it
+  // rightly asks again for kept steps that were thinned out, if there is room now.
+  void revoke_stranger() {
+    const pb::ClusterConfig& config = referee_.config();
+    const auto is_thinned = [&](const pb::Hold& hold) {
+      return hold.reason() == pb::Hold::KEPT && hold.stride() != find_run(config, hold.run())->keep_every();
+    };
+    if (std::ranges::any_of(config.retention().holds(), is_thinned)) return;
+    const auto is_done = std::make_shared<bool>();
+    await("take a revocation", 100ms, [&] {
+      if (!*is_done) operator_.revoke_stranger([is_done] { *is_done = true; });
+      return *is_done ? "" : "it is not confirmed";
+    });
   }
 
   void storm() {

@@ -18,6 +18,9 @@ pb::Run branch_settings(const pb::Run& parent, Step step) {
   settings.clear_parent_tally();
   settings.clear_state();
   settings.clear_failure();
+  settings.clear_submission();
+  settings.clear_state_order();
+  settings.clear_last_step_order();
   return settings;
 }
 

@@ -5,8 +5,11 @@
 #include "cli/local/recipients.h"
 #include "cli/new_run.h"
 #include "cluster/leader/holdings.h"
-#include "platform/trust/access_list.h"
+#include "cluster/state/config_check.h"
 #include "platform/trust/authority.h"
+#include "platform/trust/command_authorizer.h"
+#include "platform/trust/pool_signatures.h"
+#include "platform/trust/signed_request.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -60,6 +63,31 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
 // pool's own brief holds were for requests that are over.
 bool is_dropped_on_restart(const pb::Hold& hold) { return hold.has_expires_ms() && !is_clients_pin(hold); }
 
+// The runs' settings may have changed, and an older version did not sign them. So each is submitted as it now stands.
+void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
+  pb::OperatorKey key;
+  key.set_name(kPoolSigner);
+  key.set_pool_certificate(pool.certificate);
+  key.set_key(pool.key);
+  for (pb::Run& run : *config.mutable_runs()) {
+    run.clear_submission();
+    run.clear_state_order();
+    run.clear_last_step_order();
+    if (run.has_replay()) continue;
+    pb::Command command;
+    *command.mutable_submit()->mutable_run() = run;
+    command.mutable_submit()->set_replace(run.replaces() != 0);
+    command.set_run(run.replaces());
+    *run.mutable_submission() = sign_command(key, command);
+  }
+  pb::Command command;
+  command.set_reenrol(config.epoch());
+  *config.mutable_reenrolment() = sign_command(key, command);
+  config.clear_deletions();
+  config.clear_removals();
+  config.set_is_checked(true);
+}
+
 // Opens an epoch later than any before, with these members and no etcd cluster.
 void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Server>& members,
            MetadataRecord& metadata_record) {
@@ -72,7 +100,11 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
   auto& holds = *config.mutable_retention()->mutable_holds();
   holds.erase(std::remove_if(holds.begin(), holds.end(), is_dropped_on_restart), holds.end());
   config.clear_members();
-  for (const pb::Server& member : members) *config.add_members()->mutable_server() = member;
+  config.clear_lab_certificates();
+  for (const pb::Server& member : members) {
+    driftwell::enrol(config, member, sign_enrolment(read_invitation(folder.invitation(member.lab())), member));
+  }
+  sign_as_operator(Authority(folder.keys()).signer(), config);
   for (const pb::Server& member : members)
     write_metadata_record(pool.open(folder.server_dir(member.name())).disk, metadata_record);
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/common/log_text.h"
+#include "cluster/state/config_check.h"
 #include "run/plan_wire.h"
 #include "store/wire.h"
 
@@ -83,13 +84,14 @@ void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) 
   switch (message.kind_case()) {
     case pb::Message::kStepPlan:
       if (early_plans_.size() >= kMaxEarlyPlans) throw DataError("too many plans came out of turn");
+      if (!accept("a plan", from, objection_to(message.step_plan().start()))) return;
       early_plans_[{message.step_plan().step()}] = std::move(*message.mutable_step_plan());
       take_plans();
       return take_records();
     case pb::Message::kReport:
       return relay_.receive(from, std::move(*message.mutable_report()));
     case pb::Message::kAppend:
-      return take_append(std::move(*message.mutable_append()));
+      return take_append(from, std::move(*message.mutable_append()));
     case pb::Message::kCommitted:
       return mark_committed(message.committed(), true);
     case pb::Message::kRecord:
@@ -238,7 +240,25 @@ void Session::report(pb::Report report) {
   }
 }
 
-void Session::take_append(pb::Append append) {
+bool Session::accept(const char* what, ServerId from, const std::string& objection) {
+  if (objection.empty()) return true;
+  const pb::ClusterConfig& config = *parts_.metadata.config();
+  spdlog::warn("Refused {} from {}, and no longer follows the leader, {}: {}", what, name_and_lab(config, from),
+               name_and_lab(config, leader_), objection);
+  parts_.context.event("configuration refused");
+  close();
+  handlers_.refused();
+  return false;
+}
+
+std::string Session::objection_to(const pb::StepPlan::Start& start) const {
+  if (!start.has_run()) return "";
+  if (start.run().id() != start.version().run()) return "it would store the steps of one run as those of another";
+  return check_planned_run(parts_.metadata.committed_config(), start.run(), start.replayed_run(),
+                           parts_.context.signatures);
+}
+
+void Session::take_append(ServerId from, pb::Append append) {
   const Step step{append.step()};
   const SharedLayout layout = epoch_context_.layout(step);
   if (!layout || (worker_ && worker_->runner().unreported() < step) ||
@@ -246,6 +266,9 @@ void Session::take_append(pb::Append append) {
     throw DataError("an append came out of turn");
   }
   mark_committed(append.number() - 1, false);
+  if (append.has_config() && !accept("a cluster configuration", from, parts_.metadata.objection_to(append.config()))) {
+    return;
+  }
   pb::Message message;
   *message.mutable_append() = append;
   epoch_context_.links.send(layout->children, Lane::step, message);

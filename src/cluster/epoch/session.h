@@ -21,6 +21,7 @@ class Session {
     std::function<void(const pb::Append&)> committed;  // It is on everyone's.
     std::function<void(pb::Report)> top;               // For the leader.
     std::function<void(const std::exception_ptr&)> disk_failed;
+    Task refused;  // The leader has sent something forged, and the session has been closed.
   };
   struct Parts {
     Context& context;
@@ -66,7 +67,10 @@ class Session {
   void take_plan(const pb::StepPlan& step_plan);
   void begin(const pb::StepPlan& step_plan, SharedLayout layout);
   void pass_on(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
-  void take_append(pb::Append append);
+  void take_append(ServerId from, pb::Append append);
+  // Unless `objection` is empty, this closes the session and returns false.
+  bool accept(const char* what, ServerId from, const std::string& objection);
+  std::string objection_to(const pb::StepPlan::Start& start) const;
   void mark_committed(uint64_t number, bool pass_on);
   void announce_active_servers(const Layout& layout);
   void watch_neighbours();

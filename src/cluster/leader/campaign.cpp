@@ -4,6 +4,7 @@
 
 #include "cluster/leader/holdings.h"
 #include "cluster/leader/physics_support.h"
+#include "cluster/state/config_check.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -30,7 +31,8 @@ std::string refusal(const Context& context, const pb::ClusterConfig& config, con
   if (member && (member->server().name() != server.name() || member->server().lab() != server.lab())) {
     return fmt::format("its name is taken by {} of lab {}", member->server().name(), member->server().lab());
   }
-  return context.options.admit ? context.options.admit(server, config) : "";
+  std::string why = context.options.admit ? context.options.admit(server, config) : "";
+  return why.empty() && !member ? check_enrolment(config, server, node_status.enrolment(), context.signatures) : why;
 }
 
 pb::Poll::Question question_from(const Context& context, const MetadataLog& metadata, pb::Poll::Kind kind,
@@ -65,6 +67,7 @@ Campaign::Campaign(Context& context, MetadataLog& metadata, Polls& polls, Option
       done_(std::move(done)),
       polls_left_(kMaxPolls) {
   campaign_options_.above = std::max(campaign_options_.above, metadata.promised());
+  if (!campaign_options_.incumbent) metadata_.forget_revoked_majority();
   ask(campaign_options_.incumbent || campaign_options_.successor ? pb::Poll::PREPARE : pb::Poll::PRE_VOTE);
 }
 
@@ -105,13 +108,13 @@ void Campaign::ask(pb::Poll::Kind kind) {
 
 // Returns whether anything was news.
 bool Campaign::learn(pb::Answers& answers) {
-  if (answers.has_config() && answers.config().pool() != context_.options.pool) answers.clear_config();
   const bool new_config = config_version(answers.config()) > config_version(*metadata_.config());
   const Step end = metadata_.history().end();
   pb::MetadataRecord news;
   news.mutable_commits()->Swap(answers.mutable_commits());
   if (new_config) news.mutable_config()->Swap(answers.mutable_config());
-  metadata_.learn(std::move(news));
+  metadata_.learn(std::move(news));  // Polls has dropped any configuration that this would refuse.
+  if (new_config) metadata_.forget_revoked_majority();
   return new_config || metadata_.history().end() != end;
 }
 
@@ -160,7 +163,6 @@ void Campaign::pre_vote_again_or_lose(const pb::Poll::Question& question, const 
 void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   const pb::Poll::Kind kind = question.kind();
   const Epoch ceiling = metadata_.epoch_ceiling();
-  if (Epoch{answers.config().epoch()} >= ceiling) answers.clear_config();
   bool outbid = false;
   for (const pb::NodeStatus& node_status : answers.servers()) {
     polls_.sight(node_status);

@@ -121,6 +121,7 @@ void Leader::announce(Planned planned) {
   for (const auto& entry : leader_epoch.participants) *step_plan.add_contacts() = contact_of(entry.second);
   pb::StepPlan::Start& wire = *step_plan.mutable_start();
   if (recovery_point.steps) *wire.mutable_run() = active_run(config());
+  if (const pb::Run* replayed = find_run(config(), wire.run().replay().run())) *wire.mutable_replayed_run() = *replayed;
   *wire.mutable_version() = to_wire(start);
   wire.set_waiting(recovery_point.blocked_reason.why);
   wire.mutable_waiting_for()->Add(recovery_point.blocked_reason.servers.begin(),

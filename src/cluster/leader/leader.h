@@ -132,7 +132,9 @@ class Leader {
   // leader_commands.cpp.
   bool authorize(const pb::Request& request);
   void carry_out(const pb::Request& request);
+  pb::Reply amend_as_others_allow(const pb::Command& command);
   pb::Reply amend(const pb::Command& command);
+  pb::Reply write_note(const pb::Command::Note& note);
   pb::Reply amend_run(const pb::Command& command);
   pb::Reply send_away(const pb::Command& order);
   void refuse_departure(ServerId server, const std::string& why);

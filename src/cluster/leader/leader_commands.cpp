@@ -5,10 +5,12 @@
 #include <algorithm>
 
 #include "cluster/leader/disk_budget.h"
+#include "cluster/leader/hold_restoration.h"
 #include "cluster/leader/leader.h"
 #include "cluster/leader/physics_support.h"
 #include "cluster/leader/replay_list.h"
 #include "cluster/leader/run_list.h"
+#include "cluster/state/config_check.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -112,7 +114,11 @@ bool Leader::authorize(const pb::Request& request) {
 
 void Leader::carry_out(const pb::Request& request) {
   if (!authorize(request)) return;
-  pb::Reply reply = amend(request.command());
+  pb::Command command = request.command();
+  if (command.has_signed_request() && verdicts_.contains(request.id())) {
+    command.mutable_signed_request()->set_signer_record(verdicts_.at(request.id()).signer_record);
+  }
+  pb::Reply reply = amend_as_others_allow(command);
   if (reply.outcome() == pb::Reply::REFUSED) return respond(request, std::move(reply));
   if (request.command().has_drain() || request.command().has_remove()) return;  // `confirm` answers these.
   leader_epoch_->replicator->when_committed([this, request, reply] { respond(request, reply); });
@@ -144,6 +150,41 @@ void Leader::respond(const pb::Request& request, pb::Reply reply) {
   requests_.erase(id);
 }
 
+// A command that is valid by itself may have been overtaken, by a later one or by the revocation of its signer.
+pb::Reply Leader::amend_as_others_allow(const pb::Command& command) {
+  const bool is_checked = command.has_submit() || command.has_delete_run() || command.has_set_state() ||
+                          command.has_set_last_step() || command.has_note();
+  if (!is_checked) return amend(command);
+  pb::ClusterConfig before = config();
+  pb::Reply reply = amend(command);
+  const std::string why = check_config(before, config(), context_.signatures);
+  if (why.empty()) return reply;
+  leader_epoch_->replicator->amend() = std::move(before);
+  return refuse(why);
+}
+
+pb::Reply Leader::write_note(const pb::Command::Note& note) {
+  LogReplicator& replicator = *leader_epoch_->replicator;
+  if (!note.has_value()) {
+    replicator.amend().mutable_notes()->erase(note.key());
+    return accept();
+  }
+  const std::optional<pb::AccessRecord> record = context_.signatures.read_note(note.key(), note.value());
+  const bool is_revocation = record && record->revoked();  // Filling the configuration must not prevent one.
+  if (!is_revocation && config().ByteSizeLong() + note.ByteSizeLong() > kMaxConfigBytes) {
+    return refuse("the cluster configuration is full");
+  }
+  (*replicator.amend().mutable_notes())[note.key()] = note.value();
+  if (!is_revocation || record->kind() == pb::AccessRecord::TOKEN) return accept();
+
+  pb::Retention retention = config().retention();
+  std::string message = restore_holds(retention, leader_epoch_->storage->inputs(), parts_.metadata.floor());
+  replicator.set_retention(std::move(retention));
+  // The epoch chose where to start by the holds that it found.
+  leader_epoch_->winding_down |= !leader_epoch_->recovery_point.blocked_reason.why.empty() && !stepping();
+  return accept(std::move(message));
+}
+
 pb::Reply Leader::amend(const pb::Command& command) {
   LogReplicator& replicator = *leader_epoch_->replicator;
   const RetentionInputs inputs = leader_epoch_->storage->inputs();
@@ -173,19 +214,12 @@ pb::Reply Leader::amend(const pb::Command& command) {
     }
     case pb::Command::kDeleteRun:
       if (command.run() == 0) return refuse("name the run to delete");
-      return delete_run(replicator.amend(), inputs.histories, command.run());
+      return delete_run(replicator.amend(), inputs.histories, command.run(), command.signed_request());
     case pb::Command::kDrain:
     case pb::Command::kRemove:
       return send_away(command);
     case pb::Command::kNote:
-      if (!command.note().has_value()) {
-        replicator.amend().mutable_notes()->erase(command.note().key());
-      } else if (config().ByteSizeLong() + command.ByteSizeLong() > kMaxConfigBytes) {
-        return refuse("the cluster configuration is full");
-      } else {
-        (*replicator.amend().mutable_notes())[command.note().key()] = command.note().value();
-      }
-      return accept();
+      return write_note(command.note());
     case pb::Command::kPardon:
       if (!find_member(config(), server_id(command.pardon()))) {
         return refuse(fmt::format("no server is named {}", command.pardon()));
@@ -217,11 +251,13 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
   pb::Run& run = *find_run(replicator.amend(), id);
   if (command.has_set_last_step()) {
     run.set_last_step(command.set_last_step());
+    *run.mutable_last_step_order() = command.signed_request();
     return accept();
   }
   // The failed step is still under way.
   leader_epoch_->winding_down |= run.state() == pb::Run::FAILED && id == replicator.opening_run();
   run.set_state(command.set_state());
+  *run.mutable_state_order() = command.signed_request();
   run.clear_failure();
   replicator.set_alert(fmt::format("failed {:x}", id), "");
   return accept();
@@ -234,7 +270,9 @@ pb::Reply Leader::send_away(const pb::Command& order) {
   const ServerId id = server_id(name);
   const auto depart = [&] {
     Departure& departure = departing_[id];
-    if (order.has_signed_request() || !departure.order.has_signed_request()) departure.order = order;
+    // The order that is kept must be enough for all that has been asked.
+    const bool is_as_strong = order.has_signed_request() || !departure.order.has_signed_request();
+    if (for_good || (is_as_strong && !departure.for_good)) departure.order = order;
     departure.copied &= departure.for_good || !for_good;
     departure.for_good |= for_good;
     departure.force |= force;

@@ -145,6 +145,8 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
     pb::ClusterConfig& committed = *datagram.mutable_redirect()->mutable_config() = *parts_.metadata.config();
     committed.clear_members();
     committed.clear_notes();
+    committed.clear_removals();
+    committed.clear_lab_certificates();
   }
   context_.notify(from, datagram);
 
@@ -287,7 +289,7 @@ void Leader::dismiss_departed() {
     // While the newest step is being recomputed, an absent server may have one of its two copies.
     if (departure.for_good && leader_epoch.coordinator && leader_epoch.coordinator->replaying()) return false;
     if (departure.for_good && find_member(*parts_.metadata.config(), id)) {
-      leader_epoch.replicator->strike(id);
+      leader_epoch.replicator->strike(departure.order);
       return false;
     }
     if (!leader_epoch.replicator->idle() && departure.for_good) return false;

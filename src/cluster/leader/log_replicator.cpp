@@ -1,9 +1,9 @@
 #include "cluster/leader/log_replicator.h"
 
-#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/leader/run_list.h"
+#include "cluster/state/config_check.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -28,6 +28,7 @@ LogReplicator::LogReplicator(Context& context, const MetadataLog& metadata, Sess
       tree_plan_(std::move(plan)) {
   draft_.set_epoch(session.epoch().value);
   draft_.set_revision(0);
+  draft_.set_is_checked(true);
   schedule();
 }
 
@@ -65,8 +66,25 @@ void LogReplicator::when_committed(Task done) {
   schedule();
 }
 
-void LogReplicator::strike(ServerId server) {
-  if (striking_.insert(server).second) schedule();
+void LogReplicator::strike(const pb::Command& order) {
+  const ServerId server = server_id(order.remove());
+  if (striking_.contains(server) || !may_strike(order)) return;
+  striking_[server] = order;
+  schedule();
+}
+
+bool LogReplicator::may_strike(const pb::Command& order) const {
+  return check_removal(draft_, order.remove(), order.signed_request(), context_.signatures).empty();
+}
+
+// A server whose lab has no room for it is not listed. The others then close their links to it.
+void LogReplicator::enrol_participant(ServerId server) {
+  const pb::NodeStatus& status = participants_.at(server);
+  if (is_enrolled_as(draft_, status.server())) return;
+  if (!check_enrolment(draft_, status.server(), status.enrolment(), context_.signatures).empty()) return;
+  const bool is_new = !find_member(draft_, server);
+  pb::MemberEntry& member = enrol(amend(), status.server(), status.enrolment());
+  if (is_new) member.set_state(pb::MemberEntry::JOINING);
 }
 
 void LogReplicator::record(StoredStep step) {
@@ -101,19 +119,14 @@ void LogReplicator::update_membership(const std::set<ServerId>& tree) {
   }
 
   for (const ServerId id : tree) {
-    if (!enrolled_.insert(id).second) continue;
-    const pb::Server& server = participants_.at(id).server();
-    pb::MemberEntry* member = find_member(draft_, id);
-    if (!member) (member = amend().add_members())->set_state(pb::MemberEntry::JOINING);
-    if (!google::protobuf::util::MessageDifferencer::Equals(member->server(), server)) {
-      *member->mutable_server() = server;
-      amend();
-    }
+    if (enrolled_.insert(id).second) enrol_participant(id);
   }
-  std::erase_if(striking_, [&](ServerId id) {
+  std::erase_if(striking_, [&](const auto& entry) {
+    const auto& [id, order] = entry;
     if (tree.contains(id)) return false;
-    if (pb::MemberEntry* member = find_member(draft_, id)) {
+    if (pb::MemberEntry* member = find_member(draft_, id); member && may_strike(order)) {
       member->set_state(pb::MemberEntry::LEAVING);
+      (*draft_.mutable_removals())[order.remove()] = order.signed_request();
       note_removal(amend(), id);
     }
     return true;

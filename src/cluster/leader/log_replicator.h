@@ -39,8 +39,9 @@ class LogReplicator {
   bool set_alert(const std::string& key, const std::string& text, RunId run = 0);
   // Runs `done` once all amendments so far are committed, or never if the epoch ends first.
   void when_committed(Task done);
-  // Strikes an absent server from the membership.
-  void strike(ServerId server);
+  // Strikes an absent server from the membership. Does nothing if the others would not accept the signed `order` to
+  // remove it, so that it takes a new one.
+  void strike(const pb::Command& order);
 
   void record(StoredStep step);
   void acked(uint64_t number);
@@ -65,6 +66,8 @@ class LogReplicator {
   void issue();
   void excuse_slow_disks(std::set<ServerId> tree, pb::Append& append) const;
   void update_membership(const std::set<ServerId>& tree);
+  void enrol_participant(ServerId server);
+  bool may_strike(const pb::Command& order) const;
   void catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append);
 
   Context& context_;
@@ -78,7 +81,7 @@ class LogReplicator {
   bool amended_ = true;
   bool retention_changed_ = false;
   bool due_ = false;
-  std::set<ServerId> striking_;
+  std::map<ServerId, pb::Command> striking_;
   std::vector<Task> waiters_;
   std::vector<pb::Commit> commits_;
   Step tree_step_;

@@ -234,8 +234,8 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   const std::vector<const pb::Run*> runs = visible_runs(config);
   pb::Run* old = nullptr;
   if (command.submit().replace() && !runs.empty()) {
-    if (command.run() == 0 && runs.size() > 1) return refuse("the pool has several runs; name the one to replace");
-    old = find_run(config, command.run() != 0 ? command.run() : runs[0]->id());
+    if (command.run() == 0) return refuse("name the run to replace");  // Its signature must not fit any other.
+    old = find_run(config, command.run());
     if (!old || old->hidden()) return refuse("the run to replace has been deleted");
   }
   if (runs.size() - (old ? 1 : 0) >= kMaxRuns) {
@@ -265,6 +265,9 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   run.clear_hidden();
   run.clear_replay();
   run.clear_joined_after();
+  *run.mutable_submission() = command.signed_request();
+  run.clear_state_order();
+  run.clear_last_step_order();
   pb::Retention& retention = *config.mutable_retention();
   erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id(); });
   if (const pb::Run* parent = find_run(config, run.parent())) {
@@ -283,14 +286,19 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   message +=
       fmt::format(" There is room for {} kept steps{}.", kept_steps_that_fit(retention, inputs, run, particles_of(run)),
                   run.keep_every() > 0 ? "; beyond that they are thinned out evenly" : ", and none was asked for");
-  if (old && old->state() != pb::Run::FAILED) old->set_state(pb::Run::STOPPED);
+  if (old && old->state() != pb::Run::FAILED) {
+    old->set_state(pb::Run::STOPPED);
+    *old->mutable_state_order() = command.signed_request();
+  }
   const RunId id = (*config.add_runs() = std::move(run)).id();
   return accept(old ? message + describe_replacement(config, inputs.histories, id) : message);
 }
 
-pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunId id) {
+pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunId id,
+                     const pb::Command::SignedRequest& order) {
   pb::Run* run = find_run(config, id);
   if (!run || run->hidden()) return accept("The run is deleted.");
+  (*config.mutable_deletions())[id] = order;
   hide(config, *run);
   return accept(fmt::format("Run {} is deleted, {}", run->name(), describe_deletion(config, histories, *run)));
 }
@@ -315,7 +323,10 @@ void sweep_runs(pb::ClusterConfig& config, const Histories& histories) {
   auto& runs = *config.mutable_runs();
   for (pb::Run& run : runs) {
     if (!has_replaced(run, histories)) continue;
-    if (pb::Run* old = find_run(config, run.replaces())) hide(config, *old);
+    if (pb::Run* old = find_run(config, run.replaces()); old && !old->hidden()) {
+      if (run.has_submission()) (*config.mutable_deletions())[old->id()] = run.submission();
+      hide(config, *old);
+    }
     run.clear_replaces();
   }
   const Leftovers leftovers(config);

@@ -16,7 +16,8 @@ pb::Reply refuse(std::string why);
 
 // A command that is repeated has no further effect. The replies say what is kept and what is deleted.
 pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command);
-pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunId run);
+pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunId run,
+                     const pb::Command::SignedRequest& order = {});
 
 // Tells the operator what becomes of the run that `failed` was to replace. Empty if there is none.
 std::string describe_failed_replacement(const pb::ClusterConfig& config, const pb::Run& failed);

@@ -230,7 +230,8 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
     entry.needs_checked_copies |= is_checkpoint(hold) && !hold.complete();
     // The epoch's first plan counts on every copy of the step from which it starts.
     const bool is_start = run.id() == parts_.replicator.opening_run() && step == start_;
-    entry.may_drop_spares = step < oldest_recent_step(config, run.id()) && !is_start;
+    const bool is_irreplaceable = step.value == run.first_step() && run.model().empty();  // No store would drop it.
+    entry.may_drop_spares = step < oldest_recent_step(config, run.id()) && !is_start && !is_irreplaceable;
     if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
   };
 

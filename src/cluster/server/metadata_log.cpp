@@ -1,5 +1,10 @@
 #include "cluster/server/metadata_log.h"
 
+#include <spdlog/spdlog.h>
+
+#include "cluster/common/quorum.h"
+#include "cluster/state/config_check.h"
+#include "cluster/state/floor.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -10,12 +15,12 @@ constexpr uint64_t kRewriteAfterBytes = 8 << 20;
 constexpr uint64_t kThinEverySteps = 512;
 
 // A suspended run's later commits, if there are any, never reached a majority. A run that is gone needs none.
-void trim_histories(MetadataLog::State& state) {
+void trim_histories(MetadataLog::State& state, std::map<RunId, Step>& fixed) {
   std::erase_if(state.histories, [&](const auto& entry) { return !find_run(*state.config, entry.first); });
   for (auto& [id, history] : state.histories) {
     const pb::Run& run = *find_run(*state.config, id);
-    if (run.has_suspended_at() && history.end() > Step{run.suspended_at()})
-      history = history.before({run.suspended_at()});
+    const Step end = std::max(Step{run.suspended_at()}, fixed[id]);
+    if (run.has_suspended_at() && history.end() > end) history = history.before(end);
   }
 }
 
@@ -29,12 +34,16 @@ void absorb(MetadataLog::State& state, const pb::MetadataRecord& record) {
     }
     state.config = std::move(config);
   }
+  if (record.has_committed_config()) state.committed = std::make_shared<pb::ClusterConfig>(record.committed_config());
+  if (record.config_is_committed()) state.committed = state.config;
+  std::map<RunId, Step> fixed = fixed_ends(state.floor, *state.config);
   for (pb::Commit commit : record.commits()) {
     if (commit.run() == 0) commit.set_run(active_run(*state.config).id());  // As version 0.1 wrote it.
-    History& history = state.histories[commit.run()];
-    history.add(std::move(commit));
+    const RunId run = commit.run();
+    state.histories[run].add(std::move(commit), fixed[run]);
   }
-  trim_histories(state);
+  trim_histories(state, fixed);
+  if (record.has_floor()) state.floor = record.floor();
   state.incomplete = record.incomplete();
 }
 
@@ -42,10 +51,12 @@ MetadataLog::State read_state(Disk& disk) {
   Journal::Contents contents = Journal::read(disk, kJournalName);
   MetadataLog::State state;
   Step legacy_floor;
+  bool knows_committed = false;
   try {
     for (const Bytes& bytes : contents.records) {
       const auto record = parse<pb::MetadataRecord>(bytes);
       if (record.has_legacy_floor()) legacy_floor = {record.legacy_floor()};
+      knows_committed |= record.committed_case() != pb::MetadataRecord::COMMITTED_NOT_SET;
       absorb(state, record);
     }
   } catch (const DataError&) {
@@ -54,8 +65,14 @@ MetadataLog::State read_state(Disk& disk) {
   auto config = std::make_shared<pb::ClusterConfig>(*state.config);
   upgrade_to_holds(*config, legacy_floor);
   state.config = std::move(config);
+  if (!knows_committed) state.committed = state.config;  // An older version wrote it, and it is not checked.
   state.incomplete |= contents.damaged;
   return state;
+}
+
+void add_committed_config(const MetadataLog::State& state, pb::MetadataRecord& record) {
+  if (state.committed == state.config) return record.set_config_is_committed(true);
+  *record.mutable_committed_config() = *state.committed;
 }
 
 Bytes whole_record(const MetadataLog::State& state) {
@@ -66,6 +83,8 @@ Bytes whole_record(const MetadataLog::State& state) {
     for (const pb::Commit* commit : entry.second.since({})) *record.add_commits() = *commit;
   }
   record.set_incomplete(state.incomplete);
+  add_committed_config(state, record);
+  *record.mutable_floor() = state.floor;
   return record.SerializeAsString();
 }
 
@@ -97,6 +116,7 @@ MetadataLog::MetadataLog(Context& context, std::function<void(const std::excepti
   if (state_.config->members_size() > 0 && state_.config->pool() != context.options.pool) {
     throw InputError("this server's folder belongs to another pool; give it an empty one, or its own");
   }
+  is_amended_ = state_.committed != state_.config;
   if (state_.incomplete) context_.event("journal damaged");
   announce_members();
 }
@@ -140,11 +160,27 @@ void MetadataLog::add_commits_after(const HistoryEnds& ends, Commits& commits) c
   }
 }
 
+Retention MetadataLog::retention(const pb::ClusterConfig& committed, const Version& stored) const {
+  Retention retention = store_retention(committed, stored);
+  add_floors(retention, state_.floor, committed, state_.histories);
+  return retention;
+}
+
+std::string MetadataLog::objection_to(const pb::ClusterConfig& config) const {
+  if (config.pool() != context_.options.pool) return "it is of another pool";
+  // An older one is only ever passed on, and whoever it is news to checks it.
+  if (config_version(config) <= config_version(*state_.committed)) return "";
+  return check_config(*state_.committed, config, context_.signatures);
+}
+
 void MetadataLog::learn(pb::MetadataRecord news) {
-  if (news.has_config() && news.config().pool() != context_.options.pool) {
-    throw DataError("a cluster configuration came from another pool");
-  }
   if (config_version(news.config()) <= config_version(*state_.config)) news.clear_config();
+  if (const std::string why = news.has_config() ? objection_to(news.config()) : ""; !why.empty()) {
+    throw DataError("a cluster configuration is refused: {}", why);
+  }
+  const uint64_t revision = (news.has_config() ? news.config() : *state_.config).revision();
+  if (news.update().revision() <= revision) news.clear_update();
+  is_amended_ |= news.has_config();
   news.set_promised(news.config().epoch());
   news.set_incomplete(state_.incomplete);
   absorb(state_, news);
@@ -160,9 +196,48 @@ void MetadataLog::learn(pb::MetadataRecord news) {
 
   commits_since_thinning_ += news.commits_size();
   if (commits_since_thinning_ > kThinEverySteps) {
-    for (auto& [run, history] : state_.histories) history.thin(*state_.config, run);
+    for (auto& [run, history] : state_.histories)
+      history.thin(*state_.config, run, floor_checkpoints(state_.floor, run));
     commits_since_thinning_ = 0;
   }
+}
+
+void MetadataLog::mark_committed() {
+  if (state_.committed == state_.config) return;
+  state_.committed = state_.config;
+  const auto elapsed = std::chrono::duration_cast<std::chrono::milliseconds>(context_.now() - floor_clock_read_);
+  floor_clock_read_ += elapsed;
+  state_.floor.set_clock_ms(state_.floor.clock_ms() + elapsed.count());
+  floor_is_unsaved_ |=
+      note_checkpoints(state_.floor, *state_.config, state_.histories, context_.options.timing.checkpoint_every);
+  committed_is_unsaved_ |= std::exchange(is_amended_, false);
+  if (!floor_is_unsaved_ && !committed_is_unsaved_) return;
+  changed_ = true;
+  save([] {});
+}
+
+void MetadataLog::forget_revoked_majority() {
+  auto config = std::make_shared<pb::ClusterConfig>(*state_.config);
+  for (const pb::Command::Note& note : context_.signatures.notes_missing_from(*config)) {
+    // The configuration may have a newer record, which this server has not yet shown to anyone.
+    const auto listed = context_.signatures.read_note(note.key(), (*config->mutable_notes())[note.key()]);
+    const auto known = context_.signatures.read_note(note.key(), note.value());
+    if (!listed || (known && known->serial() > listed->serial())) (*config->mutable_notes())[note.key()] = note.value();
+  }
+  std::set<ServerId> others;
+  for (const pb::MemberEntry& member : config->members()) others.insert(id_of(member.server()));
+  for (const pb::MemberEntry* member : revoked_members(*config, context_.signatures))
+    others.erase(id_of(member->server()));
+  if (!others.contains(context_.self) || is_majority(*config, others)) return;
+
+  spdlog::warn("{} of {} members are revoked, and no longer count towards a majority",
+               config->members().size() - others.size(), config->members_size());
+  auto& members = *config->mutable_members();
+  const auto is_revoked = [&](const pb::MemberEntry& member) { return !others.contains(id_of(member.server())); };
+  members.erase(std::remove_if(members.begin(), members.end(), is_revoked), members.end());
+  state_.config = std::move(config);
+  must_rewrite_ = true;
+  announce_members();
 }
 
 void MetadataLog::mark_complete() {
@@ -183,6 +258,8 @@ void MetadataLog::tick(bool was_paused) {
 void MetadataLog::write() {
   unsaved_.set_promised(state_.promised.value);
   unsaved_.set_incomplete(state_.incomplete);
+  if (std::exchange(committed_is_unsaved_, false)) add_committed_config(state_, unsaved_);
+  if (std::exchange(floor_is_unsaved_, false)) *unsaved_.mutable_floor() = state_.floor;
   const auto too_long = std::make_shared<bool>();
   // The old file and the new one must fit in the disk's reserve together.
   const uint64_t max_bytes = std::min(kRewriteAfterBytes, context_.disk.space().reserve() / 4);

@@ -1,6 +1,6 @@
 // What a server must remember across a restart: the latest epoch that it has promised, the newest cluster
-// configuration, and the commits of every run. Changes take effect in memory at once, and must be saved before anyone
-// is told of them.
+// configuration and the newest committed one, the commits of every run, and the checkpoints of its floor. Changes take
+// effect in memory at once, and must be saved before anyone is told of them.
 #pragma once
 
 #include <functional>
@@ -22,6 +22,10 @@ class MetadataLog {
   // The latest epoch that this server may promise now. Whatever names a later one is to be ignored.
   Epoch epoch_ceiling();
   const std::shared_ptr<const pb::ClusterConfig>& config() const { return state_.config; }
+  const pb::ClusterConfig& committed_config() const { return *state_.committed; }
+  const pb::Floor& floor() const { return state_.floor; }
+  // What the store must keep under a committed configuration: its holds, and this server's floor.
+  Retention retention(const pb::ClusterConfig& committed, const Version& stored) const;
   const Histories& histories() const { return state_.histories; }
   const History& history(RunId run) const { return history_of(state_.histories, run); }
   // Of the active run.
@@ -39,8 +43,15 @@ class MetadataLog {
   bool informed() const { return !state_.incomplete && state_.config->members_size() > 0; }
 
   void promise(Epoch epoch);
-  // Takes what is new, and ignores the rest. Throws DataError, and changes nothing, if it is from another pool.
+  // Why this server will not take the configuration (state/config_check.h), or nothing.
+  std::string objection_to(const pb::ClusterConfig& config) const;
+  // Takes what is new, and ignores the rest. Throws DataError, and changes nothing, if it objects to the configuration.
   void learn(pb::MetadataRecord news);
+  // The present configuration is committed.
+  void mark_committed();
+  // If the members that are not revoked could never be a majority, this takes the revoked ones out of the present
+  // configuration. No leader could do that, as none could be elected.
+  void forget_revoked_majority();
   // A leader has told this server all that it knows.
   void mark_complete();
 
@@ -55,6 +66,8 @@ class MetadataLog {
     std::shared_ptr<const pb::ClusterConfig> config = std::make_shared<pb::ClusterConfig>();
     Histories histories;
     bool incomplete = false;
+    std::shared_ptr<const pb::ClusterConfig> committed = config;
+    pb::Floor floor;
   };
 
  private:
@@ -68,6 +81,10 @@ class MetadataLog {
   pb::MetadataRecord unsaved_;
   bool changed_ = false;
   bool must_rewrite_ = true;
+  bool is_amended_ = false;  // The configuration may differ from the committed one in more than its holds.
+  bool committed_is_unsaved_ = false;
+  bool floor_is_unsaved_ = false;
+  Instant floor_clock_read_ = context_.now();
   DiskWatch watch_{context_};
   Instant config_received_;
   uint64_t commits_since_thinning_ = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/common/log_text.h"
 #include "cluster/health/params.h"
 #include "cluster/server/metadata_log.h"
 #include "store/wire.h"
@@ -32,12 +33,18 @@ pb::Answers read_answers(const Bytes& bytes) {
   return answers;
 }
 
-// A malformed part is dropped, as if its servers had not answered.
-pb::Answers merge_all(const std::vector<SharedBytes>& parts) {
+}  // namespace
+
+// A malformed part is dropped, as if its servers had not answered. A forged configuration goes before the parts are
+// merged, or it would hide the true ones.
+pb::Answers Polls::merge_all(const std::vector<SharedBytes>& parts) {
   pb::Answers merged;
   for (const SharedBytes& part : parts) {
     try {
-      if (part) merge(merged, read_answers(*part));
+      if (!part) continue;
+      pb::Answers answers = read_answers(*part);
+      if (answers.has_config()) drop_forged_config(answers);
+      merge(merged, std::move(answers));
     } catch (const DataError& error) {
       spdlog::debug("Ignored some answers to a poll: {}", error.what());
     }
@@ -45,10 +52,22 @@ pb::Answers merge_all(const std::vector<SharedBytes>& parts) {
   return merged;
 }
 
-}  // namespace
+void Polls::drop_forged_config(pb::Answers& answers) {
+  const std::string why = metadata_.objection_to(answers.config());
+  if (!why.empty()) {
+    // Each server's own answer comes before those that it passes on.
+    const ServerId sender = answers.servers().empty() ? 0 : id_of(answers.servers(0).server());
+    spdlog::warn("Refused the cluster configuration in the answer of {} to a poll: {}",
+                 name_and_lab(*metadata_.config(), sender), why);
+    context_.event("configuration refused");
+    answers.clear_commits();
+  }
+  if (!why.empty() || Epoch{answers.config().epoch()} >= metadata_.epoch_ceiling()) answers.clear_config();
+}
 
-Polls::Polls(Context& context, Responder responder) : context_(context), responder_(std::move(responder)) {
-  const auto merge = [](const net::TreeTask&, const std::vector<SharedBytes>& parts, const net::Responder& merged) {
+Polls::Polls(Context& context, MetadataLog& metadata, Responder responder)
+    : context_(context), metadata_(metadata), responder_(std::move(responder)) {
+  const auto merge = [this](const net::TreeTask&, const std::vector<SharedBytes>& parts, const net::Responder& merged) {
     merged.respond(share(merge_all(parts).SerializeAsString()));
   };
   context_.net.tree.serve(pb::METHOD_POLL, {std::bind_front(&Polls::answer, this), merge});
@@ -68,7 +87,7 @@ void Polls::ask(const pb::Poll::Question& question, const PollTargets& targets, 
                .max_silence = question.fast() ? net::kDefaultMaxSilence : max_silence,
                .max_silence_unconnected = max_silence},
       .wait_for_suspects = !question.fast()};
-  const auto conclude = [tree_targets, done = std::move(done)](const net::TreeResult& result) {
+  const auto conclude = [this, tree_targets, done = std::move(done)](const net::TreeResult& result) {
     pb::Answers answers = merge_all({result.answer});
     for (const ServerId server : result.unasked) {
       if (!tree_targets.at(server).suspected) answers.add_unasked(server);

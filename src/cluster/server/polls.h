@@ -9,6 +9,8 @@
 
 namespace driftwell {
 
+class MetadataLog;
+
 struct PollTarget {
   pb::Contact contact;       // Only its address is used, and may be empty.
   uint64_t incarnation = 0;  // As the origin knows it, or 0.
@@ -27,7 +29,7 @@ class Polls {
   // Gives this server's own answer.
   using Responder = std::function<void(const pb::Poll::Question&, const Asking&, Reply)>;
 
-  Polls(Context& context, Responder responder);
+  Polls(Context& context, MetadataLog& metadata, Responder responder);
 
   // `done` runs once, later, with the answers that came in time. A fast question does not wait for the suspected, and
   // gives up on others sooner.
@@ -45,8 +47,11 @@ class Polls {
   };
 
   void answer(const net::TreeTask& task, const net::Responder& responder);
+  pb::Answers merge_all(const std::vector<SharedBytes>& parts);
+  void drop_forged_config(pb::Answers& answers);
 
   Context& context_;
+  MetadataLog& metadata_;
   Responder responder_;
   std::map<ServerId, Sighting> sightings_;
 };

@@ -118,17 +118,20 @@ pb::DiskReport StoreWorker::disk_report() const {
   const Disk::Space space = context_.disk.space();
   pb::DiskReport report;
   report.set_server(context_.self);
-  report.set_used_bytes(space.used);
+  // The store gives up its floor before the disk gets tight, so the leader must not make room for it.
+  report.set_used_bytes(space.used - std::min(space.used, context_.store.floor_bytes()));
   report.set_usable_bytes(space.usable());
   report.set_write_bytes_per_s(static_cast<float>(speed_.bytes_per_second()));
   report.set_refuses_writes(context_.now() < refusing_until_);
   return report;
 }
 
-void StoreWorker::retain(const pb::ClusterConfig& config, const Version& committed) {
-  context_.store.retain(store_retention(config, committed));
+void StoreWorker::retain(Retention retention) {
   retained_runs_.clear();
-  for (const pb::Run& run : config.runs()) retained_runs_.insert(run.id());
+  for (const auto& [run, of_run] : retention.runs) {
+    if (of_run.physics) retained_runs_.insert(run);
+  }
+  context_.store.retain(std::move(retention));
   has_garbage_ = true;
   next_background_job();
 }
@@ -143,9 +146,10 @@ void StoreWorker::take_orders(const pb::ClusterConfig& config, const pb::RepairO
     // Until the store has heard of the branch it would delete the slice, perhaps after an inventory has counted it.
     if (order.has_branch_run() && !retained_runs_.contains(order.branch_run())) continue;
     if (order.has_drop()) {
-      // It is done at once, so that no later inventory can count this copy.
+      // It is done at once, so that no later inventory can count this copy. The store must know the run's floor.
+      if (!retained_runs_.contains(run->id()) || !context_.store.drop(order.slice(), from_wire(order.version())))
+        continue;
       context_.event("spare copy dropped");
-      context_.store.drop(order.slice(), from_wire(order.version()));
       has_garbage_ = true;
     } else if (order.has_fetch()) {
       fetches.push_back(order);
@@ -181,6 +185,7 @@ void StoreWorker::tick(bool was_paused) {
     context_.event("damaged copy found");
     handlers_.failed(std::make_exception_ptr(DataError("a stored copy is damaged")));
   }
+  has_garbage_ |= context_.store.must_lower_floor();
   if (was_paused) watch_.forgive();
   if (const std::exception_ptr failure = watch_.failure()) handlers_.failed(failure);
   copy_source_.tick();

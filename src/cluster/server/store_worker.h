@@ -30,8 +30,8 @@ class StoreWorker {
   // the next epoch may bring data that the old holds do not cover.
   void abandon();
 
-  // From now on, whatever this committed configuration does not hold is deleted. Throws DataError.
-  void retain(const pb::ClusterConfig& config, const Version& committed);
+  // From now on, everything else is deleted. It must come from a committed configuration.
+  void retain(Retention retention);
 
   // Replaces the orders that are left. Throws DataError.
   void take_orders(const pb::ClusterConfig& config, const pb::RepairOrders& orders);

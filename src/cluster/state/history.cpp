@@ -5,6 +5,8 @@
 
 #include "base/errors.h"
 #include "cluster/state/holds.h"
+#include "cluster/state/runs.h"
+#include "cluster/state/storage_params.h"
 
 namespace driftwell {
 namespace {
@@ -65,8 +67,9 @@ History History::before(Step step) const {
   return earlier;
 }
 
-void History::add(pb::Commit commit) {
-  if (const pb::Commit* known = find({commit.step()}); known && known->epoch() < commit.epoch()) {
+void History::add(pb::Commit commit, Step fixed_end) {
+  const pb::Commit* known = find({commit.step()});
+  if (known && known->epoch() < commit.epoch() && commit.step() >= fixed_end.value) {
     if (known->tally().state_low() != commit.tally().state_low()) *this = before({commit.step()});
   }
   if (commit.step() >= end().value) push(std::make_shared<const pb::Commit>(std::move(commit)));
@@ -82,19 +85,25 @@ void History::push(std::shared_ptr<const pb::Commit> commit) {
   chunks_.push_back(std::make_shared<const Chunk>(std::move(last)));
 }
 
-void History::thin(const pb::ClusterConfig& config, RunId run) {
+void History::thin(const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints) {
   if (empty()) return;
   const uint64_t first = chunks_.front()->front()->step();
   const uint64_t last = end().value;
   const uint64_t whole_from =
       std::min(last - std::min(last, kRecentSteps), newest_checkpoint(config, run).value_or(Step{}).value);
   const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
+  const uint64_t keep_every = find_run(config, run) ? find_run(config, run)->keep_every() : 0;
+  const uint64_t kept = keep_every == 0 ? 0 : (whole_from - std::min(whole_from, first)) / keep_every;
+  const uint64_t kept_stride = keep_every * std::bit_ceil(kept / (2 * kMaxKeptSteps) + 1);
+  const auto may_be_stored = [&](uint64_t step) {
+    return is_held(config, run, {step}) || checkpoints.contains({step}) || (kept_stride > 0 && step % kept_stride == 0);
+  };
   History thinned;
   for (const auto& chunk : chunks_) {
     for (auto commit : *chunk) {
       const uint64_t step = commit->step();
       // The second step has the first energies, against which all later ones are judged.
-      if (step < whole_from && step % stride != 0 && step > first + 1 && !is_held(config, run, {step})) continue;
+      if (step < whole_from && step % stride != 0 && step > first + 1 && !may_be_stored(step)) continue;
       if (commit->has_costs() && step + kStepsWithCosts < last) {
         auto bare = std::make_shared<pb::Commit>(*commit);
         bare->clear_costs();

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -26,10 +27,12 @@ class History {
   History before(Step step) const;
 
   // Ignores a commit that is not newer than all the others, unless it is a later epoch's and has another digest. Then
-  // the one before came from faulty hardware and never reached a majority, and goes with all that followed it.
-  void add(pb::Commit commit);
+  // the one before came from faulty hardware and never reached a majority, and goes with all that followed it. The
+  // commits before `fixed_end` are never replaced.
+  void add(pb::Commit commit, Step fixed_end = {});
   // Bounds the size. Keeps the commits of the steps that the configuration holds, and all from the last checkpoint on.
-  void thin(const pb::ClusterConfig& config, RunId run);
+  // It also keeps those that a floor may need (floor.h): of the kept steps, and of `checkpoints`.
+  void thin(const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints = {});
 
  private:
   using Chunk = std::vector<std::shared_ptr<const pb::Commit>>;

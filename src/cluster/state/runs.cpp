@@ -90,6 +90,14 @@ std::map<RunId, Step> shared_ends(const pb::ClusterConfig& config) {
   return ends;
 }
 
+std::map<RunId, Step> ends_of_use(const pb::ClusterConfig& config) {
+  std::map<RunId, Step> ends = shared_ends(config);
+  for (const pb::Run& run : config.runs()) {
+    if (!run.hidden()) ends[run.id()] = {UINT64_MAX};
+  }
+  return ends;
+}
+
 bool is_in_use(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
   return !is_deleted(run) || step < shared_ends(config)[run.id()];
 }

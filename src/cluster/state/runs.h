@@ -46,6 +46,8 @@ std::vector<const pb::Run*> lineage_of(const pb::ClusterConfig& config, const pb
 // What the runs that are not deleted need of their ancestors. The map has each ancestor of such a run, through any
 // number of generations, with the first of its steps that no such descendant shares.
 std::map<RunId, Step> shared_ends(const pb::ClusterConfig& config);
+// The same, with the runs that are not deleted, whose use has no end.
+std::map<RunId, Step> ends_of_use(const pb::ClusterConfig& config);
 // Whether the pool still answers for this step of the run: the run is not deleted, or a branch shares the step.
 bool is_in_use(const pb::ClusterConfig& config, const pb::Run& run, Step step);
 

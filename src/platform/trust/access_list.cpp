@@ -153,6 +153,12 @@ std::optional<pb::AccessRecord> AccessList::find(pb::AccessRecord::Kind kind, co
   return entry->second.record;
 }
 
+Bytes AccessList::find_signed(pb::AccessRecord::Kind kind, const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(note_key(kind, name));
+  return entry == entries_.end() ? Bytes() : entry->second.signed_record;
+}
+
 std::optional<pb::AccessRecord> AccessList::find_token(std::string_view secret) const {
   std::optional<pb::AccessRecord> record =
       find(pb::AccessRecord::TOKEN, std::string(secret.substr(0, secret.rfind('.'))));

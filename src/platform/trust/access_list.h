@@ -66,6 +66,8 @@ class AccessList {
   std::vector<pb::Command::Note> missing_from(const pb::ClusterConfig& config) const;
 
   std::optional<pb::AccessRecord> find(pb::AccessRecord::Kind kind, const std::string& name) const;
+  // The same record with its signature, or nothing.
+  Bytes find_signed(pb::AccessRecord::Kind kind, const std::string& name) const;
   // The record of a token that is in force.
   std::optional<pb::AccessRecord> find_token(std::string_view secret) const;
   bool is_revoked(pb::AccessRecord::Kind kind, const std::string& name) const;

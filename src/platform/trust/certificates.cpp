@@ -19,6 +19,7 @@ using std::chrono::system_clock;
 constexpr auto kAuthorityLifetime = std::chrono::years(20);
 constexpr auto kClockSkew = std::chrono::days(2);  // Certificates are valid from this long before they are made.
 constexpr size_t kFingerprintBytes = 16;
+constexpr const char* kSignedConfigMark = "signed configuration";
 
 template <class T, auto release>
 using Owned = std::unique_ptr<T, std::integral_constant<decltype(release), release>>;
@@ -49,8 +50,9 @@ PrivateKey read_key(const std::string& text) {
 
 Certificate read_certificate(BIO* stream) {
   Certificate certificate(PEM_read_bio_X509(stream, nullptr, nullptr, nullptr));
-  if (!certificate) throw DataError("a certificate is unreadable");
-  return certificate;
+  if (certificate) return certificate;
+  ERR_clear_error();
+  throw DataError("a certificate is unreadable");
 }
 
 const unsigned char* unsigned_data(ByteView bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
@@ -140,6 +142,13 @@ Bytes fingerprint(X509* certificate) {
   return fingerprint_of_key({reinterpret_cast<const char*>(key->data), static_cast<size_t>(key->length)});
 }
 
+uint32_t max_servers_of(X509* lab) {
+  const std::string quota = subject_field(lab, NID_title);
+  uint32_t max_servers = kAnyNumberOfServers;
+  std::from_chars(quota.data(), quota.data() + quota.size(), max_servers);
+  return max_servers;
+}
+
 // The lab is read from the certificate that the pool signed, so no lab can speak for another.
 Identity identify(X509* server, X509* lab) {
   std::tm expires{};
@@ -148,15 +157,12 @@ Identity identify(X509* server, X509* lab) {
   std::time_t join_by = 0;
   std::from_chars(deadline.data(), deadline.data() + deadline.size(), join_by);
   const std::time_t latest = system_clock::to_time_t(system_clock::now() + kAuthorityLifetime);
-  const std::string quota = subject_field(lab, NID_title);
-  uint32_t max_servers = kAnyNumberOfServers;
-  std::from_chars(quota.data(), quota.data() + quota.size(), max_servers);
   return {.name = subject_field(server, NID_commonName),
           .lab = subject_field(lab, NID_organizationName),
           .fingerprint = fingerprint(server),
           .join_by = system_clock::from_time_t(std::min(join_by, latest)),
           .expires = system_clock::from_time_t(std::min(::timegm(&expires), latest)),
-          .max_servers_of_lab = max_servers};
+          .max_servers_of_lab = max_servers_of(lab)};
 }
 
 }  // namespace
@@ -244,7 +250,7 @@ std::string make_pool_certificate(const std::string& key) {
   return issue(
       {.key = key}, key,
       {.serial = serial_of("pool", name),
-       .subject = {{NID_commonName, name}},
+       .subject = {{NID_commonName, name}, {NID_description, kSignedConfigMark}},
        .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:1"}, {NID_key_usage, "critical,keyCertSign"}}});
 }
 
@@ -296,6 +302,20 @@ std::string make_revocation_list(const std::string& key, const std::vector<std::
 
 uint64_t pool_id(const std::string& pool_certificate) {
   return hash_number(fingerprint(read_certificate(reader(pool_certificate).get()).get()));
+}
+
+bool promises_signed_config(const std::string& pool_certificate) {
+  return subject_field(read_certificate(reader(pool_certificate).get()).get(), NID_description) == kSignedConfigMark;
+}
+
+LabIdentity verify_lab_certificate(ByteView pool_public_key, const std::string& certificate) {
+  const Certificate lab = read_certificate(reader(certificate).get());
+  const auto pool_key = decode_public_key(Bytes(pool_public_key));
+  const bool is_signed = pool_key && X509_verify(lab.get(), pool_key.get()) == 1;
+  ERR_clear_error();
+  std::string name = subject_field(lab.get(), NID_organizationName);  // The pool's own certificate has none.
+  if (!is_signed || name.empty()) throw DataError("the pool's key has not signed a lab's certificate");
+  return {std::move(name), encode_public_key(X509_get0_pubkey(lab.get())), max_servers_of(lab.get())};
 }
 
 Identity verify_chain(const std::string& pool_certificate, const std::string& chain) {

@@ -53,6 +53,16 @@ std::string make_revocation_list(const std::string& key, const std::vector<std::
                                  const std::vector<std::string>& labs);
 
 uint64_t pool_id(const std::string& pool_certificate);
+// Whether the pool was founded by a version that keeps signatures in the cluster configuration.
+bool promises_signed_config(const std::string& pool_certificate);
+
+struct LabIdentity {
+  std::string name;
+  Bytes public_key;
+  uint32_t max_servers = kAnyNumberOfServers;
+};
+// Throws DataError unless the pool's key has signed this as a lab's certificate. Its dates play no part.
+LabIdentity verify_lab_certificate(ByteView pool_public_key, const std::string& certificate);
 
 // What a chain of certificates proves.
 struct Identity {

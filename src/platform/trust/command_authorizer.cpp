@@ -78,6 +78,13 @@ CommandVerdict use_once(const VerifiedRequest& request, const pb::ClusterConfig&
 
 }  // namespace
 
+pb::Command::SignedRequest sign_command(const pb::OperatorKey& key, const pb::Command& command, WallTime now) {
+  pb::Command::SignedRequest request;
+  request.set_body(to_json(command));
+  request.set_authorization(sign_request(key, "POST", kCommandPath, request.body(), now));
+  return request;
+}
+
 bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time) try {
   return check_signature(access, command, std::nullopt).signed_at >= system_clock::to_time_t(time);
 } catch (const Error&) {
@@ -95,6 +102,7 @@ CommandVerdict authorize_command(const AccessList& access, ServerId leader, cons
   const VerifiedRequest request = check_signature(access, command, now);
   // Repeating a record changes nothing, so its signature need not take room in the configuration.
   CommandVerdict verdict = is_access_change(command) ? CommandVerdict{} : use_once(request, config, now);
+  verdict.signer_record = access.find_signed(pb::AccessRecord::TOKEN, request.signer);
   spdlog::info("the operator {} asks for {}, through {}{}", request.signer, describe(command),
                name_and_lab(config, sender), verdict.why.empty() ? "" : ", but " + verdict.why);
   return verdict;

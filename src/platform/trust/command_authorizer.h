@@ -16,6 +16,10 @@ namespace driftwell {
 // POST a pb::Command as JSON. The answer is {"message": ...}; a refusal is 409, and no leader is 503.
 constexpr const char* kCommandPath = "/v1/admin/commands";
 
+// The command as an operator signs it, for a configuration that is written without a leader.
+pb::Command::SignedRequest sign_command(const pb::OperatorKey& key, const pb::Command& command,
+                                        WallTime now = std::chrono::system_clock::now());
+
 // For NodeOptions.is_signed. The signature may be hours old, since handing over a server's data can take that long.
 bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time);
 

@@ -1,0 +1,180 @@
+#include "cluster/leader/hold_restoration.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "cluster/leader/disk_budget.h"
+#include "cluster/state/floor.h"
+#include "cluster/state/storage_params.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using Hold = pb::Hold;
+
+// How long the operator has to branch from an older checkpoint. Giving the revocation again starts this anew.
+constexpr std::chrono::days kOlderCheckpointsStay(7);
+
+bool is_lasting(const Hold& hold, RunId run, Hold::Reason reason) {
+  return hold.run() == run && hold.reason() == reason && !hold.has_expires_ms();
+}
+
+// Whether the replay would stand in for a step of its run with other particles.
+bool is_false_replay(const pb::Run& run, const Histories& histories) {
+  if (!run.has_replay() || run.replay().stage() != pb::Replay::FINISHED) return false;
+  const pb::Commit* replayed = history_of(histories, run.id()).find({run.last_step()});
+  const pb::Commit* recorded = history_of(histories, run.replay().run()).find({run.last_step()});
+  return replayed && recorded && from_wire(replayed->tally()) != from_wire(recorded->tally());
+}
+
+bool is_senseless(const Hold& hold, const RetentionInputs& inputs) {
+  const pb::Run* run = find_run(inputs.config, hold.run());
+  if (!run) return hold.reason() != Hold::UPLOAD;
+  if (is_false_replay(*run, inputs.histories)) return true;
+  const History& history = history_of(inputs.histories, run->id());
+  const bool is_on_one_step = range_of(hold).last == Step{hold.first()} && range_of(hold).stride == 1;
+  switch (hold.reason()) {
+    case Hold::INITIAL:
+      return !is_on_one_step || hold.first() != run->first_step() || hold.has_expires_ms();
+    case Hold::CHECKPOINT:
+      return !is_on_one_step || (hold.complete() && !history.find({hold.first()}));
+    case Hold::PIN:
+    case Hold::BRANCH:
+    case Hold::TRUSTED:
+      return !is_on_one_step;
+    case Hold::KEPT:
+      return hold.has_expires_ms();
+    case Hold::RESTORING:
+      return !run->has_replay() && !run->hidden();
+    case Hold::UPLOAD:
+      return true;  // The run has been submitted.
+    default:
+      return false;
+  }
+}
+
+// None for a hold that may last for ever.
+std::optional<Duration> longest_term(const Hold& hold) {
+  if (hold.reason() == Hold::UPLOAD) return kLongestUpload;
+  if (hold.reason() == Hold::TRUSTED && hold.has_expires_ms()) return kOlderCheckpointsStay;
+  const bool expires = hold.reason() == Hold::PIN || hold.reason() == Hold::UNPINNED || hold.has_expires_ms();
+  // Older versions allowed pins of a day.
+  return expires ? std::optional<Duration>(std::chrono::days(1)) : std::nullopt;
+}
+
+void cut_back(Hold& hold, const RetentionInputs& inputs) {
+  if (const std::optional<Duration> longest = longest_term(hold)) {
+    hold.set_expires_ms(
+        std::min(hold.has_expires_ms() ? hold.expires_ms() : UINT64_MAX, expiry_after(*longest, inputs)));
+  }
+  const auto retention_ms = static_cast<uint32_t>(inputs.timing.retention / std::chrono::milliseconds(1));
+  hold.set_notice_ms(std::min(hold.notice_ms(), retention_ms));
+  const pb::Run* run = find_run(inputs.config, hold.run());
+  if (!run) return;
+  const uint32_t most_copies = std::max(copies_of(*run), kCheckpointCopies);
+  hold.set_copies(std::min(hold.copies(), most_copies));
+  if (hold.reason() == Hold::CHECKPOINT || (hold.reason() == Hold::INITIAL && run->model().empty())) {
+    hold.set_copies(most_copies);
+  } else if (hold.reason() == Hold::KEPT || hold.reason() == Hold::INITIAL) {
+    hold.set_copies(copies_of(*run));
+  }
+  if (hold.reason() != Hold::INITIAL && hold.reason() != Hold::CHECKPOINT) hold.clear_complete();
+}
+
+void restore_first_step(pb::Retention& retention, const pb::Run& run) {
+  const auto is_it = [&](const Hold& hold) { return is_lasting(hold, run.id(), Hold::INITIAL); };
+  const bool is_from_version_0_1 = run.number() == 0 && !run.has_submission();  // That let the first step go.
+  if (std::ranges::any_of(retention.holds(), is_it) || is_from_version_0_1) return;
+  *retention.add_holds() = hold_on_step(Hold::INITIAL, run.id(), {run.first_step()}, 0);
+}
+
+void restore_recent_steps(pb::Retention& retention, const pb::Run& run, const History& history) {
+  const Step newest = newest_or_first(run, history);
+  const auto is_window = [&](const Hold& hold) { return is_lasting(hold, run.id(), Hold::RECENT); };
+  const auto window = std::ranges::find_if(retention.holds(), is_window);
+  if (std::ranges::count_if(retention.holds(), is_window) == 1 && Step{window->first()} <= newest &&
+      range_of(*window).stride == 1) {
+    return;
+  }
+  erase_holds(retention, is_window);
+  (*retention.add_holds() = hold_on_step(Hold::RECENT, run.id(), newest, 0)).clear_last();
+}
+
+// Thinning doubles the stride, so an honest leader's holds either cover those that fit now, or are a part of them.
+void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end_of_use) {
+  const History& history = history_of(inputs.histories, run.id());
+  const Step end = std::min(history.end(), end_of_use);
+  Hold wanted = hold_on_step(Hold::KEPT, run.id(), {run.first_step()}, 0);
+  run.hidden() ? wanted.set_last(end_of_use.value - 1) : wanted.clear_last();
+  wanted.set_stride(run.keep_every());
+  wanted.set_reviewed_end(end.value);
+  const uint64_t fit =
+      history.empty() ? 1 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
+  while (steps_of(wanted, end).size() > fit && wanted.stride() <= UINT64_MAX / 2)
+    wanted.set_stride(2 * wanted.stride());
+
+  std::set<Step> held;
+  bool holds_future_steps = run.hidden();
+  for (Hold& hold : *retention.mutable_holds()) {
+    if (!is_lasting(hold, run.id(), Hold::KEPT)) continue;
+    hold.set_reviewed_end(std::min(hold.reviewed_end(), history.end().value));
+    for (const Step step : steps_of(hold, end)) held.insert(step);
+    holds_future_steps |= !hold.has_last() && hold.first() <= std::max(end.value, run.first_step()) &&
+                          wanted.stride() % range_of(hold).stride == 0;
+  }
+  if (holds_future_steps && std::ranges::includes(held, steps_of(wanted, end))) return;
+  erase_holds(retention, [&](const Hold& hold) {
+    return is_lasting(hold, run.id(), Hold::KEPT) && range_of(hold).last >= range_of(wanted).last;
+  });
+  *retention.add_holds() = wanted;
+}
+
+// Returns the steps that are held for the operator to branch from.
+std::vector<uint64_t> restore_checkpoints(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                                          const pb::Floor& floor) {
+  std::vector<uint64_t> steps;
+  const std::set<Step> checkpoints = floor_checkpoints(floor, run.id());
+  for (const Step step : checkpoints) {
+    if (step.value == run.first_step() || !history_of(inputs.histories, run.id()).find(step)) continue;
+    const auto is_as_new = [&](const Hold& hold) {
+      return is_lasting(hold, run.id(), Hold::CHECKPOINT) && hold.complete() && Step{hold.first()} >= step;
+    };
+    if (step == *checkpoints.rbegin() && std::ranges::none_of(retention.holds(), is_as_new)) {
+      (*retention.add_holds() = hold_on_step(Hold::CHECKPOINT, run.id(), step, 0)).set_complete(true);
+    }
+    if (inputs.disks.tight) continue;  // The stores have given the older ones up.
+    erase_holds(retention, [&](const Hold& hold) {
+      return hold.run() == run.id() && hold.reason() == Hold::TRUSTED && hold.has_expires_ms() &&
+             hold.first() == step.value;
+    });
+    Hold& hold = *retention.add_holds() = hold_on_step(Hold::TRUSTED, run.id(), step, copies_of(run));
+    hold.set_expires_ms(expiry_after(kOlderCheckpointsStay, inputs));
+    steps.push_back(step.value);
+  }
+  return steps;
+}
+
+}  // namespace
+
+std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, const pb::Floor& floor) {
+  erase_holds(retention, [&](const Hold& hold) { return is_senseless(hold, inputs); });
+  std::vector<std::string> lists;
+  for (const auto& [id, end_of_use] : ends_of_use(inputs.config)) {
+    const pb::Run* run = find_run(inputs.config, id);
+    if (!run || end_of_use <= Step{run->first_step()}) continue;
+    restore_first_step(retention, *run);
+    if (run->keep_every() > 0) restore_kept_steps(retention, inputs, *run, end_of_use);
+    if (run->hidden()) continue;
+    restore_recent_steps(retention, *run, history_of(inputs.histories, id));
+    const std::vector<uint64_t> steps = restore_checkpoints(retention, inputs, *run, floor);
+    if (!steps.empty()) lists.push_back(fmt::format("{} of run {}", fmt::join(steps, ", "), run->name()));
+  }
+  for (Hold& hold : *retention.mutable_holds()) cut_back(hold, inputs);
+  if (lists.empty()) return "";
+  return fmt::format("These checkpoints are held for {} days, in case later steps are spoiled: {}.",
+                     kOlderCheckpointsStay.count(), fmt::join(lists, "; "));
+}
+
+}  // namespace driftwell

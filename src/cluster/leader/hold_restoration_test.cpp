@@ -1,0 +1,143 @@
+// The checkpoints and commits that a server keeps of its own accord, and how a revocation makes its steps held again.
+#include "cluster/leader/hold_restoration.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/state/floor.h"
+#include "cluster/state/storage_params.h"
+
+namespace driftwell {
+namespace {
+
+using Hold = pb::Hold;
+using testing::ElementsAre;
+
+constexpr RunId kRun = 7;
+constexpr uint64_t kParticles = 999;
+constexpr uint64_t kMinuteMs = 60'000;
+
+// A step takes a minute, and so there is a checkpoint at every tenth.
+class HoldRestorationTest : public testing::Test {
+ protected:
+  HoldRestorationTest() {
+    pb::Run& run = *config.add_runs();
+    run.set_id(kRun);
+    run.set_name("main");
+    run.set_number(1);
+    run.set_keep_every(25);
+    add_first_holds(config, run);
+  }
+
+  RetentionInputs inputs() const {
+    const Step newest = history_of(histories, kRun).end() - 1;
+    return {config, histories, timing, config.retention().clock_ms(), {.usable_bytes = 1 << 30}, newest, newest};
+  }
+
+  void commit_up_to(uint64_t last, uint64_t own_step_ms = kMinuteMs) {
+    for (uint64_t step = histories[kRun].end().value; step <= last; ++step) {
+      pb::Commit commit;
+      commit.set_step(step);
+      commit.set_interval_s(60);
+      commit.mutable_tally()->set_count(kParticles);
+      histories[kRun].add(commit);
+      config.mutable_retention()->set_clock_ms(step * kMinuteMs);
+      review_holds(*config.mutable_retention(), inputs());
+      for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
+        if (hold.reason() == Hold::CHECKPOINT) hold.set_complete(true);
+      }
+      floor.set_clock_ms(floor.clock_ms() + own_step_ms);
+      note_checkpoints(floor, config, histories, timing.checkpoint_every);
+    }
+  }
+
+  std::string restore() { return restore_holds(*config.mutable_retention(), inputs(), floor); }
+  std::vector<uint64_t> kept() const { return kept_step_numbers(config, config.runs(0), histories); }
+
+  pb::ClusterConfig config;
+  Histories histories;
+  Timing timing;
+  pb::Floor floor;
+};
+
+TEST_F(HoldRestorationTest, TheFloorHasACheckpointOlderThanAnHourAndOneOlderThanADay) {
+  commit_up_to(25 * 60);
+  for (uint64_t now = 25 * 60 + 1; now < 75 * 60; now += 7) {
+    commit_up_to(now);
+    const std::set<Step> steps = floor_checkpoints(floor, kRun);
+    const auto has_one_aged = [&](uint64_t from, uint64_t to) {
+      return std::ranges::any_of(steps, [&](Step step) { return now - step.value >= from && now - step.value <= to; });
+    };
+    ASSERT_TRUE(has_one_aged(0, 10) && has_one_aged(60, 2 * 60 + 10) && has_one_aged(24 * 60, 48 * 60 + 10)) << now;
+    ASSERT_LE(steps.size(), 7);
+  }
+}
+
+TEST_F(HoldRestorationTest, ALeaderThatMakesThePoolsClockRacePushesNoCheckpointOut) {
+  commit_up_to(200);
+  std::set<Step> before = floor_checkpoints(floor, kRun);
+  before.erase(*before.rbegin());
+  commit_up_to(4000, /*own_step_ms=*/1);
+  EXPECT_TRUE(std::ranges::includes(floor_checkpoints(floor, kRun), before));
+  EXPECT_LE(floor_checkpoints(floor, kRun).size(), 9);
+}
+
+TEST_F(HoldRestorationTest, CommitsUpToTheNewestCheckpointAreNeitherReplacedNorThinnedAway) {
+  commit_up_to(6005);
+  History& history = histories[kRun];
+  const auto replace = [&](uint64_t step) {
+    pb::Commit commit;
+    commit.set_step(step);
+    commit.set_epoch(9);
+    commit.mutable_tally()->set_state_low(1);
+    history.add(commit, fixed_ends(floor, config).at(kRun));
+  };
+  config.mutable_retention()->clear_holds();
+  replace(6000);
+  EXPECT_EQ(history.end(), Step{6006});
+  replace(6001);
+  EXPECT_EQ(history.end(), Step{6002});
+
+  (*config.mutable_retention()->add_holds() = hold_on_step(Hold::CHECKPOINT, kRun, {6000}, 3)).set_complete(true);
+  history.thin(config, kRun, {{11}});
+  EXPECT_TRUE(history.find({11}) && history.find({25}) && !history.find({13}));
+}
+
+TEST_F(HoldRestorationTest, HoldsThatWereDroppedComeBack) {
+  commit_up_to(135);
+  config.mutable_retention()->clear_holds();
+  EXPECT_THAT(restore(), testing::HasSubstr("10, 60, 120, 130 of run main"));
+  EXPECT_THAT(kept(), ElementsAre(0, 25, 50, 75, 100, 125));
+  EXPECT_EQ(newest_checkpoint(config, kRun), Step{130});
+  commit_up_to(150);
+  for (const uint64_t step : {0, 60, 150}) EXPECT_TRUE(is_held(config, kRun, {step})) << step;
+  EXPECT_EQ(kept().back(), 150);
+}
+
+TEST_F(HoldRestorationTest, HoldsThatWereThinnedOrBlownUpAreSetRight) {
+  commit_up_to(135);
+  for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
+    if (hold.reason() == Hold::KEPT) hold.set_stride(100);
+    if (hold.reason() == Hold::RECENT) hold.set_first(1000);
+  }
+  (*config.mutable_retention()->add_holds() = hold_on_step(Hold::TRUSTED, kRun, {0}, 2)).clear_last();
+  *config.mutable_retention()->add_holds() = hold_on_step(Hold::PIN, kRun, {3}, 99);
+  restore();
+  EXPECT_THAT(kept(), ElementsAre(0, 25, 50, 75, 100, 125));
+  EXPECT_TRUE(is_held(config, kRun, {135}));
+  EXPECT_FALSE(is_held(config, kRun, {2}));
+  commit_up_to(135 + 25 * 60);
+  EXPECT_FALSE(is_held(config, kRun, {3}));
+}
+
+TEST_F(HoldRestorationTest, StepsThatWereThinnedToFitTheBudgetStayAsTheyAre) {
+  config.mutable_runs(0)->set_keep_bytes(6 * (kParticles + 1) * kPackedBytesPerParticle * 2);
+  for (uint64_t last = 10; last < 900; last += 13) {
+    commit_up_to(last);
+    const std::vector<uint64_t> before = kept();
+    restore();
+    ASSERT_EQ(kept(), before) << last;
+  }
+}
+
+}  // namespace
+}  // namespace driftwell

@@ -1,0 +1,46 @@
+// What the protocol needs of the pool's keys. platform/trust/pool_signatures.h has the real thing, and the simulator
+// has a stand-in. Used on the loop.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/pool.pb.h"
+#include "proto/trust.pb.h"
+
+namespace driftwell {
+
+// A command that an operator has signed, at any time.
+struct Order {
+  pb::Command command;
+  int64_t signed_at = 0;                   // In seconds since 1970.
+  std::optional<pb::AccessRecord> signer;  // The record that gave a second operator its key. None for the pool's key.
+};
+
+class Signatures {
+ public:
+  virtual ~Signatures() = default;
+
+  // These four depend on nothing but their arguments and the pool's certificate, so every server gets the same results.
+
+  // Throws DataError unless an operator has signed the request.
+  virtual Order read_order(const pb::Command::SignedRequest& request) = 0;
+  // How many servers the certificate allows its lab. Throws DataError unless the pool has given it to the server's lab,
+  // and its key has signed this description of the server.
+  virtual uint32_t read_enrolment(const pb::Server& server, const pb::Enrolment& enrolment,
+                                  const std::string& lab_certificate) = 0;
+  // The token or the revocation in a note of the cluster configuration, if the pool's key has signed it.
+  virtual std::optional<pb::AccessRecord> read_note(const std::string& key, const std::string& value) = 0;
+  // Whether the pool was founded by a version that kept no signatures in the configuration.
+  virtual bool has_unsigned_past() const = 0;
+
+  // These two are about this server.
+
+  // Has its lab sign its description, as of now.
+  virtual pb::Enrolment sign_enrolment(const pb::Server& self) = 0;
+  // The signed records that it knows and `config` lacks.
+  virtual std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig& config) const = 0;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,55 @@
+// Checks the signatures in a cluster configuration with the pool's certificate. It remembers those that were right, so
+// that each is verified once and not in every configuration.
+#pragma once
+
+#include <unordered_map>
+
+#include "cluster/state/signatures.h"
+#include "platform/trust/access_list.h"
+
+namespace driftwell {
+
+// A lab's signature on what the others need in order to find one of its servers, and to know it.
+pb::Enrolment sign_enrolment(const pb::Invitation& lab, const pb::Server& server,
+                             WallTime now = std::chrono::system_clock::now());
+
+class PoolSignatures final : public Signatures {
+ public:
+  // `access` must outlive this object.
+  PoolSignatures(pb::Invitation invitation, const AccessList& access);
+
+  Order read_order(const pb::Command::SignedRequest& request) override;
+  uint32_t read_enrolment(const pb::Server& server, const pb::Enrolment& enrolment,
+                          const std::string& lab_certificate) override;
+  std::optional<pb::AccessRecord> read_note(const std::string& key, const std::string& value) override;
+  bool has_unsigned_past() const override { return has_unsigned_past_; }
+
+  pb::Enrolment sign_enrolment(const pb::Server& self) override;
+  std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig& config) const override {
+    return access_.missing_from(config);
+  }
+
+  // How many signatures and certificates it has had to verify.
+  uint64_t verifications() const { return verifications_; }
+
+ private:
+  template <class Value>
+  using Memo = std::unordered_map<Bytes, Value>;
+  // What `verify` returns or has returned for this key. A failure is not remembered.
+  template <class Value, class Verify>
+  const Value& once(Memo<Value>& memo, Bytes key, Verify verify);
+
+  const pb::Invitation invitation_;
+  const AccessList& access_;
+  const bool has_unsigned_past_;
+  pb::Enrolment own_enrolment_;
+
+  Memo<Order> orders_;
+  Memo<LabIdentity> labs_;
+  Memo<bool> enrolments_;
+  Memo<std::optional<pb::AccessRecord>> records_;
+  size_t remembered_bytes_ = 0;
+  uint64_t verifications_ = 0;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,76 @@
+#include "tests/sim/stand_in_signatures.h"
+
+#include <charconv>
+
+#include "store/wire.h"
+
+namespace driftwell::sim {
+namespace {
+
+int64_t time_of(const Timeline& timeline) { return (timeline.now() - Instant{}) / std::chrono::microseconds(1); }
+
+std::string seal(int64_t time, const std::string& text) {
+  return fmt::format("{} {:x}", time, checksum(fmt::format("{} {}", time, text)));
+}
+
+std::string text_of(const pb::Server& server) { return server.name() + " " + server.lab() + " " + server.address(); }
+
+std::string key_of_revocation(const std::string& lab) { return "revoked/lab/" + lab; }
+
+}  // namespace
+
+pb::Command signed_by_operator(pb::Command command, const Timeline& timeline) {
+  const std::string body = command.SerializeAsString();
+  command.mutable_signed_request()->set_body(body);
+  command.mutable_signed_request()->set_authorization(seal(time_of(timeline), body));
+  return command;
+}
+
+pb::Enrolment signed_by_lab(const pb::Server& server, const Timeline& timeline) {
+  pb::Enrolment enrolment;
+  enrolment.set_lab_certificate(server.lab());
+  enrolment.set_signed_at(time_of(timeline));
+  enrolment.set_signature(seal(enrolment.signed_at(), text_of(server)));
+  return enrolment;
+}
+
+pb::Command::Note revocation_of(const std::string& lab, const Timeline& timeline) {
+  pb::AccessRecord record;
+  record.set_kind(pb::AccessRecord::LAB);
+  record.set_name(lab);
+  record.set_serial(time_of(timeline));
+  record.set_revoked(true);
+  pb::SignedRecord sealed;
+  sealed.set_record(record.SerializeAsString());
+  sealed.set_signature(seal(0, sealed.record()));
+  pb::Command::Note note;
+  note.set_key(key_of_revocation(lab));
+  note.set_value(sealed.SerializeAsString());
+  return note;
+}
+
+Order StandInSignatures::read_order(const pb::Command::SignedRequest& request) {
+  const std::string& header = request.authorization();
+  int64_t time = 0;
+  std::from_chars(header.data(), header.data() + header.size(), time);
+  if (header != seal(time, request.body())) throw DataError("it is not signed with an operator's key");
+  return {parse<pb::Command>(request.body()), time};
+}
+
+uint32_t StandInSignatures::read_enrolment(const pb::Server& server, const pb::Enrolment& enrolment,
+                                           const std::string& lab_certificate) {
+  if (lab_certificate != server.lab() || enrolment.signature() != seal(enrolment.signed_at(), text_of(server))) {
+    throw DataError("its lab has not signed for {:?}", server.name());
+  }
+  return UINT32_MAX;
+}
+
+std::optional<pb::AccessRecord> StandInSignatures::read_note(const std::string& key, const std::string& value) {
+  pb::SignedRecord sealed;
+  if (!key.starts_with(key_of_revocation("")) || !sealed.ParseFromString(value)) return std::nullopt;
+  if (sealed.signature() != seal(0, sealed.record())) return std::nullopt;
+  auto record = parse<pb::AccessRecord>(sealed.record());
+  return key == key_of_revocation(record.name()) ? std::optional(record) : std::nullopt;
+}
+
+}  // namespace driftwell::sim

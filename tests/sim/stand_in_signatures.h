@@ -1,0 +1,32 @@
+// Stands in for the pool's keys, which would be too slow here. A signature is a hash that only the functions below are
+// allowed to make. Times are the simulation's, in microseconds.
+#pragma once
+
+#include "cluster/state/signatures.h"
+#include "tests/sim/timeline.h"
+
+namespace driftwell::sim {
+
+// The command, as the operator would send it now.
+pb::Command signed_by_operator(pb::Command command, const Timeline& timeline);
+pb::Enrolment signed_by_lab(const pb::Server& server, const Timeline& timeline);
+pb::Command::Note revocation_of(const std::string& lab, const Timeline& timeline);
+
+class StandInSignatures final : public Signatures {
+ public:
+  explicit StandInSignatures(const Timeline& timeline) : timeline_(timeline) {}
+
+  Order read_order(const pb::Command::SignedRequest& request) override;
+  uint32_t read_enrolment(const pb::Server& server, const pb::Enrolment& enrolment,
+                          const std::string& lab_certificate) override;
+  std::optional<pb::AccessRecord> read_note(const std::string& key, const std::string& value) override;
+  bool has_unsigned_past() const override { return false; }
+
+  pb::Enrolment sign_enrolment(const pb::Server& self) override { return signed_by_lab(self, timeline_); }
+  std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig&) const override { return {}; }
+
+ private:
+  const Timeline& timeline_;
+};
+
+}  // namespace driftwell::sim
