@@ -43,6 +43,7 @@ Referee::Referee(World& world, const Options& options)
   world_.on_event = [this](Host& host, std::string_view event) {
     require(ever_damaged_ || (event != "epoch stuck" && event != "bad packet"),
             "{} reports '{}' with no damage to blame", host.name(), event);
+    require(event != "configuration refused" || !promises_apply(), "{} refuses an honest configuration", host.name());
   };
   world_.on_view = [this](Host& host, const PoolView& view) { observe(host, view); };
 }
