@@ -67,4 +67,4 @@ Almost every change that reshuffled the seeds showed another, so removal is the 
 A record of clients under faults then lost a confirmed pin. The step had lost a copy while it was only recent, and recent steps are not repaired. The
 pin made it worth repairing, but nothing looked at it until the next regular inventory, 30 s later, and a second disk went first. A new pin now starts
 an inventory at once, and a step that cannot be read gets no new pin. The pin is still confirmed before the missing copy is made, so a second
-loss within those seconds can take it, as it can take any step that is under repair.
+loss within those seconds can take it, as it can take any step that is under repair. [Ranks on disk](ranks-on-disk.md) later closed that gap.
