@@ -19,7 +19,9 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-constexpr const char* kUser = "scheduled snapshots";
+// The pool's own name, which no token can have. Its brief pins are limited as a token's are, so `latest` keeps its
+// room.
+constexpr const char* kUser = "@pool";
 // Has a line "RUN STEP" for each run, which says that all snapshots before that step have been dealt with.
 constexpr const char* kNextNote = "snapshot_next";
 constexpr const char* kSkippedNote = "snapshot_skipped";  // "RUN ALERT", about the last that was skipped.
@@ -166,7 +168,7 @@ void Snapshots::pin_due_steps(const PoolView& view) {
     for (uint64_t i = 0; i <= kMaxPinnedAhead && step < end_of_snapshots(view, run); ++i) {
       try {
         const bool is_safe = of_run.available_for(step, pool_.watch.now()) > kWritingTime / 2;
-        if (!is_safe && of_run.is_held(step)) pool_.commands.pin_briefly({run.id(), step}, kWritingTime);
+        if (!is_safe && of_run.is_held(step)) pool_.commands.pin_briefly({run.id(), step}, kWritingTime, kUser);
       } catch (const HttpError& error) {
         if (error.status == 503) throw;
         spdlog::warn("the snapshot of step {} of run {} may be missed: {}", step.value, run.name(), error.what());
