@@ -18,7 +18,7 @@ def test_a_replacement_that_cannot_start_leaves_the_old_run_whole(tmp_path, refe
     with pool_of(tmp_path, "abc", "--memory", "1GiB") as labs:
         labs.operate("submit", "--ic", IC, "--name", "old", "--steps", 12, "--keep-every", 5)
         wait_for_step(labs, 12)
-        replaced = labs.operate("submit", "--ic", "merger:n=2e9", "--name", "slip", "--replace")
+        replaced = labs.operate("submit", "--ic", "merger:n=3e7", "--name", "slip", "--replace")
         wait_until(lambda: "memory" in status_of(labs)["waiting"], "the new run to wait for memory")
         for _ in "before", "after":
             assert [exported_digest(labs.pool, step) for step in (0, 5, 10, 12)] == [*digests[::5], digests[12]]
