@@ -21,6 +21,15 @@ struct NoConsensus final : Consensus {
   void write(uint64_t, Epoch, Bytes, std::function<void(Outcome)>) override {}
 };
 
+struct NoSignatures final : Signatures {
+  Order read_order(const pb::Command::SignedRequest&) override { return {}; }
+  uint32_t read_enrolment(const pb::Server&, const pb::Enrolment&, const std::string&) override { return 0; }
+  std::optional<pb::AccessRecord> read_note(const std::string&, const std::string&) override { return {}; }
+  bool has_unsigned_past() const override { return false; }
+  pb::Enrolment sign_enrolment(const pb::Server&) override { return {}; }
+  std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig&) const override { return {}; }
+};
+
 // 24 servers in six labs, so a third of the pool is two labs. The leader is in lab 0.
 class HealthMonitorTest : public testing::Test {
  protected:
@@ -70,7 +79,8 @@ class HealthMonitorTest : public testing::Test {
   NoConsensus consensus;
   MemoryDisk disk;
   Store store{disk, {}};
-  Context context{{pool, executor, pool[1], consensus, disk, store}, {.self = server(0, 0)}};
+  NoSignatures signatures;
+  Context context{{pool, executor, pool[1], consensus, disk, store, signatures}, {.self = server(0, 0)}};
   HealthMonitor monitor{context, std::nullopt};
 };
 
