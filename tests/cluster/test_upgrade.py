@@ -4,8 +4,14 @@ written_by_0.1.tar.gz holds the stores that these commands of version 0.1 left. 
 
     driftwell run --dir DIR --ic plummer:n=24,seed=5 --keep-every 5 --steps 22 --linger 55
     driftwell run --dir DIR --steps 23 --linger 55
+
+revoked_by_0.1.tar.gz holds those of a run of the same model with `--steps 2`, during which it was given these:
+
+    driftwell revoke --pool DIR lab mallory
+    driftwell revoke --pool DIR server eve
 """
 
+import random
 import shutil
 from pathlib import Path
 
@@ -15,13 +21,22 @@ from support.stored_steps import exported_digest, return_on_empty_disks, survive
 IC = "plummer:n=24,seed=5"
 
 
-def test_the_kept_steps_of_version_0_1_stay_and_are_repaired(start_pool, reference, tmp_path):
-    digests = reference(IC, 31, "--physics-version", 4)
+def unpacked(archive, tmp_path):
     folder = tmp_path / "run"
-    shutil.unpack_archive(Path(__file__).with_name("written_by_0.1.tar.gz"), folder)
+    shutil.unpack_archive(Path(__file__).with_name(archive), folder)
     driftwell("found", "--pool", tmp_path / "keys", "--seed", "unused=127.0.0.1")  # The archive holds no secrets.
     for name in "keys", "token":
         (tmp_path / "keys" / name).rename(folder / name)
+    return folder
+
+
+def address_of(server):
+    return server.command[server.command.index("--address") + 1]
+
+
+def test_the_kept_steps_of_version_0_1_stay_and_are_repaired(start_pool, reference, tmp_path):
+    digests = reference(IC, 31, "--physics-version", 4)
+    folder = unpacked("written_by_0.1.tar.gz", tmp_path)
     assert exported_digest(folder, 5) == digests[5]
 
     pool = start_pool("--steps", 31, "--linger", 900)
@@ -32,3 +47,17 @@ def test_the_kept_steps_of_version_0_1_stay_and_are_repaired(start_pool, referen
     return_on_empty_disks(pool.servers[:1])
     wait_until(lambda: survives_loss_of_any(1, pool.servers, kept), "the lost copies")
     assert {step: exported_digest(folder, step) for step in kept} == kept
+
+
+def test_what_version_0_1_revoked_stays_out(start_pool, tmp_path):
+    folder = unpacked("revoked_by_0.1.tar.gz", tmp_path)
+    pool = start_pool("--steps", 3, "--linger", 900)
+    pool.wait_for_step(3)
+    host = "127.{}.{}.{}".format(*random.SystemRandom().choices(range(1, 255), k=3))
+    seeds = [flag for server in pool.servers for flag in ("--seed", f"{server.name}={address_of(server)}")]
+    for name, lab in ("eve", "honest"), ("newcomer", "mallory"):
+        invitation = tmp_path / f"{lab}.invitation"
+        driftwell("invite", "--pool", folder, "--lab", lab, "--out", invitation)
+        refused = driftwell("server", "--dir", tmp_path / name, "--invitation", invitation, "--name", name, "--threads", 1,
+                            "--address", f"{host}:17400", *seeds, check=False, timeout_s=60)
+        assert refused.returncode == 2 and "has been revoked" in refused.stderr
