@@ -20,19 +20,27 @@ Clients::Clients(World& world, Referee& referee, uint64_t seed)
 void Clients::start() {
   if (has_stopped_) return;
   world_.timeline.after(chance_.skewed(0ms, 1s), [this] { start(); });
-  Host* host = any_host();
+  Host* host = choose_host();
   if (!host) return;
   const Question question = choose_question();
   ask(*host, question, [this, question](const HttpResponse& response) { follow_up(question, response); });
 }
 
-// A paused server gets requests too, and answers them from its old view when it wakes.
-Host* Clients::any_host() {
+// Those that are behind are preferred, and above all one that still believes that it leads. A paused server gets
+// requests too, and answers them from its old view when it wakes.
+Host* Clients::choose_host() {
   std::vector<Host*> up;
   for (Host& host : world_.hosts) {
     if (host.up()) up.push_back(&host);
   }
-  return up.empty() ? nullptr : chance_.among(up);
+  if (up.empty()) return nullptr;
+  if (chance_.happens(0.5)) return chance_.among(up);
+  const auto epoch_of = [](const Host* host) { return host->view()->last_append.first; };
+  const uint64_t newest = epoch_of(*std::ranges::max_element(up, {}, epoch_of));
+  std::vector<Host*> behind = up;
+  std::erase_if(behind, [&](const Host* host) { return !host->view()->caught_up || epoch_of(host) == newest; });
+  const auto deposed = std::ranges::find_if(behind, [](const Host* host) { return host->view()->leader == host->id; });
+  return deposed != behind.end() ? *deposed : chance_.among(behind.empty() ? up : behind);
 }
 
 Question Clients::choose_question() {
@@ -86,7 +94,7 @@ void Clients::follow_up(Question question, const HttpResponse& response) {
     return;
   }
   world_.timeline.after(chance_.happens(0.5) ? 0s : chance_.skewed(0ms, 25s), [this, question] {
-    Host* host = any_host();
+    Host* host = choose_host();
     if (!host || has_stopped_) return;
     ask(*host, question, [this, question](const HttpResponse& next) {
       if (next.status == 202 || chance_.happens(0.3)) follow_up(question, next);

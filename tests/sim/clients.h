@@ -20,7 +20,7 @@ class Clients {
  private:
   Question choose_question();
   std::string choose_step(const RunRecord& run);
-  Host* any_host();
+  Host* choose_host();
   void ask(Host& host, Question question, std::function<void(const HttpResponse&)> done);
   void follow_up(Question question, const HttpResponse& response);
 
