@@ -29,6 +29,11 @@ bool has_majority(const pb::ClusterConfig& config, const HostSet& servers) {
                      [&](const HostSet& set) { return 2 * overlap(servers, set) > set.size(); });
 }
 
+// The leader begins replays of its own. One that has just ended can be told only by its name.
+bool is_leaders_replay(const pb::Run& run) {
+  return run.hidden() && run.name().find(" (replay of step ") != std::string::npos;
+}
+
 }  // namespace
 
 Referee::Referee(World& world, const Options& options)
@@ -97,6 +102,7 @@ void Referee::observe(Host& host, const PoolView& view) {
   Ends ends;
   std::vector<RunRecord*> advanced;
   for (const pb::Run& listed : view.config->runs()) {
+    if (is_leaders_replay(listed)) runs_.note_replay(listed.id());
     if (runs_.is_replay(listed.id())) continue;
     RunRecord* run = runs_.find(listed.id());
     require(run != nullptr, "{} shows a run that nobody submitted", host.name());
