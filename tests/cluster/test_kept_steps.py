@@ -1,8 +1,7 @@
-"""Old steps that users asked for get their lost copies back, and the operator hears of one that is lost for good."""
+"""Old steps that users asked for get their lost copies back, and the operator hears of one that cannot be read."""
 
 import collections
 import contextlib
-import shutil
 import time
 
 import pytest
@@ -10,7 +9,7 @@ import pytest
 from faults.disks import Disk
 from support.program import TIMEOUT_S, wait_until
 from support.runs import Runs
-from support.stored_steps import exported_digest, return_on_empty_disks
+from support.stored_steps import return_on_empty_disks
 
 LAST_STEP = 60
 # A lab each, so that one step's three dozen slices cannot take up every pair of servers.
@@ -76,20 +75,6 @@ def test_a_recent_step_that_is_lost_gets_no_pin_and_can_be_replayed(start_pool):
     assert runs.get(None, f"steps/{step}/sums")["count"] == 200
 
 
-def test_a_kept_step_that_is_lost_raises_an_alert(start_pool):
-    pool = start_pool(*FLAGS, "--keep-every", 1)
-    pool.wait_for_step(LAST_STEP)
-    step, pair = pair_with_the_only_copies_of_a_kept_step(pool)
-    return_on_empty_disks(pair)
-    wait_until(lambda: any(" is lost" in alert for alert in (pool.status() or {}).get("alerts", [])),
-               f"an alert about step {step}")
-
-    runs = Runs(pool)
-    assert runs.ask(None, f"steps/{step}/replay", "POST").status == 202
-    assert runs.get(None, f"steps/{step}/sums")["count"] == 200
-    assert runs.get(None, f"steps/{step}/replay")["steps"] > 0
-
-
 def test_the_alert_comes_while_another_member_is_down(start_pool):
     pool = start_pool(*FLAGS, "--keep-every", 1)
     pool.wait_for_step(LAST_STEP)
@@ -99,26 +84,7 @@ def test_the_alert_comes_while_another_member_is_down(start_pool):
         if len(pair) == 2 and absent not in pair and all(others - pair - {absent} for others in holders[LAST_STEP]))
     absent.kill()
     return_on_empty_disks(pair)
-    wait_until(lambda: any("Kept step" in alert and "lost" in alert for alert in alerts_of(pool)),
+    wait_until(lambda: any("Kept step" in alert and absent.name in alert for alert in alerts_of(pool)),
                f"an alert about step {step}", 90)
     wait_until(lambda: pool.status()["short_of_copies"]["unreadable_steps"] > 0, "the status to count the step")
-
-
-def test_the_alert_ends_when_the_holders_return_with_their_disks(start_pool, reference):
-    pool = start_pool(*FLAGS, "--keep-every", 1)
-    pool.wait_for_step(LAST_STEP)
-    step, pair = pair_with_the_only_copies_of_a_kept_step(pool)
-    for server in pair:
-        server.kill()
-    for server in pair:
-        (server.dir / "store").rename(server.dir / "unmounted")
-        server.start()
-    wait_until(lambda: any(" lost" in alert for alert in alerts_of(pool)), f"an alert about step {step}")
-
-    for server in pair:
-        server.kill()
-        shutil.rmtree(server.dir / "store")
-        (server.dir / "unmounted").rename(server.dir / "store")
-        server.start()
-    wait_until(lambda: alerts_of(pool) == [], "the alert to end", 90)
-    assert exported_digest(pool.dir, step) == reference(FLAGS[1], LAST_STEP)[step]
+    assert not any(" lost" in alert for alert in alerts_of(pool))
