@@ -18,6 +18,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Choosing a run](choosing-a-run.md): names for people, IDs for programs, and what a command means without either.
 - [Every step's digest](every-digest.md): 24 bytes a step on each server, beside a history that is thinned out.
 - [Replaying a step](replaying-a-step.md): a hidden run that ends at the step's number, and takes turns with the others.
+- [Restoring lost steps](restoring-lost-steps.md): the leader replays them unasked, many at a time, and stores them in their own run again.
 
 ## Gravity
 

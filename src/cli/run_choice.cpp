@@ -48,7 +48,7 @@ std::string RunList::names() const {
 }
 
 const ListedRun* RunList::at_work() const {
-  for (const char* stage : {"advancing", "queued"}) {
+  for (const char* stage : {"advancing", "queued", "blocked"}) {
     if (const auto found = at_stage(stage); !found.empty()) return found.front();
   }
   return nullptr;

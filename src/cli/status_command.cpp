@@ -70,7 +70,7 @@ void print_run(const Json& status) {
   const std::string name = text(run, "name");
   std::string state = text(run, "state");
   if (text(run, "stage") == "finished") state = "at its last step";
-  if (text(run, "stage") == "queued") state = "queued";
+  if (text(run, "stage") == "queued" || text(run, "stage") == "blocked") state = text(run, "stage");
   print_line("run", name.empty() ? state : fmt::format("{}, {}", name, state));
   if (const Json parent = field<Json>(run, "parent"); !parent.is_null()) {
     print_line("parent", fmt::format("{}, at step {}", text(parent, "name"), field<uint64_t>(parent, "step")));
@@ -97,9 +97,12 @@ void print_run(const Json& status) {
   const auto kept = field<std::vector<uint64_t>>(status, "kept");
   if (!kept.empty()) print_line("kept", fmt::format("{} steps, from {} to {}", kept.size(), kept.front(), kept.back()));
   for (const Json& replay : field<Json>(status, "replays")) {
-    print_line("replay", fmt::format("step {} of {}, with {} steps left, for {}", field<uint64_t>(replay, "step"),
-                                     text(replay, "run"), field<uint64_t>(replay, "steps_left"),
-                                     fmt::join(field<std::vector<std::string>>(replay, "tokens"), ", ")));
+    const auto tokens = field<std::vector<std::string>>(replay, "tokens");
+    const size_t lost = field<std::vector<uint64_t>>(replay, "restores").size();
+    const std::string purpose =
+        lost > 0 ? fmt::format("to restore {} lost steps", lost) : fmt::format("for {}", fmt::join(tokens, ", "));
+    print_line("replay", fmt::format("step {} of {}, with {} steps left, {}", field<uint64_t>(replay, "step"),
+                                     text(replay, "run"), field<uint64_t>(replay, "steps_left"), purpose));
   }
   for (const std::string& alert : field<std::vector<std::string>>(status, "alerts")) print_line("alert", alert);
 }

@@ -399,11 +399,10 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
   pb::NodeStatus& own = *answers.add_servers() = node_status();
   own.set_willing(willing);
   if (!willing && leader() != 0) *own.mutable_leader() = promise_.leader;
-  if (willing) {
-    list_slices(context_.store, question, own);
-    list_holdings(context_.store, question.holds(), own);
-  }
+  if (willing) list_slices(context_.store, question, own);
   if (question.kind() == pb::Poll::INVENTORY) {
+    own.set_lists_holdings(is_known_peer(question.origin().server()));
+    if (own.lists_holdings()) list_holdings(context_.store, question.holds(), own);
     for (const pb::Run& run : metadata_.config()->runs()) {
       const std::vector<Version> versions = context_.store.versions(run.id());
       if (!versions.empty()) (*own.mutable_newest_stored())[run.id()] = versions.back().step.value;

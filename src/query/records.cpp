@@ -35,6 +35,7 @@ std::string state_text(const pb::Run& run) { return boost::algorithm::to_lower_c
 std::string stage_text(const pb::ClusterConfig& config, const pb::Run& run, const History& history) {
   if (run.state() != pb::Run::RUNNING) return state_text(run);
   if (!wants_steps(run, history)) return "finished";
+  if (is_blocked(config, run.id())) return "blocked";
   return run.has_suspended_at() && config.turn().interrupted() != run.id() ? "queued" : "advancing";
 }
 

@@ -57,8 +57,8 @@ struct QueryService::Parts {
         commands(clock, watch, std::move(send_command), config.seed),
         engine(net, executor, store, engine_options(config)),
         client(net, engine, watch),
-        snapshots(pool, net.tree, config.snapshot_folder, config.disk_quota),
         digests(watch, client, net.tree, config.digests_folder),
+        snapshots(pool, digests, net.tree, config.snapshot_folder, config.disk_quota),
         room(threads, config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
         answers(watch, config.memory_bytes / kMemoryParts * kAnswerParts, kept_bytes) {}
 
@@ -147,8 +147,8 @@ struct QueryService::Parts {
   QueryEngine engine;
   EngineClient client;
   const PoolAccess pool{watch, client, commands};
-  Snapshots snapshots;
   DigestLog digests;
+  Snapshots snapshots;
   Room room;
   Memo<HttpResponse> answers;
   std::atomic<bool> sweep_due = false;

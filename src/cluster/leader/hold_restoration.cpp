@@ -6,6 +6,7 @@
 
 #include "cluster/leader/disk_budget.h"
 #include "cluster/state/floor.h"
+#include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
 #include "store/wire.h"
 
@@ -23,7 +24,7 @@ bool is_lasting(const Hold& hold, RunId run, Hold::Reason reason) {
 
 // Whether the replay would stand in for a step of its run with other particles.
 bool is_false_replay(const pb::Run& run, const Histories& histories) {
-  if (!run.has_replay() || run.replay().stage() != pb::Replay::FINISHED) return false;
+  if (!run.has_replay() || is_restoring(run) || run.replay().stage() != pb::Replay::FINISHED) return false;
   const pb::Commit* replayed = history_of(histories, run.id()).find({run.last_step()});
   const pb::Commit* recorded = history_of(histories, run.replay().run()).find({run.last_step()});
   return replayed && recorded && from_wire(replayed->tally()) != from_wire(recorded->tally());

@@ -7,16 +7,6 @@
 #include "store/wire.h"
 
 namespace driftwell {
-namespace {
-
-// What a step must add up to, if it may be started from at all.
-std::optional<Tally> expected_tally(const pb::Run& run, const History& history, Step step) {
-  if (const pb::Commit* commit = history.find(step)) return from_wire(commit->tally());
-  if (step == Step{run.first_step()} && run.has_initial()) return from_wire(run.initial());
-  return std::nullopt;
-}
-
-}  // namespace
 
 std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Participants& servers) {
   std::map<Version, std::vector<Listing>> versions;
@@ -29,8 +19,8 @@ std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& h
 
   std::map<Step, WholeVersion> whole;
   for (const auto& [version, listings] : versions) {
-    const std::optional<Tally> expected = expected_tally(run, history, version.step);
-    const std::optional<HeldSlices> held = expected ? whole_slices(listings, *expected) : std::nullopt;
+    const pb::Tally* expected = tally_of(run, history, version.step);
+    const std::optional<HeldSlices> held = expected ? whole_slices(listings, from_wire(*expected)) : std::nullopt;
     if (!held) continue;
     std::vector<FoundSlice> slices;
     for (const auto& [id, slice] : *held)

@@ -87,6 +87,9 @@ class RepairPlanner {
       plan_.short_of_copies.insert(step);
     }
     if (complete) plan_.complete.insert(step);
+    if (complete && wanted.may_drop_spares) {
+      for (const HeldSlices& slices : partial) drop_from_tight_disks(slices);
+    }
     if (!safest || plan_.copies[step] < wanted.copies) plan_.shortfall.set_steps(plan_.shortfall.steps() + 1);
   }
 
@@ -207,10 +210,22 @@ class RepairPlanner {
     return !too_few && target == 0 && is_checked;
   }
 
+  void drop_from_tight_disks(const HeldSlices& partial) {
+    for (const auto& [id, slice] : partial) {
+      for (const ServerId holder : slice.holders) {
+        if (inventory_.at(holder).used_share <= kTightShare) continue;
+        pb::RepairOrders::Order& order = *plan_.tidying[holder].add_orders();
+        *order.mutable_version() = to_wire(slice.info.version);
+        order.set_slice(id);
+        order.set_drop(true);
+      }
+    }
+  }
+
   // Each holder stores its own slices again, so nothing crosses the network.
   void order_branch(const HeldSlices& source, const RunStep& branch) {
     for (const auto& [id, slice] : source) {
-      const auto made = versions_.find({branch.first, branch.second, slice.info.version.epoch});
+      const auto made = versions_.find(version_of_copy(slice.info.version, branch.first, branch.second));
       for (const ServerId holder : slice.holders) {
         if (made != versions_.end() && made->second.holders.contains({id, holder})) continue;
         pb::RepairOrders::Order& order = add_order({1, Rank::recovery}, holder, slice.info);

@@ -24,7 +24,7 @@ struct WantedStep {
   // It is not complete until every holder has checked its copy against the digest. Older steps are deleted on its word.
   bool needs_checked_copies = false;
   bool is_promised = false;       // Its last copy is given up only on the operator's word.
-  std::vector<RunStep> branches;  // These runs need it as their first step, which has that number there.
+  std::vector<RunStep> branches;  // These runs need a copy of it under these numbers: as a first step, or a lost one.
 };
 
 struct InventoryEntry {
@@ -40,6 +40,8 @@ using Inventory = std::map<ServerId, InventoryEntry>;
 
 struct RepairPlan {
   std::map<ServerId, pb::RepairOrders> orders;  // For each server, the slices with the fewest copies first.
+  // Orders to drop what is left of lost versions. Nothing waits for them, as a store may still need those slices.
+  std::map<ServerId, pb::RepairOrders> tidying;
   pb::Shortfall shortfall;
   std::set<RunStep> unreadable;  // Some slice is on none of these servers.
   std::set<RunStep> disputed;    // They are unreadable, and some server's word about them must be false.

@@ -1,8 +1,8 @@
 #include "cluster/leader/replay_list.h"
 
 #include <algorithm>
+#include <random>
 
-#include "cluster/leader/repair_plan.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
@@ -16,48 +16,11 @@ using Replay = pb::Replay;
 
 uint64_t in_milliseconds(std::chrono::seconds duration) { return std::chrono::milliseconds(duration).count(); }
 
-uint64_t distance(Step a, Step b) { return std::max(a, b).value - std::min(a, b).value; }
-
-bool is_unreadable(const RetentionInputs& inputs, RunId run, Step step) {
-  return inputs.unreadable && inputs.unreadable->contains({run, step});
-}
-
-RetentionInputs with_unreadable(RetentionInputs inputs, const RunStep& step) {
-  std::set<RunStep> steps = inputs.unreadable ? *inputs.unreadable : std::set<RunStep>{};
-  steps.insert(step);
-  inputs.unreadable = std::make_shared<const std::set<RunStep>>(std::move(steps));
+RetentionInputs with_unreadable(RetentionInputs inputs, RunId run, const std::set<Step>& steps) {
+  std::set<RunStep> all = inputs.unreadable ? *inputs.unreadable : std::set<RunStep>{};
+  for (const Step step : steps) all.insert({run, step});
+  inputs.unreadable = std::make_shared<const std::set<RunStep>>(std::move(all));
   return inputs;
-}
-
-// The run in whose slices this step of `run` can be read: itself, a replay or a branch. Null if there is none.
-const pb::Run* readable_copy(const RetentionInputs& inputs, const pb::Run& run, Step step) {
-  const auto can_be_read = [&](const pb::Run& storing) {
-    return is_held(inputs.config, storing.id(), step) && !is_unreadable(inputs, storing.id(), step) &&
-           history_of(inputs.histories, storing.id()).find(step) != nullptr;
-  };
-  if (const pb::Run& storing = run_storing(inputs.config, run, step); can_be_read(storing)) return &storing;
-  for (const pb::Run* branch : branches_with_copies(inputs.config, run)) {
-    if (branch->first_step() == step.value && can_be_read(*branch)) return branch;
-  }
-  return nullptr;
-}
-
-// The step from which the fewest steps lead to `wanted`, and of two the earlier. A model can always make step 0 again.
-std::optional<Step> nearest_source(const RetentionInputs& inputs, const pb::Run& run, Step wanted) {
-  const pb::ClusterConfig& config = inputs.config;
-  const History& history = history_of(inputs.histories, run.id());
-  std::set<Step> stored = lasting_steps(config, run.id(), history.end());
-  for (const Step step : replayed_steps(config, run.id())) stored.insert(step);
-  for (const pb::Run* branch : branches_with_copies(config, run)) stored.insert({branch->first_step()});
-  stored.insert({oldest_recent_step(config, run.id()), newest_or_first(run, history)});
-
-  std::optional<Step> nearest = run.model().empty() ? std::nullopt : std::optional(Step{0});
-  for (const Step step : stored) {
-    const bool can_be_numbered = distance(step, wanted) <= wanted.value;
-    const bool is_nearer = !nearest || distance(step, wanted) < distance(*nearest, wanted);
-    if (can_be_numbered && is_nearer && readable_copy(inputs, run, step)) nearest = step;
-  }
-  return nearest;
 }
 
 // Returns why this owner cannot have another replay now, or nothing.
@@ -66,14 +29,14 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
   int owned = 0;
   int awaited = 0;
   for (const pb::Run& run : config.runs()) {
-    if (!run.has_replay()) continue;
+    if (!run.has_replay() || is_restoring(run)) continue;
     const auto is_its_pin = [&](const Hold& hold) { return hold.run() == run.id() && hold.owner() == owner; };
     const bool waits = run.replay().waiting().contains(owner);
     ++in_pool;
     awaited += waits && run.replay().stage() == Replay::COMPUTING ? 1 : 0;
     owned += waits || std::ranges::any_of(config.retention().holds(), is_its_pin) ? 1 : 0;
   }
-  if (awaited >= kMaxAwaitedReplaysOfAnOwner) {
+  if (awaited >= kMaxAwaitedReplaysOfAnOwner && !owner.empty()) {
     return fmt::format("this token waits for {} replays, which is the most; wait, or release one", awaited);
   }
   if (owned >= kMaxReplaysOfAnOwner) {
@@ -83,48 +46,54 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
   return inputs.disks.crowded ? "the pool's disks have no room for a replay" : "";
 }
 
-void begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Run& run, Step from,
-                  const pb::Command::ReplayStep& request) {
-  const Step wanted{request.pin().step()};
+// The simulator must repeat itself exactly, so the numbers depend only on the epoch and the time.
+RunId unused_run_id(const pb::ClusterConfig& config, uint64_t clock_ms) {
+  std::mt19937_64 random(std::mt19937_64(config.epoch())() + clock_ms);
+  RunId id = 0;
+  while (id == 0 || find_run(config, id)) id = random();
+  return id;
+}
+
+pb::Run& begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route, RunId id) {
+  const pb::Run& run = *route.run;
+  const Step last = route.steps.back();
   pb::Run replay;
-  replay.set_id(request.id());
-  replay.set_name(fmt::format("{} (replay of step {})", run.name(), wanted.value));
+  replay.set_id(id);
+  replay.set_name(fmt::format("{} (replay of step {})", run.name(), last.value));
   replay.set_hidden(true);
   replay.set_suspended_at(0);
   *replay.mutable_physics() = run.physics();
-  if (from > wanted) replay.mutable_physics()->set_dt(-run.physics().dt());
-  replay.set_first_step(wanted.value - distance(from, wanted));
-  replay.set_last_step(wanted.value);
+  if (route.from > last) replay.mutable_physics()->set_dt(-run.physics().dt());
+  replay.set_last_step(std::max(last.value, route.length()));
+  replay.set_first_step(replay.last_step() - route.length());
   replay.set_copies(2);
   replay.set_balance_mode(run.balance_mode());
 
   Replay& state = *replay.mutable_replay();
   state.set_run(run.id());
-  state.set_from_step(from.value);
-  *state.mutable_expected() = request.expected();
-  (*state.mutable_waiting())[request.pin().owner()] = request.pin().seconds();
+  state.set_from_step(route.from.value);
   state.set_stage_began_ms(inputs.clock_ms);
   const auto estimate_ms = static_cast<uint64_t>(1000 * seconds_left(replay, inputs.histories));
   state.set_allowed_ms(in_milliseconds(kReplaySlack) + kReplayTimeOverEstimate * estimate_ms);
 
-  // A model makes step 0 again even if it is stored, since the stored one may be lost without anyone knowing yet.
-  const bool starts_from_model = from == Step{0} && !run.model().empty();
-  if (const pb::Run* source = starts_from_model ? nullptr : readable_copy(inputs, run, from)) {
-    *replay.mutable_initial() = history_of(inputs.histories, source->id()).find(from)->tally();
+  if (const pb::Run* source = route.stored_in) {
+    *replay.mutable_initial() = history_of(inputs.histories, source->id()).find(route.from)->tally();
     Hold& hold = *config.mutable_retention()->add_holds();
-    hold = hold_on_step(Hold::BRANCH, source->id(), from, copies_of(*source));
+    hold = hold_on_step(Hold::BRANCH, source->id(), route.from, copies_of(*source));
     hold.set_branch(replay.id());
   } else {
     replay.set_model(run.model());
   }
   add_first_holds(config, replay);
-  *config.add_runs() = std::move(replay);
+  return *config.add_runs() = std::move(replay);
 }
 
 // What is left is an ordinary hidden run, which `sweep_runs` removes.
 void end_replay(pb::ClusterConfig& config, pb::Run& replay) {
   replay.clear_replay();
-  erase_holds(*config.mutable_retention(), [&](const Hold& hold) { return hold.branch() == replay.id(); });
+  erase_holds(*config.mutable_retention(), [&](const Hold& hold) {
+    return hold.branch() == replay.id() || (hold.run() == replay.id() && hold.reason() == Hold::RESTORING);
+  });
   auto& alerts = *config.mutable_alerts();
   const auto is_about_it = [&](const pb::Alert& alert) { return alert.run() == replay.id(); };
   alerts.erase(std::remove_if(alerts.begin(), alerts.end(), is_about_it), alerts.end());
@@ -141,13 +110,28 @@ bool is_wanted(const pb::ClusterConfig& config, RunId id, Step step) {
   return run && (is_in_use(config, *run, step) || is_held(config, id, step));
 }
 
+bool is_wanted(const pb::ClusterConfig& config, const pb::Run& run) {
+  const Replay& replay = run.replay();
+  if (!is_restoring(run)) return is_wanted(config, replay.run(), {run.last_step()});
+  return !replay.lost_steps().empty() && find_run(config, replay.run()) && find_run(config, replay.restores());
+}
+
+// Whether the replay has nothing that it can go on from.
+bool has_lost_its_start(const RetentionInputs& inputs, const pb::Run& run) {
+  for (const Hold& hold : inputs.config.retention().holds()) {
+    if (hold.branch() == run.id()) return is_unreadable(inputs, hold.run(), {hold.first()});
+  }
+  return run.model().empty() && is_unreadable(inputs, run.id(), {run.first_step()}) &&
+         is_unreadable(inputs, run.id(), newest_or_first(run, history_of(inputs.histories, run.id())));
+}
+
 enum class Next { nothing, give_up_on_source, give_up, conclude, end };
 
 Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   const pb::ClusterConfig& config = inputs.config;
   const Replay& replay = run.replay();
   if (!run.has_replay()) return Next::nothing;
-  if (!is_wanted(config, replay.run(), {run.last_step()})) return Next::end;
+  if (!is_wanted(config, run)) return Next::end;
   const uint64_t age_ms = inputs.clock_ms - std::min(inputs.clock_ms, replay.stage_began_ms());
   if (replay.stage() == Replay::FAILED) return age_ms > in_milliseconds(kFailedReplayStays) ? Next::end : Next::nothing;
   if (replay.stage() == Replay::FINISHED) {
@@ -155,17 +139,13 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
     return std::ranges::any_of(config.retention().holds(), is_its) ? Next::nothing : Next::end;
   }
 
-  if (replay.waiting().empty()) return Next::end;
+  if (replay.waiting().empty() && !is_restoring(run)) return Next::end;
   // Its holds must not change while steps may be under way.
   if (!wants_steps(run, history_of(inputs.histories, run.id()))) {
     return run.has_suspended_at() ? Next::conclude : Next::nothing;
   }
-  const auto is_lost_source = [&](const Hold& hold) {
-    return hold.branch() == run.id() && is_unreadable(inputs, hold.run(), {hold.first()});
-  };
-  if (age_ms > in_milliseconds(kWaitForSource) && std::ranges::any_of(config.retention().holds(), is_lost_source)) {
-    return Next::give_up_on_source;
-  }
+  // There is no other step to start from, or the inventory would have had the replay begin again.
+  if (age_ms > in_milliseconds(kWaitForSource) && has_lost_its_start(inputs, run)) return Next::give_up_on_source;
   return age_ms > replay.allowed_ms() ? Next::give_up : Next::nothing;
 }
 
@@ -174,9 +154,13 @@ void fail(pb::Run& replay, std::string why) {
   replay.set_failure(std::move(why));
 }
 
-void check_digest(pb::ClusterConfig& config, pb::Run& replay, const pb::Commit& reached) {
-  const Digest computed = from_wire(reached.tally()).state;
-  const Digest recorded = from_wire(replay.replay().expected()).state;
+// `step` is numbered as in the original run.
+void check_digest(pb::ClusterConfig& config, const Histories& histories, pb::Run& replay, Step step,
+                  const pb::Tally& expected) {
+  const pb::Commit* reached = history_of(histories, replay.id()).find(step_in_replay(replay, step));
+  if (!reached) return fail(replay, fmt::format("it has no record of step {}", step.value));
+  const Digest computed = from_wire(reached->tally()).state;
+  const Digest recorded = from_wire(expected).state;
   if (computed == recorded) return;
   fail(replay, fmt::format("recomputed from step {}, it has the digest {}, but the run recorded {}",
                            replay.replay().from_step(), computed.hex(), recorded.hex()));
@@ -184,16 +168,29 @@ void check_digest(pb::ClusterConfig& config, pb::Run& replay, const pb::Commit& 
   alert.set_key(fmt::format("replay {:x}", replay.id()));
   alert.set_run(replay.id());
   alert.set_text(fmt::format("Step {} of run {} is in doubt: {}. A server computed wrongly, either then or now.",
-                             replay.last_step(), find_run(config, replay.replay().run())->name(), replay.failure()));
+                             step.value, find_run(config, replay.replay().run())->name(), replay.failure()));
+}
+
+void check_digests(pb::ClusterConfig& config, const Histories& histories, pb::Run& run) {
+  if (!is_restoring(run)) return check_digest(config, histories, run, {run.last_step()}, run.replay().expected());
+  const pb::Run& holder = *find_run(config, run.replay().restores());
+  for (const uint64_t step : run.replay().lost_steps()) {
+    // A step without a tally is no longer held, and will not be stored.
+    const pb::Tally* expected = tally_of(holder, history_of(histories, holder.id()), {step});
+    if (expected && run.state() != pb::Run::FAILED) check_digest(config, histories, run, {step}, *expected);
+  }
 }
 
 void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run& run) {
-  if (run.state() != pb::Run::FAILED) check_digest(config, run, history_of(inputs.histories, run.id()).newest());
+  if (run.state() != pb::Run::FAILED) check_digests(config, inputs.histories, run);
   Replay& replay = *run.mutable_replay();
   replay.set_stage(run.state() == pb::Run::FAILED ? Replay::FAILED : Replay::FINISHED);
   replay.set_stage_began_ms(inputs.clock_ms);
   pb::Retention& retention = *config.mutable_retention();
-  erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id() || hold.branch() == run.id(); });
+  erase_holds(retention, [&](const Hold& hold) {
+    const bool is_result = hold.reason() == Hold::RESTORING && replay.stage() == Replay::FINISHED;
+    return (hold.run() == run.id() && !is_result) || hold.branch() == run.id();
+  });
   if (replay.stage() == Replay::FAILED) return;
 
   // The order of a map's entries is not defined, and the simulator must repeat itself exactly.
@@ -205,21 +202,128 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
   replay.clear_waiting();
 }
 
+// The step stays on the list until the holder has two copies of it, or until the replay's own copy is of no use.
+bool is_still_to_restore(const RetentionInputs& inputs, const pb::Run& run, Step step,
+                         const std::map<RunStep, size_t>& copies) {
+  const RunId holder = run.replay().restores();
+  if (!is_held(inputs.config, holder, step)) return false;
+  const auto found = copies.find({holder, step});
+  if (run.replay().stage() != Replay::FINISHED) return found == copies.end();
+  return (found == copies.end() || found->second < 2) && !is_unreadable(inputs, run.id(), step_in_replay(run, step));
+}
+
+void forget_lost_step(pb::ClusterConfig& config, RunId id, Step step) {
+  pb::Run& run = *find_run(config, id);
+  auto& steps = *run.mutable_replay()->mutable_lost_steps();
+  steps.erase(std::ranges::find(steps, step.value));
+  erase_holds(*config.mutable_retention(), [&](const Hold& hold) {
+    return hold.run() == id && hold.reason() == Hold::RESTORING && Step{hold.first()} == step_in_replay(run, step);
+  });
+}
+
+// The replay gets a new ID, since its commits and slices so far would be wrong for another start.
+void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::Run& run) {
+  const pb::ClusterConfig& config = inputs.config;
+  const bool is_lost = has_lost_its_start(inputs, run);
+  if (!is_lost && std::chrono::duration<double>(seconds_left(run, inputs.histories)) < kWaitForSource) return;
+  const Replay replay = run.replay();
+  std::set<Step> lost;
+  for (const uint64_t step : replay.lost_steps()) lost.insert({step});
+  const std::optional<ReplayRoute> route =
+      is_restoring(run) ? route_to_lost_steps(inputs, *find_run(config, replay.restores()), lost, Sources::lasting)
+                        : route_to(inputs, *find_run(config, replay.run()), {run.last_step()}, Sources::lasting);
+  // The steps of a restoring replay that the new one does not take along are left to the next.
+  const bool is_much_nearer =
+      route && route->steps.size() >= lost.size() && 2 * route->length() < steps_left(run, inputs.histories);
+  if (is_lost ? !route && !is_restoring(run) : !is_much_nearer) return;
+
+  end_replay(amend(), *find_run(amend(), run.id()));
+  if (!route) return;
+  if (replay.restores() != 0) return begin_restoring(amend(), inputs, *route, replay.restores());
+  Replay& state = *begin_replay(amend(), inputs, *route, unused_run_id(config, inputs.clock_ms)).mutable_replay();
+  *state.mutable_expected() = replay.expected();
+  *state.mutable_waiting() = replay.waiting();
+}
+
+// For a step that `holder` holds. The pin makes it a lasting step, which stays while it is restored.
+pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& known, const pb::Run& holder,
+                          const pb::Command::ReplayStep& request) {
+  pb::Command::Pin pin = request.pin();
+  const Step step{pin.step()};
+  const bool is_pools_own = pin.owner().empty();
+  const pb::Run* earlier = find_restoring_replay(config, holder.id(), step);
+  if (earlier && earlier->replay().stage() == Replay::FAILED) {
+    if (is_pools_own) return refuse("its replay failed: " + earlier->failure());
+    end_replay(config, *find_run(config, std::exchange(earlier, nullptr)->id()));
+  }
+
+  // The leader's inventory leaves out the recent steps, so only the sender can know that one of those is lost.
+  std::optional<ReplayRoute> route;
+  if (!earlier && (request.is_unreadable() || is_unreadable(known, holder.id(), step))) {
+    std::set<Step> lost{step};
+    for (const uint64_t other : request.also_unreadable()) {
+      const bool is_free =
+          lost.size() < kMaxStepsRestoredTogether && !find_restoring_replay(config, holder.id(), {other});
+      if (is_free && is_held(config, holder.id(), {other}) && history_of(known.histories, holder.id()).find({other})) {
+        lost.insert({other});
+      }
+    }
+    route = route_to_lost_steps(with_unreadable(known, holder.id(), lost), holder, lost, Sources::any);
+    std::string why_not = route ? "" : "the pool has no step of this run from which to recompute it";
+    if (route && known.disks.full) why_not = "the pool's disks have no room for a replay";
+    if (route && !may_begin_restoring(config, kMaxRestoringReplays)) why_not = "too many lost steps are being restored";
+    // The pool itself asks again and again, and is refused only when that is of no use.
+    const bool is_final = !route && config.retention().losses().are_certain();
+    if (!why_not.empty()) return is_pools_own && !is_final ? accept() : refuse(why_not);
+  }
+
+  if (earlier || route) {
+    const double step_s =
+        history_of(known.histories, route ? route->run->id() : earlier->replay().run()).typical_step_s();
+    const uint64_t steps = route ? route->length() : steps_left(*earlier, known.histories);
+    const double wait_s = seconds(kWaitForSource) + (1 + kRunTimePerReplayTime) * step_s * static_cast<double>(steps);
+    pin.set_seconds(static_cast<uint32_t>(std::min(pin.seconds() + wait_s, seconds(kLongestPin))));
+  }
+  pb::Reply reply = reply_to_pin(*config.mutable_retention(), known, holder, pin);
+  if (reply.outcome() == pb::Reply::REFUSED && !is_pools_own) return reply;
+  if (route) begin_restoring(config, known, *route, holder.id());
+  return earlier || route || is_pools_own ? accept() : reply;  // Nobody waits here for the copies of a lost step.
+}
+
 }  // namespace
 
-pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& known, const pb::Command& command) {
+bool may_begin_restoring(const pb::ClusterConfig& config, int most) {
+  const auto is_under_way = [](const pb::Run& run) {
+    return is_restoring(run) && run.replay().stage() != Replay::FAILED;
+  };
+  return std::ranges::count_if(config.runs(), is_under_way) < most &&
+         std::ranges::count_if(config.runs(), is_restoring) < kMaxReplays;
+}
+
+void begin_restoring(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route, RunId holder) {
+  pb::Run& replay = begin_replay(config, inputs, route, unused_run_id(config, inputs.clock_ms));
+  replay.mutable_replay()->set_restores(holder);
+  for (const Step step : route.steps) {
+    replay.mutable_replay()->add_lost_steps(step.value);
+    *config.mutable_retention()->add_holds() =
+        hold_on_step(Hold::RESTORING, replay.id(), step_in_replay(replay, step), copies_of(replay));
+  }
+}
+
+pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command) {
   const pb::Command::ReplayStep& request = command.replay();
   const pb::Command::Pin& pin = request.pin();
   const Step step{pin.step()};
-  // The leader's inventory leaves out the recent steps, so only the sender can know that one of those is lost.
-  const RetentionInputs inputs = request.is_unreadable() ? with_unreadable(known, {command.run(), step}) : known;
   const pb::Run* run = find_run(config, command.run());
   if (!is_wanted(config, command.run(), step) || run->has_replay()) return refuse("the run has been deleted");
   const History& history = history_of(inputs.histories, run->id());
   if (step.value < run->first_step() || step >= history.end()) return refuse("the run has not committed that step");
-  if (request.id() == 0 || pin.owner().empty() || std::chrono::seconds(pin.seconds()) > kLongestPin) {
-    return refuse("a replay needs an ID, an owner and a time within the limit for pins");
+  if (std::chrono::seconds(pin.seconds()) > kLongestPin) return refuse("the time is beyond the limit for pins");
+  if (const pb::Run& holder = run_storing(config, *run, step); is_held(config, holder.id(), step)) {
+    return pin_and_restore(config, inputs, holder, request);
   }
+  const bool is_pools_own = pin.owner().empty();
+  if (request.id() == 0 && !is_pools_own) return refuse("a replay needs an ID");
 
   const pb::Run* earlier = find_replay(config, run->id(), step);
   if (earlier && earlier->replay().stage() == Replay::COMPUTING) {
@@ -230,22 +334,17 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& known
   }
   if (find_run(config, request.id())) return accept();
 
-  const auto can_be_read = [&](RunId id) { return is_held(config, id, step) && !is_unreadable(inputs, id, step); };
-  // One that has failed or is lost makes way for a new one, unless a branch is still to be copied from it.
-  if (earlier && !can_be_read(earlier->id())) {
-    const auto is_source = [&](const Hold& hold) {
-      return hold.run() == earlier->id() && hold.reason() == Hold::BRANCH;
-    };
-    if (std::ranges::any_of(config.retention().holds(), is_source)) return refuse("some of its holders are absent");
-    end_replay(config, *find_run(config, earlier->id()));
-  }
-  if (const pb::Run& storing = run_storing(config, *run, step); can_be_read(storing.id())) {
-    return reply_to_pin(*config.mutable_retention(), inputs, storing, pin);
-  }
+  // One that has failed, or whose pins have just ended, makes way for a new one.
+  if (earlier) end_replay(config, *find_run(config, earlier->id()));
+  // The pool asks again soon, and leaves half of the places to clients.
+  if (is_pools_own && std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays / 2) return accept();
   if (std::string why_not = check_quota(config, inputs, pin.owner()); !why_not.empty()) return refuse(why_not);
-  const std::optional<Step> from = nearest_source(inputs, *run, step);
-  if (!from) return refuse("the pool has no step of this run from which to recompute it");
-  begin_replay(config, inputs, *run, *from, request);
+  const std::optional<ReplayRoute> route = route_to(inputs, *run, step, Sources::any);
+  if (!route) return refuse("the pool has no step of this run from which to recompute it");
+  const RunId id = is_pools_own ? unused_run_id(config, inputs.clock_ms) : request.id();
+  Replay& replay = *begin_replay(config, inputs, *route, id).mutable_replay();
+  *replay.mutable_expected() = request.expected();
+  (*replay.mutable_waiting())[pin.owner()] = pin.seconds();
   return accept();
 }
 
@@ -270,8 +369,8 @@ void review_replays(pb::ClusterConfig& config, const RetentionInputs& inputs) {
       case Next::nothing:
         break;
       case Next::give_up_on_source:
-        fail(run,
-             fmt::format("step {}, from which it would start, cannot be read; ask again", run.replay().from_step()));
+        fail(run, fmt::format("step {}, from which it would start, cannot be read, and no other can",
+                              run.replay().from_step()));
         break;
       case Next::give_up:
         fail(run, "it took far longer than it should have");
@@ -282,6 +381,24 @@ void review_replays(pb::ClusterConfig& config, const RetentionInputs& inputs) {
       case Next::end:
         end_replay(config, run);
         break;
+    }
+  }
+}
+
+void review_replays_after_inventory(const Amend& amend, const RetentionInputs& inputs,
+                                    const std::map<RunStep, size_t>& copies) {
+  const pb::ClusterConfig& config = inputs.config;
+  // The list may grow meanwhile.
+  for (int i = 0, count = config.runs_size(); i < count; ++i) {
+    const pb::Run& run = config.runs(i);
+    if (!run.has_replay()) continue;
+    for (const uint64_t step : std::vector(run.replay().lost_steps().begin(), run.replay().lost_steps().end())) {
+      if (!is_still_to_restore(inputs, run, {step}, copies)) forget_lost_step(amend(), run.id(), {step});
+    }
+    if (!is_wanted(config, run)) {
+      end_replay(amend(), *find_run(amend(), run.id()));
+    } else if (run.replay().stage() == Replay::COMPUTING && wants_steps(run, history_of(inputs.histories, run.id()))) {
+      review_start(amend, inputs, run);
     }
   }
 }

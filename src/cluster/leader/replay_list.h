@@ -1,15 +1,28 @@
 // Begins and ends replays (state/replays.h). These are pure functions on the leader's draft of the cluster
 // configuration. run_list.h gives replays their turns, and removes those that have ended.
 //
-// No client can read a replay's step before its digest has been compared with the one that the run recorded.
+// No client can read a replay's step, and no run gets it back, before its digest has been compared with the one that
+// the run recorded.
 #pragma once
 
-#include "cluster/leader/retention_policy.h"
+#include <functional>
+
+#include "cluster/leader/repair_plan.h"
+#include "cluster/leader/replay_source.h"
 
 namespace driftwell {
 
-// Begins a replay, or joins the one under way. A step that can be read is simply pinned. Repeating it changes nothing.
-pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& known, const pb::Command& command);
+// Gives `inputs.config` for changing. Each call has the whole configuration sent to every server.
+using Amend = std::function<pb::ClusterConfig&()>;
+
+// Begins a replay, or joins the one under way. A step that is held is simply pinned, and restored if it cannot be read.
+// A request without an owner is the pool's own, for a scheduled snapshot. Repeating it changes nothing.
+pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command);
+
+// Whether fewer than `most` restoring replays are under way, and those that have failed leave room for another.
+bool may_begin_restoring(const pb::ClusterConfig& config, int most);
+// Begins a replay whose steps will be stored again in the run `holder`.
+void begin_restoring(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route, RunId holder);
 
 // Whether the command is about a replay that is still computing, and for which its owner waits.
 bool waits_for_replay(const pb::ClusterConfig& config, const pb::Command& unpin);
@@ -21,5 +34,10 @@ bool has_replays_to_review(const RetentionInputs& inputs);
 // Checks and pins the steps that have been reached, and ends the replays that have failed or are no longer wanted.
 // `config` is `inputs.config`.
 void review_replays(pb::ClusterConfig& config, const RetentionInputs& inputs);
+
+// Acts on an inventory, which found the steps of `copies` whole. Restoring replays let go of the steps that are back. A
+// replay begins again from another step if it has lost its own start, or if a much nearer step has appeared.
+void review_replays_after_inventory(const Amend& amend, const RetentionInputs& inputs,
+                                    const std::map<RunStep, size_t>& copies);
 
 }  // namespace driftwell

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/leader/lost_steps.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
@@ -14,6 +15,7 @@ using testing::HasSubstr;
 
 constexpr RunId kFirst = 1;
 constexpr RunId kSecond = 2;
+constexpr RunId kBranch = 3;
 
 class ReplayListTest : public testing::Test {
  protected:
@@ -25,6 +27,7 @@ class ReplayListTest : public testing::Test {
       run.set_suspended_at(0);
       add_first_holds(config, run);
     }
+    config.mutable_runs(0)->set_name("first");
     config.mutable_runs(0)->set_last_step(10'000);
     pass_seconds(10'100);
     steps.clear();
@@ -45,6 +48,7 @@ class ReplayListTest : public testing::Test {
         pb::Commit commit;
         commit.set_step(std::max(histories[next].end().value, run.first_step()));
         commit.set_interval_s(1);
+        commit.mutable_tally()->set_state_low(wrong_bits);
         histories[next].add(commit);
         ++steps[next];
       }
@@ -64,6 +68,33 @@ class ReplayListTest : public testing::Test {
     return request_replay(config, inputs(), command);
   }
 
+  // It finds that nobody who answers has the `unreadable` steps.
+  LossReport take_inventory(const std::map<RunStep, size_t>& copies = {}) {
+    const Amend amend = [this]() -> pb::ClusterConfig& { return config; };
+    review_replays_after_inventory(amend, inputs(), copies);
+    LossReport report = review_lost_steps(amend, inputs(), {*unreadable, silent});
+    *config.mutable_retention()->mutable_losses() = report.losses;
+    return report;
+  }
+
+  void keep(const std::vector<uint64_t>& kept) {
+    for (const uint64_t step : kept) {
+      *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::KEPT, kFirst, {step}, 2);
+    }
+  }
+
+  void branch_from(uint64_t step) {
+    pb::Run& branch = *config.add_runs();
+    branch.set_id(kBranch);
+    branch.set_suspended_at(0);
+    branch.set_parent(kFirst);
+    branch.set_parent_name("first");
+    branch.set_first_step(step);
+    branch.mutable_initial();
+    add_first_holds(config, branch);
+    (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::BRANCH, kFirst, {step}, 2)).set_branch(kBranch);
+  }
+
   bool is_ready(uint64_t step) const { return run_storing(config, config.runs(0), {step}).has_replay(); }
 
   pb::ClusterConfig config;
@@ -71,6 +102,8 @@ class ReplayListTest : public testing::Test {
   Timing timing{.checkpoint_every = std::chrono::hours(100), .checkpoint_every_steps = UINT64_MAX};
   DiskOutlook disks{.usable_bytes = 1 << 30};
   std::shared_ptr<std::set<std::pair<RunId, Step>>> unreadable = std::make_shared<std::set<std::pair<RunId, Step>>>();
+  std::vector<std::string> silent;
+  uint64_t wrong_bits = 0;
   uint64_t clock_ms = 0;
   RunId last_id = 100;
   std::map<RunId, int> steps;
@@ -116,13 +149,96 @@ TEST_F(ReplayListTest, AQuotaRefusesAndReleasingMakesRoom) {
   EXPECT_THAT(ask(500).message(), HasSubstr("no room"));
 }
 
-TEST_F(ReplayListTest, AfterALostSourceAnotherIsChosen) {
+TEST_F(ReplayListTest, AReplayWhoseSourceIsLostStartsFromAnother) {
   ask(9990);
   unreadable->insert({kFirst, {10'000}});
+  take_inventory();
+  EXPECT_EQ(find_replay(config, kFirst, {9990})->replay().from_step(), 0);
+  EXPECT_TRUE(find_replay(config, kFirst, {9990})->replay().waiting().contains("ada"));
+}
+
+TEST_F(ReplayListTest, ALongReplayStartsAgainWhenTheNearerSourceReturns) {
+  unreadable->insert({kFirst, {10'000}});
+  ask(9990);
+  unreadable->clear();
+  take_inventory();
+  EXPECT_EQ(find_replay(config, kFirst, {9990})->replay().from_step(), 10'000);
+}
+
+TEST_F(ReplayListTest, AReplayWithNoSourceLeftFails) {
+  ask(9990);
+  *unreadable = {{kFirst, {0}}, {kFirst, {10'000}}};
+  take_inventory();
   pass_seconds(kWaitForSource.count() + 3);
   EXPECT_THAT(find_replay(config, kFirst, {9990})->failure(), HasSubstr("cannot be read"));
-  ask(9990);
-  EXPECT_EQ(find_replay(config, kFirst, {9990})->replay().from_step(), 0);
+}
+
+TEST_F(ReplayListTest, OneReplayRestoresAStretchOfLostStepsAndThenEnds) {
+  keep({5, 6, 7, 8, 9000});
+  *unreadable = {{kFirst, {6}}, {kFirst, {7}}, {kFirst, {8}}, {kFirst, {9000}}};
+  EXPECT_THAT(take_inventory().alerts[kFirst], HasSubstr("Kept step 6 of run first is lost, like steps 7, 8, 9000"));
+  const pb::Run& replay = *find_restoring_replay(config, kFirst, {6});
+  EXPECT_EQ(replay.replay().from_step(), 5);
+  EXPECT_THAT(replay.replay().lost_steps(), testing::ElementsAre(6, 7, 8));
+  pass_seconds(20);
+  EXPECT_EQ(replay.replay().stage(), pb::Replay::FINISHED);
+
+  *unreadable = {{kFirst, {9000}}};
+  take_inventory({{{kFirst, {6}}, 2}, {{kFirst, {7}}, 2}, {{kFirst, {8}}, 1}});
+  EXPECT_THAT(replay.replay().lost_steps(), testing::ElementsAre(8));
+  take_inventory({{{kFirst, {8}}, 2}});
+  EXPECT_FALSE(replay.has_replay());
+  EXPECT_EQ(find_restoring_replay(config, kFirst, {9000})->replay().from_step(), 10'000);
+}
+
+TEST_F(ReplayListTest, AStepWithAnotherDigestIsNotRestored) {
+  keep({6});
+  unreadable->insert({kFirst, {6}});
+  take_inventory();
+  wrong_bits = 1;
+  pass_seconds(20);
+  EXPECT_THAT(take_inventory().alerts[kFirst], HasSubstr("its replay failed"));
+  for (const pb::Hold& hold : config.retention().holds()) EXPECT_NE(hold.reason(), pb::Hold::RESTORING);
+}
+
+TEST_F(ReplayListTest, AbsentServersGetTimeToReturnUnlessABranchWaits) {
+  keep({6, 5000});
+  *unreadable = {{kFirst, {6}}, {kFirst, {5000}}};
+  silent = {"s1"};
+  EXPECT_THAT(take_inventory().alerts[kFirst], testing::AllOf(HasSubstr("s1"), testing::Not(HasSubstr("lost"))));
+  pass_seconds(170);
+  branch_from(5000);
+  take_inventory();
+  EXPECT_TRUE(is_being_restored(config, kFirst, {5000}));
+  EXPECT_FALSE(is_being_restored(config, kFirst, {6}));
+
+  unreadable->erase({kFirst, {5000}});
+  pass_seconds(10);
+  take_inventory({{{kFirst, {5000}}, 2}});
+  EXPECT_FALSE(is_being_restored(config, kFirst, {5000}));
+  EXPECT_TRUE(is_being_restored(config, kFirst, {6}));
+}
+
+TEST_F(ReplayListTest, ABranchFailsOnlyWhenItsSourceIsCertainlyBeyondRecomputing) {
+  branch_from(10'000);
+  *unreadable = {{kFirst, {0}}, {kFirst, {10'000}}};
+  silent = {"s1"};
+  EXPECT_THAT(take_inventory().failed_branches, testing::IsEmpty());
+  silent.clear();
+  EXPECT_THAT(take_inventory().failed_branches, testing::ElementsAre(kBranch));
+  EXPECT_THAT(find_run(config, kBranch)->failure(), HasSubstr("step 10000 of run first is lost"));
+  EXPECT_TRUE(is_blocked(config, kFirst));
+}
+
+TEST_F(ReplayListTest, ABranchGetsItsFirstStepBackFromItsParent) {
+  keep({40});
+  branch_from(40);
+  erase_holds(*config.mutable_retention(), [](const pb::Hold& hold) { return hold.branch() == kBranch; });
+  unreadable->insert({kBranch, {40}});
+  take_inventory();
+  const pb::Run& replay = *find_restoring_replay(config, kBranch, {40});
+  EXPECT_EQ(replay.replay().run(), kFirst);
+  EXPECT_EQ(steps_to_replay(replay), 0);
 }
 
 TEST_F(ReplayListTest, ReplaysGoWithTheirRun) {

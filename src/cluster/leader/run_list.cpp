@@ -176,7 +176,9 @@ std::string describe_replacement(pb::ClusterConfig config, const Histories& hist
 }
 
 bool can_work(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
-  return wants_steps(run, history_of(histories, run.id())) && !is_being_branched(config, run.id());
+  const History& history = history_of(histories, run.id());
+  return wants_steps(run, history) && !is_being_branched(config, run.id()) &&
+         !is_being_restored(config, run.id(), newest_or_first(run, history));
 }
 
 // The run that would have the pool if there were no replays, or 0. `current` is the one that had it last.
@@ -207,10 +209,6 @@ uint64_t age_ms(const pb::Turn& turn, uint64_t clock_ms) { return clock_ms - std
 constexpr uint64_t kLongestReplayTurnMs = std::chrono::milliseconds(kLongestReplayTurn).count();
 
 }  // namespace
-
-bool is_being_branched(const pb::ClusterConfig& config, RunId run) {
-  return any_hold(config, [&](const Hold& hold) { return hold.reason() == Hold::BRANCH && hold.branch() == run; });
-}
 
 pb::Reply accept(std::string message) {
   pb::Reply reply;

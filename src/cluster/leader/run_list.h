@@ -27,9 +27,6 @@ bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histori
 // Hides each run whose replacement has advanced (`has_advanced`), and removes what hidden runs no longer need.
 void sweep_runs(pb::ClusterConfig& config, const Histories& histories);
 
-// Whether the run still waits for its first step to be copied from another run.
-bool is_being_branched(const pb::ClusterConfig& config, RunId run);
-
 // The run that the pool should work on, or 0 for none. The active run keeps the pool while it wants steps, unless it is
 // `blocked`. After that the others have their turns in the order of their submission. A replay interrupts them for a
 // short turn, and the interrupted run is then owed a longer one before the next replay.

@@ -1,9 +1,8 @@
 #include "cluster/leader/storage_manager.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
+#include "cluster/leader/alert_text.h"
 #include "cluster/leader/campaign.h"
 #include "cluster/leader/replay_list.h"
 #include "cluster/leader/run_list.h"
@@ -15,30 +14,9 @@ namespace {
 
 using Hold = pb::Hold;
 
-constexpr size_t kMaxListed = 8;  // In an alert.
-
-// Whether the hold only keeps a step that a client may just have been told of.
-bool is_brief(const Hold& hold) { return rank_of(hold) == Rank::served; }
-
 bool awaits_confirmation(const Hold& hold) { return is_clients_pin(hold) && hold.copies_seen_ms() <= hold.asked_ms(); }
 
 bool is_checkpoint(const Hold& hold) { return hold.reason() == Hold::INITIAL || hold.reason() == Hold::CHECKPOINT; }
-
-// Whether anybody was promised that the hold's steps will last. The pool holds the others for its own purposes, or only
-// for a moment.
-bool is_promised(const pb::ClusterConfig& config, const History& history, const pb::Run& run, const Hold& hold) {
-  // A pin counts once it has been confirmed. Older releases confirmed pins at once, and noted neither time.
-  if (is_clients_pin(hold)) return hold.copies_seen_ms() > 0 || hold.asked_ms() == 0;
-  // A branch's first step can be made again from its source.
-  const bool has_nothing_yet =
-      history.empty() && (is_being_branched(config, run.id()) || run.state() == pb::Run::FAILED);
-  if (run.has_replay() || has_nothing_yet) return false;
-  if (hold.reason() == Hold::BRANCH) {
-    const pb::Run* branch = find_run(config, hold.branch());
-    return branch && !branch->has_replay();
-  }
-  return hold.reason() == Hold::CHECKPOINT ? hold.complete() : !is_brief(hold);
-}
 
 bool stores_any_from(const pb::NodeStatus& status, const std::map<RunId, Step>& first_steps) {
   return std::ranges::any_of(first_steps, [&](const auto& first) {
@@ -47,27 +25,12 @@ bool stores_any_from(const pb::NodeStatus& status, const std::map<RunId, Step>& 
   });
 }
 
-template <class Item>
-std::string list_some(const std::vector<Item>& items) {
-  const size_t listed = std::min(items.size(), kMaxListed);
-  const std::string rest = listed < items.size() ? fmt::format(" and {} more", items.size() - listed) : "";
-  return fmt::format("{}{}", fmt::join(items.begin(), items.begin() + listed, ", "), rest);
-}
-
 std::vector<std::string> names_of_members(const pb::ClusterConfig& config, const std::function<bool(ServerId)>& test) {
   std::vector<std::string> names;
   for (const pb::MemberEntry& member : config.members()) {
     if (test(id_of(member.server()))) names.push_back(member.server().name());
   }
   return names;
-}
-
-std::string describe_loss(const pb::Run& run, const std::vector<uint64_t>& steps,
-                          const std::vector<std::string>& absent) {
-  std::string lost = fmt::format("Kept step {} is lost", steps.front());
-  if (steps.size() > 1) lost += fmt::format(", with {},", list_some(std::vector(steps.begin() + 1, steps.end())));
-  if (absent.empty()) return fmt::format("{} from run {}: no server holds some slices", lost, run.name());
-  return fmt::format("{} from run {} unless an absent server returns: {}", lost, run.name(), list_some(absent));
 }
 
 // For example "steps 10, 20 of run a, and step 0 of run b".
@@ -149,6 +112,10 @@ void StorageManager::tick(bool stepping) {
   const auto awaits_copies = [&](const Hold& hold) {
     // Recent steps are not repaired, so one that has just been pinned may be short of copies already.
     if (is_clients_pin(hold)) return awaits_confirmation(hold) && hold.asked_ms() >= inventory_began_ms_;
+    if (hold.reason() == Hold::RESTORING) {
+      const pb::Run* replay = find_run(replicator.config(), hold.run());
+      return replay != nullptr && replay->replay().stage() == pb::Replay::FINISHED;
+    }
     const bool is_stored = !parts_.metadata.history(hold.run()).empty();
     return hold.reason() == Hold::BRANCH || (is_checkpoint(hold) && !hold.complete() && is_stored);
   };
@@ -249,6 +216,17 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
       for (const Step step : steps_of(hold, end)) want(*run, step, hold, hold.copies());
     }
   }
+  for (const pb::Run& replay : config.runs()) {
+    const pb::Run* holder = find_run(config, replay.replay().restores());
+    if (!holder) continue;
+    for (const uint64_t number : replay.replay().lost_steps()) {
+      const Step step{number};
+      want(*holder, step, hold_on_step(Hold::RESTORING, holder->id(), step, 0), copies_of(*holder));
+      const auto result = wanted.find({replay.id(), step_in_replay(replay, step)});
+      const bool is_checked = replay.replay().stage() == pb::Replay::FINISHED;
+      if (is_checked && result != wanted.end()) result->second.branches.push_back({holder->id(), step});
+    }
+  }
   return wanted;
 }
 
@@ -311,27 +289,30 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
       [plan, wanted = std::move(wanted), inventory = std::move(inventory)] { *plan = plan_repairs(wanted, inventory); },
       inventory_->guard([this, plan, present](const std::exception_ptr& failure) {
         next_inventory_ = parts_.context.now() + rest();
-        if (!failure) carry_out(std::move(*plan), present);
-        inventory_.reset();
+        if (failure) return inventory_.reset();
+        carry_out(*plan, present);
+        review_replays_after_inventory(std::bind_front(&LogReplicator::amend, &parts_.replicator), inputs(),
+                                       plan->copies);
+        survey_losses(present);
       }));
 }
 
-void StorageManager::carry_out(RepairPlan plan, const std::set<ServerId>& present) {
+void StorageManager::carry_out(RepairPlan& plan, const std::set<ServerId>& present) {
   for (auto& [server, leaving] : leaving_) {
     leaving.verdict = std::exchange(leaving.unrepaired, std::nullopt) ? judge(server, plan, present) : Verdict{};
   }
-  // A run that has committed nothing has lost nothing: its first step may still be in the making.
-  std::erase_if(plan.unreadable, [&](const RunStep& step) { return parts_.metadata.history(step.first).empty(); });
-  plan.shortfall.set_unreadable_steps(plan.unreadable.size());
   unreadable_ = std::make_shared<const std::set<RunStep>>(plan.unreadable);
-  for (auto& [server, orders] : plan.orders) {
-    pb::Datagram datagram;
-    *datagram.mutable_repair_orders() = std::move(orders);
-    datagram.mutable_repair_orders()->set_epoch(epoch_.value);
-    parts_.context.notify(server, datagram);
+  // Orders replace those sent before, so only a server with nothing else to do is told to tidy up.
+  std::erase_if(plan.tidying, [&](const auto& entry) { return plan.orders.contains(entry.first); });
+  for (auto* all : {&plan.orders, &plan.tidying}) {
+    for (auto& [server, orders] : *all) {
+      pb::Datagram datagram;
+      *datagram.mutable_repair_orders() = std::move(orders);
+      datagram.mutable_repair_orders()->set_epoch(epoch_.value);
+      parts_.context.notify(server, datagram);
+    }
   }
   note_finished_copies(plan);
-  report_unreadable(plan, present);
 
   bool waits = !plan.orders.empty() || plan.shortfall.bytes() > 0;
   for (const auto& entry : leaving_) waits |= entry.second.verdict.kind == Verdict::Kind::wait;
@@ -340,7 +321,8 @@ void StorageManager::carry_out(RepairPlan plan, const std::set<ServerId>& presen
 
 void StorageManager::note_finished_copies(const RepairPlan& plan) {
   pb::Retention retention = parts_.replicator.config().retention();
-  *retention.mutable_shortfall() = plan.shortfall;
+  retention.mutable_shortfall()->set_steps(plan.shortfall.steps());
+  retention.mutable_shortfall()->set_bytes(plan.shortfall.bytes());
   for (Hold& hold : *retention.mutable_holds()) {
     const RunStep step{hold.run(), {hold.first()}};
     if (!plan.complete.contains(step)) continue;
@@ -361,26 +343,79 @@ void StorageManager::note_finished_copies(const RepairPlan& plan) {
   parts_.replicator.set_retention(std::move(retention));
 }
 
-// An unreadable step stays held, and its other slices stay stored, since a server or a disk may yet return.
-void StorageManager::report_unreadable(const RepairPlan& plan, const std::set<ServerId>& present) {
-  const pb::ClusterConfig& config = parts_.replicator.config();
-  const std::vector<std::string> absent = names_of_members(config, [&](ServerId id) { return !present.contains(id); });
-  // While a server leaves, the inventory also covers briefly held steps. Nobody was promised that those would last.
-  std::set<RunStep> lost;
-  for (const auto& [step, what] : wanted_steps()) {
-    if (what.rank != Rank::served && plan.unreadable.contains(step)) lost.insert(step);
+// Members that are left out of the epoch still have their copies, so all are asked before a step is called lost.
+void StorageManager::survey_losses(const std::set<ServerId>& present) {
+  const std::set<RunStep> unreadable = unreadable_lasting_steps(inputs());
+  PollTargets targets;
+  for (const ServerId id : present) targets[id].contact.set_server(id);
+  for (const pb::MemberEntry& member : parts_.replicator.config().members()) {
+    const ServerId id = id_of(member.server());
+    if (present.contains(id)) continue;
+    targets[id] = parts_.polls.target_for(id, contact_of(member.server()));
+    targets[id].suspected = true;
   }
-  for (int i = 0; i < config.runs_size(); ++i) {
-    const pb::Run& run = config.runs(i);
-    std::vector<uint64_t> steps;
-    for (const auto& [id, step] : lost) {
-      if (id == run.id() && is_held(config, id, step)) steps.push_back(step.value);
-    }
-    const std::string text = steps.empty() ? "" : describe_loss(run, steps, absent);
-    if (parts_.replicator.set_alert(fmt::format("unreadable {:x}", run.id()), text, run.id()) && !text.empty()) {
-      parts_.context.event("kept step lost");
+  if (unreadable.empty() || targets.size() == present.size()) return act_on_losses({.missing = unreadable});
+
+  std::map<RunStep, WantedStep> wanted = wanted_steps();
+  std::erase_if(wanted, [&](const auto& entry) { return !unreadable.contains(entry.first); });
+  pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
+  for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);
+  const auto done = [this, wanted = std::move(wanted)](pb::Answers answers) {
+    weigh_survey(wanted, std::move(answers));
+  };
+  parts_.polls.ask(question, targets, inventory_->guard(done));
+}
+
+void StorageManager::weigh_survey(std::map<RunStep, WantedStep> wanted, pb::Answers answers) {
+  Inventory inventory;
+  std::set<ServerId> trusted;
+  for (const pb::NodeStatus& status : answers.servers()) {
+    const ServerId id = id_of(status.server());
+    inventory[id].holdings.assign(status.holdings().begin(), status.holdings().end());
+    if (status.lists_holdings() && status.unfit().empty()) trusted.insert(id);
+  }
+  const size_t asked = wanted.size();
+  const auto survey = std::make_shared<LossSurvey>();
+  survey->silent = names_of_members(parts_.replicator.config(), [&](ServerId id) { return !trusted.contains(id); });
+  parts_.context.attempt(
+      Queue::plan,
+      [survey, wanted = std::move(wanted), inventory = std::move(inventory)] {
+        survey->missing = plan_repairs(wanted, inventory).unreadable;
+      },
+      inventory_->guard([this, survey, asked](const std::exception_ptr& failure) {
+        if (failure) return inventory_.reset();
+        if (survey->missing.size() < asked) parts_.context.event("step found on servers that are left out");
+        act_on_losses(*survey);
+      }));
+}
+
+// This ends the inventory. An unreadable step stays held, and its other slices stay stored, since a disk may return.
+void StorageManager::act_on_losses(const LossSurvey& survey) {
+  LogReplicator& replicator = parts_.replicator;
+  const pb::ClusterConfig& config = replicator.config();
+  LossReport report = review_lost_steps(std::bind_front(&LogReplicator::amend, &replicator), inputs(), survey);
+  pb::Retention retention = config.retention();
+  retention.mutable_shortfall()->set_unreadable_steps(report.unreadable_steps);
+  *retention.mutable_losses() = report.losses;
+  replicator.set_retention(std::move(retention));
+
+  for (const pb::Run& run : config.runs()) {
+    const std::string& text = report.alerts[run.id()];
+    if (replicator.set_alert(fmt::format("unreadable {:x}", run.id()), text, run.id()) && !text.empty()) {
+      parts_.context.event("lasting step cannot be read");
     }
   }
+  for (const RunId id : report.failed_branches) {
+    const pb::Run& branch = *find_run(config, id);
+    const std::string sequel = describe_failed_replacement(config, branch);
+    parts_.context.event("run failed");
+    replicator.set_alert(fmt::format("failed {:x}", id), branch.failure() + (sequel.empty() ? "" : ". " + sequel), id);
+  }
+  constexpr int kRestsWhileRestoring = 4;
+  if (report.losses.has_since_ms()) {
+    next_inventory_ = std::min(next_inventory_, parts_.context.now() + kRestsWhileRestoring * rest());
+  }
+  inventory_.reset();
 }
 
 void StorageManager::report_disks() {

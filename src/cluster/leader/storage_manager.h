@@ -1,10 +1,12 @@
 // The leader's one loop over the list of holds, for one epoch. It applies the retention policy before each append,
-// takes an inventory of the held steps, has missing copies made, and keeps the alerts about storage true.
+// takes an inventory of the held steps, has missing copies made and lost steps recomputed, and keeps the alerts about
+// storage true.
 #pragma once
 
 #include <functional>
 
 #include "cluster/leader/log_replicator.h"
+#include "cluster/leader/lost_steps.h"
 #include "cluster/leader/repair_plan.h"
 #include "cluster/leader/retention_policy.h"
 #include "cluster/server/polls.h"
@@ -68,9 +70,11 @@ class StorageManager {
   std::map<RunStep, WantedStep> wanted_steps() const;
   void take_inventory();
   void plan(std::map<RunStep, WantedStep> wanted, pb::Answers answers);
-  void carry_out(RepairPlan plan, const std::set<ServerId>& present);
+  void carry_out(RepairPlan& plan, const std::set<ServerId>& present);
   void note_finished_copies(const RepairPlan& plan);
-  void report_unreadable(const RepairPlan& plan, const std::set<ServerId>& present);
+  void survey_losses(const std::set<ServerId>& present);
+  void weigh_survey(std::map<RunStep, WantedStep> wanted, pb::Answers answers);
+  void act_on_losses(const LossSurvey& survey);
   void report_disks();
   Duration rest() const;
 

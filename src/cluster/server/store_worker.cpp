@@ -245,8 +245,7 @@ void StoreWorker::carry_out(const LocalOrder& local) {
           {{slice.info, std::nullopt, share(base_payload(pack_indexed(slice.particles), slice.last_kicks))}});
     }
     // The branch may have other physics, so all of its holders start without last kicks.
-    slice.info.version.run = order.branch_run();
-    slice.info.version.step = {order.branch_step()};
+    slice.info.version = version_of_copy(version, order.branch_run(), {order.branch_step()});
     slice.info.copied_in = local.epoch;
     if (store.holds(slice.info.slice, slice.info.version)) return;
     store.write({{slice.info, std::nullopt, share(pack(slice.particles))}});

@@ -77,6 +77,26 @@ bool is_held(const pb::ClusterConfig& config, RunId run, Step step) {
   });
 }
 
+bool is_being_branched(const pb::ClusterConfig& config, RunId run) {
+  return std::ranges::any_of(config.retention().holds(), [&](const pb::Hold& hold) {
+    return hold.reason() == pb::Hold::BRANCH && hold.branch() == run;
+  });
+}
+
+bool is_promised(const pb::ClusterConfig& config, const History& history, const pb::Run& run, const pb::Hold& hold) {
+  // A pin counts once it has been confirmed. Older releases confirmed pins at once, and noted neither time.
+  if (is_clients_pin(hold)) return hold.copies_seen_ms() > 0 || hold.asked_ms() == 0;
+  if (hold.reason() == pb::Hold::BRANCH) {
+    const pb::Run* branch = find_run(config, hold.branch());
+    return branch && !branch->has_replay();  // A replay can start from another step.
+  }
+  // A branch's first step can be made again from its source.
+  const bool has_nothing_yet =
+      history.empty() && (is_being_branched(config, run.id()) || run.state() == pb::Run::FAILED);
+  if (run.has_replay() || has_nothing_yet || !is_readable(hold) || hold.reason() == pb::Hold::RESTORING) return false;
+  return hold.reason() == pb::Hold::CHECKPOINT ? hold.complete() : !is_brief(hold);
+}
+
 std::vector<Step> steps_of(const pb::Hold& hold, Step end) {
   constexpr size_t kMaxSteps = 1 << 16;  // Far more than any hold covers, unless it came from a faulty peer.
   const StepRange range = range_of(hold);

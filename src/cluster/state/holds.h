@@ -34,10 +34,19 @@ const pb::Hold* find_pin(const pb::Retention& retention, RunId run, Step step, c
 // Whether the pin that a command asked for at `asked_ms` (pb::Reply) has been found to have all of its copies.
 bool is_pin_confirmed(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner,
                       uint64_t asked_ms);
+// Whether the hold only keeps a step that a client may just have been told of.
+inline bool is_brief(const pb::Hold& hold) { return rank_of(hold) == Rank::served; }
 // Whether clients may read the steps that the hold covers.
 bool is_readable(const pb::Hold& hold);
 // Whether a readable hold covers the step.
 bool is_held(const pb::ClusterConfig& config, RunId run, Step step);
+
+// Whether the run still waits for its first step to be copied from another run.
+bool is_being_branched(const pb::ClusterConfig& config, RunId run);
+
+// Whether anybody was promised that the hold's steps will last. The pool holds the others for its own purposes, or only
+// for a moment. Of a run's recent steps, this speaks for the newest alone.
+bool is_promised(const pb::ClusterConfig& config, const History& history, const pb::Run& run, const pb::Hold& hold);
 
 // The steps before `end` that the hold covers.
 std::vector<Step> steps_of(const pb::Hold& hold, Step end);
@@ -59,6 +68,13 @@ std::vector<uint64_t> kept_step_numbers(const pb::ClusterConfig& config, const p
 Step oldest_recent_step(const pb::ClusterConfig& config, RunId run);
 // The newest checkpoint whose copies were all made. A run's first step is its first checkpoint.
 std::optional<Step> newest_checkpoint(const pb::ClusterConfig& config, RunId run);
+
+// The version that slices get when they are stored again as a step of another run. A step may return to its own run by
+// way of such copies, without its last kicks. The new epoch keeps it apart from what is left of the version it once
+// was.
+inline Version version_of_copy(const Version& source, RunId run, Step step) {
+  return {run, step, {source.epoch.value + 1}};
+}
 
 // The holds as a store needs them. Throws DataError if a run's physics is senseless.
 Retention store_retention(const pb::ClusterConfig& config, const Version& committed);

@@ -23,9 +23,21 @@ double seconds_a_step(const History& history) {
 
 }  // namespace
 
+const pb::Run* find_restoring_replay(const pb::ClusterConfig& config, RunId holder, Step step) {
+  const auto found = std::ranges::find_if(config.runs(), [&](const pb::Run& other) {
+    return other.replay().restores() == holder && std::ranges::count(other.replay().lost_steps(), step.value) > 0;
+  });
+  return found == config.runs().end() ? nullptr : &*found;
+}
+
+bool is_being_restored(const pb::ClusterConfig& config, RunId holder, Step step) {
+  const pb::Run* replay = find_restoring_replay(config, holder, step);
+  return replay != nullptr && replay->replay().stage() != pb::Replay::FAILED;
+}
+
 const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step) {
   const auto found = std::ranges::find_if(config.runs(), [&](const pb::Run& other) {
-    return other.has_replay() && other.replay().run() == run && other.last_step() == step.value;
+    return other.has_replay() && !is_restoring(other) && other.replay().run() == run && other.last_step() == step.value;
   });
   return found == config.runs().end() ? nullptr : &*found;
 }
@@ -51,7 +63,7 @@ std::vector<Step> replayed_steps(const pb::ClusterConfig& config, RunId run) {
   std::vector<Step> steps;
   for (const pb::Run& other : config.runs()) {
     const pb::Replay& replay = other.replay();
-    if (other.has_replay() && replay.run() == run && replay.stage() == pb::Replay::FINISHED) {
+    if (!is_restoring(other) && replay.run() == run && replay.stage() == pb::Replay::FINISHED) {
       steps.push_back({other.last_step()});
     }
   }

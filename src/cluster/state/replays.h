@@ -1,15 +1,31 @@
-// Questions about the replays in a cluster configuration. A replay recomputes a past step on request. It is a hidden
-// run that starts from a copy of the nearest stored step, and whose last step has the number and the particles of the
-// step that was asked for. To go back in time it negates the time step, and starts at a correspondingly lower number.
+// Questions about the replays in a cluster configuration. A replay recomputes past steps. It is a hidden run that
+// starts from a copy of the nearest stored step. To go back in time it negates the time step, and starts at a lower
+// number.
+//
+// A client's replay is for one step that is no longer held. Its last step has the number and the particles of that
+// step, and clients read it there. A restoring replay is for held steps that are lost. No client reads from it: its
+// steps are stored again in the run that lost them, and then it ends.
 #pragma once
 
 #include "cluster/state/runs.h"
 
 namespace driftwell {
 
+inline bool is_restoring(const pb::Run& run) { return run.replay().restores() != 0; }
+// The replay that is to store this step in the run `holder` again, at whatever stage, or null.
+const pb::Run* find_restoring_replay(const pb::ClusterConfig& config, RunId holder, Step step);
+// Whether there is such a replay, and it has not failed.
+bool is_being_restored(const pb::ClusterConfig& config, RunId holder, Step step);
+
+inline uint64_t steps_between(Step a, Step b) { return std::max(a, b).value - std::min(a, b).value; }
+// The number that a step of the original run has in the replay.
+inline Step step_in_replay(const pb::Run& replay, Step step) {
+  return {replay.first_step() + steps_between({replay.replay().from_step()}, step)};
+}
+
 // In these functions `run` is the run that first computed the step (`run_with_step`).
 
-// The replay of that step, at whatever stage, or null.
+// The client's replay of that step, at whatever stage, or null.
 const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step);
 // The run in whose slices the step can be read: its finished replay if there is one, and otherwise `run` itself.
 const pb::Run& run_storing(const pb::ClusterConfig& config, const pb::Run& run, Step step);

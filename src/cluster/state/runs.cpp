@@ -129,6 +129,15 @@ std::vector<std::string> alert_texts(const pb::ClusterConfig& config) {
   return texts;
 }
 
+bool is_blocked(const pb::ClusterConfig& config, RunId run) {
+  return std::ranges::count(config.retention().losses().blocked_runs(), run) > 0;
+}
+
+const pb::Tally* tally_of(const pb::Run& run, const History& history, Step step) {
+  if (const pb::Commit* commit = history.find(step)) return &commit->tally();
+  return step.value == run.first_step() && run.has_initial() ? &run.initial() : nullptr;
+}
+
 bool wants_steps(const pb::Run& run, const History& history) {
   if (run.id() == 0 || is_deleted(run) || run.state() == pb::Run::FAILED) return false;
   if (history.empty()) return run.state() != pb::Run::STOPPED;

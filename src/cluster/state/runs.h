@@ -65,6 +65,12 @@ std::vector<std::string> alert_texts(const pb::ClusterConfig& config);
 // Whether the operator wants the run to commit more steps than it has. Even a paused run commits its first.
 bool wants_steps(const pb::Run& run, const History& history);
 
+// Whether the run's newest step, or its first if it has committed none, can neither be read nor be recomputed.
+bool is_blocked(const pb::ClusterConfig& config, RunId run);
+
+// What the step's slices must add up to: by its commit, or by the submission if it is the run's first. Null if unknown.
+const pb::Tally* tally_of(const pb::Run& run, const History& history, Step step);
+
 // The run's newest committed step, or else its first.
 inline Step newest_or_first(const pb::Run& run, const History& history) {
   return {history.empty() ? run.first_step() : history.newest().step()};

@@ -86,12 +86,25 @@ constexpr int kMaxAwaitedReplaysOfAnOwner = 4;
 constexpr size_t kMaxWaitingForAReplay = 256;
 // The longest that a replay keeps another run waiting. A change of runs costs about as much as a few steps.
 constexpr std::chrono::seconds kLongestReplayTurn(15);
-// A replay is given up if the step that it starts from cannot be read after this long,
+// A replay is given up if it has no readable step to start from after this long,
 constexpr std::chrono::seconds kWaitForSource(60);
 // or if it has taken this many times its estimate, and this long on top.
 constexpr uint64_t kReplayTimeOverEstimate = 50;
 constexpr std::chrono::seconds kReplaySlack = std::chrono::hours(1);
 constexpr std::chrono::seconds kFailedReplayStays = std::chrono::hours(1);
+
+// ---- Restoring lost steps (journal/restoring-lost-steps.md). ----
+// Absent servers get this many times Timing::wait_for_holders to return, which is three minutes: enough for a reboot.
+constexpr int kWaitsBeforeRestoring = 9;
+// Steps for which nothing waits leave room for those for which something does.
+constexpr int kMaxRestoringReplays = 8;
+constexpr int kMaxUnawaitedRestoringReplays = 2;
+// One replay restores up to this many steps, within this much computing, in up to this share of the pool's disks.
+constexpr size_t kMaxStepsRestoredTogether = 64;
+constexpr std::chrono::seconds kLongestRestoringStretch(60);
+constexpr double kRestoringShare = 0.04;
+// About what the inventories and the changes of run cost, which another replay would need.
+constexpr std::chrono::seconds kTimeToBeginAReplay(3);
 
 // ---- Repair. ----
 // What a server sends for each of its compute threads, which is about 5% of a core. At this rate the 16 partners of a

@@ -14,8 +14,10 @@ constexpr std::chrono::seconds kReplayArrives(2);  // From the leader's reply to
 
 // `view` has the run selected that first computed the step. Null if the step is neither stored nor being replayed.
 Json progress_json(const PoolView& view, Step step) {
-  const pb::Run* replay = find_replay(*view.config, view.selected, step);
-  const bool is_stored = is_held(*view.config, run_storing(*view.config, view.run(), step).id(), step);
+  const RunId holder = run_storing(*view.config, view.run(), step).id();
+  const pb::Run* replay = find_restoring_replay(*view.config, holder, step);
+  if (!replay) replay = find_replay(*view.config, view.selected, step);
+  const bool is_stored = is_held(*view.config, holder, step);
   if (!is_stored && (!replay || replay->replay().stage() == pb::Replay::FINISHED)) return nullptr;
   Json json{{"step", step.value}, {"stage", "ready"}, {"from_step", step.value}, {"steps", 0}, {"steps_done", 0},
             {"estimated_s", 0},   {"failure", ""}};
@@ -24,7 +26,7 @@ Json progress_json(const PoolView& view, Step step) {
   json.update({{"from_step", replay->replay().from_step()},
                {"steps", steps_to_replay(*replay)},
                {"steps_done", steps_to_replay(*replay) - steps_left(*replay, view.histories)}});
-  if (replay->replay().stage() == pb::Replay::FINISHED) return json;
+  if (replay->replay().stage() == pb::Replay::FINISHED && !is_restoring(*replay)) return json;
   if (replay->replay().stage() == pb::Replay::FAILED) {
     json.update({{"stage", "failed"}, {"failure", replay->failure()}});
     return json;
@@ -35,19 +37,6 @@ Json progress_json(const PoolView& view, Step step) {
   const double seconds = seconds_left(*replay, view.histories) * (shares_the_pool ? 1 + kRunTimePerReplayTime : 1);
   json.update({{"stage", "computing"}, {"estimated_s", std::ceil(seconds)}});
   return json;
-}
-
-// Whether the run holds the step itself, and yet the servers that answer lack some of its slices.
-bool is_held_but_unreadable(const PoolAccess& pool, RunId run, Step step, Cancellation& cancellation) {
-  const PoolView view = pool.view().for_run(run);
-  if (!is_held(*view.config, run, step) || run_storing(*view.config, view.run(), step).id() != run) return false;
-  try {
-    pool.engine.locate({{run, step}}, true, cancellation);
-    return false;
-  } catch (const HttpError& error) {
-    if (error.status != 503) throw;
-    return true;
-  }
 }
 
 }  // namespace
@@ -104,7 +93,9 @@ HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, c
   Json progress;
   pool.watch.wait(kReplayArrives, [&](const PoolView& view) {
     progress = progress_json(view.for_run(run), step);
-    return !progress.is_null() && (progress["stage"] != "failed" || find_run(*view.config, replay.id()));
+    if (progress.is_null()) return false;
+    if (replay.is_unreadable()) return progress["stage"] == "computing";
+    return progress["stage"] != "failed" || find_run(*view.config, replay.id()) != nullptr;
   });
   if (progress.is_null()) throw HttpError(503, "the replay has not reached this server yet");
   return json_response(progress, 202);

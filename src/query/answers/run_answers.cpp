@@ -29,11 +29,17 @@ Json describe_run(const PoolView& view) { return run_json(*view.config, view.his
 // `view.waiting` is about the active run, or about the whole pool if that has no leader.
 std::string why_waiting(const PoolView& view) {
   const pb::Run& active = active_run(*view.config);
-  if (view.leader == 0 || active.id() == 0 || active.id() == view.selected) return view.waiting;
+  if (view.leader == 0 || view.selected == 0 || active.id() == view.selected) return view.waiting;
   if (active.replaces() == view.selected && !view.waiting.empty()) {
     return fmt::format("run {}, which is to replace it, cannot start: {}", active.name(), view.waiting);
   }
   if (!wants_steps(view.run(), view.history())) return "";
+  const Step newest = newest_or_first(view.run(), view.history());
+  if (is_blocked(*view.config, view.selected)) return fmt::format("step {} cannot be read or recomputed", newest.value);
+  if (is_being_restored(*view.config, view.selected, newest))
+    return fmt::format("step {} is being recomputed", newest.value);
+  if (is_being_branched(*view.config, view.selected))
+    return fmt::format("it waits for its copy of step {}", newest.value);
   if (!wants_steps(active, history_of(view.histories, active.id()))) return "it is about to start";
   if (view.config->turn().interrupted() == view.selected) return "";  // It goes on in a few seconds.
   return fmt::format("it waits for its turn while the pool works on run {}", active.name());
@@ -60,9 +66,12 @@ Json describe_replays(const PoolView& view) {
     const pb::Run* run = find_run(*view.config, replay.replay().run());
     if (!run || replay.replay().stage() != pb::Replay::COMPUTING) continue;
     std::set<std::string> tokens;
-    for (const auto& entry : replay.replay().waiting()) tokens.insert(entry.first);
+    for (const auto& entry : replay.replay().waiting())
+      tokens.insert(entry.first.empty() ? "scheduled snapshots" : entry.first);
+    const auto& lost = replay.replay().lost_steps();
     replays.push_back({{"run", run->name()},
-                       {"step", replay.last_step()},
+                       {"step", lost.empty() ? replay.last_step() : *lost.rbegin()},
+                       {"restores", lost},
                        {"steps_left", steps_left(replay, view.histories)},
                        {"tokens", tokens}});
   }
@@ -128,7 +137,7 @@ Json name_of(const PoolView& view, ServerId server) {
 
 std::vector<std::string> alerts_of(const pb::ClusterConfig& config) {
   std::vector<std::string> alerts = alert_texts(config);
-  if (auto skipped = skipped_snapshot_alert(config)) alerts.push_back(std::move(*skipped));
+  std::ranges::move(skipped_snapshot_alerts(config), std::back_inserter(alerts));
   return alerts;
 }
 

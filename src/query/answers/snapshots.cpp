@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <sstream>
 
 #include "cluster/common/quorum.h"
+#include "cluster/state/replays.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
 #include "query/engine/step_map.h"
@@ -24,9 +26,11 @@ namespace fs = std::filesystem;
 constexpr const char* kUser = "@pool";
 // Has a line "RUN STEP" for each run, which says that all snapshots before that step have been dealt with.
 constexpr const char* kNextNote = "snapshot_next";
-constexpr const char* kSkippedNote = "snapshot_skipped";  // "RUN ALERT", about the last that was skipped.
+// Has a line "RUN ALERT" for each run of which a snapshot was skipped.
+constexpr const char* kSkippedNote = "snapshot_skipped";
 constexpr std::string_view kPrefix = "snapshot_", kSuffix = ".hdf5";
 constexpr auto kWritingTime = 10min;
+constexpr auto kReplayedStepStays = 60s;  // Writing it keeps it longer. The next replay starts from it.
 constexpr auto kListingTime = 5s;
 constexpr auto kAfterFailure = 2s;
 constexpr int kRounds = 4;
@@ -57,6 +61,19 @@ std::string note_after(const pb::ClusterConfig& config, RunId written, Step step
     if (snapshot_period(run) > 0) note += fmt::format("{} {}\n", run_id_text(run.id()), next.value);
   }
   return note;
+}
+
+// For the runs that still exist.
+std::map<RunId, std::string> skipped_by_run(const pb::ClusterConfig& config) {
+  std::map<RunId, std::string> alerts;
+  const auto note = config.notes().find(kSkippedNote);
+  std::istringstream lines(note == config.notes().end() ? "" : note->second);
+  RunId id = 0;
+  for (std::string alert; lines >> id >> std::ws && std::getline(lines, alert);) {
+    if (const pb::Run* run = find_run(config, id); run && is_in_use(config, *run, {run->first_step()}))
+      alerts[id] = alert;
+  }
+  return alerts;
 }
 
 // A hidden run needs only the snapshots that its branches share.
@@ -114,16 +131,15 @@ bool any_snapshots_pending(const PoolView& view) {
   return std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) { return is_pending(view, run); });
 }
 
-std::optional<std::string> skipped_snapshot_alert(const pb::ClusterConfig& config) {
-  const auto note = config.notes().find(kSkippedNote);
-  if (note == config.notes().end()) return std::nullopt;
-  const pb::Run* const run = find_run(config, std::strtoull(note->second.c_str(), nullptr, 10));
-  if (run == nullptr || run->hidden()) return std::nullopt;
-  return note->second.substr(note->second.find(' ') + 1);
+std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config) {
+  std::vector<std::string> alerts;
+  for (auto& [run, alert] : skipped_by_run(config)) alerts.push_back(std::move(alert));
+  return alerts;
 }
 
-Snapshots::Snapshots(const PoolAccess& pool, net::TreeReduce& tree, fs::path folder, DiskQuota* quota)
-    : pool_(pool), folder_(std::move(folder)), quota_(quota) {
+Snapshots::Snapshots(const PoolAccess& pool, DigestLog& digests, net::TreeReduce& tree, fs::path folder,
+                     DiskQuota* quota)
+    : pool_(pool), digests_(digests), folder_(std::move(folder)), quota_(quota) {
   tree.serve(pb::METHOD_SNAPSHOT, appending_service(std::bind_front(&Snapshots::take_task, this)));
 }
 
@@ -183,11 +199,17 @@ void Snapshots::write_due(const PoolView& view, const pb::Run& run) {
   last_served_ = run.id();
   try {
     write_step({run.id(), due});
+    lacks_room_ = false;
     spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
   } catch (const HttpError& error) {
-    if (error.status != 410 && error.status != 507) throw;
-    spdlog::error("the snapshot of step {} of run {} is skipped: {}", due.value, run.name(), error.what());
-    report_skipped(run, due, error.what());
+    if (error.status != 410 && error.status != 503 && error.status != 507) throw;
+    lacks_room_ = error.status == 507 || (lacks_room_ && error.status == 410);
+    const std::optional<std::string> why = lacks_room_           ? error.what()
+                                           : error.status == 410 ? ask_to_replay(run, due)
+                                                                 : ask_to_restore(view, run, due);
+    if (!why) throw;
+    spdlog::error("the snapshot of step {} of run {} is skipped: {}", due.value, run.name(), *why);
+    report_skipped(run, due, *why);
   }
   failures_in_a_row_ = 0;
   pb::Command command;
@@ -198,13 +220,53 @@ void Snapshots::write_due(const PoolView& view, const pb::Run& run) {
                    [&](const PoolView& now) { return !is_own_duty(now) || next_due(*now.config, run) != due; });
 }
 
+// Has the pool recompute a step that was no longer kept when its turn came. Returns why that cannot be done.
+std::optional<std::string> Snapshots::ask_to_replay(const pb::Run& run, Step due) {
+  const ViewPtr view = pool_.watch.view();
+  if (const pb::Run* replay = find_replay(*view->config, run.id(), due); replay && !replay->failure().empty()) {
+    return "it is no longer kept, and its replay failed: " + replay->failure();
+  }
+  const std::optional<Digest> recorded = digests_.find(run.id(), due, 1).front();
+  if (!recorded) return "it is no longer kept, and no server has its digest";
+  pb::Command command;
+  command.set_run(run.id());
+  pb::Command::ReplayStep& replay = *command.mutable_replay();
+  *replay.mutable_expected() = to_wire(Tally{.state = *recorded});
+  replay.mutable_pin()->set_step(due.value);
+  replay.mutable_pin()->set_seconds(kReplayedStepStays.count());
+  const pb::Reply reply = pool_.commands.send(command);
+  if (reply.outcome() != pb::Reply::REFUSED) return {};
+  return "it is no longer kept, and " + reply.message();
+}
+
+// Has the pool recompute the step if it is lost, with the lost ones that are due next. Returns why that can never work.
+std::optional<std::string> Snapshots::ask_to_restore(const PoolView& view, const pb::Run& run, Step due) {
+  Cancellation never;
+  if (is_being_restored(*view.config, run.id(), due) || !is_held_but_unreadable(pool_, run.id(), due, never)) return {};
+  pb::Command command;
+  command.set_run(run.id());
+  pb::Command::ReplayStep& replay = *command.mutable_replay();
+  replay.mutable_pin()->set_step(due.value);
+  replay.mutable_pin()->set_seconds(std::chrono::seconds(kWritingTime).count());
+  replay.set_is_unreadable(true);
+  for (uint64_t i = 1; i <= kMaxPinnedAhead; ++i) {
+    const Step step = due + i * snapshot_period(run);
+    if (step >= end_of_snapshots(view, run) || !is_held_but_unreadable(pool_, run.id(), step, never)) break;
+    replay.add_also_unreadable(step.value);
+  }
+  const pb::Reply reply = pool_.commands.send(command);
+  return reply.outcome() == pb::Reply::REFUSED ? std::optional("it is lost, and " + reply.message()) : std::nullopt;
+}
+
+// The schedule goes on only once the alert is committed.
 void Snapshots::report_skipped(const pb::Run& run, Step step, const std::string& why) {
+  std::map<RunId, std::string> alerts = skipped_by_run(*pool_.watch.view()->config);
+  alerts[run.id()] = fmt::format("Snapshots of the run {} have been skipped, most recently that of step {}: {}",
+                                 run.name(), step.value, why);
   pb::Command command;
   command.mutable_note()->set_key(kSkippedNote);
-  command.mutable_note()->set_value(
-      fmt::format("{} Snapshots of the run {} have been skipped, most recently that of step {}: {}", run.id(),
-                  run.name(), step.value, why));
-  pool_.commands.send(command);
+  for (const auto& [id, alert] : alerts) *command.mutable_note()->mutable_value() += fmt::format("{} {}\n", id, alert);
+  if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
 }
 
 // A file whose writer fails goes to any other server, which fetches the slices from whoever holds them.
@@ -224,6 +286,7 @@ void Snapshots::write_step(const StepKey& step) {
     pb::SnapshotTask task;
     *task.mutable_version() = reader.map().version();
     task.mutable_type_counts()->Assign(type_counts.begin(), type_counts.end());
+    task.set_run(step.run);
     task.set_files(files.size());
     task.mutable_file_of_server()->insert(writers.begin(), writers.end());
     net::TreeTargets targets;
@@ -309,9 +372,10 @@ void Snapshots::write_file(const pb::SnapshotTask& task, const pb::Share& share)
   const auto number = task.file_of_server().find(pool_.watch.view()->self);
   if (number == task.file_of_server().end() || task.type_counts_size() != kTypes)
     throw DataError("a bad snapshot task");
-  if (!is_to_be_written(task.version().run(), {task.version().step()})) return;
-  const fs::path folder = folder_of(task.version().run());
-  StepReader reader(pool_, task.version().run(), std::to_string(task.version().step()), {kUser});
+  const RunId run = task.run() != 0 ? task.run() : task.version().run();
+  if (!is_to_be_written(run, {task.version().step()})) return;
+  const fs::path folder = folder_of(run);
+  StepReader reader(pool_, run, std::to_string(task.version().step()), {kUser});
   reader.set_urgency(pb::QueryTask::BULK);
   reader.restrict_to(task.version(), share);
   SnapshotOptions options = snapshot_options(reader);

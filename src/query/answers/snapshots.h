@@ -10,6 +10,7 @@
 
 #include "env/disk_quota.h"
 #include "query/answers/step_reader.h"
+#include "query/digests/digest_log.h"
 
 namespace driftwell {
 
@@ -17,14 +18,15 @@ namespace driftwell {
 bool snapshots_pending(const PoolView& view);
 bool any_snapshots_pending(const PoolView& view);
 
-// What the operator must know if a snapshot of a run that still exists has been skipped.
-std::optional<std::string> skipped_snapshot_alert(const pb::ClusterConfig& config);
+// What the operator must know of each run that still exists, and of which a snapshot has been skipped.
+std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config);
 
 // Any thread.
 class Snapshots {
  public:
   // Serves METHOD_SNAPSHOT. `quota` may be null.
-  Snapshots(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder, DiskQuota* quota);
+  Snapshots(const PoolAccess& pool, DigestLog& digests, net::TreeReduce& tree, std::filesystem::path folder,
+            DiskQuota* quota);
   // Only once the watch has stopped.
   void join();
 
@@ -44,11 +46,14 @@ class Snapshots {
   void lead();
   void pin_due_steps(const PoolView& view);
   void write_due(const PoolView& view, const pb::Run& run);
+  std::optional<std::string> ask_to_replay(const pb::Run& run, Step due);
+  std::optional<std::string> ask_to_restore(const PoolView& view, const pb::Run& run, Step due);
   void report_skipped(const pb::Run& run, Step step, const std::string& why);
   void write_step(const StepKey& step);
   std::filesystem::path folder_of(RunId run) const;
 
   const PoolAccess pool_;
+  DigestLog& digests_;
   const std::filesystem::path folder_;
   DiskQuota* const quota_;
   std::mutex mutex_;
@@ -56,7 +61,8 @@ class Snapshots {
   mutable std::mutex finished_mutex_;
   std::map<RunId, Step> finished_end_;  // Each run's snapshots before this step have been seen to be dealt with.
   std::list<std::future<void>> tasks_;  // Each blocks on a thread of its own. Used on the loop.
-  int failures_in_a_row_ = 0;           // Used by the leading thread alone, as is the next.
+  int failures_in_a_row_ = 0;           // Used by the leading thread alone, as are the next two.
+  bool lacks_room_ = false;             // The last snapshot did not fit, so none is worth a replay.
   RunId last_served_ = 0;
 };
 

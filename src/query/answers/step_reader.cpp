@@ -93,6 +93,19 @@ PoolView view_of_committed_step(const PoolAccess& pool, RunId run, Step step) {
   return require_committed(pool, run, step)->for_run(run).for_step(step);
 }
 
+bool is_held_but_unreadable(const PoolAccess& pool, RunId run, Step step, Cancellation& cancellation) {
+  const PoolView view = pool.watch.trusted_view()->for_run(run);
+  const RunId holder = run_storing(*view.config, view.run(), step).id();
+  if (!is_held(*view.config, holder, step)) return false;
+  try {
+    pool.engine.locate({{holder, step}}, true, cancellation);
+    return false;
+  } catch (const HttpError& error) {
+    if (error.status != 503) throw;
+    return true;
+  }
+}
+
 StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& name, Asker asker, Purpose purpose)
     : pool_(pool), asker_(std::move(asker)), is_latest_(name == "latest") {
   const PoolView known = view_of_existing_run(pool_, run_id);
@@ -108,6 +121,10 @@ StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& 
     // A replay that went backward measured its energies on the other side of the step.
     commit_.set_step(step.value);
     *commit_.mutable_tally() = stored_commit(*view_, step)->tally();
+  }
+  if (is_being_restored(*view_->config, stored_in_, step) &&
+      is_held_but_unreadable(pool_, run().id(), step, *asker_.cancellation)) {
+    throw BeingReplayed(503, "step {} cannot be read, and is being recomputed", step.value);
   }
   physics_ = from_wire(run().physics());
   if (purpose == Purpose::reading) keep_askable();

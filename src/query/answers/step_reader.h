@@ -36,6 +36,9 @@ Step parse_step(const std::string& text);
 // below, a 404 or a 410 goes by this server's view, which may be old. run_routes.h checks it before a client gets it.
 PoolView view_of_committed_step(const PoolAccess& pool, RunId run, Step step);
 
+// Whether the step is held, and yet the servers that answer lack some of its slices. `run` first computed it.
+bool is_held_but_unreadable(const PoolAccess& pool, RunId run, Step step, Cancellation& cancellation);
+
 // The step will be stored again soon.
 struct BeingReplayed : HttpError {
   using HttpError::HttpError;

@@ -1,0 +1,21 @@
+// Wording that several alerts share.
+#pragma once
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+namespace driftwell {
+
+// The first few items, and how many more there are.
+template <class Item>
+std::string list_some(const std::vector<Item>& items) {
+  constexpr size_t kMaxListed = 8;
+  const size_t listed = std::min(items.size(), kMaxListed);
+  const std::string rest = listed < items.size() ? fmt::format(" and {} more", items.size() - listed) : "";
+  return fmt::format("{}{}", fmt::join(items.begin(), items.begin() + listed, ", "), rest);
+}
+
+}  // namespace driftwell

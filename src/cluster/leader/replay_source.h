@@ -1,0 +1,39 @@
+// Chooses the stored step from which a replay starts, and the steps that one replay restores. These are pure functions.
+#pragma once
+
+#include "cluster/leader/retention_policy.h"
+#include "cluster/state/replays.h"
+
+namespace driftwell {
+
+// A stretch of steps to recompute.
+struct ReplayRoute {
+  const pb::Run* run = nullptr;  // The run that first computed them, and whose physics applies.
+  Step from;
+  const pb::Run* stored_in = nullptr;  // The run whose slices have `from`, or null if the model makes it.
+  std::vector<Step> steps;             // Those that are wanted, in the order in which the replay reaches them.
+
+  uint64_t length() const { return steps_between(from, steps.back()); }
+};
+
+// Which steps a replay may start from.
+enum class Sources {
+  lasting,  // Those that the inventory covers, and the newest.
+  any,      // Also the recent and the briefly pinned ones, which may be lost without anyone knowing.
+};
+
+// The shortest way to a step that a client has asked for.
+std::optional<ReplayRoute> route_to(const RetentionInputs& inputs, const pb::Run& run, Step step, Sources sources);
+
+// The shortest way to one of the steps that `holder` has lost, continued to as many of the others as are worth taking
+// along. `holder` may also be a finished replay.
+std::optional<ReplayRoute> route_to_lost_steps(const RetentionInputs& inputs, const pb::Run& holder,
+                                               const std::set<Step>& lost, Sources sources);
+
+// Whether the run's steps can be recomputed from what can be read now, if need be by way of its ancestors' steps.
+bool can_be_recomputed(const RetentionInputs& inputs, const pb::Run& run);
+
+// Whether the last inventory has failed to find the whole step.
+bool is_unreadable(const RetentionInputs& inputs, RunId run, Step step);
+
+}  // namespace driftwell
