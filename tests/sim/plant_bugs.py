@@ -53,7 +53,7 @@ BUGS = {
         ("cluster/leader/storage_manager.cpp", "} else if (hold.copies() > 0) {",
          "} else if (hold.copies() > 0 && hold.reason() != Hold::KEPT) {"),
     ],
-    "pins-not-repaired": [("cluster/leader/storage_manager.cpp", "rank_of(hold) == Rank::served;", "rank_of(hold) >= Rank::pinned;")],
+    "pins-not-repaired": [("cluster/state/holds.h", "rank_of(hold) == Rank::served;", "rank_of(hold) >= Rank::pinned;")],
     "suspended-run-not-repaired": [
         ("cluster/leader/storage_manager.cpp", "at_rest = run->has_suspended_at() || !stepping_;",
          "at_rest = !run->has_suspended_at() && !stepping_;"),
@@ -70,7 +70,18 @@ BUGS = {
         ("cluster/leader/repair_plan.cpp", "rest.machines.size() >= wanted.copies &&", "!rest.machines.empty() &&"),
         ("cluster/leader/repair_plan.cpp", "rest.labs.size() >= labs", "true"),
     ],
-    "loss-without-an-alert": [("cluster/leader/storage_manager.cpp", "steps.push_back(step.value);", "continue;")],
+    "loss-without-an-alert": [
+        ("cluster/leader/lost_steps.cpp", "if (!loss.steps.empty()) report.alerts", "if (loss.steps.size() + 1 == 0) report.alerts"),
+    ],
+    "lost-steps-not-restored": [("cluster/leader/lost_steps.cpp", "has_waited || is_certain(loss, step)", "has_waited && step + 1 == step")],
+    "restored-steps-not-stored": [("cluster/leader/storage_manager.cpp", "if (is_checked && result", "if (!is_checked && is_checked && result")],
+    "restoring-never-ends": [("cluster/leader/replay_list.cpp", "found->second < 2)", "found->second < 200)")],
+    "absent-servers-called-empty": [("cluster/leader/storage_manager.cpp", "return !trusted.contains(id);", "return id == 0;")],
+    "left-out-servers-list-nothing": [("cluster/member.cpp", "if (own.lists_holdings()) list_holdings", "if (willing) list_holdings")],
+    "every-lost-step-called-kept": [("cluster/leader/lost_steps.cpp", "return kind.second;", "return kKindsOfStep[0].second;")],
+    "replay-waits-for-a-lost-source": [
+        ("cluster/leader/replay_list.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
+    ],
     "alerts-never-end": [
         ("cluster/leader/log_replicator.cpp", "  auto& alerts = *amend()",
          "  if (text.empty()) return false;\n  auto& alerts = *amend()"),

@@ -68,8 +68,8 @@ std::string Replayer::outstanding() {
       return true;
     }
     if (replay && replay->replay().stage() == pb::Replay::FAILED) {
-      require(replay->failure().find("cannot be read") != std::string::npos, "the replay of step {} of {} failed: {}",
-              wish.step, wish.run->name(), replay->failure());
+      throw Violation{
+          fmt::format("the replay of step {} of {} failed: {}", wish.step, wish.run->name(), replay->failure())};
     }
     ask(wish);
     what += fmt::format(" step {} of {} is not back;", wish.step, wish.run->name());

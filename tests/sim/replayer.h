@@ -1,5 +1,5 @@
 // Asks for past steps while the faults go on. In the end each must be stored again, twice, with the bits that one
-// process gets. A replay may fail only if the step that it starts from cannot be read, and is then asked for again.
+// process gets. No replay may fail, even if the step that it starts from is lost.
 #pragma once
 
 #include "tests/sim/referee.h"

@@ -1,6 +1,9 @@
 #include "tests/sim/storage_referee.h"
 
 #include <algorithm>
+#include <regex>
+
+#include "cluster/state/replays.h"
 
 namespace driftwell::sim {
 namespace {
@@ -85,6 +88,37 @@ void StorageReferee::check_config(const PoolView& view) {
   for (const RunRecord& run : runs_) {
     if (run.has_started() && run.job.run.keep_every() > 0) check_kept_list(run);
   }
+  for (const pb::Alert& alert : config_->alerts()) {
+    if (checked_alerts_.insert(alert.text()).second) check_loss_alert(alert);
+  }
+}
+
+void StorageReferee::check_loss_alert(const pb::Alert& alert) {
+  static const std::regex kLoss(R"(^(\w+ s|S)tep (\d+) of run \S+ (is lost|cannot be read)(, like steps? ([\d, ]+))?)");
+  std::smatch match;
+  if (!std::regex_search(alert.text(), match, kLoss)) return;
+  const uint64_t first = std::stoull(match[2]);
+  RunRecord* run = runs_.find(alert.run());
+  const uint64_t every = run ? run->job.run.keep_every() : 0;
+  require(match[1] != "Kept s" || (every > 0 && first % every == 0), "this alert's step is not kept: {}", alert.text());
+  if (match[3] != "is lost") return;
+
+  world_.timeline.count("referee", "(sim) a step is reported lost");
+  std::istringstream numbers(fmt::format("{}, {}", first, match[5].str()));
+  for (uint64_t step = 0; numbers >> step; numbers.ignore()) {
+    // The referee keeps no record of a replay's copies, nor of those of a run that has not started.
+    const bool has_record = run && run->has_started();
+    const bool may_be_lost = has_record ? is_excused({run, step}) : !damages_.empty();
+    require(may_be_lost, "nothing has destroyed step {}, and yet an alert says: {}", step, alert.text());
+  }
+}
+
+// Any whole step leads to every other, forward or backward, and a branch's first step is also a step of its parent.
+bool StorageReferee::can_be_recomputed(Autopsy& disks, RunRecord& run) {
+  const auto is_source = [&](const Owed& owed) { return owed.run == &run && disks.copies(run, owed.step) > 0; };
+  if (!run.job.run.model().empty() || std::ranges::any_of(lasting_steps(), is_source)) return true;
+  RunRecord* parent = runs_.find(run.job.run.parent());
+  return parent && can_be_recomputed(disks, *parent);
 }
 
 void StorageReferee::check_kept_list(const RunRecord& run) {
@@ -231,16 +265,18 @@ std::string StorageReferee::unrepaired(Autopsy& disks, size_t machines) {
     const std::string what = fmt::format("{} step {} of {}", owed.why, owed.step, owed.run->name());
     if (copies > 0) return fmt::format("{} has {} of {} copies", what, copies, owed.copies);
     require(is_excused(owed), "{} is gone", what);
-    if (!has_alert(owed.run->id(), " lost")) return what + " is lost, and no alert says so";
+    if (can_be_recomputed(disks, *owed.run)) return what + " is lost, and has not been recomputed";
+    if (!has_alert(owed.run->id(), " is lost")) return what + " is lost, and no alert says so";
   }
   for (const pb::Alert& alert : config_->alerts()) {
-    if (runs_.is_replay(alert.run()) && !damages_.empty()) continue;
     const auto says = [&](const char* words) { return alert.text().find(words) != std::string::npos; };
+    RunRecord* run = runs_.find(alert.run());
     const bool may_be_true =
-        find_run(*config_, alert.run()) &&
-        (says("thinned") || (says("Kept step") && holds_lost_step(disks, *runs_.find(alert.run()))));
+        find_run(*config_, alert.run()) && run &&
+        (says("thinned") || (says(" is lost") && !can_be_recomputed(disks, *run) && holds_lost_step(disks, *run)));
     if (!may_be_true) return "this alert is not true: " + alert.text();
   }
+  if (std::ranges::any_of(config_->runs(), is_restoring)) return "a replay of lost steps has not ended";
   const pb::Shortfall& shortfall = config_->retention().shortfall();
   if (shortfall.bytes() > 0) return fmt::format("the status says that {} bytes lack copies", shortfall.bytes());
   return "";

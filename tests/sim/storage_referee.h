@@ -4,7 +4,9 @@
 // - A run's first step, its newest, every k-th, the pinned ones and the finished checkpoints are "lasting". Each stays
 //   on two machines for as long as no disk is damaged, however many servers are removed.
 // - A damaged disk excuses the loss of a step only if the other disks did not hold it at that moment.
-// - Once the faults have ended, every lasting step gets all of its copies back, or an alert says that it is lost.
+// - Once the faults have ended, every lasting step gets all of its copies back. One that was lost is recomputed, unless
+//   no step of its run is left, and then an alert says so.
+// - An alert calls a step lost only if damage has really taken it, and kept only if it is a k-th step.
 // - A pin is confirmed only when its step is on two machines.
 // - A k-th step is dropped only for lack of room, evenly, and with an alert.
 // - A recent step stays for as long as a server has promised it to a client.
@@ -76,6 +78,8 @@ class StorageReferee {
   uint64_t steps_of_all_runs() const;
   void check_kept_list(const RunRecord& run);
   void check_confirmed_pins(Autopsy& disks);
+  void check_loss_alert(const pb::Alert& alert);
+  bool can_be_recomputed(Autopsy& disks, RunRecord& run);
   bool is_excused(const Owed& owed);
   bool holds_lost_step(Autopsy& disks, RunRecord& run);
   bool has_alert(RunId run, std::string_view words) const;
@@ -86,6 +90,7 @@ class StorageReferee {
   std::map<std::string, Promise> pins_;  // By owner. Each pin has one of its own.
   std::vector<Promise> promises_;
   std::map<RunId, std::vector<uint64_t>> last_listed_;  // The kept steps of each run, before it was replaced.
+  std::set<std::string> checked_alerts_;
   std::vector<Damage> damages_;
   Instant last_damage_ = Instant::min();
   Disks disks_ = Disks::roomy;
