@@ -97,6 +97,20 @@ HostSet Faults::amputate(const RunRecord& run) {
   return gone;
 }
 
+bool Faults::empty_two_disks() {
+  const Group group{chance_.among(wanted()), chance_.among(wanted())};
+  if (group[0] == group[1] || !referee_.may_damage(ids_of(group), false)) return false;
+  referee_.note_damage(ids_of(group), false);
+  for (Host* host : group) {
+    host->cut_power();
+    world_.timeline.trace("{}: gets an empty disk", host->name());
+    host->disk = MemoryDisk();
+    host->start();
+  }
+  world_.timeline.count("fault", "(fault) two disks emptied after the storm");
+  return true;
+}
+
 Faults::Group Faults::wanted() const {
   Group group;
   for (Host& host : world_.hosts) {

@@ -15,6 +15,8 @@ class Faults {
   void heal();
   // Takes one server or one lab away for good, if the rest are bound to go on without it. Returns who is gone.
   HostSet amputate(const RunRecord& run);
+  // Empties the disks of two servers at once, if every run can go on after that. Old steps then often lose a slice.
+  bool empty_two_disks();
   // Leaves most of the disks with no room but their reserve, until `free_disks`. Returns their servers.
   std::vector<Host*> fill_most_disks();
   void free_disks();

@@ -23,7 +23,8 @@ class Simulation {
         world_(seed, options),
         referee_(world_, options),
         faults_(world_, referee_),
-        operator_(world_, referee_) {
+        operator_(world_, referee_),
+        loses_old_steps_(seed % kSeedsPerQueriedSeed >= 2) {
     if (seed % kSeedsPerQueriedSeed == 0) researchers_.emplace(world_, referee_, seed);
     if (seed % kSeedsPerQueriedSeed == 1) replayer_.emplace(world_, referee_, seed);
     const bool has_storm = !options.drill && !options.calm && !options.garbled;
@@ -77,6 +78,7 @@ class Simulation {
     revoke_stranger();
     require_repair(*run);
     copy_referee_.end();
+    if (loses_old_steps_) lose_old_steps(*run);
     if (timeline().chance.happens(0.1)) suffer_full_disks(*run);
     if (!referee_.all_repaired() || timeline().chance.happens(0.5)) return;
     require_progress(*run, 4, "after its repair");
@@ -177,6 +179,16 @@ class Simulation {
     });
   }
 
+  // Storms seldom destroy both copies of an old step, as they must leave every run able to go on.
+  void lose_old_steps(const RunRecord& run) {
+    constexpr int kTries = 4;
+    bool has_struck = false;
+    for (int i = 0; i < kTries && !has_struck; ++i) has_struck = faults_.empty_two_disks();
+    if (!has_struck) return;
+    require_progress(run, 2 * kStepsInFlight, "after two disks were emptied");
+    require_repair(run);
+  }
+
   void suffer_full_disks(const RunRecord& run) {
     const std::vector<Host*> full = faults_.fill_most_disks();
     if (timeline().chance.happens(0.5)) timeline().chance.among(full)->restart();
@@ -232,6 +244,7 @@ class Simulation {
   CopyReferee copy_referee_{world_};
   Faults faults_;
   Operator operator_;
+  bool loses_old_steps_;
   std::optional<Researchers> researchers_;
   std::optional<Replayer> replayer_;
   std::optional<Clients> clients_;
