@@ -233,6 +233,7 @@ std::optional<std::string> Snapshots::ask_to_replay(const pb::Run& run, Step due
   pb::Command::ReplayStep& replay = *command.mutable_replay();
   *replay.mutable_expected() = to_wire(Tally{.state = *recorded});
   replay.mutable_pin()->set_step(due.value);
+  replay.mutable_pin()->set_charged_to(kUser);
   replay.mutable_pin()->set_seconds(kReplayedStepStays.count());
   const pb::Reply reply = pool_.commands.send(command);
   if (reply.outcome() != pb::Reply::REFUSED) return {};
@@ -247,6 +248,7 @@ std::optional<std::string> Snapshots::ask_to_restore(const PoolView& view, const
   command.set_run(run.id());
   pb::Command::ReplayStep& replay = *command.mutable_replay();
   replay.mutable_pin()->set_step(due.value);
+  replay.mutable_pin()->set_charged_to(kUser);
   replay.mutable_pin()->set_seconds(std::chrono::seconds(kWritingTime).count());
   replay.set_is_unreadable(true);
   for (uint64_t i = 1; i <= kMaxPinnedAhead; ++i) {
