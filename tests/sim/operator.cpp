@@ -175,6 +175,10 @@ void Operator::branch() {
   RunRecord& run = runs_.add(std::move(job));
   if (chance_.happens(0.5)) run.replaces = parent->id();
   world_.timeline.count("operator", "(operator) branches a run");
+  // Chance alone seldom deletes a parent. The branch's random ID decides, so that other seeds keep their draws.
+  if (run.replaces == 0 && (run.id() & 2) != 0) {
+    world_.timeline.after(3s, [this, parent] { is_meddling_ ? delete_unless_last(*parent) : void(); });
+  }
   unanswered_.insert(run.id());
   insist_on(run);
 }
@@ -217,7 +221,11 @@ void Operator::upload(RunRecord& run) {
 void Operator::delete_run() {
   const std::vector<RunRecord*> live = live_runs();
   if (live.size() < 2) return;
-  RunRecord& run = *chance_.among(live);
+  delete_unless_last(*chance_.among(live));
+}
+
+void Operator::delete_unless_last(RunRecord& run) {
+  if (!runs_.is_wanted(run)) return;
   run.given_up = true;
   if (!any_started_run() || !unanswered_.empty()) {
     run.given_up = false;
@@ -371,6 +379,7 @@ void Operator::retire_removed() {
 }
 
 std::string Operator::outstanding() {
+  is_meddling_ = false;
   std::string what;
   retire_removed();
   for (Host* host : removed_) {

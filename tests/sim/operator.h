@@ -42,6 +42,7 @@ class Operator {
   void insist_on(RunRecord& run);
   void upload(RunRecord& run);
   void delete_run();
+  void delete_unless_last(RunRecord& run);
   void ask_deletion(const RunRecord& run);
   void interrupt_run();
   void set_state(RunId run, pb::Run::State state);
@@ -62,6 +63,7 @@ class Operator {
   std::map<RunId, std::vector<SliceRecord>> to_upload_;
   size_t later_jobs_ = 0;
   size_t branches_ = 0;
+  bool is_meddling_ = true;  // Until the pool is first asked to have done everything.
   uint64_t pins_ = 0;
   std::vector<std::string> pin_owners_;
   uint64_t notes_left_ = 0;
