@@ -206,7 +206,8 @@ class Simulation {
     await("obey commands with full disks", 1s, [&] {
       operator_.leave_note();
       operator_.focus_on(nullptr);
-      const bool is_paused = active_run(referee_.config()).state() != pb::Run::RUNNING;
+      const auto is_running = [](const pb::Run& each) { return !each.hidden() && each.state() == pb::Run::RUNNING; };
+      const bool is_paused = std::ranges::none_of(referee_.config().runs(), is_running);
       return is_paused && operator_.confirmed_notes() > notes ? "" : "they are not carried out";
     });
     faults_.free_disks();
