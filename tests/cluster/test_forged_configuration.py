@@ -34,6 +34,10 @@ def invented_members(config):
         member.server.name = member.server.machine = f"ghost-{number}"
 
 
+def no_holds(config):
+    config.retention.ClearField("holds")
+
+
 FORGERIES = [no_runs, stronger_gravity, invented_members]
 
 
@@ -61,36 +65,46 @@ def ask_for_config(links, target=HONEST[0]):
     return wait_until(lambda: links[target].poll(target, kind="PRE_VOTE"), "the answer to a pre-vote")
 
 
-def send_messages(link, epoch, messages, first_number=0):
-    for number, message in enumerate(messages, first_number):
+def send_messages(link, epoch, messages):
+    for number, message in enumerate(messages):
         link.send_frame(pb.Message(**message), channel={"channel": epoch, "number": number})
     link.targets_incarnation()
 
 
+def on_every_link(links, action):
+    with ThreadPoolExecutor(len(links)) as threads:
+        return dict(zip(links, threads.map(action, links)))
+
+
+def win_epoch(links):
+    """Has every server promise an epoch. Returns the configuration and their statuses, or None if it was outbid."""
+    answers = ask_for_config(links)
+    question = {"kind": "PREPARE", "epoch": answers.servers[0].promised + 100 * NEXT_EPOCH, "pre_voted": True,
+                "suspicion_timeout_ms": 5000, "holds": [{"run": answers.config.runs[0].id, "stride": KEEP_EVERY}]}
+    promises = on_every_link(links, lambda name: links[name].poll(name, **question))
+    if not all(promise and promise.servers[0].willing for promise in promises.values()):
+        return None
+    answers.config.epoch = question["epoch"]
+    return answers.config, {name: promise.servers[0] for name, promise in promises.items()}
+
+
 def lead(links, forge, commits=(), then=None):
     """Takes the lead, and has every server commit a configuration. `then(link, epoch, kept slices)` follows."""
-    answers = ask_for_config(links)
-    config, epoch = answers.config, answers.servers[0].promised + 100 * NEXT_EPOCH
-    history_end = answers.servers[0].history_ends[config.runs[0].id]
-    kept = [{"run": config.runs[0].id, "stride": KEEP_EVERY}]
+    config, statuses = wait_until(lambda: win_epoch(links), "every server to promise")
+    history_end = min(status.history_ends[config.runs[0].id] for status in statuses.values())
     forge(config)
-    config.epoch, config.revision = epoch, HUGE_REVISION
+    config.revision = HUGE_REVISION
     tree = {"servers": [server_id(name) for name in (HOSTILE, *HONEST)], "parents": [0, *[server_id(HOSTILE)] * len(HONEST)]}
 
-    def take_over(name):
-        status, = links[name].poll(name, kind="PREPARE", epoch=epoch, pre_voted=True, suspicion_timeout_ms=5000,
-                                   holds=kept).servers
-        assert status.willing
-        send_messages(links[name], epoch, [
-            {"step_plan": {"start": {"version": {"epoch": epoch}}, "plan": tree, "suspicion_timeout_ms": 5000}},
+    def commit(name):
+        send_messages(links[name], config.epoch, [
+            {"step_plan": {"start": {"version": {"epoch": config.epoch}}, "plan": tree, "suspicion_timeout_ms": 5000}},
             {"append": {"number": 1, "config": config, "commits": commits, "history_end": history_end}},
             {"committed": 1}])
         if then:
-            then(links[name], epoch, status.holdings)
+            then(links[name], config.epoch, statuses[name].holdings)
 
-    # All at once, or the honest leader would outbid this epoch.
-    with ThreadPoolExecutor(len(links)) as threads:
-        list(threads.map(take_over, links))
+    on_every_link(links, commit)
 
 
 def drop_all(link, epoch, holdings):
@@ -106,6 +120,19 @@ def pause(labs):
     return steps[-1]
 
 
+def append_at_the_leader(labs, forge):
+    """The leader passes an append down its own tree. This leaves the run paused, and returns the leader's name."""
+    step = pause(labs)  # The append must name the step at which the leader stands.
+    leader = labs.status()["leader"]
+    with links_to(labs) as links:
+        config = ask_for_config(links, leader).config
+        forge(config)
+        config.revision = HUGE_REVISION
+        append = {"number": 2**40, "step": step, "config": config, "history_end": step + 1}
+        send_messages(links[leader], config.epoch, [{"append": append}, {"committed": append["number"]}])
+    return leader
+
+
 def refusals(labs, name):
     return [line for line in labs.log(name).read_text().splitlines() if "Refused" in line]
 
@@ -115,16 +142,16 @@ def refusals(labs, name):
 @pytest.mark.parametrize("forge", FORGERIES)
 def test_an_append_to_the_leader(tmp_path, forge):
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
-        step = pause(labs)  # The append must name the step at which the leader stands.
-        leader = labs.status()["leader"]
-        with links_to(labs) as links:
-            config = ask_for_config(links, leader).config
-            forge(config)
-            config.revision = HUGE_REVISION
-            append = {"number": 2**40, "step": step, "config": config, "history_end": step + 1}
-            send_messages(links[leader], config.epoch, [{"append": append}, {"committed": append["number"]}])
+        leader = append_at_the_leader(labs, forge)
         labs.servers[leader].kill()  # The next leader starts from what the servers have stored.
         labs.servers[leader].start()
+        labs.operate("resume")
+        revoke_and_require_recovery(labs)
+
+
+def test_a_huge_revision_does_not_hide_the_leaders_own(tmp_path):
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        append_at_the_leader(labs, no_holds)
         labs.operate("resume")
         revoke_and_require_recovery(labs)
 
@@ -179,7 +206,7 @@ def test_a_leader_that_has_every_step_deleted(tmp_path):
                        "the first step to have all of its copies")
             run = ask_for_config(links).config.runs[0].id
             false_commit = {"run": run, "step": 0, "epoch": 2**60, "tally": {"count": 1}}
-            lead(links, lambda config: config.retention.ClearField("holds"), [false_commit], drop_all)
+            lead(links, no_holds, [false_commit], drop_all)
         revoke_and_require_recovery(labs, ic=ic)
         assert not any(refusals(labs, name) for name in HONEST)
         labs.operate("submit", "--branch", KEEP_EVERY, "--name", "branch")

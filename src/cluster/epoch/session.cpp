@@ -265,6 +265,12 @@ void Session::take_append(ServerId from, pb::Append append) {
       Epoch{(append.has_config() ? append.config() : *parts_.metadata.config()).epoch()} != epoch()) {
     throw DataError("an append came out of turn");
   }
+  // After a forged revision the leader's own would be acknowledged and ignored. A new epoch starts again from 0.
+  const ConfigVersion version(epoch().value,
+                              append.has_config() ? append.config().revision() : append.update().revision());
+  if ((append.has_config() || append.has_update()) && version <= config_version(*parts_.metadata.config())) {
+    throw DataError("an append has an old revision of the cluster configuration");
+  }
   mark_committed(append.number() - 1, false);
   if (append.has_config() && !accept("a cluster configuration", from, parts_.metadata.objection_to(append.config()))) {
     return;
