@@ -226,7 +226,7 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
   const pb::ClusterConfig& config = inputs.config;
   const bool is_lost = has_lost_its_start(inputs, run);
   if (!is_lost && std::chrono::duration<double>(seconds_left(run, inputs.histories)) < kWaitForSource) return;
-  const Replay replay = run.replay();
+  Replay replay = run.replay();  // A copy, which outlasts the replay.
   std::set<Step> lost;
   for (const uint64_t step : replay.lost_steps()) lost.insert({step});
   const std::optional<ReplayRoute> route =
@@ -242,7 +242,7 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
   if (replay.restores() != 0) return begin_restoring(amend(), inputs, *route, replay.restores());
   Replay& state = *begin_replay(amend(), inputs, *route, unused_run_id(config, inputs.clock_ms)).mutable_replay();
   *state.mutable_expected() = replay.expected();
-  *state.mutable_waiting() = replay.waiting();
+  state.mutable_waiting()->swap(*replay.mutable_waiting());
 }
 
 // For a step that `holder` holds. The pin makes it a lasting step, which stays while it is restored.
