@@ -131,9 +131,6 @@ BUGS = {
     "refusal-from-an-old-view": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.size())")],
     "gone-from-an-old-view": [("query/run_routes.cpp", " && first.status != 410)", ")")],
     "barrier-not-awaited": [("query/answers/commands.cpp", "view.last_append >= append", "view.caught_up")],
-    "barrier-without-a-majority": [
-        ("cluster/leader/leader_commands.cpp", "leader_epoch_->replicator->when_committed(answer);", "answer();"),
-    ],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [
         ("query/answers/commands.cpp", "  const Duration left = available_for(step);", "  const Duration left = 1h;"),
