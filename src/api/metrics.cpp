@@ -46,12 +46,13 @@ uint64_t bytes_under(const fs::path& folder) {
   return total;
 }
 
-void describe_pool(Sheet& sheet, const PoolView& view, Instant now) {
+void describe_pool(Sheet& sheet, const PoolView& view, Instant now, uint64_t signed_alerts) {
   const pb::ClusterConfig& config = *view.config;
   sheet.gauge("driftwell_caught_up", "Whether this server has heard from a live majority.", view.caught_up);
   sheet.gauge("driftwell_is_leader", "Whether this server leads.", view.leader == view.self);
   sheet.gauge("driftwell_members", "Enrolled servers.", config.members_size());
-  sheet.gauge("driftwell_alerts", "Things that the operator must read in the status.", config.alerts_size());
+  sheet.gauge("driftwell_alerts", "Things that the operator must read in the status.",
+              static_cast<double>(config.alerts_size() + signed_alerts));
   sheet.gauge("driftwell_running", "Whether the run is meant to advance.", wants_steps(view.run(), view.history()));
   sheet.gauge("driftwell_failed", "Whether the run has failed.", view.run().state() == pb::Run::FAILED);
   sheet.gauge("driftwell_waiting", "Whether the run cannot advance.", !view.waiting.empty());
@@ -132,7 +133,7 @@ void Metrics::count_answer(const std::string& pattern, int status, double second
 
 std::string Metrics::render(const PoolView& view, const Readings& readings) const {
   Sheet sheet;
-  describe_pool(sheet, view, readings.now);
+  describe_pool(sheet, view, readings.now, readings.signed_alerts);
   describe_server(sheet, readings);
   describe_process(sheet);
   return sheet.text() + prometheus::TextSerializer().Serialize(counters_->registry.Collect());

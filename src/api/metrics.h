@@ -19,6 +19,7 @@ struct Readings {
   uint64_t bytes_stored = 0;
   uint64_t copies_lost = 0;
   uint64_t disk_limit_bytes = 0;
+  uint64_t signed_alerts = 0;
   std::filesystem::path server_dir;
 };
 

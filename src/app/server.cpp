@@ -10,6 +10,7 @@
 #include "api/access_routes.h"
 #include "api/admin_routes.h"
 #include "api/authenticator.h"
+#include "api/force_evidence.h"
 #include "api/metrics.h"
 #include "app/founding.h"
 #include "app/server_folder.h"
@@ -153,6 +154,7 @@ class Server {
                       .digests_folder = digests_folder(config_.dir),
                       .disk_quota = &quota_,
                       .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
+    query.signed_alerts = [this] { return credentials_.access().alerts(); };
     // The run may fill most of an owner's limit, but seldom most of a machine.
     query.memory_bytes = config_.memory_bytes > 0
                              ? config_.memory_bytes / kQueryShareOfLimit
@@ -183,6 +185,7 @@ class Server {
     };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
     node.on_dismissed = [this](bool refused, const std::string& why) { exit(refused ? kRefusedStatus : 0, why); };
+    node.on_plan = std::bind_front(&OwnerLog::add, &owner_log_);
     node.on_event = [this](const char* event) { metrics_.count_event(event); };
     return node;
   }
@@ -214,6 +217,7 @@ class Server {
     std::vector<Route> routes = admin_routes(loop_, *node_, store_);
     routes.push_back({"GET", "/metrics", Role::researcher, [this](const HttpRequest&) { return scrape(); }});
     for (Route& route : access_routes(*node_, credentials_)) routes.push_back(std::move(route));
+    for (Route& route : force_evidence_routes(*node_, store_, owner_log_)) routes.push_back(std::move(route));
     for (Route& route : queries_.routes()) routes.push_back(std::move(route));
     return routes;
   }
@@ -241,6 +245,7 @@ class Server {
                             .bytes_stored = store_.bytes_stored(),
                             .copies_lost = store_.losses(),
                             .disk_limit_bytes = config_.disk_bytes,
+                            .signed_alerts = credentials_.access().alerts().size(),
                             .server_dir = config_.dir};
     return {.content_type = "text/plain; version=0.0.4", .body = metrics_.render(*node_->view(), readings)};
   }
@@ -296,6 +301,7 @@ class Server {
   PoolSignatures signatures_{credentials_.invitation(), credentials_.access()};
   Authenticator authenticator_{credentials_.access(), [this] { return node_->view()->caught_up; }};
   Metrics metrics_;
+  OwnerLog owner_log_;
   PosixDisk disk_;
   FolderQuota quota_;
   Store store_;

@@ -1,10 +1,8 @@
 // `driftwell token` and `driftwell revoke`: who may use a live pool. Both sign records with the pool's own key.
 #include <spdlog/spdlog.h>
 
-#include <atomic>
-#include <thread>
-
 #include "api/access_routes.h"
+#include "cli/admin/access_editor.h"
 #include "cli/admin/departure.h"
 #include "cli/commands.h"
 #include "cluster/common/quorum.h"
@@ -18,10 +16,7 @@
 namespace driftwell {
 namespace {
 
-using Member = pb::AccessReport::Member;
-
-constexpr size_t kMaxAtOnce = 256;                         // Well within the usual limit on open files.
-constexpr auto kTimeForAServer = std::chrono::seconds(3);  // Servers that are down are asked too.
+using Member = AccessEditor::Member;
 
 struct Options {
   std::string pool;
@@ -32,69 +27,6 @@ struct Options {
   bool for_operator = false;
   bool undo = false;
   bool force = false;
-};
-
-// The pool's records and members, as the first server to answer knows them, and the means to add a record.
-class AccessEditor {
- public:
-  explicit AccessEditor(RemotePool& pool) : pool_(pool), access_(pool.key().pool_certificate()) {
-    if (pool.key().name() != kPoolSigner) {
-      throw InputError("only the pool's own key can change tokens and revocations: name the pool's folder");
-    }
-    const auto report = from_json<pb::AccessReport>(pool.request("GET", kAccessPath).body);
-    for (const Bytes& record : report.records()) access_.add(record);
-    members_.assign(report.members().begin(), report.members().end());
-  }
-
-  const AccessList& access() const { return access_; }
-  const std::vector<Member>& members() const { return members_; }
-
-  // The note for a record that replaces any earlier one of its name.
-  pb::Command::Note sign(pb::AccessRecord record) const {
-    if (const auto earlier = access_.find(record.kind(), record.name())) record.set_serial(earlier->serial());
-    pb::Command::Note note;
-    note.set_key(note_key(record.kind(), record.name()));
-    note.set_value(sign_record({pool_.key().pool_certificate(), pool_.key().key()}, record));
-    return note;
-  }
-
-  // Returns once a majority has stored the note, and it will reach every server.
-  void commit(const pb::Command::Note& note) {
-    pb::Command command;
-    *command.mutable_note() = note;
-    if (const std::string message = pool_.command(command); !message.empty()) spdlog::info("{}", message);
-  }
-
-  // Gives the record to each of these servers directly, and returns the URLs of those that took it.
-  std::vector<std::string> deliver(const pb::Command::Note& note, const std::vector<Member>& servers) const {
-    std::vector<std::string> reached(servers.size());
-    std::atomic<size_t> next = 0;
-    const auto work = [&] {
-      for (size_t i = next++; i < servers.size(); i = next++) {
-        if (deliver_to(servers[i], note.value())) reached[i] = servers[i].url();
-      }
-    };
-    std::vector<std::jthread> threads(std::min(servers.size(), kMaxAtOnce));
-    for (std::jthread& thread : threads) thread = std::jthread(work);
-    threads.clear();
-    std::erase(reached, "");
-    return reached;
-  }
-
- private:
-  bool deliver_to(const Member& server, const Bytes& record) const {
-    try {
-      expect_success(pool_.client(server.url()).with_timeout(kTimeForAServer).request("POST", kAccessPath, record));
-      return true;
-    } catch (const Error& error) {
-      spdlog::warn("{} could not be told directly: {}", server.name(), error.what());
-      return false;
-    }
-  }
-
-  RemotePool& pool_;
-  AccessList access_;
-  std::vector<Member> members_;
 };
 
 // The list is only printed, so the signatures need no check, and an operator's token is enough to read it.

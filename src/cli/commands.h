@@ -20,5 +20,6 @@ void add_runs_commands(CLI::App& app);
 void add_record_commands(CLI::App& app);
 void add_control_commands(CLI::App& app);
 void add_access_commands(CLI::App& app);
+void add_watch_command(CLI::App& app);
 
 }  // namespace driftwell

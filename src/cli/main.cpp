@@ -41,6 +41,7 @@ int run_program(int argc, char** argv) {
   add_record_commands(app);
   add_control_commands(app);
   add_access_commands(app);
+  add_watch_command(app);
 
   try {
     app.parse(argc, argv);

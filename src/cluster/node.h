@@ -72,6 +72,8 @@ struct NodeOptions {
 
   // All of these run on the loop, and may be unset.
   std::function<void(std::shared_ptr<const PoolView>)> on_view;
+  // The plan of a step has arrived. The version is the one that the step gets if it is computed by that plan.
+  std::function<void(const Version&, const Plan&)> on_plan;
   // This server was drained, removed or refused, and should exit.
   std::function<void(bool refused, const std::string& why)> on_dismissed;
   // A rare path was taken; for metrics, and for the simulator's coverage.

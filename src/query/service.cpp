@@ -60,7 +60,8 @@ struct QueryService::Parts {
         digests(watch, client, net.tree, config.digests_folder),
         snapshots(pool, digests, net.tree, config.snapshot_folder, config.disk_quota),
         room(threads, config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
-        answers(watch, config.memory_bytes / kMemoryParts * kAnswerParts, kept_bytes) {}
+        answers(watch, config.memory_bytes / kMemoryParts * kAnswerParts, kept_bytes),
+        signed_alerts(config.signed_alerts) {}
 
   QueryEngineOptions engine_options(const QueryConfig& config) {
     return {.threads = config.threads,
@@ -151,6 +152,7 @@ struct QueryService::Parts {
   Snapshots snapshots;
   Room room;
   Memo<HttpResponse> answers;
+  std::function<std::vector<std::string>()> signed_alerts;
   std::atomic<bool> sweep_due = false;
 };
 
@@ -182,7 +184,7 @@ std::vector<Route> QueryService::routes() {
   };
   routes.push_back({"GET", "/v1/runs", Role::researcher,
                     [&parts](const HttpRequest& request) { return answer_run_list(parts.pool, request); }});
-  add("GET", "/v1/status", answer_status);
+  add("GET", "/v1/status", [&parts](auto& pool, auto&) { return answer_status(pool, parts.signed_alerts()); });
   add("GET", "/v1/history", answer_history);
   add("GET", "/v1/steps", answer_step_list);
   add("GET", "/v1/steps/{step}", answer_step);

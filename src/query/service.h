@@ -31,6 +31,8 @@ struct QueryConfig {
   DiskQuota* disk_quota = nullptr;        // For the files in both. If it is null, only the file system limits them.
   uint64_t seed = 0;                      // Must differ at every start.
   double small_run_particles_per_server = query_params::kSmallRunParticlesPerServer;
+  // The alerts that the operator has signed, for the status. Called on any thread.
+  std::function<std::vector<std::string>()> signed_alerts = [] { return std::vector<std::string>(); };
 };
 
 // Make it before the loop runs. All methods but `update` may be called from any thread.

@@ -2,6 +2,7 @@
 //
 //   DRIFTWELL_FLIP_FORCE_BITS=1          flips a bit in one force of every 16, as broken hardware might.
 //   DRIFTWELL_FLIP_FORCE_BITS=one-force  flips a bit in only one force of each pass.
+//   DRIFTWELL_SKEW_FORCES=FACTOR         multiplies every force by FACTOR, as a hostile member might.
 //   DRIFTWELL_EXPENSIVE_REGION="FACTOR [SHARE [PASSES]]"
 //       makes force work FACTOR times more expensive in a stretch of the curve, and changes no result. The stretch
 //       holds SHARE of the particles, by default as many as one server has. It moves by its own width every 20 passes,
@@ -32,6 +33,7 @@ class PassFaults final : public PassHooks {
     const std::string flips = from_environment("DRIFTWELL_FLIP_FORCE_BITS");
     if (flips == "1") flip_every_ = kLanes;
     if (flips == "one-force") flip_every_ = SIZE_MAX;
+    if (const std::string skew = from_environment("DRIFTWELL_SKEW_FORCES"); !skew.empty()) skew_ = std::stof(skew);
     std::istringstream(from_environment("DRIFTWELL_EXPENSIVE_REGION")) >> factor_ >> given_share_ >> passes_;
   }
 
@@ -67,6 +69,9 @@ class PassFaults final : public PassHooks {
   }
 
   void on_finished(std::span<Force> forces) override {
+    for (Force& force : forces) {
+      for (float& component : force.acceleration) component *= skew_;
+    }
     for (size_t slot = 0; flip_every_ > 0 && slot < forces.size(); slot += flip_every_) {
       float& component = forces[slot].acceleration[0];
       component = std::bit_cast<float>(std::bit_cast<uint32_t>(component) ^ kFlippedBit);
@@ -75,6 +80,7 @@ class PassFaults final : public PassHooks {
 
  private:
   size_t flip_every_ = 0;
+  float skew_ = 1;
   double factor_ = 1;
   double given_share_ = 0;
   uint64_t passes_ = 0;

@@ -162,6 +162,7 @@ void Session::take_plan(const pb::StepPlan& step_plan) {
   const SharedLayout layout = same ? before : std::make_shared<const Layout>(plan, parts_.context.self, drained_owners);
   epoch_context_.layouts[step] = layout;
   if (!before) start_ = step_plan.start();
+  if (const auto& on_plan = parts_.context.options.on_plan) on_plan({start_.version().run(), step, epoch()}, *plan);
   if (!before || before->plan->parents != plan->parents) announce_active_servers(*layout);
   pass_on(step_plan, *layout, before.get());
   if (!same) watch_neighbours();

@@ -26,10 +26,13 @@ bool is_unsigned_revocation(const std::string& key, const Bytes& value) {
 
 std::string note_key(pb::AccessRecord::Kind kind, const std::string& name) {
   if (kind == pb::AccessRecord::TOKEN) return "token/" + name;
+  if (kind == pb::AccessRecord::ALERT) return "alert/" + name;
   return (kind == pb::AccessRecord::SERVER ? "revoked/server/" : "revoked/lab/") + name;
 }
 
-bool is_access_note(const std::string& key) { return key.starts_with("token/") || key.starts_with("revoked/"); }
+bool is_access_note(const std::string& key) {
+  return key.starts_with("token/") || key.starts_with("revoked/") || key.starts_with("alert/");
+}
 
 Bytes sign_record(const Signer& pool, pb::AccessRecord record) {
   record.set_serial(std::max(record.serial() + 1, microseconds_since_1970(std::chrono::system_clock::now())));
@@ -175,6 +178,15 @@ bool AccessList::is_revoked(pb::AccessRecord::Kind kind, const std::string& name
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(key);
   return entry != entries_.end() ? entry->second.record.revoked() : unsigned_revocations_.contains(key);
+}
+
+std::vector<std::string> AccessList::alerts() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> texts;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.record.kind() == pb::AccessRecord::ALERT && !entry.record.revoked()) texts.push_back(entry.record.text());
+  }
+  return texts;
 }
 
 std::vector<std::string> AccessList::names(pb::AccessRecord::Kind kind, bool revoked) const {

@@ -1,4 +1,4 @@
-// The pool's tokens and revocations, as records that the pool's key has signed.
+// The pool's tokens, revocations and signed alerts, as records that the pool's key has signed.
 //
 // Records reach a server in the notes of the cluster configuration, and straight from the operator. The server checks
 // every signature itself, keeps the newest record for each name, and never forgets one. So no member, not even the
@@ -71,6 +71,8 @@ class AccessList {
   // The record of a token that is in force.
   std::optional<pb::AccessRecord> find_token(std::string_view secret) const;
   bool is_revoked(pb::AccessRecord::Kind kind, const std::string& name) const;
+  // The texts of the operator's alerts that are in force.
+  std::vector<std::string> alerts() const;
   // Sorted.
   std::vector<std::string> names(pb::AccessRecord::Kind kind, bool revoked) const;
 

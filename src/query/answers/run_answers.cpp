@@ -135,8 +135,9 @@ Json name_of(const PoolView& view, ServerId server) {
   return found == nullptr ? Json() : Json(found->server().name());
 }
 
-std::vector<std::string> alerts_of(const pb::ClusterConfig& config) {
-  std::vector<std::string> alerts = alert_texts(config);
+std::vector<std::string> alerts_of(const pb::ClusterConfig& config, std::vector<std::string> signed_alerts) {
+  std::vector<std::string> alerts = std::move(signed_alerts);
+  std::ranges::move(alert_texts(config), std::back_inserter(alerts));
   std::ranges::move(skipped_snapshot_alerts(config), std::back_inserter(alerts));
   return alerts;
 }
@@ -194,7 +195,7 @@ HttpResponse about_step(Json json, const StepReader& reader) {
 
 }  // namespace
 
-HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
+HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> signed_alerts) {
   pool.watch.trusted_view();
   const auto reply = pool.commands.status(kStatusLasts);
   const PoolView view = pool.view();
@@ -213,7 +214,7 @@ HttpResponse answer_status(const PoolAccess& pool, const HttpRequest&) {
                {"oldest", oldest_recent_step(config, view.selected).value},
                {"kept", kept_step_numbers(config, view.run(), view.histories)},
                {"replays", describe_replays(view)},
-               {"alerts", alerts_of(config)},
+               {"alerts", alerts_of(config, std::move(signed_alerts))},
                {"short_of_copies", describe(config.retention().shortfall())},
                {"servers", describe_servers(view, *reply)}});
   HttpResponse response = json_response(json);

@@ -1,0 +1,59 @@
+#include "cli/admin/access_editor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/access_routes.h"
+#include "cli/admin/in_parallel.h"
+#include "platform/proto_json.h"
+#include "platform/trust/signed_request.h"
+
+namespace driftwell {
+namespace {
+
+constexpr auto kTimeForAServer = std::chrono::seconds(3);  // Servers that are down are asked too.
+
+}  // namespace
+
+AccessEditor::AccessEditor(RemotePool& pool) : pool_(pool), access_(pool.key().pool_certificate()) {
+  if (pool.key().name() != kPoolSigner) {
+    throw InputError(
+        "only the pool's own key can change tokens and revocations, or sign an alert: name the pool's folder");
+  }
+  const auto report = from_json<pb::AccessReport>(pool.request("GET", kAccessPath).body);
+  for (const Bytes& record : report.records()) access_.add(record);
+  members_.assign(report.members().begin(), report.members().end());
+}
+
+pb::Command::Note AccessEditor::sign(pb::AccessRecord record) const {
+  if (const auto earlier = access_.find(record.kind(), record.name())) record.set_serial(earlier->serial());
+  pb::Command::Note note;
+  note.set_key(note_key(record.kind(), record.name()));
+  note.set_value(sign_record({pool_.key().pool_certificate(), pool_.key().key()}, record));
+  return note;
+}
+
+void AccessEditor::commit(const pb::Command::Note& note) {
+  pb::Command command;
+  *command.mutable_note() = note;
+  if (const std::string message = pool_.command(command); !message.empty()) spdlog::info("{}", message);
+}
+
+std::vector<std::string> AccessEditor::deliver(const pb::Command::Note& note,
+                                               const std::vector<Member>& servers) const {
+  std::vector<std::string> reached(servers.size());
+  in_parallel(servers.size(), [&](size_t i) {
+    if (deliver_to(servers[i], note.value())) reached[i] = servers[i].url();
+  });
+  std::erase(reached, "");
+  return reached;
+}
+
+bool AccessEditor::deliver_to(const Member& server, const Bytes& record) const try {
+  expect_success(pool_.client(server.url()).with_timeout(kTimeForAServer).request("POST", kAccessPath, record));
+  return true;
+} catch (const Error& error) {
+  spdlog::warn("{} could not be told directly: {}", server.name(), error.what());
+  return false;
+}
+
+}  // namespace driftwell

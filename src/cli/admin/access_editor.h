@@ -1,0 +1,34 @@
+// The pool's signed records and its members, as the first server to answer knows them, and the means to add a record.
+#pragma once
+
+#include "cli/admin/remote_pool.h"
+#include "platform/trust/access_list.h"
+
+namespace driftwell {
+
+class AccessEditor {
+ public:
+  using Member = pb::AccessReport::Member;
+
+  // Throws InputError unless `pool` has the pool's own key.
+  explicit AccessEditor(RemotePool& pool);
+
+  const AccessList& access() const { return access_; }
+  const std::vector<Member>& members() const { return members_; }
+
+  // The note for a record that replaces any earlier one of its name.
+  pb::Command::Note sign(pb::AccessRecord record) const;
+  // Returns once a majority has stored the note, and it will reach every server.
+  void commit(const pb::Command::Note& note);
+  // Gives the record to each of these servers directly, and returns the URLs of those that took it.
+  std::vector<std::string> deliver(const pb::Command::Note& note, const std::vector<Member>& servers) const;
+
+ private:
+  bool deliver_to(const Member& server, const Bytes& record) const;
+
+  RemotePool& pool_;
+  AccessList access_;
+  std::vector<Member> members_;
+};
+
+}  // namespace driftwell

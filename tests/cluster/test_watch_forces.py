@@ -1,0 +1,86 @@
+"""`driftwell watch-forces` names a lab that skews its forces, and never an honest one."""
+
+import os
+import re
+import subprocess
+
+import pytest
+
+from support.consortium import Consortium
+from support.program import BINARY, FAULTY_BINARY, evolve_digests, json_lines, wait_until
+from support.runs import Runs
+from support.stored_steps import get_json, status_of
+
+IC = "merger:n=20000,seed=11"
+
+
+def test_a_lab_that_skews_its_forces_by_a_percent_is_named_and_the_advice_restores_the_run(tmp_path):
+    with Consortium(tmp_path, ["a", "b", "c"]) as labs:
+        for name in "abcd":
+            labs.start(name, labs.invite(name), *(["--found"] if name == "a" else []))
+        labs.wait_for_members(*"abcd")
+        labs.operate("submit", "--ic", IC, "--name", "watched", "--keep-every", 20, "--audit-share", 0)
+        wait_until(lambda: (status_of(labs)["step"] or 0) > 40, "some kept steps")
+
+        lines = tmp_path / "checks.json"
+        with open(lines, "w") as out:
+            command = [BINARY, "watch-forces", "--pool", labs.pool, "--interval", "0.3", "--json"]
+            watcher = subprocess.Popen(command, stdout=out)
+        try:
+            def checks():
+                return json_lines(lines.read_text().rpartition("\n")[0])
+
+            def accusations():
+                return [alert for alert in status_of(labs)["alerts"] if "Revoke" in alert]
+
+            wait_until(lambda: any(check["passed"] == 4 for check in checks()), "all four servers to pass")
+            assert accusations() == []
+            labs.servers["d"].kill()
+            labs.servers["d"].start(executable=FAULTY_BINARY, env={**os.environ, "DRIFTWELL_SKEW_FORCES": "1.01"})
+            [alert] = wait_until(accusations, "an alert")
+            trusted = int(re.search(r"Revoke the lab d, and branch run watched from step (\d+)\.", alert)[1])
+            wait_until(lambda: any(kept["pinned"] for kept in get_json(labs, "/v1/steps")["kept"]
+                                   if kept["step"] == trusted), "the step to branch from to be pinned")
+        finally:
+            watcher.terminate()
+            watcher.wait()
+        assert alert.startswith("Server d of the lab d applied wrong forces") and "either lab" not in alert
+        assert {name for check in checks() for name in check["failed"]} == {"d"}
+        assert trusted >= 40
+
+        labs.operate("revoke", "lab", "d")
+        assert alert in status_of(labs)["alerts"]
+        labs.operate("stop", "--run", "watched")
+        labs.operate("submit", "--branch", trusted, "--run", "watched", "--name", "mended", "--steps", trusted + 5)
+        status = wait_until(lambda: (status := status_of(labs))["run"]["name"] == "mended"
+                            and status["step"] == trusted + 5 and status, "the branch")
+        assert status["digest"] == evolve_digests(IC, trusted + 5)[-1]
+        labs.operate("watch-forces", "--clear")
+        assert accusations() == []
+
+
+@pytest.mark.parametrize("flags", [
+    ("--ic", IC),
+    ("--ic", "collapse:n=20000", "--accuracy", 1e-4),
+    ("--ic", "plummer:n=20000,mass=1e-3", "--external", "nfw:mass=80,scale=16", "--dt", -1e-3),
+], ids=["merger", "collapse", "external"])
+def test_an_honest_pool_passes(flags, start_pool):
+    runs = Runs(start_pool(*flags, "--servers", 4))
+    runs.pool.wait_for_step(10)
+    checks = json_lines(runs.operate("watch-forces", "--interval", 0.3, "--checks", 8, "--json").stdout)
+    assert checks and all(check["failed"] == [] and check["passed"] > 0 for check in checks)
+    assert runs.get(None, "status")["alerts"] == []
+
+
+def test_a_run_with_substeps_gets_an_alert_that_it_is_not_checked(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=2000", "--substeps", 2))
+    runs.pool.wait_for_step(5)
+    assert runs.operate("watch-forces", "--interval", 0.1, "--checks", 2, check=False).returncode == 1
+    [alert] = runs.get(None, "status")["alerts"]
+    assert "cannot be checked" in alert and "substeps" in alert
+
+    runs.operate("stop")
+    runs.operate("submit", "--ic", "plummer:n=2000", "--name", "plain")
+    wait_until(lambda: (runs.listed()["plain"]["step"] or 0) > 5, "steps without substeps")
+    runs.operate("watch-forces", "--checks", 1)
+    assert runs.get(None, "status")["alerts"] == []
