@@ -37,6 +37,7 @@ All are from one busy machine. Honest pools, with a check every second or so:
 |---|---|---|---|---|---|
 | Merger, 300,000 | 12 | 181 | 48,008 | 30 | 0 |
 | Cold collapse, 300,000, before the bounce | 12 | 205 | 54,403 | 8 | 0 |
+| Cold collapse, 100,000, long after the bounce | 8 | 138 | 22,080 | 0 | 0 |
 | Galaxy in an external halo, 200,000, physics version 4 | 6 | 205 | 36,682 | 20 | 0 |
 
 In a pool of eight, three servers were paused in turn with no alert. Then one skewed its forces by 1%. All 31 checks that followed named it and no other, and in the
