@@ -38,7 +38,7 @@ inventory covers all held steps, and the order of repair is decided with everyth
 
 **The pool's own brief pins are not repaired.** Researchers on the working day keep about 35 of them alive, which is 3.8 GB a server. Copying that after each
 of the day's faults, one every 35 s, would cost more than it protects: they stand for the same 30 s promise as recent steps, which may answer 503. A client's
-pin is repaired however short it is, because the hold now says who made it. Removal of a server copies both kinds.
+pin is repaired however short it is, because the hold now says who made it. Removal of a server copies both kinds. [Later](ranks-on-disk.md) they came to be repaired slowly.
 
 **Removal waits for the recent steps to expire.** Copying them would mean an inventory of hundreds of steps, and whole slices in place of small changes. Waiting
 costs the operator at most 45 s.

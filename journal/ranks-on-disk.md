@@ -58,6 +58,10 @@ then, so the wait is an hour at most. It can happen only when another program ha
 **A pin is confirmed by the inventory.** The leader marks a pin once an inventory that began after the request has found all of its copies, and the client's server waits for that mark.
 We considered holding back the leader's reply instead. But the leader keeps at most 256 open commands, and pins that wait for a slow repair would have crowded out the operator's.
 
+**The steps on which visitors stay are repaired, but last and slowly.** Before, two servers that were down together gave their visitors 503 for about 50 s. Visitors keep
+about 35 steps alive on the working day, and by our estimate copying them at full speed after each fault would slow the senders by a tenth or more for half of the day. At a quarter of the speed, about
+ten of them have their copies back within 35 s. That is also an estimate.
+
 **The spare file gives way a little at a time.** It used to be deleted whole at the first write that found no room, and the program that had filled the disk took those 16 MiB at once.
 
 ## Results

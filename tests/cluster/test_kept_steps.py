@@ -49,6 +49,19 @@ def test_a_pinned_step_gets_its_second_copy_back(start_pool, seconds):
                min(seconds, TIMEOUT_S))
 
 
+def test_a_step_on_which_a_visitor_stays_gets_its_second_copy_back(start_pool):
+    pool = start_pool(*FLAGS)
+    pool.wait_for_step(LAST_STEP)
+
+    def is_held_for_the_visit():
+        pool.request("/v1/steps/30/sums")
+        return any(entry["step"] == 30 for entry in Runs(pool).get(None, "steps")["kept"])
+
+    wait_until(is_held_for_the_visit, "a brief pin")
+    return_on_empty_disks([next(iter(min(holders_by_step(pool)[30], key=len)))])
+    wait_until(lambda: min(map(len, holders_by_step(pool)[30]), default=0) >= 2, "the copies of step 30", 60)
+
+
 def test_a_pin_is_confirmed_only_once_the_step_has_its_lost_copy_back(start_pool):
     pool = start_pool(*FLAGS)
     pool.wait_for_step(LAST_STEP)

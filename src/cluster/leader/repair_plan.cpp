@@ -90,7 +90,8 @@ class RepairPlanner {
     if (complete && wanted.may_drop_spares) {
       for (const HeldSlices& slices : partial) drop_from_tight_disks(slices);
     }
-    if (!safest || plan_.copies[step] < wanted.copies) plan_.shortfall.set_steps(plan_.shortfall.steps() + 1);
+    const bool is_short = !safest || plan_.copies[step] < wanted.copies;
+    if (is_short && wanted.rank != Rank::served) plan_.shortfall.set_steps(plan_.shortfall.steps() + 1);
   }
 
   RepairPlan finish() {
@@ -178,7 +179,8 @@ class RepairPlanner {
     const size_t labs = std::min<size_t>(wanted.copies, available_.labs.size());
     const Spread spread = spread_of(slice.holders);
     const bool too_few = spread.machines.size() < machines;
-    const std::pair urgency(spread.machines.size(), wanted.rank);
+    // A served step comes after all others, however few copies it has.
+    const std::pair urgency(wanted.rank == Rank::served ? SIZE_MAX : spread.machines.size(), wanted.rank);
     const size_t first_source = slice.info.slice % slice.holders.size();
     const ServerId source = slice.holders[first_source];
     ServerId target = spread.labs.size() < labs ? choose_target(slice, source, spread, true) : 0;
@@ -194,7 +196,7 @@ class RepairPlanner {
       plan_.short_of_copies.insert(step);
       const uint64_t missing_bytes =
           (machines - spread.machines.size()) * slice.info.tally.count * kPackedBytesPerParticle;
-      plan_.shortfall.set_bytes(plan_.shortfall.bytes() + missing_bytes);
+      if (wanted.rank != Rank::served) plan_.shortfall.set_bytes(plan_.shortfall.bytes() + missing_bytes);
       for (const ServerId holder : slice.holders) {
         if (inventory_.at(holder).leaving) plan_.still_needed.emplace(holder, step);
       }

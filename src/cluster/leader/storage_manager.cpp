@@ -14,6 +14,9 @@ namespace {
 
 using Hold = pb::Hold;
 
+// All of a large run's. A small run may have so many more that they would swell every inventory.
+constexpr uint64_t kMaxVisitedStepsToRepair = kMaxPinsOfALargeRun;
+
 bool awaits_confirmation(const Hold& hold) { return is_clients_pin(hold) && hold.copies_seen_ms() <= hold.asked_ms(); }
 
 bool is_checkpoint(const Hold& hold) { return hold.reason() == Hold::INITIAL || hold.reason() == Hold::CHECKPOINT; }
@@ -202,6 +205,11 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
     if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
   };
 
+  // A brief pin is charged to a token when a visitor stays on its step. Others would expire before they are copied.
+  uint64_t visited = 0;
+  const auto is_visited = [&](const Hold& hold) {
+    return !hold.charged_to().empty() && ++visited <= kMaxVisitedStepsToRepair;
+  };
   for (const Hold& hold : config.retention().holds()) {
     const pb::Run* run = find_run(config, hold.run());
     if (!run) continue;
@@ -209,8 +217,8 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
     if (hold.reason() == Hold::RECENT) {
       const bool at_rest = run->has_suspended_at() || !stepping_;
       if (at_rest && !hold.has_expires_ms()) want(*run, newest_or_first(*run, history), hold, copies_of(*run));
-    } else if (is_brief(hold) && leaving_.empty()) {
-      continue;  // Like a recent step, it would probably expire before it is copied.
+    } else if (is_brief(hold) && leaving_.empty() && !is_visited(hold)) {
+      continue;
     } else if (hold.copies() > 0) {
       const Step end = hold.stride() > 0 ? history.end() : Step{hold.first() + 1};
       for (const Step step : steps_of(hold, end)) want(*run, step, hold, hold.copies());

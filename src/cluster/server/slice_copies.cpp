@@ -27,6 +27,16 @@ constexpr Duration kLongestWaitForAPiece = 60s;
 constexpr size_t kMaxPackedSliceBytes = 128 << 20;
 constexpr Duration kPackedSliceStays = 10s;
 
+// Visitors keep dozens of steps alive, and copying them all at full speed after each fault would slow the run.
+constexpr double kPartOfRateForServedSteps = 0.25;
+
+bool is_only_served(const pb::ClusterConfig& config, RunId run, Step step) {
+  const auto outranks_visits = [&](const pb::Hold& hold) {
+    return hold.run() == run && !is_brief(hold) && range_of(hold).contains(step);
+  };
+  return std::ranges::none_of(config.retention().holds(), outranks_visits);
+}
+
 // No honest base of so many particles is larger.
 uint64_t max_base_bytes(uint64_t count) { return Disk::kBlockBytes + 4 * kPackedBytesPerParticle * count; }
 
@@ -41,11 +51,13 @@ void CopySource::serve(const pb::ClusterConfig& config, const net::Request& requ
   Call call{.key = {request.from, {from_wire(wanted.version()), wanted.slice()}},
             .request = wanted,
             .physics = from_wire(run->physics()),
+            .is_urgent = !is_only_served(config, run->id(), {wanted.version().step()}),
             .arrived = context_.now(),
             .responder = responder,
             .cancellation = request.cancellation};
   if (packed_.contains(call.key)) return respond(call);
-  waiting_.push_back(std::move(call));
+  const auto place = call.is_urgent ? std::ranges::find(waiting_, false, &Call::is_urgent) : waiting_.end();
+  waiting_.insert(place, std::move(call));
   pack_next();
 }
 
@@ -77,8 +89,9 @@ void CopySource::pack_next() {
       return pack_next();
     }
     // The rest keeps repair to a small share of the CPU. Small slices go back to back, and do not each wait for a tick.
-    const double rate =
+    const double full_rate =
         std::min(kRepairBytesPerSecond * std::max(context_.options.self.threads(), 1U), kMaxRepairBytesPerSecond);
+    const double rate = call.is_urgent ? full_rate : kPartOfRateForServedSteps * full_rate;
     const std::chrono::duration<double> rest(static_cast<double>(packed->payload.size()) / rate);
     next_packing_ = std::max(next_packing_, context_.now() - context_.options.timing.tick) +
                     std::chrono::duration_cast<Duration>(rest);

@@ -30,6 +30,7 @@ class CopySource {
     Key key;
     pb::CopyRequest request;
     Physics physics;
+    bool is_urgent = true;
     Instant arrived{};
     net::Responder responder;
     std::shared_ptr<net::Cancellation> cancellation;
