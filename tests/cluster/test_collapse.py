@@ -36,8 +36,8 @@ def test_no_server_is_swamped_even_if_nothing_warns_of_it(labs, reference):
 
 
 def test_a_run_that_cannot_fit_waits_and_says_why(labs):
-    labs.operate("submit", "--ic", "collapse:n=1e9")
-    wait_until(lambda: "need at least 114441 MiB of memory" in json.dumps(labs.status()), "the reason")
+    labs.operate("submit", "--ic", "collapse:n=1e7")
+    wait_until(lambda: "need at least 1144 MiB of memory" in json.dumps(labs.status()), "the reason")
 
 
 def test_shares_stay_bounded_through_the_densest_moment(start_pool, reference):
