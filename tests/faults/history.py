@@ -1,13 +1,23 @@
 """A record, as read from its folder, and what it says about when each step was first shown."""
 
 import bisect
+import itertools
 import json
 from pathlib import Path
 
 
+def whole_lines(file):
+    """Parses lines of JSON, and stops at the first that is not finished. Its writer was killed, or is still at work, in
+    which case the next read would give the rest of that line as if it were a whole one."""
+    return map(json.loads, itertools.takewhile(lambda line: line.endswith("\n"), file))
+
+
 def read_lines(paths):
-    # A recorder that was killed may have left half a line.
-    return [json.loads(line) for path in paths for line in open(path) if line.endswith("\n")]
+    lines = []
+    for path in paths:
+        with open(path) as file:
+            lines += whole_lines(file)
+    return lines
 
 
 def asked_step(exchange):

@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from faults.history import told_step
+from faults.history import told_step, whole_lines
 from faults.machines import Links, Machine, copy_folder, shell
 from faults.record import QUESTION_SHARES, now
 from support.program import wait_until
@@ -120,7 +120,7 @@ class Stage:
         def all_answered():
             lacking = set(QUESTION_SHARES)
             with open(self.out / "clients.jsonl") as lines:
-                for exchange in (json.loads(line) for line in lines if line.endswith("\n")):
+                for exchange in whole_lines(lines):
                     if told_step(exchange) is not None:
                         lacking.discard(exchange["kind"])
                     if not lacking:
