@@ -3,6 +3,8 @@
 
     tests/faults/campaign.py --out /tmp/record --seed 1 crashes partitions black_out
     tests/faults/campaign.py --out /tmp/large --servers 72 --labs 9 rows all
+
+operations.py does the same with several runs, and with an operator who changes them meanwhile.
 """
 
 import argparse
@@ -52,13 +54,19 @@ def save_commits(pool, out):
 
 
 @contextlib.contextmanager
-def staged_run(out, ic, seed, *flags, servers=7, labs=3, queries_per_s=20):
-    """Yields the Stage of a healthy pool under load. Ends with a power cut, so that the disks can be checked."""
-    with Pool(out / "run", "--ic", ic, "--servers", servers, "--labs", labs, *flags) as pool:
+def staged_run(out, ic, seed, *flags, physics=(), servers=7, labs=3, queries_per_s=20, main_run=None):
+    """Yields the Stage of a healthy pool under load. Ends with a power cut, so that the disks can be checked. Give the
+    run a name in `main_run` if others are to follow it."""
+    load = ["--rate", queries_per_s, "--bytes-per-s", 1e5 * queries_per_s, "--seconds", DAY_S]
+    if main_run:
+        flags, load = [*flags, "--name", main_run], [*load, "--main-run", main_run]
+    with Pool(out / "run", "--ic", ic, "--servers", servers, "--labs", labs, *physics, *flags) as pool:
+        if main_run:
+            pool.status_path = f"/v1/runs/{main_run}/status"
         stage = Stage(pool, out, seed)
-        stage.note("run", ic=ic)
+        stage.note("run", ic=ic, physics=physics)
         try:
-            with stage.clients("--rate", queries_per_s, "--bytes-per-s", 1e5 * queries_per_s, "--seconds", DAY_S):
+            with stage.clients(*load):
                 stage.expect_health()
                 yield stage
                 stage.expect_every_kind_of_answer()
@@ -82,6 +90,7 @@ def main():
     parser.add_argument("--labs", type=int, default=3)
     parser.add_argument("--balance", default="scrambled", help="the balancer's mode")
     parser.add_argument("--copies", type=int, default=2)
+    parser.add_argument("--substeps", type=int, default=1)
     parser.add_argument("--from-file", action="store_true", help="so that step 0 cannot be made again from the model")
     parser.add_argument("--rounds", type=int, default=1, help="how often to go through the faults, in random order")
     options = parser.parse_args()
@@ -93,7 +102,8 @@ def main():
 
     faults = [fault for name in options.faults for fault in SETS.get(name) or [FAULTS[name]]]
     flags = ["--balance", options.balance, "--copies", options.copies]
-    with staged_run(out, ic, options.seed, *flags, servers=options.servers, labs=options.labs) as stage:
+    with staged_run(out, ic, options.seed, *flags, physics=["--substeps", options.substeps], servers=options.servers,
+                    labs=options.labs) as stage:
         if options.from_file:
             stage.expect(lambda: json.loads(stage.pool.request("/v1/steps").body)["kept"], "the first checkpoint")
         for _ in range(options.rounds):

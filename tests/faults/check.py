@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Compares a record of what clients were told with a fault-free `evolve`, promise by promise.
 
-FOLDER is the output of campaign.py, or holds clients*.jsonl from record.py, and then --ic says what was run. Any other
-flags go to `evolve`. It shares no code with the product, and exits with status 1 if a promise was broken, or
-if the record should have tested one and did not.
+FOLDER is the output of campaign.py or operations.py, or holds clients*.jsonl from record.py, and then --ic says what
+was run. Any other flags go to `evolve`. It shares no code with the product, and exits with status 1 if a promise was
+broken, or if the record should have tested one and did not.
 """
 
 import argparse
@@ -15,8 +15,9 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from faults import answers, promises, reference
+from faults import answers, promises, reference, run_promises
 from faults.history import History
+from faults.runs import Runs
 
 COMPLAINTS_SHOWN = 5
 ANSWERED = {**{kind: f"3: {kind} is of the step that it names" for kind in answers.JUDGES},
@@ -35,36 +36,28 @@ def judge_answer(exchange, particles, _physics):
            complaint and f"{promises.describe(exchange)}, step {exchange['step']}: {complaint}")
 
 
-def judge_disks(machines, step, particles, physics):
+def judge_disks(machines, step, export_flags, particles, physics):
     for verdict in promises.two_machines_hold(machines, step, particles, physics):
         yield ON_DISKS, verdict
-    for verdict in promises.export_needs_no_one_machine(machines, step, particles):
+    for verdict in promises.export_needs_no_one_machine(machines, step, particles, export_flags):
         yield EXPORTED, verdict
 
 
-def machines_in(disks):
-    """Each folder is a server's, and is named SERVER, or SERVER@MACHINE if it shares a machine."""
-    machines = collections.defaultdict(list)
-    for folder in sorted(disks.iterdir()):
-        machines[folder.name.rpartition("@")[2]].append(folder)
-    return list(machines.values())
-
-
-def tasks_by_step(history):
+def tasks_by_step(history, export_flags=()):
     tasks = collections.defaultdict(list)
     for answer in history.answers:
         for step in answers.steps_covered(answer):
             tasks[step].append(functools.partial(judge_answer, {**answer, "step": step}))
     for event in history.events("disks"):
         step = history.shown.newest_at(event["at"])
-        tasks[step].append(functools.partial(judge_disks, machines_in(history.folder / event["folder"]), step))
+        machines = promises.machines_in(history.folder / event["folder"])
+        tasks[step].append(functools.partial(judge_disks, machines, step, export_flags))
     return dict(tasks)
 
 
-def check(history, ic, flags=()):
-    """Maps each promise to its verdicts."""
-    truth, judged = reference.replay(ic, flags, history.last_step, tasks_by_step(history))
-    verdicts = {
+def judge_run(history, truth):
+    """Maps the promises about any one run to their verdicts."""
+    return {
         "1: every step has N particles": promises.every_step_has_n(history, truth),
         "2: no server goes back past a commit": promises.no_server_goes_back(history),
         "3: every answer names the step asked for": promises.answers_name_their_step(history),
@@ -74,11 +67,31 @@ def check(history, ic, flags=()):
         MINORITIES: promises.minorities_stop(history),
         "latest never goes back for a client": promises.latest_never_goes_back(history),
         "a named step stays for 30 s": promises.named_steps_stay(history),
+        "a committed step is never a 404, and latest is never gone": promises.committed_steps_are_known(history),
         REFUSALS: promises.refusals_are_documented(history),
         PRINTED: promises.lines_come_once_and_in_order(history),
         RECOVERS: promises.nothing_stalled(history),
     }
-    verdicts = collections.defaultdict(list, {promise: list(each) for promise, each in verdicts.items()})
+
+
+def judge_runs(history, ic, flags):
+    """For a record of operations.py. Returns maps of promises to verdicts, and further (promise, verdict) pairs."""
+    runs = Runs(history, ic, flags)
+    tasks = {run: tasks_by_step(run.history, ["--run", run.name]) for run in runs}
+    judged = runs.compute_truth(tasks, run_promises.steps_on_disks(runs))
+    return [*(judge_run(run.history, run.truth) for run in runs), run_promises.judge(runs)], judged
+
+
+def check(history, ic, flags=()):
+    """Maps each promise to its verdicts."""
+    if history.events("operator"):
+        maps, judged = judge_runs(history, ic, flags)
+    else:
+        truth, judged = reference.replay(ic, flags, history.last_step, tasks_by_step(history))
+        maps = [judge_run(history, truth)]
+    verdicts = collections.defaultdict(list)
+    for promise, each in (item for by_promise in maps for item in by_promise.items()):
+        verdicts[promise] += each
     for promise, verdict in judged:
         verdicts[promise].append(verdict)
     return dict(sorted(verdicts.items()))
@@ -90,6 +103,8 @@ def untested(history, verdicts):
     expected = set(verdicts) - {MINORITIES, REFUSALS, PRINTED, RECOVERS}
     if history.events("run"):
         expected |= {*ANSWERED.values(), ON_DISKS, EXPORTED, PRINTED}
+    if history.events("operator"):
+        expected -= run_promises.not_called_for(history)
     if history.events("fault"):
         expected.add(RECOVERS)
     return sorted(promise for promise in expected if not verdicts.get(promise))
@@ -134,12 +149,14 @@ def main():
     if not history.answers or not (options.ic or history.events("run")):
         parser.error("the folder must hold some answers, and --ic is needed unless it comes from campaign.py")
 
-    verdicts = check(history, options.ic or history.events("run")[0]["ic"], flags)
+    run = (history.events("run") or [{}])[0]
+    verdicts = check(history, options.ic or run["ic"], [*run.get("physics", []), *flags])
     print_verdicts(verdicts)
     lacking = untested(history, verdicts)
     for promise in lacking:
         print("NOT TESTED:", promise)
-    print_gaps(history)
+    if not history.events("operator"):  # An operator's pauses would count as gaps.
+        print_gaps(history)
     statuses = collections.Counter(exchange["status"] for exchange in history.exchanges if exchange["kind"] != "status")
     print("\nQueries by HTTP status (0 for no answer):", dict(sorted(statuses.items())))
     return 1 if lacking or any(any(each) for each in verdicts.values()) else 0

@@ -13,7 +13,7 @@ from faults.reference import PARTICLE
 
 BLOCK_BYTES = 4096
 FRAME = struct.Struct("<Q4sIQ")  # Checksum, magic, size of the head, size of the body.
-DESCRIPTION = struct.Struct("<II8xQQQ112xQQ")  # Slice, is a change, step, epoch, parent's epoch, size, checksum.
+DESCRIPTION = struct.Struct("<IIQQQQ112xQQ")  # Slice, is a change, run, step, epoch, parent's epoch, size, checksum.
 INDEXED_MAGIC = b"DWINDEX1"
 INDEXED_BLOCK = struct.Struct("<48x6I96xQ8xQ8xQ8x")  # The count of each type, and the offset of each group of columns.
 BLOCK_PARTICLES = 512
@@ -26,7 +26,7 @@ FULL_WIDTH = 16
 POSITION_CENTRE = 0x1555555555555555
 
 ON_GRID = np.dtype([("id", "<i8"), ("type", "<i8"), ("mass", "<i8"), ("position", "<i8", 3), ("velocity", "<i8", 3)])
-Name = collections.namedtuple("Name", "slice step epoch")
+Name = collections.namedtuple("Name", "slice step epoch run")
 
 
 class Reader:
@@ -147,6 +147,11 @@ def apply_change(particles, last_kicks, payload, physics):
     return particles, last_kicks
 
 
+def split_into_substeps(payload, physics):
+    reader, substeps = Reader(payload), physics.get("Substeps", 1)
+    return [payload] if substeps == 1 else [reader.sized() for _ in range(substeps)]
+
+
 def in_user_units(particles, physics):
     converted = np.zeros(len(particles), PARTICLE)
     converted["id"], converted["type"] = particles["id"], particles["type"]
@@ -171,12 +176,12 @@ class Disk:
         self.bases, self.changes = {}, {}
         for path in sorted((folder / "store").glob("slices.*")):
             for head, body in sound_frames(memoryview(path.read_bytes())):
-                for number, is_change, step, epoch, parent_epoch, size, checksum in DESCRIPTION.iter_unpack(head):
-                    name, payload = Name(number, step, epoch), body.take(size)
+                for number, is_change, run, step, epoch, parent_epoch, size, checksum in DESCRIPTION.iter_unpack(head):
+                    name, payload = Name(number, step, epoch, run), body.take(size)
                     if xxhash.xxh3_64_intdigest(payload) != checksum:
                         continue
                     if is_change:
-                        self.changes[name] = Name(number, step - 1, parent_epoch), payload
+                        self.changes[name] = Name(number, step - 1, parent_epoch, run), payload
                     else:
                         self.bases[name] = payload
 
@@ -194,7 +199,8 @@ class Disk:
             payloads.append(payload)
         particles, last_kicks = read_base(self.bases[name])
         for payload in reversed(payloads):
-            particles, last_kicks = apply_change(particles, last_kicks, payload, physics)
+            for change in split_into_substeps(payload, physics):
+                particles, last_kicks = apply_change(particles, last_kicks, change, physics)
         return in_user_units(particles, physics)
 
 

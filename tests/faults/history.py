@@ -1,9 +1,14 @@
 """A record, as read from its folder, and what it says about when each step was first shown."""
 
 import bisect
+import copy
 import itertools
 import json
 from pathlib import Path
+
+
+# Requests that list, pin or replay steps. Only run_promises.py judges them.
+MANAGEMENT_KINDS = {"runs", "steps", "pin", "unpin", "replay", "progress", "commit", "record"}
 
 
 def whole_lines(file):
@@ -28,7 +33,7 @@ def asked_step(exchange):
 
 def told_step(exchange):
     """The step that an answer was about, if there was one."""
-    if exchange["status"] != 200 or "malformed" in exchange:
+    if exchange["status"] != 200 or "malformed" in exchange or exchange["kind"] in MANAGEMENT_KINDS:
         return None
     if exchange["kind"] == "history":
         return max((commit["step"] for commit in exchange["answer"]), default=None)
@@ -62,10 +67,22 @@ class History:
         self.exchanges = sorted(read_lines(self.folder.glob("clients*.jsonl")), key=lambda exchange: exchange["sent"])
         self.commits = read_lines(self.folder.glob("commits.jsonl"))
         self._events = read_lines(self.folder.glob("events.jsonl"))
+        self._index()
+
+    def _index(self):
         self.answers = [exchange for exchange in self.exchanges if told_step(exchange) is not None]
         self.shown = Timeline([(answer["got"], told_step(answer)) for answer in self.answers] +
                               [(commit["at"], commit["step"]) for commit in self.commits if "at" in commit])
         self.last_step = max([0, *self.shown.steps[-1:], *(commit["step"] for commit in self.commits)])
+
+    def part(self, exchanges, has_events):
+        """A History of these exchanges alone, with or without the events and the printed lines."""
+        part = copy.copy(self)
+        part.exchanges = exchanges
+        if not has_events:
+            part.commits, part._events = [], []
+        part._index()
+        return part
 
     def events(self, name):
         return [event for event in self._events if event["event"] == name]

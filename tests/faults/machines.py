@@ -4,6 +4,7 @@ This needs root, and is meant to run inside fresh network and mount namespaces, 
 """
 
 import fcntl
+import json
 import os
 import shutil
 import signal
@@ -31,16 +32,16 @@ def copy_folder(source, target):
 
 class Machine:
     """A stopped server's folder becomes an ext4 file system in `image`. Its processes get a group ID of their own, by
-    which Links tells its sockets from the others'."""
+    which Links tells its sockets from the others'. `on_loss(machine)` is called whenever it has lost saved data."""
 
-    def __init__(self, server, number, image):
-        self.server, self.number, self._image = server, number, image
+    def __init__(self, server, number, image, on_loss):
+        self.server, self.number, self._image, self._on_loss = server, number, image, on_loss
         self.name, self.lab, self.url, self.dir = server.name, server.lab, server.url, server.dir
         self.group_id = FIRST_GROUP_ID + number
         with open(image, "wb") as file:
             file.truncate(DISK_BYTES)
         shell("mkfs.ext4", "-q", "-m", 0, "-b", 4096, "-d", self.dir, image)
-        self.erase()
+        self.discard_files()
         self._mount()
         (self.dir / "lost+found").rmdir()
 
@@ -82,9 +83,14 @@ class Machine:
         wait_until(lambda: subprocess.run(["umount", self.dir]).returncode == 0, f"{self.name}'s disk to be free", 30)
         self._mount()
 
-    def erase(self):
+    def discard_files(self):
+        """For files that the pool does not count on."""
         for path in self.dir.iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+    def erase(self):
+        self.discard_files()
+        self._on_loss(self)
 
     def back_up(self, target):
         self.pause()
@@ -114,7 +120,7 @@ class Machine:
 
 
 class Links:
-    """Silently drops packets between machines. Clients, and `run` itself, still reach them all."""
+    """Silently drops or slows packets between machines. Clients, and `run` itself, still reach them all."""
 
     def __init__(self, machines):
         # A connection's mark gets the number of the machine that opened it, and above that of the one that accepted.
@@ -124,6 +130,7 @@ class Links:
         self._nft("add table inet faults",
                   "add chain inet faults mark_ends { type filter hook output priority 0; }",
                   "add chain inet faults cuts { type filter hook input priority 0; }",
+                  "add chain inet faults slow { type filter hook output priority 1; }",
                   *(f"add rule inet faults mark_ends {mark}" for mark in marks))
 
     @staticmethod
@@ -134,14 +141,33 @@ class Links:
     def _nft(*commands):
         shell("nft", "-f", "-", input="\n".join(commands) + "\n", text=True)
 
-    def block(self, pairs, loss_percent=100):
-        """Replaces all cuts with these. Each pair is (sender, receiver)."""
-        chance = f"numgen random mod 100 < {loss_percent}" if loss_percent < 100 else ""
+    def _replace_rules(self, chain, pairs, action):
         codes = [(self._code(sender), self._code(receiver)) for sender, receiver in pairs]
         marks = {"original": [a | b << 8 for a, b in codes], "reply": [b | a << 8 for a, b in codes]}
         rules = [f"ct mark {{ {', '.join(map(str, each))} }} ct direction {way}" for way, each in marks.items() if each]
-        self._nft("flush chain inet faults cuts",
-                  *(f"add rule inet faults cuts {rule} {chance} drop" for rule in rules))
+        self._nft(f"flush chain inet faults {chain}",
+                  *(f"add rule inet faults {chain} {rule} {action}" for rule in rules))
+
+    def block(self, pairs, loss_percent=100):
+        """Replaces all cuts with these. Each pair is (sender, receiver)."""
+        chance = f"numgen random mod 100 < {loss_percent}" if loss_percent < 100 else ""
+        self._replace_rules("cuts", pairs, f"{chance} drop")
+
+    def slow_down(self, pairs, mbit):
+        """Sends the packets of these pairs through one queue of that rate. Cuts come and go independently."""
+        shell("tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb")  # It only sorts the packets.
+        shell("tc", "class", "add", "dev", "lo", "parent", "1:", "classid", "1:1", "htb", "rate", "10gbit",
+              "quantum", 60000)
+        shell("tc", "qdisc", "add", "dev", "lo", "parent", "1:1", "tbf", "rate", f"{mbit}mbit", "burst", "128k",
+              "latency", "100ms")
+        self._replace_rules("slow", pairs, "meta priority set 1:1")
+
+    def speed_up(self):
+        """Ends `slow_down`, and returns the bytes that have passed its queue."""
+        queues = json.loads(subprocess.check_output(["tc", "-s", "-j", "qdisc", "show", "dev", "lo"]))
+        self._replace_rules("slow", [], "")
+        shell("tc", "qdisc", "delete", "dev", "lo", "root")
+        return sum(queue["bytes"] for queue in queues if queue["kind"] == "tbf")
 
     def partition(self, *sides):
         self.block([(a, b) for one in sides for other in sides if one is not other for a in one for b in other])

@@ -2,6 +2,7 @@
 promise held, and otherwise a complaint."""
 
 import collections
+import math
 import tempfile
 from pathlib import Path
 
@@ -23,7 +24,14 @@ MAX_MACHINES_FOR_ALL_EXPORTS = 16
 
 
 def describe(exchange):
-    return f"{exchange['url']}{exchange['path'][:90]} at {exchange['sent']:.2f}"
+    run = f" of run {exchange['run']}" if "run" in exchange else ""
+    return f"{exchange['url']}{exchange['path'][:90]}{run} at {exchange['sent']:.2f}"
+
+
+def denial(exchange):
+    """A complaint, if the server said that what was asked for is unknown or gone."""
+    denied = exchange["status"] in (404, 410)
+    return f"{describe(exchange)} got {exchange['status']}: {exchange['error']}" if denied else None
 
 
 def summaries(history):
@@ -115,8 +123,20 @@ def named_steps_stay(history):
     for exchange in history.exchanges:
         if any(answer["got"] < exchange["sent"] and exchange["got"] < answer["sent"] + STEP_STAYS_S
                for answer in naming.get(asked_step(exchange), [])):
-            denied = exchange["status"] in (404, 410)
-            yield f"{describe(exchange)} got {exchange['status']}: {exchange['error']}" if denied else None
+            yield denial(exchange)
+
+
+def committed_steps_are_known(history):
+    """Once a step has been shown, no server may say that it is not committed, or that there is no latest step."""
+    # A branch answers for its parent's steps before it has one of its own.
+    begun_at = min((answer["got"] for answer in history.answers
+                    if answer["kind"] == "status" or "/latest/" in answer["path"]), default=math.inf)
+    for exchange in history.exchanges:
+        newest, asked = history.shown.newest_at(exchange["sent"] - 1e-6), asked_step(exchange)
+        if begun_at < exchange["sent"] and "/latest/" in exchange["path"]:
+            yield denial(exchange)
+        elif asked is not None and asked <= newest:
+            yield denial(exchange) if exchange["status"] == 404 else None
 
 
 def minorities_stop(history):
@@ -137,6 +157,14 @@ def nothing_stalled(history):
     yield from (stall["what"] for stall in history.events("stall"))
 
 
+def machines_in(folder):
+    """Each folder in it is a server's, and is named SERVER, or SERVER@MACHINE if it shares a machine."""
+    machines = collections.defaultdict(list)
+    for server in sorted(folder.iterdir()):
+        machines[server.name.rpartition("@")[2]].append(server)
+    return list(machines.values())
+
+
 def two_machines_hold(machines, step, particles, physics):
     """`machines` has, for each machine, the folders of its servers."""
     holdings = {folder: disks.Disk(folder).slices(step, physics) for folders in machines for folder in folders}
@@ -145,13 +173,13 @@ def two_machines_hold(machines, step, particles, physics):
         yield None if whole else f"step {step} was shown, but is not whole without {absent}"
 
 
-def export_needs_no_one_machine(machines, step, particles):
+def export_needs_no_one_machine(machines, step, particles, flags=()):
     for absent in machines if len(machines) <= MAX_MACHINES_FOR_ALL_EXPORTS else machines[:1]:
         with tempfile.TemporaryDirectory() as name:
             run, out = Path(name) / "run", Path(name) / "out.hdf5"
             (run / "servers").mkdir(parents=True)
             for folder in (folder for folders in machines for folder in folders if folder not in absent):
                 (run / "servers" / folder.name).symlink_to(folder.resolve())
-            done = driftwell("export", "--from", run, "--step", step, "--out", out, check=False)
+            done = driftwell("export", "--from", run, "--step", step, "--out", out, *flags, check=False)
             right = done.returncode == 0 and np.array_equal(read_particles(out), particles)
             yield None if right else f"step {step} without {absent}: {done.stderr.strip() or 'other particles'}"

@@ -3,7 +3,9 @@
 
 It needs only Python's standard library, so this one file can be copied to any machine. The token comes from
 DRIFTWELL_TOKEN. Each line has `sent` and `got` (Unix times that never jump), `client`, `url`, `kind`, `path` and
-`status` (0 if no whole answer came), and for an answer also `step` (its header) and its content.
+`status` (0 if no whole answer came), and for an answer also `step` (its header) and its content. With --main-run the
+clients ask about every run of the pool. A line then has the `run` that was asked about, which `path` leaves out, and
+the `named_run` of the answer's header.
 """
 
 import argparse
@@ -23,11 +25,15 @@ import zlib
 
 STATUS_POLLS_PER_S = 30  # Over all servers. It sets the resolution of the gaps between commits.
 TIMEOUT_S = 4
+LISTINGS_PER_S = 4
+RUN_RECALL_S = 5  # For so long, a run that is no longer listed is still asked about.
 RECALL_S = 25  # A step that was named must be there for 30 s.
-STATUS_FIELDS = ("step", "time", "n", "digest", "leader")
+STATUS_FIELDS = ("step", "time", "n", "digest", "leader", "alerts")
+RUN_FIELDS = ("name", "step", "digest", "first_step", "stage")
 COMMIT_FIELDS = ("step", "n", "digest", "energy")
 RECORD_BYTES = 65  # Coordinates, velocities, mass, ID and type.
 LOW_IDS = 5000
+KEPT_SHARE = 0.3
 REPEATED_SHARE = 0.1  # Asked again, of any server.
 QUESTION_SHARES = {"cutout_hdf5": 20, "everything": 5, "cutout": 25, "id_list": 10, "subsample": 3, "tracks": 4,
                    "sums": 7, "profile": 10, "histogram": 5, "projection": 5, "centres": 2, "history": 4,
@@ -45,69 +51,108 @@ def now():
 
 
 class Recorder:
-    """What the clients share: the output, and the steps that have been named lately."""
+    """What the clients share: the output, and the runs and steps that they have heard of."""
 
     def __init__(self, options):
         self.options = options
         self.stopping = threading.Event()
-        self.named = collections.deque(maxlen=2000)  # (when, step)
+        self.named = collections.deque(maxlen=2000)  # (when, run, step)
+        self._listed_at = {}  # By run.
+        self._ever_kept = collections.defaultdict(set)  # By run.
         self._tls = ssl.create_default_context(cafile=options.ca) if options.ca else None
         self._lock = threading.Lock()
         self._out = open(options.out, "w", buffering=1)
 
-    def ask(self, client, url, kind, path, keep):
-        """Sends a request and records the exchange, with `keep(body)` for its content. Returns the step that was
-        named, if any, and the length of the line."""
+    def ask(self, client, url, kind, path, keep, run=None, method="GET", timeout_s=TIMEOUT_S):
+        """Sends a request and records the exchange, with `keep(body)` for its content. Returns the exchange and the
+        length of its line."""
         line = {"sent": now(), "client": client, "url": url, "kind": kind, "path": path}
+        if run:
+            line["run"] = run
+            path = path.replace("/v1/", f"/v1/runs/{run}/", 1)
         try:
-            line["status"], step, body = self._fetch(url, path)
+            line["status"], headers, body = self._fetch(method, url, path, timeout_s)
         except (OSError, http.client.HTTPException) as error:
             line.update(got=now(), status=0, error=type(error).__name__)
         else:
             line["got"] = now()
-            line.update(self._content(line["status"], step, body, keep))
+            line.update(self._content(line["status"], headers["Driftwell-Step"], body, keep))
+            if run:
+                line["named_run"] = headers["Driftwell-Run"]
         text = json.dumps(line, separators=(",", ":")) + "\n"
         with self._lock:
             self._out.write(text)
             if line["status"] == 200 and "step" in line:
-                self.named.append((line["sent"], line["step"]))
-        return line.get("step"), len(text)
+                self.named.append((line["sent"], run, line["step"]))
+            if kind == "runs":
+                self._listed_at.update((listed["name"], line["got"]) for listed in line.get("answer", []))
+            elif kind == "steps":
+                self._ever_kept[run].update(line.get("answer", []))
+        return line, len(text)
 
     @staticmethod
     def _content(status, step, body, keep):
-        if status != 200:
+        if status not in (200, 202):
             return {"error": body[:100].decode(errors="replace")}
         try:
             return {**({"step": int(step)} if step else {}), **keep(body)}
         except (ValueError, KeyError, TypeError) as error:
             return {"malformed": repr(error)}
 
-    def _fetch(self, url, path):
+    def _fetch(self, method, url, path, timeout_s):
         parts = urllib.parse.urlsplit(url)
         if parts.scheme == "https":
-            connection = http.client.HTTPSConnection(parts.netloc, timeout=TIMEOUT_S, context=self._tls)
+            connection = http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=self._tls)
         else:
-            connection = http.client.HTTPConnection(parts.netloc, timeout=TIMEOUT_S)
+            connection = http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
         try:
-            connection.request("GET", path, headers={"Authorization": "Bearer " + os.environ["DRIFTWELL_TOKEN"]})
+            connection.request(method, path, headers={"Authorization": "Bearer " + os.environ["DRIFTWELL_TOKEN"]})
             response = connection.getresponse()
-            return response.status, response.getheader("Driftwell-Step"), response.read()
+            return response.status, response.headers, response.read()
         finally:
             connection.close()
 
-    def recent_steps(self):
+    def recent_steps(self, run):
         with self._lock:
-            return [step for when, step in self.named if when > now() - RECALL_S]
+            return [step for when, its_run, step in self.named if its_run == run and when > now() - RECALL_S]
+
+    def kept_steps(self, run):
+        """All that were ever listed as kept or pinned, so that one which vanishes is still asked for."""
+        with self._lock:
+            return sorted(self._ever_kept[run])
+
+    def choose_run(self, chance):
+        """The main run half of the time. None stands for the default run."""
+        with self._lock:
+            listed = sorted(run for run, when in self._listed_at.items() if when > now() - RUN_RECALL_S)
+        return chance.choice(listed) if listed and chance.random() < 0.5 else self.options.main_run
 
 
 def watch_status(recorder, url):
-    def keep(body):
-        status = json.loads(body)
-        return {"answer": {field: status.get(field) for field in STATUS_FIELDS}}
-
     period_s = len(recorder.options.urls) / STATUS_POLLS_PER_S
     while not recorder.stopping.wait(period_s * random.uniform(0.5, 1.5)):
-        recorder.ask("watcher", url, "status", "/v1/status", keep)
+        recorder.ask("watcher", url, "status", "/v1/status", keep_status, recorder.options.main_run)
+
+
+def watch_runs(recorder):
+    while not recorder.stopping.wait(1 / LISTINGS_PER_S):
+        url = random.choice(recorder.options.urls)
+        recorder.ask("watcher", url, "runs", "/v1/runs", keep_runs)
+        recorder.ask("watcher", url, "steps", "/v1/steps", keep_steps, recorder.choose_run(random))
+        recorder.ask("watcher", url, "status", "/v1/status", keep_status, recorder.choose_run(random))
+
+
+def keep_status(body):
+    status = json.loads(body)
+    return {"answer": {field: status.get(field) for field in STATUS_FIELDS}}
+
+
+def keep_runs(body):
+    return {"answer": [{field: run[field] for field in RUN_FIELDS} for run in json.loads(body)["runs"]]}
+
+
+def keep_steps(body):
+    return {"answer": [kept["step"] for kept in json.loads(body)["kept"]]}
 
 
 def keep_json(body):
@@ -134,29 +179,35 @@ def listed(*numbers):
 
 
 class Researcher:
-    """Asks any server about the latest step, one that was named lately, or one that may not exist yet."""
+    """Asks any server about the latest step, one that was named lately, or one that may not exist yet. If runs are
+    being listed, it asks about any of them, and also about their kept steps."""
 
     def __init__(self, recorder, number):
         self.recorder, self.options, self.name = recorder, recorder.options, f"researcher{number}"
         self.random = random.Random(f"{self.options.seed}/{number}")
         self.file_radius = self.options.extent * min(1, self.options.bytes_per_s / 1e6)
+        self.topic = None  # The run that the next question is about.
 
     def run(self):
         pause_s = 0
         while not self.recorder.stopping.wait(pause_s):
             kind = self.random.choices(list(QUESTION_SHARES), QUESTION_SHARES.values())[0]
+            self.topic = self.recorder.choose_run(self.random)
             path, keep = getattr(self, kind)()
             first, second = self.random.choices(self.options.urls, k=2)
-            step, length = self.recorder.ask(self.name, first, kind, path, keep)
+            exchange, length = self.recorder.ask(self.name, first, kind, path, keep, self.topic)
+            step = exchange.get("step")
             if step is not None and (kind == "centres" or self.random.random() < REPEATED_SHARE):
                 path = path.replace("/latest/", f"/{step}/")
-                length += self.recorder.ask(self.name, second, kind, path, keep)[1]
+                length += self.recorder.ask(self.name, second, kind, path, keep, self.topic)[1]
             share_s = max(self.random.expovariate(self.options.rate), length / self.options.bytes_per_s)
             pause_s = share_s * self.options.clients
 
     def about_a_step(self, question):
-        recent, choice = self.recorder.recent_steps(), self.random.random()
-        if not recent or choice < 0.5:
+        recent, choice = self.recorder.recent_steps(self.topic), self.random.random()
+        if (kept := self.recorder.kept_steps(self.topic)) and self.random.random() < KEPT_SHARE:
+            step = self.random.choice(kept)
+        elif not recent or choice < 0.5:
             step = "latest"
         else:
             step = self.random.choice(recent) if choice < 0.8 else max(recent) + self.random.randint(1, 5)
@@ -200,7 +251,7 @@ class Researcher:
         return self.about_a_step("particles?sample=0.01&fields=ids&format=npy"), keep_hash
 
     def tracks(self):
-        recent = self.recorder.recent_steps() or [0]
+        recent = self.recorder.recent_steps(self.topic) or [0]
         return f"/v1/tracks?ids={self.ids(3)}&steps={','.join(map(str, self.random.choices(recent, k=2)))}", keep_json
 
     def sums(self):
@@ -226,7 +277,7 @@ class Researcher:
         return self.about_a_step("centres"), keep_hash
 
     def history(self):
-        return f"/v1/history?from={max(self.recorder.recent_steps(), default=0)}&points=8", keep_history
+        return f"/v1/history?from={max(self.recorder.recent_steps(self.topic), default=0)}&points=8", keep_history
 
 
 def main():
@@ -239,6 +290,7 @@ def main():
     parser.add_argument("--bytes-per-s", type=float, default=36000, help="how fast the queries' record may grow")
     parser.add_argument("--extent", type=float, default=100, help="the rough radius of the system")
     parser.add_argument("--ca", help="the certificate to trust for https URLs")
+    parser.add_argument("--main-run", metavar="NAME", help="watch this run, and ask about all the others too")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
 
@@ -246,6 +298,8 @@ def main():
     signal.signal(signal.SIGTERM, lambda *_: recorder.stopping.set())
     threads = [threading.Thread(target=watch_status, args=(recorder, url)) for url in options.urls]
     threads += [threading.Thread(target=Researcher(recorder, number).run) for number in range(options.clients)]
+    if options.main_run:
+        threads.append(threading.Thread(target=watch_runs, args=(recorder,)))
     for thread in threads:
         thread.start()
     try:

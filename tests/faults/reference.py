@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+import shutil
 import tempfile
 from pathlib import Path
 
@@ -41,7 +42,7 @@ def _evolve(start, steps, out, flags, threads):
     return json_lines(done.stdout)
 
 
-def _visit_stretch(start, step, visits, flags, folder):
+def _visit_stretch(start, step, visits, flags, folder, saves):
     """Walks from the snapshot `start`, which holds `step`, through the steps of `visits`."""
     results = []
     for target, tasks in visits:
@@ -50,16 +51,20 @@ def _visit_stretch(start, step, visits, flags, folder):
             _evolve(start, target - step, out, flags, threads=1)
             start.unlink()
             start, step = out, target
+        if target in saves:
+            shutil.copy(start, saves[target])
         particles, physics = read_particles(start), read_physics(start)
         results += [result for task in tasks for result in task(particles, physics)]
     start.unlink()
     return results
 
 
-def replay(ic, flags, last_step, tasks):
+def replay(ic, flags, last_step, tasks, saves=None):
     """Returns the --json line of each step up to `last_step`, and all that `tasks` yield. That maps a step to
     generators, which are given its particles and physics. One chain of `evolve` gives the lines, and side chains from
-    its snapshots visit the steps."""
+    its snapshots visit the steps. `saves` maps steps to the files in which their snapshots are wanted."""
+    saves = saves or {}
+    tasks = {**dict.fromkeys(saves, []), **tasks}
     cores = len(os.sched_getaffinity(0))
     stride = last_step // cores + 1
     with tempfile.TemporaryDirectory() as name, concurrent.futures.ProcessPoolExecutor(cores) as executor:
@@ -67,9 +72,10 @@ def replay(ic, flags, last_step, tasks):
         lines = _evolve(ic, 0, folder / "0.hdf5", flags, min(cores, 4))
         for first in range(0, last_step + 1, stride):
             start = folder / f"{first}.hdf5"
-            stretch = _evolve(start, stride, folder / f"{first + stride}.hdf5", flags, min(cores, 4))
+            length = min(stride, last_step - first)
+            stretch = _evolve(start, length, folder / f"{first + stride}.hdf5", flags, min(cores, 4))
             assert stretch[0]["digest"] == lines[-1]["digest"], "a snapshot did not continue with the same bits"
             lines += stretch[1:]
             visits = [(step, tasks[step]) for step in range(first, first + stride) if step in tasks]
-            futures.append(executor.submit(_visit_stretch, start, first, visits, flags, folder))
+            futures.append(executor.submit(_visit_stretch, start, first, visits, flags, folder, saves))
         return lines, [result for future in futures for result in future.result()]

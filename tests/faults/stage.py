@@ -7,6 +7,7 @@ import random
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -31,6 +32,7 @@ class Stage:
         self.scratch.mkdir()
         shell("mount", "-t", "tmpfs", "scratch", self.scratch)
         self._events = open(out / "events.jsonl", "w", buffering=1)
+        self._events_lock = threading.Lock()
         self._audits = 0
 
         pool.wait_for_step(2)
@@ -38,7 +40,7 @@ class Stage:
             server.signal(signal.SIGSTOP)
         for server in pool.servers:
             server.kill()
-        self.machines = [Machine(server, number, self.scratch / f"{server.name}.img")
+        self.machines = [Machine(server, number, self.scratch / f"{server.name}.img", self._note_loss)
                          for number, server in enumerate(pool.servers)]
         self.links = Links(self.machines)
         self.start(self.machines)
@@ -57,8 +59,12 @@ class Stage:
 
     def note(self, event, **details):
         line = {"at": now(), "event": event, **details}
-        self._events.write(json.dumps(line, default=str) + "\n")
-        print(time.strftime("%H:%M:%S"), f"step {self.pool.step}:", event, details, flush=True)
+        with self._events_lock:
+            self._events.write(json.dumps(line, default=str) + "\n")
+            print(time.strftime("%H:%M:%S"), f"step {self.pool.step}:", event, details, flush=True)
+
+    def _note_loss(self, machine):
+        self.note("disk lost", name=machine.name)
 
     def start(self, machines):
         for machine in machines:
@@ -73,8 +79,8 @@ class Stage:
         return self.expect(lambda: self.pool.status(machine and machine.server), f"a status from {machine or 'anyone'}")
 
     def leader(self):
-        name = wait_until(lambda: self.status().get("leader"), "a leader", STALL_S)
-        return next(machine for machine in self.machines if machine.name == name)
+        by_name = {machine.name: machine for machine in self.machines}
+        return self.expect(lambda: by_name.get(self.status().get("leader")), "a leader")
 
     def voters(self):
         """Those that run etcd, the leader aside."""

@@ -22,6 +22,13 @@ CAMPAIGNS = {
     "three_servers": ["--servers=3", "kill_leader", "pause_worker", "cut_off_leader", "terminate", "kill_one_etcd",
                       "return_on_old_disk", "return_on_empty_disk", "return_on_damaged_disk", "black_out"],
 }
+# With several runs, branches, replacements, deletions, pins and replays.
+OPERATIONS = {
+    "with_substeps": ["--seed=1", "--substeps=3", "remove_running_server", "black_out_after_pin", "cut_labs_power",
+                      "cut_off_leader", "return_on_old_disk"],
+    "with_lost_steps": ["--seed=2", "remove_dead_server", "lose_kept_steps", "repair_over_slow_link", "kill_leader",
+                        "pause_leaders_lab", "split_by_lab"],
+}
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -31,9 +38,17 @@ def privileges():
         pytest.skip(f"faults need namespaces, nftables and loop devices, which take root: {probe.stderr.strip()}")
 
 
-@pytest.mark.parametrize("name", CAMPAIGNS)
-def test_promises_hold(name, tmp_path):
-    record = tmp_path / "record"
-    campaign = subprocess.run([sys.executable, HERE / "campaign.py", *CAMPAIGNS[name], "--out", record])
+def run_and_check(program, arguments, record):
+    campaign = subprocess.run([sys.executable, HERE / program, *arguments, "--out", record])
     check = subprocess.run([sys.executable, HERE / "check.py", record])
     assert (campaign.returncode, check.returncode) == (0, 0), f"the record and the logs are in {record}"
+
+
+@pytest.mark.parametrize("name", OPERATIONS)
+def test_promises_hold_while_runs_come_and_go(name, tmp_path):
+    run_and_check("operations.py", OPERATIONS[name], tmp_path / "record")
+
+
+@pytest.mark.parametrize("name", CAMPAIGNS)
+def test_promises_hold(name, tmp_path):
+    run_and_check("campaign.py", CAMPAIGNS[name], tmp_path / "record")

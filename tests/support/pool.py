@@ -97,6 +97,7 @@ class Pool:
         self.log = self.dir.with_name(self.dir.name + ".log")
         self.lines = []
         self.arrivals = []  # When each line came, by time.monotonic.
+        self.status_path = "/v1/status"  # Name a run here if the default run may change.
         self._servers = None
         threads = [] if "--threads" in flags else ["--threads", 1]
         command = [binary, "run", "--dir", self.dir, "--json", *threads, *flags]
@@ -149,7 +150,7 @@ class Pool:
         """/v1/status from that server, or from the first that answers. None if none does."""
         for candidate in [server] if server else self.servers:
             with contextlib.suppress(OSError):
-                answer = self.request("/v1/status", candidate, timeout_s=5)
+                answer = self.request(self.status_path, candidate, timeout_s=5)
                 if answer.status == 200:
                     return json.loads(answer.body)
         return None
