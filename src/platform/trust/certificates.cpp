@@ -135,6 +135,19 @@ std::string subject_field(X509* certificate, int field) {
   return text;
 }
 
+Bytes sign_with(EVP_PKEY* signer, ByteView message) {
+  const Owned<EVP_MD_CTX, EVP_MD_CTX_free> context(EVP_MD_CTX_new());
+  size_t size = EVP_PKEY_get_size(signer);
+  Bytes signature(size, 0);
+  if (EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, signer) != 1 ||
+      EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(signature.data()), &size, unsigned_data(message),
+                     message.size()) != 1) {
+    throw DataError("a key cannot sign");
+  }
+  signature.resize(size);
+  return signature;
+}
+
 Bytes fingerprint_of_key(ByteView public_key) { return sha256(public_key).substr(0, kFingerprintBytes); }
 
 Bytes fingerprint(X509* certificate) {
@@ -214,19 +227,7 @@ Bytes public_key_in_certificate(const std::string& certificate) {
   return encode_public_key(X509_get0_pubkey(read_certificate(reader(certificate).get()).get()));
 }
 
-Bytes make_signature(const std::string& key, ByteView message) {
-  const PrivateKey signer = read_key(key);
-  const Owned<EVP_MD_CTX, EVP_MD_CTX_free> context(EVP_MD_CTX_new());
-  size_t size = EVP_PKEY_get_size(signer.get());
-  Bytes signature(size, 0);
-  if (EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, signer.get()) != 1 ||
-      EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(signature.data()), &size, unsigned_data(message),
-                     message.size()) != 1) {
-    throw DataError("a key cannot sign");
-  }
-  signature.resize(size);
-  return signature;
-}
+Bytes make_signature(const std::string& key, ByteView message) { return sign_with(read_key(key).get(), message); }
 
 bool is_valid_signature(ByteView public_key, ByteView message, ByteView signature) {
   const auto key = decode_public_key(Bytes(public_key));
@@ -236,6 +237,13 @@ bool is_valid_signature(ByteView public_key, ByteView message, ByteView signatur
                                       message.size()) == 1;
   ERR_clear_error();  // A TLS connection on this thread would take the errors for its own.
   return valid;
+}
+
+// Reading a key takes many times as long as signing with it, so it is read once.
+std::function<Bytes(ByteView)> make_server_signer(const std::string& key) {
+  return [public_key = public_half_of_key(key), signer = std::shared_ptr<EVP_PKEY>(read_key(key))](ByteView message) {
+    return public_key + sign_with(signer.get(), message);
+  };
 }
 
 bool is_signed_by_server(ByteView fingerprint, ByteView message, ByteView signature) {

@@ -5,6 +5,7 @@
 #include <openssl/x509.h>
 
 #include <chrono>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,7 @@ Bytes make_signature(const std::string& key, ByteView message);
 bool is_valid_signature(ByteView public_key, ByteView message, ByteView signature);
 // The cluster configuration has only the fingerprint of a server's key, so a server's signature is its public key
 // followed by the signature proper.
+std::function<Bytes(ByteView message)> make_server_signer(const std::string& key);
 bool is_signed_by_server(ByteView fingerprint, ByteView message, ByteView signature);
 
 struct Signer {

@@ -39,7 +39,7 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
   key_ = read_file(key_file());
   try {
     identity_ = verify_chain(invitation_.pool_certificate(), make_chain());
-    public_key_ = public_half_of_key(key_);
+    sign_ = make_server_signer(key_);
     pool_ = pool_id(invitation_.pool_certificate());
   } catch (const DataError& error) {
     throw InputError("the invitation cannot be used: {}", error.what());

@@ -37,7 +37,7 @@ class Credentials {
   AccessList& access() { return *access_; }
   const AccessList& access() const { return *access_; }
   // In the form that `is_signed_by_server` checks.
-  Bytes sign(ByteView message) const { return public_key_ + make_signature(key_, message); }
+  Bytes sign(ByteView message) const { return sign_(message); }
 
   // etcd reads these again from time to time.
   std::filesystem::path key_file() const { return folder_ / "server.key"; }
@@ -70,7 +70,7 @@ class Credentials {
   std::vector<std::string> hosts_;
   std::chrono::seconds lifetime_;
   std::string key_;
-  Bytes public_key_;
+  std::function<Bytes(ByteView)> sign_;
   Identity identity_;
   uint64_t pool_ = 0;
   std::optional<AccessList> access_;  // Set by the constructor.
