@@ -1,6 +1,8 @@
 // `driftwell token` and `driftwell revoke`: who may use a live pool. Both sign records with the pool's own key.
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "api/access_routes.h"
 #include "cli/admin/access_editor.h"
 #include "cli/admin/departure.h"
@@ -17,6 +19,8 @@ namespace driftwell {
 namespace {
 
 using Member = AccessEditor::Member;
+
+constexpr auto kTimeToRemove = std::chrono::seconds(30);
 
 struct Options {
   std::string pool;
@@ -103,15 +107,24 @@ void revoke_token(RemotePool& pool, const Options& options) {
 
 // The server is shut out, so its copies are out of reach whether or not it is removed. `send_away` says which steps
 // that has cost.
-void remove_revoked(RemotePool& pool, const std::string& server) try {
+//
+// At first the leader may refuse, because it still counts on the server, and those that the lab has driven out are not
+// back yet.
+void remove_revoked(RemotePool& pool, const std::string& server) {
   pb::Command order;
   order.set_remove(server);
   order.set_force(true);
-  send_away(pool, order);
-} catch (const Error& error) {
-  if (const pb::ClusterConfig config = pool.config(); !find_member(config, server_id(server))) return;
-  throw Error("the revocation is in force, but {} is still enrolled, so give this command again: {}", server,
-              error.what());
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToRemove;
+  for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
+    try {
+      return send_away(pool, order);
+    } catch (const Error& error) {
+      if (const pb::ClusterConfig config = pool.config(); !find_member(config, server_id(server))) return;
+      if (std::chrono::steady_clock::now() < deadline) continue;
+      throw Error("the revocation is in force, but {} is still enrolled, so give this command again: {}", server,
+                  error.what());
+    }
+  }
 }
 
 // Revoked servers can never vote again, so they are also taken out of the membership.

@@ -444,7 +444,8 @@ bool Member::cast_vote(const pb::Poll::Question& question, const Polls::Asking& 
       return false;
     case Vote::too_far_ahead:
       context_.event("epoch too far ahead");
-      if (leader() == 0 && role_ == Role::follower) metadata_.promise(voter.ceiling);
+      // A candidate climbs too, or it could call the others to an epoch just beyond its own reach for ever.
+      if (leader() == 0 && (role_ == Role::follower || origin == context_.self)) metadata_.promise(voter.ceiling);
       return false;
     case Vote::grant_pre_vote:
       if (origin != context_.self) defer_to_candidate(question, asking.vouched);
