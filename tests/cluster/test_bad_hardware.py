@@ -103,3 +103,35 @@ def test_the_doubtful_steps_include_the_first_that_one_flipped_bit_has_spoiled(t
         labs.operate("submit", "--branch", trusted, "--replace", "--name", "again", "--steps", 40)
         assert wait_for_step(labs, 40, "again")["digest"] == sound[40]
         wait_until(lambda: status_of(labs)["alerts"] == [], "the alert to go with the spoiled steps")
+
+
+def test_at_most_a_fifth_of_the_pool_is_barred_and_one_command_lifts_every_bar_and_alert(tmp_path):
+    with Consortium(tmp_path, ["a", "b", "c"]) as labs:
+        for name in "abcde":
+            labs.start(name, labs.invite(name), *(["--found"] if name == "a" else []))
+        labs.wait_for_members(*"abcde")
+        labs.operate("submit", "--ic", IC)
+        labs.advance()
+
+        def restart(name, **environment):
+            labs.servers[name].kill()
+            labs.servers[name].start(executable=FAULTY_BINARY, env={**os.environ, **environment})
+
+        def barred():
+            return [name for name, state in labs.states().items() if state == "barred"]
+
+        restart("d", DRIFTWELL_FLIP_FORCE_BITS="1")
+        wait_until(lambda: barred() == ["d"], "the first to be barred")
+        restart("e", DRIFTWELL_FLIP_FORCE_BITS="1")
+        wait_until(lambda: any(alert.startswith("e has failed an audit") for alert in labs.status().get("alerts", []))
+                   or "e" in barred(), "the second to be caught")
+        assert wait_until(barred, "a status") == ["d"]
+
+        for name in "de":
+            restart(name)
+            wait_until(lambda name=name: labs.request_succeeds(name, "/v1/admin/config"), "it to be taken in")
+        labs.advance(200)  # The last faulty samples are checked meanwhile.
+        withdrawn = labs.operate("pardon", "--all").stdout
+        assert "Pardoned d." in withdrawn and "are in doubt" in withdrawn and "e has failed an audit" in withdrawn
+        labs.wait_for_members(*"abcde")
+        wait_until(lambda: labs.status().get("alerts") == [], "the alerts to go", 10)

@@ -42,6 +42,11 @@ class EtcdClusters {
 
   ServerId chief(uint64_t etcd_cluster) const { return registers_.at(etcd_cluster).chief; }
 
+  // Anyone with a certificate of the pool can reach a voter's port.
+  void write_from_outside(uint64_t etcd_cluster, Epoch epoch) {
+    if (registers_.contains(etcd_cluster)) store(etcd_cluster, epoch);
+  }
+
   bool strict = true;  // Whether a server that takes a seat it should not is a violation.
 
  private:

@@ -1,6 +1,19 @@
 #include "tests/sim/host.h"
 
 namespace driftwell::sim {
+namespace {
+
+// The rule of platform/trust/command_authorizer.h. The attacker does not try to forge an operator's signature.
+CommandVerdict authorize(const pb::Command& command, ServerId sender, const pb::ClusterConfig&) {
+  const bool is_own_drain = command.has_drain() && server_id(command.drain()) == sender;
+  return {.outcome = command.has_signed_request() || is_own_drain ? pb::Reply::DONE : pb::Reply::REFUSED};
+}
+
+}  // namespace
+
+Bytes sign_as_server(const pb::Server& server, ByteView text) {
+  return fmt::format("{} {:x}", server.name(), checksum(text));
+}
 
 World::World(uint64_t seed, const Options& options)
     : timeline(seed, options.log),
@@ -75,6 +88,14 @@ NodeOptions Host::config() {
     world_.on_view(*this, *view);
     process_->service ? process_->service->update(view) : process_->queries->update(view);
   };
+  config.sign = std::bind_front(sign_as_server, server);
+  config.verify = [](const pb::Server& signer, ByteView text, ByteView signature) {
+    return signature == sign_as_server(signer, text);
+  };
+  if (world_.scenario.hostile) {
+    config.authorize = authorize;
+    config.is_signed = std::mem_fn(&pb::Command::has_signed_request);
+  }
   config.reach_margin = world_.scenario.reach_margin;
   config.seen_config = seen_config_;
   config.on_event = [this, &timeline](const char* event) {

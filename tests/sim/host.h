@@ -19,6 +19,9 @@ constexpr uint64_t kPoolId = 0x51e;
 
 class Host;
 
+// Stands in for a signature by the server's own key.
+Bytes sign_as_server(const pb::Server& server, ByteView text);
+
 // All that the hosts share.
 struct World {
   World(uint64_t seed, const Options& options);

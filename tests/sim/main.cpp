@@ -29,8 +29,9 @@ int main(int argc, char** argv) {
   app.add_option("--particles", options.particles, "The size of the run")->check(CLI::PositiveNumber);
   app.add_flag("--calm", options.calm, "No faults: count peers and messages");
   app.add_flag("--drill", options.drill, "One fault after another: time the recoveries, and count peers");
-  app.add_option("--only", options.only, "Keep the drill to the faults that have this in their names");
+  app.add_option("--only", options.only, "Use only the drill's faults, or the attacks, that have this in their names");
   app.add_flag("--garbled", options.garbled, "Alter packets, and check only that nothing crashes");
+  app.add_flag("--hostile", options.hostile, "A member attacks the pool, and is then revoked");
   CLI11_PARSE(app, argc, argv);
   options.log |= options.trace;
   options.calm |= options.drill;

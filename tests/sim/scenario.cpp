@@ -50,11 +50,13 @@ Scenario::Scenario(Chance& chance, const Options& options) {
   job = choose_job(chance, options);
   if (!options.calm) choose_hardships(chance);
   if (options.drill) prepare_drill(chance);
+  if (options.hostile) prepare_attack(chance);
 }
 
 void Scenario::choose_servers(Chance& chance, const Options& options) {
   constexpr size_t kLabsOfALargePool = 40, kSpares = 2, kLabInADrill = 15, kMinLabsInADrill = 5;
   members = options.servers.value_or(chance.among({2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 8, 9, 12}));
+  if (options.hostile && members < 4) members += 2;  // The others must be a majority on their own.
   size_t labs =
       std::min(members, members > kLabsOfALargePool ? kLabsOfALargePool : chance.among<size_t>({1, 2, 3, 3, 3, 4, 5}));
   if (options.drill) labs = std::clamp(members / kLabInADrill, kMinLabsInADrill, kLabsOfALargePool);
@@ -123,6 +125,17 @@ void Scenario::prepare_drill(Chance& chance) {
   }
   job_time = members > 256 ? 100ms : 40ms;
   between_labs = 10ms;
+}
+
+// The attack is the only hardship, and the run keeps its steps with no limit, so that none may be missing afterwards.
+void Scenario::prepare_attack(Chance& chance) {
+  hostile = true;
+  founding = Founding::with_run;
+  servers[members - 1].set_lab("hostile");
+  servers[members - 1].set_machine("hostile");
+  for (pb::Server& server : servers) server.clear_memory_bytes();
+  job.run.set_keep_every(chance.among({2, 5}));
+  job.run.clear_keep_bytes();
 }
 
 std::string Scenario::describe() const {

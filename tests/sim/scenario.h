@@ -12,10 +12,11 @@ namespace driftwell::sim {
 struct Options {
   std::optional<size_t> servers;
   std::optional<size_t> particles;
-  std::string only;      // The drill keeps to the faults that have this in their names.
+  std::string only;      // Only the drill's faults, or the attacks, that have this in their names.
   bool calm = false;     // No faults, and the product's own settings: for counting peers and messages.
   bool drill = false;    // Also calm, but for one fault after another: for timing the recoveries.
   bool garbled = false;  // Packets are altered, so no promise holds but that no server crashes.
+  bool hostile = false;  // The last member attacks the pool, and is then revoked.
   bool report = false;   // Print a drill's figures.
   bool log = false;      // Print faults, events and the servers' logs,
   bool trace = false;    // and the packets too.
@@ -66,12 +67,14 @@ struct Scenario {
   Duration storm{};          // How long faults keep coming,
   Duration lull{};           // and the longest wait between two.
   bool slow_repair = false;  // After each order to remove a server, copies crawl until its recent steps have expired.
+  bool hostile = false;      // The last member is, so servers check who may give commands.
   bool reckless = false;     // Disks are damaged beyond what the promises cover.
 
  private:
   void choose_servers(Chance& chance, const Options& options);
   void choose_hardships(Chance& chance);
   void prepare_drill(Chance& chance);
+  void prepare_attack(Chance& chance);
 };
 
 }  // namespace driftwell::sim

@@ -1,5 +1,6 @@
 #include "tests/sim/simulation.h"
 
+#include "tests/sim/attack.h"
 #include "tests/sim/clients.h"
 #include "tests/sim/copy_referee.h"
 #include "tests/sim/drill.h"
@@ -27,7 +28,7 @@ class Simulation {
         loses_old_steps_(seed % kSeedsPerQueriedSeed >= 2) {
     if (seed % kSeedsPerQueriedSeed == 0) researchers_.emplace(world_, referee_, seed);
     if (seed % kSeedsPerQueriedSeed == 1) replayer_.emplace(world_, referee_, seed);
-    const bool has_storm = !options.drill && !options.calm && !options.garbled;
+    const bool has_storm = !options.hostile && !options.drill && !options.calm && !options.garbled;
     if (seed % kSeedsPerQueriedSeed == 2 && has_storm) clients_.emplace(world_, referee_, seed);
   }
 
@@ -39,6 +40,8 @@ class Simulation {
       operator_.found_pool();
       if (options_.drill) {
         Drill(world_, referee_, options_.report).run(options_.only);
+      } else if (options_.hostile) {
+        Attack(world_, referee_).run(options_.only);
       } else {
         options_.calm ? count_traffic() : options_.garbled ? garble() : suffer_and_recover();
       }
