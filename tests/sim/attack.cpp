@@ -61,6 +61,9 @@ void Attack::revoke() {
   hostile_.wanted = false;
   hostile_.removed = true;
 
+  pb::Command revocation;
+  *revocation.mutable_note() = revocation_of(hostile_.server.lab(), world_.timeline);
+  command(revocation);
   pb::Command removal;
   removal.set_remove(hostile_.name());
   removal.set_force(true);
@@ -99,8 +102,7 @@ void Attack::command(const pb::Command& command) {
   await("carry out " + command.ShortDebugString(), [&] {
     if (*stage != Stage::to_be_sent) return *stage == Stage::answered ? "" : "it does not answer";
     *stage = Stage::sent;
-    pb::Command signed_command = command;
-    signed_command.mutable_signed_request()->set_authorization("the operator");
+    const pb::Command signed_command = signed_by_operator(command, world_.timeline);
     world_.timeline.chance.among(honest_)->command(signed_command, [stage](const pb::Reply& reply) {
       *stage = reply.outcome() == pb::Reply::UNAVAILABLE ? Stage::to_be_sent : Stage::answered;
     });

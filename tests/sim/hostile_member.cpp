@@ -13,8 +13,6 @@ constexpr double kShareOfKindsUsed = 0.3;
 constexpr double kShareAltered = 0.3;  // Of the packets that an attack in use could alter.
 constexpr uint64_t kOneEpoch = uint64_t{1} << kEpochRandomBits;
 constexpr Lane kUnusedLane = Lane::query;  // No epoch's channel uses it, so forged messages can be numbered from 0.
-// The pool does not yet recover from these.
-const std::set<std::string> kOnlyByName = {"drop orders", "appends", "poll answers", "records and copies"};
 
 }  // namespace
 
@@ -35,7 +33,6 @@ HostileMember::HostileMember(World& world, Host& host, const std::string& only)
                                   {"poll answers", nullptr},
                                   {"records and copies", nullptr}};
   for (const auto& [name, attack] : all) {
-    if (only.empty() && kOnlyByName.contains(name)) continue;
     if (only.empty() ? !chance_.happens(kShareOfKindsUsed) : name.find(only) == std::string::npos) continue;
     world_.timeline.trace("attacker: uses {}", name);
     kinds_.insert(name);
