@@ -131,6 +131,7 @@ class Leader {
 
   // leader_commands.cpp.
   bool authorize(const pb::Request& request);
+  bool awaits_new_epoch(const pb::Command& command);
   void carry_out(const pb::Request& request);
   pb::Reply amend_as_others_allow(const pb::Command& command);
   pb::Reply amend(const pb::Command& command);
@@ -172,6 +173,7 @@ class Leader {
   std::map<uint64_t, net::Responder> responders_;
   std::map<uint64_t, net::Responder> read_barriers_;  // Apart from the commands, so that they cannot crowd those out.
   Instant next_read_barrier_{};
+  std::map<std::pair<std::string, uint64_t>, bool> has_reopened_for_;  // Each revocation, by its key and serial number.
   // The third server to which each dispute was sent, by its subject, its auditor, its step and its sample's signature.
   std::map<std::tuple<ServerId, ServerId, uint64_t, Bytes>, ServerId> appeals_;
   Lifetime lifetime_;

@@ -16,6 +16,7 @@
 namespace driftwell {
 namespace {
 
+constexpr Duration kTimeToCutLinks = std::chrono::seconds(2);  // To a server that has been revoked.
 constexpr size_t kMaxRequests = 256;
 constexpr size_t kMaxReadBarriers = 4096;  // An honest server waits for one at a time.
 // Each costs every server a small write, so clients that ask for missing steps must not be able to cause many.
@@ -112,8 +113,24 @@ bool Leader::authorize(const pb::Request& request) {
   return false;
 }
 
+// Forged messages can leave an epoch stuck, or make servers ignore its changes, in ways that none of them notices. So
+// the revocation of a lab or a server is carried out in a new epoch, which opens once the links to it have been cut.
+bool Leader::awaits_new_epoch(const pb::Command& command) {
+  if (!command.has_note()) return false;
+  const auto record = context_.signatures.read_note(command.note().key(), command.note().value());
+  if (!record || !record->revoked() || record->kind() == pb::AccessRecord::TOKEN) return false;
+  const auto [entry, is_new] = has_reopened_for_.try_emplace({command.note().key(), record->serial()}, false);
+  if (is_new) {
+    context_.clock.after(kTimeToCutLinks, lifetime_.guard([this, entry = entry] {
+      entry->second = true;
+      reopen("a lab or a server was revoked");
+    }));
+  }
+  return !entry->second;
+}
+
 void Leader::carry_out(const pb::Request& request) {
-  if (!authorize(request)) return;
+  if (!authorize(request) || awaits_new_epoch(request.command())) return;
   pb::Command command = request.command();
   if (command.has_signed_request() && verdicts_.contains(request.id())) {
     command.mutable_signed_request()->set_signer_record(verdicts_.at(request.id()).signer_record);
