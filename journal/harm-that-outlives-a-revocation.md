@@ -52,3 +52,7 @@ an epoch. A server without a leader may have an old or empty list of members, an
   driven others out. With forged drains this happened in 10 of 33 seeds. `revoke` now tries again for 30 s.
 - In 3 of 500 seeds the pool never elected a leader again. A candidate called the others to an epoch just beyond its own ceiling, and they
   kept deferring to it. Only followers raised their promise toward such an epoch, and now candidates do too.
+- Forged appends left an epoch stuck, although every server still answered its pings. So a revocation now opens a new epoch. Our first
+  version confirmed the revocation and reopened the epoch afterwards, and failed in 1 of 250 seeds: a forged configuration with
+  a huge revision made the servers ignore the confirmed change. The revocation is now carried out only in the new epoch.
+- A forced removal waited for lost steps to be recomputed, which never happens in a run that has been made to fail.
