@@ -33,7 +33,6 @@ HostileMember::HostileMember(World& world, Host& host, const std::string& only)
                                   {"poll answers", nullptr},
                                   {"records and copies", nullptr}};
   for (const auto& [name, attack] : all) {
-    if (only.empty() && name == "records and copies") continue;  // The steps that this destroys are not recomputed yet.
     if (only.empty() ? !chance_.happens(kShareOfKindsUsed) : name.find(only) == std::string::npos) continue;
     world_.timeline.trace("attacker: uses {}", name);
     kinds_.insert(name);

@@ -91,6 +91,7 @@ Planned Planner::asking_for_preview(Planned planned) const {
 }
 
 void Planner::slowed(const std::set<ServerId>& servers) {
+  if (!balancer_) return;
   for (const ServerId server : servers) balancer_->slowed(server, kStragglerSpeed);
 }
 

@@ -51,7 +51,9 @@ class Planner {
   // These servers have turned very slow, so the next plan should do without them.
   void slowed(const std::set<ServerId>& servers);
   // A step broke its allowances.
-  void surprised() { balancer_->surprised(); }
+  void surprised() {
+    if (balancer_) balancer_->surprised();
+  }
 
  private:
   Planned asking_for_preview(Planned planned) const;
