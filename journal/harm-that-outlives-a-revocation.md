@@ -57,3 +57,5 @@ an epoch. A server without a leader may have an old or empty list of members, an
   a huge revision made the servers ignore the confirmed change. The revocation is now carried out only in the new epoch.
 - A forced removal waited for lost steps to be recomputed, which never happens in a run that has been made to fail.
 - A report of too little memory crashed a leader that had not planned a step yet, in 1 of 500 seeds.
+- When a forged configuration had barred every server, the removal of the revoked one never ended, in 1 of 500 seeds. Bars on half of the
+  pool or more are now ignored.

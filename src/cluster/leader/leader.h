@@ -104,6 +104,7 @@ class Leader {
 
   // leader_worker_set.cpp: servers coming and going.
   const pb::ClusterConfig& config() const;
+  std::set<ServerId> barred_servers() const;
   bool shunned(ServerId server) const;
   bool may_join(ServerId server) const;
   void review_own_speed();

@@ -15,11 +15,17 @@ const pb::ClusterConfig& Leader::config() const {
   return leader_epoch_ && leader_epoch_->replicator ? leader_epoch_->replicator->config() : *parts_.metadata.config();
 }
 
-bool Leader::shunned(ServerId server) const {
-  const auto& members = config().members();
-  const auto is_barred = [&](const pb::MemberEntry& m) { return !m.barred().empty() && id_of(m.server()) == server; };
-  return departing_.contains(server) || std::any_of(members.begin(), members.end(), is_barred);
+// Only a hostile leader bars half of the pool. Such bars are ignored, or the pool could not even remove that leader.
+std::set<ServerId> Leader::barred_servers() const {
+  std::set<ServerId> barred;
+  for (const pb::MemberEntry& member : config().members()) {
+    if (!member.barred().empty()) barred.insert(id_of(member.server()));
+  }
+  if (barred.size() > 1 && 2 * std::ssize(barred) >= config().members_size()) barred.clear();
+  return barred;
 }
+
+bool Leader::shunned(ServerId server) const { return departing_.contains(server) || barred_servers().contains(server); }
 
 // Voters are the first to stand for election, and every round of a step waits for the leader.
 bool Leader::unfit_to_vote(ServerId server) const {
@@ -67,10 +73,7 @@ const pb::NodeStatus* Leader::participant(ServerId server) const {
 WorkerSet Leader::worker_set() const {
   WorkerSet worker_set{.leader = context_.self, .copies = copies_of(active_run(config()))};
   std::set<std::string> machines;
-  std::set<ServerId> barred;
-  for (const pb::MemberEntry& member : config().members()) {
-    if (!member.barred().empty()) barred.insert(id_of(member.server()));
-  }
+  const std::set<ServerId> barred = barred_servers();
   const double step_s = parts_.metadata.history().typical_step_s();
   const std::map<ServerId, uint64_t> memory = usable_memory(leader_epoch_->participants);
   for (const auto& [id, node_status] : leader_epoch_->participants) {
