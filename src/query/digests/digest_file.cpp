@@ -55,6 +55,12 @@ bool DigestFile::write(Step first, const Digests& digests) const {
   return static_cast<bool>(out.flush());
 }
 
+void DigestFile::cut_off_at(Step end) const {
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(path_, error);
+  if (!error) std::filesystem::resize_file(path_, std::min<uint64_t>(size, offset_of(end)), error);
+}
+
 bool is_complete(const Digests& digests) { return std::ranges::all_of(digests, &std::optional<Digest>::has_value); }
 
 void fill_in(Digests& digests, const Digests& more) {

@@ -23,6 +23,8 @@ class DigestFile {
   Digests read(Step first, size_t count) const;
   // Writes those that are known, and returns whether that succeeded.
   bool write(Step first, const Digests& digests) const;
+  // Forgets the digests from that step on.
+  void cut_off_at(Step end) const;
 
  private:
   std::filesystem::path path_;

@@ -19,6 +19,9 @@ constexpr Duration kAskingTime = 5s;
 constexpr Duration kCheckAgainAfter = 60s;
 constexpr size_t kServersAskedFirst = 3;
 
+// Stands for a digest on which the servers disagree. It is not believed, so that one member cannot falsify the record.
+constexpr Digest kDisputed{UINT64_MAX, UINT64_MAX};
+
 // An unknown digest travels as zeros.
 void encode(const Digests& digests, pb::DigestRange& range) {
   range.clear_words();
@@ -41,9 +44,28 @@ void merge_answers(const net::TreeTask& task, const std::vector<SharedBytes>& an
                    const net::Responder& responder) {
   pb::DigestRange merged;
   Digests digests(std::min<size_t>(parse<pb::DigestRange>(*task.question).count(), kMaxDigestsAtOnce));
-  for (const SharedBytes& answer : answers) fill_in(digests, decode(parse<pb::DigestRange>(*answer)));
+  for (const SharedBytes& answer : answers) {
+    const Digests more = decode(parse<pb::DigestRange>(*answer));
+    for (size_t i = 0; i < std::min(digests.size(), more.size()); ++i) {
+      if (more[i]) digests[i] = !digests[i] || digests[i] == more[i] ? *more[i] : kDisputed;
+    }
+  }
   encode(digests, merged);
   responder.respond(share(merged.SerializeAsString()));
+}
+
+// The first commit of `before` that `now` has with another digest, or that lies beyond its end.
+std::optional<Step> first_taken_back(const History& before, const History& now) {
+  if (before.empty() || (!now.empty() && &before.newest() == &now.newest())) return std::nullopt;
+  const std::vector<const pb::Commit*> commits = now.since({});
+  auto same = commits.begin();
+  for (const pb::Commit* old : before.since({})) {
+    while (same != commits.end() && (*same)->step() < old->step()) ++same;
+    if (same == commits.end()) return Step{old->step()};
+    if ((*same)->step() == old->step() && from_wire((*same)->tally()) != from_wire(old->tally()))
+      return Step{old->step()};
+  }
+  return std::nullopt;
 }
 
 net::TreeTargets a_few_others(const PoolView& view) {
@@ -104,6 +126,12 @@ void DigestLog::keep_up() {
 // Of commits that have been thinned out, `fill_gaps` writes the few that are left.
 void DigestLog::write_new_commits(const PoolView& view, const pb::Run& run, Progress& progress) const {
   const History& history = history_of(view.histories, run.id());
+  // Only a hostile leader takes commits back. Their digests must not stay in the file.
+  if (const std::optional<Step> first = first_taken_back(std::exchange(progress.history, history), history)) {
+    DigestFile(folder_, run.id()).cut_off_at(*first);
+    progress.written_end = std::min(progress.written_end, *first);
+    progress.checked_end = std::min(progress.checked_end, *first);
+  }
   if (history.end() <= progress.written_end) return;
   const size_t count = std::min<uint64_t>(history.end().value - progress.written_end.value, kMaxDigestsAtOnce);
   const Step first = history.end() - count;
@@ -163,7 +191,9 @@ size_t DigestLog::ask(const net::TreeTargets& targets, RunId run, Step first, Di
   question.set_first(first.value);
   question.set_count(digests.size());
   const net::TreeResult result = engine_.ask(pb::METHOD_DIGESTS, question.SerializeAsString(), targets, kAskingTime);
-  if (result.answer) fill_in(digests, decode(parse<pb::DigestRange>(*result.answer)));
+  Digests agreed = result.answer ? decode(parse<pb::DigestRange>(*result.answer)) : Digests();
+  std::ranges::replace(agreed, std::optional(kDisputed), std::nullopt);
+  fill_in(digests, agreed);
   return targets.size() - result.failed.size() - result.unasked.size();
 }
 

@@ -31,6 +31,7 @@ class DigestLog {
 
  private:
   struct Progress {
+    History history;                     // As it was last seen.
     Step written_end;                    // The commits before it have been copied to the file.
     Step checked_end;                    // The file has been searched for gaps up to here.
     std::optional<Instant> check_again;  // When to look again for digests that nobody who was asked had.
