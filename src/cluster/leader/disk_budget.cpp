@@ -12,13 +12,15 @@ using Hold = pb::Hold;
 
 uint64_t particles_in(const History& history) { return history.empty() ? 0 : history.newest().tally().count(); }
 
-// What the holds of the two highest ranks take now, apart from those of one run.
+// What the holds of the two highest ranks take now, apart from those of one run. A kept step counts once it is
+// reviewed.
 uint64_t lasting_bytes(const pb::Retention& retention, const Histories& histories, RunId except = 0) {
   uint64_t bytes = 0;
   for (const Hold& hold : retention.holds()) {
     const History& history = history_of(histories, hold.run());
     if (hold.run() == except || hold.has_expires_ms() || history.empty()) continue;
-    const uint64_t steps = hold.reason() == Hold::KEPT ? steps_of(hold, history.end()).size() : 1;
+    const uint64_t steps =
+        hold.reason() == Hold::KEPT ? steps_of(hold, std::min(history.end(), Step{hold.reviewed_end()})).size() : 1;
     bytes += steps * bytes_of_a_step(particles_in(history), hold.copies());
   }
   return bytes;

@@ -106,7 +106,7 @@ void restore_recent_steps(pb::Retention& retention, const pb::Run& run, const Hi
 // Thinning doubles the stride, so an honest leader's holds either cover those that fit now, or are a part of them.
 void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end_of_use) {
   const History& history = history_of(inputs.histories, run.id());
-  const Step end = std::min(history.end(), end_of_use);
+  const Step end = std::min(end_of_stored_steps(inputs, run), end_of_use);
   Hold wanted = hold_on_step(Hold::KEPT, run.id(), {run.first_step()}, 0);
   run.hidden() ? wanted.set_last(end_of_use.value - 1) : wanted.clear_last();
   wanted.set_stride(run.keep_every());
@@ -120,7 +120,7 @@ void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs,
   bool holds_future_steps = run.hidden();
   for (Hold& hold : *retention.mutable_holds()) {
     if (!is_lasting(hold, run.id(), Hold::KEPT)) continue;
-    hold.set_reviewed_end(std::min(hold.reviewed_end(), history.end().value));
+    hold.set_reviewed_end(std::min(hold.reviewed_end(), end.value));
     for (const Step step : steps_of(hold, end)) held.insert(step);
     holds_future_steps |= !hold.has_last() && hold.first() <= std::max(end.value, run.first_step()) &&
                           wanted.stride() % range_of(hold).stride == 0;

@@ -156,7 +156,7 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
   const History& history = history_of(inputs.histories, run.id());
   const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::KEPT);
   if (holds.empty() || history.empty()) return;
-  const Step end = history.end();
+  const Step end = std::min(std::max(end_of_stored_steps(inputs, run), Step{holds[0]->reviewed_end()}), history.end());
   const size_t kept = count_kept_steps(retention, run.id(), end);
   const size_t reviewed = count_kept_steps(retention, run.id(), {holds[0]->reviewed_end()});
   const DiskOutlook& disks = inputs.disks;
@@ -237,6 +237,11 @@ std::string check_room_for_pin(const pb::Retention& retention, const RetentionIn
 }
 
 }  // namespace
+
+Step end_of_stored_steps(const RetentionInputs& inputs, const pb::Run& run) {
+  const Step end = history_of(inputs.histories, run.id()).end();
+  return run.has_suspended_at() || !inputs.recovery_step ? end : std::min(end, *inputs.recovery_step + 1);
+}
 
 uint64_t expiry_after(Duration term, const RetentionInputs& inputs) {
   constexpr int kCommitTime = 4;  // In units of the suspicion timeout.

@@ -25,6 +25,10 @@ struct RetentionInputs {
 // which are thinned out evenly when they outgrow their room.
 void review_holds(pb::Retention& retention, const RetentionInputs& inputs);
 
+// The end of the run's history, unless its newest steps are known not to be stored. Kept steps are thinned only for
+// steps before it, so a false commit with a huge number costs none of them.
+Step end_of_stored_steps(const RetentionInputs& inputs, const pb::Run& run);
+
 // When a hold must expire so that it lasts this long from its commit, which comes later than the decision.
 uint64_t expiry_after(Duration term, const RetentionInputs& inputs);
 

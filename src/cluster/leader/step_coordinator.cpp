@@ -28,7 +28,13 @@ bool StepCoordinator::wants_more_steps() const {
   const Step next = planned_ + 1;
   if (run.id() != start_.run || run.state() == pb::Run::FAILED || (fail_at_ && next >= fail_at_->first)) return false;
   if (is_deleted(run) || waiting_for_room_) return false;
-  if (next < parts_.metadata.history().end()) return true;  // What was committed is rebuilt, even in a stopped run.
+  // What was committed is rebuilt even in a run that has stopped, unless its replacement is waiting for the pool.
+  const auto is_to_replace_it = [&](const pb::Run& other) {
+    return other.replaces() == run.id() && wants_steps(other, parts_.metadata.history(other.id())) &&
+           !is_being_branched(parts_.replicator.config(), other.id());
+  };
+  if (next < parts_.metadata.history().end())
+    return std::ranges::none_of(parts_.replicator.config().runs(), is_to_replace_it);
   return run.state() == pb::Run::RUNNING && (!run.has_last_step() || next.value <= run.last_step());
 }
 

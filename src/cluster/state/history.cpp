@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kChunkCommits = 64;
 constexpr uint64_t kRecentSteps = 4096;   // Far more than a client that follows the run can fall behind.
 constexpr uint64_t kOlderSamples = 1024;  // Enough for a plot of the whole run.
+constexpr uint64_t kMaxStepNumber = uint64_t{1}
+                                    << 48;  // No run gets that far, and sums of such numbers cannot overflow.
 constexpr uint64_t kStepsWithCosts = 512;
 
 }  // namespace
@@ -68,6 +70,7 @@ History History::before(Step step) const {
 }
 
 void History::add(pb::Commit commit, Step fixed_end) {
+  if (commit.step() > kMaxStepNumber) return;
   const pb::Commit* known = find({commit.step()});
   if (known && known->epoch() < commit.epoch() && commit.step() >= fixed_end.value) {
     if (known->tally().state_low() != commit.tally().state_low()) *this = before({commit.step()});

@@ -98,7 +98,7 @@ bool is_promised(const pb::ClusterConfig& config, const History& history, const 
 }
 
 std::vector<Step> steps_of(const pb::Hold& hold, Step end) {
-  constexpr size_t kMaxSteps = 1 << 16;  // Far more than any hold covers, unless it came from a faulty peer.
+  constexpr size_t kMaxSteps = 1 << 13;  // Far more than any hold covers, unless it came from a faulty peer.
   const StepRange range = range_of(hold);
   std::vector<Step> steps;
   Step step = range.first + (range.stride - range.first.value % range.stride) % range.stride;
