@@ -39,7 +39,8 @@ QUESTION_SHARES = {"cutout_hdf5": 20, "everything": 5, "cutout": 25, "id_list": 
                    "sums": 7, "profile": 10, "histogram": 5, "projection": 5, "centres": 2, "history": 4,
                    "rings": 4}
 
-_CLOCK_OFFSET = time.time() - time.monotonic()
+# Child processes inherit it, so that their records agree even if the system's clock is set meanwhile.
+_CLOCK_OFFSET = float(os.environ.setdefault("DRIFTWELL_CLOCK_OFFSET", str(time.time() - time.monotonic())))
 
 
 def unix_time(monotonic):
