@@ -91,6 +91,7 @@ def remove(desk, victim):
     stage = desk.stage
     stage.note("victims", names=[victim])
     stage.machines.remove(victim)
+    stage.leaving.append(victim)
 
     def is_gone():
         return all(victim.name not in [server["name"] for server in stage.status(machine)["servers"]]
@@ -103,6 +104,7 @@ def remove(desk, victim):
         removal.result()
     victim.kill()
     victim.discard_files()
+    stage.leaving.clear()
     stage.note("removed", name=victim.name)
     outages.black_out(stage)
     stage.expect_progress()

@@ -42,6 +42,7 @@ class Stage:
             server.kill()
         self.machines = [Machine(server, number, self.scratch / f"{server.name}.img", self._note_loss)
                          for number, server in enumerate(pool.servers)]
+        self.leaving = []  # Machines that are being removed, and so are not in that list. They may stop at any time.
         self.links = Links(self.machines)
         self.start(self.machines)
 

@@ -8,7 +8,7 @@ CUT_OFF_S = 6  # Several times what it takes to suspect a leader and elect anoth
 
 def cut_off(stage, minority):
     stage.note("victims", names=minority)
-    stage.links.partition(minority, stage.others(minority))
+    stage.links.partition(minority, [*stage.others(minority), *stage.leaving])
     with stage.without_majority(minority):
         time.sleep(CUT_OFF_S)
         stage.expect_progress(stage.others(minority))
