@@ -27,5 +27,6 @@ queue. An honest pool stores up to six more checkpoints for each run, while it h
 ## What is left
 
 A revocation cannot tell who thinned the kept steps. In the simulator, a revocation after a spell of full disks held steps again that honest leaders had thinned out. They are then
-recomputed, which costs time but loses nothing, so we left it. A hostile leader that fills the disks makes the stores give up all but the first step and the newest checkpoint.
+recomputed, which costs time but loses nothing, so we left it. At first a revocation also asked for copies of the older checkpoints. The simulator then showed an alert and a
+recomputation for one that was no longer whole, so they are now only held. A hostile leader that fills the disks makes the stores give up all but the first step and the newest checkpoint.
 A floor that never yielded would let it stop the run for good instead.

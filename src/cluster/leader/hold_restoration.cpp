@@ -150,7 +150,8 @@ std::vector<uint64_t> restore_checkpoints(pb::Retention& retention, const Retent
       return hold.run() == run.id() && hold.reason() == Hold::TRUSTED && hold.has_expires_ms() &&
              hold.first() == step.value;
     });
-    Hold& hold = *retention.add_holds() = hold_on_step(Hold::TRUSTED, run.id(), step, copies_of(run));
+    // It asks for no copies. Nobody has repaired an older checkpoint, so it may be gone, and that is no loss.
+    Hold& hold = *retention.add_holds() = hold_on_step(Hold::TRUSTED, run.id(), step, 0);
     hold.set_expires_ms(expiry_after(kOlderCheckpointsStay, inputs));
     steps.push_back(step.value);
   }
