@@ -34,6 +34,8 @@ bool is_senseless(const Hold& hold, const RetentionInputs& inputs) {
   const pb::Run* run = find_run(inputs.config, hold.run());
   if (!run) return hold.reason() != Hold::UPLOAD;
   if (is_false_replay(*run, inputs.histories)) return true;
+  const bool is_finished_replay = run->has_replay() && run->replay().stage() == pb::Replay::FINISHED;
+  if (is_finished_replay && !hold.has_expires_ms() && hold.reason() != Hold::BRANCH) return true;
   const History& history = history_of(inputs.histories, run->id());
   const bool is_on_one_step = range_of(hold).last == Step{hold.first()} && range_of(hold).stride == 1;
   switch (hold.reason()) {
@@ -159,6 +161,19 @@ std::vector<uint64_t> restore_checkpoints(pb::Retention& retention, const Retent
 }
 
 }  // namespace
+
+void end_endless_replays(pb::ClusterConfig& config, const Histories& histories) {
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (!run.has_replay() || run.replay().stage() != pb::Replay::COMPUTING) continue;
+    const uint64_t steps_of_run = history_of(histories, run.replay().run()).end().value;
+    if (run.has_last_step() && run.last_step() - run.first_step() <= steps_of_run) continue;
+    run.set_state(pb::Run::FAILED);
+    run.set_failure("it would compute more steps than its run has");
+  }
+  config.mutable_turn()->clear_history_end();
+  config.mutable_turn()->clear_began_ms();
+  config.mutable_turn()->clear_owed_ms();
+}
 
 std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, const pb::Floor& floor) {
   erase_holds(retention, [&](const Hold& hold) { return is_senseless(hold, inputs); });

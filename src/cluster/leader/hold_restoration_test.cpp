@@ -88,6 +88,7 @@ TEST_F(HoldRestorationTest, CommitsUpToTheNewestCheckpointAreNeitherReplacedNorT
     pb::Commit commit;
     commit.set_step(step);
     commit.set_epoch(9);
+    commit.mutable_tally()->set_count(kParticles);
     commit.mutable_tally()->set_state_low(1);
     history.add(commit, fixed_ends(floor, config).at(kRun));
   };

@@ -194,6 +194,7 @@ pb::Reply Leader::write_note(const pb::Command::Note& note) {
   (*replicator.amend().mutable_notes())[note.key()] = note.value();
   if (!is_revocation || record->kind() == pb::AccessRecord::TOKEN) return accept();
 
+  end_endless_replays(replicator.amend(), parts_.metadata.histories());
   pb::Retention retention = config().retention();
   std::string message = restore_holds(retention, leader_epoch_->storage->inputs(), parts_.metadata.floor());
   replicator.set_retention(std::move(retention));

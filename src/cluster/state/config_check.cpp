@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "cluster/state/runs.h"
+#include "dynamics/model.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -15,6 +16,9 @@ namespace {
 using Config = pb::ClusterConfig;
 using Request = pb::Command::SignedRequest;
 using Records = std::map<std::pair<pb::AccessRecord::Kind, std::string>, pb::AccessRecord>;
+
+// For a server's description and for a lab's certificate, which take a few hundred bytes.
+constexpr size_t kMaxEnrolmentBytes = 4096;
 
 template <class... Args>
 void require(bool holds, fmt::format_string<Args...> why_not, Args&&... args) {
@@ -106,12 +110,24 @@ class Rules {
     }
   }
 
+  // Version 0.1 did not sign its revocations, so a new server may believe an unsigned one.
+  void check_unsigned_revocations(const Config& next) const {
+    if (allows_unsigned_ || old_.members().empty()) return;
+    for (const auto& note : next.notes()) {
+      const std::string* old = find_in(old_.notes(), note.first);
+      require(!note.first.starts_with("revoked/") || (old && *old == note.second) ||
+                  signatures_.read_note(note.first, note.second),
+              "no operator has signed the note {:?}", note.first);
+    }
+  }
+
   void check_runs(const Config& next) const {
     const std::map<RunId, Step> in_use = ends_of_use(next);
     std::set<RunId> earlier;
     for (const pb::Run& run : next.runs()) {
       require(run.id() != 0 && !earlier.contains(run.id()), "run {:?} has no ID of its own", run.name());
       check_run(run, in_use.contains(run.id()));
+      if (!in_use.contains(run.id())) check_unused_run(run, next);
       // The leader ends a replay whose run has gone.
       const pb::Run* replayed = run.has_replay() ? find_run(next, run.replay().run()) : nullptr;
       if (replayed) check_replay(run, *replayed);
@@ -135,6 +151,20 @@ class Rules {
     if (allows_unsigned_) return;
     require(old != nullptr, "no operator has submitted run {:?}", run.name());
     check_later_orders(run, *old, old);
+  }
+
+  // Nothing signed may be left of a replay's run. But an honest leader must be able to work on it and to remove it.
+  void check_unused_run(const pb::Run& run, const Config& next) const {
+    require(run.replaces() == 0, "the hidden run {:?} would replace another", run.name());
+    if (run.has_submission()) return void(submitted_as(run));
+    const auto is_like_it = [&](const pb::Run& other) {
+      return (!other.hidden() || other.has_submission()) && other.physics().version() == run.physics().version() &&
+             (run.model().empty() || other.model() == run.model());
+    };
+    if (std::ranges::any_of(next.runs(), is_like_it) || std::ranges::any_of(old_.runs(), is_like_it)) return;
+    require(run.physics().version() >= kOldestPhysicsVersion && run.physics().version() <= kPhysicsVersion,
+            "the hidden run {:?} has unknown physics", run.name());
+    if (!run.model().empty()) Model::parse(run.model());
   }
 
   // Only the settings matter for computing. A signed run may be newer than anything that this server has heard of.
@@ -171,7 +201,11 @@ class Rules {
       const uint32_t index = member.enrolment().certificate_index();
       require(std::cmp_less(index, next.lab_certificates_size()), "{:?} has no certificate", server.name());
       check_enrolment(server, member.enrolment(), next.lab_certificates(static_cast<int>(index)), earlier);
-      if (member.state() != pb::MemberEntry::LEAVING) check_not_removed(next, server, member.enrolment());
+      if (member.state() == pb::MemberEntry::LEAVING) {
+        check_still_leaving(next, server.name());
+      } else {
+        check_not_removed(next, server, member.enrolment());
+      }
     }
 
     check_removals(next);
@@ -182,9 +216,21 @@ class Rules {
     }
   }
 
+  // A leaving member still counts in one majority, so one that has gone must not come back as leaving.
+  void check_still_leaving(const Config& next, const std::string& name) const {
+    const auto is_it = [&](const pb::MemberEntry& old) { return old.server().name() == name; };
+    const Request* removal = find_in(next.removals(), name);
+    require(
+        allows_unsigned_ || std::ranges::any_of(old_.members(), is_it) || (removal && is_new_removal(name, *removal)),
+        "{:?} has left already", name);
+  }
+
   // `earlier` is how many servers of the same lab are listed before this one.
   void check_enrolment(const pb::Server& server, const pb::Enrolment& enrolment, const std::string& lab_certificate,
                        uint32_t earlier) const {
+    require(
+        std::max({server.ByteSizeLong(), lab_certificate.size(), enrolment.signature().size()}) <= kMaxEnrolmentBytes,
+        "the description or the certificate of {:?} is too long", server.name());
     const uint32_t allowed = signatures_.read_enrolment(server, enrolment, lab_certificate);
     require(earlier < allowed, "the lab {} already has the {} servers that its invitation allows", server.lab(),
             allowed);
@@ -365,6 +411,7 @@ std::string check_config(const Config& committed, const Config& next, Signatures
     const Records records = records_in(next, signatures);
     rules.check_identity(next);
     rules.check_records(records);
+    rules.check_unsigned_revocations(next);
     rules.check_runs(next);
     rules.check_members(next, records);
   });

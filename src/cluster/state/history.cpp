@@ -71,6 +71,11 @@ History History::before(Step step) const {
 
 void History::add(pb::Commit commit, Step fixed_end) {
   if (commit.step() > kMaxStepNumber) return;
+  if (!empty()) {
+    const pb::Tally& first = chunks_.front()->front()->tally();
+    const bool is_first = commit.step() == chunks_.front()->front()->step();
+    if (!is_first && (commit.tally().count() != first.count() || commit.tally().identity() != first.identity())) return;
+  }
   const pb::Commit* known = find({commit.step()});
   if (known && known->epoch() < commit.epoch() && commit.step() >= fixed_end.value) {
     if (known->tally().state_low() != commit.tally().state_low()) *this = before({commit.step()});

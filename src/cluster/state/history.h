@@ -29,6 +29,7 @@ class History {
   // Ignores a commit that is not newer than all the others, unless it is a later epoch's and has another digest. Then
   // the one before came from faulty hardware and never reached a majority, and goes with all that followed it. The
   // commits before `fixed_end` are never replaced.
+  // It also ignores a later step with other particles than the first.
   void add(pb::Commit commit, Step fixed_end = {});
   // Bounds the size. Keeps the commits of the steps that the configuration holds, and all from the last checkpoint on.
   // It also keeps those that a floor may need (floor.h): of the kept steps, and of `checkpoints`.

@@ -256,6 +256,33 @@ TEST_F(ConfigCheckTest, AMemberGoesOnlyByARemovalThatIsUsedOnce) {
   EXPECT_NE(check_removal(config_, "a", config_.removals().at("a"), signatures_), "");
 }
 
+TEST_F(ConfigCheckTest, ARemovedMemberDoesNotComeBackAsLeaving) {
+  pb::MemberEntry leaving = config_.members(0);
+  leaving.set_state(pb::MemberEntry::LEAVING);
+  remove(config_, "a");
+  EXPECT_THAT(check_change([&](Config& next) { *next.add_members() = leaving; }), HasSubstr("has left"));
+}
+
+TEST_F(ConfigCheckTest, NothingUnsignedMayBeAddedThatWouldStopAnHonestLeader) {
+  const auto check_hidden_run = [&](const std::function<void(pb::Run&)>& forge) {
+    return check_change([&](Config& next) {
+      pb::Run& run = *next.add_runs();
+      run.set_id(kSecond);
+      run.set_hidden(true);
+      *run.mutable_physics() = next.runs(0).physics();
+      forge(run);
+    });
+  };
+  EXPECT_EQ(check_hidden_run([](pb::Run&) {}), "");
+  EXPECT_NE(check_hidden_run([](pb::Run& run) { run.mutable_physics()->set_version(999); }), "");
+  EXPECT_NE(check_hidden_run([](pb::Run& run) { run.set_replaces(kFirst); }), "");
+  EXPECT_NE(check_hidden_run([](pb::Run& run) { run.set_model("no such model"); }), "");
+  EXPECT_NE(check_change([](Config& next) { (*next.mutable_notes())["revoked/lab/north"] = ""; }), "");
+  pb::Invitation padded = south_;
+  padded.set_lab_certificate(std::string(5000, '\n') + south_.lab_certificate());
+  EXPECT_THAT(check_change([&](Config& next) { join(next, "y", padded); }), HasSubstr("too long"));
+}
+
 TEST_F(ConfigCheckTest, ARevocationStays) {
   revoke(config_, pb::AccessRecord::LAB, "east");
   EXPECT_THAT(check_change([](Config& next) { next.clear_notes(); }), HasSubstr("takes back"));
