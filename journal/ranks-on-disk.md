@@ -41,7 +41,7 @@ merger's 33 the plan ends near 70%. It subtracts the logs of an advancing run (n
 the promise lasts: 45 s for a served step, and an hour for a pin. Pins get what is left, and served steps what the pins leave.
 
 **The promises that nobody asks for are served steps too.** The 45 s of recent steps are one, and the 45 s of notice for a thinned step are another. The second caused the gaps without
-any reader: at one kept step a second, the steps that had just been thinned out took 1.8 GB. Each is now granted only if it fits in half of the readers' room. Without them, a reader
+any reader: at one kept step a second, the steps that had just been thinned out took 1.8 GB. Each is now granted only if it fits in the readers' room. Without them, a reader
 needs a brief pin, and `latest` moves every 15 s as it does in a large run.
 
 **Readers always get three steps and one pin,** unless the disks are crowded or the run waits. With fewer, `latest` could not move while a visitor stays on a step.
@@ -75,6 +75,8 @@ ten of them have their copies back within 35 s. That is also an estimate.
 
 ## Wrong guesses
 
+- We first gave the recent steps only half of the readers' room. The fault harness then saw steps vanish 3 s after a status had named them, on disks that were under 10% full.
+  The pace was wrong too: we took the median time between commits, and short steps are committed in bursts, 0.6 ms apart.
 - We first let a reader's pin be refused whenever the disks were full. An existing test then could not export a step from a *stopped* run. Readers are refused only while a run waits for the room.
 - The hold for steps that were promised before the window closed expired by the pool's clock alone. That clock stops in an outage, and the simulator found the steps kept too long (seed 905). They now also
   leave one by one, as they would have with the window open.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "cluster/state/storage_params.h"
 
@@ -62,6 +63,20 @@ uint64_t bytes_of_a_step(uint64_t particles, uint32_t copies) {
   return (particles + 1) * kPackedBytesPerParticle * std::max(copies, 2U);
 }
 
+// Short steps are committed in bursts, so the median would be far too short. The longest few may include a fault.
+double sustained_step_s(const History& history) {
+  constexpr uint64_t kSteps = 40;
+  constexpr size_t kMinSteps = 4;
+  std::vector<double> intervals;
+  for (const pb::Commit* commit : history.since(history.end() - std::min(history.end().value, kSteps))) {
+    if (commit->interval_s() > 0) intervals.push_back(commit->interval_s());
+  }
+  if (intervals.size() < kMinSteps) return 0;
+  std::ranges::sort(intervals);
+  intervals.resize(intervals.size() - 1 - intervals.size() / kSteps);
+  return std::reduce(intervals.begin(), intervals.end()) / static_cast<double>(intervals.size());
+}
+
 uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                              uint64_t particles) {
   // The run also needs room for its first step, and for one checkpoint.
@@ -104,10 +119,9 @@ double DiskBudget::step_bytes(RunId id) const {
   return static_cast<double>(bytes_of_a_step(particles, run ? copies_of(*run) : 0));
 }
 
-// It is 0 until the run has shown its pace.
 double DiskBudget::steps_within(const pb::Run& run, Duration time) const {
   const History& history = history_of(inputs_.histories, run.id());
-  const double step_s = history.typical_step_s();
+  const double step_s = sustained_step_s(history);
   if (step_s <= 0 || !may_advance(run, history)) return 0;
   const uint64_t left = run.has_last_step() ? run.last_step() - history.newest().step() : UINT64_MAX;
   return std::min(seconds(time) / step_s, static_cast<double>(left));
@@ -126,7 +140,7 @@ DiskBudget::Forecast DiskBudget::forecast(Rank rank) const {
     to_advance = std::max(to_advance, kStepsOfRoomToAdvance * step_bytes(run.id()));
     const uint64_t stride = coming_stride(retention_, run.id());
     if (stride == 0) continue;
-    if (rank == Rank::pinned && history.typical_step_s() <= 0) lasting = INFINITY;
+    if (rank == Rank::pinned && sustained_step_s(history) <= 0) lasting = INFINITY;
 
     const Duration time = rank == Rank::pinned ? kLongestPin : inputs_.timing.retention;
     const double coming = std::ceil(steps_within(run, time) / static_cast<double>(stride));
@@ -211,18 +225,26 @@ double DiskBudget::bytes_of_recent_steps() const {
   return bytes;
 }
 
-// The recent steps and the notices may each take half of what the pins leave. Brief pins get the rest.
-bool DiskBudget::has_room_for_recent_steps(RunId id) const {
+// The recent steps come first, then the notices. Brief pins get the rest, and always the room for a few steps.
+double DiskBudget::room_for_unasked_promises(RunId run) const {
+  return std::max(for_served_steps_.room - taken_by_pins_ - kMinServedSteps * step_bytes(run), step_bytes(run));
+}
+
+double DiskBudget::coming_recent_bytes(RunId id) const {
   const pb::Run& run = *find_run(inputs_.config, id);
-  const double bytes =
-      steps_within(run, inputs_.timing.retention) * change_bytes(run, history_of(inputs_.histories, id));
-  return !inputs_.disks.tight && bytes <= std::max((for_served_steps_.room - taken_by_pins_) / 2, step_bytes(id));
+  return steps_within(run, inputs_.timing.retention) * change_bytes(run, history_of(inputs_.histories, id));
+}
+
+bool DiskBudget::has_room_for_recent_steps(RunId run) const {
+  return !inputs_.disks.tight && coming_recent_bytes(run) <= room_for_unasked_promises(run);
 }
 
 bool DiskBudget::has_room_for_notice(RunId run) const {
   const std::map<RunId, double>& dropped = for_served_steps_.dropped_steps;
-  const double bytes = dropped.contains(run) ? dropped.at(run) * step_bytes(run) : 0;
-  return bytes <= std::max((for_served_steps_.room - taken_by_pins_) / 2, step_bytes(run));
+  if (!dropped.contains(run)) return true;
+  const double for_recent_steps = has_room_for_recent_steps(run) ? coming_recent_bytes(run) : 0;
+  return dropped.at(run) * step_bytes(run) <=
+         std::max(room_for_unasked_promises(run) - for_recent_steps, step_bytes(run));
 }
 
 }  // namespace driftwell

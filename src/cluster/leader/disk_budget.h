@@ -15,6 +15,9 @@ namespace driftwell {
 // What one step of this many particles takes on all disks together, at most.
 uint64_t bytes_of_a_step(uint64_t particles, uint32_t copies);
 
+// The time that a step takes while nothing holds the run up, or 0 until the run has shown its pace.
+double sustained_step_s(const History& history);
+
 // How many steps of this run fit in the room for kept steps, beside what the other runs hold.
 uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                              uint64_t particles);
@@ -59,6 +62,8 @@ class DiskBudget {
   double measured_room() const;
   double steps_within(const pb::Run& run, Duration time) const;
   double bytes_of_recent_steps() const;
+  double coming_recent_bytes(RunId run) const;
+  double room_for_unasked_promises(RunId run) const;
   std::set<Step> steps_sure_to_stay(Rank rank, const pb::Run& run) const;
 
   const pb::Retention& retention_;
