@@ -177,7 +177,8 @@ class Operator(Actor):
     def replace_by_failing_run(self):
         old = self.side_run()
         new = self.submit_branch(old, replaces=old.name, fails=True)
-        self.give_turn(new, "failed")
+        # Its physics needs another grid, so its first step is an upload. That is blocked while both holders are away.
+        self.give_turn(new, "failed", "blocked")
         self.desk.read(old.name, old.last_step)
         self.delete(new)
 
@@ -203,14 +204,14 @@ class Operator(Actor):
         self.stage.note("submitted", name=run.name)
         return run
 
-    def give_turn(self, run, wanted_stage):
+    def give_turn(self, run, *wanted_stages):
         def has_ended():
             time.sleep(0.2)
-            return self.desk.listed().get(run.name, {}).get("stage") == wanted_stage
+            return self.desk.listed().get(run.name, {}).get("stage") in wanted_stages
 
         if not has_ended():
             self.desk.command("pause", "--run", MAIN)
-            self.stage.expect(has_ended, f"run {run.name} to have {wanted_stage}")
+            self.stage.expect(has_ended, f"run {run.name} to be {' or '.join(wanted_stages)}")
             self.desk.command("resume", "--run", MAIN)
 
     def finish(self, run):

@@ -13,6 +13,7 @@ from faults.promises import REFUSALS, denial, describe, machines_in
 
 BAD_INPUT = 2  # The exit status.
 LOSS_ALERT = re.compile(r"(.*?) ?step \d+ of run \S+ is lost", re.IGNORECASE)
+HOPELESS_ALERT = re.compile(r"of run (\S+) .*Only the return of a disk can help")
 # Steps of these kinds are repaired from their commit on. A pinned one may have lost a copy long before its pin.
 ALWAYS_REPAIRED = {"Kept", "First", "Checkpoint"}
 
@@ -139,11 +140,11 @@ def valid_requests_are_accepted(runs):
 
 
 def loss_alerts_are_true(runs):
-    """Every run comes from a built-in model, so none is ever beyond recomputing."""
-    history = runs.history
+    """Only a failing replacement is uploaded. The others come from built-in models, and can always be recomputed."""
+    history, uploads = runs.history, {run.name for run in runs if run.fails}
     for _, exchange in runs.asked("status"):
         for alert in exchange.get("answer", {}).get("alerts") or []:
-            if "Only the return of a disk can help" in alert:
+            if (hopeless := HOPELESS_ALERT.search(alert)) and hopeless[1] not in uploads:
                 yield f"{describe(exchange)}: {alert}"
             elif claim := LOSS_ALERT.match(alert):
                 since = last_before(history, "repair finished", exchange["sent"]) if claim[1] in ALWAYS_REPAIRED else 0

@@ -192,3 +192,5 @@ def test_each_forged_breach_among_several_runs_is_found(digests, tmp_path):
     assert set(breaches(digests)) >= set(run_promises.judge(Runs(History(tmp_path), TINY, [])))
     for promise, forged in breaches(digests).items():
         assert promise in broken_in(sound_record(digests) + forged, tmp_path)
+    hopeless = status(43, digests, "main", 8, "Kept step 4 of run main is lost. Only the return of a disk can help.")
+    assert broken_in([*sound_record(digests), hopeless], tmp_path) == {run_promises.TRUE_ALERTS}
