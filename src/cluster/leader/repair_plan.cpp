@@ -224,11 +224,13 @@ class RepairPlanner {
     }
   }
 
-  // Each holder stores its own slices again, so nothing crosses the network.
+  // Each holder stores its own slices again, so nothing crosses the network. A leaving server is spared: it would have
+  // to outlast one more recent step, so a stream of replays could keep it for ever.
   void order_branch(const HeldSlices& source, const RunStep& branch) {
     for (const auto& [id, slice] : source) {
       const auto made = versions_.find(version_of_copy(slice.info.version, branch.first, branch.second));
       for (const ServerId holder : slice.holders) {
+        if (inventory_.at(holder).leaving) continue;
         if (made != versions_.end() && made->second.holders.contains({id, holder})) continue;
         pb::RepairOrders::Order& order = add_order({1, Rank::recovery}, holder, slice.info);
         order.set_branch_run(branch.first);

@@ -293,6 +293,13 @@ TEST_F(RepairPlanTest, ASliceThatAMemberAddsToAWholeStepIsNotCopied) {
   EXPECT_THAT(plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory).orders, testing::IsEmpty());
 }
 
+TEST_F(RepairPlanTest, ALeavingServerStoresNoFirstStepOfABranch) {
+  store(10, 0, {1, 2, 3});
+  inventory[1].leaving = true;
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1, .branches = {{kRun + 1, {10}}}}}}, inventory);
+  EXPECT_THAT(plan.orders, ElementsAre(testing::Key(2), testing::Key(3)));
+}
+
 TEST_F(RepairPlanTest, ALeavingServerIsNeededEvenForAStepThatIsNotWhole) {
   store(10, 0, {1, 2});
   inventory[1].leaving = true;
