@@ -152,13 +152,20 @@ class RepairPlanner {
     return slow;
   }
 
-  // The other holders follow the first source, in case it fails or sends false particles.
-  void order_fetch(std::pair<size_t, Rank> urgency, const HeldSlice& slice, size_t first_source, ServerId target) {
+  // The holders in the order in which they are asked, in case one fails or sends false particles. Those that leave come
+  // last, since they may be switched off while a copy is on its way.
+  std::vector<ServerId> sources_of(const HeldSlice& slice) const {
+    std::vector<ServerId> sources = slice.holders;
+    std::ranges::rotate(sources, sources.begin() + static_cast<ptrdiff_t>(slice.info.slice % sources.size()));
+    std::ranges::stable_partition(sources, [&](ServerId holder) { return !inventory_.at(holder).leaving; });
+    return sources;
+  }
+
+  void order_fetch(std::pair<size_t, Rank> urgency, const HeldSlice& slice, const std::vector<ServerId>& sources,
+                   ServerId target) {
     pb::RepairOrders::Fetch& fetch = *add_order(urgency, target, slice.info).mutable_fetch();
     *fetch.mutable_tally() = to_wire(slice.info.tally);
-    for (size_t i = 0; i < slice.holders.size(); ++i) {
-      fetch.add_sources(slice.holders[(first_source + i) % slice.holders.size()]);
-    }
+    fetch.mutable_sources()->Add(sources.begin(), sources.end());
   }
 
   // Returns whether every holder that stays has checked its copy already.
@@ -181,14 +188,18 @@ class RepairPlanner {
     const bool too_few = spread.machines.size() < machines;
     // A served step comes after all others, however few copies it has.
     const std::pair urgency(wanted.rank == Rank::served ? SIZE_MAX : spread.machines.size(), wanted.rank);
-    const size_t first_source = slice.info.slice % slice.holders.size();
-    const ServerId source = slice.holders[first_source];
+    const std::vector<ServerId> sources = sources_of(slice);
+    const ServerId source = sources.front();
     ServerId target = spread.labs.size() < labs ? choose_target(slice, source, spread, true) : 0;
     if (target == 0 && too_few) target = choose_target(slice, source, spread, false);
     const RunStep step{slice.info.version.run, slice.info.version.step};
-    if (target != 0 && may_copy) {
-      order_fetch(urgency, slice, first_source, target);
+    const bool is_copied = target != 0 && may_copy;
+    if (is_copied) {
+      order_fetch(urgency, slice, sources, target);
       plan_.being_copied.insert(step);
+    }
+    for (const ServerId holder : slice.holders) {
+      if ((too_few || is_copied) && inventory_.at(holder).leaving) plan_.still_needed.emplace(holder, step);
     }
     const bool is_checked = !wanted.needs_checked_copies || order_checks(urgency, slice);
 
@@ -197,9 +208,6 @@ class RepairPlanner {
       const uint64_t missing_bytes =
           (machines - spread.machines.size()) * slice.info.tally.count * kPackedBytesPerParticle;
       if (wanted.rank != Rank::served) plan_.shortfall.set_bytes(plan_.shortfall.bytes() + missing_bytes);
-      for (const ServerId holder : slice.holders) {
-        if (inventory_.at(holder).leaving) plan_.still_needed.emplace(holder, step);
-      }
     } else if (target == 0 && wanted.may_drop_spares) {
       const ServerId fullest = *std::ranges::max_element(
           slice.holders, {}, [&](ServerId holder) { return inventory_.at(holder).used_share; });

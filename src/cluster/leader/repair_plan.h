@@ -50,7 +50,7 @@ struct RepairPlan {
   std::set<RunStep> complete;         // They have all the copies that this pool can give them.
   std::set<RunStep> short_of_copies;  // Some slice is on too few staying machines, or on none.
   std::set<RunStep> being_copied;     // Some of the orders are for copies of them.
-  // Leaving servers, with the steps of which they hold a slice that has too few copies elsewhere.
+  // Leaving servers, with the steps of which they hold a slice that has too few copies elsewhere, or is being copied.
   std::set<std::pair<ServerId, RunStep>> still_needed;
 };
 

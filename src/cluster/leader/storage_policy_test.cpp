@@ -306,7 +306,16 @@ TEST_F(RepairPlanTest, ALeavingServerIsNeededEvenForAStepThatIsNotWhole) {
   const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 2}}}, inventory);
   EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
   EXPECT_EQ(plan.unreadable.size(), 1);
-  EXPECT_THAT(plan.orders.at(3).orders(0).fetch().sources(), ElementsAre(1, 2));
+  EXPECT_THAT(plan.orders.at(3).orders(0).fetch().sources(), ElementsAre(2, 1));
+}
+
+TEST_F(RepairPlanTest, ALeavingServerStaysWhileItsSliceIsCopiedToAnotherLab) {
+  store(10, 0, {1, 2, 3});
+  inventory[1].leaving = true;
+  inventory[3].lab = inventory[2].lab;
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory);
+  EXPECT_THAT(plan.orders.at(4).orders(0).fetch().sources(), ElementsAre(2, 3, 1));
+  EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
 }
 
 }  // namespace
