@@ -175,7 +175,9 @@ void end_endless_replays(pb::ClusterConfig& config, const Histories& histories) 
   config.mutable_turn()->clear_owed_ms();
 }
 
-std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, const pb::Floor& floor) {
+std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, pb::Floor floor) {
+  // The stores may learn of a checkpoint that has just been completed before they get these holds, and let the last go.
+  note_checkpoints(floor, inputs.config, inputs.histories, inputs.timing.checkpoint_every);
   erase_holds(retention, [&](const Hold& hold) { return is_senseless(hold, inputs); });
   std::vector<std::string> lists;
   for (const auto& [id, end_of_use] : ends_of_use(inputs.config)) {

@@ -11,7 +11,7 @@ namespace driftwell {
 
 // Gives every run the holds that its signed settings and the room allow, and cuts back those that no honest leader
 // makes. It also holds the checkpoints of `floor` for a while, and returns a sentence that lists them, or nothing.
-std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, const pb::Floor& floor);
+std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, pb::Floor floor);
 // Fails the replays that no honest leader would have begun, and ends the active run's turn.
 void end_endless_replays(pb::ClusterConfig& config, const Histories& histories);
 

@@ -114,6 +114,14 @@ TEST_F(HoldRestorationTest, HoldsThatWereDroppedComeBack) {
   EXPECT_EQ(kept().back(), 150);
 }
 
+TEST_F(HoldRestorationTest, ACheckpointThatTheStoresAreAboutToLetGoIsNotHeld) {
+  commit_up_to(135);
+  const pb::Floor committed = floor;
+  commit_up_to(140);
+  floor = committed;
+  EXPECT_THAT(restore(), testing::HasSubstr("120, 140 of run main"));
+}
+
 TEST_F(HoldRestorationTest, HoldsThatWereThinnedOrBlownUpAreSetRight) {
   commit_up_to(135);
   for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
