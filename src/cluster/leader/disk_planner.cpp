@@ -84,12 +84,16 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   std::vector<double> shares;
   size_t beyond_full = 0;
   double usable_bytes = 0;
+  size_t reported = 0;
   outlook_.tight = false;
   for (const auto& [server, machine] : machines) {
     const double share = used_share(server);
     shares.push_back(share);
     beyond_full += share > kFullShare || refuses_writes(server);
-    if (const pb::DiskReport* report = report_of(server)) usable_bytes += static_cast<double>(report->usable_bytes());
+    if (const pb::DiskReport* report = report_of(server)) {
+      usable_bytes += static_cast<double>(report->usable_bytes());
+      ++reported;
+    }
     if (refuses_writes(server) || share > (was_full.contains(server) ? kCrowdedShare : kFullShare)) {
       full_.insert(server);
     } else {
@@ -98,9 +102,10 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
       outlook_.tight |= !has_shrunk(server) && (share > kTightShare || lacks_headroom(report_of(server)));
     }
   }
-  // Absent members will probably return, with disks like the others'.
-  const double scale = static_cast<double>(members) / static_cast<double>(std::max<size_t>(machines.size(), 1));
-  outlook_.usable_bytes = static_cast<uint64_t>(std::min(usable_bytes * std::max(scale, 1.0), 1e18));
+  // The disks of absent members, and those that have not been reported yet, are probably like the others.
+  const double scale =
+      static_cast<double>(std::max(members, machines.size())) / static_cast<double>(std::max<size_t>(reported, 1));
+  outlook_.usable_bytes = static_cast<uint64_t>(std::min(usable_bytes * scale, 1e18));
   std::ranges::sort(shares, std::greater());
   outlook_.used_share = shares.empty() ? 0 : shares[shares.size() / 3];
   outlook_.crowded = outlook_.used_share > kCrowdedShare;

@@ -36,6 +36,12 @@ class DiskPlannerTest : public testing::Test {
   DiskPlanner planner_{45s};
 };
 
+TEST_F(DiskPlannerTest, ADiskThatHasNotBeenReportedCountsLikeTheOthers) {
+  for (ServerId server = kServers + 1; server <= 2 * kServers; ++server) machines_[server] = std::to_string(server);
+  planner_.review(machines_, kServers, Instant(1h));
+  EXPECT_EQ(planner_.outlook().usable_bytes, 1000 * kMegabyte * 2 * kServers);
+}
+
 TEST_F(DiskPlannerTest, OneDiskThatTheRunFillsEndsTheWindowOfRecentSteps) {
   EXPECT_FALSE(is_tight());
   report(1, 700, 1000);

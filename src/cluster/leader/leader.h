@@ -133,7 +133,7 @@ class Leader {
   // leader_commands.cpp.
   bool authorize(const pb::Request& request);
   bool awaits_new_epoch(const pb::Command& command);
-  void carry_out(const pb::Request& request);
+  void carry_out(const pb::Request& request, bool has_fresh_disk_reports = false);
   pb::Reply amend_as_others_allow(const pb::Command& command);
   pb::Reply amend(const pb::Command& command);
   pb::Reply write_note(const pb::Command::Note& note);

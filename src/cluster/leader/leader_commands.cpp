@@ -129,14 +129,23 @@ bool Leader::awaits_new_epoch(const pb::Command& command) {
   return !entry->second;
 }
 
-void Leader::carry_out(const pb::Request& request) {
+void Leader::carry_out(const pb::Request& request, bool has_fresh_disk_reports) {
   if (!authorize(request) || awaits_new_epoch(request.command())) return;
   pb::Command command = request.command();
   if (command.has_signed_request() && verdicts_.contains(request.id())) {
     command.mutable_signed_request()->set_signer_record(verdicts_.at(request.id()).signer_record);
   }
   pb::Reply reply = amend_as_others_allow(command);
-  if (reply.outcome() == pb::Reply::REFUSED) return respond(request, std::move(reply));
+  if (reply.outcome() == pb::Reply::REFUSED) {
+    const bool needs_room = command.has_submit() || command.has_expect_run();
+    if (!needs_room || has_fresh_disk_reports) return respond(request, std::move(reply));
+    // The operator may just have made room. Every server reports its disk when it acknowledges an append.
+    return leader_epoch_->replicator->when_committed([this, request] {
+      if (!in_epoch()) return;  // The next epoch carries it out.
+      review_disks(leader_epoch_->participants);
+      carry_out(request, true);
+    });
+  }
   if (request.command().has_drain() || request.command().has_remove()) return;  // `confirm` answers these.
   leader_epoch_->replicator->when_committed([this, request, reply] { respond(request, reply); });
 }
