@@ -194,7 +194,13 @@ void Operator::insist_on(RunRecord& run) {
   *command.mutable_submit()->mutable_run() = run.job.run;
   command.mutable_submit()->set_replace(run.replaces != 0);
   command.set_run(run.replaces);
-  ask_and_listen(command, [this, &run](const pb::Reply& reply) {
+  ask_and_listen(command, [this, &run, asked = world_.timeline.now()](const pb::Reply& reply) {
+    if (reply.message().find("MB of disk space") != std::string::npos && referee_.is_judging() &&
+        referee_.promises_apply()) {
+      require(referee_.storage().were_disks_filled(asked), "{} is refused, though the disks have room: {}", run.name(),
+              reply.message());
+      return world_.timeline.count("operator", "(operator) submits again, as the disks were too small");
+    }
     if (reply.outcome() == pb::Reply::UNAVAILABLE || unanswered_.erase(run.id()) == 0) return;
     if (reply.outcome() == pb::Reply::DONE) return;
     world_.timeline.count("operator", "(operator) has a submission refused");

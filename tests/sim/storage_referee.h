@@ -44,6 +44,8 @@ class StorageReferee {
   void note_room();
   // Whether the pool may have been short of room at any time since then.
   bool was_short_of_room(Instant since) const { return disks_ != Disks::roomy || since < roomy_since_; }
+  // Whether disks were in fact made full or small at any time since then.
+  bool were_disks_filled(Instant since) const { return disks_ == Disks::full || since < freed_at_; }
   // `asked`: when the command was sent. `reply` says what the client then waits for.
   void note_pin(const std::string& owner, RunId run, uint64_t step, Instant until, Instant asked,
                 const pb::Reply& reply);
