@@ -380,6 +380,7 @@ void Operator::retire_removed() {
     host->removed = true;
     // This may be called from within that very server.
     world_.timeline.after({}, [host] { host->wanted ? void() : host->crash(); });
+    referee_.storage().note_removal();
     referee_.inspect_all_steps();
   }
 }

@@ -169,8 +169,8 @@ void StorageReferee::check_kept_list(const RunRecord& run) {
 
 std::vector<StorageReferee::Owed> StorageReferee::lasting_steps() {
   std::vector<Owed> owed;
-  const auto add = [&](RunRecord& run, uint64_t step, size_t copies, const char* why) {
-    if (step < run.end() && runs_.is_wanted(run, step)) owed.push_back({&run, step, copies, why});
+  const auto add = [&](RunRecord& run, uint64_t step, size_t copies, const char* why, bool may_await_repair = false) {
+    if (step < run.end() && runs_.is_wanted(run, step)) owed.push_back({&run, step, copies, why, may_await_repair});
   };
   for (RunRecord& run : runs_) {
     if (!run.has_started()) continue;
@@ -183,7 +183,11 @@ std::vector<StorageReferee::Owed> StorageReferee::lasting_steps() {
   }
   for (const auto& [owner, pin] : pins_) {
     RunRecord& run = *runs_.find(pin.run);
-    if (world_.timeline.now() < pin.until) add(run, pin.step, copies_asked_for(run), "pinned");
+    // A server that is removed while it is absent takes its copies of recent steps with it. The client's pin of such a
+    // step is not confirmed until repair has made up for that.
+    const bool may_await_repair =
+        pin.step < end_at_removal_[pin.run] && !is_pin_confirmed(*config_, pin.run, {pin.step}, owner, pin.asked_ms);
+    if (world_.timeline.now() < pin.until) add(run, pin.step, copies_asked_for(run), "pinned", may_await_repair);
   }
   return owed;
 }
@@ -214,6 +218,10 @@ void StorageReferee::note_damage(std::unique_ptr<Autopsy> rest, bool in_secret) 
   damages_.push_back({std::move(rest)});
   if (in_secret) last_damage_ = Instant::max();  // A server may list a damaged copy until it next reads it.
   extend_damage();
+}
+
+void StorageReferee::note_removal() {
+  for (const RunRecord& run : runs_) end_at_removal_[run.id()] = run.end();
 }
 
 void StorageReferee::extend_damage() {
@@ -253,7 +261,7 @@ void StorageReferee::inspect(Autopsy& disks, Depth depth) {
     if (depth == Depth::sample && owed.why != std::string_view("pinned") && ++others > kSampledSteps) continue;
     const size_t copies = disks.copies(*owed.run, owed.step);
     require(copies > 0 || is_excused(owed), "{} step {} of {} is gone", owed.why, owed.step, owed.run->name());
-    require(copies >= 2 || owed.step < owed.run->intact_from,
+    require(copies >= 2 || owed.may_await_repair || owed.step < owed.run->intact_from,
             "{} step {} of {} is down to one copy, with no damage to blame", owed.why, owed.step, owed.run->name());
   }
 }

@@ -40,6 +40,8 @@ class StorageReferee {
   void note_damage(std::unique_ptr<Autopsy> rest, bool in_secret);
   // Until its server has restarted, a damaged disk may spoil its copies of new steps too.
   void extend_damage();
+  // A removed server's disk has been given up.
+  void note_removal();
   void note_full_disks() { disks_ = Disks::full; }
   void note_room();
   // Whether the pool may have been short of room at any time since then.
@@ -68,6 +70,7 @@ class StorageReferee {
     uint64_t step;
     size_t copies;  // That repair must restore.
     const char* why;
+    bool may_await_repair = false;  // It may rightly have only one copy for now.
   };
 
   struct Damage {
@@ -92,6 +95,7 @@ class StorageReferee {
   std::map<std::string, Promise> pins_;  // By owner. Each pin has one of its own.
   std::vector<Promise> promises_;
   std::map<RunId, std::vector<uint64_t>> last_listed_;  // The kept steps of each run, before it was replaced.
+  std::map<RunId, uint64_t> end_at_removal_;            // No removed server had a copy of this or a later step.
   std::set<std::string> checked_alerts_;
   std::vector<Damage> damages_;
   Instant last_damage_ = Instant::min();
