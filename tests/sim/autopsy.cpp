@@ -2,6 +2,17 @@
 
 namespace driftwell::sim {
 
+Autopsy::Remains::Remains(const Host& of) : host(of), disk(of.disk.durable()), store(disk, {.read_only = true}) {
+  if (!of.up()) return;
+  for (const pb::Run& run : of.view()->config->runs()) {
+    for (const Version& version : store.versions(run.id())) {
+      for (const SliceInfo& info : store.slices(version)) {
+        if (!of.store()->holds(info.slice, version)) deleted.emplace(version, info.slice);
+      }
+    }
+  }
+}
+
 Autopsy::Autopsy(const World& world, const HostSet& ignored) {
   for (const Host& host : world.hosts) {
     if (!ignored.contains(host.id) && !host.removed) remains_.emplace_back(host);
@@ -31,6 +42,7 @@ size_t Autopsy::copies(const Physics& physics, const Version& version, const Tal
   Tally sum;
   for (Remains& each : remains_) {
     for (const SliceInfo& info : each.store.slices(version)) {
+      if (each.deleted.contains({version, info.slice})) continue;
       try {
         const Tally rebuilt = tally(each.store.load(physics, info.slice, version).particles);
         if (rebuilt.count == 0) continue;

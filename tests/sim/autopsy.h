@@ -24,11 +24,13 @@ class Autopsy {
 
  private:
   struct Remains {
-    Remains(const Host& of) : host(of), disk(of.disk.durable()), store(disk, {.read_only = true}) {}
+    Remains(const Host& of);
 
     const Host& host;
     MemoryDisk disk;
     Store store;
+    // The running server has deleted these. Their bytes remain only until the files that they share can go.
+    std::set<std::pair<Version, SliceId>> deleted;
   };
 
   size_t copies(const Physics& physics, const Version& version, const Tally& whole);

@@ -54,6 +54,7 @@ class Host {
   Instant now() const { return process_->runtime.now(); }
   // Null while it is down.
   std::shared_ptr<const PoolView> view() const { return up() ? process_->node->view() : nullptr; }
+  const Store* store() const { return up() ? &process_->store : nullptr; }
   // Only while it is responsive. Callbacks are lost if its process ends.
   QueryEngine& queries() { return *process_->queries; }
   // In place of that if the world serves requests. It must be up. `done` runs on its loop, or never if its process
