@@ -98,8 +98,8 @@ constexpr double kMinSpeed = 0.05;
 // Some server is nearly always sending a large cutout, and every step waits for that server. So bulk work lives mostly
 // on idle time.
 constexpr double kBulkPartOfShare = 0.25;
-// Work that starts while the step waits may run this far into the next steps before it has to wait for its share. That
-// is several ordinary pieces.
+// One user's work that starts while the step waits may run this far into the next steps before it has to wait for its
+// share. That is several ordinary pieces.
 constexpr double kOverrunBurstSeconds = 0.5;
 // A step that has waited this long is not about to compute, so any work may start.
 constexpr Duration kLongWait = 500ms;

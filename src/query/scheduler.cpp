@@ -81,13 +81,18 @@ void QueryScheduler::dispatch() {
   for (const WorkClass work_class : kClasses) {
     FairQueue& queue = queues_[index_of(work_class)];
     while (!queue.running && !queue.waiting.empty()) {
-      const auto& [finish, first] = *queue.waiting.begin();
-      if (first.work.is_wanted && !first.work.is_wanted()) {
-        queue.arrivals.erase(queue.arrivals.find(first.since));
-        queue.waiting.erase(queue.waiting.begin());
-      } else if (may_start(work_class) || !first.work.metered) {
-        queue.virtual_time = finish;
-        start(work_class, std::move(queue.waiting.extract(queue.waiting.begin()).mapped()));
+      refill();
+      const auto allowed = std::ranges::find_if(queue.waiting, [&](const auto& entry) {
+        return !entry.second.work.metered || allows(work_class, entry.second.work.user);
+      });
+      const auto next = allowed != queue.waiting.end() ? allowed : queue.waiting.begin();
+      const auto& [finish, waiting] = *next;
+      if (waiting.work.is_wanted && !waiting.work.is_wanted()) {
+        queue.arrivals.erase(queue.arrivals.find(waiting.since));
+        queue.waiting.erase(next);
+      } else if (next == allowed) {
+        queue.virtual_time = std::max(queue.virtual_time, finish);
+        start(work_class, std::move(queue.waiting.extract(next).mapped()));
       } else {
         is_held_back = true;
         break;
@@ -102,11 +107,18 @@ void QueryScheduler::dispatch() {
   }));
 }
 
-bool QueryScheduler::may_start(WorkClass work_class) {
+bool QueryScheduler::may_start(WorkClass work_class, const std::string& user) {
   refill();
+  return allows(work_class, user);
+}
+
+bool QueryScheduler::allows(WorkClass work_class, const std::string& user) const {
   const auto has_balance = [&](WorkClass of) { return queues_[index_of(of)].balance > 0; };
   if (!executor_.is_busy(Queue::compute)) {
-    return queues_[index_of(work_class)].overrun_balance >= 0 || clock_.now() - last_computing_ > kLongWait;
+    const FairQueue& queue = queues_[index_of(work_class)];
+    const auto paid_at = queue.overruns_paid_at.find(user);
+    const double owed = paid_at == queue.overruns_paid_at.end() ? 0 : paid_at->second - queue.earned;
+    return owed <= threads_ * kOverrunBurstSeconds || clock_.now() - last_computing_ > kLongWait;
   }
   return has_balance(work_class) && (work_class != WorkClass::bulk || has_balance(WorkClass::wide));
 }
@@ -121,12 +133,12 @@ void QueryScheduler::start(WorkClass work_class, Waiting next) {
   };
   const bool was_computing = executor_.is_busy(Queue::compute);
   const auto finish = [this, work_class, cost, was_computing, since = next.since, metered = next.work.metered,
-                       done = std::move(next.work.done)] {
+                       user = std::move(next.work.user), done = std::move(next.work.done)] {
     FairQueue& queue = queues_[index_of(work_class)];
     queue.running = false;
     queue.arrivals.erase(queue.arrivals.find(since));
     const bool is_computing = executor_.is_busy(Queue::compute);
-    if (metered && !was_computing && is_computing) queue.overrun_balance -= *cost;
+    if (metered && !was_computing && is_computing) add_overrun(work_class, user, *cost);
     if (metered) spend(work_class, *cost, is_computing ? 1 : was_computing ? 0.5 : 0);
     if (done) done();
     dispatch();
@@ -142,9 +154,15 @@ void QueryScheduler::refill() {
   for (size_t index = 0; index < queues_.size(); ++index) {
     double& balance = queues_[index].balance;
     balance = std::min(balance + earned * kRules[index].part_of_share, speed * threads_ * kRules[index].burst_seconds);
-    double& overrun = queues_[index].overrun_balance;
-    overrun = std::min(overrun + earned * kRules[index].part_of_share, threads_ * kOverrunBurstSeconds);
+    queues_[index].earned += earned * kRules[index].part_of_share;
   }
+}
+
+void QueryScheduler::add_overrun(WorkClass work_class, const std::string& user, double seconds) {
+  refill();
+  FairQueue& queue = queues_[index_of(work_class)];
+  std::erase_if(queue.overruns_paid_at, [&](const auto& entry) { return entry.second <= queue.earned; });
+  queue.overruns_paid_at.try_emplace(user, queue.earned).first->second += seconds;
 }
 
 void QueryScheduler::spend(WorkClass work_class, double seconds, double share_from_run) {

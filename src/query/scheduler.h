@@ -63,8 +63,8 @@ class QueryScheduler {
   void submit(QueryWork work);
   // For how long the oldest unfinished work of that class has been here.
   Duration delay(WorkClass work_class) const;
-  // Whether the share allows work of that class to start now.
-  bool may_start(WorkClass work_class);
+  // Whether the share allows that user's work of that class to start now.
+  bool may_start(WorkClass work_class, const std::string& user);
   // Counts what a query has cost outside these queues: CPU time, and bytes that were sent.
   void charge(WorkClass work_class, double cpu_seconds, uint64_t bytes);
 
@@ -88,14 +88,17 @@ class QueryScheduler {
     bool running = false;
     // A token bucket, in CPU seconds. Work is charged after it has run, so it can be negative. No debt is forgiven.
     double balance = 0;
-    // A second bucket, for work that starts while the step waits and goes on after the step has begun to compute.
-    // Without it, long pieces of work would start in every short wait, whatever the debt.
-    double overrun_balance = 0;
+    // An overrun is work that starts while the step waits and goes on after the step has begun to compute. Each user
+    // pays its own back, or long pieces of work would start in every short wait, whatever the debt.
+    std::map<std::string, double> overruns_paid_at;  // The value of `earned` at which a user will owe nothing.
+    double earned = 0;                               // All that `balance` has been offered, in CPU seconds.
   };
 
   void dispatch();
+  bool allows(WorkClass work_class, const std::string& user) const;
   void start(WorkClass work_class, Waiting next);
   void refill();
+  void add_overrun(WorkClass work_class, const std::string& user, double seconds);
   void spend(WorkClass work_class, double seconds, double share_from_run);
 
   Clock& clock_;

@@ -82,6 +82,24 @@ TEST_F(SchedulerTest, LongWorkCannotStartInEveryShortWaitOfTheStep) {
   EXPECT_LT(finished.size(), kSteps / 3U);
 }
 
+TEST_F(SchedulerTest, OneUsersOverrunsDoNotKeepAnotherFromTheIdleTime) {
+  const auto run_steps = [&](int count) {
+    for (int step = 0; step < count; ++step) {
+      executor.is_computing = false;
+      clock.run(40ms);
+      executor.is_computing = true;
+      clock.run(80ms);
+    }
+  };
+  executor.job_time = 50ms;
+  for (int piece = 0; piece < 100; ++piece) submit("mallory", WorkClass::bulk, 1);
+  run_steps(50);
+  executor.job_time = 1ms;
+  for (int piece = 0; piece < 20; ++piece) submit("ada", WorkClass::bulk, 0.001);
+  run_steps(2);
+  EXPECT_EQ(std::ranges::count(finished, "ada"), 20);
+}
+
 TEST_F(SchedulerTest, OneUsersQueueDoesNotHoldUpAnother) {
   for (int piece = 0; piece < 100; ++piece) submit("mallory", WorkClass::wide, 0.01);
   submit("ada", WorkClass::wide, 0.01);

@@ -278,7 +278,8 @@ void Holder::merge(const ParsedTask& task, std::vector<SharedBytes> answers, con
   const bool overlap =
       task.task.has_field_at() || (task.task.has_binning() && bytes > BinLayout(task.task.binning(), {}).words());
   const WorkClass work_class = bytes < kSmallMergeBytes ? WorkClass::small : WorkClass::wide;
-  const bool must_wait = scheduler_.delay(work_class) > kMaxWaitToMerge || !scheduler_.may_start(work_class);
+  const bool must_wait =
+      scheduler_.delay(work_class) > kMaxWaitToMerge || !scheduler_.may_start(work_class, task.task.user());
   if (answers.size() < 2 || !overlap || must_wait) return responder.respond(append_all(answers));
 
   const auto run = [answers = std::move(answers), responder]() -> uint64_t {
