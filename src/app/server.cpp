@@ -233,6 +233,7 @@ class Server {
     http.limits = HttpLimits::for_memory(config_.memory_bytes > 0 ? config_.memory_bytes : available_memory_bytes());
     http.run_is_computing = [this] { return workers_.is_busy(Queue::compute); };
     http.metered_cores = config_.threads * query_config().cpu_share;
+    http.status_routes = {"/v1/status", "/v1/runs/{run}/status", "/v1/runs"};
     return http;
   }
 

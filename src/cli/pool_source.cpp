@@ -20,12 +20,13 @@ void ask(const HttpClient& client, const std::function<void(const HttpClient&)>&
   }
 }
 
-bool ask_local_servers(const RunFolder& folder, const std::function<void(const HttpClient&)>& live) {
-  const std::string token = folder.read_token();
+bool ask_local_servers(const RunFolder& folder, const pb::OperatorKey& key,
+                       const std::function<void(const HttpClient&)>& live) {
   for (const LocalServer& server : folder.read_servers()) {
     try {
-      expect_success(HttpClient({server.url, token, kProbeTimeout}).get("/v1/status"));
-      ask(HttpClient({server.url, token}), live);
+      const HttpClient client(signing_config(server.url, key));
+      expect_success(client.with_timeout(kProbeTimeout).get("/v1/status"));
+      ask(client, live);
       return true;
     } catch (const ConnectionError& error) {
       spdlog::debug("{}: {}", server.name, error.what());
@@ -49,7 +50,7 @@ void read_pool(const std::string& from, const std::function<void(const HttpClien
   const RunFolder folder(from);
   if (!folder.holds_run()) throw InputError("{} holds no run", from);
   if (folder.in_use()) {
-    if (ask_local_servers(folder, live)) return;
+    if (ask_local_servers(folder, PoolFolder(from).key(), live)) return;
     spdlog::warn("no server answers for the pool, so their folders are read instead");
   }
   stopped(folder);

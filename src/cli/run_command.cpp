@@ -5,6 +5,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "cli/admin/pool_folder.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "cli/local/enrolment.h"
@@ -169,7 +170,7 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
   const Step first = newest_or_first(run, history);
 
   // Declared before the servers, so that it ends after them.
-  const auto feed = std::make_shared<CommitFeed>(pool.urls(), folder.read_token(), run.id(), first);
+  const auto feed = std::make_shared<CommitFeed>(pool.urls(), PoolFolder(folder.root()).key(), run.id(), first);
   ServerProcesses servers(folder, pool.servers());
   folder.write_servers(servers.servers());
   if (proxy) {

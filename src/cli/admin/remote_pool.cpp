@@ -49,6 +49,12 @@ CLI::Option* add_pool_option(CLI::App& command, std::string& pool) {
       ->envname("DRIFTWELL_POOL");
 }
 
+HttpClientConfig signing_config(const std::string& url, const pb::OperatorKey& key) {
+  return {.url = url, .sign = [key](const std::string& method, const std::string& target, ByteView body) {
+            return sign_request(key, method, target, body);
+          }};
+}
+
 RemotePool::RemotePool(const std::string& pool) : urls_{pool} {
   if (!is_url(pool)) {
     const PoolFolder folder(pool);
@@ -71,10 +77,7 @@ const pb::OperatorKey& RemotePool::key() const {
 }
 
 HttpClientConfig RemotePool::config_for(const std::string& url) const {
-  if (!key_) return {.url = url, .token = token_};
-  return {.url = url, .sign = [key = *key_](const std::string& method, const std::string& target, ByteView body) {
-            return sign_request(key, method, target, body);
-          }};
+  return key_ ? signing_config(url, *key_) : HttpClientConfig{.url = url, .token = token_};
 }
 
 // Plain HTTP would let anyone on the way read the particles and forge the answer. On loopback, a lab could use it to

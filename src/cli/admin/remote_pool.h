@@ -22,6 +22,9 @@ inline bool is_url(const std::string& text) { return text.find("://") != std::st
 // Adds --pool, whose value is for RemotePool.
 CLI::Option* add_pool_option(CLI::App& command, std::string& pool);
 
+// For a client that signs every request with the key.
+HttpClientConfig signing_config(const std::string& url, const pb::OperatorKey& key);
+
 // Methods throw InputError if the pool refuses, and Error if it cannot be reached.
 class RemotePool {
  public:

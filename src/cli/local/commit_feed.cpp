@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "api/client.h"
+#include "cli/admin/remote_pool.h"
 #include "cluster/state/runs.h"
 
 namespace driftwell {
@@ -40,9 +41,9 @@ std::optional<pb::HistoryPage> fetch(const HttpClient& client, RunId run, Step f
 
 }  // namespace
 
-CommitFeed::CommitFeed(const std::vector<std::string>& urls, const std::string& token, RunId run, Step first)
+CommitFeed::CommitFeed(const std::vector<std::string>& urls, const pb::OperatorKey& key, RunId run, Step first)
     : run_(run), next_(first), order_(urls.size()) {
-  for (const std::string& url : urls) clients_.emplace_back(HttpClientConfig{url, token, kSilence});
+  for (const std::string& url : urls) clients_.push_back(HttpClient(signing_config(url, key)).with_timeout(kSilence));
   std::iota(order_.begin(), order_.end(), 0);
   const size_t count = std::min(kBackups, urls.size());
   for (size_t i = 0; i < count; ++i) backups_.emplace_back([this, i, count] { follow(i, count); });

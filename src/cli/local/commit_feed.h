@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "platform/http/http_client.h"
 #include "proto/query.pb.h"
+#include "proto/trust.pb.h"
 
 namespace driftwell {
 
@@ -19,7 +20,8 @@ class CommitFeed {
  public:
   using Clock = std::chrono::steady_clock;
 
-  CommitFeed(const std::vector<std::string>& urls, const std::string& token, RunId run, Step first);
+  // Requests are signed with the key, so that whoever has the run's token cannot make them wait.
+  CommitFeed(const std::vector<std::string>& urls, const pb::OperatorKey& key, RunId run, Step first);
   // Waits for the requests under way, which is quick once the servers are gone.
   ~CommitFeed();
 

@@ -40,6 +40,13 @@ HttpError body_too_large(const Route& route) {
   return {413, "the body may have at most {} bytes", route.max_body_bytes};
 }
 
+// Unset if the client's address pays, and empty if nobody does.
+std::optional<std::string> account_of(const Caller& caller, bool asks_for_status) {
+  if (caller.role == Role::anyone) return std::nullopt;
+  if (caller.role == Role::key_holder) return "";
+  return (caller.role == Role::administrator && asks_for_status ? "status " : "token ") + caller.name;
+}
+
 // Runs a response's stream, and charges its CPU time piece by piece.
 std::function<void()> pipe_metered_stream(HttpResponse& response, const std::shared_ptr<MeteredRequest>& budget) {
   if (!response.stream) return nullptr;
@@ -282,9 +289,8 @@ void HttpConnection::admit() {
     throw body_too_large(*exchange.route);
   }
   exchange.parser.body_limit(exchange.route->max_body_bytes);
-  const Caller& caller = exchange.sender.caller;
-  if (caller.role == Role::researcher) exchange.account = "token " + caller.name;
-  if (caller.role > Role::researcher) exchange.account = "";
+  exchange.account =
+      account_of(exchange.sender.caller, services_.config.status_routes.contains(exchange.route->pattern));
 }
 
 void HttpConnection::find_route() {
@@ -417,8 +423,9 @@ Responder HttpConnection::make_responder() {
 
 void HttpConnection::start_job(std::function<void()> job) {
   try {
-    BlockingJobs& jobs =
-        exchange_->sender.caller.role > Role::researcher ? services_.operator_jobs : services_.other_jobs;
+    const bool has_priority =
+        exchange_->sender.caller.role > Role::researcher && services_.meter.is_lightly_used(payer());
+    BlockingJobs& jobs = has_priority ? services_.operator_jobs : services_.other_jobs;
     jobs.start([job = std::move(job), reservation = exchange_->request_reservation] { job(); });
   } catch (const std::system_error& error) {
     spdlog::warn("cannot start a thread for a request: {}", error.what());

@@ -5,8 +5,9 @@
 // requests and buffered bytes are limited (caller_limits.h). When too many connections have no authenticated request in
 // progress, the one that has waited longest is cut, so strangers cannot keep anyone out.
 //
-// All work is charged to the researcher's token that it is for, or else to the client's address, and waits while that
-// account is in debt (meter.h). Operators' requests are not metered, and only their threads have ordinary priority.
+// All work is charged to the token that it is for, or else to the client's address, and waits while that account is in
+// debt (meter.h). Only requests that are signed with an operator's key are not metered. Their threads have ordinary
+// priority, and so have those of an operator's token that is lightly used. All others have the lowest.
 #pragma once
 
 #include <openssl/types.h>
@@ -14,6 +15,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -57,6 +59,9 @@ struct HttpServerConfig {
   std::function<bool()> run_is_computing;
   // How many CPU seconds a second the clients that are over their share may take from the run (meter.h).
   double metered_cores = 0;
+  // The patterns of the routes that show the pool's state. An operator's token has a second account for these, so that
+  // they are answered while its other requests wait.
+  std::set<std::string> status_routes;
 };
 
 class HttpServer {

@@ -33,6 +33,11 @@ size_t ClientMeter::waiting(const std::string& name) const {
   return found == accounts_.end() ? 0 : found->second.queue.size();
 }
 
+bool ClientMeter::is_lightly_used(const std::string& name) const {
+  const auto found = accounts_.find(name);
+  return found == accounts_.end() || found->second.balance >= kBurstSeconds / 2;
+}
+
 void ClientMeter::tick(Time now) {
   for (auto& [name, account] : accounts_) {
     refill(account, now);

@@ -38,6 +38,8 @@ class ClientMeter {
   // Has no effect unless the run has been computing lately.
   void charge(const std::string& name, double cpu_seconds, Time now);
   size_t waiting(const std::string& name) const;
+  // Whether the account has at least half of what it can save up, which no flood leaves it.
+  bool is_lightly_used(const std::string& name) const;
 
   // Once the run has not been computing for a while, nothing can be taken from it, so all debts are dropped.
   void notice_computing(Time now) { last_computing_ = now; }

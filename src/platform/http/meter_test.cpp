@@ -54,6 +54,15 @@ TEST_F(MeterTest, OneAccountGetsHalfOfTheShareAndHoldsUpNoOther) {
   EXPECT_EQ(started["ada"], 1U);
 }
 
+TEST_F(MeterTest, OnlyAnAccountWithMostOfItsSavingsIsLightlyUsed) {
+  meter.notice_computing(now);
+  meter.charge("ada", 0.1, now);
+  meter.charge("mallory", 0.9, now);
+  EXPECT_TRUE(meter.is_lightly_used("ada"));
+  EXPECT_TRUE(meter.is_lightly_used("unknown"));
+  EXPECT_FALSE(meter.is_lightly_used("mallory"));
+}
+
 TEST_F(MeterTest, ManyAccountsInDebtDivideTheShare) {
   for (int number = 0; number < 10; ++number) flood(std::to_string(number), 0.03);
   run(100s);

@@ -21,6 +21,7 @@ class RunningMeter {
   void end_turn(const std::string& account);
   void charge(const std::string& account, double cpu_seconds);
   size_t waiting(const std::string& account) const { return meter_.waiting(account); }
+  bool is_lightly_used(const std::string& account) const { return meter_.is_lightly_used(account); }
   void tick();
   // Lets the server's thread run out of work.
   void stop();

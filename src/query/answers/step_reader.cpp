@@ -258,9 +258,10 @@ void StepReader::pick(const pb::Selection& selection, pb::Pick pick, const std::
     uint64_t about_count;
   };
   std::vector<Piece> pieces;
-  uint64_t total = 0;
+  uint64_t total = 0, first_bytes = 0;
   for (const pb::PartialResult::Picked& picked : result.picked()) {
     total += picked.count();
+    first_bytes += picked.particles().size();
     pb::Part part = picked.part();
     if (part.version() != 0 || find_slice(*map_, part.slice()) == nullptr) throw DataError("a holder named no slice");
     for (const uint32_t end : picked.piece_ends()) {
@@ -270,7 +271,11 @@ void StepReader::pick(const pb::Selection& selection, pb::Pick pick, const std::
     }
   }
   if (total == 0) check_galaxy_exists(selection);
+  // The first scan is not held to the small share of bulk work, however much it brings, so the token pays for it. A
+  // cutout that is refused pays nothing, or its debt would stop those that were admitted.
+  const bool was_bulk = class_of(urgency_) == WorkClass::bulk;
   on_total(total);
+  if (!was_bulk) asker_.budget->charge(static_cast<double>(first_bytes) * kSecondsPerByteSent);
 
   task.mutable_pick()->set_max_per_part(UINT64_MAX);
   uint64_t delivered = 0;

@@ -49,12 +49,13 @@ struct Asker {
   std::string user;
   std::shared_ptr<Cancellation> cancellation = std::make_shared<Cancellation>();
   std::shared_ptr<RequestBudget> budget = std::make_shared<RequestBudget>();
+  bool holds_key = false;  // Whether the request was signed with an operator's key.
 
   // Waits until an answer of about that size may be computed for this user, or throws a 429.
   void reserve_answer(uint64_t bytes) const { budget->reserve_answer(bytes, *cancellation); }
 };
 inline Asker asker_of(const HttpRequest& request) {
-  return {request.caller.name, request.cancellation, request.budget};
+  return {request.caller.name, request.cancellation, request.budget, request.caller.role == Role::key_holder};
 }
 
 // One thread. Methods block, and throw a 503 if they cannot give a whole result. They throw a 400 if a selection names

@@ -147,8 +147,9 @@ Answerer ask_force_check(Parameters& parameters) {
                       reader.step().value);
     }
     reader.pool().commands.pin_briefly(reader.key(), kDirectSumPin, reader.asker().user);
-    reader.set_urgency(pb::QueryTask::UNMETERED);
-    next.set_urgency(pb::QueryTask::UNMETERED);
+    const auto urgency = reader.asker().holds_key ? pb::QueryTask::UNMETERED : pb::QueryTask::BULK;
+    reader.set_urgency(urgency);
+    next.set_urgency(urgency);
     const Particles before =
         draw_sample(reader, selection, count.value_or(selection.ids().empty() ? 1000 : kMaxProbes));
     if (before.empty()) throw HttpError(404, "no particle is selected");
