@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 """Floods every server of a small pool with one token's requests, and prints what that costs the run and other users.
 
-    bench/floods.py [--cores 0,1,2,3] [--client-cores 4,5] [--seconds 20] [FLOOD...]
+    bench/floods.py [--cores 0,1,2,3] [--client-cores 4,5] [--seconds 20] [--operator] [FLOOD...]
 
 It starts a server with one thread and `--memory 1GiB` on each core, on loopback, and sends traffic only to those. The
-program is $DRIFTWELL, or else the one in build/bin. Each flood's pace is compared with the pace just before it.
+program is $DRIFTWELL, or else the one in build/bin. Each flood's pace is compared with the pace just before it,
+while another researcher asks already, and with the pace before any query.
 """
 
 import argparse
@@ -34,6 +35,8 @@ FLOOD_ADDRESS = "127.0.0.2"  # Other users connect from 127.0.0.1.
 KEPT_STEPS = 10  # Of a run that has ended, for the tracks.
 # A token may first spend what it has saved up, which says nothing of a long flood.
 WARM_UP_S = 6
+# A server closes a connection that brings no request for this long: a new one, and one that has been answered.
+FIRST_HEADER_S, NEXT_HEADER_S = 10, 30
 
 
 @dataclasses.dataclass
@@ -55,6 +58,7 @@ FLOODS = {
     "json-cutouts": Flood("/v1/steps/latest/particles?format=json&ids={n}", 26, id_list(99_999)),
     "tracks": Flood("/v1/runs/kept/tracks?ids={n}", 16, id_list(99_999)),
     "potentials": Flood("/v1/steps/latest/particles?fields=potential&ids={n}", 16, id_list(1000)),
+    "force-checks": Flood("/v1/runs/kept/steps/0/force-check?count=10000&sample=0.9{n}", 8),  # Needs --operator.
     "status": Flood("/v1/status", 200),
     "metrics": Flood("/metrics", 16),
     "long-polls": Flood("/v1/history?from=999999999&wait=5", 300),
@@ -70,7 +74,7 @@ FLOODS = {
 
 
 class Flooding:
-    """Floods one server for the length of a `with`. `statuses` counts the answers, with 0 for a cut connection."""
+    """Floods one server for the length of a `with`. `statuses` counts the answers, and the errors by name."""
 
     def __init__(self, flood, host, token):
         self.statuses = collections.Counter()
@@ -100,28 +104,37 @@ class Flooding:
 
     def _repeat(self, connection):
         self._has_begun.wait()
+        began = None
         while not self._is_over:
-            status = self._ask(connection)
+            previous, began = began, time.monotonic()
+            deadline = began + FIRST_HEADER_S if connection.sock is None else previous + NEXT_HEADER_S
+            status = self._ask(connection, deadline)
             with self._lock:
-                if not self._is_over:
+                if status and not self._is_over:
                     self.statuses[status] += 1
         connection.close()
 
-    def _ask(self, connection):
-        flood = self._flood
-        with contextlib.suppress(OSError, http.client.HTTPException):
+    def _ask(self, connection, deadline):
+        """Returns None if the request was sent after the deadline and failed. On a busy machine, one of so many Python
+        threads can wait that long to run."""
+        flood, was_late = self._flood, False
+        try:
             with contextlib.suppress(ConnectionError):  # The server may refuse before it has read the body.
                 connection.request("GET" if flood.body is None else "POST", flood.path.format(n=next(self._numbers)),
                                    flood.body, self._headers)
-            if flood.waits:
-                response = connection.getresponse()
-                while response.read(1 << 20):
-                    pass
-                if response.status == 429:
-                    self.retry_after = response.headers["Retry-After"]
-                return response.status
-        connection.close()
-        return 0
+            was_late = time.monotonic() > deadline
+            if not flood.waits:
+                connection.close()
+                return "hung up"
+            response = connection.getresponse()
+            while response.read(1 << 20):
+                pass
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            return None if was_late else type(error).__name__
+        if response.status == 429:
+            self.retry_after = response.headers["Retry-After"]
+        return response.status
 
 
 def peak_memory_bytes(server):
@@ -171,19 +184,21 @@ def pace_during(labs, seconds):
                 cpu_percent={name: round(100 * spent / seconds / len(servers)) for name, spent in shares})
 
 
-def watch(labs, token, seconds):
-    """Plays another researcher, who asks for a cutout and the status in turn. Returns the pace and those answers."""
-    answers, over = [], threading.Event()
+def watch(labs, token, seconds, operators_token):
+    """Plays another researcher, and an operator who may have the flood's own token. Returns the pace and the answers."""
+    answers, over = collections.defaultdict(list), threading.Event()
 
     def ask():
         for number, name in enumerate(itertools.cycle(labs.servers)):
-            for path in (f"/v1/steps/latest/particles?sphere=1,0,0,0.1{number}", "/v1/status"):
+            for kind, path, own_token in (("cutout", f"/v1/steps/latest/particles?sphere=1,0,0,0.1{number}", token),
+                                          ("track", f"/v1/runs/kept/tracks?ids=1,2,{3 + number}", token),
+                                          ("operators_status", "/v1/status", operators_token)):
                 began = time.monotonic()
                 try:
-                    status = labs.request(name, path, token=token).status
+                    status = labs.request(name, path, token=own_token).status
                 except OSError:
                     status = 0
-                answers.append((status, time.monotonic() - began))
+                answers[kind].append((status, time.monotonic() - began))
             if over.wait(0.5):
                 return
 
@@ -195,24 +210,29 @@ def watch(labs, token, seconds):
     return pace, answers
 
 
-def measure(labs, name, ada, seconds):
-    servers = labs.servers.values()
-    token = labs.operate("token", name).stdout.strip()
-    quiet, _ = watch(labs, ada, seconds / 2)
+def summarise(answers):
+    waits = [wait for _, wait in answers]
+    return dict(statuses=collections.Counter(status for status, _ in answers),
+                median_ms=round(1000 * statistics.median(waits)), slowest_ms=round(1000 * max(waits)))
+
+
+def measure(labs, name, ada, options, full_pace):
+    servers, seconds = labs.servers.values(), options.seconds
+    token = labs.issue_operators_token(name) if options.operator else labs.operate("token", name).stdout.strip()
+    operators_token = token if options.operator else labs.token
+    quiet, _ = watch(labs, ada, seconds / 2, operators_token)
     results = multiprocessing.Queue()
     for server in labs.servers:
         multiprocessing.Process(target=flood_in_process, daemon=True,
                                 args=(FLOODS[name], labs.host(server), token, WARM_UP_S + seconds, results)).start()
     time.sleep(WARM_UP_S)
-    flooded, answers = watch(labs, ada, seconds)
+    flooded, answers = watch(labs, ada, seconds, operators_token)
     statuses = sum((results.get() for _ in servers), collections.Counter())
     labs.operate("revoke", "token", name)
-    waits = [wait for _, wait in answers]
     return dict(flood=name, percent_of_pace=round(100 * flooded["steps_per_s"] / quiet["steps_per_s"]),
+                percent_of_pace_without_queries=round(100 * flooded["steps_per_s"] / full_pace["steps_per_s"]),
                 peak_mb_so_far=max(map(peak_memory_bytes, servers)) // 10**6, flood_statuses=statuses,
-                other_statuses=collections.Counter(status for status, _ in answers),
-                other_median_ms=round(1000 * statistics.median(waits)), other_slowest_ms=round(1000 * max(waits)),
-                before=quiet, during=flooded)
+                others={kind: summarise(each) for kind, each in answers.items()}, before=quiet, during=flooded)
 
 
 def main():
@@ -225,6 +245,7 @@ def main():
     parser.add_argument("--client-cores", type=numbers, help="default: all the others")
     parser.add_argument("--particles", default="1.6e6")
     parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--operator", action="store_true", help="flood with an operator's token")
     options = parser.parse_args()
     if unknown := set(options.floods) - set(FLOODS):
         parser.error(f"there is no flood called {unknown.pop()}")
@@ -244,9 +265,11 @@ def main():
         labs.operate("submit", "--name", "endless", "--ic", model)
         ada = labs.operate("token", "ada").stdout.strip()
         wait_until(lambda: (labs.status().get("step") or 0) >= 100, "the run to settle", 600)
-        print(json.dumps(dict(without_queries=pace_during(labs, options.seconds))), flush=True)
+        full_pace = pace_during(labs, options.seconds)
+        print(json.dumps(dict(without_queries=full_pace)), flush=True)
+        wait_until(lambda: labs.request(names[0], "/v1/runs/kept/tracks?ids=1").status == 200, "the first track")
         for name in options.floods or FLOODS:
-            print(json.dumps(measure(labs, name, ada, options.seconds)), flush=True)
+            print(json.dumps(measure(labs, name, ada, options, full_pace)), flush=True)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""One researcher's token cannot take a server's memory or CPU time, or keep the operator and other researchers out."""
+"""One token cannot take a server's memory or CPU time, or keep the operator and other researchers out."""
 
 import contextlib
 import resource
@@ -13,6 +13,9 @@ from support.program import TIMEOUT_S, wait_until
 
 IC = "plummer:n=2000,seed=3"
 MEMORY_BYTES = 1 << 30
+# Long URLs are charged at a fixed price, so a token's savings pay for fewer than 2,000 of them on any machine. A queue
+# of 250 then takes over 10 s. Without the meter, none of them would ever be refused.
+ZEROS = "0" * 55_000
 
 
 @pytest.fixture
@@ -99,11 +102,8 @@ def test_a_token_may_use_all_the_time_of_a_pool_with_no_advancing_run(labs):
 def test_a_token_over_its_share_is_refused_on_every_route_and_others_are_served(labs):
     labs.operate("submit", "--name", "endless", "--ic", "plummer:n=2e5,seed=3")
     wait_until(lambda: labs.request("a", "/v1/runs/endless/steps/1").status == 200, "the endless run")
-    # Long URLs are charged at a fixed price, so a token's savings pay for fewer than 2,000 of them on any machine. Its
-    # queue of 250 then takes over 10 s. Without the meter, none of these would ever be refused.
-    zeros = "0" * 55_000
-    routes = [("a", f"/v1/status?{zeros}", 200), ("b", f"/v1/history?from={zeros}", 200),
-              ("c", f"/metrics?{zeros}", 200), ("c", f"/v1/steps/x{zeros}", 400)]
+    routes = [("a", f"/v1/status?{ZEROS}", 200), ("b", f"/v1/history?from={ZEROS}", 200),
+              ("c", f"/metrics?{ZEROS}", 200), ("c", f"/v1/steps/x{ZEROS}", 400)]
     tokens = [labs.operate("token", f"flooder-{number}").stdout.strip() for number in range(len(routes))]
     floods = [Flooding(Flood(path, 250), labs.host(name), token) for (name, path, _), token in zip(routes, tokens)]
     with contextlib.ExitStack() as stack:
@@ -114,6 +114,15 @@ def test_a_token_over_its_share_is_refused_on_every_route_and_others_are_served(
             assert labs.request(name, "/v1/status").status == 200
             assert labs.request(name, "/v1/runs/endless/steps/0/sums", token=labs.ada).status == 200
     for flooding, (_, _, usual_status) in zip(floods, routes):
-        # A flood's own connections may be cut, if too many of them are idle at once or one is slow to send its header.
-        assert set(flooding.statuses) - {0} == {usual_status, 429}
+        assert set(flooding.statuses) == {usual_status, 429}
         assert int(flooding.retry_after) >= 1
+
+
+def test_an_operators_token_is_metered_too_and_the_operator_still_gets_through(labs):
+    labs.operate("submit", "--name", "endless", "--ic", "plummer:n=2e5,seed=3")
+    wait_until(lambda: labs.request("a", "/v1/runs/endless/steps/1").status == 200, "the endless run")
+    with Flooding(Flood(f"/v1/history?from={ZEROS}", 250), labs.host("a"), labs.token) as flooding:
+        wait_until(lambda: flooding.statuses[429], "a refusal")
+        for path in "/v1/status", "/v1/runs", "/v1/runs/endless/status":
+            assert labs.request("a", path).status == 200
+        assert labs.signed_request("a", "/v1/runs/endless/steps/0/sums").status == 200

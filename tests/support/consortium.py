@@ -42,6 +42,9 @@ class Consortium:
         self.operate("invite", "--lab", lab, "--out", file, *flags)
         return file
 
+    def issue_operators_token(self, name):
+        return self.operate("token", name, "--operator", "--key-out", self.folder / f"{name}.key").stdout.strip()
+
     def flags(self, name, invitation):
         return ["--dir", self.folder / name, "--invitation", invitation, "--name", name, "--machine", name,
                 "--address", f"{self.host(name)}:{PEER_PORT}", "--threads", 1]
