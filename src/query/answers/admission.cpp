@@ -30,6 +30,12 @@ Admission::Ticket Admission::admit(const std::string& user, double cost, const C
           }};
 }
 
+bool Admission::is_used_by(const std::string& user) {
+  const std::lock_guard lock(mutex_);
+  const auto is_own = [&](const Claim& claim) { return claim.user == user; };
+  return std::ranges::any_of(admitted_, is_own) || std::ranges::any_of(waiting_, is_own);
+}
+
 double Admission::cost_of(const std::string& user) const {
   double cost = 0;
   for (const Claim& claim : admitted_) cost += claim.user == user ? claim.cost : 0;

@@ -22,6 +22,8 @@ class Admission {
 
   // Waits until `cost` fits. The user who has least under way goes first. Throws a 429 if the wait gets too long.
   Ticket admit(const std::string& user, double cost, const Cancellation& cancellation);
+  // Whether that user has a query under way, or one that waits.
+  bool is_used_by(const std::string& user);
 
  private:
   struct Claim {

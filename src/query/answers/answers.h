@@ -37,6 +37,7 @@ class Room {
   Admission::Ticket admit_wide(StepReader& reader, const pb::Selection& selection, uint64_t cells = 0);
   // A bulk one passes through the scratch folder, or takes long.
   Admission::Ticket admit_bulk(StepReader& reader);
+  bool has_bulk_query_of(const Asker& asker) { return bulk_.is_used_by(asker.user); }
 
  private:
   const std::filesystem::path scratch_folder_;

@@ -155,6 +155,8 @@ class Fetcher {
     pb::Pick pick;
     pick.set_without_positions(!has(fields_, "coordinates") && !has(fields_, "potential"));
     pick.set_without_velocities(!has(fields_, "velocities"));
+    // This may well be another large one, and what its first scan brought would be wasted if it were then refused.
+    if (room_.has_bulk_query_of(reader_.asker())) pick.set_max_per_part(query_params::kMinPerPart);
     reader_.pick(selection, pick, std::bind_front(&Fetcher::make_room, this), std::bind_front(&Fetcher::store, this));
 
     if (writer_) {

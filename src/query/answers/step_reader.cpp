@@ -247,7 +247,8 @@ void StepReader::pick(const pb::Selection& selection, pb::Pick pick, const std::
                       const PackedSink& on_packed) {
   std::vector<pb::Part> touched = touched_by(selection);
   const uint64_t even_share = std::clamp(kParticlesInFirstScan / (touched.size() + 1), kMinPerPart, kPieceParticles);
-  pick.set_max_per_part(selection.ids().empty() ? even_share : UINT64_MAX);
+  if (pick.max_per_part() == 0) pick.set_max_per_part(even_share);
+  if (!selection.ids().empty()) pick.set_max_per_part(UINT64_MAX);
   pb::QueryTask task;
   *task.mutable_selection() = selection;
   *task.mutable_pick() = pick;

@@ -104,7 +104,7 @@ class StepReader {
   Sums field_at(Particles targets, pb::FieldAt::Method method);
 
   // Calls `on_total` with the number of selected particles, which may throw, and then `on_packed` with all of them, a
-  // bounded number at a time.
+  // bounded number at a time. If `pick` has a `max_per_part`, that limits what is fetched before `on_total`.
   void pick(const pb::Selection& selection, pb::Pick pick, const std::function<void(uint64_t)>& on_total,
             const PackedSink& on_packed);
   // For a selection that is known to be small. Sorted by ID.
