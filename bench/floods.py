@@ -185,7 +185,7 @@ def pace_during(labs, seconds):
 
 
 def watch(labs, token, seconds, operators_token):
-    """Plays another researcher, and an operator who may have the flood's own token. Returns the pace and the answers."""
+    """Plays another researcher, and an operator who may have the flood's token. Returns the pace and the answers."""
     answers, over = collections.defaultdict(list), threading.Event()
 
     def ask():

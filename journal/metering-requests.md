@@ -26,7 +26,13 @@ We rejected these on paper:
 - **Refusing at once.** A client that ignores `Retry-After` would reconnect in a loop, and an ordinary client would see refusals for a debt of a second. Waiting costs nothing.
 - **Priority alone.** Linux shares a core between threads, so 256 of the lowest priority outweigh the one that computes. The review also tried it, and the commas still halved the pace.
 - **A lower priority for the thread that serves the connections, or a pause in accepting.** Either would make the operator wait behind strangers.
-- **Metering operators' tokens.** They can already ask for a force check, which is not metered, and the status must work during an attack.
+
+## Operators' tokens
+
+At first we did not meter them, because the status must work during an attack. But the printed link to the live page carries one, so it is the token most likely to leak.
+Now only signed requests are exempt, and the command line signs whenever it has a folder. A force check with a token is bulk work. An operator's token has a second account
+for the status, since a place at the head of its queue would not help: 16 requests can leave a debt that lasts far beyond the 10 s that a request waits.
+It keeps its ordinary priority while it has half of its savings, so that light use on a busy machine is as fast as before.
 
 ## What went wrong on the way
 
@@ -59,6 +65,64 @@ An earlier run, without the charges for encoding and for pins, had further flood
 A wrong token left 99%, against 70% before. Its memory peaked at 754 MB. Clients that hang up at once left 85%, at about 2,800 connections a second to each server. The meter cannot limit those: a trial with four times as many
 gave the thread that serves connections 25% of each core.
 
-For ordinary use we put the working day's 200 researchers on three servers with 900,000 particles for 35 s, which overloads them. One query of 755 was refused, against 126 of 707 before.
-But the machine was busier in the run with the old program, so that shows only that nothing got much worse. Two exports of a step just after that load took 24 and 8.3 s, against 7.5 and 6.8 s before.
-We suspect that the first waited for the bulk class's overruns to be paid back, and have not traced it.
+### Floods with an operator's token
+
+These were measured later, in the same way, for 24 s or more. The operator asked for the status with the flood's own token, and another token asked for cutouts and tracks. Both got every answer.
+Other programs took up to 17% of the cores, and 15% while the pace without queries was measured for the first five rows, so their second figure is too high by up to ten points.
+
+| Flood | Of the pace just before | Of the pace without queries | The operator's status, median and slowest |
+|---|---|---|---|
+| Commas | 96% | 96% | 5 and 26 ms |
+| History | 96% | 97% | 7 and 28 ms |
+| JSON cutouts | 96% | 91% | 8 and 36 ms |
+| Tracks | 87% | 89% | 6 and 40 ms |
+| Force checks | 88% | 92% | 6 and 30 ms |
+| Status | 83% | 81% | 303 and 1,539 ms, with the watcher on the flood's own overloaded core |
+
+### Large cutouts
+
+The scan that counts a cutout also brings up to a million particles, here 16 MB, and most of the flood's cutouts were refused after that.
+
+| Attempt | Of the pace without queries | Answered and refused |
+|---|---|---|
+| Charge every first scan to the token | 96% | 0 and 232: the refused ones' debt stopped the admitted ones |
+| Charge it only if the cutout is admitted | 78% | 38 and 243 |
+| And bring next to nothing while the token has bulk work (chosen) | Not known | 37 and 244 |
+
+The last run gave 98%, but other programs took 29% of the cores before the flood and 7% during it. Its 5.1 steps a second are no more than the 5.2 of the second attempt.
+So it has not been shown that this flood leaves 80%. That needs a quiet machine.
+
+### Tracks
+
+The flood's tracks do not finish because of their size. One of 99,999 IDs through ten steps took 17.7 s alone, and 17.8 s before the meter, and the flood has twelve under way.
+Tracks of three IDs took a median of 37 ms during that flood. The first track of 1,000 IDs through those steps took 15 s, and 20 s before the meter.
+
+### Ordinary use
+
+`bench/query_load.py` put the working day's 200 researchers on three one-core servers with 900,000 particles for 35 s, which overloads them. There was one run of each, on a busy machine.
+The run with the meter was made before operators' tokens were metered, and before the changes to first scans and overruns.
+
+| | Before the meter | With it |
+|---|---|---|
+| Refused at the first try | 31 of 720 | 0 of 769 |
+| Small queries, median and 99th percentile | 49 and 719 ms | 57 and 710 ms |
+| Wide queries | 8.3 and 23 s | 1.8 and 11 s |
+| Status, median | 11 ms | 18 ms |
+| History, median | 19 ms | 70 ms |
+| Two exports just afterwards | 8.2 and 5.9 s | 6.6 and 5.0 s |
+
+We put the slower status and history down to the lowest priority of researchers' request threads.
+
+### One slow export
+
+One export just after such a load had taken 24 s. We suspected the debt for overruns, and were wrong. A log of the buckets, whenever work was held back, showed that the bulk class never had less than 0.44 s of its
+0.5 s for overruns. The export waited for the ordinary buckets, which the load had left at -2.2 s for wide work and -0.9 s for bulk work. Those are older than the meter. Until they are paid back,
+an export lives on the step's idle time, which varies: four more exports after that load took 1.4 to 6.6 s. We did not see 24 s again.
+
+The overruns are now counted for each token all the same, because a unit test shows how one token's long pieces could keep all others from the idle time. On a pool it made no clear difference:
+an export after a flood of potentials took 7.2 s, against 6.1 s with one bucket for all, and 6.6 s before the meter.
+
+### Cut connections in the test
+
+The test's own connections were sometimes cut. We starved it of CPU time and logged why the servers closed each. The client, with a thousand Python threads, had sent nothing on them for the
+10 or 30 s that a server allows. The test now fails on any cut, unless that request was sent after its deadline.
