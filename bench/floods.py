@@ -78,7 +78,7 @@ class Flooding:
 
     def __init__(self, flood, host, token):
         self.statuses = collections.Counter()
-        self.retry_after = None  # Of the last refusal.
+        self.retry_after = None  # Of the last refusal by the meter. Other limits give 429 too.
         self._flood = flood
         self._headers = {"Authorization": f"Bearer {token if flood.token is None else flood.token}"}
         self._numbers = itertools.count(1)
@@ -127,12 +127,13 @@ class Flooding:
                 connection.close()
                 return "hung up"
             response = connection.getresponse()
+            start = response.read(1000)
             while response.read(1 << 20):
                 pass
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             return None if was_late else type(error).__name__
-        if response.status == 429:
+        if response.status == 429 and b"over its share" in start:
             self.retry_after = response.headers["Retry-After"]
         return response.status
 

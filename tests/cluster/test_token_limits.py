@@ -14,7 +14,7 @@ from support.program import TIMEOUT_S, wait_until
 IC = "plummer:n=2000,seed=3"
 MEMORY_BYTES = 1 << 30
 # Long URLs are charged at a fixed price, so a token's savings pay for fewer than 2,000 of them on any machine. A queue
-# of 250 then takes over 10 s. Without the meter, none of them would ever be refused.
+# of 250 then takes over 10 s.
 ZEROS = "0" * 55_000
 
 
@@ -109,7 +109,7 @@ def test_a_token_over_its_share_is_refused_on_every_route_and_others_are_served(
     with contextlib.ExitStack() as stack:
         for flooding in floods:
             stack.enter_context(flooding)
-        wait_until(lambda: all(each.statuses[429] for each in floods), "refusals")
+        wait_until(lambda: all(each.retry_after for each in floods), "refusals")
         for name in "abc":
             assert labs.request(name, "/v1/status").status == 200
             assert labs.request(name, "/v1/runs/endless/steps/0/sums", token=labs.ada).status == 200
@@ -122,7 +122,7 @@ def test_an_operators_token_is_metered_too_and_the_operator_still_gets_through(l
     labs.operate("submit", "--name", "endless", "--ic", "plummer:n=2e5,seed=3")
     wait_until(lambda: labs.request("a", "/v1/runs/endless/steps/1").status == 200, "the endless run")
     with Flooding(Flood(f"/v1/history?from={ZEROS}", 250), labs.host("a"), labs.token) as flooding:
-        wait_until(lambda: flooding.statuses[429], "a refusal")
+        wait_until(lambda: flooding.retry_after, "a refusal by the meter")
         for path in "/v1/status", "/v1/runs", "/v1/runs/endless/status":
             assert labs.request("a", path).status == 200
         assert labs.signed_request("a", "/v1/runs/endless/steps/0/sums").status == 200
