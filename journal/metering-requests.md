@@ -111,13 +111,18 @@ The run with the meter was made before operators' tokens were metered, and befor
 | History, median | 19 ms | 70 ms |
 | Two exports just afterwards | 8.2 and 5.9 s | 6.6 and 5.0 s |
 
-We put the slower status and history down to the lowest priority of researchers' request threads.
+We then ran the present code and the old side by side on the same crowded cores, with 400,000 particles and 20 researchers who think five times as fast. Neither refused a query.
+The medians, before the meter and now, were 158 and 258 ms for small queries, 849 and 996 ms for wide ones, 2.1 and 1.5 s for large cutouts, 13 and 76 ms for the status, and 21 and 356 ms for the history.
+So a researcher's status and history are clearly slower on a busy machine. The likely cause is the lowest priority of their threads, and the likely cure is to let every lightly used token
+keep the ordinary priority. That has not been tried.
+
+In one further run of the 200 researchers, other programs left the run a seventeenth of its pace, and 293 of 459 queries were never answered. We have no such run of the old program.
 
 ### One slow export
 
 One export just after such a load had taken 24 s. We suspected the debt for overruns, and were wrong. A log of the buckets, whenever work was held back, showed that the bulk class never had less than 0.44 s of its
 0.5 s for overruns. The export waited for the ordinary buckets, which the load had left at -2.2 s for wide work and -0.9 s for bulk work. Those are older than the meter. Until they are paid back,
-an export lives on the step's idle time, which varies: four more exports after that load took 1.4 to 6.6 s. We did not see 24 s again.
+an export lives on the step's idle time, which varies: four more exports after that load took 1.4 to 6.6 s. After the run at a seventeenth of the pace, the two exports took 23 and 9.8 s, much like the first sighting.
 
 The overruns are now counted for each token all the same, because a unit test shows how one token's long pieces could keep all others from the idle time. On a pool it made no clear difference:
 an export after a flood of potentials took 7.2 s, against 6.1 s with one bucket for all, and 6.6 s before the meter.
