@@ -49,15 +49,30 @@ uint64_t noted_end(const pb::ClusterConfig& config, const pb::Run& run) {
   return next;
 }
 
-Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
+Step first_due_from(const pb::Run& run, uint64_t step) {
   const uint64_t period = std::max<uint64_t>(snapshot_period(run), 1);
-  return Step{(noted_end(config, run) + period - 1) / period * period};
+  return Step{(step + period - 1) / period * period};
 }
 
-std::string note_after(const pb::ClusterConfig& config, RunId written, Step step) {
+Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
+  return first_due_from(run, noted_end(config, run));
+}
+
+// No honest note goes beyond this, since the snapshot of this step cannot have been written yet.
+Step first_uncommitted_snapshot(const PoolView& view, const pb::Run& run) {
+  return first_due_from(run, std::max(history_of(view.histories, run.id()).end().value, run.first_step()));
+}
+
+bool is_note_false(const PoolView& view, const pb::Run& run) {
+  return view.caught_up && snapshot_period(run) > 0 &&
+         Step{noted_end(*view.config, run)} > first_uncommitted_snapshot(view, run);
+}
+
+// The note, with the line of one run changed.
+std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end) {
   std::string note;
   for (const pb::Run& run : config.runs()) {
-    const Step next = run.id() == written ? step + 1 : next_due(config, run);
+    const Step next = run.id() == changed ? end : next_due(config, run);
     if (snapshot_period(run) > 0) note += fmt::format("{} {}\n", run_id_text(run.id()), next.value);
   }
   return note;
@@ -97,7 +112,14 @@ const pb::Run& next_pending_run(const PoolView& view, RunId last) {
   return *(next == pending.end() ? pending.begin() : next)->second;
 }
 
-bool is_own_duty(const PoolView& view) { return view.leader == view.self && any_snapshots_pending(view); }
+const pb::Run* run_with_false_note(const PoolView& view) {
+  const auto found = std::ranges::find_if(view.config->runs(), std::bind_front(is_note_false, std::cref(view)));
+  return found == view.config->runs().end() ? nullptr : &*found;
+}
+
+bool is_own_duty(const PoolView& view) {
+  return view.leader == view.self && (any_snapshots_pending(view) || run_with_false_note(view) != nullptr);
+}
 
 Step step_of_snapshot(const std::string& name) { return {std::strtoull(name.c_str() + kPrefix.size(), nullptr, 10)}; }
 
@@ -153,7 +175,11 @@ void Snapshots::notice(const PoolView& view) {
   for (const pb::Run& run : view.config->runs()) {
     if (snapshot_period(run) == 0) continue;
     const std::lock_guard lock(finished_mutex_);
-    finished_end_[run.id()] = std::max(finished_end_[run.id()], Step{noted_end(*view.config, run)});
+    const Step limit = first_uncommitted_snapshot(view, run);
+    const Step noted{noted_end(*view.config, run)};
+    // If the first note that this server sees is false, it cannot tell which snapshots are missing.
+    Step& end = finished_end_.try_emplace(run.id(), noted).first->second;
+    end = std::min(noted <= limit ? std::max(end, noted) : end, limit);
   }
   if (!is_own_duty(view)) return;
   const std::lock_guard lock(mutex_);
@@ -166,6 +192,10 @@ void Snapshots::lead() {
       pool_.watch.sleep(std::exchange(pause, {}));
       const ViewPtr view = pool_.watch.wait(1h, is_own_duty);
       if (!is_own_duty(*view)) continue;
+      if (const pb::Run* run = run_with_false_note(*view)) {
+        correct_note(*view, *run);
+        continue;
+      }
       pin_due_steps(*view);
       write_due(*view, next_pending_run(*view, last_served_));
     } catch (const std::exception& error) {
@@ -212,12 +242,28 @@ void Snapshots::write_due(const PoolView& view, const pb::Run& run) {
     report_skipped(run, due, *why);
   }
   failures_in_a_row_ = 0;
+  move_note(view, run, due + 1);
+}
+
+// A hostile leader can move the note far ahead, which would stop all snapshots. It goes back to where it last was.
+void Snapshots::correct_note(const PoolView& view, const pb::Run& run) {
+  Step end = first_uncommitted_snapshot(view, run);
+  if (const std::lock_guard lock(finished_mutex_); finished_end_.contains(run.id())) {
+    end = std::min(end, finished_end_.at(run.id()));
+  }
+  spdlog::warn("a leader has claimed snapshots of run {} that are not due yet; they go on from step {}", run.name(),
+               end.value);
+  move_note(view, run, end);
+}
+
+void Snapshots::move_note(const PoolView& view, const pb::Run& run, Step end) {
   pb::Command command;
   command.mutable_note()->set_key(kNextNote);
-  command.mutable_note()->set_value(note_after(*pool_.watch.view()->config, run.id(), due));
+  command.mutable_note()->set_value(note_with(*pool_.watch.view()->config, run.id(), end));
   if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
-  pool_.watch.wait(kAfterFailure,
-                   [&](const PoolView& now) { return !is_own_duty(now) || next_due(*now.config, run) != due; });
+  pool_.watch.wait(kAfterFailure, [&](const PoolView& now) {
+    return !is_own_duty(now) || noted_end(*now.config, run) != noted_end(*view.config, run);
+  });
 }
 
 // Has the pool recompute a step that was no longer kept when its turn came. Returns why that cannot be done.

@@ -46,6 +46,8 @@ class Snapshots {
   void lead();
   void pin_due_steps(const PoolView& view);
   void write_due(const PoolView& view, const pb::Run& run);
+  void correct_note(const PoolView& view, const pb::Run& run);
+  void move_note(const PoolView& view, const pb::Run& run, Step end);
   std::optional<std::string> ask_to_replay(const pb::Run& run, Step due);
   std::optional<std::string> ask_to_restore(const PoolView& view, const pb::Run& run, Step due);
   void report_skipped(const pb::Run& run, Step step, const std::string& why);
