@@ -104,7 +104,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Metering every request](metering-requests.md): one token could nearly stop the run, and now waits for its share on every route.
 - [Building beside SciPy](building-beside-scipy.md): either Boost will do, and the installer never removes a package.
 - [The operator signs](signed-commands.md): every request, token and revocation, so that no secret reaches a server.
-- [Checking the configuration](checking-the-configuration.md): every server holds the leader to the operator's signatures, in one pure function.
+- [Checking the configuration](checking-the-configuration.md): every server holds the leader to the operator's signatures, in one pure function, and a revocation rebuilds the rest.
 - [The store's floor](the-floor.md): what a server keeps whatever the leader says, and how a revocation makes it readable again.
 - [Watching the forces](watching-the-forces.md): the operator checks stored kicks, and takes nothing on the word of one lab.
 - [Harm that outlives a revocation](harm-that-outlives-a-revocation.md): forced exits, false bars, writes to etcd and forged origins, and what a simulated attacker found.

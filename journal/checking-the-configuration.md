@@ -31,6 +31,38 @@ is unsigned is frozen at the first commit after the upgrade. A server with an em
 
 The leader runs the same function on the result of each command, and refuses the command if the others would. The simulator fails any seed in which an honest configuration is refused.
 
+## What an independent attack found
+
+Someone who had not written the check then attacked it on five honest servers, and looked only for harm that outlasts `revoke lab`. None of these needed a forged signature.
+
+| The attack | What was left after the revocation |
+|---|---|
+| One invented hidden run, with unknown physics, a senseless model, or a claim to replace the real run | The pool never had a leader again. |
+| An invented replay of 2^50 steps, with a turn that never ends | The run waited for ever, with no alert. |
+| After a first repair, which ended only long replays: a short one with no hold on its own steps | It stalled as the active run, and the real run never went on. |
+| An invented finished replay with no slices | A kept step gave 503 for good. |
+| 5 MB of padding in a lab's certificate, or a note of 4.3 MB | No token could be issued. |
+| A note that the snapshots up to step 2^60 were done | No further snapshot was written, with no alert. |
+| Empty notes in the form of version 0.1's revocations | Every later newcomer refused the honest labs. |
+| Five servers that had been removed, listed again as leaving | There was no majority, even after `revoke lab --force`. |
+
+**Why the first design missed them.** It asked what only the operator may decide, and protected that. It took everything else for harmless, since an honest leader rewrites it. But an honest leader
+starts from the configuration that it inherits, and believes it. Our own tests forged the things that we had thought of signing, and so did the simulator's hostile member.
+
+| Option | Why not, or why |
+|---|---|
+| A rule in the check for each unsigned field | Most values are ones that an honest leader might have written, and a rule that is too strict stops an honest pool. It is used only for what would keep a leader from being elected at all. |
+| A repair for each field at a revocation | We had that for holds. It misses every field that nobody thought of, and every new one. |
+| Throw away all that is unsigned | Revoking an honest lab would lose confirmed pins, true bars and true alerts. |
+| **Rebuild from what is signed, and carry over a short list within bounds** | Chosen. A new field of the configuration is dropped unless someone adds it to the list. The fields inside a run and a member are still mended one by one. |
+
+Three details were not obvious.
+
+- **One limit on the size is not enough.** A hostile leader can fill the configuration up to the limit, and every server then refuses the next honest change. So a leader rebuilds a configuration that is half full
+  before it sends anything. The limit leaves out what is signed, since deletions are kept for good and an old pool must not run into it.
+- **A replay is ended, and not failed.** A failed replay makes the pool skip the snapshot that needed it.
+- **The note about snapshots is put back by the next honest leader,** to the last value that it saw and could believe. Cutting it down to the newest step at the revocation would have lost the snapshots in between.
+
 ## Cost
 
 One core of a busy machine, with 600 members in 40 labs, 10 runs and 200 tokens:

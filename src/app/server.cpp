@@ -192,7 +192,9 @@ class Server {
 
   void observe(const std::shared_ptr<const PoolView>& view) {
     if (std::exchange(observed_config_, view->config) != view->config) credentials_.access().add_notes(*view->config);
-    credentials_.access().take_unsigned_revocations(*view->config, /*is_final=*/view->caught_up);
+    if (signatures_.has_unsigned_past()) {
+      credentials_.access().take_unsigned_revocations(*view->config, /*is_final=*/view->caught_up);
+    }
     peer_authorizer_.update(*view);
     queries_.update(view);
     certificate_renewer_.update(*view);

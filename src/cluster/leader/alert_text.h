@@ -9,6 +9,11 @@
 
 namespace driftwell {
 
+constexpr int kMaxAlerts = 256;
+
+// The key of the alert that says why a run has failed.
+inline std::string failure_alert(uint64_t run) { return fmt::format("failed {:x}", run); }
+
 // The first few items, and how many more there are.
 template <class Item>
 std::string list_some(const std::vector<Item>& items) {

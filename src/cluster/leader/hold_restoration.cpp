@@ -8,7 +8,6 @@
 #include "cluster/state/floor.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
-#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -22,20 +21,25 @@ bool is_lasting(const Hold& hold, RunId run, Hold::Reason reason) {
   return hold.run() == run && hold.reason() == reason && !hold.has_expires_ms();
 }
 
-// Whether the replay would stand in for a step of its run with other particles.
-bool is_false_replay(const pb::Run& run, const Histories& histories) {
-  if (!run.has_replay() || is_restoring(run) || run.replay().stage() != pb::Replay::FINISHED) return false;
-  const pb::Commit* replayed = history_of(histories, run.id()).find({run.last_step()});
-  const pb::Commit* recorded = history_of(histories, run.replay().run()).find({run.last_step()});
-  return replayed && recorded && from_wire(replayed->tally()) != from_wire(recorded->tally());
+// A replay that has finished keeps only its results. The others are about to end (`restart_replays`).
+bool is_for_a_replays_result(const Hold& hold, const pb::Run& replay) {
+  if (is_restoring(replay)) return hold.reason() == Hold::RESTORING;
+  const bool has_its_reason =
+      hold.reason() == Hold::PIN || hold.reason() == Hold::UNPINNED || hold.reason() == Hold::BRANCH;
+  return has_its_reason && hold.first() == replay.last_step() && hold.last() == replay.last_step();
+}
+
+// A run waits for as long as such a hold names it.
+bool is_for_a_branch(const Hold& hold, const pb::ClusterConfig& config) {
+  const pb::Run* branch = find_run(config, hold.branch());
+  if (!branch || branch->id() == hold.run()) return false;
+  return branch->has_replay() || (branch->parent() != 0 && branch->first_step() == hold.first());
 }
 
 bool is_senseless(const Hold& hold, const RetentionInputs& inputs) {
   const pb::Run* run = find_run(inputs.config, hold.run());
   if (!run) return hold.reason() != Hold::UPLOAD;
-  if (is_false_replay(*run, inputs.histories)) return true;
-  const bool is_finished_replay = run->has_replay() && run->replay().stage() == pb::Replay::FINISHED;
-  if (is_finished_replay && !hold.has_expires_ms() && hold.reason() != Hold::BRANCH) return true;
+  if (run->replay().stage() == pb::Replay::FINISHED && !is_for_a_replays_result(hold, *run)) return true;
   const History& history = history_of(inputs.histories, run->id());
   const bool is_on_one_step = range_of(hold).last == Step{hold.first()} && range_of(hold).stride == 1;
   switch (hold.reason()) {
@@ -43,8 +47,9 @@ bool is_senseless(const Hold& hold, const RetentionInputs& inputs) {
       return !is_on_one_step || hold.first() != run->first_step() || hold.has_expires_ms();
     case Hold::CHECKPOINT:
       return !is_on_one_step || (hold.complete() && !history.find({hold.first()}));
-    case Hold::PIN:
     case Hold::BRANCH:
+      return !is_on_one_step || !is_for_a_branch(hold, inputs.config);
+    case Hold::PIN:
     case Hold::TRUSTED:
       return !is_on_one_step;
     case Hold::KEPT:
@@ -161,19 +166,6 @@ std::vector<uint64_t> restore_checkpoints(pb::Retention& retention, const Retent
 }
 
 }  // namespace
-
-void end_endless_replays(pb::ClusterConfig& config, const Histories& histories) {
-  for (pb::Run& run : *config.mutable_runs()) {
-    if (!run.has_replay() || run.replay().stage() != pb::Replay::COMPUTING) continue;
-    const uint64_t steps_of_run = history_of(histories, run.replay().run()).end().value;
-    if (run.has_last_step() && run.last_step() - run.first_step() <= steps_of_run) continue;
-    run.set_state(pb::Run::FAILED);
-    run.set_failure("it would compute more steps than its run has");
-  }
-  config.mutable_turn()->clear_history_end();
-  config.mutable_turn()->clear_began_ms();
-  config.mutable_turn()->clear_owed_ms();
-}
 
 std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, pb::Floor floor) {
   // The stores may learn of a checkpoint that has just been completed before they get these holds, and let the last go.

@@ -1,7 +1,7 @@
 // Undoes what a hostile leader may have done to the holds, which no signature covers. The stores have kept the steps
-// meanwhile (state/floor.h), and this makes them readable again. The leader does it whenever a lab or a server is
-// revoked. It takes nothing from holds that honest leaders have made. But it cannot tell who thinned the kept steps, so
-// if there is room for more now, those that are gone are held again and recomputed.
+// meanwhile (state/floor.h), and this makes them readable again. It is a part of the rebuild of a configuration
+// (config_rebuild.h). It takes nothing from holds that honest leaders have made. But it cannot tell who thinned the
+// kept steps, so if there is room for more now, those that are gone are held again and recomputed.
 #pragma once
 
 #include "cluster/leader/retention_policy.h"
@@ -12,7 +12,5 @@ namespace driftwell {
 // Gives every run the holds that its signed settings and the room allow, and cuts back those that no honest leader
 // makes. It also holds the checkpoints of `floor` for a while, and returns a sentence that lists them, or nothing.
 std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, pb::Floor floor);
-// Fails the replays that no honest leader would have begun, and ends the active run's turn.
-void end_endless_replays(pb::ClusterConfig& config, const Histories& histories);
 
 }  // namespace driftwell

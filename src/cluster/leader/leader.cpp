@@ -4,6 +4,7 @@
 
 #include "cluster/common/log_text.h"
 #include "cluster/leader/run_list.h"
+#include "cluster/state/config_size.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -140,6 +141,10 @@ void Leader::announce(Planned planned) {
       std::make_unique<StorageManager>(StorageManager::Parts{context_, parts_.metadata, parts_.polls,
                                                              parts_.retention_window, *leader_epoch.replicator, disks_},
                                        epoch_, has_start ? std::optional(start.step) : std::nullopt);
+  if (is_half_full(config(), context_.signatures)) {
+    spdlog::warn("The cluster configuration is far larger than honest leaders make it, so it is rebuilt");
+    rebuild_config();
+  }
   leader_epoch.replicator->set_alert("recomputing", recovery_point.replays ? recovery_point.blocked_reason.why : "",
                                      start.run);
   note_newcomers();

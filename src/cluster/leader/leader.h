@@ -137,6 +137,7 @@ class Leader {
   pb::Reply amend_as_others_allow(const pb::Command& command);
   pb::Reply amend(const pb::Command& command);
   pb::Reply write_note(const pb::Command::Note& note);
+  std::string rebuild_config();
   pb::Reply amend_run(const pb::Command& command);
   pb::Reply send_away(const pb::Command& order);
   void refuse_departure(ServerId server, const std::string& why);

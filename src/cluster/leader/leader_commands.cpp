@@ -4,8 +4,9 @@
 
 #include <algorithm>
 
+#include "cluster/leader/alert_text.h"
+#include "cluster/leader/config_rebuild.h"
 #include "cluster/leader/disk_budget.h"
-#include "cluster/leader/hold_restoration.h"
 #include "cluster/leader/leader.h"
 #include "cluster/leader/physics_support.h"
 #include "cluster/leader/replay_list.h"
@@ -203,13 +204,18 @@ pb::Reply Leader::write_note(const pb::Command::Note& note) {
   (*replicator.amend().mutable_notes())[note.key()] = note.value();
   if (!is_revocation || record->kind() == pb::AccessRecord::TOKEN) return accept();
 
-  end_endless_replays(replicator.amend(), parts_.metadata.histories());
-  pb::Retention retention = config().retention();
-  std::string message = restore_holds(retention, leader_epoch_->storage->inputs(), parts_.metadata.floor());
-  replicator.set_retention(std::move(retention));
-  // The epoch chose where to start by the holds that it found.
-  leader_epoch_->winding_down |= !leader_epoch_->recovery_point.blocked_reason.why.empty() && !stepping();
-  return accept(std::move(message));
+  return accept(rebuild_config());
+}
+
+std::string Leader::rebuild_config() {
+  context_.event("configuration rebuilt");
+  const bool had_failed = active_run(config()).state() == pb::Run::FAILED;
+  std::string message = driftwell::rebuild_config(leader_epoch_->replicator->amend(), leader_epoch_->storage->inputs(),
+                                                  parts_.metadata.floor(), context_.signatures);
+  // The epoch chose where to start by the holds that it found, and a step that has failed is still under way.
+  const bool was_blocked = !leader_epoch_->recovery_point.blocked_reason.why.empty() && !stepping();
+  leader_epoch_->winding_down |= was_blocked || (had_failed && active_run(config()).state() != pb::Run::FAILED);
+  return message;
 }
 
 pb::Reply Leader::amend(const pb::Command& command) {
@@ -286,7 +292,7 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
   run.set_state(command.set_state());
   *run.mutable_state_order() = command.signed_request();
   run.clear_failure();
-  replicator.set_alert(fmt::format("failed {:x}", id), "");
+  replicator.set_alert(failure_alert(id), "");
   return accept();
 }
 

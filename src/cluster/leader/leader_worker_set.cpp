@@ -5,6 +5,7 @@
 
 #include "cluster/common/log_text.h"
 #include "cluster/election/params.h"
+#include "cluster/leader/config_rebuild.h"
 #include "cluster/leader/leader.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/server/store_worker.h"
@@ -15,13 +16,12 @@ const pb::ClusterConfig& Leader::config() const {
   return leader_epoch_ && leader_epoch_->replicator ? leader_epoch_->replicator->config() : *parts_.metadata.config();
 }
 
-// Only a hostile leader bars half of the pool. Such bars are ignored, or the pool could not even remove that leader.
 std::set<ServerId> Leader::barred_servers() const {
   std::set<ServerId> barred;
+  if (are_bars_ignored(config())) return barred;
   for (const pb::MemberEntry& member : config().members()) {
     if (!member.barred().empty()) barred.insert(id_of(member.server()));
   }
-  if (barred.size() > 1 && 2 * std::ssize(barred) >= config().members_size()) barred.clear();
   return barred;
 }
 

@@ -2,14 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/alert_text.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/config_check.h"
+#include "cluster/state/config_size.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
-constexpr int kMaxAlerts = 256;
 constexpr size_t kServersForEachExcused = 5;
 
 }  // namespace
@@ -112,6 +113,7 @@ void LogReplicator::update_membership(const std::set<ServerId>& tree) {
     const auto is_leaving = [](const pb::MemberEntry& member) { return member.state() == pb::MemberEntry::LEAVING; };
     members.erase(std::remove_if(members.begin(), members.end(), is_leaving), members.end());
     for (pb::MemberEntry& member : members) member.set_state(pb::MemberEntry::ENROLLED);
+    drop_unused_certificates(draft_);
     context_.event("membership changed");
     amend();
     waiters_.push_back([this] { schedule(); });

@@ -290,7 +290,62 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
   return earlier || route || is_pools_own ? accept() : reply;  // Nobody waits here for the copies of a lost step.
 }
 
+// If such a replay has no slices after all, an inventory will find that out, and a pinned step will be recomputed.
+bool is_finished_and_needed(const RetentionInputs& inputs, const pb::Run& run) {
+  const pb::ClusterConfig& config = inputs.config;
+  const Replay& replay = run.replay();
+  const pb::Commit* reached = history_of(inputs.histories, run.id()).find({run.last_step()});
+  const bool is_finished = replay.stage() == Replay::FINISHED && run.has_suspended_at() && run.has_last_step() &&
+                           reached != nullptr && replay.waiting().empty();
+  if (!is_finished || std::cmp_greater(replay.lost_steps_size(), kMaxStepsRestoredTogether)) return false;
+  if (is_restoring(run)) return true;
+
+  const pb::Commit* recorded = history_of(inputs.histories, replay.run()).find({run.last_step()});
+  if (recorded && from_wire(recorded->tally()) != from_wire(reached->tally())) return false;
+  const auto relies_on_it = [&](const Hold& hold) {
+    return hold.run() == run.id() && (is_clients_pin(hold) || hold.reason() == Hold::BRANCH);
+  };
+  // It must not stand in for a step that the run holds itself.
+  return !is_held(config, replay.run(), {run.last_step()}) ||
+         std::ranges::any_of(config.retention().holds(), relies_on_it);
+}
+
+// The commands with which clients would have asked for the replay. The pool repeats its own by itself.
+std::vector<pb::Command> requests_for(const pb::Run& run) {
+  constexpr size_t kMaxOwnerBytes = 128;
+  const Replay& replay = run.replay();
+  std::vector<pb::Command> requests;
+  if (is_restoring(run) || replay.stage() != Replay::COMPUTING) return requests;
+  for (const auto& [owner, seconds] : std::map(replay.waiting().begin(), replay.waiting().end())) {
+    if (owner.empty() || owner.size() > kMaxOwnerBytes || requests.size() >= kMaxWaitingForAReplay) continue;
+    pb::Command& command = requests.emplace_back();
+    command.set_run(replay.run());
+    *command.mutable_replay()->mutable_expected() = replay.expected();
+    pb::Command::Pin& pin = *command.mutable_replay()->mutable_pin();
+    pin.set_step(run.last_step());
+    pin.set_owner(owner);
+    pin.set_seconds(seconds);
+  }
+  return requests;
+}
+
 }  // namespace
+
+void restart_replays(pb::ClusterConfig& config, const RetentionInputs& inputs) {
+  std::vector<pb::Command> requests;
+  int count = 0;
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (!run.has_replay()) continue;
+    const bool is_within_limit = ++count <= 2 * kMaxReplays;  // For clients' replays, and for restoring ones.
+    if (is_within_limit && is_finished_and_needed(inputs, run)) continue;
+    if (is_within_limit) std::ranges::move(requests_for(run), std::back_inserter(requests));
+    end_replay(config, run);
+  }
+  for (pb::Command& request : requests) {
+    request.mutable_replay()->set_id(unused_run_id(config, inputs.clock_ms));
+    request_replay(config, inputs, request);
+  }
+}
 
 bool may_begin_restoring(const pb::ClusterConfig& config, int most) {
   const auto is_under_way = [](const pb::Run& run) {

@@ -35,6 +35,10 @@ bool has_replays_to_review(const RetentionInputs& inputs);
 // `config` is `inputs.config`.
 void review_replays(pb::ClusterConfig& config, const RetentionInputs& inputs);
 
+// For a configuration that a hostile leader may have written. Every replay ends, unless it has finished and is needed.
+// Those for which clients wait begin again, as if they had just been asked for. `config` is `inputs.config`.
+void restart_replays(pb::ClusterConfig& config, const RetentionInputs& inputs);
+
 // Acts on an inventory, which found the steps of `copies` whole. Restoring replays let go of the steps that are back. A
 // replay begins again from another step if it has lost its own start, or if a much nearer step has appeared.
 void review_replays_after_inventory(const Amend& amend, const RetentionInputs& inputs,

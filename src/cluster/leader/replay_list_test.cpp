@@ -127,6 +127,20 @@ TEST_F(ReplayListTest, AShortReplayPassesALongOneAndGoesWithItsPin) {
   EXPECT_EQ(config.runs_size(), 3);
 }
 
+TEST_F(ReplayListTest, ARestartKeepsWhatClientsHaveAndWhatTheyWaitFor) {
+  ask(3);
+  pass_seconds(20);
+  ask(40, "grace");
+  ask(5000);
+  find_run(config, last_id)->set_last_step(uint64_t{1} << 50);  // No honest leader would have begun that.
+  restart_replays(config, inputs());
+  EXPECT_TRUE(is_ready(3));
+  EXPECT_EQ(std::ranges::count_if(config.runs(), &pb::Run::has_replay), 2);
+  EXPECT_NE(find_replay(config, kFirst, {40})->id(), last_id - 1);
+  pass_seconds(150);
+  EXPECT_TRUE(is_ready(40));
+}
+
 TEST_F(ReplayListTest, TheInterruptedRunGoesOnThoughAnEarlierOneWaits) {
   config.mutable_runs(0)->clear_last_step();
   ask(3);

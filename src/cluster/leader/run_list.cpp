@@ -76,6 +76,9 @@ std::string flaw_of(const pb::Run& run) {
   } catch (const Error& error) {
     return error.what();
   }
+  // Its replays repeat these, and servers refuse a replay that is large.
+  constexpr size_t kMaxModelBytes = 8 << 10;
+  if (run.model().size() + run.physics().ByteSizeLong() > kMaxModelBytes) return "the model's text is too long";
   if (std::string why = flaw_of_name(run.name()); !why.empty()) return why;
   const bool has_source = run.model().empty() ? run.has_initial() || run.parent() != 0 : !run.has_initial();
   if (run.id() == 0 || !has_source) return "a run needs an ID, and a model, uploaded slices or a parent";

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/leader/alert_text.h"
 #include "cluster/leader/run_list.h"
 #include "dynamics/diagnostics.h"
 #include "run/reports.h"
@@ -57,8 +58,7 @@ void StepCoordinator::fail_run(const std::string& why) {
   run.set_failure(why);
   const std::string sequel =
       has_advanced(run, parts_.metadata.history()) ? "" : describe_failed_replacement(parts_.replicator.config(), run);
-  parts_.replicator.set_alert(fmt::format("failed {:x}", run.id()), sequel.empty() ? why : why + ". " + sequel,
-                              run.id());
+  parts_.replicator.set_alert(failure_alert(run.id()), sequel.empty() ? why : why + ". " + sequel, run.id());
 }
 
 void StepCoordinator::proceed() {

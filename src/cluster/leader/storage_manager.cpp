@@ -417,7 +417,7 @@ void StorageManager::act_on_losses(const LossSurvey& survey) {
     const pb::Run& branch = *find_run(config, id);
     const std::string sequel = describe_failed_replacement(config, branch);
     parts_.context.event("run failed");
-    replicator.set_alert(fmt::format("failed {:x}", id), branch.failure() + (sequel.empty() ? "" : ". " + sequel), id);
+    replicator.set_alert(failure_alert(id), branch.failure() + (sequel.empty() ? "" : ". " + sequel), id);
   }
   constexpr int kRestsWhileRestoring = 4;
   if (report.losses.has_since_ms()) {

@@ -4,6 +4,7 @@
 
 #include "cluster/common/quorum.h"
 #include "cluster/state/config_check.h"
+#include "cluster/state/config_size.h"
 #include "cluster/state/floor.h"
 #include "store/wire.h"
 
@@ -180,6 +181,7 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   }
   const uint64_t revision = (news.has_config() ? news.config() : *state_.config).revision();
   if (news.update().revision() <= revision) news.clear_update();
+  if (is_oversized(news.update().retention())) throw DataError("a list of holds is refused: it is too large");
   is_amended_ |= news.has_config();
   news.set_promised(news.config().epoch());
   news.set_incomplete(state_.incomplete);
@@ -239,6 +241,7 @@ void MetadataLog::forget_revoked_majority() {
   auto& members = *config->mutable_members();
   const auto is_revoked = [&](const pb::MemberEntry& member) { return !others.contains(id_of(member.server())); };
   members.erase(std::remove_if(members.begin(), members.end(), is_revoked), members.end());
+  drop_unused_certificates(*config);
   state_.config = std::move(config);
   must_rewrite_ = true;
   announce_members();

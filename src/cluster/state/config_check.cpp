@@ -6,6 +6,8 @@
 #include <set>
 #include <unordered_map>
 
+#include "balance/balancer.h"
+#include "cluster/state/config_size.h"
 #include "cluster/state/runs.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
@@ -34,9 +36,14 @@ std::string objection_of(Check check) try {
   return std::string(error.what()).substr(0, kMaxLength);
 }
 
-bool are_equal(const google::protobuf::Message& a, const google::protobuf::Message& b) {
+// Unknown fields do not count, so that an honest leader can drop those that a hostile one has added.
+template <class Message>
+bool are_equal(const Message& a, const Message& b) {
   // The same bytes settle it quickly, but a map's entries may be written in any order.
-  return a.SerializeAsString() == b.SerializeAsString() || google::protobuf::util::MessageDifferencer::Equals(a, b);
+  if (a.SerializeAsString() == b.SerializeAsString()) return true;
+  std::array<Message, 2> known{a, b};
+  for (Message& message : known) message.DiscardUnknownFields();
+  return google::protobuf::util::MessageDifferencer::Equals(known[0], known[1]);
 }
 
 template <class Map, class Key>
@@ -79,6 +86,23 @@ pb::Run settings_of(const pb::Run& run) {
   settings.set_parent(run.parent());
   if (run.has_parent_tally()) *settings.mutable_parent_tally() = run.parent_tally();
   return settings;
+}
+
+// The settings that a leader chooses for a replay (leader/replay_list.cpp).
+bool has_only_a_replays_settings(const pb::Run& run) {
+  constexpr size_t kMaxSettingsBytes = 16 << 10;  // They take a few hundred.
+  pb::Run rest = settings_of(run);
+  if (rest.ByteSizeLong() > kMaxSettingsBytes || rest.copies() > 2) return false;
+  if (rest.balance_mode() > static_cast<uint32_t>(BalanceMode::scrambled)) return false;
+  rest.clear_id();
+  rest.clear_name();
+  rest.clear_physics();
+  rest.clear_model();
+  rest.clear_initial();
+  rest.clear_first_step();
+  rest.clear_copies();
+  rest.clear_balance_mode();
+  return rest.ByteSizeLong() == 0;
 }
 
 // A signed command that names no run was meant for the default one, which could have been any.
@@ -144,7 +168,8 @@ class Rules {
   void check_run(const pb::Run& run, bool is_in_use) const {
     from_wire(run.physics());
     require(run.hidden() || !old_.deletions().contains(run.id()), "the deleted run {:?} is back", run.name());
-    require(!is_in_use || !run.has_replay(), "run {:?} passes for a replay", run.name());
+    require(!run.has_replay() || (!is_in_use && !run.has_submission()), "run {:?} passes for a replay", run.name());
+    require(!run.hidden() || run.replaces() == 0, "the hidden run {:?} would replace another", run.name());
     const pb::Run* old = check_unchanged(run);
     if (!is_in_use) return;
     if (run.has_submission()) return check_later_orders(run, submitted_as(run), old);
@@ -155,8 +180,12 @@ class Rules {
 
   // Nothing signed may be left of a replay's run. But an honest leader must be able to work on it and to remove it.
   void check_unused_run(const pb::Run& run, const Config& next) const {
-    require(run.replaces() == 0, "the hidden run {:?} would replace another", run.name());
     if (run.has_submission()) return void(submitted_as(run));
+    // It may also be what is left of a run that an older version began.
+    const pb::Run* old = find_run(old_, run.id());
+    require(
+        has_only_a_replays_settings(run) || allows_unsigned_ || (old && are_equal(settings_of(run), settings_of(*old))),
+        "the hidden run {:?} is neither a replay nor a deleted run", run.name());
     const auto is_like_it = [&](const pb::Run& other) {
       return (!other.hidden() || other.has_submission()) && other.physics().version() == run.physics().version() &&
              (run.model().empty() || other.model() == run.model());
@@ -286,7 +315,7 @@ class Rules {
     const pb::Command command = read_order(run.submission()).command;
     pb::Run submitted = command.submit().run();
     // The leader fills these in.
-    if (submitted.name().empty()) submitted.set_name(run.name());
+    if (submitted.name().empty() && flaw_of_name(run.name()).empty()) submitted.set_name(run.name());
     if (submitted.model().empty() && !submitted.has_initial()) *submitted.mutable_initial() = run.initial();
     submitted.set_replaces(command.submit().replace() ? command.run() : 0);
     require(command.has_submit() && are_equal(settings_of(run), settings_of(submitted)),
@@ -407,6 +436,7 @@ const Config& binding_part(const Config& committed, const Config& next, Signatur
 
 std::string check_config(const Config& committed, const Config& next, Signatures& signatures) {
   return objection_of([&] {
+    require(!is_oversized(next, signatures), "it is too large");
     const Rules rules(binding_part(committed, next, signatures), signatures);
     const Records records = records_in(next, signatures);
     rules.check_identity(next);

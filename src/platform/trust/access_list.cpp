@@ -60,6 +60,11 @@ pb::AccessRecord AccessList::verify(const Bytes& signed_record) const {
       !is_valid_signature(pool_public_key_, text_to_sign(pool_, sealed.record()), sealed.signature())) {
     throw DataError("the pool's key has not signed that record");
   }
+  // The signature does not cover what is wrapped around the record, and servers keep all of it.
+  constexpr size_t kMaxWrappingBytes = 16;
+  if (signed_record.size() > sealed.record().size() + sealed.signature().size() + kMaxWrappingBytes) {
+    throw DataError("that record has been padded");
+  }
   return parse<pb::AccessRecord>(sealed.record());
 }
 

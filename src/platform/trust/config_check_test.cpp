@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/state/config_size.h"
 #include "cluster/state/runs.h"
 #include "platform/test_bed.h"
 #include "platform/trust/command_authorizer.h"
@@ -277,10 +278,33 @@ TEST_F(ConfigCheckTest, NothingUnsignedMayBeAddedThatWouldStopAnHonestLeader) {
   EXPECT_NE(check_hidden_run([](pb::Run& run) { run.mutable_physics()->set_version(999); }), "");
   EXPECT_NE(check_hidden_run([](pb::Run& run) { run.set_replaces(kFirst); }), "");
   EXPECT_NE(check_hidden_run([](pb::Run& run) { run.set_model("no such model"); }), "");
+  EXPECT_NE(check_hidden_run([](pb::Run& run) { run.set_keep_every(1); }), "");
+  EXPECT_NE(check_hidden_run([](pb::Run& run) { run.set_name(std::string(1 << 20, 'x')); }), "");
   EXPECT_NE(check_change([](Config& next) { (*next.mutable_notes())["revoked/lab/north"] = ""; }), "");
   pb::Invitation padded = south_;
   padded.set_lab_certificate(std::string(5000, '\n') + south_.lab_certificate());
   EXPECT_THAT(check_change([&](Config& next) { join(next, "y", padded); }), HasSubstr("too long"));
+}
+
+TEST_F(ConfigCheckTest, OnlyWhatNobodySignsIsLimitedInSize) {
+  const std::string megabyte(1 << 20, 'x');
+  for (int i = 0; i < 9; ++i) revoke(config_, pb::AccessRecord::LAB, fmt::format("{}{}", i, megabyte));
+  EXPECT_EQ(check({}, config_), "");
+  EXPECT_FALSE(is_half_full(config_, signatures_));
+  for (int i = 0; i < 5; ++i) config_.add_alerts()->set_text(megabyte);
+  EXPECT_EQ(check({}, config_), "");
+  EXPECT_TRUE(is_half_full(config_, signatures_));
+  for (int i = 0; i < 4; ++i) config_.add_lab_certificates(megabyte);
+  EXPECT_THAT(check({}, config_), HasSubstr("too large"));
+  drop_unused_certificates(config_);
+  EXPECT_EQ(check({}, config_), "");
+}
+
+TEST_F(ConfigCheckTest, APaddedRecordIsNotASignedOne) {
+  const std::string record = pool_.revocation(pb::AccessRecord::LAB, "east");
+  const std::string key = note_key(pb::AccessRecord::LAB, "east");
+  EXPECT_TRUE(signatures_.read_note(key, record));
+  EXPECT_FALSE(signatures_.read_note(key, record + record));  // Of a field that is given twice, the last counts.
 }
 
 TEST_F(ConfigCheckTest, ARevocationStays) {

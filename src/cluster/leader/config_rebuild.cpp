@@ -1,0 +1,195 @@
+#include "cluster/leader/config_rebuild.h"
+
+#include <algorithm>
+
+#include "cluster/common/context.h"
+#include "cluster/leader/alert_text.h"
+#include "cluster/leader/hold_restoration.h"
+#include "cluster/leader/replay_list.h"
+#include "cluster/state/config_size.h"
+
+namespace driftwell {
+namespace {
+
+using Config = pb::ClusterConfig;
+
+// Each of these is several times what honest leaders need.
+constexpr size_t kMaxTextBytes = 2048;
+constexpr size_t kMaxHoldBytes = 512;
+constexpr size_t kMaxUnsignedNoteBytes = 256 << 10;  // For all of them together.
+constexpr size_t kMaxEtcdClusterBytes = 32 << 10;
+constexpr size_t kMaxUsedSignatures = 1 << 14;
+
+// The cut must not split a character, since Protocol Buffers refuses text that is not UTF-8.
+std::string shortened(const std::string& text) {
+  size_t length = std::min(text.size(), kMaxTextBytes);
+  while (length > 0 && (static_cast<unsigned char>(text[length]) & 0xC0) == 0x80) --length;
+  return text.substr(0, length);
+}
+
+Config signed_part(const Config& old, Signatures& signatures) {
+  Config config;
+  config.set_pool(old.pool());
+  config.set_founding(old.founding());
+  config.set_epoch(old.epoch());
+  config.set_revision(old.revision());
+  config.set_is_checked(old.is_checked());
+  config.set_runs_submitted(old.runs_submitted());
+  *config.mutable_deletions() = old.deletions();
+  *config.mutable_removals() = old.removals();
+  if (old.has_reenrolment()) *config.mutable_reenrolment() = old.reenrolment();
+  for (const auto& note : old.notes()) {
+    if (signatures.read_note(note.first, note.second)) config.mutable_notes()->insert(note);
+  }
+  return config;
+}
+
+// The leader's own notes are short, and so were the revocations of version 0.1. The shortest are kept.
+void copy_unsigned_notes(const Config& old, Config& config) {
+  std::vector<std::pair<size_t, std::string>> keys_by_size;
+  for (const auto& note : old.notes()) {
+    if (config.notes().contains(note.first)) continue;
+    keys_by_size.emplace_back(note.first.size() + note.second.size(), note.first);
+  }
+  std::ranges::sort(keys_by_size);
+  size_t bytes = 0;
+  for (const auto& [size, key] : keys_by_size) {
+    if ((bytes += size) > kMaxUnsignedNoteBytes) return;
+    (*config.mutable_notes())[key] = old.notes().at(key);
+  }
+}
+
+// A true bar keeps faulty hardware out of work, so bars stay unless no honest leader can have made them. Returns the
+// names of those who are still barred.
+std::vector<std::string> copy_members(const Config& old, Config& config) {
+  *config.mutable_members() = old.members();
+  *config.mutable_lab_certificates() = old.lab_certificates();
+  drop_unused_certificates(config);
+  const bool are_false = are_bars_ignored(old);
+  std::vector<std::string> barred;
+  for (pb::MemberEntry& member : *config.mutable_members()) {
+    member.set_barred(are_false ? "" : shortened(member.barred()));
+    if (!member.barred().empty()) barred.push_back(member.server().name());
+  }
+  return barred;
+}
+
+// Any member can report that a step has failed. If that is true, the step fails again.
+bool may_try_again(const Config& config, const Histories& histories, const pb::Run& run) {
+  const auto replaces_it = [&](const pb::Run& other) { return other.replaces() == run.id(); };
+  const bool has_a_start = run.parent() == 0 || !history_of(histories, run.id()).empty();
+  return run.state() == pb::Run::FAILED && !run.hidden() && run.has_submission() && has_a_start &&
+         std::ranges::none_of(config.runs(), replaces_it);
+}
+
+pb::Run::State signed_state(const pb::Run& run, Signatures& signatures) {
+  if (!run.has_state_order()) return signatures.read_order(run.submission()).command.submit().run().state();
+  const pb::Command order = signatures.read_order(run.state_order()).command;
+  return order.has_set_state() ? order.set_state() : pb::Run::STOPPED;  // The other kind of order is a replacement.
+}
+
+// Returns the names of the failed runs that try again.
+std::vector<std::string> copy_runs(const Config& old, Config& config, const Histories& histories,
+                                   Signatures& signatures) {
+  std::set<ServerId> known;
+  for (const pb::MemberEntry& member : old.members()) known.insert(id_of(member.server()));
+  for (const auto& removal : old.removals()) known.insert(server_id(removal.first));
+
+  const std::map<RunId, Step> in_use = ends_of_use(old);
+  std::vector<std::string> retried;
+  for (const pb::Run& old_run : old.runs()) {
+    pb::Run& run = *config.add_runs() = old_run;
+    if (may_try_again(old, histories, run)) {
+      run.set_state(signed_state(run, signatures));
+      retried.push_back(run.name());
+    }
+    run.set_failure(run.state() == pb::Run::FAILED ? shortened(run.failure()) : "");
+    run.set_parent_name(shortened(run.parent_name()));
+    // The pool turns to another run only when the steps under way have ended, and those of an invented run may not.
+    const bool may_be_active = run.id() == active_run(old).id() && in_use.contains(run.id());
+    if (!run.has_suspended_at() && !may_be_active) run.set_suspended_at(history_of(histories, run.id()).end().value);
+    // A server that is not listed counts as one that may have worked on every step.
+    for (const auto& joined : old_run.joined_after()) {
+      if (!known.contains(joined.first)) run.mutable_joined_after()->erase(joined.first);
+    }
+    if (!run.hidden()) continue;
+    run.clear_state_order();
+    run.clear_last_step_order();
+  }
+  // Only the order of the runs depends on this.
+  if (active_run(old).hidden()) config.mutable_turn()->set_interrupted(old.turn().interrupted());
+  return retried;
+}
+
+// The next leader cannot tell a true alert from a false one, and a true one must not get lost.
+void copy_alerts(const Config& old, Config& config) {
+  for (int i = std::max(0, old.alerts_size() - kMaxAlerts); i < old.alerts_size(); ++i) {
+    const pb::Alert& old_alert = old.alerts(i);
+    const pb::Run* run = find_run(config, old_alert.run());
+    if (run && old_alert.key() == failure_alert(run->id()) && run->state() != pb::Run::FAILED) continue;
+    pb::Alert& alert = *config.add_alerts();
+    alert.set_key(shortened(old_alert.key()));
+    alert.set_text(shortened(old_alert.text()));
+    alert.set_run(old_alert.run());
+  }
+}
+
+// Leaves room for the holds that `restore_holds` adds.
+void copy_retention(const pb::Retention& old, pb::Retention& retention) {
+  retention.set_clock_ms(old.clock_ms());
+  retention.set_lacks_recent_steps(old.lacks_recent_steps());
+  if (old.has_spare_served_steps()) retention.set_spare_served_steps(old.spare_served_steps());
+  *retention.mutable_shortfall() = old.shortfall();
+  if (old.losses().ByteSizeLong() <= kMaxTextBytes) *retention.mutable_losses() = old.losses();
+  size_t bytes = 0;
+  std::set<RunId> branches;  // Each has one source.
+  for (const pb::Hold& hold : old.holds()) {
+    if (hold.ByteSizeLong() > kMaxHoldBytes) continue;
+    if (hold.reason() == pb::Hold::BRANCH && !branches.insert(hold.branch()).second) continue;
+    if ((bytes += hold.ByteSizeLong()) > kMaxRetentionBytes / 3 || retention.holds_size() >= kMaxHolds / 3) return;
+    *retention.add_holds() = hold;
+  }
+}
+
+// The leader replaces an etcd cluster that does not work, and forgets signatures when they expire.
+void copy_what_mends_itself(const Config& old, Config& config) {
+  if (old.has_etcd_cluster() && old.etcd_cluster().ByteSizeLong() <= kMaxEtcdClusterBytes) {
+    *config.mutable_etcd_cluster() = old.etcd_cluster();
+  }
+  if (old.has_next_etcd_cluster() && old.next_etcd_cluster().ByteSizeLong() <= kMaxEtcdClusterBytes) {
+    *config.mutable_next_etcd_cluster() = old.next_etcd_cluster();
+  }
+  if (old.used_signatures().size() <= kMaxUsedSignatures) *config.mutable_used_signatures() = old.used_signatures();
+}
+
+}  // namespace
+
+bool are_bars_ignored(const Config& config) {
+  const auto barred = std::ranges::count_if(config.members(), [](auto& member) { return !member.barred().empty(); });
+  return barred > 1 && 2 * barred >= config.members_size();
+}
+
+std::string rebuild_config(Config& config, const RetentionInputs& inputs, const pb::Floor& floor,
+                           Signatures& signatures) {
+  Config old = config;
+  old.DiscardUnknownFields();
+  config = signed_part(old, signatures);
+  copy_unsigned_notes(old, config);
+  const std::vector<std::string> barred = copy_members(old, config);
+  const std::vector<std::string> retried = copy_runs(old, config, inputs.histories, signatures);
+  copy_alerts(old, config);
+  copy_retention(old.retention(), *config.mutable_retention());
+  copy_what_mends_itself(old, config);
+
+  std::string message = restore_holds(*config.mutable_retention(), inputs, floor);
+  restart_replays(config, inputs);
+
+  const auto add_sentence = [&](std::string_view start, const std::vector<std::string>& names) {
+    if (!names.empty()) message += fmt::format("{}{}: {}.", message.empty() ? "" : " ", start, list_some(names));
+  };
+  add_sentence("These runs had failed, and try again", retried);
+  add_sentence("These servers stay barred until you pardon them", barred);
+  return message;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,23 @@
+// Rebuilds the cluster configuration after a hostile leader may have written it. What the operator or a lab has signed
+// stays as it is. Of everything else, only what this file names is carried over, and only within bounds. The leader
+// does this whenever a lab or a server is revoked, and when it inherits a configuration that is half full
+// (config_size.h).
+//
+// It loses nothing that honest leaders have promised. Replays under way start again, and a failed run tries its step
+// again.
+#pragma once
+
+#include "cluster/leader/retention_policy.h"
+#include "cluster/state/signatures.h"
+#include "proto/cluster.pb.h"
+
+namespace driftwell {
+
+// `config` is `inputs.config`. Returns some sentences for the operator, or nothing.
+std::string rebuild_config(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Floor& floor,
+                           Signatures& signatures);
+
+// Only a hostile leader bars half of the pool. Such bars are ignored, or the pool could not even remove that leader.
+bool are_bars_ignored(const pb::ClusterConfig& config);
+
+}  // namespace driftwell
