@@ -100,6 +100,20 @@ def test_replays_and_a_run_all_advance_while_servers_fail(finished_run, referenc
     assert [digest for _, digest in others] == reference("plummer:n=100", len(others) - 1)
 
 
+def test_a_revocation_loses_neither_a_replayed_step_nor_a_replay_under_way(finished_run, reference):
+    """It rebuilds the cluster configuration, in case a hostile leader has invented replays."""
+    runs = finished_run("--servers", 5, "--labs", 5, steps=600)
+    assert replay(runs, 3)["stage"] == "ready"
+    assert runs.ask("past", "steps/290/replay", "POST").status == 202
+    runs.operate("revoke", "lab", "a-lab-without-servers")
+    assert runs.get("past", "steps/3/replay")["stage"] == "ready"
+    wait_until(lambda: runs.get("past", "steps/290/replay")["stage"] == "ready", "the replay to finish")
+    digests = reference(IC, 290)
+    for step in 3, 290:
+        assert (runs.get("past", f"steps/{step}")["digest"], runs.get("past", f"steps/{step}/sums")["count"]) == (
+            digests[step], 600)
+
+
 def test_a_replay_that_differs_is_never_shown(finished_run):
     runs = finished_run()
     command = {"run": int(runs.listed()["past"]["id"], 16),

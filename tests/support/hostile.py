@@ -17,6 +17,7 @@ import json
 import queue
 import secrets
 import select
+import shutil
 import socket
 import ssl
 import struct
@@ -48,6 +49,7 @@ RECOVERY_TIMEOUT_S = 90
 
 CONTROL_LANE = 0
 PIECE_HEADER = struct.Struct("<4B3I")
+PIECE_BYTES = 1 << 16
 GREETING_LENGTH = struct.Struct("<I")
 FIELD_LENGTH = struct.Struct("<Q")
 
@@ -147,7 +149,7 @@ class HostileMember:
     """A link to the server `target`, with the credentials of `name`, whose server must not be running. Use it in a `with`.
 
     `handlers` maps a method, such as "METHOD_POLL", to a function from the bytes of a request to its response. With
-    handlers the link also answers probes, so that the target takes this member for alive.
+    such a map, even an empty one, the link also answers probes, so that the target takes this member for alive.
     Whatever else arrives is put in the queue `received`, as a Frame and its body."""
 
     def __init__(self, labs, name, target, handlers=None):
@@ -182,8 +184,11 @@ class HostileMember:
         """`fields` are those of a Frame. With `origin`, this member poses as the forwarder of that server's packet."""
         head = pb.Frame(**{"pool": self.greeting.pool, "incarnation": self._incarnation, **fields}).SerializeToString()
         body = _as_bytes(body)
-        self._outgoing.put(PIECE_HEADER.pack(CONTROL_LANE, 1, 1, 0, len(head) + len(body), len(head), len(body))
-                           + head + body)
+        packet, pieces = head + body, []
+        for at in range(0, len(packet), PIECE_BYTES):
+            piece = packet[at:at + PIECE_BYTES]
+            pieces.append(PIECE_HEADER.pack(CONTROL_LANE, at == 0, 1, 0, len(piece), len(head), len(body)) + piece)
+        self._outgoing.put(b"".join(pieces))
 
     def send_datagram(self, datagram, **frame):
         """Takes a Datagram, or one in the text format."""
@@ -214,6 +219,10 @@ class HostileMember:
             return None
         head_size, = FIELD_LENGTH.unpack_from(response)
         return pb.Answers.FromString(response[2 * FIELD_LENGTH.size + head_size:])
+
+    def share_calls_with(self, other):
+        """A response may come by way of another server, and so on another link."""
+        self._responses, self._numbers = other._responses, other._numbers
 
     def targets_incarnation(self):
         """The number that tells this start of the target's process from others. The target has by then read all that
@@ -266,7 +275,7 @@ class HostileMember:
             self._their_incarnation = frame.incarnation
         elif rpc and rpc.kind == rpc.RESPONSE:
             self._responses[rpc.call] = None if rpc.HasField("error") else body
-        elif frame.HasField("probe") and self._handlers:
+        elif frame.HasField("probe") and self._handlers is not None:
             self.send_frame(probe_reply=frame.probe, **echoes)
         elif rpc and rpc.kind == rpc.REQUEST and method in (self._handlers or {}):
             self.send_frame(self._handlers[method](body), rpc={"kind": "RESPONSE", "call": rpc.call, "attempt": 1},
@@ -292,7 +301,10 @@ def tree_response(answer):
 def links_to(labs, targets=HONEST, name=HOSTILE, handlers=None):
     """Gives {target: HostileMember}."""
     with contextlib.ExitStack() as stack:
-        yield {target: stack.enter_context(HostileMember(labs, name, target, handlers)) for target in targets}
+        links = {target: stack.enter_context(HostileMember(labs, name, target, handlers)) for target in targets}
+        for link in links.values():
+            link.share_calls_with(links[targets[0]])
+        yield links
 
 
 # ---- The pool, and what must hold after the attack ----
@@ -342,6 +354,14 @@ def require_whole_pool(labs, honest=HONEST, ic=IC):
     assert [step for step, digest in shown if digest != true_digests[step]] == [], "these steps have wrong digests"
     for step in range(0, newest + 1, KEEP_EVERY):
         _require_step(labs, honest[step // KEEP_EVERY % len(honest)], step, true_digests[step])
+
+
+def digest_of_snapshot(folder, step):
+    """Gathers the files of a scheduled snapshot from the servers' folders, and reads them."""
+    with tempfile.TemporaryDirectory() as gathered:
+        for file in folder.glob(f"*/snapshots/*/snapshot_{step:06}.*.hdf5"):
+            shutil.copy(file, gathered)
+        return evolve_digests(Path(gathered) / f"snapshot_{step:06}.0.hdf5", 0)[0]
 
 
 def _require_step(labs, server, step, digest):

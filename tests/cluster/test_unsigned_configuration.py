@@ -1,0 +1,196 @@
+"""A hostile leader fills the parts of the cluster configuration that nobody signs. Its revocation ends the harm."""
+
+import json
+
+import pytest
+
+from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, HostileMember, digest_of_snapshot, pb,
+                             pool_with_hostile_lab, require_whole_pool, revoke_and_require_recovery)
+from support.hostile_leader import INVENTED_RUN, hostile_leader
+from support.program import evolve_digests, wait_until
+from support.stored_steps import get_json
+
+
+# ---- Forgeries that every server must refuse. Each returns the commits that go with it, if any. ----
+
+def hidden_run_with_unknown_physics(leader):
+    leader.invent_run(model=IC).physics.version = 999
+
+
+def hidden_run_that_replaces_the_real_one(leader):
+    leader.invent_run(model=IC, replaces=leader.run.id, suspended_at=6)
+    return [leader.false_commit(5, run=INVENTED_RUN)]
+
+
+def active_hidden_run_with_a_bad_model(leader):
+    leader.invent_run(model="no such model").ClearField("suspended_at")
+
+
+def unsigned_revocations(leader):
+    for name in HONEST:
+        leader.config.notes[f"revoked/lab/{name}"] = b""
+
+
+def note_beyond_the_limit(leader):
+    leader.config.notes["junk"] = bytes(9 << 20)
+
+
+REFUSED = [hidden_run_with_unknown_physics, hidden_run_that_replaces_the_real_one, active_hidden_run_with_a_bad_model,
+           unsigned_revocations, note_beyond_the_limit]
+
+
+# ---- Forgeries that an honest leader might have made, as far as a server can tell ----
+
+def endless_replay_with_an_endless_turn(leader):
+    leader.run.suspended_at = leader.end
+    replay = leader.invent_run(model=leader.run.model, last_step=2**50,
+                               replay={"run": leader.run.id, "waiting": {"nobody": 1}, "allowed_ms": 2**62})
+    replay.ClearField("suspended_at")
+    leader.config.retention.holds.add(reason="RECENT", run=replay.id)
+    leader.config.turn.history_end = 2**60
+
+
+def short_replay_that_stalls(leader):
+    """It has no hold on its recent steps, so the stores delete what its next step needs."""
+    leader.run.suspended_at = leader.end
+    leader.invent_run(model=leader.run.model, last_step=KEEP_EVERY, replay={
+        "run": leader.run.id, "waiting": {"nobody": 1}, "allowed_ms": 2**40}).ClearField("suspended_at")
+
+
+def empty_replay_of_a_kept_step(leader, **hold):
+    leader.invent_run(first_step=KEEP_EVERY, last_step=KEEP_EVERY, suspended_at=KEEP_EVERY + 1,
+                      replay={"run": leader.run.id, "stage": "FINISHED"})
+    leader.config.retention.holds.add(**{"reason": "TRUSTED", **hold}, run=INVENTED_RUN, first=KEEP_EVERY, last=KEEP_EVERY)
+    commit = next(each for each in leader.commits if each.step == KEEP_EVERY)
+    commit.run = INVENTED_RUN
+    return [commit]
+
+
+def pinned_empty_replay_of_a_kept_step(leader):
+    return empty_replay_of_a_kept_step(leader, reason="PIN", owner="operator", copies=2, expires_ms=2**60)
+
+
+def everything_stopped(leader):
+    leader.run.state = pb.Run(state="FAILED").state
+    leader.config.retention.holds.add(reason="BRANCH", run=leader.run.id, branch=leader.run.id)
+    for member in leader.config.members:
+        member.barred = "it computes wrongly"
+
+
+def swell(config, part_bytes):
+    """Adds five parts of this size."""
+    config.notes["junk"] = bytes(part_bytes)
+    config.lab_certificates.append(bytes(part_bytes))
+    config.alerts.add(key="junk", text="€" * (part_bytes // 3))
+    config.runs[0].parent_name = "x" * part_bytes
+    config.runs[0].submission.MergeFromString(unknown_field(part_bytes))
+
+
+def unknown_field(size):
+    """Bytes in field 2047, which no message has."""
+    return b"\xfa\x7f" + pb.Command.Note(value=bytes(size)).SerializeToString()[1:]
+
+
+def swollen_configuration(leader):
+    swell(leader.config, 700 << 10)
+
+
+def configuration_just_within_the_limits(leader):
+    """The next honest leader could add nothing to it."""
+    swell(leader.config, (8 << 20) // 5 - 1000)
+    for _ in range(2**15 - len(leader.config.retention.holds)):
+        leader.config.retention.holds.add(reason="PIN", run=leader.run.id, last=0, expires_ms=2**60)
+
+
+ACCEPTED = [endless_replay_with_an_endless_turn, short_replay_that_stalls, empty_replay_of_a_kept_step,
+            pinned_empty_replay_of_a_kept_step, everything_stopped, swollen_configuration,
+            configuration_just_within_the_limits]
+
+
+def commit_forgery(labs, forge):
+    with hostile_leader(labs) as leader:
+        leader.commit(forge(leader) or ())
+
+
+def count_refusals(labs):
+    return sum(labs.log(name).read_text().count("Refused") for name in HONEST)
+
+
+@pytest.mark.parametrize("forge", REFUSED)
+def test_a_forgery_that_is_refused(tmp_path, forge):
+    """A newcomer is the one who would believe an unsigned revocation."""
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        commit_forgery(labs, forge)
+        labs.operate("revoke", "lab", HOSTILE)
+        labs.start("f", labs.invite("f"))
+        labs.operate("token", "newcomer")
+        require_whole_pool(labs, honest=HONEST + "f")
+        assert count_refusals(labs) > 0
+
+
+@pytest.mark.parametrize("forge", ACCEPTED)
+def test_a_forgery_that_is_accepted(tmp_path, forge):
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        commit_forgery(labs, forge)
+        revoke_and_require_recovery(labs)
+        assert count_refusals(labs) == 0
+        labs.operate("token", "newcomer")
+        assert labs.request("a", f"/v1/steps/{KEEP_EVERY}/pin", b"").status == 200
+        config = get_json(labs, "/v1/admin/config")
+        assert "junk" not in config["notes"] and len(json.dumps(config["runs"] + config.get("alerts", []))) < 100_000
+
+
+def test_a_false_note_costs_no_snapshot(tmp_path):
+    with pool_with_hostile_lab(tmp_path, True, "--snapshot-every", KEEP_EVERY) as labs:
+        with hostile_leader(labs) as leader:
+            leader.config.notes["snapshot_next"] = f"{leader.run.id:016x} {2**60}\n".encode()
+            leader.commit()
+        revoke_and_require_recovery(labs)
+        last = labs.status()["step"]
+        after = (last // KEEP_EVERY + 1) * KEEP_EVERY
+        wait_until(lambda: list(tmp_path.glob(f"*/snapshots/*/snapshot_{after:06}.*.hdf5")), "a new snapshot")
+        digests = evolve_digests(IC, last)
+        for step in range(0, last + 1, KEEP_EVERY):
+            assert digest_of_snapshot(tmp_path, step) == digests[step]
+
+
+def test_a_padded_lab_certificate(tmp_path):
+    """This takes only an ordinary server and an edited invitation."""
+    with pool_with_hostile_lab(tmp_path, enrolled=False) as labs:
+        file = tmp_path / f"{HOSTILE}.invitation"
+        invitation = json.loads(file.read_text())
+        invitation["lab_certificate"] = "padding\n" * (5 << 17) + invitation["lab_certificate"]
+        file.write_text(json.dumps(invitation))
+        labs.start("y", file)
+        wait_until(lambda: "y" in labs.states() or not labs.servers["y"].alive(), "y to be enrolled or refused")
+        labs.servers.pop("y").kill()
+        revoke_and_require_recovery(labs)
+        labs.operate("token", "newcomer")
+
+
+def test_removed_servers_do_not_return_as_leaving(tmp_path):
+    """A leaving member counts in one of the two majorities, and these would not be revoked with the hostile lab."""
+    gone = "pqrst"
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        labs.operate("pause")  # A server that has stored nothing is removed at once.
+        entries = []
+        for name in gone:
+            labs.start(name, labs.invite(name))
+            wait_until(lambda name=name: labs.states().get(name) in ("working", "idle"), "the server to join")
+            with HostileMember(labs, HOSTILE, "a") as link:
+                config = wait_until(lambda: link.poll("a", kind="PRE_VOTE"), "the answer to a pre-vote").config
+            entry = next(member for member in config.members if member.server.name == name)
+            entries.append((entry, config.lab_certificates[entry.enrolment.certificate_index]))
+            labs.operate("remove", name)
+            labs.servers.pop(name)
+
+        with hostile_leader(labs) as leader:
+            for entry, certificate in entries:
+                entry.state = pb.MemberEntry(state="LEAVING").state
+                entry.enrolment.certificate_index = len(leader.config.lab_certificates)
+                leader.config.lab_certificates.append(certificate)
+                leader.config.members.append(entry)
+            leader.commit()
+        labs.operate("revoke", "lab", HOSTILE, "--force")
+        labs.operate("resume")
+        require_whole_pool(labs)

@@ -1,0 +1,82 @@
+"""A hostile member that takes the lead, and has every server commit what it likes."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+from support.hostile import HOSTILE, KEEP_EVERY, links_to, pb, server_id
+from support.program import wait_until
+
+NEXT_EPOCH = 1 << 24
+SUSPICION_TIMEOUT_MS = 8000
+INVENTED_RUN = 77
+
+
+class HostileLeader:
+    """Change `config`, or `run`, which is the first run in it, and then call `commit`."""
+
+    def __init__(self, links):
+        self.links = links
+        first = next(iter(links))
+        answers = wait_until(lambda: links[first].poll(first, kind="PRE_VOTE"), "the answer to a pre-vote")
+        self.config, self.epoch = answers.config, answers.servers[0].promised
+        self.run = self.config.runs[0]
+        self.take_over()
+
+    def take_over(self):
+        """Wins a new epoch, and opens it. `commits` are then those of the run, and `end` is the step after them."""
+        def prepare(name):
+            answers = self.links[name].poll(
+                name, kind="PREPARE", epoch=self.epoch, pre_voted=True, suspicion_timeout_ms=SUSPICION_TIMEOUT_MS,
+                holds=[{"run": self.run.id, "stride": KEEP_EVERY}], config_epoch=2**63, history_ends={self.run.id: 0})
+            return answers if answers and answers.servers[0].willing else None
+
+        def all_follow():
+            self.epoch += 100 * NEXT_EPOCH
+            with ThreadPoolExecutor(len(self.links)) as threads:
+                self.answers = dict(zip(self.links, threads.map(prepare, self.links)))
+            return all(self.answers.values())
+
+        wait_until(all_follow, "every server to promise")
+        self.commits = max((answers.commits for answers in self.answers.values()), key=len)
+        self.end = self.commits[-1].step + 1
+        self._sent = self._appends = 0
+        tree = {"servers": [server_id(name) for name in (HOSTILE, *self.links)],
+                "parents": [0, *[server_id(HOSTILE)] * len(self.links)]}
+        self.send({"step_plan": {"start": {"version": {"epoch": self.epoch}}, "plan": tree,
+                                 "suspicion_timeout_ms": SUSPICION_TIMEOUT_MS}})
+
+    def send(self, *messages):
+        """Returns when every server has read them."""
+        for message in messages:
+            for link in self.links.values():
+                link.send_frame(pb.Message(**message), channel={"channel": self.epoch, "number": self._sent})
+            self._sent += 1
+        for link in self.links.values():
+            link.targets_incarnation()
+
+    def commit(self, commits=(), history_end=None):
+        self._appends += 1
+        self.config.epoch, self.config.revision = self.epoch, self._appends
+        self.send({"append": {"number": self._appends, "config": self.config, "commits": commits,
+                              "history_end": history_end or self.end}},
+                  {"committed": self._appends})
+
+    def false_commit(self, step, **fields):
+        """Like the newest commit, but with another digest."""
+        commit = pb.Commit()
+        commit.CopyFrom(self.commits[-1])
+        commit.MergeFrom(pb.Commit(step=step, epoch=self.epoch, **fields))
+        commit.tally.state_low ^= 1
+        return commit
+
+    def invent_run(self, **fields):
+        """Adds a hidden run, which needs no signature."""
+        run = self.config.runs.add(**{"id": INVENTED_RUN, "name": "ghost", "hidden": True, "suspended_at": 0, **fields})
+        run.physics.CopyFrom(self.run.physics)
+        return run
+
+
+@contextlib.contextmanager
+def hostile_leader(labs):
+    with links_to(labs, handlers={}) as links:
+        yield HostileLeader(links)
