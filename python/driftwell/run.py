@@ -135,10 +135,10 @@ class Run(Step):
         return Answer.from_archive(file)
 
     def snapshots(self):
-        """The files of scheduled snapshots, each a dict of `name`, `bytes` and `url`."""
+        """The files of whole scheduled snapshots, each a dict of `name`, `bytes` and `url`."""
         listing = self._get("snapshots")
         if listing["silent_servers"]:
-            warnings.warn(f"{listing['silent_servers']} servers did not answer, so files may be missing", stacklevel=2)
+            warnings.warn(f"{listing['silent_servers']} servers did not answer, so snapshots may be missing", stacklevel=2)
         return listing["files"]
 
     def download(self, files, folder="."):

@@ -5,6 +5,7 @@
 
 #include "api/access_routes.h"
 #include "cli/admin/access_editor.h"
+#include "cli/admin/aftermath.h"
 #include "cli/admin/departure.h"
 #include "cli/commands.h"
 #include "cluster/common/quorum.h"
@@ -155,6 +156,7 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   }
   editor.deliver(note, revoked);  // An honest server exits only if it has the signed record.
   fmt::print("Revoked the {} {}, and removed {} enrolled servers.\n", options.kind, options.name, removed);
+  check_aftermath(pool);
 }
 
 }  // namespace

@@ -73,22 +73,6 @@ PoolServers servers_of(const RemotePool& pool, const pb::ClusterConfig& config) 
   return {std::move(servers), post};
 }
 
-// Raises an alert, or with no text withdraws it. The servers are told directly, so a hostile leader cannot hide it.
-void publish_alert(AccessEditor& editor, const std::string& name, const std::string& text) {
-  pb::AccessRecord record;
-  record.set_kind(pb::AccessRecord::ALERT);
-  record.set_name(name);
-  record.set_text(text);
-  record.set_revoked(text.empty());
-  const pb::Command::Note note = editor.sign(record);
-  const size_t reached = editor.deliver(note, editor.members()).size();
-  try {
-    editor.commit(note);
-  } catch (const Error& error) {
-    spdlog::warn("{} servers have the alert's record, but no leader has confirmed it: {}", reached, error.what());
-  }
-}
-
 void try_to_pin(const HttpClient& client, RunStep step, uint64_t seconds) try {
   const std::string target =
       fmt::format("{}/steps/{}/pin?seconds={}", run_path(run_id_text(step.run)), step.step.value, seconds);
@@ -226,9 +210,8 @@ class Watcher {
     const pb::Run* run = find_run(config, step.run);
     if (run == nullptr) return;
     const Step trusted = trusted_step(servers, config, *run, server);
-    publish_alert(
-        editor, name,
-        fmt::format("{} Revoke the lab {}, and branch run {} from step {}.", finding, lab, run->name(), trusted.value));
+    editor.publish_alert(name, fmt::format("{} Revoke the lab {}, and branch run {} from step {}.", finding, lab,
+                                           run->name(), trusted.value));
     try_to_pin(pool_.client(), {step.run, trusted}, kLongestPinSeconds);
   }
 
@@ -271,7 +254,7 @@ class Watcher {
   void set_unchecked_alert(const std::string& text) {
     AccessEditor editor(pool_);
     const auto earlier = editor.access().find(pb::AccessRecord::ALERT, kUncheckedAlert);
-    if (text != (earlier ? earlier->text() : "")) publish_alert(editor, kUncheckedAlert, text);
+    if (text != (earlier ? earlier->text() : "")) editor.publish_alert(kUncheckedAlert, text);
   }
 
   const Options& options_;
@@ -288,7 +271,7 @@ void clear_alerts(const Options& options) {
   RemotePool pool(options.pool);
   AccessEditor editor(pool);
   const std::vector<std::string> names = editor.access().names(pb::AccessRecord::ALERT, false);
-  for (const std::string& name : names) publish_alert(editor, name, "");
+  for (const std::string& name : names) editor.publish_alert(name, "");
   fmt::print("Withdrew {} alerts.\n", names.size());
 }
 
@@ -304,7 +287,8 @@ void add_watch_command(CLI::App& app) {
   command.add_option("--checks", options->checks, "End after this many, with status 1 unless all of them passed")
       ->check(whole_number(1, INT64_MAX));
   command.add_flag("--json", options->json, "Print a line of JSON for each check");
-  command.add_flag("--clear", options->clear, "Withdraw the alerts that this command has raised, and check nothing");
+  command.add_flag("--clear", options->clear,
+                   "Withdraw the alerts that this command and `revoke` have raised, and check nothing");
   command.callback([options] {
     if (options->clear) return clear_alerts(*options);
     if (!Watcher(*options).run()) throw CLI::RuntimeError(1);

@@ -48,6 +48,21 @@ std::vector<std::string> AccessEditor::deliver(const pb::Command::Note& note,
   return reached;
 }
 
+void AccessEditor::publish_alert(const std::string& name, const std::string& text) {
+  pb::AccessRecord record;
+  record.set_kind(pb::AccessRecord::ALERT);
+  record.set_name(name);
+  record.set_text(text);
+  record.set_revoked(text.empty());
+  const pb::Command::Note note = sign(record);
+  const size_t reached = deliver(note, members()).size();
+  try {
+    commit(note);
+  } catch (const Error& error) {
+    spdlog::warn("{} servers have the alert's record, but no leader has confirmed it: {}", reached, error.what());
+  }
+}
+
 bool AccessEditor::deliver_to(const Member& server, const Bytes& record) const try {
   expect_success(pool_.client(server.url()).with_timeout(kTimeForAServer).request("POST", kAccessPath, record));
   return true;

@@ -22,6 +22,8 @@ class AccessEditor {
   void commit(const pb::Command::Note& note);
   // Gives the record to each of these servers directly, and returns the URLs of those that took it.
   std::vector<std::string> deliver(const pb::Command::Note& note, const std::vector<Member>& servers) const;
+  // Raises an alert, or with no text withdraws it. The servers are told directly, so a hostile leader cannot hide it.
+  void publish_alert(const std::string& name, const std::string& text);
 
  private:
   bool deliver_to(const Member& server, const Bytes& record) const;

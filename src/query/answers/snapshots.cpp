@@ -35,6 +35,7 @@ constexpr auto kListingTime = 5s;
 constexpr auto kAfterFailure = 2s;
 constexpr int kRounds = 4;
 constexpr uint64_t kMaxPinnedAhead = 16;
+constexpr size_t kMaxMissingListed = 1000;
 constexpr uint64_t kBytesPerParticle = 80;
 constexpr uint64_t kDiskShare = 4;  // A file may take one part in so many of the free disk; the run needs the rest.
 
@@ -125,8 +126,7 @@ Step step_of_snapshot(const std::string& name) { return {std::strtoull(name.c_st
 
 // The run that wrote a snapshot of the selected run. A branch and its parent both have the step at which they part, but
 // they split it into different files, so only one of them may count.
-const pb::Run& writer_of(const PoolView& view, const std::string& name) {
-  const Step step = step_of_snapshot(name);
+const pb::Run& writer_of(const PoolView& view, Step step) {
   const std::vector<const pb::Run*> lineage = lineage_of(*view.config, view.run());
   for (auto run = lineage.rbegin(); run != lineage.rend(); ++run) {
     const uint64_t period = snapshot_period(**run);
@@ -134,6 +134,26 @@ const pb::Run& writer_of(const PoolView& view, const std::string& name) {
     if (step.value > (*run)->first_step() || (step.value == (*run)->first_step() && is_scheduled)) return **run;
   }
   return *lineage.front();
+}
+
+std::map<std::string, SnapshotFile> whole_files(const PoolView& view, Step step, std::span<const SnapshotFile> files) {
+  const pb::Commit* commit = history_of(view.histories, writer_of(view, step).id()).find(step);
+  return whole_snapshot(files, commit != nullptr ? &commit->tally() : nullptr);
+}
+
+// The first steps of the selected run whose snapshots have been dealt with, and are not among `whole`.
+std::vector<uint64_t> missing_steps(const PoolView& view, const std::set<Step>& whole) {
+  std::vector<uint64_t> missing;
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) {
+    const uint64_t period = snapshot_period(*run);
+    if (period == 0) continue;
+    const Step end = std::min(next_due(*view.config, *run), end_of_snapshots(view, *run));
+    Step step{(run->first_step() + period - 1) / period * period};
+    for (; step < end && &writer_of(view, step) == run && missing.size() < kMaxMissingListed; step = step + period) {
+      if (!whole.contains(step)) missing.push_back(step.value);
+    }
+  }
+  return missing;
 }
 
 bool is_snapshot_name(const std::string& name) {
@@ -230,7 +250,14 @@ void Snapshots::write_due(const PoolView& view, const pb::Run& run) {
   try {
     write_step({run.id(), due});
     lacks_room_ = false;
-    spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
+    if (!is_known_to_be_spoiled({run.id(), due})) {
+      spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
+    } else if (++failures_in_a_row_ < kRounds) {
+      throw Error("the files of step {} do not add up to its commit", due.value);
+    } else {
+      spdlog::error("the snapshot of step {} of run {} is skipped: its files do not add up", due.value, run.name());
+      report_skipped(run, due, "its files do not add up to the step's commit");
+    }
   } catch (const HttpError& error) {
     if (error.status != 410 && error.status != 503 && error.status != 507) throw;
     lacks_room_ = error.status == 507 || (lacks_room_ && error.status == 410);
@@ -336,9 +363,10 @@ void Snapshots::write_step(const StepKey& step) {
     task.mutable_type_counts()->Assign(type_counts.begin(), type_counts.end());
     task.set_run(step.run);
     task.set_files(files.size());
+    task.mutable_shares()->Add(files.begin(), files.end());
     task.mutable_file_of_server()->insert(writers.begin(), writers.end());
     net::TreeTargets targets;
-    for (const auto& [server, file] : writers) targets[server].task = files[file].SerializeAsString();
+    for (const auto& [server, file] : writers) targets[server] = {};
 
     const net::TreeResult result =
         pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets, kWritingTime);
@@ -360,13 +388,21 @@ void Snapshots::write_step(const StepKey& step) {
   throw Error("some files of step {} could not be written", step.step.value);
 }
 
+// Another member may have had some of the files replaced. A server that does not answer is no reason to write them
+// again.
+bool Snapshots::is_known_to_be_spoiled(const StepKey& step) {
+  const PoolView view = pool_.watch.view()->for_run(step.run);
+  if (view.run().id() == 0) return false;
+  Listing listing = ask_for_files(view, Audience::working, step.step);
+  return listing.silent_servers == 0 && whole_files(view, step.step, listing.files[step.step]).empty();
+}
+
 void Snapshots::take_task(const net::TreeTask& request, const net::Responder& responder) {
   tasks_.remove_if([](const std::future<void>& task) { return task.wait_for(0s) == std::future_status::ready; });
-  const auto work = [this, task = parse<pb::SnapshotTask>(*request.question), slices = parse<pb::Share>(request.task),
-                     responder] {
+  const auto work = [this, task = parse<pb::SnapshotTask>(*request.question), responder] {
     try {
-      if (!task.list()) run_serially([&] { write_file(task, slices); });
-      responder.respond(share(task.list() ? list_files(task.version().run()).SerializeAsString() : Bytes()));
+      if (!task.list()) run_serially([&] { write_file(task); });
+      responder.respond(share(task.list() ? list_files(task).SerializeAsString() : Bytes()));
     } catch (const std::exception& error) {
       spdlog::info("cannot do its part for a snapshot of step {}: {}", task.version().step(), error.what());
       responder.refuse(error.what());
@@ -375,19 +411,24 @@ void Snapshots::take_task(const net::TreeTask& request, const net::Responder& re
   tasks_.push_back(std::async(std::launch::async, work));
 }
 
-pb::SnapshotFiles Snapshots::list_files(RunId id) const {
-  const PoolView view = pool_.watch.view()->for_run(id);
+pb::SnapshotFiles Snapshots::list_files(const pb::SnapshotTask& task) const {
+  const PoolView view = pool_.watch.view()->for_run(task.version().run());
   if (view.run().id() == 0) throw DataError("this server does not know that run");
   pb::SnapshotFiles files;
   for (const pb::Run* run : lineage_of(*view.config, view.run())) {
     std::error_code missing;
     for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(run->id()), missing)) {
       const std::string name = entry.path().filename();
-      if (!is_snapshot_name(name) || &writer_of(view, name) != run) continue;
+      if (!is_snapshot_name(name) || &writer_of(view, step_of_snapshot(name)) != run) continue;
+      if (task.lists_one_step() && step_of_snapshot(name).value != task.version().step()) continue;
+      std::error_code replaced;
+      const uint64_t bytes = entry.file_size(replaced);
+      if (replaced) continue;
       pb::SnapshotFiles::File& file = *files.add_files();
       file.set_server(view.self);
       file.set_name(name);
-      file.set_bytes(entry.file_size());
+      file.set_bytes(bytes);
+      if (auto receipt = read_receipt(entry.path())) *file.mutable_receipt() = std::move(*receipt);
     }
   }
   return files;
@@ -416,23 +457,25 @@ bool Snapshots::is_to_be_written(RunId id, Step step) const {
   return step == next_due(*view->config, *find_run(*view->config, id)) && !is_finished(id, step);
 }
 
-void Snapshots::write_file(const pb::SnapshotTask& task, const pb::Share& share) {
+void Snapshots::write_file(const pb::SnapshotTask& task) {
   const auto number = task.file_of_server().find(pool_.watch.view()->self);
-  if (number == task.file_of_server().end() || task.type_counts_size() != kTypes)
+  if (number == task.file_of_server().end() || number->second >= static_cast<uint32_t>(task.shares_size()))
     throw DataError("a bad snapshot task");
   const RunId run = task.run() != 0 ? task.run() : task.version().run();
   if (!is_to_be_written(run, {task.version().step()})) return;
   const fs::path folder = folder_of(run);
   StepReader reader(pool_, run, std::to_string(task.version().step()), {kUser});
   reader.set_urgency(pb::QueryTask::BULK);
-  reader.restrict_to(task.version(), share);
+  reader.restrict_to(task.version(), task.shares(static_cast<int>(number->second)));
+  check_snapshot_task(task, reader.map());
+  pb::SnapshotReceipt receipt = begin_receipt(task, number->second, reader.commit().tally());
   SnapshotOptions options = snapshot_options(reader);
   options.whole = {.files = task.files(), .digest = from_wire(reader.commit().tally()).state};
   std::copy(task.type_counts().begin(), task.type_counts().end(), options.whole->totals.begin());
 
   fs::create_directories(folder);
-  SnapshotWriter writer(folder / fmt::format("{}{:06}.{}{}", kPrefix, reader.step().value, number->second, kSuffix),
-                        options);
+  const fs::path path = folder / fmt::format("{}{:06}.{}{}", kPrefix, reader.step().value, number->second, kSuffix);
+  SnapshotWriter writer(path, options);
   DiskQuota::Reservation reservation;
   const auto check_room = [&](uint64_t count) {
     if (count * kBytesPerParticle > fs::space(folder).available / kDiskShare)
@@ -441,43 +484,72 @@ void Snapshots::write_file(const pb::SnapshotTask& task, const pb::Share& share)
   };
   reader.pick({}, {}, check_room, [&](std::span<const Bytes> batch) {
     reader.compute(query_params::kParticlesInLaterScan, [&] {
-      for (const Bytes& packed : batch) writer.append(unpack(packed));
+      for (const Bytes& packed : batch) {
+        const Particles particles = unpack(packed);
+        writer.append(particles);
+        add_to_receipt(particles, receipt);
+      }
     });
   });
+  const std::lock_guard lock(publishing_mutex_);
+  // Another member's task may have been slow on purpose, and must not replace a finished file.
+  if (is_finished(run, reader.step())) return;
+  write_receipt(path, receipt);
   writer.finish();
 }
 
 fs::path Snapshots::folder_of(RunId run) const { return folder_ / fmt::format("run-{:016x}", run); }
 
-HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& request) {
-  Parameters(request).finish();
-  if (view.selected == 0) return json_response({{"pending", false}, {"silent_servers", 0}, {"files", Json::array()}});
+Snapshots::Listing Snapshots::ask_for_files(const PoolView& view, Audience audience, std::optional<Step> only_step) {
   pb::SnapshotTask task;
   task.mutable_version()->set_run(view.selected);
+  task.mutable_version()->set_step(only_step.value_or(Step{}).value);
   task.set_list(true);
-  const net::TreeResult result = pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(),
-                                                  targets_of(view, Audience::everyone), kListingTime);
-  const auto listed = parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
-
-  std::map<std::string, Json> files;  // Servers that share a folder all list the same.
-  for (const pb::SnapshotFiles::File& file : listed.files()) {
-    const pb::MemberEntry* member = find_member(*view.config, file.server());
-    if (member == nullptr) continue;
-    files[file.name()] = {{"name", file.name()},
-                          {"bytes", file.bytes()},
-                          {"url", fmt::format("{}/v1/runs/{}/snapshots/{}", member->server().url(),
-                                              run_id_text(view.selected), file.name())}};
+  task.set_lists_one_step(only_step.has_value());
+  const net::TreeResult result =
+      pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets_of(view, audience), kListingTime);
+  auto listed = parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
+  Listing listing{.silent_servers = result.failed.size() + result.unasked.size()};
+  for (SnapshotFile& file : *listed.mutable_files()) {
+    if (!is_snapshot_name(file.name()) || find_member(*view.config, file.server()) == nullptr) continue;
+    const Step step = step_of_snapshot(file.name());
+    listing.files[step].push_back(std::move(file));
   }
-  Json json{{"pending", snapshots_pending(view)},
-            {"silent_servers", result.failed.size() + result.unasked.size()},
-            {"files", Json::array()}};
-  for (auto& [name, file] : files) json["files"].push_back(std::move(file));
-  return json_response(json);
+  return listing;
+}
+
+HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& request) {
+  Parameters(request).finish();
+  const bool has_run = view.selected != 0;
+  const Listing listing = has_run ? ask_for_files(view, Audience::everyone, std::nullopt) : Listing();
+  Json whole_list = Json::array(), incomplete_list = Json::array();
+  std::set<Step> whole_steps;
+  for (const auto& [step, files] : listing.files) {
+    std::map<std::string, SnapshotFile> by_name = whole_files(view, step, files);
+    const bool is_whole = !by_name.empty();
+    if (is_whole) {
+      whole_steps.insert(step);
+    } else {
+      for (const SnapshotFile& file : files) by_name[file.name()] = file;
+    }
+    for (const auto& [name, file] : by_name) {
+      const std::string url =
+          fmt::format("{}/v1/runs/{}/snapshots/{}", find_member(*view.config, file.server())->server().url(),
+                      run_id_text(view.selected), name);
+      (is_whole ? whole_list : incomplete_list).push_back({{"name", name}, {"bytes", file.bytes()}, {"url", url}});
+    }
+  }
+  return json_response({{"pending", has_run && snapshots_pending(view)},
+                        {"silent_servers", listing.silent_servers},
+                        {"files", std::move(whole_list)},
+                        {"incomplete_files", std::move(incomplete_list)},
+                        {"missing_steps", has_run ? missing_steps(view, whole_steps) : std::vector<uint64_t>()}});
 }
 
 HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& request) const {
   const std::string& name = request.captures.at("name");
-  const fs::path path = is_snapshot_name(name) ? folder_of(writer_of(view, name).id()) / name : fs::path();
+  const fs::path path =
+      is_snapshot_name(name) ? folder_of(writer_of(view, step_of_snapshot(name)).id()) / name : fs::path();
   if (!fs::is_regular_file(path)) {
     throw HttpError(404, "this server has no such file; /v1/snapshots says where each is");
   }

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "env/disk_quota.h"
+#include "query/answers/snapshot_sets.h"
 #include "query/answers/step_reader.h"
 #include "query/digests/digest_log.h"
 
@@ -38,11 +39,18 @@ class Snapshots {
   HttpResponse answer_file(const PoolView& view, const HttpRequest& request) const;
 
  private:
+  struct Listing {
+    std::map<Step, std::vector<SnapshotFile>> files;
+    size_t silent_servers = 0;
+  };
+
+  Listing ask_for_files(const PoolView& view, Audience audience, std::optional<Step> only_step);
+  bool is_known_to_be_spoiled(const StepKey& step);
   void take_task(const net::TreeTask& request, const net::Responder& responder);
-  pb::SnapshotFiles list_files(RunId run) const;
+  pb::SnapshotFiles list_files(const pb::SnapshotTask& task) const;
   bool is_finished(RunId run, Step step) const;
   bool is_to_be_written(RunId run, Step step) const;
-  void write_file(const pb::SnapshotTask& task, const pb::Share& share);
+  void write_file(const pb::SnapshotTask& task);
   void lead();
   void pin_due_steps(const PoolView& view);
   void write_due(const PoolView& view, const pb::Run& run);
@@ -60,6 +68,7 @@ class Snapshots {
   DiskQuota* const quota_;
   std::mutex mutex_;
   std::thread leading_;
+  std::mutex publishing_mutex_;  // Keeps a file and its receipt together.
   mutable std::mutex finished_mutex_;
   std::map<RunId, Step> finished_end_;  // Each run's snapshots before this step have been seen to be dealt with.
   std::list<std::future<void>> tasks_;  // Each blocks on a thread of its own. Used on the loop.
