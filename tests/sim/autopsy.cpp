@@ -59,6 +59,19 @@ size_t Autopsy::copies(const Physics& physics, const Version& version, const Tal
   return fewest;
 }
 
+HostSet Autopsy::holders_of_a_slice(RunId run, Step step) {
+  std::map<SliceId, HostSet> holders;
+  for (const Remains& each : remains_) {
+    for (const Version& version : each.store.versions(run)) {
+      if (version.step != step) continue;
+      for (const SliceInfo& info : each.store.slices(version)) {
+        if (info.tally.count > 0) holders[info.slice].insert(each.host.id);
+      }
+    }
+  }
+  return holders.empty() ? HostSet() : holders.begin()->second;
+}
+
 HostSet Autopsy::witnesses(RunId run, Step step) {
   HostSet found;
   for (Remains& each : remains_) {

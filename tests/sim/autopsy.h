@@ -19,6 +19,8 @@ class Autopsy {
   // On how many machines each slice of the step can be rebuilt, in its best version whose slices have the right bits.
   size_t copies(RunRecord& run, uint64_t step);
   size_t copies(const Physics& physics, RunId run, uint64_t step, const Tally& whole);
+  // The servers that store one of the step's slices, which has particles.
+  HostSet holders_of_a_slice(RunId run, Step step);
   // The servers whose journals hold the step's commit.
   HostSet witnesses(RunId run, Step step);
 

@@ -26,6 +26,10 @@ void Clients::start() {
   ask(*host, question, [this, question](const HttpResponse& response) { follow_up(question, response); });
 }
 
+void Clients::ask_about(Host& host, RunRecord& run, uint64_t step) {
+  ask(host, {&run, run_id_text(run.id()), std::to_string(step)}, [](const HttpResponse&) {});
+}
+
 // Those that are behind are preferred, and above all one that still believes that it leads. A paused server gets
 // requests too, and answers them from its old view when it wakes.
 Host* Clients::choose_host() {

@@ -99,7 +99,18 @@ HostSet Faults::amputate(const RunRecord& run) {
 
 bool Faults::empty_two_disks() {
   const Group group{chance_.among(wanted()), chance_.among(wanted())};
-  if (group[0] == group[1] || !referee_.may_damage(ids_of(group), false)) return false;
+  if (group[0] == group[1] || !empty_disks_if_covered(group)) return false;
+  world_.timeline.count("fault", "(fault) two disks emptied after the storm");
+  return true;
+}
+
+bool Faults::empty_disks_if_covered(const Group& group) {
+  if (!referee_.may_damage(ids_of(group), false)) return false;
+  give_empty_disks(group);
+  return true;
+}
+
+void Faults::give_empty_disks(const Group& group) {
   referee_.note_damage(ids_of(group), false);
   for (Host* host : group) {
     host->cut_power();
@@ -107,8 +118,17 @@ bool Faults::empty_two_disks() {
     host->disk = MemoryDisk();
     host->start();
   }
-  world_.timeline.count("fault", "(fault) two disks emptied after the storm");
-  return true;
+}
+
+void Faults::fill_all_disks_to(double share) {
+  referee_.storage().note_full_disks();
+  for (Host* host : wanted()) fill_to(host->disk, share);
+}
+
+void Faults::isolate(Host& host) {
+  const Fabric::Cut cut = cut_off({&host});
+  world_.fabric.cut(cut);
+  world_.fabric.cut({cut.to, cut.from});
 }
 
 Faults::Group Faults::wanted() const {

@@ -21,6 +21,13 @@ class Faults {
   std::vector<Host*> fill_most_disks();
   void free_disks();
 
+  // These strike chosen servers, for staged situations.
+  void give_empty_disks(const std::vector<Host*>& group);
+  // Does nothing, and returns false, if that is more damage than the promises cover.
+  bool empty_disks_if_covered(const std::vector<Host*>& group);
+  void fill_all_disks_to(double share);
+  void isolate(Host& host);
+
  private:
   using Group = std::vector<Host*>;
   struct Kind {

@@ -8,10 +8,12 @@
 #include <thread>
 
 #include "tests/sim/campaign.h"
+#include "tests/sim/staging.h"
 
 int main(int argc, char** argv) {
   using namespace driftwell::sim;
   constexpr size_t kServersInADrill = 15, kParticlesInADrill = 100;
+  constexpr size_t kServersWhenStaged = 9, kParticlesWhenStaged = 40;
   CLI::App app("Runs Driftwell's protocol and storage through simulated faults, and checks its promises.");
   Options options;
   Campaign campaign{.jobs = std::thread::hardware_concurrency()};
@@ -32,6 +34,9 @@ int main(int argc, char** argv) {
   app.add_option("--only", options.only, "Use only the drill's faults, or the attacks, that have this in their names");
   app.add_flag("--garbled", options.garbled, "Alter packets, and check only that nothing crashes");
   app.add_flag("--hostile", options.hostile, "A member attacks the pool, and is then revoked");
+  app.add_option("--staged", options.staged, "Set up this rare situation in place of the storm")
+      ->check(CLI::IsMember(names_of_situations()))
+      ->excludes("--calm", "--drill", "--garbled", "--hostile");
   CLI11_PARSE(app, argc, argv);
   options.log |= options.trace;
   options.calm |= options.drill;
@@ -39,6 +44,10 @@ int main(int argc, char** argv) {
   if (options.drill) {
     options.servers = options.servers.value_or(kServersInADrill);
     options.particles = options.particles.value_or(kParticlesInADrill);
+  }
+  if (!options.staged.empty()) {
+    options.servers = options.servers.value_or(kServersWhenStaged);
+    options.particles = options.particles.value_or(kParticlesWhenStaged);
   }
 
   // A campaign forks, so it can have no threads. They change no result.

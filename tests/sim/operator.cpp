@@ -147,11 +147,9 @@ void Operator::submit_later_job() {
   if (!live.empty() && chance_.happens(0.5)) run.replaces = chance_.among(live)->id();
   world_.timeline.count("operator", "(operator) submits another run");
   to_upload_[run.id()] = slices_of(run.job);
-  unanswered_.insert(run.id());
-  insist_on(run);
+  submit(run);
 }
 
-// With half the time step, so that the steps of the branch and of its parent cannot pass for each other.
 void Operator::branch() {
   RunRecord* parent = any_started_run();
   if (!parent || branches_ == world_.scenario.branches || !referee_.all_repaired()) return;
@@ -160,25 +158,34 @@ void Operator::branch() {
       !kept.empty() && chance_.happens(0.7) ? chance_.among(kept) : chance_.among({parent->first(), parent->end() - 1});
   if (step < parent->first() || (step < parent->intact_from && Autopsy(world_).copies(*parent, step) == 0)) return;
 
-  Job job = parent->job;
-  job.initial = Reference::particles_after(job.physics, job.initial, step - parent->first());
-  job.physics.dt /= 2;
-  *job.run.mutable_physics() = to_wire(job.physics);
-  job.run.set_id(chance_.bits() | 1);
-  job.run.set_name(fmt::format("branch-{}", ++branches_));
-  job.run.set_parent(parent->id());
-  job.run.set_first_step(step);
-  job.run.set_copies(chance_.among({0, 0, 3}));
-  job.run.clear_model();
-  job.run.clear_initial();
-  job.run.clear_last_step();
-  RunRecord& run = runs_.add(std::move(job));
+  RunRecord& run = add_branch(*parent, step);
   if (chance_.happens(0.5)) run.replaces = parent->id();
   world_.timeline.count("operator", "(operator) branches a run");
   // Chance alone seldom deletes a parent. The branch's random ID decides, so that other seeds keep their draws.
   if (run.replaces == 0 && (run.id() & 2) != 0) {
     world_.timeline.after(3s, [this, parent] { is_meddling_ ? delete_unless_last(*parent) : void(); });
   }
+  submit(run);
+}
+
+// With half the time step, so that the steps of the branch and of its parent cannot pass for each other.
+RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step) {
+  Job job = parent.job;
+  job.initial = Reference::particles_after(job.physics, job.initial, step - parent.first());
+  job.physics.dt /= 2;
+  *job.run.mutable_physics() = to_wire(job.physics);
+  job.run.set_id(chance_.bits() | 1);
+  job.run.set_name(fmt::format("branch-{}", ++branches_));
+  job.run.set_parent(parent.id());
+  job.run.set_first_step(step);
+  job.run.set_copies(chance_.among({0, 0, 3}));
+  job.run.clear_model();
+  job.run.clear_initial();
+  job.run.clear_last_step();
+  return runs_.add(std::move(job));
+}
+
+void Operator::submit(RunRecord& run) {
   unanswered_.insert(run.id());
   insist_on(run);
 }
@@ -283,18 +290,21 @@ void Operator::pin() {
   const RunRecord* run = any_started_run();
   if (!run) return;
   const uint64_t step = run->end() - 1 - chance_.below(std::min<uint64_t>(run->first_shown.size(), 8));
-  const std::chrono::seconds length = chance_.among({8s, 8s, 1000s});
+  pin(*run, step, chance_.among({8s, 8s, 1000s}));
+}
+
+void Operator::pin(const RunRecord& run, uint64_t step, std::chrono::seconds length) {
   const std::string owner = fmt::format("researcher {}", ++pins_);
   world_.timeline.count("operator", "(operator) pins a step");
   pb::Command command;
-  command.set_run(run->id());
+  command.set_run(run.id());
   command.mutable_pin()->set_owner(owner);
   command.mutable_pin()->set_step(step);
   command.mutable_pin()->set_seconds(length.count());
   const Instant until = world_.timeline.now() + std::chrono::duration_cast<Duration>(length / kFastestClock);
-  ask_and_listen(command, [this, run, step, owner, until, asked = world_.timeline.now()](const pb::Reply& reply) {
+  ask_and_listen(command, [this, &run, step, owner, until, asked = world_.timeline.now()](const pb::Reply& reply) {
     if (reply.outcome() != pb::Reply::DONE) return;
-    referee_.storage().note_pin(owner, run->id(), step, until, asked, reply);
+    referee_.storage().note_pin(owner, run.id(), step, until, asked, reply);
     pin_owners_.push_back(owner);
   });
 }

@@ -26,6 +26,13 @@ class Operator {
   void check_notes(const pb::ClusterConfig& config) const;
   bool has_notes(const pb::ClusterConfig& config) const;
 
+  // What `meddle` chooses at random, a staged situation asks for by name.
+  void pin(const RunRecord& run, uint64_t step, std::chrono::seconds length);
+  // Only records the branch, so that the caller can set what it replaces before it is submitted.
+  RunRecord& add_branch(const RunRecord& parent, uint64_t step);
+  void submit(RunRecord& run);
+  void delete_unless_last(RunRecord& run);
+
  private:
   using OnReply = std::function<void(const pb::Reply&)>;
 
@@ -42,7 +49,6 @@ class Operator {
   void insist_on(RunRecord& run);
   void upload(RunRecord& run);
   void delete_run();
-  void delete_unless_last(RunRecord& run);
   void ask_deletion(const RunRecord& run);
   void interrupt_run();
   void set_state(RunId run, pb::Run::State state);

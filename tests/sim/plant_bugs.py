@@ -1,22 +1,27 @@
 #!/usr/bin/python3
-"""Shows that the simulator can fail: plants one bug at a time in a scratch copy of the tree, and runs it.
+"""Shows that the simulator can fail: plants each bug in a copy of the program, and runs seeds until a few have failed.
 
-Usage: plant_bugs.py [--seeds N] [--jobs J] [NAME...]
-Prints a Markdown table, and exits with status 1 if a bug went unnoticed.
+A failure counts only if the same seed passes without the bug. Each copy is made by compiling the edited files and
+linking them with the release build's libraries, so the source tree is never changed.
+
+Prints a Markdown table, and exits with status 1 if a bug went unnoticed or could not be planted.
 """
 import argparse
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import sys
-from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-SCRATCH = ROOT / "build" / "planted"
+BUILD = ROOT / "build"
+SIMULATOR = BUILD / "bin" / "driftwell_sim"
 
-# Each edit is a file under src/, a text that occurs in it, and what replaces the first occurrence.
+# Each edit is a .cpp file under src/, a text that occurs once in it, and what replaces that text.
 BUGS = {
     "slices-not-synced": [("store/slice_file.cpp", "file_->sync();", "")],
     "journal-not-synced": [("store/journal.cpp", "\n  file->sync();", "")],
@@ -53,7 +58,14 @@ BUGS = {
         ("cluster/leader/storage_manager.cpp", "} else if (hold.copies() > 0) {",
          "} else if (hold.copies() > 0 && hold.reason() != Hold::KEPT) {"),
     ],
-    "pins-not-repaired": [("cluster/state/holds.h", "rank_of(hold) == Rank::served;", "rank_of(hold) >= Rank::pinned;")],
+    "pins-not-repaired": [
+        ("cluster/leader/storage_manager.cpp", "if (is_brief(hold) && leaving_", "if (rank_of(hold) >= Rank::pinned && leaving_"),
+    ],
+    "pin-confirmed-before-its-copies": [
+        ("cluster/leader/storage_manager.cpp", "    if (!plan.complete.contains(step)) continue;",
+         "    if (awaits_confirmation(hold)) hold.set_copies_seen_ms(inventory_began_ms_);\n"
+         "    if (!plan.complete.contains(step)) continue;"),
+    ],
     "suspended-run-not-repaired": [
         ("cluster/leader/storage_manager.cpp", "at_rest = run->has_suspended_at() || !stepping_;",
          "at_rest = !run->has_suspended_at() && !stepping_;"),
@@ -92,6 +104,10 @@ BUGS = {
          "  for (Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) { hold->set_first(hold->first() + 1); }"
          " if (end.value > 0) { return; } const std::vector<Step> steps = steps_of(fine, end);"),
     ],
+    "thinning-goes-on-with-room": [
+        ("cluster/leader/retention_policy.cpp", "size_t allowed = is_crowded ? 0",
+         "size_t allowed = is_crowded || (run.keep_bytes() == 0 && !describe_thinning(retention, run).empty()) ? 0"),
+    ],
     "promised-steps-dropped": [
         ("cluster/leader/retention_policy.cpp", "promised.set_expires_ms(inputs.clock_ms + window.notice_ms());",
          "promised.set_expires_ms(inputs.clock_ms);"),
@@ -99,7 +115,10 @@ BUGS = {
     "replaced-before-the-start": [
         ("cluster/leader/run_list.cpp", "has_advanced(run, history_of(histories, run.id()))", "!histories.empty()"),
     ],
-    "replaced-by-a-copied-step": [("cluster/state/runs.h", "Step{run.first_step() + 1};", "Step{run.first_step()};")],
+    "replaced-by-a-copied-step": [
+        ("cluster/leader/run_list.cpp", "has_advanced(run, history_of(histories, run.id()))",
+         "history_of(histories, run.id()).end() > Step{run.first_step()}"),
+    ],
     "branch-loses-earlier-steps": [("cluster/leader/run_list.cpp", "? Step{} : end->second;", "? Step{} : Step{};")],
     "deleted-parent-forgotten": [
         ("cluster/leader/run_list.cpp", "  hide(config, *run);",
@@ -131,67 +150,144 @@ BUGS = {
     "refusal-from-an-old-view": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.size())")],
     "gone-from-an-old-view": [("query/run_routes.cpp", " && first.status != 410)", ")")],
     "barrier-not-awaited": [("query/answers/commands.cpp", "view.last_append >= append", "view.caught_up")],
+    "barrier-without-a-majority": [
+        ("cluster/leader/leader_commands.cpp", "leader_epoch_->replicator->when_committed(answer);", "answer();"),
+    ],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [
         ("query/answers/commands.cpp", "  const Duration left = available_for(step);", "  const Duration left = 1h;"),
     ],
     "cached-answer-of-another-step": [("query/service.cpp", "  key.put(reader.step());", "")],
 }
-# Storms meet these too seldom, so the drill stages them.
-DRILLED = {"plan-for-an-earlier-incarnation"}
+# Storms meet these too seldom, so the simulator is told to stage them.
+FLAGS = {
+    "plan-for-an-earlier-incarnation": "--drill",
+    "pin-confirmed-before-its-copies": "--staged pin-with-one-copy",
+    "pins-not-repaired": "--staged pin-with-one-copy",
+    "absent-servers-called-empty": "--staged holders-left-out",
+    "branch-loses-earlier-steps": "--staged deleted-ancestors",
+    "loss-without-an-alert": "--staged lost-upload",
+    "left-out-servers-list-nothing": "--staged holders-left-out",
+    "replay-waits-for-a-lost-source": "--staged replay-from-a-lost-step",
+    "thinning-goes-on-with-room": "--staged room-again",
+    "deleted-parent-forgotten": "--staged deleted-ancestors",
+    "grandparent-forgotten": "--staged deleted-ancestors",
+    "full-server-cannot-vote": "--staged suddenly-full",
+    "barrier-without-a-majority": "--staged replaced-leader",
+}
 
 
-def copy_tree():
-    SCRATCH.mkdir(parents=True, exist_ok=True)
-    for entry in ROOT.iterdir():
-        if entry.name in ("build", "dist", ".git"):
-            continue
-        if entry.is_dir():
-            shutil.rmtree(SCRATCH / entry.name, ignore_errors=True)
-            shutil.copytree(entry, SCRATCH / entry.name, copy_function=shutil.copy)
+class CannotPlant(Exception):
+    pass
+
+
+def run_in_build_folder(command):
+    result = subprocess.run(command, cwd=BUILD, capture_output=True, text=True)
+    if result.returncode != 0:
+        print(result.stdout, result.stderr, file=sys.stderr)
+        raise CannotPlant("it does not build")
+
+
+@cache
+def build_commands():
+    """The commands that build the simulator. The last one links it."""
+    listing = subprocess.check_output(["ninja", "-C", BUILD, "-t", "commands", SIMULATOR.name], text=True)
+    return [shlex.split(line.removeprefix(": && ").removesuffix(" && :")) for line in listing.splitlines()]
+
+
+def with_values(command, values):
+    """The command with other values after these options."""
+    return [values.get(before, word) for before, word in zip([None] + command, command)]
+
+
+def plant(edits, folder):
+    """Builds a simulator with these edits in the folder, and returns its path."""
+    texts = {}
+    for name, old, new in edits:
+        source = ROOT / "src" / name
+        text = texts.get(source) or (source.read_text() if source.exists() else "")
+        if text.count(old) != 1:
+            raise CannotPlant(f"src/{name} has {old!r} {text.count(old)} times")
+        texts[source] = text.replace(old, new)
+
+    objects = []
+    for source, text in texts.items():
+        edited = folder / source.name
+        edited.write_text(text)
+        objects.append(f"{edited}.o")
+        command = next(command for command in build_commands() if command[-2:] == ["-c", str(source)])
+        run_in_build_folder(with_values(command, {"-c": edited, "-o": objects[-1], "-MF": f"{edited}.d"}) + ["-w"])
+    # The linker takes a file from a library only if nothing before has defined its symbols.
+    linker, *arguments = with_values(build_commands()[-1], {"-o": folder / SIMULATOR.name})
+    run_in_build_folder([linker, *objects, *arguments])
+    return folder / SIMULATOR.name
+
+
+def first_failure(simulator, flags, first, last):
+    """The first of these seeds that fails and its error message, or None."""
+    command = [simulator, *shlex.split(flags), "--seeds", f"{first}..{last}", "--jobs", "1", "--most-failures", "1"]
+    output = subprocess.run(command, capture_output=True, text=True).stdout
+    if not re.search(r"^\d+ seeds", output, re.M):
+        raise RuntimeError(f"{command} did not finish")
+    failure = re.search(r"^seed (\d+) FAILED: (?:at \S+ s, )?(.*)", output, re.M)
+    return failure and (int(failure[1]), failure[2])
+
+
+@cache
+def passes_without_bugs(flags, seed):
+    return not first_failure(SIMULATOR, flags, seed, seed)
+
+
+def catching_seeds(simulator, flags, seeds, enough):
+    """The error messages of the first seeds that fail only with the bug, by seed."""
+    errors = {}
+    seed = 0
+    while len(errors) < enough and (failure := first_failure(simulator, flags, seed + 1, seeds)):
+        seed, error = failure
+        if passes_without_bugs(flags, seed):
+            errors[seed] = error
         else:
-            shutil.copy(entry, SCRATCH)
-    subprocess.run(["cmake", "--preset", "release"], cwd=SCRATCH, check=True, stdout=subprocess.DEVNULL)
+            print(f"seed {seed} {flags} fails without a bug too, and does not count", file=sys.stderr)
+    return errors
 
 
-def failures_with(edits, seeds, jobs, flags):
-    """The simulator's error messages, by seed."""
+def try_bug(name, arguments):
+    """Returns whether the bug was caught, and its row of the table."""
+    flags = FLAGS.get(name, "")
+    folder = BUILD / "planted" / name  # Always the same, for the sake of the compiler cache.
+    folder.mkdir(parents=True, exist_ok=True)
     try:
-        for name, old, new in edits:
-            path = SCRATCH / "src" / name
-            if old not in path.read_text():
-                sys.exit(f"src/{name} no longer holds {old!r}: the bug must be planted anew")
-            path.write_text(path.read_text().replace(old, new, 1))
-        build = subprocess.run(["ninja", "-C", SCRATCH / "build", f"-j{jobs}", "driftwell_sim"], capture_output=True, text=True)
-        if build.returncode != 0:
-            sys.exit(build.stdout)
-        command = [SCRATCH / "build/bin/driftwell_sim", "--seeds", f"1..{seeds}", "--jobs", str(jobs), "--most-failures", "20"]
-        output = subprocess.run(command + flags, capture_output=True, text=True).stdout
+        errors = catching_seeds(plant(BUGS[name], folder), flags, arguments.seeds, arguments.failures)
+        error = re.sub(r"\d+(\.\d+)?", "#", errors[min(errors)].split(":")[0]) if errors else "NOT CAUGHT"
+    except CannotPlant as reason:
+        errors, error = {}, f"NOT PLANTED: {reason}"
     finally:
-        for name, _, _ in edits:
-            shutil.copy(ROOT / "src" / name, SCRATCH / "src" / name)
-    failures = {int(seed): why for seed, why in re.findall(r"^seed (\d+) FAILED: (?:at \S+ s, )?(.*)", output, re.M)}
-    return failures, int(re.search(r"^(\d+) seeds", output, re.M)[1])
+        shutil.rmtree(folder)
+    seeds = ", ".join(map(str, errors)) or "none"
+    print(f"{name} is caught by the seeds: {seeds}", file=sys.stderr)
+    return bool(errors), f"| `{name}` | {f'`{flags}` ' if flags else ''}{seeds} | {error} |"
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", default=list(BUGS))
-    parser.add_argument("--seeds", type=int, default=2000)
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("names", nargs="*", default=list(BUGS), help="the bugs to plant (default: all)")
+    parser.add_argument("--seeds", type=int, default=2000, help="the last seed to try")
+    parser.add_argument("--failures", type=int, default=3, help="stop when so many seeds have caught a bug")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="how many bugs to try at once")
     arguments = parser.parse_args()
+    if unknown := set(arguments.names) - set(BUGS):
+        parser.error(f"there is no such bug: {', '.join(sorted(unknown))}")
 
-    copy_tree()
-    print("| Bug | First seed to fail | Seeds that fail | Usual error |\n|---|---|---|---|")
-    missed = False
-    for name in arguments.names:
-        flags = ["--drill"] if name in DRILLED else []
-        failures, tried = failures_with(BUGS[name], arguments.seeds, arguments.jobs, flags)
-        missed |= not failures
-        kinds = Counter(re.sub(r"\d+", "#", why.split(":")[0]) for why in failures.values())
-        usual = kinds.most_common(1)[0][0] if failures else "NOT CAUGHT"
-        print(f"| `{name}` | {min(failures, default='none')} | {len(failures)} of {tried} | {usual} |", flush=True)
-    return int(missed)
+    subprocess.run(["cmake", "--preset", "release"], cwd=ROOT, check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(["ninja", "-C", BUILD, f"-j{arguments.jobs}", SIMULATOR.name], check=True, stdout=sys.stderr)
+    print("| Bug | First seeds that catch it | First error |\n|---|---|---|")
+    caught = 0
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        for is_caught, row in pool.map(lambda name: try_bug(name, arguments), arguments.names):
+            caught += is_caught
+            print(row, flush=True)
+    print(f"\n{caught} of {len(arguments.names)} bugs were caught.")
+    return int(caught < len(arguments.names))
 
 
 if __name__ == "__main__":

@@ -27,7 +27,7 @@ void Replayer::wish() {
   if (started.empty()) return;
   RunRecord* run = chance_.among(started);
   const uint64_t step = chance_.between(run->first(), run->end() - 1);
-  if (!is_held(referee_.config(), run->id(), {step})) ask(wishes_.emplace_back(Wish{run, step}));
+  if (!is_held(referee_.config(), run->id(), {step})) ask_for(*run, step);
 }
 
 void Replayer::ask(const Wish& wish) {

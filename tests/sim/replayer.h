@@ -13,6 +13,7 @@ class Replayer {
 
   // Requests come now and then from here on.
   void start();
+  void ask_for(RunRecord& run, uint64_t step) { ask(wishes_.emplace_back(Wish{&run, step})); }
   // Which steps are not back yet, in words, or nothing. Asks again for those, and for no new ones.
   std::string outstanding();
 

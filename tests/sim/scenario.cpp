@@ -3,6 +3,7 @@
 #include "balance/balancer.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
+#include "tests/sim/staging.h"
 #include "world/random_particles.h"
 
 namespace driftwell::sim {
@@ -51,6 +52,7 @@ Scenario::Scenario(Chance& chance, const Options& options) {
   if (!options.calm) choose_hardships(chance);
   if (options.drill) prepare_drill(chance);
   if (options.hostile) prepare_attack(chance);
+  if (!options.staged.empty()) prepare_situation(options.staged, *this);
 }
 
 void Scenario::choose_servers(Chance& chance, const Options& options) {

@@ -13,6 +13,7 @@ struct Options {
   std::optional<size_t> servers;
   std::optional<size_t> particles;
   std::string only;      // Only the drill's faults, or the attacks, that have this in their names.
+  std::string staged;    // The situation of staging.h that takes the place of the storm, if any.
   bool calm = false;     // No faults, and the product's own settings: for counting peers and messages.
   bool drill = false;    // Also calm, but for one fault after another: for timing the recoveries.
   bool garbled = false;  // Packets are altered, so no promise holds but that no server crashes.

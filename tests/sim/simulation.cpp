@@ -8,6 +8,7 @@
 #include "tests/sim/operator.h"
 #include "tests/sim/replayer.h"
 #include "tests/sim/researchers.h"
+#include "tests/sim/staging.h"
 #include "tests/sim/wiretap.h"
 
 namespace driftwell::sim {
@@ -26,6 +27,11 @@ class Simulation {
         faults_(world_, referee_),
         operator_(world_, referee_),
         loses_old_steps_(seed % kSeedsPerQueriedSeed >= 2) {
+    if (!options.staged.empty()) {
+      replayer_.emplace(world_, referee_, seed);
+      clients_.emplace(world_, referee_, seed);
+      return;
+    }
     if (seed % kSeedsPerQueriedSeed == 0) researchers_.emplace(world_, referee_, seed);
     if (seed % kSeedsPerQueriedSeed == 1) replayer_.emplace(world_, referee_, seed);
     const bool has_storm = !options.hostile && !options.drill && !options.calm && !options.garbled;
@@ -57,10 +63,11 @@ class Simulation {
   Timeline& timeline() { return world_.timeline; }
 
   void suffer_and_recover() {
-    if (researchers_) researchers_->start();
-    if (replayer_) replayer_->start();
-    if (clients_) clients_->start();
-    storm();
+    if (!options_.staged.empty() && replayer_ && clients_) {
+      stage_situation(options_.staged, {world_, referee_, faults_, operator_, *replayer_, *clients_});
+    } else {
+      storm();
+    }
     faults_.heal();
     if (!referee_.promises_apply()) {
       timeline().count("referee", "(sim) more damage than the promises cover");
@@ -112,6 +119,9 @@ class Simulation {
   }
 
   void storm() {
+    if (researchers_) researchers_->start();
+    if (replayer_) replayer_->start();
+    if (clients_) clients_->start();
     const Scenario& scenario = world_.scenario;
     Chance& chance = timeline().chance;
     world_.fabric.weather = scenario.weather;

@@ -1,0 +1,216 @@
+#include "tests/sim/staging.h"
+
+#include "balance/balancer.h"
+#include "cluster/state/replays.h"
+#include "store/wire.h"
+
+namespace driftwell::sim {
+namespace {
+
+class Stage : Actors {
+ public:
+  explicit Stage(const Actors& actors) : Actors(actors), run_(*referee.runs().begin()) {}
+
+  // Both holders of a kept step fall silent again and again, so that they rest for ever longer before they may work.
+  // They answer polls while they rest, and so the step must never be called lost.
+  void leave_out_holders() {
+    constexpr int kRounds = 6;
+    advance(run_, 20);
+    const std::vector<Host*> holders = holders_of_a_slice(run_.job.run.keep_every());
+    for (int round = 0; round < kRounds; ++round) {
+      for (Host* host : holders) host->pause();
+      world.timeline.run(world.timeline.chance.between(3s, 6s));
+      for (Host* host : holders) host->resume();
+      world.timeline.run(world.timeline.chance.between(3s, 6s));
+    }
+  }
+
+  // The step nearest to a replay is a recent one that is lost. Nothing restores it, so the replay must start elsewhere.
+  void lose_source_of_replay() {
+    const auto oldest_recent = [&] { return oldest_recent_step(referee.config(), run_.id()).value; };
+    await("let its first steps go", [&] { return oldest_recent() > 10; });
+    await("have a checkpoint", [&] { return faults.empty_disks_if_covered(holders_of_a_slice(oldest_recent())); });
+    advance(run_, 2 * kStepsInFlight);
+    replayer.ask_for(run_, oldest_recent() - 1);
+    await("begin the replay", [&] {
+      return replayer.outstanding().empty() || std::ranges::any_of(referee.config().runs(), &pb::Run::has_replay);
+    });
+  }
+
+  // An uploaded run has only its first step, and all copies of a slice go. That is more damage than the promises cover,
+  // and nothing can be recomputed, but the operator must be told.
+  void lose_upload() {
+    await("copy the upload", [&] { return run_.has_started() && referee.unrepaired().empty(); });
+    faults.give_empty_disks(holders_of_a_slice(0));
+    await("say that the upload is lost", [&] { return has_alert("step 0 of run simulated is lost"); });
+  }
+
+  // A recent step is down to one copy when it is pinned, and copies are slow. The confirmation must wait for them.
+  void pin_step_with_one_copy() {
+    constexpr uint64_t kStep = 3;
+    constexpr Duration kSlowCopies = 10s;
+    advance(run_, 15);
+    await("have a disk to spare", [&] { return faults.empty_disks_if_covered({holders_of_a_slice(kStep).front()}); });
+    await("take the server back", [&] { return referee.all_repaired(); });
+    advance(run_, 1);
+    const Instant end = world.fabric.background_is_slow_until = world.timeline.now() + kSlowCopies;
+    admin.pin(run_, kStep, 1000s);
+    while (world.timeline.now() < end) {
+      world.timeline.run(250ms);
+      referee.inspect_all_steps();
+    }
+  }
+
+  // Another program fills the disks until kept steps are thinned, and then frees them. The thinning must end.
+  void crowd_disks_for_a_while() {
+    constexpr double kCrowdedButNotFull = 0.8;
+    advance(run_, 10);
+    faults.fill_all_disks_to(kCrowdedButNotFull);
+    await("thin its kept steps", [&] { return has_alert("thinned"); });
+    faults.free_disks();
+    await("learn that it has room", [&] { return !referee.storage().was_short_of_room(world.timeline.now()); });
+    advance(run_, 20);
+  }
+
+  // Every disk fills in the middle of a step, before the leader can know. The stores refuse the step, but their reserve
+  // is left for the journal, so no server may give up its vote, and commands must still work.
+  void fill_disks_during_a_step() {
+    advance(run_, 5);
+    faults.fill_all_disks_to(1);
+    await("name its full disks", [&] { return has_alert("full"); });
+    await("obey commands with full disks", [&] {
+      admin.leave_note();
+      return admin.confirmed_notes() > 0;
+    });
+    require(!world.timeline.counts().contains("disk failed"),
+            "a server gives up its vote, though its disk is only full");
+  }
+
+  // A branch of a branch must keep the steps of both ancestors, when one is deleted and the other replaced.
+  void delete_ancestors() {
+    advance(run_, 12);
+    RunRecord& child = admin.add_branch(run_, run_.job.run.keep_every());
+    admin.submit(child);
+    advance(child, 12);
+    RunRecord& grandchild = admin.add_branch(child, child.first() + run_.job.run.keep_every());
+    grandchild.replaces = child.id();
+    admin.submit(grandchild);
+    advance(grandchild, 4);
+    admin.delete_unless_last(run_);
+    await("delete the first run", [&] { return admin.outstanding().empty(); });
+    advance(grandchild, 20);
+  }
+
+  // The leader is paused and cut off, and the others go on. When it wakes it still believes that it leads, and must not
+  // deny the steps that it has missed.
+  void wake_replaced_leader() {
+    advance(run_, 5);
+    const auto leads = [](const Host& host) { return host.up() && host.view()->leader == host.id; };
+    await("have a leader", [&] { return std::ranges::any_of(world.hosts, leads); });
+    Host& leader = *std::ranges::find_if(world.hosts, leads);
+    leader.pause();
+    faults.isolate(leader);
+    const uint64_t end = run_.end() + 2 * kStepsInFlight;
+    await("go on without its leader", [&] { return run_.end() >= end; });
+    clients.ask_about(leader, run_, end - 1);
+    leader.resume();
+    world.timeline.run(10s);
+  }
+
+ private:
+  void await(const char* what, const std::function<bool()>& is_done) {
+    for (const Instant end = world.timeline.now() + 150s; !is_done(); world.timeline.run(200ms)) {
+      require(world.timeline.now() < end, "the pool does not {}", what);
+    }
+  }
+
+  void advance(const RunRecord& run, uint64_t steps) {
+    await("advance", [&, end = run.end() + steps] {
+      admin.focus_on(&run);
+      return run.end() >= end;
+    });
+  }
+
+  std::vector<Host*> holders_of_a_slice(uint64_t step) {
+    const HostSet ids = Autopsy(world).holders_of_a_slice(run_.id(), {step});
+    require(!ids.empty(), "step {} is not stored", step);
+    std::vector<Host*> holders;
+    for (Host& host : world.hosts) {
+      if (ids.contains(host.id)) holders.push_back(&host);
+    }
+    return holders;
+  }
+
+  bool has_alert(std::string_view words) const {
+    const auto says_them = [&](const pb::Alert& alert) { return alert.text().find(words) != std::string::npos; };
+    return std::ranges::any_of(referee.config().alerts(), says_them);
+  }
+
+  RunRecord& run_;  // The first.
+};
+
+struct Situation {
+  void (Stage::*play)();
+  void (*prepare)(Scenario&) = [](Scenario&) {};
+};
+
+void keep_only_recent_steps(Scenario& scenario) {
+  scenario.job.run.clear_keep_every();
+  scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::fixed));
+  scenario.timing.retention = 20s;
+}
+
+void keep_all_steps_as_recent(Scenario& scenario) {
+  keep_only_recent_steps(scenario);
+  scenario.timing.retention = 1h;
+}
+
+void upload_one_step(Scenario& scenario) {
+  pb::Run& run = scenario.job.run;
+  run.clear_model();
+  *run.mutable_initial() = to_wire(tally(scenario.job.initial));
+  run.set_last_step(0);
+}
+
+const std::map<std::string, Situation>& situations() {
+  static const std::map<std::string, Situation> kSituations{
+      {"holders-left-out", {&Stage::leave_out_holders}},
+      {"replay-from-a-lost-step", {&Stage::lose_source_of_replay, keep_only_recent_steps}},
+      {"lost-upload", {&Stage::lose_upload, upload_one_step}},
+      {"pin-with-one-copy", {&Stage::pin_step_with_one_copy, keep_all_steps_as_recent}},
+      {"suddenly-full", {&Stage::fill_disks_during_a_step}},
+      {"room-again", {&Stage::crowd_disks_for_a_while}},
+      {"deleted-ancestors", {&Stage::delete_ancestors}},
+      {"replaced-leader", {&Stage::wake_replaced_leader}}};
+  return kSituations;
+}
+
+}  // namespace
+
+std::vector<std::string> names_of_situations() {
+  std::vector<std::string> names;
+  for (const auto& entry : situations()) names.push_back(entry.first);
+  return names;
+}
+
+void prepare_situation(const std::string& name, Scenario& scenario) {
+  scenario.founding = Scenario::Founding::with_run;
+  scenario.weather = {};
+  scenario.reckless = false;
+  for (pb::Server& server : scenario.servers) {
+    server.set_machine(server.name());
+    server.clear_memory_bytes();
+  }
+  scenario.job.run.clear_copies();
+  scenario.job.run.set_keep_every(5);
+  scenario.job.run.clear_keep_bytes();
+  scenario.timing.retention = 3s;
+  scenario.steady_clocks = false;
+  scenario.timing.checkpoint_every_steps = 12;
+  scenario.timing.inventory_every = 1s;
+  situations().at(name).prepare(scenario);
+}
+
+void stage_situation(const std::string& name, const Actors& actors) { (Stage(actors).*situations().at(name).play)(); }
+
+}  // namespace driftwell::sim
