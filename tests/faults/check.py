@@ -55,7 +55,7 @@ def tasks_by_step(history, export_flags=()):
     return dict(tasks)
 
 
-def judge_run(history, truth):
+def judge_run(history, truth, first_step=0):
     """Maps the promises about any one run to their verdicts."""
     return {
         "1: every step has N particles": promises.every_step_has_n(history, truth),
@@ -66,7 +66,7 @@ def judge_run(history, truth):
         "4: every energy is that of evolve": promises.energies_match(history, truth),
         MINORITIES: promises.minorities_stop(history),
         "latest never goes back for a client": promises.latest_never_goes_back(history),
-        "a named step stays for 30 s": promises.named_steps_stay(history),
+        "a named step stays for 30 s": promises.named_steps_stay(history, first_step),
         "a committed step is never a 404, and latest is never gone": promises.committed_steps_are_known(history),
         REFUSALS: promises.refusals_are_documented(history),
         PRINTED: promises.lines_come_once_and_in_order(history),
@@ -79,7 +79,8 @@ def judge_runs(history, ic, flags):
     runs = Runs(history, ic, flags)
     tasks = {run: tasks_by_step(run.history, ["--run", run.name]) for run in runs}
     judged = runs.compute_truth(tasks, run_promises.steps_on_disks(runs))
-    return [*(judge_run(run.history, run.truth) for run in runs), run_promises.judge(runs)], judged
+    maps = [judge_run(run.history, run.truth, run.first_step) for run in runs]
+    return [*maps, run_promises.judge(runs)], judged
 
 
 def check(history, ic, flags=()):

@@ -115,11 +115,13 @@ def refusals_are_documented(history):
             yield None if known else f"{describe(exchange)} got {exchange['status']}: {exchange['error']}"
 
 
-def named_steps_stay(history):
+def named_steps_stay(history, first_step):
     """For 30 s after a step is named, it may be unavailable, but no server may say that it is unknown or gone."""
     naming = collections.defaultdict(list)
     for answer in history.answers:
-        naming[told_step(answer)].append(answer)
+        # Until a branch has begun, its history ends with an old commit of its parent. That names no step.
+        if answer["kind"] != "history" or told_step(answer) >= first_step:
+            naming[told_step(answer)].append(answer)
     for exchange in history.exchanges:
         if any(answer["got"] < exchange["sent"] and exchange["got"] < answer["sent"] + STEP_STAYS_S
                for answer in naming.get(asked_step(exchange), [])):
