@@ -175,8 +175,8 @@ def test_a_file_describes_an_encounter(evolve, tmp_path):
 
 
 def test_the_demo_warns_of_nothing(evolve):
-    lines = evolve(ROOT / "examples/encounter.toml", 5).stderr.splitlines()
-    assert not [line for line in lines if not re.search(r" info galaxy 2 starts .* expect a first pericentre of 6 ", line)]
+    only_line, = evolve(ROOT / "examples/encounter.toml", 5).stderr.splitlines()
+    assert re.search(r" info galaxy 2 starts .* expect a first pericentre of 6 ", only_line)
 
 
 def assert_refused(driftwell, ic, words):
