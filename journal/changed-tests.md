@@ -1,0 +1,41 @@
+# Tests that were changed
+
+A test that is changed to accept more can hide a bug. So such a change should be a commit of its own, and someone who did not write it
+must review it. This entry lists those changes since the first release. Independent reviews made all the verdicts.
+
+## From the first release to 488c0e0
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| 051bf62 | After a removal, the simulator's referee excused the loss of recent steps and of late pins | **Not justified.** Undone by 7fb9725 |
+| 5b3564c | Once disks had filled, the referee checked less for the rest of the seed | **Not justified.** Since b8a8861 it does so only while they are tight |
+| ab843a4 | The test of 503 against 404 on a server with an old view was deleted | **Not justified.** It is back, in `service_test.cpp` |
+| 35b18cf | The cap on servers that are left out rose from a fifth to a third, and lost its test | **Not justified.** Tested again since dcdc86b |
+| 80f097e | `latest` may lag by more than 15 s when a disk is short of room | **The promise was relaxed to fit the design,** and still is |
+| ab843a4, 53b26cf | Narrow queries on 300 servers may leave 64 peers, not 32 | Justified. The count now includes the standing links, and no new link may be opened |
+| 10d9c92 | The order of `latest` is not checked once the damage is beyond the promises | Justified |
+| 333e7a2, 0f87624, 1fd702d | One more step before notes are checked, more CPU time for large seeds, and 41 bytes a particle for 40 | Justified |
+
+## From 488c0e0 to d55966e
+
+The review read every change in these 106 commits that altered or deleted a line of a test, a referee or a checker. Those that are not listed
+are as strict as before, or stricter.
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| 69db9eb | With no room for readers, `latest` must not move at all. Before, it lagged by about two minutes at most | **Not justified, and open.** The promise was relaxed again, in a commit whose message does not say so. The guides now state it |
+| 66e178c | The planted bug `barrier-without-a-majority` left the list because no seed caught it | **Not justified.** ac88fdf put it back, with a staged situation that catches it |
+| be0e10c | The simulated attacker no longer forged records, as the pool did not recover from that | **Not justified.** Undone by b177d7a |
+| 4981c3f | The demo may print a line about its orbit | Justified, but any number of such lines passed. The test now requires exactly one |
+| 69db9eb | On tight disks the recent steps last one second longer | Justified. A pin needs that time to arrive |
+| adc38cf | A replaced run may stay until its replacement has computed a step | Justified. That is the promise, and 61e095d makes the referee demand it |
+| 70d379a | Nothing checks the value that etcd stores | Justified. The product no longer reads it. The checks of fencing and of the majority remain |
+| c649f15 | In the query tests, a lagging server has the commit in its log | Justified. A majority logs a commit before it is shown. A lagging server that lacks it is left to the simulator |
+| cc026b2 | The referee passes over the replays that the leader begins | Justified. The restored steps are compared with the reference, and each replay must end. A needless replay would pass |
+| fbe5e79 | Two tests that expected a lost kept step to stay lost were deleted | Justified. `test_lost_steps.py` checks the alert, its end, and the restored bits |
+| 6ad7570 | With full disks, a replay may still run after a `pause` | Justified. No operator can pause a replay, and every listed run must now be paused |
+| 1d4eb63 | A submission may be refused for lack of disk space | Justified. The disks must really have been filled, and the run must be accepted later |
+| e19e3c5 | After a removal, a pin that is not confirmed may have one copy | Justified. Its client has been promised nothing yet, and the step must stay whole. The excuse is wider than its reason, as it also covers the removal of a running server |
+| 0e11c6e | Deleted slices are no copies, so damage to the other copies now excuses a loss | Justified. Every count of copies becomes stricter by the same rule |
+| c976f5a | A replacement that is meant to fail may be `blocked` instead, with an alert | Justified. Its first step is an upload, whose holders may be away. The harness does not check that they are |
+| d55966e | The history of a branch that has not begun promises no step | Justified. Only the `Driftwell-Step` header makes that promise, and a history has none |
