@@ -103,6 +103,20 @@ TEST_F(HoldRestorationTest, CommitsUpToTheNewestCheckpointAreNeitherReplacedNorT
   EXPECT_TRUE(history.find({11}) && history.find({25}) && !history.find({13}));
 }
 
+TEST_F(HoldRestorationTest, ACommitFarAheadDoesNotThinAwayThoseOfKeptSteps) {
+  commit_up_to(135);
+  History& history = histories[kRun];
+  pb::Commit invented = history.newest();
+  invented.set_step(uint64_t{1} << 40);
+  history.add(invented);
+  config.mutable_retention()->clear_holds();
+  (*config.mutable_retention()->add_holds() = hold_on_step(Hold::CHECKPOINT, kRun, {invented.step()}, 3))
+      .set_complete(true);
+  history.thin(config, kRun);
+  for (const uint64_t step : {25, 50, 75, 100, 125}) EXPECT_TRUE(history.find({step})) << step;
+  EXPECT_FALSE(history.find({26}));
+}
+
 TEST_F(HoldRestorationTest, HoldsThatWereDroppedComeBack) {
   commit_up_to(135);
   config.mutable_retention()->clear_holds();

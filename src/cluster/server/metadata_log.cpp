@@ -198,12 +198,8 @@ void MetadataLog::learn(pb::MetadataRecord news) {
 
   commits_since_thinning_ += news.commits_size();
   if (commits_since_thinning_ > kThinEverySteps) {
-    for (auto& [run, history] : state_.histories) {
-      // A stored step is of no use without its commit, and the configuration may be a hostile leader's.
-      std::set<Step> needed = floor_checkpoints(state_.floor, run);
-      for (const Version& version : context_.store.versions(run)) needed.insert(version.step);
-      history.thin(*state_.config, run, needed);
-    }
+    for (auto& [run, history] : state_.histories)
+      history.thin(*state_.config, run, floor_checkpoints(state_.floor, run));
     commits_since_thinning_ = 0;
   }
 }

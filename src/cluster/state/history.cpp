@@ -101,10 +101,13 @@ void History::thin(const pb::ClusterConfig& config, RunId run, const std::set<St
       std::min(last - std::min(last, kRecentSteps), newest_checkpoint(config, run).value_or(Step{}).value);
   const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
   const uint64_t keep_every = find_run(config, run) ? find_run(config, run)->keep_every() : 0;
-  const uint64_t kept = keep_every == 0 ? 0 : (whole_from - std::min(whole_from, first)) / keep_every;
-  const uint64_t kept_stride = keep_every * std::bit_ceil(kept / (2 * kMaxKeptSteps) + 1);
+  // This depends on the step's own place in the run and not on the run's length, which a hostile leader can invent.
+  const auto may_be_kept = [&](uint64_t step) {
+    if (keep_every == 0 || step % keep_every != 0) return false;
+    return step / keep_every % std::bit_ceil((step - first) / keep_every / (2 * kMaxKeptSteps) + 1) == 0;
+  };
   const auto may_be_stored = [&](uint64_t step) {
-    return is_held(config, run, {step}) || checkpoints.contains({step}) || (kept_stride > 0 && step % kept_stride == 0);
+    return is_held(config, run, {step}) || checkpoints.contains({step}) || may_be_kept(step);
   };
   History thinned;
   for (const auto& chunk : chunks_) {
