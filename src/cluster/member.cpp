@@ -609,7 +609,12 @@ void Member::publish() {
     status.blocked_reason = session_->blocked_reason();
     if (session_->confirmed() && !may_have_missed_news()) status.last_heard = session_->last_heard();
   }
-  if (!disk_.is_fit()) status.blocked_reason.why = "this server has given up its work, as " + disk_.why_unfit();
+  if (!disk_.is_fit()) {
+    status.blocked_reason.why = "this server has given up its work, as " + disk_.why_unfit();
+  } else if (const Disk::Space space = context_.disk.space(); space.used > space.usable()) {
+    if (status.blocked_reason.why.empty())
+      status.blocked_reason.why = "this server's disk is full, so it can store no steps";
+  }
   publisher_.publish(std::move(status));
 }
 

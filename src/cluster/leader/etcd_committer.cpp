@@ -54,6 +54,12 @@ void EtcdCommitter::voter_died(ServerId server, uint64_t etcd_cluster) {
   if (dead_voters_.insert({etcd_cluster, server}).second) keep_etcd_cluster();
 }
 
+bool EtcdCommitter::has_lost_own_voter() const {
+  const pb::ClusterConfig& config = replicator_.config();
+  return dead_voters_.contains({config.etcd_cluster().id(), context_.self}) ||
+         dead_voters_.contains({config.next_etcd_cluster().id(), context_.self});
+}
+
 void EtcdCommitter::tick() {
   if (context_.now() >= next_review_) keep_etcd_cluster();
   try_next_etcd_cluster();

@@ -28,6 +28,8 @@ class EtcdCommitter {
 
   void commit(StoredStep step);
   void voter_died(ServerId server, uint64_t etcd_cluster);
+  // Whether this server's own etcd has died, in the present etcd cluster or in the next.
+  bool has_lost_own_voter() const;
   void tick();
 
  private:

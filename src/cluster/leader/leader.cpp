@@ -408,6 +408,11 @@ void Leader::tick(bool was_paused) {
   leader_epoch_->committer->tick();
   issue_read_barrier();
   if (context_.now() >= next_disk_review_) review_disks(leader_epoch_->participants);
+  if (disks_.is_relieved(context_.self) && leader_epoch_->committer->has_lost_own_voter()) {
+    spdlog::warn("This server's disk has no room for etcd, so it lets another lead");
+    context_.event("leader with a full disk stepped down");
+    return resign({}, true);
+  }
   if (leader_epoch_->coordinator) leader_epoch_->coordinator->wait_for_room(disks_.outlook().full);
   leader_epoch_->storage->tick(steps_under_way());
   review_departures();

@@ -15,7 +15,7 @@ GROUPS = {
     "links": [network.deafen_leader, network.mute_anyone, network.cut_link_between_workers, network.cut_link_to_leader,
               network.flap, network.lose_packets, network.make_lab_lossy],
     "disks": [disks.return_on_old_disk, disks.return_on_empty_disk, disks.return_on_damaged_disk,
-              disks.damage_live_disk, disks.fill_disk, disks.break_disk],
+              disks.damage_live_disk, disks.fill_disk, disks.break_disk, disks.fill_leaders_disk],
     "outages": [outages.black_out, outages.black_out_during_recovery, outages.black_out_with_old_lab],
     "copies": [outages.black_out_while_copies_lag],
     "losses": [outages.lose_both_holders_for_a_while, outages.destroy_both_holders],

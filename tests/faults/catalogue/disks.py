@@ -79,7 +79,14 @@ def expect_reason(stage, victim, keep_up=lambda: None):
 
 
 def fill_disk(stage):
-    victim = stage.anyone()
+    fill_disk_of(stage, stage.anyone())
+
+
+def fill_leaders_disk(stage):
+    fill_disk_of(stage, stage.leader())
+
+
+def fill_disk_of(stage, victim):
     expect_reason(stage, victim, keep_up=victim.fill_disk)
     victim.kill()
     victim.free_disk()
