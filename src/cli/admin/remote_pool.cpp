@@ -134,7 +134,7 @@ std::string RemotePool::command(const pb::Command& command) {
   return nlohmann::json::parse(request("POST", kCommandPath, to_json(command)).body).value("message", "");
 }
 
-RunList RemotePool::runs() { return RunList(Json::parse(request("GET", "/v1/runs").body)); }
+RunList RemotePool::runs() { return RunList(Json::parse(request("GET", "/v1/runs?current=1").body)); }
 
 void RemotePool::expect_run(RunId run, uint64_t particles) {
   pb::Command announcement;

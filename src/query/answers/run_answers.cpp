@@ -324,7 +324,12 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
 }
 
 HttpResponse answer_run_list(const PoolAccess& pool, const HttpRequest& request) {
-  Parameters(request).finish();
+  Parameters parameters(request);
+  const bool must_be_current = parameters.whole("current", 0, 1).value_or(0) == 1;
+  parameters.finish();
+  if (must_be_current && !pool.commands.catch_up()) {
+    throw HttpError(503, "this server is out of touch with the pool, so its list of runs may be out of date");
+  }
   const PoolView view = pool.view();
   return json_response(run_list_json(*view.config, view.histories));
 }
