@@ -205,6 +205,17 @@ TEST_F(ReplayListTest, OneReplayRestoresAStretchOfLostStepsAndThenEnds) {
   EXPECT_EQ(find_restoring_replay(config, kFirst, {9000})->replay().from_step(), 10'000);
 }
 
+TEST_F(ReplayListTest, ClientsShortReplaysCannotHoldBackALostStep) {
+  keep({9900});
+  *unreadable = {{kFirst, {9900}}};
+  take_inventory();
+  for (uint64_t second = 0; second < 400; ++second) {
+    ask(9999 - second % 60, fmt::format("client {}", second));
+    pass_seconds(1);
+  }
+  EXPECT_EQ(find_restoring_replay(config, kFirst, {9900})->replay().stage(), pb::Replay::FINISHED);
+}
+
 TEST_F(ReplayListTest, AStepWithAnotherDigestIsNotRestored) {
   keep({6});
   unreadable->insert({kFirst, {6}});

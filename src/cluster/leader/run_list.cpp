@@ -196,15 +196,17 @@ RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& hist
   return next != queue.end() ? *next : queue.empty() ? 0 : queue.front();
 }
 
-// The one that can finish soonest, or 0. A blocked one comes last.
+// The one that can finish soonest, or 0. A blocked one comes last. Those that restore lost steps come first, since a
+// stream of short replays for clients could otherwise hold them back for ever.
 RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked) {
-  std::optional<std::tuple<bool, double, uint64_t, RunId>> best;
+  std::optional<std::tuple<bool, bool, double, uint64_t, RunId>> best;
   for (const pb::Run& run : config.runs()) {
     if (!run.has_replay() || !can_work(config, histories, run)) continue;
-    const std::tuple rank(run.id() == blocked, seconds_left(run, histories), steps_left(run, histories), run.id());
+    const std::tuple rank(run.id() == blocked, !is_restoring(run), seconds_left(run, histories),
+                          steps_left(run, histories), run.id());
     if (!best || rank < *best) best = rank;
   }
-  return best ? std::get<3>(*best) : 0;
+  return best ? std::get<4>(*best) : 0;
 }
 
 uint64_t age_ms(const pb::Turn& turn, uint64_t clock_ms) { return clock_ms - std::min(clock_ms, turn.began_ms()); }
@@ -284,9 +286,10 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   add_first_holds(config, run);
 
   std::string message = fmt::format("Run {} is added.", run.name());
-  message +=
-      fmt::format(" There is room for {} kept steps{}.", kept_steps_that_fit(retention, inputs, run, particles_of(run)),
-                  run.keep_every() > 0 ? "; beyond that they are thinned out evenly" : ", and none was asked for");
+  const uint64_t fit = kept_steps_that_fit(retention, inputs, run, particles_of(run));
+  message += fmt::format(
+      " There is room for {} kept {}{}{}.", fit, fit == 1 ? "step" : "steps", old ? " until the old run is gone" : "",
+      run.keep_every() > 0 ? "; beyond that they are thinned out evenly" : ", and none was asked for");
   if (old && old->state() != pb::Run::FAILED) {
     old->set_state(pb::Run::STOPPED);
     *old->mutable_state_order() = command.signed_request();

@@ -207,8 +207,11 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
 
   // A brief pin is charged to a token when a visitor stays on its step. Others would expire before they are copied.
   uint64_t visited = 0;
+  std::map<std::string, uint64_t> visited_by;
   const auto is_visited = [&](const Hold& hold) {
-    return !hold.charged_to().empty() && ++visited <= kMaxVisitedStepsToRepair;
+    return !hold.charged_to().empty() &&
+           ++visited_by[hold.charged_to()] <= kMaxVisitedStepsToRepair / kBriefPinsPerTokensShare &&
+           ++visited <= kMaxVisitedStepsToRepair;
   };
   for (const Hold& hold : config.retention().holds()) {
     const pb::Run* run = find_run(config, hold.run());
@@ -432,10 +435,15 @@ void StorageManager::report_disks() {
   std::string text;
   if (!disks.full_servers().empty()) {
     const auto is_full = [&](ServerId id) { return disks.full_servers().contains(id); };
-    text =
-        fmt::format("The disks of {} are nearly full, so {}", list_some(names_of_members(replicator.config(), is_full)),
-                    disks.outlook().full ? "the run waits for room; delete a run, release pins or raise --disk"
-                                         : "they get no new steps");
+    const pb::Run& run = active_run(replicator.config());
+    const char* consequence = "they get no new steps";
+    if (disks.outlook().full) {
+      consequence = wants_steps(run, parts_.metadata.history(run.id()))
+                        ? "the run waits for room; delete a run, release pins or raise --disk"
+                        : "no run can advance; delete a run, release pins or raise --disk";
+    }
+    text = fmt::format("The disks of {} are nearly full, so {}",
+                       list_some(names_of_members(replicator.config(), is_full)), consequence);
   }
   replicator.set_alert("full disks", text);
 }

@@ -111,7 +111,9 @@ void Locator::take_inventory(const StepKey& key, Audience audience) {
 
 void Locator::finish(const StepKey& key, StepMapPtr map) {
   QueryOutcome<StepMapPtr> outcome = QueryFailure{
-      .why = fmt::format("the servers that answer do not hold all of step {} between them", key.step.value)};
+      .why = fmt::format(
+          "the servers that answer do not hold all of step {} between them; if that lasts, ask for its replay",
+          key.step.value)};
   if (map) {
     const Instant now = net_.overlay.clock().now();
     maps_[key] = {map, now, now};
