@@ -113,8 +113,8 @@ The run with the meter was made before operators' tokens were metered, and befor
 
 We then ran the present code and the old side by side on the same crowded cores, with 400,000 particles and 20 researchers who think five times as fast. Neither refused a query.
 The medians, before the meter and now, were 158 and 258 ms for small queries, 849 and 996 ms for wide ones, 2.1 and 1.5 s for large cutouts, 13 and 76 ms for the status, and 21 and 356 ms for the history.
-So a researcher's status and history are clearly slower on a busy machine. The likely cause is the lowest priority of their threads, and the likely cure is to let every lightly used token
-keep the ordinary priority. That has not been tried.
+So a researcher's status and history are clearly slower on a busy machine. The likely cause is the lowest priority of their threads, so every lightly used token
+now keeps the ordinary priority, as all did before the meter.
 
 In one further run of the 200 researchers, other programs left the run a seventeenth of its pace, and 293 of 459 queries were never answered. We have no such run of the old program.
 

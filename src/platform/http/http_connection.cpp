@@ -424,8 +424,8 @@ Responder HttpConnection::make_responder() {
 void HttpConnection::start_job(std::function<void()> job) {
   try {
     const bool has_priority =
-        exchange_->sender.caller.role > Role::researcher && services_.meter.is_lightly_used(payer());
-    BlockingJobs& jobs = has_priority ? services_.operator_jobs : services_.other_jobs;
+        exchange_->sender.caller.role >= Role::researcher && services_.meter.is_lightly_used(payer());
+    BlockingJobs& jobs = has_priority ? services_.ordinary_jobs : services_.low_priority_jobs;
     jobs.start([job = std::move(job), reservation = exchange_->request_reservation] { job(); });
   } catch (const std::system_error& error) {
     spdlog::warn("cannot start a thread for a request: {}", error.what());

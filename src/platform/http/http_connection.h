@@ -23,8 +23,8 @@ struct HttpServices {
   const std::shared_ptr<CallerLimits> limits;
   const std::shared_ptr<HttpInbox> inbox;
   RunningMeter meter;
-  BlockingJobs operator_jobs{};
-  BlockingJobs other_jobs{http_params::kRequestNiceness};
+  BlockingJobs ordinary_jobs{};
+  BlockingJobs low_priority_jobs{http_params::kRequestNiceness};
 };
 
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {

@@ -121,8 +121,8 @@ class HttpServer::Impl {
 
   void forget_finished() {
     std::erase_if(connections_, [](const auto& connection) { return connection->closed(); });
-    services_.operator_jobs.reap();
-    services_.other_jobs.reap();
+    services_.ordinary_jobs.reap();
+    services_.low_priority_jobs.reap();
   }
 
   // The timer runs only while there are connections, so a server that nobody asks spends nothing on HTTP.

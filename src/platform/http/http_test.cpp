@@ -49,6 +49,11 @@ HttpResponse tell_niceness(const HttpRequest&) {
   return {.body = std::to_string(::getpriority(PRIO_PROCESS, ::gettid()))};
 }
 
+HttpResponse use_up_savings(const HttpRequest& request) {
+  request.budget->charge(1);
+  return {};
+}
+
 size_t threads_of_process() {
   const std::filesystem::directory_iterator threads("/proc/self/task");
   return std::distance(begin(threads), end(threads));
@@ -130,6 +135,7 @@ class Http : public testing::Test {
         {"GET", "/v1/stream", Role::researcher, stream},
         {"GET", "/v1/planned", Role::researcher, std::bind_front(&Http::compute_planned_answer, this)},
         {"GET", "/v1/niceness", Role::researcher, tell_niceness},
+        {"GET", "/v1/costly", Role::researcher, use_up_savings},
         {"GET", "/v1/control", Role::administrator, stream},
         {.method = "GET", .pattern = "/v1/source", .async_handler = from_source},
         {.method = "GET", .pattern = "/v1/large", .async_handler = large},
@@ -138,6 +144,7 @@ class Http : public testing::Test {
   }
 
   std::atomic<bool> revoked_ = false;
+  std::atomic<bool> is_computing_ = false;
   std::atomic<size_t> waiting_ = 0;
   std::atomic<size_t> computed_ = 0;
   boost::asio::io_context context_;
@@ -148,7 +155,8 @@ class Http : public testing::Test {
                                  .requests_of_caller = 4,
                                  .requests_of_researchers = 12,
                                  .bytes_of_caller = 2 * kLargeBytes,
-                                 .bytes_of_researchers = 4 * kLargeBytes}},
+                                 .bytes_of_researchers = 4 * kLargeBytes},
+                      .run_is_computing = [this] { return is_computing_.load(); }},
                      routes()};
 };
 
@@ -258,9 +266,13 @@ TEST_F(Http, RefusesAnAnswerOverTheTokensLimitBeforeItIsComputed) {
   EXPECT_EQ(computed_, 2U);
 }
 
-TEST_F(Http, OnlyOperatorsRequestsHaveOrdinaryPriority) {
-  EXPECT_EQ(client().get("/v1/niceness").body, "19");
-  EXPECT_EQ(client("operator secret").get("/v1/niceness").body, tell_niceness({}).body);
+TEST_F(Http, OnlyLightlyUsedTokensHaveOrdinaryPriority) {
+  is_computing_ = true;
+  for (const char* token : {"secret", "operator secret"}) {
+    EXPECT_EQ(client(token).get("/v1/niceness").body, tell_niceness({}).body);
+    client(token).get("/v1/costly");
+    EXPECT_EQ(client(token).get("/v1/niceness").body, "19");
+  }
 }
 
 TEST_F(Http, LimitsTheUnsentBytesOfEachTokenAndKeepsRoomForOperators) {

@@ -70,7 +70,7 @@ constexpr double kSecondsPerByte = 10e-9;
 constexpr double kSecondsPerRequest = 30e-6;
 constexpr double kSecondsPerConnection = 100e-6;
 constexpr double kSecondsPerHandshake = 1e-3;
-// Added to the niceness of the threads that work for researchers, strangers and floods. Linux has none higher.
+// Added to the niceness of the threads that work for strangers and for heavily used tokens. Linux has none higher.
 constexpr int kRequestNiceness = 19;
 
 static_assert(kMaxWaitingConnections < kMaxIdleConnections);
