@@ -156,7 +156,8 @@ class RepairPlanner {
   // last, since they may be switched off while a copy is on its way.
   std::vector<ServerId> sources_of(const HeldSlice& slice) const {
     std::vector<ServerId> sources = slice.holders;
-    std::ranges::rotate(sources, sources.begin() + static_cast<ptrdiff_t>(slice.info.slice % sources.size()));
+    const auto first = sources.begin() + static_cast<ptrdiff_t>(slice.info.slice % sources.size());
+    std::rotate(sources.begin(), first, sources.end());
     std::ranges::stable_partition(sources, [&](ServerId holder) { return !inventory_.at(holder).leaving; });
     return sources;
   }
