@@ -173,6 +173,7 @@ FLAGS = {
     "deleted-parent-forgotten": "--staged deleted-ancestors",
     "grandparent-forgotten": "--staged deleted-ancestors",
     "full-server-cannot-vote": "--staged suddenly-full",
+    "gone-from-an-old-view": "--staged replay-in-absence",
     "barrier-without-a-majority": "--staged replaced-leader",
 }
 

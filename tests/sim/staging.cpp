@@ -117,6 +117,22 @@ class Stage : Actors {
     world.timeline.run(10s);
   }
 
+  // A server is paused and cut off while a step that it knows to be gone is replayed. When it wakes, it must not say
+  // that the step is gone.
+  void replay_step_in_absence() {
+    constexpr Step kStep{3};
+    Host& absent = world.hosts[world.timeline.chance.below(world.scenario.members)];
+    advance(run_, 10);
+    await("let a step go", [&] { return absent.up() && absent.view()->caught_up && !absent.view()->is_held(kStep); });
+    absent.pause();
+    faults.isolate(absent);
+    replayer.ask_for(run_, kStep.value);
+    await("replay the step", [&] { return replayer.outstanding().empty(); });
+    clients.ask_about(absent, run_, kStep.value);
+    absent.resume();
+    world.timeline.run(10s);
+  }
+
  private:
   void await(const char* what, const std::function<bool()>& is_done) {
     for (const Instant end = world.timeline.now() + 150s; !is_done(); world.timeline.run(200ms)) {
@@ -181,6 +197,7 @@ const std::map<std::string, Situation>& situations() {
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},
+      {"replay-in-absence", {&Stage::replay_step_in_absence}},
       {"replaced-leader", {&Stage::wake_replaced_leader}}};
   return kSituations;
 }
