@@ -47,7 +47,6 @@ class PosixDisk::File final : public Disk::Appender {
     disk_.claim(padded(total));
 
     const uint64_t start = end_;
-    may_use_spare_room_ = total <= kSpareBytes / 4;
     try {
       write_parts(parts);
     } catch (const DiskError&) {
@@ -65,6 +64,8 @@ class PosixDisk::File final : public Disk::Appender {
     named_ = true;
     disk_.measure_free_space();
   }
+
+  void allow_spare_room() override { may_use_spare_room_ = true; }
 
  private:
   void write_parts(std::span<const ByteView> parts) {
@@ -104,8 +105,8 @@ class PosixDisk::File final : public Disk::Appender {
   Descriptor file_;
   uint64_t end_ = 0;
   bool direct_ = false;
-  bool may_use_spare_room_ = false;  // The append under way is small enough to be the metadata log's.
-  bool named_ = false;               // Whether the folder's entry is durable.
+  bool may_use_spare_room_ = false;
+  bool named_ = false;  // Whether the folder's entry is durable.
 };
 
 PosixDisk::PosixDisk(std::filesystem::path folder, uint64_t limit_bytes)

@@ -31,6 +31,7 @@ void Journal::rewrite(ByteView record) {
   const std::vector<uint64_t> older = file_numbers(disk_, name_);
   const std::string name = numbered_name(name_, older.empty() ? 1 : older.back() + 1);
   auto file = disk_.create(name);
+  file->allow_spare_room();
   try {
     append_frame(*file, Bytes(record));
     file->sync();
