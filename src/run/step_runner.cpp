@@ -30,6 +30,14 @@ std::vector<SliceId> given_away(const Assignment& assignment, ServerId self) {
   return handovers(assignment, [&](ServerId old_owner, ServerId) { return old_owner == self; });
 }
 
+void log_costs(Step step, uint64_t particles, const pb::Costs& costs) {
+  std::string details;
+  for (const auto& [phase, time_s] : costs.seconds()) details += fmt::format(" {}_s={:.3f}", phase, time_s);
+  for (const auto& [purpose, bytes] : costs.bytes()) details += fmt::format(" {}_kB={}", purpose, bytes / 1000);
+  spdlog::debug("Step {}: busy for {:.4f} s, with {:.4f} s of CPU; particles={}{}", step.value, costs.mean_busy_s(),
+                costs.mean_cpu_s(), particles, details);
+}
+
 }  // namespace
 
 template <class Action>
@@ -297,9 +305,8 @@ void StepRunner::end_step(StepOutput output) {
   *stored.mutable_tally() = to_wire(output.tally);
   if (output.diagnostics) stored.set_diagnostics(output.diagnostics->encode());
   pb::Costs& costs = *stored.mutable_costs() = context_.meter.take();
-  spdlog::debug("Step {}: busy for {:.4f} s, with {:.4f} s of CPU", step_.value, costs.mean_busy_s(),
-                costs.mean_cpu_s());
   context_.host.step_ended(task_ ? task_->cost_so_far() : 0, costs);
+  if (spdlog::should_log(spdlog::level::debug)) log_costs(step_, output.tally.count, costs);
   costs.set_slowest_server(context_.self);
   costs.set_most_particles(output.tally.count);
   for (const SliceLoad& load : output.loads) costs.set_migrants(costs.migrants() + load.migrants);
