@@ -84,6 +84,8 @@ class PosixDisk::File final : public Disk::Appender {
   }
 
   void write_blocks(ByteView blocks) {
+    // A program that keeps the file system full may take the released room first, so each try releases more.
+    uint64_t to_release = blocks.size();
     for (size_t done = 0; done < blocks.size();) {
       const ssize_t count =
           ::pwrite(file_.get(), blocks.data() + done, blocks.size() - done, static_cast<off_t>(end_ + done));
@@ -91,8 +93,8 @@ class PosixDisk::File final : public Disk::Appender {
         done += count;
       } else if (errno == EINVAL && std::exchange(direct_, false)) {
         ::fcntl(file_.get(), F_SETFL, 0);  // Some file systems accept the flag, and then refuse the write.
-      } else if (errno != EINTR &&
-                 !(errno == ENOSPC && may_use_spare_room_ && disk_.release_spare_room(blocks.size()))) {
+      } else if (errno != EINTR && !(errno == ENOSPC && may_use_spare_room_ &&
+                                     disk_.release_spare_room(std::exchange(to_release, 2 * to_release)))) {
         fail("write", path_);
       }
     }
