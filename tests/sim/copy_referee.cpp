@@ -25,7 +25,8 @@ void CopyReferee::observe(ServerId hop, ServerId to, const Packet& packet) {
   pb::CopyPiece piece;
   if (!is_response || !packet.body || !piece.ParseFromString(*packet.body) || piece.info().box_size() != 6) return;
   // When a route changes, a call's check can overtake its response, which is then rightly taken for lost.
-  if (first_hops_.try_emplace({to, frame.rpc().call()}, hop).first->second != hop) return;
+  const Route route{frame.first_forwarder(), hop};
+  if (first_routes_.try_emplace({to, frame.rpc().call()}, route).first->second != route) return;
   const SliceInfo info = from_wire(piece.info());
   world_.timeline.count("referee", "(sim) a copy is watched on its way");
   const uint64_t received = bytes_received_[{to, info.version, info.slice}] += piece.bytes().size();

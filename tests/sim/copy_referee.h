@@ -17,12 +17,14 @@ class CopyReferee {
   void end() { since_.reset(); }
 
  private:
+  using Route = std::pair<ServerId, ServerId>;  // The first of two forwarders, or 0, and the last hop.
+
   void observe(ServerId hop, ServerId to, const Packet& packet);
 
   World& world_;
   std::optional<Instant> since_;
   std::map<std::tuple<ServerId, Version, SliceId>, uint64_t> bytes_received_;
-  std::map<std::pair<ServerId, uint64_t>, ServerId> first_hops_;  // By which each call's response first came.
+  std::map<std::pair<ServerId, uint64_t>, Route> first_routes_;  // By which each call's response first came.
 };
 
 }  // namespace driftwell::sim
