@@ -1,6 +1,7 @@
 #include "env/memory_disk.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace driftwell {
 namespace {
@@ -36,7 +37,7 @@ class MemoryDisk::Writer : public Disk::Appender {
     disk_.bytes_written_ += padded;
     if (file != nullptr && padded > 0) {
       file->appends.push_back({offset, share(std::move(joined))});
-      file->size = end_;
+      disk_.file_bytes_ += end_ - std::exchange(file->size, end_);
     }
     return offset;
   }
@@ -93,6 +94,7 @@ MemoryDisk& MemoryDisk::operator=(const MemoryDisk& other) {
   if (this == &other) return *this;
   const std::scoped_lock lock(mutex_, other.mutex_);
   files_ = other.files_;
+  file_bytes_ = other.file_bytes_;
   unlinked_ = other.unlinked_;
   next_id_ = other.next_id_;
   ++boots_;
@@ -114,7 +116,9 @@ void MemoryDisk::begin_operation(bool needs_space) {
 
 void MemoryDisk::unlink(const std::string& name) {
   auto node = files_.extract(name);
-  if (node.empty() || !node.mapped().synced) return;
+  if (node.empty()) return;
+  file_bytes_ -= node.mapped().size;
+  if (!node.mapped().synced) return;
   if (unlinked_.size() >= kUndoableRemoves) {
     const auto older = [](const auto& a, const auto& b) { return a.second.id < b.second.id; };
     unlinked_.erase(std::min_element(unlinked_.begin(), unlinked_.end(), older));
@@ -174,7 +178,11 @@ uint64_t MemoryDisk::bytes_written() const {
 }
 
 void MemoryDisk::settle() {
-  for (auto& [name, file] : files_) file.synced = file.appends.size();
+  file_bytes_ = 0;
+  for (auto& [name, file] : files_) {
+    file.synced = file.appends.size();
+    file_bytes_ += file.size;
+  }
   unlinked_.clear();
   ++boots_;
 }
@@ -221,7 +229,9 @@ std::optional<std::string> MemoryDisk::corrupt(uint64_t seed) {
 std::optional<std::string> MemoryDisk::lose_file(uint64_t seed) {
   const std::lock_guard lock(mutex_);
   if (files_.empty()) return std::nullopt;
-  return files_.extract(std::next(files_.begin(), static_cast<ptrdiff_t>(draw(seed, files_.size())))).key();
+  const auto lost = files_.extract(std::next(files_.begin(), static_cast<ptrdiff_t>(draw(seed, files_.size()))));
+  file_bytes_ -= lost.mapped().size;
+  return lost.key();
 }
 
 void MemoryDisk::set_health(Health health) {
@@ -235,11 +245,7 @@ void MemoryDisk::fail_after(uint64_t operations) {
   operations_left_ = operations;
 }
 
-uint64_t MemoryDisk::used() const {
-  uint64_t total = ballast_;
-  for (const auto& entry : files_) total += entry.second.size;
-  return total;
-}
+uint64_t MemoryDisk::used() const { return ballast_ + file_bytes_; }
 
 uint64_t MemoryDisk::bytes_stored() const { return space().used; }
 

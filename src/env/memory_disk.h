@@ -81,7 +81,8 @@ class MemoryDisk : public Disk {
 
   mutable std::mutex mutex_;
   Files files_;
-  Files unlinked_;  // Removed or replaced, and a power cut may bring them back.
+  uint64_t file_bytes_ = 0;  // The sum of the sizes in `files_`, which is asked for too often to add up each time.
+  Files unlinked_;           // Removed or replaced, and a power cut may bring them back.
   uint64_t next_id_ = 1;
   uint64_t boots_ = 0;
   uint64_t bytes_written_ = 0;
