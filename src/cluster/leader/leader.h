@@ -113,6 +113,8 @@ class Leader {
   WorkerSet worker_set() const;
   WorkerSet next_worker_set(const Plan& current);
   bool can_spare(const Participants& participants, ServerId server) const;
+  static bool are_enough(const pb::ClusterConfig& config, const Participants& participants,
+                         const std::set<ServerId>& without);
   bool can_spare_all(const Participants& participants, const std::set<ServerId>& servers) const;
   void cancel_unwanted_drain(ServerId server);
   void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);

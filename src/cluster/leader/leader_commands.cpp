@@ -319,7 +319,15 @@ pb::Reply Leader::send_away(const pb::Command& order) {
   }
   Participants staying = leader_epoch_->participants;
   for (const auto& entry : departing_) staying.erase(entry.first);
-  if (!can_spare(staying, id)) {
+  // Removals are carried out one after another, and the earlier ones make the pool smaller, and its majority too.
+  pb::ClusterConfig then = config();
+  const auto goes_earlier = [&](const pb::MemberEntry& member) {
+    const auto other = departing_.find(id_of(member.server()));
+    return for_good && other != departing_.end() && other->first != id && other->second.for_good;
+  };
+  auto& members = *then.mutable_members();
+  members.erase(std::remove_if(members.begin(), members.end(), goes_earlier), members.end());
+  if (!are_enough(then, staying, {id})) {
     departing_.erase(id);  // It may have been granted in an epoch that had more servers.
     return refuse(fmt::format("without {} the pool would lack a majority, or a second machine", name));
   }

@@ -95,16 +95,21 @@ bool Leader::can_spare(const Participants& participants, ServerId server) const 
   return can_spare_all(participants, {server});
 }
 
-// Whether the rest are a majority, and on two machines if there is a run.
 bool Leader::can_spare_all(const Participants& participants, const std::set<ServerId>& servers) const {
+  return are_enough(config(), participants, servers);
+}
+
+// Whether the participants are a majority without these, and on two machines if there is a run.
+bool Leader::are_enough(const pb::ClusterConfig& config, const Participants& participants,
+                        const std::set<ServerId>& without) {
   std::set<ServerId> rest;
   std::set<std::string> machines;
   for (const auto& [id, node_status] : participants) {
-    if (servers.contains(id)) continue;
+    if (without.contains(id)) continue;
     rest.insert(id);
     machines.insert(node_status.server().machine());
   }
-  return is_majority(config(), rest) && (machines.size() >= 2 || config().runs().empty());
+  return is_majority(config, rest) && (machines.size() >= 2 || config.runs().empty());
 }
 
 // A departing server leaves the worker set once it has held nothing for a step, and has no vote.
