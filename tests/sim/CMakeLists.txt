@@ -13,7 +13,7 @@ add_test(NAME simulator_repeats COMMAND driftwell_sim --seeds 1..30 --jobs 1 --t
 add_test(NAME simulator_drill COMMAND driftwell_sim --drill --seeds 1..10 --jobs 1)
 add_test(NAME simulator_drill_in_groups COMMAND driftwell_sim --drill --servers 80 --particles 30 --seeds 1..2 --jobs 1)
 foreach(situation IN ITEMS deleted-ancestors holders-left-out lost-upload pin-with-one-copy replaced-leader
-                           replay-from-a-lost-step replay-in-absence room-again suddenly-full)
+                           replay-from-a-lost-step replay-in-absence revoked-during-a-replay room-again suddenly-full)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
 endforeach()
 add_test(NAME simulator_hostile COMMAND driftwell_sim --seeds 1..200 --jobs 1 --hostile)

@@ -94,6 +94,7 @@ BUGS = {
     "replay-waits-for-a-lost-source": [
         ("cluster/leader/replay_list.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
     ],
+    "slices-dropped-under-a-replay": [("cluster/leader/storage_manager.cpp", "replicator.opening_run() != 0 &&", "false &&")],
     "alerts-never-end": [
         ("cluster/leader/log_replicator.cpp", "  auto& alerts = *amend()",
          "  if (text.empty()) return false;\n  auto& alerts = *amend()"),
@@ -174,6 +175,7 @@ FLAGS = {
     "grandparent-forgotten": "--staged deleted-ancestors",
     "full-server-cannot-vote": "--staged suddenly-full",
     "gone-from-an-old-view": "--staged replay-in-absence",
+    "slices-dropped-under-a-replay": "--staged revoked-during-a-replay",
     "barrier-without-a-majority": "--staged replaced-leader",
 }
 

@@ -133,6 +133,20 @@ class Stage : Actors {
     world.timeline.run(10s);
   }
 
+  // A revocation ends every replay, even the one that the servers are working on. None of them may miss its slices.
+  void revoke_during_replay() {
+    // The step is so far from any stored one that its replay still runs when the revocation takes effect.
+    advance(run_, 8);
+    world.timeline.run(15s);
+    const Step step{run_.end() / 2 - 1};
+    await("let a step go", [&] { return !is_held(referee.config(), run_.id(), step); });
+    replayer.ask_for(run_, step.value);
+    const auto has_its_turn = [&] { return active_run(referee.config()).has_replay(); };
+    await("begin the replay", [&] { return replayer.outstanding().empty() || world.timeline.run(5s, has_its_turn); });
+    admin.revoke_stranger([] {});
+    world.timeline.run(5s);
+  }
+
  private:
   void await(const char* what, const std::function<bool()>& is_done) {
     for (const Instant end = world.timeline.now() + 150s; !is_done(); world.timeline.run(200ms)) {
@@ -198,6 +212,8 @@ const std::map<std::string, Situation>& situations() {
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},
       {"replay-in-absence", {&Stage::replay_step_in_absence}},
+      {"revoked-during-a-replay",
+       {&Stage::revoke_during_replay, [](Scenario& scenario) { scenario.job.run.clear_keep_every(); }}},
       {"replaced-leader", {&Stage::wake_replaced_leader}}};
   return kSituations;
 }

@@ -77,6 +77,8 @@ RetentionInputs StorageManager::inputs() const {
 
 void StorageManager::review_holds() {
   LogReplicator& replicator = parts_.replicator;
+  // A revocation may suspend the epoch's run while its steps are under way. They need its holds until the epoch ends.
+  if (replicator.opening_run() != 0 && active_run(replicator.config()).id() == 0) return;
   if (const RetentionInputs now = inputs(); has_replays_to_review(now)) review_replays(replicator.amend(), now);
   if (has_runs_to_sweep(replicator.config(), parts_.metadata.histories())) {
     sweep_runs(replicator.amend(), parts_.metadata.histories());
