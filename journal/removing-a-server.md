@@ -17,6 +17,12 @@ If repair can do nothing for such a step, `remove` refuses and names it. That no
 Two other rules were considered and not built. A last step for each run would have mended the one case, and kept the state that a new leader lacks. An inventory of all recent steps would be exact for absent
 servers too, but a small run has thousands of them.
 
+## Many removals at once
+
+`remove` used to be refused unless the servers that stay were a majority of all members. In seed 7832 of the simulator, four of seven servers were removed. The fourth order
+was refused until the first removal had ended, and only then began its own wait for the recent steps to expire, so the whole took twice as long. The majority is now counted without the
+members whose removal was accepted earlier. A leaving server still stays in the epoch for as long as the current majority needs it.
+
 ## The simulator
 
 Its referee had excused the loss of recent steps and late pins in 865 of 891 removals. That excuse is deleted. The planted bug `removal-does-not-wait` escaped 2,000 seeds, because simulated

@@ -65,3 +65,16 @@ expired before its turn, because a fast run on small disks keeps only about a se
 At 488c0e0 this seed failed because two of four replays were not back within 150 s. No step is lost in it. The run had 93 of those seconds and the replays
 57. With the limit lifted, all four were back after 277 s. With the limit in place, and the run given only one step between the replays' turns, they were
 back after 119 s, and the seed passed. So it fails only because replays take turns with the run.
+
+## The share of the pool
+
+At first a restoring replay got a third of the pool's time, like a client's. In 10,000 seeds at 63e04de, seeds 191 and 5835 then did not have their lost steps back within the
+simulator's 150 s. Nothing was stuck: each had about a minute of recomputing to do, and the live run had the other two thirds. Seed 191 passed with the limit lifted.
+
+| Rule | Against |
+|---|---|
+| A third of the pool, as for clients | That limit is there because clients can ask without end. The work of a restoration is fixed by the loss, so the run loses the same number of steps at any share, and a small share only keeps the steps lost for longer. |
+| The run gets one step between the turns | Seed 191 passed. But after a large loss the run would make one step in 15 s, perhaps for hours. |
+| **Two thirds of the pool** | While steps are being restored, the run has a third of its pace, where it had two thirds. Its longest pause is still 15 s. |
+
+The share is a judgement, and was not tuned. Clients' replays still get a third, so the cause of seed 3969 remains until runs can advance side by side.

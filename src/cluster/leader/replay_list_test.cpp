@@ -205,6 +205,14 @@ TEST_F(ReplayListTest, OneReplayRestoresAStretchOfLostStepsAndThenEnds) {
   EXPECT_EQ(find_restoring_replay(config, kFirst, {9000})->replay().from_step(), 10'000);
 }
 
+TEST_F(ReplayListTest, ALostStepGetsTwoThirdsOfThePoolAndTheRunGoesOn) {
+  keep({5000});
+  *unreadable = {{kFirst, {5000}}};
+  take_inventory();
+  pass_seconds(900);
+  EXPECT_NEAR(steps[kSecond], 300, 15);
+}
+
 TEST_F(ReplayListTest, ClientsShortReplaysCannotHoldBackALostStep) {
   keep({9900});
   *unreadable = {{kFirst, {9900}}};

@@ -373,7 +373,8 @@ void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId i
     turn.set_interrupted(last.hidden() ? config.turn().interrupted() : last.id());
   } else if (last.has_replay() || config.turn().interrupted() != 0) {
     // The limit is for a replay that had the pool to itself, because no other run had work.
-    turn.set_owed_ms(kRunTimePerReplayTime * std::min(age_ms(config.turn(), clock_ms), 2 * kLongestReplayTurnMs));
+    const uint64_t taken_ms = std::min(age_ms(config.turn(), clock_ms), 2 * kLongestReplayTurnMs);
+    turn.set_owed_ms(static_cast<uint64_t>(run_time_per_time_of(last) * static_cast<double>(taken_ms)));
   }
   *config.mutable_turn() = turn;
 

@@ -82,4 +82,8 @@ double seconds_left(const pb::Run& replay, const Histories& histories) {
   return static_cast<double>(left) * seconds_a_step(history);
 }
 
+double run_time_per_time_of(const pb::Run& replay) {
+  return is_restoring(replay) ? kRunTimePerRestoringTime : kRunTimePerReplayTime;
+}
+
 }  // namespace driftwell

@@ -39,7 +39,11 @@ uint64_t steps_left(const pb::Run& replay, const Histories& histories);
 // How long the pool would need for them if it did nothing else.
 double seconds_left(const pb::Run& replay, const Histories& histories);
 
-// While both have work, ordinary runs get this many times as much of the pool's time as replays do.
-constexpr uint64_t kRunTimePerReplayTime = 2;
+// While both have work, ordinary runs get this many times as much of the pool's time as clients' replays do.
+constexpr double kRunTimePerReplayTime = 2;
+// Lost steps outrank the run. Their restoration costs it the same time whenever it is done, and then ends.
+constexpr double kRunTimePerRestoringTime = 0.5;
+// The one of those two that applies to this replay.
+double run_time_per_time_of(const pb::Run& replay);
 
 }  // namespace driftwell
