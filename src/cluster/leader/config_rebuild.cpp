@@ -19,6 +19,7 @@ constexpr size_t kMaxHoldBytes = 512;
 constexpr size_t kMaxUnsignedNoteBytes = 256 << 10;  // For all of them together.
 constexpr size_t kMaxEtcdClusterBytes = 32 << 10;
 constexpr size_t kMaxUsedSignatures = 1 << 14;
+constexpr int kMaxRangesOfAKind = 8;  // Holds on more than one step, for one run and one reason.
 
 // The cut must not split a character, since Protocol Buffers refuses text that is not UTF-8.
 std::string shortened(const std::string& text) {
@@ -134,8 +135,29 @@ void copy_alerts(const Config& old, Config& config) {
   }
 }
 
+// Leaves out the holds that would keep steps off the signed schedule, and those that repeat a range so often that a
+// leader would do nothing but count steps. Only `driftwell run` can change a schedule, which leaves several ranges.
+std::vector<const pb::Hold*> plausible_holds(const Config& config, Signatures& signatures) {
+  const bool is_local = config.has_reenrolment() && signatures.read_order(config.reenrolment()).command.reenrol() != 0;
+  std::map<std::pair<RunId, pb::Hold::Reason>, int> ranges;
+  const auto is_plausible = [&](const pb::Hold& hold) {
+    const bool is_range = range_of(hold).last != Step{hold.first()} && hold.reason() != pb::Hold::RECENT;
+    if (is_local || (!is_range && hold.reason() != pb::Hold::KEPT)) return true;
+    const pb::Run* run = find_run(config, hold.run());
+    if (!run || (!run->has_submission() && !run->hidden())) return true;  // An upload, or a run of an older version.
+    const bool is_on_schedule = run->keep_every() > 0 && range_of(hold).stride % run->keep_every() == 0;
+    if (hold.reason() == pb::Hold::KEPT && run->has_submission() && !is_on_schedule) return false;
+    return ++ranges[{hold.run(), hold.reason()}] <= kMaxRangesOfAKind;
+  };
+  std::vector<const pb::Hold*> holds;
+  for (const pb::Hold& hold : config.retention().holds()) {
+    if (is_plausible(hold)) holds.push_back(&hold);
+  }
+  return holds;
+}
+
 // Leaves room for the holds that `restore_holds` adds.
-void copy_retention(const pb::Retention& old, pb::Retention& retention) {
+void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>& holds, pb::Retention& retention) {
   retention.set_clock_ms(old.clock_ms());
   retention.set_lacks_recent_steps(old.lacks_recent_steps());
   if (old.has_spare_served_steps()) retention.set_spare_served_steps(old.spare_served_steps());
@@ -143,11 +165,11 @@ void copy_retention(const pb::Retention& old, pb::Retention& retention) {
   if (old.losses().ByteSizeLong() <= kMaxTextBytes) *retention.mutable_losses() = old.losses();
   size_t bytes = 0;
   std::set<RunId> branches;  // Each has one source.
-  for (const pb::Hold& hold : old.holds()) {
-    if (hold.ByteSizeLong() > kMaxHoldBytes) continue;
-    if (hold.reason() == pb::Hold::BRANCH && !branches.insert(hold.branch()).second) continue;
-    if ((bytes += hold.ByteSizeLong()) > kMaxRetentionBytes / 3 || retention.holds_size() >= kMaxHolds / 3) return;
-    *retention.add_holds() = hold;
+  for (const pb::Hold* hold : holds) {
+    if (hold->ByteSizeLong() > kMaxHoldBytes) continue;
+    if (hold->reason() == pb::Hold::BRANCH && !branches.insert(hold->branch()).second) continue;
+    if ((bytes += hold->ByteSizeLong()) > kMaxRetentionBytes / 3 || retention.holds_size() >= kMaxHolds / 3) return;
+    *retention.add_holds() = *hold;
   }
 }
 
@@ -169,6 +191,11 @@ bool are_bars_ignored(const Config& config) {
   return barred > 1 && 2 * barred >= config.members_size();
 }
 
+bool needs_rebuilding(const Config& config, Signatures& signatures) {
+  return is_half_full(config, signatures) ||
+         std::cmp_less(plausible_holds(config, signatures).size(), config.retention().holds_size());
+}
+
 std::string rebuild_config(Config& config, const RetentionInputs& inputs, const pb::Floor& floor,
                            Signatures& signatures) {
   Config old = config;
@@ -178,7 +205,7 @@ std::string rebuild_config(Config& config, const RetentionInputs& inputs, const 
   const std::vector<std::string> barred = copy_members(old, config);
   const std::vector<std::string> retried = copy_runs(old, config, inputs.histories, signatures);
   copy_alerts(old, config);
-  copy_retention(old.retention(), *config.mutable_retention());
+  copy_retention(old.retention(), plausible_holds(old, signatures), *config.mutable_retention());
   copy_what_mends_itself(old, config);
 
   std::string message = restore_holds(*config.mutable_retention(), inputs, floor);

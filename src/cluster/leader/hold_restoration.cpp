@@ -42,16 +42,19 @@ bool is_senseless(const Hold& hold, const RetentionInputs& inputs) {
   if (run->replay().stage() == pb::Replay::FINISHED && !is_for_a_replays_result(hold, *run)) return true;
   const History& history = history_of(inputs.histories, run->id());
   const bool is_on_one_step = range_of(hold).last == Step{hold.first()} && range_of(hold).stride == 1;
+  const bool is_on_later_steps = range_of(hold).last > newest_or_first(*run, history);
   switch (hold.reason()) {
     case Hold::INITIAL:
       return !is_on_one_step || hold.first() != run->first_step() || hold.has_expires_ms();
     case Hold::CHECKPOINT:
-      return !is_on_one_step || (hold.complete() && !history.find({hold.first()}));
+      return !is_on_one_step || !history.find({hold.first()});
     case Hold::BRANCH:
       return !is_on_one_step || !is_for_a_branch(hold, inputs.config);
     case Hold::PIN:
     case Hold::TRUSTED:
-      return !is_on_one_step;
+      return !is_on_one_step || is_on_later_steps;
+    case Hold::UNPINNED:
+      return is_on_later_steps;
     case Hold::KEPT:
       return hold.has_expires_ms();
     case Hold::RESTORING:
@@ -59,8 +62,17 @@ bool is_senseless(const Hold& hold, const RetentionInputs& inputs) {
     case Hold::UPLOAD:
       return true;  // The run has been submitted.
     default:
-      return false;
+      return !Hold::Reason_IsValid(hold.reason());
   }
+}
+
+// Each of these counts as a whole step against the disks' room, even if another holds the same step.
+void drop_repeated_holds(pb::Retention& retention) {
+  std::set<std::tuple<RunId, Hold::Reason, uint64_t>> seen;
+  erase_holds(retention, [&](const Hold& hold) {
+    const bool counts = rank_of(hold) == Rank::recovery && hold.reason() != Hold::BRANCH && !hold.has_expires_ms();
+    return counts && !seen.insert({hold.run(), hold.reason(), hold.first()}).second;
+  });
 }
 
 // None for a hold that may last for ever.
@@ -79,6 +91,7 @@ void cut_back(Hold& hold, const RetentionInputs& inputs) {
   }
   const auto retention_ms = static_cast<uint32_t>(inputs.timing.retention / std::chrono::milliseconds(1));
   hold.set_notice_ms(std::min(hold.notice_ms(), retention_ms));
+  if (hold.reason() != Hold::BRANCH) hold.clear_branch();  // Or the hold would end with the run that this names.
   const pb::Run* run = find_run(inputs.config, hold.run());
   if (!run) return;
   const uint32_t most_copies = std::max(copies_of(*run), kCheckpointCopies);
@@ -171,6 +184,7 @@ std::string restore_holds(pb::Retention& retention, const RetentionInputs& input
   // The stores may learn of a checkpoint that has just been completed before they get these holds, and let the last go.
   note_checkpoints(floor, inputs.config, inputs.histories, inputs.timing.checkpoint_every);
   erase_holds(retention, [&](const Hold& hold) { return is_senseless(hold, inputs); });
+  drop_repeated_holds(retention);
   std::vector<std::string> lists;
   for (const auto& [id, end_of_use] : ends_of_use(inputs.config)) {
     const pb::Run* run = find_run(inputs.config, id);

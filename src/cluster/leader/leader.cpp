@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/common/log_text.h"
+#include "cluster/leader/config_rebuild.h"
 #include "cluster/leader/run_list.h"
-#include "cluster/state/config_size.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -141,8 +141,8 @@ void Leader::announce(Planned planned) {
       std::make_unique<StorageManager>(StorageManager::Parts{context_, parts_.metadata, parts_.polls,
                                                              parts_.retention_window, *leader_epoch.replicator, disks_},
                                        epoch_, has_start ? std::optional(start.step) : std::nullopt);
-  if (is_half_full(config(), context_.signatures)) {
-    spdlog::warn("The cluster configuration is far larger than honest leaders make it, so it is rebuilt");
+  if (needs_rebuilding(config(), context_.signatures)) {
+    spdlog::warn("No honest leader can have made this cluster configuration, so it is rebuilt");
     rebuild_config();
   }
   leader_epoch.replicator->set_alert("recomputing", recovery_point.replays ? recovery_point.blocked_reason.why : "",

@@ -133,6 +133,7 @@ size_t count_kept_steps(const pb::Retention& retention, RunId run, Step end) {
 void drop_one_kept_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end) {
   const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::KEPT);
   Hold& fine = **std::ranges::min_element(holds, {}, &Hold::stride);
+  fine.set_stride(range_of(fine).stride);  // A stride of 0 means 1.
   // Each change of the run's schedule has left a stretch of steps with holds of its own.
   const auto is_of_stretch = [last = range_of(fine).last](const Hold* hold) { return range_of(*hold).last == last; };
   if (std::ranges::count_if(holds, is_of_stretch) == 1) (*retention.add_holds() = fine).set_stride(2 * fine.stride());
