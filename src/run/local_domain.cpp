@@ -64,9 +64,10 @@ void LocalDomain::adopt_run(const pb::Run& run) {
   finished_pass_.reset();
   prepared_.clear();
   staying_.clear();
-  if (run.id() != run_.id() || !gravity_) {
+  // A hostile leader can plan a hidden run with other physics, under the ID of a run that is about to be submitted.
+  if (const Physics physics = from_wire(run.physics()); run.id() != run_.id() || !gravity_ || physics != physics_) {
     slices_.clear();
-    physics_ = from_wire(run.physics());
+    physics_ = physics;
     gravity_ = std::make_unique<Gravity>(physics_);
   }
   run_ = run;

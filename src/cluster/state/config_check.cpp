@@ -161,6 +161,7 @@ class Rules {
       require(run.hidden() || !next.deletions().contains(run.id()), "the deleted run {:?} is back", run.name());
       earlier.insert(run.id());
     }
+    check_order(next);
     check_deletions(next);
   }
 
@@ -354,6 +355,19 @@ class Rules {
   // An order that was never given counts as the earliest.
   int64_t signed_at(const Request& request) const {
     return request.authorization().empty() ? INT64_MIN : signatures_.read_order(request).signed_at;
+  }
+
+  // The order decides which run is meant by a query or a command that names none.
+  void check_order(const Config& next) const {
+    if (allows_unsigned_) return;
+    ptrdiff_t last_place = 0;
+    for (const pb::Run& run : next.runs()) {
+      if (run.hidden()) continue;
+      const ptrdiff_t place = std::ranges::find(old_.runs(), run.id(), &pb::Run::id) - old_.runs().begin();
+      const bool is_new = place == old_.runs_size() || old_.runs(static_cast<int>(place)).hidden();
+      require(is_new || place >= last_place, "run {:?} is out of order", run.name());
+      last_place = is_new ? old_.runs_size() : place;
+    }
   }
 
   void check_deletions(const Config& next) const {

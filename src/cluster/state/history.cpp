@@ -17,6 +17,17 @@ constexpr uint64_t kOlderSamples = 1024;  // Enough for a plot of the whole run.
 constexpr uint64_t kMaxStepNumber = uint64_t{1}
                                     << 48;  // No run gets that far, and sums of such numbers cannot overflow.
 constexpr uint64_t kStepsWithCosts = 512;
+constexpr size_t kMaxCommitBytes = 4096;  // An honest one takes under a thousand, with its costs.
+
+// The commit of a kept step stays for good, and goes to every newcomer.
+pb::Commit without_padding(pb::Commit commit) {
+  commit.DiscardUnknownFields();
+  commit.clear_costs();
+  for (auto* vector : {commit.mutable_momentum(), commit.mutable_angular_momentum()}) {
+    vector->Truncate(std::min(vector->size(), 3));
+  }
+  return pb::Commit(commit);  // Only a new copy gives the memory back.
+}
 
 }  // namespace
 
@@ -71,6 +82,7 @@ History History::before(Step step) const {
 
 void History::add(pb::Commit commit, Step fixed_end) {
   if (commit.step() > kMaxStepNumber) return;
+  if (commit.ByteSizeLong() > kMaxCommitBytes) commit = without_padding(std::move(commit));
   if (!empty()) {
     const pb::Tally& first = chunks_.front()->front()->tally();
     const bool is_first = commit.step() == chunks_.front()->front()->step();

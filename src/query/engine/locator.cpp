@@ -1,5 +1,7 @@
 #include "query/engine/locator.h"
 
+#include <algorithm>
+
 #include "query/engine/step_map.h"
 #include "query/params.h"
 #include "store/wire.h"
@@ -54,7 +56,21 @@ void Locator::locate(const std::vector<StepKey>& steps, bool fresh, QueryCallbac
   }
 }
 
+// Nothing checks the boxes in a map. A member that has been revoked may have given false ones, which hide particles.
+void Locator::forget_maps_after_a_removal() {
+  const auto before = std::exchange(config_, view_->config);
+  if (!before || before == config_) return;
+  // New members are added at the end of the list.
+  const auto is_same = [](const pb::MemberEntry& a, const pb::MemberEntry& b) {
+    return a.server().name() == b.server().name();
+  };
+  if (std::ranges::mismatch(before->members(), config_->members(), is_same).in1 != before->members().end()) {
+    maps_.clear();
+  }
+}
+
 void Locator::locate_one(const StepKey& key, bool fresh, QueryCallback<StepMapPtr> done) {
+  forget_maps_after_a_removal();
   const pb::Commit* commit = commit_of(key);
   if (commit == nullptr)
     return done(QueryFailure{.why = fmt::format("this server does not know step {}", key.step.value)});

@@ -2,7 +2,7 @@
 //
 // A map is made from an inventory of what the servers hold, and counts only if its slices add up to the commit. The
 // leader makes it, so that all servers ask the same holders, and each slice is indexed in one place. A server that
-// cannot reach the leader takes the inventory itself. A map is used until it proves wrong.
+// cannot reach the leader takes the inventory itself. A map is used until it proves wrong, or a member is removed.
 #pragma once
 
 #include "query/engine/common.h"
@@ -29,6 +29,7 @@ class Locator {
     Instant used{};
   };
 
+  void forget_maps_after_a_removal();
   void locate_one(const StepKey& key, bool fresh, QueryCallback<StepMapPtr> done);
   void ask_leader(const StepKey& key, bool fresh);
   void take_inventory(const StepKey& key, Audience audience);
@@ -40,6 +41,7 @@ class Locator {
   const Store& store_;
   const ViewPtr& view_;
   std::map<StepKey, Entry> maps_;
+  std::shared_ptr<const pb::ClusterConfig> config_;  // At the last look at the members.
   std::map<StepKey, std::vector<QueryCallback<StepMapPtr>>> waiting_;
 };
 
