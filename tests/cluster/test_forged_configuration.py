@@ -1,14 +1,11 @@
 """A member that forges the cluster configuration, even as the leader, does no harm that outlasts its revocation."""
 
-import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
 
 from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, links_to, pb, pool_with_hostile_lab, require_whole_pool,
-                             revoke_and_require_recovery, server_id, tree_response)
+                             revoke_and_require_recovery, server_id, sign_enrolment, tree_response)
 from support.program import driftwell, wait_until
 
 HUGE_REVISION = 2**62
@@ -46,16 +43,9 @@ def entry_of(config, name):
 
 
 def sign_for_ghosts(labs, config):
-    """The lab's own key can sign for any name. This follows docs/security.md."""
-    invitation = json.loads((labs.folder / f"{HOSTILE}.invitation").read_text())
-    key = serialization.load_pem_private_key(invitation["lab_key"].encode(), None)
     for member in config.members:
-        server = member.server
-        if server.name.startswith("ghost"):
-            fields = [text.encode() for text in (server.name, server.lab, server.machine, server.address, server.url)]
-            text = f"driftwell enrolment\n{config.pool}\n{member.enrolment.signed_at}\n".encode()
-            text += b"".join(b"%d %s\n" % (len(field), field) for field in [*fields, server.credential])
-            member.enrolment.signature = key.sign(text, ec.ECDSA(hashes.SHA256()))
+        if member.server.name.startswith("ghost"):
+            sign_enrolment(labs, config, member)
 
 
 # ---- Ways to deliver them ----

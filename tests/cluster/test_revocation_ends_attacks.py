@@ -12,10 +12,13 @@ import pytest
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from floods import Flood, Flooding, id_list
 from support import signing
 from support.consortium import PEER_PORT
 from support.hostile import (HONEST, HOSTILE, HostileMember, links_to, pb, pool_with_hostile_lab, read_greeting,
-                             require_whole_pool, revoke_and_require_recovery, send_greeting, server_id, tls_context)
+                             require_whole_pool, revoke_and_require_recovery, send_greeting, server_id, sign_enrolment,
+                             tls_context)
+from support.hostile_leader import hostile_leader
 from support.program import driftwell, wait_until
 from support.stand_in import json_answer, stand_in
 from support.stored_steps import get_json, status_of
@@ -272,3 +275,39 @@ def test_an_invitation_is_only_good_for_joining(invited):
     revoke_and_require_recovery(labs)
     assert answers is None, "it was told the cluster configuration"
     assert "came from" not in "".join(line for line in labs.log(leader).open() if "drain" in line or "stuck" in line)
+
+
+def test_invented_members_with_awkward_names_are_removed(labs):
+    with hostile_leader(labs) as leader:
+        for name, state in [("", "JOINING"), ("../a {}\n\0", "ENROLLED"), ("€" * 1000, "ENROLLED")]:
+            ghost = leader.config.members.add()
+            ghost.CopyFrom(next(member for member in leader.config.members if member.server.name == HOSTILE))
+            ghost.state = pb.MemberEntry(state=state).state
+            ghost.server.name, ghost.server.address, ghost.server.url = name, "[[:", "file:///dev/zero"
+            sign_enrolment(labs, leader.config, ghost)
+        leader.commit()
+    assert "removed 4 enrolled servers" in labs.operate("revoke", "lab", HOSTILE).stdout
+    require_whole_pool(labs)
+
+
+# ---- With a token ----
+
+def test_a_tokens_floods_pins_and_replays_end_with_it(invited):
+    labs = invited
+    token = labs.operate("token", "mallory").stdout.strip()
+    floods = [Flood("/v1/steps/latest/sums", 6, b"," * 2_400_000), Flood("/v1/history?from=0", 4),
+              Flood("/v1/steps/0/particles?format=json", 16, id_list(100_000))]
+    newest = status_of(labs)["step"]
+    assert labs.request("a", f"/v1/steps/{newest}/pin?seconds=3600", b"", token).status == 200
+    for step in range(newest - 40, newest):
+        labs.request("b", f"/v1/steps/{step}", token=token)
+        labs.request("c", f"/v1/steps/{step}/replay?seconds=3600", b"", token)
+    with contextlib.ExitStack() as stack:
+        floodings = [stack.enter_context(Flooding(flood, labs.host(name), token)) for flood, name in zip(floods, HONEST)]
+        wait_until(lambda: all(each.statuses for each in floodings), "the floods to begin")
+        labs.operate("revoke", "token", "mallory")
+        require_whole_pool(labs)
+        assert all(401 in each.statuses for each in floodings)
+    config = config_of(labs)
+    assert "mallory" not in [hold.get("owner") for hold in config["retention"]["holds"]]
+    assert not any(run.get("replay", {}).get("waiting") for run in config["runs"])

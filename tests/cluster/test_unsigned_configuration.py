@@ -3,12 +3,13 @@
 import json
 
 import pytest
+from google.protobuf import json_format
 
 from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, HostileMember, digest_of_snapshot, pb,
                              pool_with_hostile_lab, require_whole_pool, revoke_and_require_recovery)
 from support.hostile_leader import INVENTED_RUN, hostile_leader
 from support.program import evolve_digests, wait_until
-from support.stored_steps import get_json
+from support.stored_steps import get_json, scheduled_steps, status_of
 
 
 # ---- Forgeries that every server must refuse. Each returns the commits that go with it, if any. ----
@@ -70,6 +71,12 @@ def pinned_empty_replay_of_a_kept_step(leader):
     return empty_replay_of_a_kept_step(leader, reason="PIN", owner="operator", copies=2, expires_ms=2**60)
 
 
+def holds_that_end_with_a_replay(leader):
+    leader.invent_run(state="FAILED", replay={"run": leader.run.id, "stage": "FAILED", "stage_began_ms": 2**60})
+    for hold in leader.config.retention.holds:
+        hold.branch = INVENTED_RUN
+
+
 def everything_stopped(leader):
     leader.run.state = pb.Run(state="FAILED").state
     leader.config.retention.holds.add(reason="BRANCH", run=leader.run.id, branch=leader.run.id)
@@ -103,8 +110,8 @@ def configuration_just_within_the_limits(leader):
 
 
 ACCEPTED = [endless_replay_with_an_endless_turn, short_replay_that_stalls, empty_replay_of_a_kept_step,
-            pinned_empty_replay_of_a_kept_step, everything_stopped, swollen_configuration,
-            configuration_just_within_the_limits]
+            pinned_empty_replay_of_a_kept_step, holds_that_end_with_a_replay, everything_stopped,
+            swollen_configuration, configuration_just_within_the_limits]
 
 
 def commit_forgery(labs, forge):
@@ -138,6 +145,77 @@ def test_a_forgery_that_is_accepted(tmp_path, forge):
         assert labs.request("a", f"/v1/steps/{KEEP_EVERY}/pin", b"").status == 200
         config = get_json(labs, "/v1/admin/config")
         assert "junk" not in config["notes"] and len(json.dumps(config["runs"] + config.get("alerts", []))) < 100_000
+
+
+# ---- Holds that no honest leader makes ----
+
+def hold_on_kept_steps(leader):
+    return next(hold for hold in leader.config.retention.holds if hold.reason == pb.Hold(reason="KEPT").reason)
+
+
+def kept_steps_with_no_stride(leader):
+    """Thinning these would divide by zero, on each honest leader in turn."""
+    hold = hold_on_kept_steps(leader)
+    hold.stride = hold.reviewed_end = 0
+
+
+def kept_steps_held_again_and_again(leader):
+    """An honest leader would be silent for minutes while it thinned these."""
+    for _ in range(16000):
+        leader.config.retention.holds.add(reason="KEPT", run=leader.run.id, stride=1)
+
+
+def holds_on_future_steps(leader):
+    holds, run = leader.config.retention.holds, leader.run.id
+    holds.add(reason="KEPT", run=run, stride=KEEP_EVERY // 2, copies=2, reviewed_end=leader.end)
+    holds.add(reason="UNPINNED", run=run, expires_ms=2**60)
+    holds.add(reason=99, run=run)
+    holds.add(reason="CHECKPOINT", run=run, first=2**40, last=2**40)  # No other is begun while one is under way.
+
+
+def one_step_held_again_and_again(leader):
+    """Each would count against the room for new runs."""
+    for reason in ["INITIAL", "TRUSTED"] * 1000:
+        leader.config.retention.holds.add(reason=reason, run=leader.run.id, last=0, copies=2)
+
+
+@pytest.mark.parametrize("forge", [kept_steps_with_no_stride, kept_steps_held_again_and_again, holds_on_future_steps,
+                                   one_step_held_again_and_again])
+def test_forged_holds_are_gone(tmp_path, forge):
+    with pool_with_hostile_lab(tmp_path, True, "--keep-bytes", "20MB") as labs:
+        labs.advance(2 * KEEP_EVERY)
+        commit_forgery(labs, forge)
+        revoke_and_require_recovery(labs)
+        holds = json_format.ParseDict(get_json(labs, "/v1/admin/config")["retention"], pb.Retention()).holds
+        newest = labs.status()["step"]
+        assert len([hold for hold in holds if not hold.HasField("expires_ms")]) < 10
+        assert [step for step in scheduled_steps(labs) if step % KEEP_EVERY] == []
+        reasons_for_future_steps = {hold.reason for hold in holds if not hold.HasField("last") or hold.last > newest}
+        assert reasons_for_future_steps == {pb.Hold(reason=reason).reason for reason in ("RECENT", "KEPT")}
+
+
+# ---- Other forgeries ----
+
+def test_the_default_run_stays_the_same(tmp_path):
+    """It is the last in the list."""
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        labs.operate("pause")
+        labs.operate("submit", "--ic", IC, "--keep-every", KEEP_EVERY, "--name", "second")
+        wait_until(lambda: status_of(labs)["run"]["name"] == "second", "the second run to begin")
+        commit_forgery(labs, lambda leader: leader.config.runs.sort(key=lambda run: run.name != "second"))
+        labs.operate("revoke", "lab", HOSTILE)
+        assert status_of(labs)["run"]["name"] == "second"
+        require_whole_pool(labs)
+
+
+def test_a_pin_with_a_huge_owner(tmp_path):
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        with HostileMember(labs, HOSTILE, labs.status()["leader"]) as link:
+            pin = {"step": KEEP_EVERY, "seconds": 3600, "owner": "x" * (5 << 20)}
+            reply = pb.Reply.FromString(link.ask("METHOD_COMMAND", pb.Request(id=1, command={"pin": pin}), 30))
+        revoke_and_require_recovery(labs)
+        labs.operate("token", "newcomer")
+        assert reply.outcome == reply.REFUSED
 
 
 def test_a_false_note_costs_no_snapshot(tmp_path):

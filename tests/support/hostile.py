@@ -118,6 +118,17 @@ def mint_credentials(labs, name, invitation):
         key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
 
 
+def sign_enrolment(labs, config, member):
+    """The hostile lab's key can sign for any name. This follows docs/security.md."""
+    invitation = json.loads((labs.folder / f"{HOSTILE}.invitation").read_text())
+    key = serialization.load_pem_private_key(invitation["lab_key"].encode(), None)
+    server = member.server
+    fields = [text.encode() for text in (server.name, server.lab, server.machine, server.address, server.url)]
+    text = f"driftwell enrolment\n{config.pool}\n{member.enrolment.signed_at}\n".encode()
+    text += b"".join(b"%d %s\n" % (len(field), field) for field in [*fields, server.credential])
+    member.enrolment.signature = key.sign(text, ec.ECDSA(hashes.SHA256()))
+
+
 def tls_context(labs, name, protocol=ssl.PROTOCOL_TLS_CLIENT):
     """Shows the certificate of the server `name`, and accepts any."""
     folder = labs.folder / f"{name}.credentials"
@@ -210,7 +221,7 @@ class HostileMember:
     def poll(self, target, wait=True, **question):
         """Puts a Poll.Question to the target alone, in this member's name. Returns its Answers, or None."""
         question = pb.Poll.Question(**{"origin": {"server": server_id(self.name)}, **question})
-        request = pb.TreeRequest(question=question.SerializeToString(), nodes=[{"server": server_id(target)}])
+        request = tree_request(target, question)
         if not wait:
             self.call("METHOD_POLL", request)
             return None
@@ -289,6 +300,11 @@ class HostileMember:
     def __exit__(self, *_):
         self._closing = True
         self._thread.join()
+
+
+def tree_request(target, question):
+    """Puts a question to one server, for a method that is served down a tree."""
+    return pb.TreeRequest(question=question.SerializeToString(), nodes=[{"server": server_id(target)}])
 
 
 def tree_response(answer):

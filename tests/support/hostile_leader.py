@@ -38,7 +38,7 @@ class HostileLeader:
 
         wait_until(all_follow, "every server to promise")
         self.commits = max((answers.commits for answers in self.answers.values()), key=len)
-        self.end = self.commits[-1].step + 1
+        self.end = self.commits[-1].step + 1 if self.commits else 0
         self._sent = self._appends = 0
         tree = {"servers": [server_id(name) for name in (HOSTILE, *self.links)],
                 "parents": [0, *[server_id(HOSTILE)] * len(self.links)]}
@@ -61,6 +61,12 @@ class HostileLeader:
                               "history_end": history_end or self.end}},
                   {"committed": self._appends})
 
+    def take_back(self, step):
+        """Has the servers forget the commits from this step on."""
+        self.run.suspended_at = step
+        self.commit()
+        self.run.ClearField("suspended_at")
+
     def false_commit(self, step, **fields):
         """Like the newest commit, but with another digest."""
         commit = pb.Commit()
@@ -77,6 +83,6 @@ class HostileLeader:
 
 
 @contextlib.contextmanager
-def hostile_leader(labs):
-    with links_to(labs, handlers={}) as links:
+def hostile_leader(labs, handlers=None):
+    with links_to(labs, handlers=handlers or {}) as links:
         yield HostileLeader(links)
