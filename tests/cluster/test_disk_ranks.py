@@ -85,37 +85,67 @@ def test_a_run_that_cannot_fit_is_refused(tmp_path, from_file):
         assert max(server["disk_used_bytes"] for server in status["servers"]) < 5 * MEGABYTE
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
-def test_commands_work_while_another_program_takes_every_free_byte(tmp_path):
-    with Consortium(tmp_path, list("abc")) as labs:
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+
+
+@contextlib.contextmanager
+def pool_on_own_disks(folder):
+    """Three servers, each with a file system that goes with it."""
+    with Consortium(folder, list("abc")) as labs:
         for name in "abc":
-            (tmp_path / name).mkdir()
-            # The file system is the server's own, and goes with it.
-            own_disk = ["unshare", "--mount", "sh", "-c", f'mount -t tmpfs -o size=600m disk {tmp_path / name} && exec "$@"', "-"]
+            (folder / name).mkdir()
+            own_disk = ["unshare", "--mount", "sh", "-c", f'mount -t tmpfs -o size=600m disk {folder / name} && exec "$@"', "-"]
             labs.launch(name, [*own_disk, BINARY, "server", *labs.flags(name, labs.invite(name)),
                                *(["--found"] if name == "a" else [])])
         labs.wait_for_members(*"abc")
+        yield labs
+
+
+def other_programs_files(labs):
+    return [f"/proc/{server.pid}/root{server.dir}/other" for server in labs.servers.values()]
+
+
+def fill_disks(labs):
+    for path in other_programs_files(labs):
+        with contextlib.suppress(OSError), open(path, "ab", 0) as file:
+            while file.write(bytes(MEGABYTE)):
+                pass
+
+
+def free_disks(labs):
+    for path in other_programs_files(labs):
+        os.remove(path)
+
+
+@needs_root
+def test_another_programs_files_cost_a_finished_run_no_kept_step(tmp_path):
+    with pool_on_own_disks(tmp_path) as labs:
+        labs.operate("submit", "--ic", "plummer:n=400000", "--accuracy", 0.01, "--steps", 20, "--keep-every", 2)
+        wait_for_step(labs, 20)
+        fill_disks(labs)
+        wait_until(lambda: any("full" in alert for alert in status_of(labs)["alerts"]), "an alert", 60)
+        time.sleep(100)  # A run that wants steps gives up some kept ones after 90 s.
+        free_disks(labs)
+        assert scheduled_steps(labs) == list(range(0, 21, 2))
+
+
+@needs_root
+def test_commands_work_while_another_program_takes_every_free_byte(tmp_path):
+    with pool_on_own_disks(tmp_path) as labs:
         labs.operate("submit", "--ic", "plummer:n=2000")
         labs.advance()
-
-        def fill():
-            for server in labs.servers.values():
-                with contextlib.suppress(OSError), open(f"/proc/{server.pid}/root{server.dir}/other", "ab", 0) as file:
-                    while file.write(bytes(MEGABYTE)):
-                        pass
 
         def has_state(state):
             answer = labs.request("a", "/v1/status")
             return answer.status == 200 and json.loads(answer.body)["run"]["state"] == state
 
-        with repeating(fill, pause_s=0.02):
+        with repeating(lambda: fill_disks(labs), pause_s=0.02):
             wait_until(lambda: any("full" in alert for alert in status_of(labs)["alerts"]), "an alert", 60)
             for command, state in [("pause", "paused"), ("resume", "running"), ("pause", "paused")]:
                 time.sleep(2)
                 labs.operate(command)
                 wait_until(lambda: has_state(state), f"the run to be {state}", 30)
 
-        for server in labs.servers.values():
-            os.remove(f"/proc/{server.pid}/root{server.dir}/other")
+        free_disks(labs)
         labs.operate("resume")
         labs.advance()
