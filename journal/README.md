@@ -125,3 +125,4 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The working day on 80 machines](the-working-day-on-80-machines.md): the slowest server sets the pace, and served steps fill the disks.
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
 - [Tests that were changed](changed-tests.md): each change that made a test accept more, and an independent review's verdict on it.
+- [Repeating the audit](repeating-the-audit.md): an independent review tried every known loss of data and wrong number again, and each test against the old program.
