@@ -101,7 +101,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [Links between servers](links-between-servers.md): one TLS connection for each pair, with our own lanes and beats.
 - [An asynchronous HTTP server](http-server.md): one thread for all connections, and limits for each token.
-- [Metering every request](metering-requests.md): one token could nearly stop the run, and now waits for its share on every route.
+- [Metering every request](metering-requests.md): one token could nearly stop the run, and now waits for its share on every route. It also has the cost of all the security changes.
 - [Building beside SciPy](building-beside-scipy.md): either Boost will do, and the installer never removes a package.
 - [The operator signs](signed-commands.md): every request, token and revocation, so that no secret reaches a server.
 - [Checking the configuration](checking-the-configuration.md): every server holds the leader to the operator's signatures, in one pure function, and a revocation rebuilds the rest.

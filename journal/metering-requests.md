@@ -90,7 +90,7 @@ The scan that counts a cutout also brings up to a million particles, here 16 MB,
 | And bring next to nothing while the token has bulk work (chosen) | Not known | 37 and 244 |
 
 The last run gave 98%, but other programs took 29% of the cores before the flood and 7% during it. Its 5.1 steps a second are no more than the 5.2 of the second attempt.
-So it has not been shown that this flood leaves 80%. That needs a quiet machine.
+So these runs did not show that this flood leaves 80%. [Later ones](#all-floods-again-with-the-ordinary-priority-for-light-use) left 86% or more of the pace just before.
 
 ### Tracks
 
@@ -131,3 +131,61 @@ an export after a flood of potentials took 7.2 s, against 6.1 s with one bucket 
 
 The test's own connections were sometimes cut. We starved it of CPU time and logged why the servers closed each. The client, with a thousand Python threads, had sent nothing on them for the
 10 or 30 s that a server allows. The test now fails on any cut, unless that request was sent after its deadline.
+
+### All floods again, with the ordinary priority for light use
+
+These ran at 63e04de, on three servers with 1.2 million particles, for 20 s each. The machine was crowded: other programs took up to 30% of the servers' cores in the first six
+rows, and under 10% in most others. Each cell gives the pace as a part of that just before the flood, and then of that without queries, which was measured once for each pool.
+
+| Flood | A researcher's token | An operator's token |
+|---|---|---|
+| Commas | 94%, 89% | 113%, 99% |
+| Large cutouts | 86%, 89% | 86%, 86% |
+| Tracks | 99%, 85% | 92%, 90% |
+| Potentials | **15%, 13%** | **77%, 79%** |
+| Large cutouts again, just after the potentials | 95%, **62%** | |
+| History | 94%, 106% | |
+| JSON cutouts | **79%**, 88% | |
+| Status | 90%, 89% | |
+| Metrics | 90%, 87% | |
+| Long polls | 81%, **78%** | |
+| Pictures | 99%, 95% | |
+| Downloads | 96%, 94% | |
+| Pins | 90%, 86% | |
+| Long URLs | 83%, 86% | |
+| The page | 95%, 90% | |
+| A wrong token | 99%, 97% | |
+| Hang-ups | 81%, 85% | |
+
+No server used more than 660 MB. The other token got every answer, within 0.9 s except during the researcher's flood of potentials, when it waited up to 9 s.
+In that flood the step had 14% of the cores, bulk queries 11% and other programs 30%, and about a fifth was idle. So the run was waiting for something. We have not found what.
+We then ran that flood three times in a new pool, while other programs took only 2% of the cores. It left 90, 86 and 106% of the pace just before, and the other token waited 70 ms at most.
+That suggests the crowded machine, but does not prove it. We did not repeat the operator's potentials, the JSON cutouts or the long polls.
+**So the goal of 80% under every flood has not been shown.**
+
+## What the security changes cost
+
+The budget for all of them together, with the meter, was 3% of the steps an hour. We timed 488c0e0, which has none of them, and 63e04de in turn, on an otherwise empty virtual machine
+with 32 AMD EPYC cores. The newer commit also has changes to storage, which this does not separate. The pool had 24 servers of 2M particles, and 200 researchers:
+
+    bench/working_day.py local --no-faults --no-speeds --no-delays --no-check-answers --evolve-seconds 0 --seconds 75 --seed 811
+
+Each cell gives the old program and then the new one. The host was short of CPU time during the fourth pair: the machine's cores waited 201 and 31 s for it, against under 3 s before.
+
+| | Pair 1 | Pair 2 | Pair 3 | Pair 4 |
+|---|---|---|---|---|
+| Steps an hour | 1,920, 1,872 | 2,016, 2,016 | 2,064, 2,016 | 1,872, 1,824 |
+| Longest gap, s | 4.0, 4.1 | 2.7, 2.8 | 2.6, 3.7 | 4.1, 4.9 |
+| Small queries, median, ms | 14, 14 | 13, 12 | 13, 12 | 18, 18 |
+| Small queries, 99th percentile, s | 2.6, 6.7 | 1.1, 4.4 | 1.8, 0.6 | 3.1, 6.6 |
+| Wide queries, median, s | 0.51, 0.62 | 0.42, 0.58 | 0.44, 0.49 | 0.60, 1.16 |
+| Wide queries, 99th percentile, s | 3.8, 5.5 | 3.5, 3.7 | 3.3, 4.3 | 3.5, 9.0 |
+| Centres, median, s | 0.6, 3.0 | 0.7, 2.5 | 0.9, 2.3 | 1.2, 6.0 |
+| Large cutouts, median, s | 3.8, 3.4 | 3.2, 3.4 | 3.5, 3.4 | 6.1, 5.4 |
+| Status, median, ms | 5, 4 | 4, 3 | 4, 3 | 5, 5 |
+
+**The new program made 1.8% fewer steps on average,** and the medians differ by 1.2%. No pair lost more than 2.6%. But one step is 2.5% of so short a run, and the old program's runs
+differ by 10%, so four pairs do not rule out a cost somewhat above 3%.
+
+Neither program refused any of its more than 6,000 queries, and all were answered. In the new program's last run, two found their server unreachable at the first try.
+**Wide queries became slower in every pair,** and centres took about three to five times as long. We suspect the new limit on work that overruns a wait, and have not tested that.
