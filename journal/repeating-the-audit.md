@@ -57,4 +57,5 @@ The guides now say that IDs rise with the radius, and that a first external pote
 - **Snapshot files on a wiped disk are not written again.** `/v1/snapshots` lists them in `missing_steps`, and there is no alert.
 - **A read by name can come from a deleted run.** `driftwell record --run x`, sent to a server that was cut off, wrote the record of an earlier run of that name. Commands that
   change a run no longer do this (`test_final_refusals.py`: `runs_name`, added by this review).
+  Since the review, `record` and `export` first have the server catch up, and warn if it cannot.
 - **A circular orbit does not stay one if the companion is heavy.** With a tenth of the mass it sank from 50 to 30 kpc in 0.8 Gyr. Driftwell warns that friction will shrink it.

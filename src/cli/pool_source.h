@@ -14,4 +14,8 @@ namespace driftwell {
 void read_pool(const std::string& from, const std::function<void(const HttpClient&)>& live,
                const std::function<void(const RunFolder&)>& stopped);
 
+// Has the server learn of all confirmed changes to the list of runs. One that cannot may still be the only source of
+// a step, so that is only a warning.
+void catch_up_or_warn(const HttpClient& client);
+
 }  // namespace driftwell
