@@ -15,10 +15,23 @@ import random
 import shutil
 from pathlib import Path
 
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+
 from support.program import driftwell, wait_until
 from support.stored_steps import exported_digest, return_on_empty_disks, survives_loss_of_any
 
 IC = "plummer:n=24,seed=5"
+
+
+def make_certificate_old(keys):
+    """A new pool's certificate says that the pool has never had anything unsigned. One of version 0.1 has only a name."""
+    key = serialization.load_pem_private_key((keys / "pool.key").read_bytes(), None)
+    new = x509.load_pem_x509_certificate((keys / "pool.pem").read_bytes())
+    name = x509.Name(new.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME))
+    old = x509.CertificateBuilder(name, name, key.public_key(), new.serial_number, new.not_valid_before,
+                                  new.not_valid_after, list(new.extensions)).sign(key, hashes.SHA256())
+    (keys / "pool.pem").write_bytes(old.public_bytes(serialization.Encoding.PEM))
 
 
 def unpacked(archive, tmp_path):
@@ -27,6 +40,7 @@ def unpacked(archive, tmp_path):
     driftwell("found", "--pool", tmp_path / "keys", "--seed", "unused=127.0.0.1")  # The archive holds no secrets.
     for name in "keys", "token":
         (tmp_path / "keys" / name).rename(folder / name)
+    make_certificate_old(folder / "keys")
     return folder
 
 
