@@ -109,6 +109,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Watching the forces](watching-the-forces.md): the operator checks stored kicks, and takes nothing on the word of one lab.
 - [Harm that outlives a revocation](harm-that-outlives-a-revocation.md): forced exits, false bars, writes to etcd and forged origins, and what a simulated attacker found.
 - [False snapshots and false histories](false-snapshots-and-histories.md): receipts that must add up to the commit, and why `revoke` names a misled server instead of healing it.
+- [A third attack](a-third-attack.md): forged holds, maps and commits that outlived a revocation, and what random forgeries found.
 - [Everything counts against `--disk`](everything-counts-against-disk.md): snapshots, etcd and large answers too.
 - [Invitations](invitations.md): each is a lab's own certificate authority.
 - [Founding a pool twice](founding-twice.md): asking the seeds first, and a number that keeps two foundings apart.
