@@ -165,6 +165,12 @@ def kept_steps_held_again_and_again(leader):
         leader.config.retention.holds.add(reason="KEPT", run=leader.run.id, stride=1)
 
 
+def false_kept_steps_during_a_replay(leader):
+    """The rebuild then suspends the run for which the honest leader has just opened its epoch."""
+    kept_steps_with_no_stride(leader)
+    short_replay_that_stalls(leader)
+
+
 def holds_on_future_steps(leader):
     holds, run = leader.config.retention.holds, leader.run.id
     holds.add(reason="KEPT", run=run, stride=KEEP_EVERY // 2, copies=2, reviewed_end=leader.end)
@@ -180,7 +186,7 @@ def one_step_held_again_and_again(leader):
 
 
 @pytest.mark.parametrize("forge", [kept_steps_with_no_stride, kept_steps_held_again_and_again, holds_on_future_steps,
-                                   one_step_held_again_and_again])
+                                   false_kept_steps_during_a_replay, one_step_held_again_and_again])
 def test_forged_holds_are_gone(tmp_path, forge):
     with pool_with_hostile_lab(tmp_path, True, "--keep-bytes", "20MB") as labs:
         labs.advance(2 * KEEP_EVERY)

@@ -141,10 +141,6 @@ void Leader::announce(Planned planned) {
       std::make_unique<StorageManager>(StorageManager::Parts{context_, parts_.metadata, parts_.polls,
                                                              parts_.retention_window, *leader_epoch.replicator, disks_},
                                        epoch_, has_start ? std::optional(start.step) : std::nullopt);
-  if (needs_rebuilding(config(), context_.signatures)) {
-    spdlog::warn("No honest leader can have made this cluster configuration, so it is rebuilt");
-    rebuild_config();
-  }
   leader_epoch.replicator->set_alert("recomputing", recovery_point.replays ? recovery_point.blocked_reason.why : "",
                                      start.run);
   note_newcomers();
@@ -154,6 +150,11 @@ void Leader::announce(Planned planned) {
                                leader_epoch.participants, planner_,
                                [this](const Plan& current) { return next_worker_set(current); }},
         start, std::move(planned));
+  }
+  // This may suspend the epoch's run, so it comes after the coordinator has read that run's physics.
+  if (needs_rebuilding(config(), context_.signatures)) {
+    spdlog::warn("No honest leader can have made this cluster configuration, so it is rebuilt");
+    rebuild_config();
   }
   for (const auto& entry : std::map(requests_)) carry_out(entry.second);
 }
