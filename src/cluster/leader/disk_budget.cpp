@@ -179,7 +179,8 @@ std::set<Step> DiskBudget::steps_sure_to_stay(Rank rank, const pb::Run& run) con
   const History& history = history_of(inputs_.histories, run.id());
   std::set<Step> steps = steps_held_for(retention_, run.id(), {Hold::INITIAL, Hold::TRUSTED}, history.end());
   const bool stands_still = !wants_steps(run, history) || (rank == Rank::served && inputs_.disks.full);
-  if (stands_still) steps.insert(newest_or_first(run, history));
+  // A replay's step stays only for its pins.
+  if (stands_still && !run.has_replay()) steps.insert(newest_or_first(run, history));
   for (const Hold& hold : retention_.holds()) {
     if (rank == Rank::served && hold.run() == run.id() && is_clients_pin(hold)) steps.insert({hold.first()});
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "cluster/leader/disk_budget.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
@@ -24,7 +25,10 @@ RetentionInputs with_unreadable(RetentionInputs inputs, RunId run, const std::se
 }
 
 // Returns why this owner cannot have another replay now, or nothing.
-std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& inputs, const std::string& owner) {
+std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& inputs, RunId replayed,
+                        const std::string& owner) {
+  const DiskBudget budget(config.retention(), inputs);
+  double pinned_bytes = budget.taken(Rank::pinned) + budget.step_bytes(replayed);
   int in_pool = 0;
   int owned = 0;
   int awaited = 0;
@@ -33,6 +37,8 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
     const auto is_its_pin = [&](const Hold& hold) { return hold.run() == run.id() && hold.owner() == owner; };
     const bool waits = run.replay().waiting().contains(owner);
     ++in_pool;
+    // It stores the step from which it starts, and will pin the one that it reaches.
+    if (run.replay().stage() == Replay::COMPUTING) pinned_bytes += 2 * budget.step_bytes(run.replay().run());
     awaited += waits && run.replay().stage() == Replay::COMPUTING ? 1 : 0;
     owned += waits || std::ranges::any_of(config.retention().holds(), is_its_pin) ? 1 : 0;
   }
@@ -43,7 +49,9 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
     return fmt::format("this token has {} replayed steps, which is the most; release one first", owned);
   }
   if (in_pool >= kMaxReplays) return fmt::format("the pool has {} replayed steps, which is the most", in_pool);
-  return inputs.disks.crowded ? "the pool's disks have no room for a replay" : "";
+  // The pool's own replays are for the operator's snapshots, which rank above pins.
+  const bool has_room = owner.empty() ? !inputs.disks.crowded : pinned_bytes <= budget.room(Rank::pinned, replayed);
+  return has_room ? "" : "the pool's disks have no room for a replay";
 }
 
 // The simulator must repeat itself exactly, so the numbers depend only on the epoch and the time.
@@ -393,7 +401,8 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   if (earlier) end_replay(config, *find_run(config, earlier->id()));
   // The pool asks again soon, and leaves half of the places to clients.
   if (is_pools_own && std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays / 2) return accept();
-  if (std::string why_not = check_quota(config, inputs, pin.owner()); !why_not.empty()) return refuse(why_not);
+  if (std::string why_not = check_quota(config, inputs, run->id(), pin.owner()); !why_not.empty())
+    return refuse(why_not);
   const std::optional<ReplayRoute> route = route_to(inputs, *run, step, Sources::any);
   if (!route) return refuse("the pool has no step of this run from which to recompute it");
   const RunId id = is_pools_own ? unused_run_id(config, inputs.clock_ms) : request.id();

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/leader/disk_budget.h"
 #include "cluster/leader/lost_steps.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/replays.h"
@@ -161,6 +162,14 @@ TEST_F(ReplayListTest, AQuotaRefusesAndReleasingMakesRoom) {
   EXPECT_EQ(config.runs_size(), 3);
   disks.crowded = true;
   EXPECT_THAT(ask(500).message(), HasSubstr("no room"));
+}
+
+TEST_F(ReplayListTest, ReplayedStepsTakeTheRoomOfPins) {
+  disks.usable_bytes = 20 * bytes_of_a_step(0, 2);
+  int granted = 0;
+  for (uint64_t step = 9999; step > 9980; --step, pass_seconds(4)) granted += ask(step).outcome() == pb::Reply::DONE;
+  EXPECT_GE(granted, 1);
+  EXPECT_LE(granted, 4);
 }
 
 TEST_F(ReplayListTest, AReplayWhoseSourceIsLostStartsFromAnother) {
