@@ -51,7 +51,9 @@ void EtcdCommitter::commit(StoredStep step) {
 }
 
 void EtcdCommitter::voter_died(ServerId server, uint64_t etcd_cluster) {
-  if (dead_voters_.insert({etcd_cluster, server}).second) keep_etcd_cluster();
+  if (!dead_voters_.insert({etcd_cluster, server}).second) return;
+  ++failures_[server];
+  keep_etcd_cluster();
 }
 
 bool EtcdCommitter::has_lost_own_voter() const {

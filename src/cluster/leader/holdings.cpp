@@ -8,9 +8,11 @@
 
 namespace driftwell {
 
-std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Participants& servers) {
+std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Participants& servers,
+                                            Holders holders) {
   std::map<Version, std::vector<Listing>> versions;
   for (const auto& [server, node_status] : servers) {
+    if (holders == Holders::with_room && node_status.disk().refuses_writes()) continue;
     for (const pb::SliceInfo& wire : node_status.slices()) {
       const SliceInfo info = from_wire(wire);
       if (info.version.run == run.id()) versions[info.version].push_back({server, info});
@@ -32,8 +34,8 @@ std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& h
 }
 
 std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const History& history,
-                                                 const Participants& servers) {
-  auto whole = whole_versions(run, history, servers);
+                                                 const Participants& servers, Holders holders) {
+  auto whole = whole_versions(run, history, servers, holders);
   if (whole.empty()) return std::nullopt;
   return std::move(whole.rbegin()->second);
 }

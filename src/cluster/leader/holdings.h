@@ -18,12 +18,16 @@ struct WholeVersion {
   std::vector<FoundSlice> slices;  // Sorted by `from`.
 };
 
+// A slice's owner must be able to write, so only servers with room can take a run on from their copies.
+enum class Holders { all, with_room };
+
 // The latest version of each step that these servers hold whole. Throws DataError.
-std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Participants& servers);
+std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& history, const Participants& servers,
+                                            Holders holders = Holders::all);
 
 // The newest of those.
 std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const History& history,
-                                                 const Participants& servers);
+                                                 const Participants& servers, Holders holders = Holders::all);
 
 // The older steps from which the newest could be recomputed.
 std::set<Step> fallback_steps(const pb::ClusterConfig& config, const pb::Run& run, const History& history);

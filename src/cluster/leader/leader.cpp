@@ -64,7 +64,6 @@ void Leader::open(Campaign::Outcome won) {
   stage_ = Stage::planning;
   for (auto& [id, node_status] : won.present) {
     disks_.take(node_status.disk());
-    if (node_status.disk().refuses_writes()) node_status.clear_slices();  // An owner must be able to write.
     pending_joins_.erase(id);
     const auto departure = departing_.find(id);
     if (departure != departing_.end() && departure->second.incarnation != node_status.incarnation() &&

@@ -27,9 +27,9 @@ std::set<ServerId> Leader::barred_servers() const {
 
 bool Leader::shunned(ServerId server) const { return departing_.contains(server) || barred_servers().contains(server); }
 
-// Voters are the first to stand for election, and every round of a step waits for the leader. etcd needs room.
+// Voters are the first to stand for election, and every round of a step waits for the leader.
 bool Leader::unfit_to_vote(ServerId server) const {
-  return shunned(server) || disks_.is_relieved(server) ||
+  return shunned(server) ||
          (leader_epoch_->coordinator && leader_epoch_->coordinator->latest().very_slow.contains(server));
 }
 

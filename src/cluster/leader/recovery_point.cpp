@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "cluster/state/storage_params.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
 
@@ -121,7 +122,7 @@ RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const Histo
     return recovery_point;
   }
 
-  recovery_point.found = newest_whole_version(run, history, present);
+  recovery_point.found = newest_whole_version(run, history, present, Holders::with_room);
   const Step from = recovery_point.found ? recovery_point.found->version.step : Step{};
   const bool possible = recovery_point.found || !run.model().empty();
   if (possible && from == newest) {
@@ -130,8 +131,18 @@ RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const Histo
   }
 
   std::vector<std::string> missed = missed_servers(config, newest, present, previous);
-  const std::string lack = fmt::format("no server that is here holds some slices of step {}", newest.value);
-  const Duration wait = time_to_recompute(history, from, longest_wait);
+  std::string lack = fmt::format("no server that is here holds some slices of step {}", newest.value);
+  Duration wait = time_to_recompute(history, from, longest_wait);
+  if (const auto stored = newest_whole_version(run, history, present); stored && stored->version.step == newest) {
+    // Nothing is lost, and recomputing would need more of the room that is lacking.
+    lack = fmt::format("some slices of step {} are only on disks that are full", newest.value);
+    wait = kWaitsBeforeRestoring * longest_wait;
+    if (!possible || waited < wait) {
+      if (possible) recovery_point.replays_after = wait;
+      recovery_point.blocked_reason = {lack + ", so the run waits for room", std::move(full)};
+      return recovery_point;
+    }
+  }
   if (!possible) {
     recovery_point.blocked_reason = {
         fmt::format("{}, nor all of any earlier step: {}", lack,
