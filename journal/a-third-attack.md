@@ -8,7 +8,7 @@ Someone who had written none of those then attacked five honest servers on one m
 | A hostile leader commits or sends | What was left after the revocation | The repair |
 |---|---|---|
 | A hold on kept steps with a stride of 0 | Each honest leader divided by zero, so the revocation was never confirmed. | The stride counts as 1 there too. |
-| 16,000 holds on kept steps | The pool had not recovered after a minute. | A leader rebuilds such a configuration as soon as it inherits it. |
+| 16,000 holds on kept steps | In one of two runs the pool had not recovered when the test ended, after a minute. In the other, about a hundred holds stayed. | A leader rebuilds such a configuration as soon as it inherits it. |
 | Holds off the run's schedule, or 2,000 on one step | They stayed. With a stride of 1, every step was kept. | The rebuild drops them, and holds on future steps. |
 | The run's own holds, marked as belonging to an invented replay | The rebuild restored them, and then erased them with the replay. The run stood still. | The mark is cleared. |
 | A map of a kept step with false boxes | An honest server counted 355 of 2,000 particles in a sphere that held them all. | Servers forget their maps when a member is removed. |
