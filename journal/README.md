@@ -125,5 +125,6 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
 - [The working day on 80 machines](the-working-day-on-80-machines.md): the slowest server sets the pace, and served steps fill the disks.
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
+- [The simulator's campaigns](simulator-campaigns.md): the commit and the seeds of each, and why seeds failed.
 - [Tests that were changed](changed-tests.md): each change that made a test accept more, and an independent review's verdict on it.
 - [Repeating the audit](repeating-the-audit.md): an independent review tried every known loss of data and wrong number again, and each test against the old program.
