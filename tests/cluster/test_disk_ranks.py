@@ -72,6 +72,27 @@ def test_a_greedy_token_neither_stalls_the_run_nor_costs_it_a_kept_step(tmp_path
             assert {step: exported_digest(labs.pool, step) for step in granted} == {s: digests[s] for s in granted}
 
 
+def test_replayed_steps_get_only_the_room_for_pins(tmp_path):
+    """The 32 replayed steps that one token may hold would take half of these disks."""
+    with pool_of(tmp_path, "abcd", "--disk", 70 * MEGABYTE) as labs:
+        labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01, "--keep-every", 40)
+        labs.advance(40)
+        wait_until(lambda: labs.request("a", "/v1/steps/32/replay").status == 410, "the early steps to be deleted")
+
+        def is_granted(path):
+            answer = wait_until(lambda: (now := labs.request("a", path, b"")).status != 503 and now, path)
+            assert answer.status in (200, 202, 429), answer.body
+            return answer.status != 429
+
+        replayed = 0
+        while replayed < 32 and is_granted(f"/v1/steps/{replayed + 1}/replay?seconds=3600"):
+            replayed += 1
+            get_json(labs, f"/v1/steps/{replayed}")
+        assert 1 <= replayed < 12
+        labs.advance(100)
+        assert not any("full" in alert for alert in status_of(labs)["alerts"])
+
+
 @pytest.mark.parametrize("from_file", [False, True])
 def test_a_run_that_cannot_fit_is_refused(tmp_path, from_file):
     ic = "plummer:n=500000"
