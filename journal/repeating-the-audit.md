@@ -1,7 +1,8 @@
 # Repeating the audit
 
 Three reviews of 488c0e0 found ways to lose stored steps, to stall a run, and to report a wrong number. An independent review, by someone who
-wrote none of the fixes, repeated each case with real processes on d55966e or on 74d73f5. **None of the faults came back.** What remains is listed below the table.
+wrote none of the fixes, repeated each case with real processes on d55966e or on 74d73f5. **None of them came back as it was first described,** but replays gave another way to stall a run.
+That, and what remains, is below the table.
 
 The pools had two to six servers on five shared cores, so the times are rough. Each case was tried once unless a number is given. To *wipe* a server is to kill it,
 empty its folder and start it again. *Exact* means that an export had the digest that `evolve` gives.
@@ -61,11 +62,24 @@ The review then combined features, and found two more faults. Both have been men
   from step 0. It now says that the disks are full, and waits for room for three minutes first. A rule that took etcd's seats from full servers had
   made this worse, as each new etcd cluster needs room of its own, and it was removed again.
 
+## Beyond the first reviews
+
+| Case | Result |
+|---|---|
+| Random runs, branches, replacements, deletions, pins and replays, with wipes, restarts, removals and revocations | Three campaigns of eight minutes had 47 branches and 59 faults, and all 869 exports were exact. A fourth ended at the lost upload that is described below |
+| One token replays old steps on small disks, and holds them for an hour | **It stalled the run:** 625 steps against 2,860 in five minutes, and the pool then said that it must recompute from step 0. Since 7e21fa5 the token gets 3 steps, and the run makes 1,030 against 1,044. The test is `room_for_pins` in `test_disk_ranks.py` |
+| Clients ask for short replays without pause while lost steps are restored | At d55966e the lost steps were not back after 360 s. At 1077857 all were back in 66 s |
+| Another program keeps the leader's disk full | Another server leads, and the longest gap in two tries was 2 s |
+| A command is sent to a server that is cut off, after a run's name was used again | `delete` waits, and deletes the right run. The test is `runs_name` in `test_final_refusals.py` |
+| A lab is revoked after kept steps were thinned | With the same room nothing changes. With more room some thinned steps are kept again, and those that were exported are exact |
+
 ## What remains
 
 - **A lost recent step is not recomputed unasked.** A client that kept asking for one got 503 for over two minutes, with no alert. A request for its replay brought it back in 2 s.
 - **Snapshot files on a wiped disk are not written again.** `/v1/snapshots` lists them in `missing_steps`, and there is no alert.
-- **A read by name can come from a deleted run.** `driftwell record --run x`, sent to a server that was cut off, wrote the record of an earlier run of that name. Commands that
-  change a run no longer do this (`test_final_refusals.py`: `runs_name`, added by this review).
-  Since the review, `record` and `export` first have the server catch up, and warn if it cannot.
+- **Steps that are pinned while the pool is idle can stall the next run.** On four servers with `--disk 300MB`, one token got 27 replayed steps of a finished run at 8520e56. The next run
+  was told that there was room for 13 kept steps. After two minutes it had made 137 of its 200 steps, and was waiting for room.
+- **A read by name can come from a deleted run.** `driftwell record --run x`, sent to a server that is cut off, writes the record of an earlier run of that name. It now warns of this.
+- **A branch on another grid is an upload.** When two servers were wiped just after one was submitted, it stayed `blocked`, although its parent had the step.
+- **A replacing branch is told of its room "until the old run is gone".** But its parent's earlier kept steps stay, and so the room does not grow.
 - **A circular orbit does not stay one if the companion is heavy.** With a tenth of the mass it sank from 50 to 30 kpc in 0.8 Gyr. Driftwell warns that friction will shrink it.
