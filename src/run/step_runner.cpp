@@ -292,6 +292,8 @@ void StepRunner::report_loads(const StepOutput& output) {
                         .cpu_s = context_.meter.cpu_s() / context_.physics.substeps};
   report.mutable_loads()->add_loads(to_wire(load).SerializeAsString());
   if (output.preview) report.mutable_loads()->add_previews(*output.preview);
+  *report.mutable_loads()->mutable_tally() = to_wire(output.tally);
+  if (output.diagnostics) report.mutable_loads()->set_diagnostics(output.diagnostics->encode());
   context_.host.report(std::move(report));
 }
 
@@ -303,7 +305,6 @@ void StepRunner::end_step(StepOutput output) {
   report.set_step(step_.value);
   pb::Report::Stored& stored = *report.mutable_stored();
   *stored.mutable_tally() = to_wire(output.tally);
-  if (output.diagnostics) stored.set_diagnostics(output.diagnostics->encode());
   pb::Costs& costs = *stored.mutable_costs() = context_.meter.take();
   context_.host.step_ended(task_ ? task_->cost_so_far() : 0, costs);
   if (spdlog::should_log(spdlog::level::debug)) log_costs(step_, output.tally.count, costs);

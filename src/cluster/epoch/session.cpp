@@ -149,6 +149,7 @@ void Session::take_plan(const pb::StepPlan& step_plan) {
   const Step step{step_plan.step()};
   const SharedLayout before = epoch_context_.layouts.empty() ? nullptr : epoch_context_.layouts.rbegin()->second;
   parts_.context.set_suspicion_timeout_ms(step_plan.suspicion_timeout_ms());
+  for (const pb::Commit& commit : step_plan.finished()) parts_.metadata.note_finished(commit);
   for (const pb::Contact& contact : step_plan.contacts()) {
     contacts_[contact.server()] = contact;
     parts_.context.meet(contact);

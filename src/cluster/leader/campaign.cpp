@@ -95,6 +95,7 @@ void Campaign::ask(pb::Poll::Kind kind) {
                                       campaign_options_.blocked_reason.servers.end());
   if (const pb::Run& run = active_run(*metadata_.config()); kind == pb::Poll::PREPARE && run.id() != 0) {
     question.add_steps(newest_or_first(run, metadata_.history()).value);
+    for (const pb::Commit& finished : metadata_.finished_steps()) question.add_steps(finished.step());
     question.set_deep(deep_);
     for (const Step step : deep_ ? fallback_steps(*metadata_.config(), run, metadata_.history()) : std::set<Step>()) {
       question.add_steps(step.value);

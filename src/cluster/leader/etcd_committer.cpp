@@ -196,12 +196,13 @@ void EtcdCommitter::try_next_etcd_cluster() {
 
 void EtcdCommitter::write() {
   if (writing_) return;
-  for (; !queue_.empty() && !queue_.front().commit; queue_.pop_front()) replicator_.record(std::move(queue_.front()));
+  for (; !queue_.empty() && queue_.front().commits.empty(); queue_.pop_front())
+    replicator_.record(std::move(queue_.front()));
   const uint64_t etcd_cluster = replicator_.config().etcd_cluster().id();
   if (queue_.empty() || !usable(replicator_.config().etcd_cluster())) return;
 
   last_written_.clear_commits();
-  for (const StoredStep& step : queue_) *last_written_.add_commits() = *step.commit;
+  for (const StoredStep& step : queue_) last_written_.mutable_commits()->Add(step.commits.begin(), step.commits.end());
   writing_ = true;
   context_.consensus.write(
       etcd_cluster, epoch_, last_written_.SerializeAsString(),

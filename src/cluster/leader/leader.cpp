@@ -77,6 +77,8 @@ void Leader::open(Campaign::Outcome won) {
   auto leader_epoch = std::make_unique<LeaderEpoch>();
   leader_epoch->answered = ids_of(won.present);
   leader_epoch->participants = choose_worker_set(std::move(won.present), leader_epoch->recovery_point);
+  adopt_finished_steps(leader_epoch->recovery_point, active_run(config()), parts_.metadata.history(),
+                       parts_.metadata.finished_steps(), leader_epoch->participants);
   for (auto& entry : leader_epoch->participants) entry.second.clear_slices();
   leader_epoch->seen = ids_of(leader_epoch->participants);
   leader_epoch->opened = context_.now();
@@ -89,6 +91,10 @@ void Leader::open(Campaign::Outcome won) {
                std::max<size_t>(config().members_size(), leader_epoch_->participants.size()),
                recovery_point.blocked_reason.why.empty() ? "" : ": " + recovery_point.blocked_reason.why);
   context_.event("epoch opened");
+  if (!recovery_point.adopted.empty()) {
+    spdlog::info("It goes on from step {}, which was finished but not committed", recovery_point.adopted.back().step());
+    context_.event("finished step adopted");
+  }
   if (!recovery_point.blocked_reason.why.empty())
     context_.event(recovery_point.replays ? "replay begun" : "waited for a slice");
 
@@ -148,7 +154,7 @@ void Leader::announce(Planned planned) {
         StepCoordinator::Parts{context_, parts_.metadata, session, *leader_epoch.replicator, *leader_epoch.committer,
                                leader_epoch.participants, planner_,
                                [this](const Plan& current) { return next_worker_set(current); }},
-        start, std::move(planned));
+        start, std::move(planned), recovery_point.adopted);
   }
   // This may suspend the epoch's run, so it comes after the coordinator has read that run's physics.
   if (needs_rebuilding(config(), context_.signatures)) {

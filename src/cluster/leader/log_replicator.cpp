@@ -89,7 +89,7 @@ void LogReplicator::enrol_participant(ServerId server) {
 }
 
 void LogReplicator::record(StoredStep step) {
-  if (step.commit) commits_.push_back(std::move(*step.commit));
+  std::ranges::move(step.commits, std::back_inserter(commits_));
   tree_step_ = step.version.step;
   tree_plan_ = std::move(step.plan);
   stored_ = step.version;

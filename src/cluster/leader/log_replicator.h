@@ -16,7 +16,7 @@ namespace driftwell {
 struct StoredStep {
   Version version;
   std::shared_ptr<const Plan> plan;
-  std::optional<pb::Commit> commit;  // Absent if it had been committed before.
+  std::vector<pb::Commit> commits;  // Its own, after those of any adopted steps. None if it had been committed before.
 };
 
 class LogReplicator {

@@ -161,4 +161,22 @@ RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const Histo
   return recovery_point;
 }
 
+void adopt_finished_steps(RecoveryPoint& recovery_point, const pb::Run& run, History history,
+                          const std::vector<pb::Commit>& finished, const Participants& present) {
+  if (finished.empty() || !recovery_point.steps || recovery_point.replays || !recovery_point.found) return;
+  for (const pb::Commit& commit : finished) history.add(commit);
+  std::map<Step, WholeVersion> whole = whole_versions(run, history, present, Holders::with_room);
+  const auto is_on_two_machines = [&](const FoundSlice& slice) {
+    std::set<std::string> machines;
+    for (const ServerId holder : slice.holders) machines.insert(present.at(holder).server().machine());
+    return machines.size() >= 2;
+  };
+  for (const pb::Commit& commit : finished) {
+    if (!whole.contains({commit.step()})) return;
+    recovery_point.found = std::move(whole.at({commit.step()}));
+    recovery_point.adopted.push_back(*history.find({commit.step()}));
+    if (!std::ranges::all_of(recovery_point.found->slices, is_on_two_machines)) return;
+  }
+}
+
 }  // namespace driftwell

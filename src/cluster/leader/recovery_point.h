@@ -12,6 +12,7 @@ struct RecoveryPoint {
   bool replays = false;                   // It starts before the newest commit, and must recompute up to there.
   std::optional<Duration> replays_after;  // It waits for holders to return, but only for so long in all.
   BlockedReason blocked_reason;
+  std::vector<pb::Commit> adopted;  // The uncommitted steps up to `found`. They are committed once that is stored.
 };
 
 // What each may use, or 0 if that is not known. Those without a limit of their own share their machine's memory with
@@ -23,5 +24,11 @@ std::map<ServerId, uint64_t> usable_memory(const Participants& servers);
 RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const History& history,
                                     const Participants& present, const Plan& previous, Duration waited,
                                     Duration longest_wait);
+
+// Moves a recovery point that is at the newest commit forward, over the `finished` steps that follow it. A step is
+// committed only when it is on two machines. So each one that is passed over must be on two already, and the last needs
+// only one, since an epoch begins by making the missing copies of the step from which it starts.
+void adopt_finished_steps(RecoveryPoint& recovery_point, const pb::Run& run, History history,
+                          const std::vector<pb::Commit>& finished, const Participants& present);
 
 }  // namespace driftwell

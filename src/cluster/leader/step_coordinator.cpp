@@ -10,13 +10,16 @@
 
 namespace driftwell {
 
-StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening)
+StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening, std::vector<pb::Commit> adopted)
     : parts_(std::move(parts)),
       start_(start),
       replay_(start.step + 1 < parts_.metadata.history().end()),
       physics_(from_wire(active_run(parts_.replicator.config()).physics())),
       latest_(std::move(opening)),
       planned_(start.step),
+      finished_(adopted.begin(), adopted.end()),
+      announced_(start.step),
+      last_finished_(parts_.context.now()),
       observed_(start.step),
       checked_(start.step),
       last_progress_(parts_.context.now()) {
@@ -97,6 +100,10 @@ void StepCoordinator::announce(Planned planned) {
     step_plan.add_newcomers(entry.first);
     *step_plan.add_contacts() = contact_of(parts_.participants.at(entry.first));
   }
+  for (const pb::Commit& commit : finished_) {
+    if (Step{commit.step()} > announced_) *step_plan.add_finished() = commit;
+  }
+  announced_ = observed_;
   add_groups(*planned.plan, step_plan);
   for (const auto& [server, allowance] : planned.allowances) {
     pb::StepPlan::Allowance& wire = *step_plan.add_allowances();
@@ -139,10 +146,22 @@ void StepCoordinator::take(pb::Report report) {
   if (report.has_stored()) stored_[step] = std::move(*report.mutable_stored());
   while (auto loads = loads_.extract(observed_ + 1)) {
     observed_ = observed_ + 1;
+    note_finished(loads.mapped());
     observations_.push_back({plans_.at(observed_), std::move(loads.mapped())});
   }
   proceed();
   check_stored();
+}
+
+void StepCoordinator::note_finished(const pb::Report::Loads& loads) {
+  pb::Commit commit;
+  commit.set_run(start_.run);
+  commit.set_step(observed_.value);
+  *commit.mutable_tally() = to_wire(from_wire(loads.tally()));
+  describe(Diagnostics::decode(loads.diagnostics()).result(physics_), commit);
+  const Instant now = parts_.context.now();
+  commit.set_interval_s(seconds(now - std::exchange(last_finished_, now)));
+  parts_.metadata.note_finished(finished_.emplace_back(std::move(commit)));
 }
 
 // A step waits for its loads too, as relays forget its plan once it is committed.
@@ -151,7 +170,7 @@ void StepCoordinator::check_stored() {
   while (checked_ <= observed_ && stored_.contains(checked_)) {
     const Step step = checked_;
     StoredStep stored{step == start_.step ? start_ : Version{start_.run, step, parts_.session.epoch()}};
-    if (!verify(step, stored_.extract(step).mapped(), stored.commit)) return;
+    if (!verify(step, stored_.extract(step).mapped(), stored.commits)) return;
     stored.plan = std::move(plans_.extract(step).mapped());
     checked_ = step + 1;
     last_progress_ = parts_.context.now();
@@ -159,12 +178,19 @@ void StepCoordinator::check_stored() {
   }
 }
 
-bool StepCoordinator::verify(Step step, const pb::Report::Stored& report, std::optional<pb::Commit>& commit) {
+bool StepCoordinator::verify(Step step, const pb::Report::Stored& report, std::vector<pb::Commit>& commits) {
   const Tally tally = from_wire(report.tally());
   if (last_tally_ && (tally.count != last_tally_->count || tally.identity != last_tally_->identity)) {
     throw DataError("step {} does not hold the same particles as the step before, and is not committed", step.value);
   }
   last_tally_ = tally;
+  std::vector<pb::Commit> finished;
+  for (; !finished_.empty() && Step{finished_.front().step()} <= step; finished_.pop_front()) {
+    finished.push_back(std::move(finished_.front()));
+  }
+  if (!finished.empty() && from_wire(finished.back().tally()) != tally) {
+    throw DataError("step {} was not stored as it was computed, and is not committed", step.value);
+  }
 
   const History& history = parts_.metadata.history();
   if (step < history.end()) {
@@ -177,14 +203,17 @@ bool StepCoordinator::verify(Step step, const pb::Report::Stored& report, std::o
     return false;
   }
 
-  commit.emplace();
-  commit->set_run(start_.run);
-  commit->set_step(step.value);
-  *commit->mutable_tally() = report.tally();
-  if (step != start_.step) describe(Diagnostics::decode(report.diagnostics()).result(physics_), *commit);
-  commit->set_interval_s(seconds(parts_.context.now() - last_progress_));
-  commit->set_epoch(parts_.session.epoch().value);
-  *commit->mutable_costs() = mean_costs(report);
+  commits = std::move(finished);
+  const bool is_adopted = step == start_.step && !commits.empty();
+  if (commits.empty()) commits.emplace_back();  // A run's first step has no diagnostics.
+  for (pb::Commit& commit : commits) commit.set_epoch(parts_.session.epoch().value);
+  if (is_adopted) return true;
+  pb::Commit& commit = commits.back();
+  commit.set_run(start_.run);
+  commit.set_step(step.value);
+  *commit.mutable_tally() = report.tally();
+  commit.set_interval_s(seconds(parts_.context.now() - last_progress_));
+  *commit.mutable_costs() = mean_costs(report);
   return true;
 }
 

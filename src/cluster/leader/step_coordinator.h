@@ -1,6 +1,7 @@
 // Drives one epoch's steps from the leader: it gives each its plan, and checks each once it is stored.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -13,7 +14,7 @@ class StepCoordinator {
  public:
   struct Parts {
     Context& context;
-    const MetadataLog& metadata;
+    MetadataLog& metadata;
     Session& session;
     LogReplicator& replicator;
     EtcdCommitter& committer;
@@ -22,8 +23,8 @@ class StepCoordinator {
     // The servers for the plan after `current`.
     std::function<WorkerSet(const Plan& current)> worker_set;
   };
-  // The opening plan has been announced.
-  StepCoordinator(Parts parts, Version start, Planned opening);
+  // The opening plan has been announced. `adopted` is RecoveryPoint::adopted.
+  StepCoordinator(Parts parts, Version start, Planned opening, std::vector<pb::Commit> adopted);
 
   // A whole pool's loads of a step, or its word that the step is stored. Throws DataError.
   void take(pb::Report report);
@@ -56,8 +57,9 @@ class StepCoordinator {
   void announce(Planned planned);
   void add_groups(const Plan& plan, pb::StepPlan& step_plan) const;
   void check_stored();
-  // Returns whether the step is sound, and fills in `commit` if it is a new one.
-  bool verify(Step step, const pb::Report::Stored& report, std::optional<pb::Commit>& commit);
+  void note_finished(const pb::Report::Loads& loads);
+  // Returns whether the step is sound, and fills in `commits` if it is a new one.
+  bool verify(Step step, const pb::Report::Stored& report, std::vector<pb::Commit>& commits);
   void fail_run(const std::string& why);
 
   Parts parts_;
@@ -76,6 +78,9 @@ class StepCoordinator {
   std::map<Step, pb::Report::Loads> loads_;
   std::map<Step, pb::Report::Stored> stored_;
   std::vector<Observation> observations_;
+  std::deque<pb::Commit> finished_;  // Of the steps that are computed, until they are checked.
+  Step announced_;                   // The servers have been told of the finished steps up to this one.
+  Instant last_finished_;
   Step observed_;  // The loads of all steps up to this one have come.
   Step checked_;   // The next step to check.
   std::optional<Tally> last_tally_;

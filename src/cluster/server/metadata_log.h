@@ -9,6 +9,7 @@
 
 #include "cluster/election/epoch_limiter.h"
 #include "cluster/server/disk_watch.h"
+#include "cluster/server/finished_steps.h"
 #include "store/journal.h"
 
 namespace driftwell {
@@ -30,6 +31,9 @@ class MetadataLog {
   const History& history(RunId run) const { return history_of(state_.histories, run); }
   // Of the active run.
   const History& history() const { return history(active_run(*state_.config).id()); }
+  // Those of the active run that would continue its history. They are not written to the journal.
+  std::vector<pb::Commit> finished_steps() const { return finished_.after(active_run(*state_.config), history()); }
+  void note_finished(const pb::Commit& commit) { finished_.add(commit); }
   // When the configuration came, and what the pool's clock (pb::Retention) has at least reached by now.
   Instant config_received() const { return config_received_; }
   uint64_t clock_ms() const;
@@ -77,6 +81,7 @@ class MetadataLog {
   Context& context_;
   std::function<void(const std::exception_ptr&)> on_disk_error_;
   State state_;
+  FinishedSteps finished_;
   Journal journal_;  // Used on Queue::metadata.
   pb::MetadataRecord unsaved_;
   bool changed_ = false;
