@@ -9,15 +9,24 @@ namespace {
 
 HttpError stopping() { return {503, "this server is stopping; ask another"}; }
 
+bool should_wake(const std::function<bool(const PoolView&)>& ready, const PoolView& view) try {
+  return ready(view);
+} catch (const std::exception&) {
+  return true;  // The waiting thread will meet the error itself.
+}
+
 }  // namespace
 
 ViewWatch::ViewWatch(Clock& clock, Threads& threads)
-    : clock_(clock), threads_(threads), changed_(threads.make_condition()), stopping_(threads), view_(empty_view()) {}
+    : clock_(clock), threads_(threads), stopping_(threads), view_(empty_view()) {}
 
+// To wake hundreds of long polls for every view, only for each to find no news, would take a share of the CPU.
 void ViewWatch::update(ViewPtr view) {
   const std::lock_guard lock(mutex_);
   view_.swap(view);
-  changed_->notify_all();
+  for (const Waiter& waiter : waiters_) {
+    if (should_wake(waiter.ready, *view_)) waiter.woken->notify_all();
+  }
 }
 
 ViewPtr ViewWatch::view() const {
@@ -36,7 +45,9 @@ ViewPtr ViewWatch::trusted_view() const {
 
 ViewPtr ViewWatch::wait(Duration longest, const std::function<bool(const PoolView&)>& ready) const {
   std::unique_lock lock(mutex_);
-  changed_->wait_for(lock, longest, [&] { return stopped_ || ready(*view_); });
+  const auto waiter = waiters_.insert(waiters_.end(), {ready, threads_.make_condition()});
+  const std::shared_ptr<void> leave(nullptr, [&](void*) { waiters_.erase(waiter); });
+  waiter->woken->wait_for(lock, longest, [&] { return stopped_ || ready(*view_); });
   if (stopped_) throw stopping();
   return view_;
 }
@@ -52,7 +63,7 @@ void ViewWatch::await(Latch& latch) const {
 void ViewWatch::stop() {
   const std::lock_guard lock(mutex_);
   stopped_ = true;
-  changed_->notify_all();
+  for (const Waiter& waiter : waiters_) waiter.woken->notify_all();
   stopping_.open();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <mutex>
 
@@ -23,6 +24,7 @@ class ViewWatch {
   ViewPtr trusted_view() const;
 
   // Returns the view that satisfies `ready`, or the newest once the time is up. Both throw a 503 after `stop`.
+  // `update` calls `ready` too, on its own thread and under the lock, so it must be quick and must not use this watch.
   ViewPtr wait(Duration longest, const std::function<bool(const PoolView&)>& ready) const;
   void sleep(Duration duration) const;
   // For a latch that the loop or a worker opens. Throws a 503 after `stop`, since those may have ended.
@@ -33,10 +35,15 @@ class ViewWatch {
   bool stopped() const;
 
  private:
+  struct Waiter {
+    const std::function<bool(const PoolView&)>& ready;
+    std::unique_ptr<Condition> woken;
+  };
+
   Clock& clock_;
   Threads& threads_;
   mutable std::mutex mutex_;
-  const std::unique_ptr<Condition> changed_;
+  mutable std::list<Waiter> waiters_;
   mutable Latch stopping_;
   ViewPtr view_;
   bool stopped_ = false;
