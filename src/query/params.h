@@ -57,6 +57,10 @@ constexpr uint64_t kPieceParticles = 32768;
 // The first scan of a cutout may bring about this many particles, shared among its slices. Later ones bring fewer,
 // since the server that puts the answer together takes them in at once, while the step may be computing.
 constexpr uint64_t kParticlesInFirstScan = 1'000'000;
+// That is 25 MB, which is copied on its way and then kept while a large cutout waits for its turn. So only a few
+// cutouts on a server have a full first scan at a time, and the others a short one.
+constexpr unsigned kMaxFullFirstScans = 2;
+constexpr uint64_t kParticlesInShortFirstScan = 50'000;
 constexpr uint64_t kMinPerPart = 200;
 constexpr uint64_t kParticlesInLaterScan = 4 * kPieceParticles;
 

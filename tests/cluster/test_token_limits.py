@@ -4,6 +4,7 @@ import contextlib
 import resource
 import select
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -93,6 +94,17 @@ def test_a_tokens_waiting_requests_do_not_get_its_answers_thrown_away(labs):
     body = ",".join(map(str, range(1, 100_000))).encode()
     cutouts = Flood("/v1/runs/large/steps/1/particles?format=json&sphere=0,0,0,1000.{n}", 8, body)
     assert set(flood(labs, cutouts, 8)) == {200}
+
+
+def test_large_cutouts_that_begin_together_do_not_all_bring_their_particles_at_once(labs):
+    labs.operate("submit", "--name", "large", "--ic", "plummer:n=1.2e6,seed=3", "--steps", 1)
+    path = "/v1/runs/large/steps/1/particles?sample=0.4{n}"
+    wait_until(lambda: labs.request("a", path.format(n=0)).status == 200, "the large run")
+    server = labs.servers["a"]
+    Path(f"/proc/{server.pid}/clear_refs").write_text("5")  # Forgets the peak so far.
+    before = peak_memory_bytes(server)
+    assert set(flood(labs, Flood(path, 16), 16)) <= {200, 429}
+    assert peak_memory_bytes(server) - before < MEMORY_BYTES / 8
 
 
 def test_a_token_may_use_all_the_time_of_a_pool_with_no_advancing_run(labs):

@@ -24,6 +24,14 @@ Admission::Ticket Room::admit_bulk(StepReader& reader) {
   return bulk_.admit(reader.asker().user, 1 / kMaxBulkQueries, *reader.asker().cancellation);
 }
 
+Room::FirstScan Room::allow_first_scan(const Asker& asker) {
+  // This may well be another large one, and what its first scan brought would be wasted if it were then refused.
+  if (bulk_.is_used_by(asker.user)) return {};
+  const bool is_full = ++full_first_scans_ <= kMaxFullFirstScans;
+  Admission::Ticket ticket(this, [this](void*) { --full_first_scans_; });
+  return is_full ? FirstScan{kParticlesInFirstScan, std::move(ticket)} : FirstScan{kParticlesInShortFirstScan};
+}
+
 std::vector<Array> with_provenance(const StepReader& reader, std::vector<Array> arrays) {
   const Units units = reader.units();
   arrays.push_back(make_scalar("step", reader.step().value));

@@ -2,6 +2,8 @@
 // returns the function that answers it.
 #pragma once
 
+#include <atomic>
+
 #include <filesystem>
 #include <functional>
 
@@ -37,7 +39,15 @@ class Room {
   Admission::Ticket admit_wide(StepReader& reader, const pb::Selection& selection, uint64_t cells = 0);
   // A bulk one passes through the scratch folder, or takes long.
   Admission::Ticket admit_bulk(StepReader& reader);
-  bool has_bulk_query_of(const Asker& asker) { return bulk_.is_used_by(asker.user); }
+
+  // How many particles the first scan of a cutout may bring, before its size is known. Keep it while they are in
+  // memory.
+  struct FirstScan {
+    uint64_t particles = 0;
+    Admission::Ticket ticket;
+  };
+  // Never waits.
+  FirstScan allow_first_scan(const Asker& asker);
 
  private:
   const std::filesystem::path scratch_folder_;
@@ -46,6 +56,7 @@ class Room {
   Admission small_;
   Admission wide_;
   Admission bulk_;
+  std::atomic<unsigned> full_first_scans_ = 0;
 };
 
 // A streamed response must be fit to be sent several times, and at once.

@@ -155,8 +155,8 @@ class Fetcher {
     pb::Pick pick;
     pick.set_without_positions(!has(fields_, "coordinates") && !has(fields_, "potential"));
     pick.set_without_velocities(!has(fields_, "velocities"));
-    // This may well be another large one, and what its first scan brought would be wasted if it were then refused.
-    if (room_.has_bulk_query_of(reader_.asker())) pick.set_max_per_part(query_params::kMinPerPart);
+    if (selection.ids().empty()) first_scan_ = room_.allow_first_scan(reader_.asker());
+    pick.set_max_per_part(reader_.share_of_first_scan(selection, first_scan_.particles));
     reader_.pick(selection, pick, std::bind_front(&Fetcher::make_room, this), std::bind_front(&Fetcher::store, this));
 
     if (writer_) {
@@ -217,6 +217,7 @@ class Fetcher {
         }
       }
     });
+    first_scan_ = {};
   }
 
   // Steps are stored without them, and they cost every server about a force pass.
@@ -232,6 +233,7 @@ class Fetcher {
   const std::vector<Column>& fields_;
   const std::string& format_;
   bool is_answer_reserved_ = false;
+  Room::FirstScan first_scan_;
   const std::shared_ptr<ResultSet> result_ = std::make_shared<ResultSet>();
   std::filesystem::path path_;
   std::optional<SnapshotWriter> writer_;  // Of an HDF5 file that is too large for memory.

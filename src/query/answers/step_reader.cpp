@@ -242,17 +242,19 @@ Sums StepReader::field_at(Particles targets, pb::FieldAt::Method method) {
   return reduce(task, [] { return Sums(); });
 }
 
+uint64_t StepReader::share_of_first_scan(const pb::Selection& selection, uint64_t particles) {
+  return std::clamp(particles / (touched_by(selection).size() + 1), kMinPerPart, kPieceParticles);
+}
+
 // The first scan counts everything and brings whatever is small. What it leaves is then fetched a few pieces at a time.
 void StepReader::pick(const pb::Selection& selection, pb::Pick pick, const std::function<void(uint64_t)>& on_total,
                       const PackedSink& on_packed) {
-  std::vector<pb::Part> touched = touched_by(selection);
-  const uint64_t even_share = std::clamp(kParticlesInFirstScan / (touched.size() + 1), kMinPerPart, kPieceParticles);
-  if (pick.max_per_part() == 0) pick.set_max_per_part(even_share);
+  if (pick.max_per_part() == 0) pick.set_max_per_part(share_of_first_scan(selection, kParticlesInFirstScan));
   if (!selection.ids().empty()) pick.set_max_per_part(UINT64_MAX);
   pb::QueryTask task;
   *task.mutable_selection() = selection;
   *task.mutable_pick() = pick;
-  pb::PartialResult result = scan(task, std::move(touched));
+  pb::PartialResult result = scan(task, touched_by(selection));
 
   struct Piece {
     pb::Part part;

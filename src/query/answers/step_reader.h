@@ -107,6 +107,8 @@ class StepReader {
   // bounded number at a time. If `pick` has a `max_per_part`, that limits what is fetched before `on_total`.
   void pick(const pb::Selection& selection, pb::Pick pick, const std::function<void(uint64_t)>& on_total,
             const PackedSink& on_packed);
+  // The `max_per_part` with which the first scan of `pick` brings no more than about so many particles.
+  uint64_t share_of_first_scan(const pb::Selection& selection, uint64_t particles);
   // For a selection that is known to be small. Sorted by ID.
   Particles pick_all(const pb::Selection& selection);
   // The same for a list of IDs in each of several steps, in a single scan.
