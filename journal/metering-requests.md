@@ -163,6 +163,64 @@ We then ran that flood three times in a new pool, while other programs took only
 That suggests the crowded machine, but does not prove it. We did not repeat the operator's potentials, the JSON cutouts or the long polls.
 **So the goal of 80% under every flood has not been shown.**
 
+### On quiet virtual machines
+
+Four virtual machines each ran some of the floods at 407ee37. Each cell gives the pace as a part of that just before the flood, and then of that without queries.
+The second figure also counts what the other researcher costs, and one machine's pace without queries was clearly measured too low.
+
+| Flood | Each run |
+|---|---|
+| Large cutouts | **77%**, 82%; 88%, 84%; 91%, 82% |
+| Tracks | **78%, 75%**; 85%, **77%**; 89%, 95% |
+| Long polls | 80%, 97%; 87%, **78%**; 91%, 82% |
+| JSON cutouts | 81%, 104%; 87%, 84%; 87%, 83% |
+| Pictures | 87%, **76%**; 90%, 83%; 90%, 86% |
+| Metrics | **78%**, 95% |
+| Hang-ups | **76%, 67%** |
+| All others | 89% or more, 82% or more |
+
+Large cutouts took the servers to **1,190**, 947 and 763 MB, against `--memory 1GiB`.
+
+### The memory of large cutouts
+
+All of the growth came in a flood's first eight seconds. A token's 16 requests began together, before any of them was known to be large, so each had a full first scan.
+Each then kept its 16 MB while it waited for its turn, and copies of them lay in the holders and the network's queues. The heap never shrinks.
+The run also fell from 7.0 to 1.4 steps a second for five seconds, while the event loop took a quarter of each core.
+
+Now only two cutouts on a server have a full first scan at a time. We did not shorten every first scan, since that would cost ordinary cutouts a second round.
+
+| | Before | Now |
+|---|---|---|
+| Peak of four servers that used about 330 MB before the flood | 760 to 863 MB | 405 to 436 MB |
+| Growth of the server in `test_token_limits.py`, which allows 128 MiB | 295 MiB | 18 and 21 MiB |
+| Steps a second in the flood's first measured seconds, against 7.0 to 7.7 without queries | 1.4 | 6.6 |
+
+### Long polls
+
+Every new view of the pool woke all 256 waiting threads, which took 6 to 8% of each core. Now the event loop tests their conditions, and wakes only those that have news.
+Those threads now take under 3%. The step's share of the cores rose from 53 to 56% to 62%, and the pace from 5.4 to 5.9 steps a second to 6.1.
+The 6% that the HTTP thread takes remains: it refuses the connections beyond the token's 256 requests, at the expense of their address.
+
+### Strict priority
+
+We switched the threads of running servers between their niceness and `SCHED_IDLE`, from outside. The figures are steps a second, on cores that other programs left alone.
+
+| Threads in the idle class | Flood | With niceness | With `SCHED_IDLE` |
+|---|---|---|---|
+| Wide, bulk, indexing, and heavily used tokens' requests | Large cutouts, after their start | 6.8, 6.8 | 6.8, 7.0, 7.0 |
+| | Tracks, after their start | 6.4, 7.0 | 6.0, 6.8, 7.0 |
+| | Long polls, before the change above | 5.4, 5.9, 5.4 | 6.4, 5.6, 6.1 |
+| Bulk, and heavily used tokens' requests | Large cutouts | 6.6 | 6.6 |
+| | Tracks, with a new token each time | 4.0 (the pool's first), 5.2 | 6.4, 5.9 |
+| | Long polls | 6.1 | 6.3 |
+
+With the first set, the other researcher's slowest small cutout took 1 s or so in four of nine periods, and at most 49 ms with niceness. It probably waited for indexing.
+The second set may help against tracks, but niceness alone gave 5.8 to 6.3 in the next pool. Niceness 19 for bulk work gave 4.5 (the pool's first), 6.2 and 6.1 there.
+A thread in the idle class also gets under 1% of a core while the step computes, which is less than any class's share, and it can hold a lock that the step needs. **We kept none of these.**
+
+So tracks still leave only about 80%. Their pieces of work are long, because `holder/selector.cpp` searches a block once for each ID, and they run on into the step.
+Their answers are also encoded on the request's own thread, outside the scheduler.
+
 ## What the security changes cost
 
 The budget for all of them together, with the meter, was 3% of the steps an hour. We timed 488c0e0, which has none of them, and 63e04de in turn, on an otherwise empty virtual machine
