@@ -50,7 +50,7 @@ def open_pool(options):
 
 
 def measure(options, pool, answers_folder):
-    load = Load(pool, options.seed, options.researchers, options.load)
+    load = Load(pool, options.seed, options.researchers, options.load, options.busy)
     connection = Connection(pool)
     _, steps_before, before_s = steps_during(connection, lambda: time.sleep(options.quiet))
     cpu_before_s = query_cpu_s(pool)
@@ -81,6 +81,7 @@ def parse_options():
     parser.add_argument("--program", default=Path(__file__).resolve().parents[1] / "build/bin/driftwell")
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--researchers", type=int, default=RESEARCHERS)
+    parser.add_argument("--busy", action="store_true", help="add the busy day's open pages and scripts")
     parser.add_argument("--load", type=float, default=1, help="the researchers think this many times faster")
     parser.add_argument("--burst", action=argparse.BooleanOptionalAction, default=True, help="the burst of pictures")
     parser.add_argument("--quiet", type=float, default=0, help="seconds to time steps without load, before and after")

@@ -85,6 +85,8 @@ class Survey:
         are_consecutive = max(ids) - min(ids) < self.n
         self.ids = range(min(ids), max(ids) + 1) if are_consecutive else ids
 
+        self.has_inexact_pictures = b'"exact"' in connection.fetch("openapi.json")[1]
+
         self._galaxies = {}  # For some steps, the position and the velocity of each dense centre.
         self._find_galaxies(self.latest, patience_s=180)
         centres = [position for position, _ in self._galaxies[self.latest]]

@@ -12,6 +12,7 @@ import threading
 import time
 from pathlib import Path
 
+import busy_day
 from pool_client import NETWORK_ERRORS, Connection, PoolError, target
 from query_mix import MIX, SMALL_CUTOUT, QueryMaker, Survey
 
@@ -49,6 +50,9 @@ class Outcome:
     count: int = None
     size: int = 0
     error: str = None
+
+
+Answer = collections.namedtuple("Answer", "outcome headers body")  # The body is None if there was no answer.
 
 
 class AnswerSample:
@@ -138,6 +142,16 @@ class Researcher:
             self._ask(self._maker.draw("latest", "picture"), "burst picture")
         self._connection.close()
 
+    def ask_and_read(self, query, is_recorded=True):
+        """For a query whose route names its step, and whose answer decides what is asked next."""
+        outcome = Outcome(query.kind, time.time())
+        start = time.monotonic()
+        headers, body = self._try_until(start + PATIENCE_S, query, outcome, keeps_body=True)
+        outcome.latency_s = time.monotonic() - start
+        if is_recorded:
+            self._load.outcomes.append(outcome)
+        return Answer(outcome, headers, body)
+
     def _ask(self, query, kind=None):
         if self._habit == "hang-up" and self._random.random() < 0.5:
             return self._hang_up(query)
@@ -148,7 +162,7 @@ class Researcher:
 
         outcome = Outcome(kind or query.kind, time.time())
         start = time.monotonic()
-        body = self._try_until(start + PATIENCE_S, query, outcome, is_saved)
+        _, body = self._try_until(start + PATIENCE_S, query, outcome, is_saved)
         outcome.latency_s = time.monotonic() - start
         if outcome.status == 200:
             self._note_answer(query, outcome, is_visit=kind is None)
@@ -182,13 +196,13 @@ class Researcher:
             if outcome.first_status is None:
                 outcome.first_status = outcome.status
             if outcome.status in (200, 400, 413):
-                return body
+                return headers, body
             pause_s = float(headers.get("Retry-After", 1 if outcome.status == 429 else 0.1))
             if outcome.status != 429:
                 self._connection.move(self._random.randrange(1, max(2, len(self._load.pool.urls))))
                 pause_s = min(pause_s, 0.1 * (outcome.tries - 1))
             time.sleep(max(0, min(pause_s, deadline - time.monotonic())))
-        return None
+        return {}, None
 
     def _try_once(self, query, outcome, timeout_s, keeps_body):
         outcome.tries += 1
@@ -245,7 +259,7 @@ class Researcher:
 class Load:
     """The constructor issues the tokens and looks at the run. `play` then puts the load on the pool, once."""
 
-    def __init__(self, pool, seed, researchers=RESEARCHERS, multiplier=1):
+    def __init__(self, pool, seed, researchers=RESEARCHERS, multiplier=1, is_busy=False):
         self.pool = pool
         self.multiplier = multiplier
         self.sample = None
@@ -253,6 +267,9 @@ class Load:
         self._seed = seed
         self._random = random.Random(f"{seed} load")
         self._tokens = pool.issue_tokens(researchers)
+        self._viewer_tokens, self._script_tokens = (
+            pool.issue_tokens(math.ceil(count * researchers / RESEARCHERS) if is_busy else 0)
+            for count in (busy_day.VIEWERS, busy_day.SCRIPTS))
         self.survey = Survey(Connection(pool), self._random)
         self._end = 0
         self._lateness_s = []
@@ -268,6 +285,15 @@ class Load:
     def _keep_surveying(self):
         while self.sleep_until(time.monotonic() + SURVEY_EVERY_S):
             self.survey.refresh()
+
+    def _busy_day_tasks(self):
+        for number, token in enumerate(self._viewer_tokens):
+            seed = f"{self._seed} viewer {number}"  # The same for all of a page's connections, so they go to one server.
+            viewer = busy_day.PageViewer(self, lambda: Researcher(self, token, seed).ask_and_read, random.Random(seed))
+            yield from (viewer.watch, viewer.poll)
+        for number, token in enumerate(self._script_tokens):
+            seed = f"{self._seed} script {number}"
+            yield busy_day.Script(self, Researcher(self, token, seed).ask_and_read, random.Random(seed), number).work
 
     def play(self, seconds, burst=True, answers_folder=None):
         """Returns a summary when every query that was begun within `seconds` has ended."""
@@ -289,6 +315,7 @@ class Load:
             researcher = Researcher(self, token, f"{self._seed} burst {number}")
             moment = burst_start + self._random.uniform(0, BURST_S)
             threads.append(threading.Thread(target=researcher.join_burst, args=(moment,), daemon=True))
+        threads += [threading.Thread(target=task, daemon=True) for task in self._busy_day_tasks()]
         for thread in threads:
             thread.start()
         for thread in threads:
@@ -326,12 +353,17 @@ def summarise_kind(outcomes):
 
 
 def summarise(outcomes, seconds):
-    """Slow readers and those who hang up choose their own waits, so they are left out."""
+    """Slow readers and those who hang up choose their own waits, so they are left out.
+
+    The busy day's extra queries have rows of their own, and do not count among "all".
+    """
     kinds = [*MIX, "burst picture"]
     groups = {kind: (kind,) for kind in kinds} | GROUPS | {"all": kinds}
+    groups |= {kind: (kind,) for kind in busy_day.KINDS}
     members = {name: [each for each in outcomes if each.kind in group] for name, group in groups.items()}
     answered = [each for each in members["all"] if each.status == 200]
-    errors = collections.Counter(f"{each.status} {each.error}" for each in members["all"] if each.status != 200)
+    errors = collections.Counter(f"{each.status} {each.error}" for each in outcomes
+                                 if each.status != 200 and each.kind in kinds + busy_day.KINDS)
     return dict(kinds={name: summarise_kind(group) for name, group in members.items() if group},
                 answered_per_s=round(len(answered) / seconds, 1),
                 megabytes_per_s=round(sum(each.size for each in outcomes) / seconds / 1e6, 1),

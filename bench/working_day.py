@@ -47,6 +47,7 @@ def add_plan_options(parser):
     group.add_argument("--fault-every", type=float, default=35, metavar="SECONDS")
     group.add_argument("--researcher-count", type=int, default=RESEARCHERS)
     group.add_argument("--load", type=float, default=1, help="the researchers think this many times faster")
+    group.add_argument("--busy", action="store_true", help="the busy day: add open pages, and scripts that run in loops")
 
 
 # Options that several commands have.

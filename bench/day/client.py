@@ -137,7 +137,7 @@ def _run_day(options, plan, pool, answers, starts_day):
     pool.command("submit", "--pool", pool.folder, "--ic", plan.model, "--keep-every", plan.keep_every)
     with CommitRecorder(pool, options.logs / "commits.jsonl") as recorder:
         wait_until(lambda: recorder.newest >= plan.warm_up_steps, f"step {plan.warm_up_steps}")
-        load = Load(pool, plan.seed, plan.researchers, plan.load) if plan.researchers else None
+        load = Load(pool, plan.seed, plan.researchers, plan.load, plan.is_busy) if plan.researchers else None
         if starts_day:
             options.start_file.write_text(str(time.time() + 1))
         progress(f"Ready at step {recorder.newest}. The day starts at the time in {options.start_file}")

@@ -71,7 +71,7 @@ class Report:
         print(f"Seed {plan.seed}: {plan.seconds:g} s on {len(plan.servers)} servers in {labs} labs, each with "
               f"{plan.threads} threads and {plan.particles} particles. Mean speed {plan.mean_speed:.3f}, "
               f"{f'delays between {sites} sites' if plan.links else 'no delays'}, {len(plan.faults)} faults, "
-              f"{plan.researchers} researchers at load {plan.load:g}.")
+              f"{plan.researchers} researchers at load {plan.load:g}{', on a busy day' if plan.is_busy else ''}.")
 
     def _print_surprises(self):
         if self._result["client_late_s"] > 2:

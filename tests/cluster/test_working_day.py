@@ -21,7 +21,7 @@ def working_day(*arguments):
 def draw(**changes):
     options = dict(seed=1, seconds=600, servers=80, labs=None, particles=2_000_000, threads=1, keep_every=100,
                    warm_up_steps=20, speeds=True, delays=True, faults=True, researchers=True, fault_every=35,
-                   researcher_count=200, load=1)
+                   researcher_count=200, load=1, busy=False)
     return plan.draw(argparse.Namespace(**options | changes))
 
 
@@ -47,6 +47,15 @@ def test_answers_match_their_own_step_and_no_other(start_pool, tmp_path):
     assert right["answers_checked"] > 0 and right["answers_wrong"] == 0
     wrong = query_check.check_answers(tmp_path / "answers", lambda step, path: export(2 if step == 0 else 0, path))
     assert wrong["answers_wrong"] > wrong["answers_checked"] / 2
+
+
+def test_the_busy_day_has_its_pages_and_scripts_answered(start_pool):
+    run = start_pool("--ic", "merger:n=1e5,seed=3", "--steps", 4, "--keep-every", 2, "--stay")
+    run.wait_for_step(4)
+    pool = Pool(BINARY, run.dir, [server.url for server in run.servers])
+    kinds = Load(pool, seed=1, researchers=50, is_busy=True).play(12, burst=False)["kinds"]
+    assert {"page picture", "guide centres"} <= set(kinds)
+    assert all(row["unanswered"] == 0 for row in kinds.values())
 
 
 def test_a_short_day_gives_a_figure_only_if_its_digests_are_right(tmp_path):
