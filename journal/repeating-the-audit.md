@@ -57,7 +57,8 @@ The guides now say that IDs rise with the radius, and that a first external pote
 The review then combined features, and found two more faults. Both have been mended.
 
 - **Replays got round the limit on pins.** One token held 22 replayed steps on disks that had room for 3 pins, and the run fell to a quarter of its pace.
-  A replay is now granted only if the room of pins has space for it.
+  A replay is now granted only if the room of pins has space for it. On an idle pool that room was too large, and the next run waited for the pins to end.
+  Pins there now leave room for another run.
 - **Full disks were taken for lost ones.** When both holders of a slice refused writes, an alert said that nobody held it, and the pool began to recompute
   from step 0. It now says that the disks are full, and waits for room for three minutes first. A rule that took etcd's seats from full servers had
   made this worse, as each new etcd cluster needs room of its own, and it was removed again.

@@ -150,6 +150,13 @@ DiskBudget::Forecast DiskBudget::forecast(Rank rank) const {
     lasting += added * step_bytes(run.id());
     forecast.dropped_steps[run.id()] = coming - added;
   }
+  // An idle pool will be given another run before the pins have ended, and probably one like those that it has.
+  if (rank == Rank::pinned && to_advance == 0) {
+    for (const pb::Run& run : inputs_.config.runs()) {
+      to_advance = std::max(to_advance, kStepsOfRoomToAdvance * step_bytes(run.id()));
+    }
+    lasting = INFINITY;
+  }
   lasting = std::max(lasting_now, std::min(lasting, kLastingShare * usable));
   forecast.room = kFullShare * usable - lasting - to_advance;
   return forecast;

@@ -287,9 +287,10 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
 
   std::string message = fmt::format("Run {} is added.", run.name());
   const uint64_t fit = kept_steps_that_fit(retention, inputs, run, particles_of(run));
-  message += fmt::format(
-      " There is room for {} kept {}{}{}.", fit, fit == 1 ? "step" : "steps", old ? " until the old run is gone" : "",
-      run.keep_every() > 0 ? "; beyond that they are thinned out evenly" : ", and none was asked for");
+  message +=
+      fmt::format(" There is room for {} kept {}{}{}.", fit, fit == 1 ? "step" : "steps",
+                  old && run.parent() == 0 ? " until the old run is gone" : "",
+                  run.keep_every() > 0 ? "; beyond that they are thinned out evenly" : ", and none was asked for");
   if (old && old->state() != pb::Run::FAILED) {
     old->set_state(pb::Run::STOPPED);
     *old->mutable_state_order() = command.signed_request();

@@ -169,6 +169,17 @@ TEST_F(RetentionPolicyTest, OneTokenCannotTakeAllTheRoomForReaders) {
   EXPECT_TRUE(read(31, ""));
 }
 
+TEST_F(RetentionPolicyTest, PinsOnAnIdlePoolLeaveRoomForTheNextRun) {
+  start(0, 0);
+  config.mutable_runs(0)->set_last_step(40);
+  set_room_for_steps(50);
+  commit_up_to(40);
+  int granted = 0;
+  for (uint64_t step = 1; step < 33; ++step) granted += pin(step, "ada") ? 1 : 0;
+  EXPECT_GE(granted, 1);
+  EXPECT_LE(granted, (kFullShare - kLastingShare) * 50 - kStepsOfRoomToAdvance);
+}
+
 TEST_F(RetentionPolicyTest, OneTokenGetsAQuarterOfTheBriefPins) {
   start(0, 0);
   commit_up_to(1);
