@@ -15,7 +15,7 @@ At 63e04de, six of the seeds from 1 to 10,000 failed. None of them showed a wron
 | 8787 | A slice was sent twice | The referee was wrong. It allows that after a change of route, but compared only the last hop | It compares the whole route (d97315a), which was independently reviewed |
 | 5138 | The seed went over its 60 s of CPU | It needed 62 s, a quarter of which went into adding up the sizes of simulated files | A running total (8b539d3). It then took 39 s |
 
-With those fixes, **all 10,000 seeds passed at da88632.** At da88632, seeds 1 to 1,000 with a hostile member passed too, as did the drills
+With those fixes, **all 10,000 seeds passed at da88632, and again at fdecedf.** At da88632, seeds 1 to 1,000 with a hostile member passed too, as did the drills
 and staged situations of `make test`, and all 52 planted bugs were caught.
 
 Seed 3969 passes, but only because its history has changed. [Its cause](restoring-lost-steps.md#seed-3969) remains: clients' replays still take turns with the run.
