@@ -2,6 +2,7 @@
 
 #include "query/engine/test_engines.h"
 #include "query/holder/binner.h"
+#include "query/params.h"
 
 namespace driftwell {
 namespace {
@@ -114,6 +115,25 @@ TEST(QueryEngine, TheOtherHolderHelpsASlowOne) {
   EXPECT_EQ(picked(pool, 1).size(), kParticles);
   EXPECT_EQ(sums(pool, 1), sums_on_two_servers());
   EXPECT_LT(pool.now() - before, 1s);
+}
+
+TEST(QueryEngine, AHolderThatNoLongerHasASlicePassesItOnAtOnce) {
+  TestEngines pool(3, kParticles, {.memory_bytes = 0});
+  const StepMapPtr map = pool.locate(0, 0).value().front();
+  const pb::StepMap::Slice& slice = map->slices(0);
+  TestEngines::Host& host = pool.hosts[slice.holders(0) == TestEngines::id(0) ? 0 : 1];
+  ASSERT_TRUE(host.store.drop(slice.id(), from_wire(map->version())));
+  host.executor.job_time = 10s;
+  host.engine.scheduler().submit({.work_class = WorkClass::indexing, .run = [] { return 0; }});
+  host.executor.job_time = 1ms;
+
+  const Instant before = pool.now();
+  bool is_answered = false;
+  const net::Handle scan = pool.hosts[2].engine.scan(
+      {{map}, pick_task(), {parts_touched({map}, {}).front()}},
+      [&](const auto& outcome) { is_answered = std::holds_alternative<pb::PartialResult>(outcome); });
+  while (!is_answered && pool.now() - before < 1s) pool.run(1ms);
+  EXPECT_LT(pool.now() - before, query_params::kSmallPatience);
 }
 
 TEST(QueryEngine, LostAndRepeatedPacketsChangeNoAnswer) {

@@ -161,7 +161,8 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
     }
     if (scanned.slice) holder_.slices_.erase(key);
     if (!is_wanted(index)) return;
-    if (!may_build) return fail_here(index);
+    // A map may be older than a move of the slice. That must not be found out at the end of the queue for indexing.
+    if (!may_build || particles_in(holder_.store_, key) == 0) return fail_here(index);
     holder_.build(key, *task_, shared_from_this(), [this, index](std::shared_ptr<ServedSlice> built) {
       if (!is_wanted(index)) return;
       built ? scan(index, std::move(built), false) : fail_here(index);
