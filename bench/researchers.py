@@ -50,6 +50,7 @@ class Outcome:
     count: int = None
     size: int = 0
     error: str = None
+    latest_at: float = None  # If it was answered about `latest`: the Unix time of that try.
 
 
 Answer = collections.namedtuple("Answer", "outcome headers body")  # The body is None if there was no answer.
@@ -206,6 +207,7 @@ class Researcher:
 
     def _try_once(self, query, outcome, timeout_s, keeps_body):
         outcome.tries += 1
+        tried_at = time.time()
         try:
             response = self._connection.send(self._target(query), query.body(), timeout_s)
             headers = response.headers
@@ -214,6 +216,8 @@ class Researcher:
                 outcome.step = int(headers["Driftwell-Step"]) if "Driftwell-Step" in headers else None
                 outcome.count = int(headers["Driftwell-Count"]) if "Driftwell-Count" in headers else None
                 outcome.error = None
+                if query.about_step and self._step == "latest":
+                    outcome.latest_at = tried_at
             else:
                 body = None
                 outcome.error = response.read()[:200].decode(errors="replace").strip()
@@ -368,6 +372,7 @@ def summarise(outcomes, seconds):
                 answered_per_s=round(len(answered) / seconds, 1),
                 megabytes_per_s=round(sum(each.size for each in outcomes) / seconds / 1e6, 1),
                 steps_visited=len({each.step for each in answered} - {None}),
+                latest_answers=[(round(each.latest_at, 3), each.step) for each in answered if each.latest_at],
                 commonest_errors=dict(errors.most_common(3)))
 
 

@@ -7,7 +7,7 @@ import subprocess
 import threading
 
 from day.plan import Plan
-from researchers import print_summary
+from researchers import percentile, print_summary
 
 LONGEST_GAPS_SHOWN = 4
 
@@ -47,6 +47,8 @@ class Report:
             print(note)
         if "queries" in self._result:
             print_summary(self._result["queries"])
+            self._print_lag()
+        self._print_bytes_written()
         self._print_surprises()
         self._check_commits()
         for path in references:
@@ -72,6 +74,23 @@ class Report:
               f"{plan.threads} threads and {plan.particles} particles. Mean speed {plan.mean_speed:.3f}, "
               f"{f'delays between {sites} sites' if plan.links else 'no delays'}, {len(plan.faults)} faults, "
               f"{plan.researchers} researchers at load {plan.load:g}{', on a busy day' if plan.is_busy else ''}.")
+
+    def _print_lag(self):
+        """An answer about `latest` lags by the time for which the next step had been committed when it was asked."""
+        committed_at = {commit["step"]: commit["at"] for commit in self._commits}
+        lags_s = sorted(max(0, asked_at - committed_at.get(step + 1, asked_at))
+                        for asked_at, step in self._result["queries"].get("latest_answers", []))
+        if lags_s:
+            print(f"In {len(lags_s)} answers `latest` lagged by {percentile(lags_s, 50):.1f} s at the median, and by "
+                  f"{lags_s[-1]:.1f} s at most.")
+            print(f"latest_lag_p99_s {percentile(lags_s, 99):.1f}")
+
+    def _print_bytes_written(self):
+        """A commit counts what the servers wrote while they worked on its step, for queries and repair too."""
+        written = [commit["costs"]["bytes"].get("written", 0) for commit in self._commits
+                   if "costs" in commit and 0 < commit["at"] - self._result["start"] <= self._plan.seconds]
+        if written:
+            print(f"bytes_written_per_particle_step {statistics.mean(written) / self._plan.n:.1f}")
 
     def _print_surprises(self):
         if self._result["client_late_s"] > 2:

@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kMaxStretches = 256;
 constexpr size_t kMaxQuestionBytes = 1 << 20;
 
-pb::SliceAnswer draw_particles(const pb::SliceQuestion::Draw& draw, const SliceCopy& copy) {
+pb::SliceAnswer draw_particles(const pb::SliceQuestion::Draw& draw, const SliceBeforeAndAfter& copy) {
   std::unordered_map<uint64_t, uint32_t> index_before(copy.before.size());
   for (uint32_t i = 0; i < copy.before.size(); ++i) index_before[copy.before.id[i]] = i;
 
@@ -105,7 +105,7 @@ pb::StepReport report_step(const PoolView& view, const Store& store, const Owner
 pb::SliceAnswer answer_from_store(const PoolView& view, Store& store, const pb::SliceQuestion& question) {
   const Version version = from_wire(question.version());
   const Physics physics = from_wire(known_run(view, version.run).physics());
-  SliceCopy copy;
+  SliceBeforeAndAfter copy;
   std::optional<SliceState> before;
   if (question.has_draw()) {
     if (version.step.value == 0) throw DataError("no step comes before step 0");
@@ -154,7 +154,8 @@ Particles at_last_kick(const Physics& physics, Particles particles) {
   return particles;
 }
 
-pb::SliceAnswer answer_slice_question(const Physics& physics, const pb::SliceQuestion& question, SliceCopy copy) {
+pb::SliceAnswer answer_slice_question(const Physics& physics, const pb::SliceQuestion& question,
+                                      SliceBeforeAndAfter copy) {
   if (question.has_draw()) return draw_particles(question.draw(), copy);
   return pull_on_probes(physics, unpack(question.probes()), std::move(copy.after));
 }

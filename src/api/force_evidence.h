@@ -38,13 +38,14 @@ class OwnerLog {
 };
 
 // The particles from which a question is answered.
-struct SliceCopy {
+struct SliceBeforeAndAfter {
   Particles before;  // Empty unless the question is a draw.
   Particles after;
 };
 
 // Has the same result on every machine. Throws DataError.
-pb::SliceAnswer answer_slice_question(const Physics& physics, const pb::SliceQuestion& question, SliceCopy copy);
+pb::SliceAnswer answer_slice_question(const Physics& physics, const pb::SliceQuestion& question,
+                                      SliceBeforeAndAfter copy);
 
 // Takes particles from the end of a step back to where they were at its kick. Throws DataError.
 Particles at_last_kick(const Physics& physics, Particles particles);

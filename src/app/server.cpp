@@ -154,6 +154,7 @@ class Server {
                       .digests_folder = digests_folder(config_.dir),
                       .disk_quota = &quota_,
                       .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
+    query.copy_slice = [this](auto&&... arguments) { node_->copy_slice(arguments...); };
     query.signed_alerts = [this] { return credentials_.access().alerts(); };
     // The run may fill most of an owner's limit, but seldom most of a machine.
     query.memory_bytes = config_.memory_bytes > 0

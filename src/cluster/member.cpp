@@ -376,6 +376,13 @@ void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
   leader_client_.submit(std::move(command), leader(), std::move(done));
 }
 
+void Member::copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done) {
+  const auto copy = std::make_shared<SliceCopy>();
+  context_.attempt(
+      Queue::compute, [this, copy, slice, version] { *copy = local_domain_.copy(slice, version); },
+      [copy, done = std::move(done)](const std::exception_ptr&) { done(std::move(*copy)); });
+}
+
 // The operator's word counts only while the pool waits for it. Given early, it would cover servers that start later.
 pb::Reply Member::trust_disks() {
   pb::Reply reply;

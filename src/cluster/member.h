@@ -23,6 +23,7 @@ class Member {
 
   std::shared_ptr<const PoolView> view() const { return publisher_.view(); }
   void command(pb::Command command, std::function<void(pb::Reply)> done);
+  void copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done);
 
  private:
   // In every role but the last, the server also works in the epoch that it has promised. That is its session.

@@ -15,4 +15,8 @@ void Node::command(pb::Command command, std::function<void(pb::Reply)> done) {
   member_->command(std::move(command), std::move(done));
 }
 
+void Node::copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done) {
+  member_->copy_slice(slice, version, std::move(done));
+}
+
 }  // namespace driftwell

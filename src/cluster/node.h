@@ -93,6 +93,9 @@ class Node {
   // Passes the command to the leader. `done` runs once, on the loop.
   void command(pb::Command command, std::function<void(pb::Reply)> done);
 
+  // A SliceCopier for the slices that this server owns. The copy is taken between two jobs of the step.
+  void copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done);
+
  private:
   std::unique_ptr<Member> member_;
 };

@@ -32,6 +32,7 @@ class SliceStepper {
   SliceStepper(const Physics& physics, Particles particles, Bytes last_kicks = {});
 
   const Particles& particles() const;
+  Particles take_particles() && { return std::move(particles_); }
   // Between steps: the kicks of the last one, against which the next change is coded. They are stored with the
   // particles, so a slice that is loaded gives the same changes as one that stayed in memory. They are empty before the
   // first step, and in a run whose kicks are too wide to code.

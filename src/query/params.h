@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 
 // ---- The latest step ----
 
-// Each step that becomes the latest is stored twice for as long as anyone stays on it, so it should last as long as
+// Each step that becomes the latest is stored for as long as anyone stays on it, so it should last as long as
 // the API allows: `latest` lags by at most 15 s.
 constexpr Duration kMaxLag = 14500ms;
 // The leader has the newest step stored for reading this long before it makes it the latest. That takes a server a
@@ -25,19 +25,12 @@ constexpr Duration kCheckLagEvery = 250ms;
 constexpr double kSmallRunParticlesPerServer = 1e5;
 static_assert(kCheckLagEvery + kPublishingTime < kPublishBeforeMaxLag);
 
-// Visitors stay on a step for minutes, and it cannot be deleted while they do. So when the disks are short of room,
-// `latest` lags more: for long enough that it would take kTimeToFillDisk to use up the room that is left for readers.
-constexpr Duration kTimeToFillDisk = 150s;
-constexpr Duration kMaxLagOnFullDisks = 120s;
-
 // ---- Finding and asking the holders ----
 
 // For questions that need no work: votes and inventories. Silent servers are given up far sooner.
 constexpr Duration kPollTimeout = 4s;
 constexpr Duration kMapIsFreshFor = 300ms;
 constexpr size_t kMaxMaps = 256;
-// A backup serves a slice unless it would then serve this many times the particles that it owns.
-constexpr double kMaxServedOverOwned = 1.5;
 // Ask one holder, then the other, and then whoever a new inventory finds. A failed relay can cost one more round.
 constexpr int kScanRounds = 4;
 constexpr Duration kScanTimeout = 25s;  // Clients give up after about 30 s.
@@ -49,6 +42,9 @@ constexpr Duration kWidePatience = 600ms;
 // To help with a slice that is not open may mean indexing it, which a holder does only if it is not behind with its
 // own.
 constexpr Duration kMaxWaitToIndex = 100ms;
+// A helper that would have to replay a slice's log waits this much longer first, in case the owner finishes.
+constexpr Duration kSmallWaitToRebuild = 500ms;
+constexpr Duration kWideWaitToRebuild = 2s;
 // A server that the plan has dropped has no warm link, but it is more likely to be dead than slow to connect. The
 // network layer would wait 5 s for it.
 constexpr Duration kMaxSilenceOfDoubtful = 1s;
@@ -70,6 +66,8 @@ constexpr Duration kUnusedSliceLasts = 5min;
 // A step that is indexed only in memory is usually one that a single client has asked for by number.
 constexpr Duration kUnusedCopyLasts = 30s;
 constexpr Duration kSweepEvery = 10s;
+// An owner may still have this many of the newest committed steps in memory. It does no harm to ask in vain.
+constexpr uint64_t kStepsInMemory = 4;
 // To index a smaller slice again is cheaper than to sync it to the disk.
 constexpr uint64_t kMinParticlesToStore = 10'000;
 

@@ -68,7 +68,8 @@ struct QueryService::Parts {
             .cpu_share = config.cpu_share,
             .memory_bytes = config.memory_bytes / kMemoryParts * (kMemoryParts - kAnswerParts - kAssemblyParts),
             .small_run_particles_per_server = config.small_run_particles_per_server,
-            .hold = [this](const StepKey& step) { commands.pin_in_background(step); }};
+            .hold = [this](const StepKey& step) { commands.pin_in_background(step); },
+            .copy_slice = config.copy_slice};
   }
 
   // Equal requests share one answer. They do not share a 429, which may be about another token's limits.

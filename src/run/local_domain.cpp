@@ -79,16 +79,46 @@ void LocalDomain::join(const pb::Run& run) {
   substeps_ = 0;
 }
 
+// How many finished leapfrog steps lie after that version, if the slice can undo them all.
+std::optional<size_t> LocalDomain::depth_of(const Slice& slice, const Version& version) const {
+  const auto found = std::ranges::find(slice.finished, version, &SliceInfo::version);
+  if (found == slice.finished.end()) return std::nullopt;
+  const size_t depth = static_cast<size_t>(slice.finished.end() - found - 1) * physics_.substeps + substeps_;
+  return depth <= slice.stepper.depth() ? std::optional(depth) : std::nullopt;
+}
+
 bool LocalDomain::rewind(SliceId id, const Version& version) {
   const auto found = slices_.find(id);
-  if (found == slices_.end()) return false;
+  const std::optional<size_t> depth = found == slices_.end() ? std::nullopt : depth_of(found->second, version);
+  if (!depth) return false;
   Slice& slice = found->second;
-  size_t steps = 0;
-  for (; !slice.finished.empty() && slice.finished.back().version != version; ++steps) slice.finished.pop_back();
-  const size_t depth = steps * physics_.substeps + substeps_;
-  if (slice.finished.empty() || depth > slice.stepper.depth()) return false;
-  slice.stepper.rewind(depth);
+  while (slice.finished.back().version != version) slice.finished.pop_back();
+  slice.stepper.rewind(*depth);
   return true;
+}
+
+SliceCopy LocalDomain::copy(SliceId id, const Version& version) {
+  const auto found = slices_.find(id);
+  const std::optional<size_t> depth = found == slices_.end() ? std::nullopt : depth_of(found->second, version);
+  if (!depth) return {};
+  last_copied_ = version;
+  const SliceInfo info = *std::ranges::find(found->second.finished, version, &SliceInfo::version);
+  return [stepper = std::make_shared<SliceStepper>(found->second.stepper), depth = *depth, info,
+          has_kicks = !is_stored_whole(physics_)] {
+    stepper->rewind(depth);
+    Bytes last_kicks(has_kicks ? stepper->last_kicks() : ByteView());
+    return SliceState{info, std::move(*stepper).take_particles(), std::move(last_kicks)};
+  };
+}
+
+// Recovery needs the last committed step. A reader may be about to ask for the one before, and it takes the slices of
+// a step one at a time.
+Step LocalDomain::oldest_step_to_remember(const Assignment& assignment, Step committed) const {
+  if (physics_.substeps > 1) return committed;
+  const Step oldest = committed - std::min<uint64_t>(committed.value, 1);
+  const bool is_being_copied =
+      last_copied_.run == assignment.version.run && last_copied_.step + kMaxUndoDepth > assignment.version.step;
+  return is_being_copied ? std::min(oldest, last_copied_.step) : oldest;
 }
 
 void LocalDomain::load(SliceId id, const Version& version) {
@@ -184,10 +214,11 @@ Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
     std::map<size_t, Particles> by_range;
   };
   std::vector<Leaving> leaving;
+  const Step oldest = oldest_step_to_remember(assignment, committed);
   for (auto& [id, slice] : slices_) {
-    while (slice.finished.size() > 1 && slice.finished.front().version.step < committed) slice.finished.pop_front();
-    const size_t uncommitted = slice.finished.empty() ? 0 : slice.finished.size() - 1;
-    slice.stepper.forget(std::min(uncommitted * physics_.substeps + substeps_, kMaxUndoDepth));
+    while (slice.finished.size() > 1 && slice.finished.front().version.step < oldest) slice.finished.pop_front();
+    const size_t undoable = slice.finished.empty() ? 0 : slice.finished.size() - 1;
+    slice.stepper.forget(std::min(undoable * physics_.substeps + substeps_, kMaxUndoDepth));
     if (substeps_ == 0) slice.so_far = {};
     const SlicePlan* plan = layout.find(id);
     leaving.push_back({id, &slice, plan ? std::optional<size_t>(plan - layout.plan->slices.data()) : std::nullopt});

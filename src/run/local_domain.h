@@ -86,6 +86,10 @@ class LocalDomain {
   std::vector<ForcePass::CellMessage> answer_from_finished_pass(CellMessages messages);
   Bytes audit_sample(double share, uint64_t seed) const { return finished_pass_->audit_sample(share, seed); }
 
+  // Copies an owned slice for a reader, who winds the copy back to `version`. It may be called between any two other
+  // calls. The result is empty if that version is no longer in memory.
+  SliceCopy copy(SliceId slice, const Version& version);
+
   // A step in which this server owns nothing.
   void stand_by() { slices_.clear(); }
 
@@ -111,6 +115,8 @@ class LocalDomain {
   using Route = std::pair<size_t, SliceId>;
 
   void adopt_run(const pb::Run& run);
+  std::optional<size_t> depth_of(const Slice& slice, const Version& version) const;
+  Step oldest_step_to_remember(const Assignment& assignment, Step committed) const;
   bool rewind(SliceId slice, const Version& version);
   void load(SliceId slice, const Version& version);
   void generate(const Assignment& assignment);
@@ -129,6 +135,7 @@ class LocalDomain {
   std::map<SliceId, SliceState> prepared_;
   std::map<Route, Particles> staying_;  // Migrants between this server's own slices.
   uint32_t substeps_ = 0;               // The finished leapfrog steps of the step that is under way.
+  Version last_copied_;
   std::unique_ptr<Gravity> gravity_;
   std::unique_ptr<ForcePass> pass_;
   std::unique_ptr<ForcePass> finished_pass_;

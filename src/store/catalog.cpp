@@ -48,6 +48,7 @@ bool Catalog::add(const StoredRecord& record) {
   if (record.parent && !(follows(info.version, *record.parent) && find(info.slice, *record.parent))) return false;
   Entry& entry = versions_[info.version][info.slice];
   entry.info = info;
+  entry.made_here |= record.made_here;
   place(record.parent ? entry.change : entry.base, record.location);
   if (record.parent) entry.parent = *record.parent;
   return true;
@@ -119,6 +120,17 @@ size_t Catalog::depth(const Entry& entry) const {
   size_t depth = 0;
   for (const Entry* at = &entry; !at->base; at = &parent_of(*at)) ++depth;
   return depth;
+}
+
+uint64_t Catalog::bytes_freed_by_a_base(const Entry& entry, const Retention& retention) const {
+  if (entry.base) return 0;
+  uint64_t bytes = 0;
+  const Entry* at = &entry;
+  for (; !at->base; at = &parent_of(*at)) {
+    bytes += at->change->size;
+    if (retention.holds(at->parent.run, at->parent.step)) return bytes;
+  }
+  return bytes + at->base->size;
 }
 
 std::vector<StoredRecord> Catalog::delta_chain(const Entry& entry, const SliceInfo* start) const {

@@ -25,6 +25,7 @@ struct StoredRecord {
   SliceInfo info;
   std::optional<Version> parent;
   Location location;
+  bool made_here = false;  // It is not on the disk, so a restart forgets it.
 };
 
 // Whether a change can lead from `parent` to `child`.
@@ -38,6 +39,7 @@ class Catalog {
     std::optional<Location> base;
     std::optional<Location> change;
     Version parent;  // Of `change`.
+    bool made_here = false;
   };
   using Slices = std::map<SliceId, Entry>;
 
@@ -62,6 +64,8 @@ class Catalog {
   std::vector<StoredRecord> delta_chain(const Entry& entry, const SliceInfo* start) const;
   // How many changes lie between an entry and its base.
   size_t depth(const Entry& entry) const;
+  // How many bytes a base for this entry would free: those of its records back to the nearest step that is held.
+  uint64_t bytes_freed_by_a_base(const Entry& entry, const Retention& retention) const;
 
  private:
   const Entry& parent_of(const Entry& entry) const;

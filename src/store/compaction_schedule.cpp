@@ -32,7 +32,7 @@ uint32_t steps_between_bases(uint32_t compaction_steps, uint64_t count, uint64_t
 }
 
 std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention,
-                                                bool short_of_space) const {
+                                                DiskRoom room) const {
   for (const auto& [version, slices] : catalog.versions()) {
     const auto is_held = [&, run = version.run](Step step) { return retention.holds(run, step); };
     if (!is_held(version.step) || !retention.runs.at(version.run).physics) continue;
@@ -40,15 +40,21 @@ std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Re
     // The longest log that this version may be rebuilt from.
     uint64_t max_depth = UINT64_MAX;
     if (version == retention.committed) max_depth = compaction_steps_ * 3 / 2 - 1;  // It missed its owner's base.
+    bool spares_backups = false;
     if (version.step == Step{} || !is_held(version.step - 1)) {
       // The log before it is stored for its sake alone. If the next step is held too, the hold will soon move on.
-      if (short_of_space) max_depth = std::min(max_depth, kChangesWorthABase);
+      if (room == DiskRoom::very_tight) max_depth = std::min(max_depth, kChangesWorthABase);
       if (!is_held(version.step + 1)) max_depth = 0;
+      spares_backups = version != retention.committed && retention.is_only_served(version.run, version.step);
     }
     if (max_depth == UINT64_MAX) continue;
 
     std::vector<SliceInfo> due;
     for (const auto& [slice, entry] : slices) {
+      if (spares_backups && !entry.made_here) {
+        const uint64_t limit = kMaxServedLogBytesPerParticle * entry.info.tally.count;
+        if (room == DiskRoom::ample || catalog.bytes_freed_by_a_base(entry, retention) <= limit) continue;
+      }
       if (catalog.depth(entry) > max_depth) due.push_back(entry.info);
     }
     if (!due.empty()) return one_file_of(std::move(due));

@@ -1,5 +1,8 @@
 // Chooses which slices a holder must rebuild from its own log, to give them a new base. Owners send new bases in good
 // time, so this is left with the kept steps, and with slices that missed their turn by changing hands.
+//
+// A served step needs a base only on its owner, which answers the queries. A backup keeps the log instead, unless its
+// disk is short and the log is much larger than a base.
 #pragma once
 
 #include <vector>
@@ -11,6 +14,15 @@ namespace driftwell {
 // Bases smaller than this share a file and a sync. A sync costs about as much as writing this many bytes.
 constexpr uint64_t kSharedFileBytes = 1 << 20;
 
+// On a short disk, a backup replaces the log of a served step if it takes more than this. A base takes about 33.
+constexpr uint64_t kMaxServedLogBytesPerParticle = 50;
+
+enum class DiskRoom {
+  ample,
+  tight,      // The logs of served steps are worth compacting.
+  very_tight  // So is the log of the newest steps.
+};
+
 // How often an owner sends a slice as a new base, if `arrivals` of its `count` particles are new in each step. A change
 // holds every arrival whole, so a slice that churns needs a shorter log to take the same room. The result divides
 // `compaction_steps`, so that no turn is missed when the rate changes.
@@ -21,7 +33,7 @@ class CompactionSchedule {
   explicit CompactionSchedule(uint32_t compaction_steps) : compaction_steps_(compaction_steps) {}
 
   // One large slice, or several small ones of one version, or none if no compaction is due.
-  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, bool short_of_space) const;
+  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, DiskRoom room) const;
 
  private:
   uint64_t compaction_steps_;

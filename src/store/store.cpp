@@ -16,7 +16,7 @@ namespace driftwell {
 namespace {
 
 // A log file is deleted whole, so a small disk needs small ones.
-constexpr uint64_t kMinLogsOnADisk = 64;
+constexpr uint64_t kMinLogsOnADisk = 128;
 // Beyond this share of the usable space, the store spends CPU time to keep its logs short.
 constexpr uint64_t kShortOfSpaceParts = 2, kShortOfSpaceDivisor = 3;
 
@@ -33,6 +33,16 @@ bool improves_on(ByteView payload, const Location& base) {
 
 bool is_short(const Disk::Space& space) {
   return static_cast<double>(space.used) > Floor::kShortShare * static_cast<double>(space.usable());
+}
+
+bool lasts(const Retention::OfRun& run, Step step) {
+  const auto has_it = [&](const StepRange& range) { return range.contains(step); };
+  return std::ranges::any_of(run.held, has_it) || run.spared.contains(step);
+}
+
+DiskRoom room_on(const Disk::Space& space) {
+  if (space.used > space.usable() / kShortOfSpaceDivisor * kShortOfSpaceParts) return DiskRoom::very_tight;
+  return is_short(space) ? DiskRoom::tight : DiskRoom::ample;
 }
 
 }  // namespace
@@ -52,6 +62,7 @@ struct Store::Impl {
   void write(const std::vector<SliceRecord>& records, uint64_t limit_bytes);
   void write_bases(const Batch& bases);
   void write_changes(const Batch& changes);
+  void append_to_log(std::unique_ptr<SliceFileWriter>& log, const Batch& changes);
   std::unique_ptr<SliceFileWriter> open_file();
   void append(SliceFileWriter& file, const Batch& records);
   void close_file(uint64_t number, uint64_t size);
@@ -64,7 +75,10 @@ struct Store::Impl {
   const Options options;
 
   std::mutex log_mutex;  // Held while changes are written. Taken before `mutex`.
-  std::unique_ptr<SliceFileWriter> log;
+  // A log file is deleted whole. An owner's changes go as soon as it has indexed a served step, while a backup's stay
+  // as long as that step does, so they are in different files.
+  std::unique_ptr<SliceFileWriter> own_log;
+  std::unique_ptr<SliceFileWriter> backup_log;
 
   mutable std::mutex mutex;  // Guards all below. Never held while the disk is used.
   Catalog catalog;
@@ -133,7 +147,8 @@ void Store::Impl::close_file(uint64_t number, uint64_t size) {
 }
 
 void Store::Impl::append(SliceFileWriter& file, const Batch& records) {
-  const std::vector<StoredRecord> stored = file.append(records);
+  std::vector<StoredRecord> stored = file.append(records);
+  for (size_t i = 0; i < stored.size(); ++i) stored[i].made_here = !records[i]->from_peer;
   const std::lock_guard lock(mutex);
   files.at(file.number()).size = file.size();
   const SliceInfo* orphan = nullptr;
@@ -162,8 +177,22 @@ void Store::Impl::write_bases(const Batch& bases) {
 }
 
 void Store::Impl::write_changes(const Batch& changes) {
-  if (changes.empty()) return;
   const std::lock_guard lock(log_mutex);
+  Batch own;
+  Batch backed_up;
+  std::set<std::pair<SliceId, Version>> in_own_batch;
+  for (const SliceRecord* change : changes) {
+    // The backups' batch is written first, so a change whose parent is in the other one must go there too.
+    const bool is_own = !change->from_peer || in_own_batch.contains({change->info.slice, *change->parent});
+    if (is_own) in_own_batch.emplace(change->info.slice, change->info.version);
+    (is_own ? own : backed_up).push_back(change);
+  }
+  append_to_log(backup_log, backed_up);
+  append_to_log(own_log, own);
+}
+
+void Store::Impl::append_to_log(std::unique_ptr<SliceFileWriter>& log, const Batch& changes) {
+  if (changes.empty()) return;
   const auto close_log = [&] {
     close_file(log->number(), log->size());
     log.reset();
@@ -267,6 +296,12 @@ bool Store::has_base(SliceId slice, const Version& version) const {
   return entry != nullptr && entry->base;
 }
 
+bool Store::was_made_here(SliceId slice, const Version& version) const {
+  const std::lock_guard lock(impl_->mutex);
+  const Catalog::Entry* entry = impl_->catalog.find(slice, version);
+  return entry != nullptr && entry->made_here;
+}
+
 std::vector<Version> Store::versions(RunId run) const {
   const std::lock_guard lock(impl_->mutex);
   std::vector<Version> versions;
@@ -315,9 +350,12 @@ std::optional<Bytes> Store::read_base(SliceId slice, const Version& version, uin
 
 bool Retention::holds(RunId run, Step step) const {
   const auto found = runs.find(run);
-  const auto has_it = [&](const StepRange& range) { return range.contains(step); };
-  return found != runs.end() &&
-         (std::ranges::any_of(found->second.held, has_it) || found->second.spared.contains(step));
+  return found != runs.end() && (found->second.served.contains(step) || lasts(found->second, step));
+}
+
+bool Retention::is_only_served(RunId run, Step step) const {
+  const auto found = runs.find(run);
+  return found != runs.end() && found->second.served.contains(step) && !lasts(found->second, step);
 }
 
 void Store::retain(std::optional<Retention> retention) {
@@ -356,11 +394,11 @@ bool Store::collect_garbage() {
   const Disk::Space space = impl_->disk.space();
   lock.lock();
   if (!impl_->retention) return false;
-  const bool short_of_space = space.used > space.usable() / kShortOfSpaceDivisor * kShortOfSpaceParts;
+  const DiskRoom room = room_on(space);
   // The held steps come first, and must not depend on those that may be given up.
   const Retention* served = &*impl_->retention;
-  std::vector<SliceInfo> due = impl_->schedule.next(impl_->catalog, *served, short_of_space);
-  if (due.empty() && !lacks_room) due = impl_->schedule.next(impl_->catalog, *(served = &with_floor), short_of_space);
+  std::vector<SliceInfo> due = impl_->schedule.next(impl_->catalog, *served, room);
+  if (due.empty() && !lacks_room) due = impl_->schedule.next(impl_->catalog, *(served = &with_floor), room);
   if (due.empty()) return false;
   const Physics physics = *served->runs.at(due[0].version.run).physics;
   lock.unlock();

@@ -3,6 +3,7 @@
 // or failing; the others never wait for it.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -55,6 +56,12 @@ struct SliceState {
   Bytes last_kicks;  // See SliceStepper::last_kicks.
 };
 
+// A copy of a slice that its owner took from memory. Calling it finishes the work, and may be done once, on any thread.
+using SliceCopy = std::function<SliceState()>;
+// Asks the owner's memory for a version of a slice. It is called on the loop, and so is its callback, which gets an
+// empty function if that version is not in memory.
+using SliceCopier = std::function<void(SliceId, const Version&, std::function<void(SliceCopy)>)>;
+
 // The multiples of `stride` from `first` to `last`.
 struct StepRange {
   Step first;
@@ -88,11 +95,14 @@ struct Retention {
     std::vector<StepRange> held;     // Every version of these steps stays.
     Floor floor;
     std::set<Step> spared;  // Those that stay for the floor alone. The store fills this in.
+    // These stay too, but only for the minutes of a visit, so a backup keeps their logs instead of writing bases.
+    std::set<Step> served;
   };
   std::map<RunId, OfRun> runs;
   Version committed;  // The newest version that is safe on all of its holders, if there is one.
 
   bool holds(RunId run, Step step) const;
+  bool is_only_served(RunId run, Step step) const;
 };
 
 class Store {
@@ -100,7 +110,7 @@ class Store {
   struct Options {
     bool read_only = false;
     uint32_t compaction_steps = 96;  // Owners send a new base this often. A log half as long again is compacted.
-    uint64_t log_bytes = 64 << 20;   // A new log file after this many. Old ones go whole, so this much may be wasted.
+    uint64_t log_bytes = 32 << 20;   // A new log file after this many. Old ones go whole, so this much may be wasted.
   };
 
   // Blocks. Indexes what is on the disk, and leaves out what is torn or cannot be rebuilt.
@@ -119,6 +129,8 @@ class Store {
   // Everything that can be rebuilt from this disk alone, as far as is known.
   bool holds(SliceId slice, const Version& version) const;
   bool has_base(SliceId slice, const Version& version) const;
+  // Whether this process made one of the slice's records in that version, as its owner does.
+  bool was_made_here(SliceId slice, const Version& version) const;
   std::vector<Version> versions(RunId run) const;  // Rising.
   std::vector<SliceInfo> slices(const Version& version) const;
 

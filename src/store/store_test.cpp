@@ -57,6 +57,63 @@ class StoreTest : public testing::Test {
   Store store{disk, kSmall};
 };
 
+// The store owns slice 0 and backs up slice 1. Every fifth of the first 30 steps is served.
+class ServedStepsTest : public testing::Test {
+ protected:
+  ServedStepsTest() {
+    write(run.bases());
+    for (uint64_t step = 1; step <= 40; ++step) write(run.step());
+    retention = {.committed = run.version()};
+    retention.runs[kRun] = {.physics = run.physics(), .held = {{run.version().step}}};
+    for (uint64_t step = 5; step <= 30; step += 5) retention.runs[kRun].served.insert({step});
+    collect();
+  }
+  void write(std::vector<SliceRecord> records) {
+    records[1].from_peer = true;
+    store.write(records);
+  }
+  void collect() {
+    store.retain(retention);
+    while (store.collect_garbage()) continue;
+  }
+  static Version version(uint64_t step) { return {kRun, {step}, Epoch{1}}; }
+
+  SampleRun run{2, 20'000, 1};
+  MemoryDisk disk;
+  Store store{disk, {.log_bytes = 1}};
+  Retention retention;
+};
+
+TEST_F(ServedStepsTest, TheOwnerKeepsBasesAndTheBackupKeepsItsLog) {
+  for (uint64_t step = 1; step <= 30; ++step) {
+    EXPECT_EQ(store.has_base(0, version(step)), step % 5 == 0);
+    EXPECT_EQ(store.holds(0, version(step)), step % 5 == 0);
+    EXPECT_FALSE(store.has_base(1, version(step)));
+  }
+  // The owner's changes are gone from the disk too, so a restart does not find them.
+  Store restarted(disk, {});
+  EXPECT_FALSE(restarted.holds(0, version(12)));
+  EXPECT_TRUE(restarted.holds(1, version(12)));
+  EXPECT_EQ(load_all(restarted, run.physics()), 0U);
+}
+
+TEST_F(ServedStepsTest, ABackupCompactsAStepThatIsAlsoKept) {
+  retention.runs[kRun].held.push_back({Step{10}, Step{10}});
+  collect();
+  EXPECT_TRUE(store.has_base(1, version(10)));
+  EXPECT_FALSE(store.has_base(1, version(15)));
+}
+
+TEST_F(ServedStepsTest, ABackupThatIsShortOfRoomCompactsOnlyALongLog) {
+  retention.runs[kRun].served = {Step{25}, Step{30}};
+  collect();
+  EXPECT_FALSE(store.has_base(1, version(25)));
+  disk.set_capacity(2 * disk.space().used);  // A quarter of so small a disk is its reserve.
+  collect();
+  EXPECT_TRUE(store.has_base(1, version(25)));
+  EXPECT_FALSE(store.has_base(1, version(30)));
+}
+
 TEST_F(StoreTest, RebuildsSlicesAfterARestart) {
   advance(5);
   MemoryDisk after_cut = disk.durable();

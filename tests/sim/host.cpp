@@ -36,8 +36,10 @@ Host::Process::Process(World& world, Host& host)
       net(runtime, port, host.overlay_options()),
       seat(world.etcd_clusters, host.id, runtime),
       store(host.disk, world.scenario.store) {
+  QueryEngineOptions options = world.query_options;
+  options.copy_slice = [this](auto&&... arguments) { node->copy_slice(arguments...); };
   if (!world.serves_requests) {
-    queries.emplace(net, runtime, store, world.query_options);
+    queries.emplace(net, runtime, store, options);
     return;
   }
   // Files outside the store are not simulated, so they cannot be written. Only large answers and long runs need them.
@@ -47,7 +49,8 @@ Host::Process::Process(World& world, Host& host)
                            .snapshot_folder = nowhere,
                            .digests_folder = nowhere,
                            .seed = world.timeline.chance.bits(),
-                           .small_run_particles_per_server = world.query_options.small_run_particles_per_server};
+                           .small_run_particles_per_server = world.query_options.small_run_particles_per_server,
+                           .copy_slice = options.copy_slice};
   const auto send_command = [this, &world](pb::Command command, std::function<void(pb::Reply)> done) {
     world.on_query_command(command);
     node->command(std::move(command), std::move(done));

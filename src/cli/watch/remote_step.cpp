@@ -239,7 +239,7 @@ Bytes RemoteStep::settle(const pb::SliceQuestion& question, const Answers& answe
 // Nothing if the copy is not the slice.
 std::optional<Bytes> RemoteStep::answer_from_copy(const pb::SliceQuestion& question, const Bytes& copy) const try {
   const auto packed = parse<pb::SliceAnswer>(copy);
-  SliceCopy particles{unpack(packed.before()), unpack(packed.after())};
+  SliceBeforeAndAfter particles{unpack(packed.before()), unpack(packed.after())};
   const Slice& slice = slices_.at(question.slice());
   if (tally(particles.after) != slice.after || (question.has_draw() && tally(particles.before) != slice.before))
     return std::nullopt;

@@ -89,7 +89,7 @@ struct ComputedStep {
   }
 
   pb::SliceAnswer answer(const pb::SliceQuestion& question) const {
-    const SliceCopy& slice = slices.at(question.slice());
+    const SliceBeforeAndAfter& slice = slices.at(question.slice());
     if (!question.wants_copy()) return answer_slice_question(physics, question, slice);
     pb::SliceAnswer copy;
     copy.set_before(pack(slice.before));
@@ -98,7 +98,7 @@ struct ComputedStep {
   }
 
   Physics physics;
-  std::map<SliceId, SliceCopy> slices;
+  std::map<SliceId, SliceBeforeAndAfter> slices;
 };
 
 // What the liar says. Whatever is not set, it answers truly.

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "cluster/state/storage_params.h"
+#include "store/compaction_schedule.h"
 
 namespace driftwell {
 namespace {
@@ -119,6 +120,26 @@ double DiskBudget::step_bytes(RunId id) const {
   return static_cast<double>(bytes_of_a_step(particles, run ? copies_of(*run) : 0));
 }
 
+double DiskBudget::step_bytes(Rank rank, RunId id) const {
+  const pb::Run* run = find_run(inputs_.config, id);
+  const History& history = history_of(inputs_.histories, id);
+  const double step_s = sustained_step_s(history);
+  if (rank != Rank::served || !run || step_s <= 0) return step_bytes(id);
+  const auto particles = static_cast<double>(particles_in(history) + 1);
+  const double copies = std::max(copies_of(*run), 2U);
+  // A backup's log has a base now and then, which makes it an eighth larger than its changes.
+  const double log = (1 + seconds(kLatestMovesEvery) / step_s) * change_bytes(*run, history) / copies * 9 / 8;
+  const double on_a_backup = std::min(log, particles * kMaxServedLogBytesPerParticle);
+  return particles * kIndexedBytesPerParticle + (copies - 1) * on_a_backup;
+}
+
+double DiskBudget::reserved_for_latest(RunId id) const {
+  const pb::Run& active = active_run(inputs_.config);
+  if (!wants_steps(active, history_of(inputs_.histories, active.id()))) return 0;
+  const double beyond_least = room(Rank::served, id) - kMinServedSteps * step_bytes(Rank::served, id);
+  return std::clamp(beyond_least, 0.0, kStepsForLatest * step_bytes(Rank::served, active.id()));
+}
+
 double DiskBudget::steps_within(const pb::Run& run, Duration time) const {
   const History& history = history_of(inputs_.histories, run.id());
   const double step_s = sustained_step_s(history);
@@ -169,7 +190,7 @@ double DiskBudget::measured_room() const {
 }
 
 double DiskBudget::room(Rank rank, RunId run) const {
-  const double step = step_bytes(run);
+  const double step = step_bytes(rank, run);
   const double for_readers = std::min(forecast_for(rank).room, measured_room());
   if (rank == Rank::pinned) return inputs_.disks.crowded ? 0 : std::max(for_readers - kMinServedSteps * step, step);
   const pb::Run& active = active_run(inputs_.config);
@@ -215,7 +236,7 @@ double DiskBudget::taken(Rank rank, const HoldTest& test) const {
       if (!sure.contains(step)) ++(kept.contains(step) ? also_kept : not_kept);
     }
     // A kept step takes room of its own only once it has been thinned out.
-    bytes += (not_kept + std::min(also_kept, dropped.contains(id) ? dropped.at(id) : 0)) * step_bytes(id);
+    bytes += (not_kept + std::min(also_kept, dropped.contains(id) ? dropped.at(id) : 0)) * step_bytes(rank, id);
   }
   return bytes;
 }

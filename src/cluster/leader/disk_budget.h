@@ -48,7 +48,12 @@ class DiskBudget {
   // Whether every kept step that is thinned out can stay for Timing::retention more, with the same effect.
   bool has_room_for_notice(RunId run) const;
 
+  // The part of the room for served steps that visitors do not get, since the coming latest steps will need it.
+  double reserved_for_latest(RunId run) const;
+
   double step_bytes(RunId run) const;
+  // What one more step of that rank takes. A served step is a base on its owners, and only a log on its backups.
+  double step_bytes(Rank rank, RunId run) const;
 
  private:
   // What the higher ranks will do while a promise of some rank lasts.

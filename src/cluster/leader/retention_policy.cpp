@@ -11,6 +11,8 @@ namespace {
 
 using Hold = pb::Hold;
 
+constexpr double kAlmostOne = 0.999;  // Sizes are rounded, so a whole number of steps may come out a little short.
+
 uint64_t milliseconds_in(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
 }
@@ -179,10 +181,21 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
   }
 }
 
-void note_spare_steps(pb::Retention& retention, const RetentionInputs& inputs, RunId run) {
+// What the pool's own pins, which are for `latest`, may take however much visitors have taken.
+double allowance_for_latest(const DiskBudget& budget, RunId run) {
+  const double least = std::min(budget.room(Rank::served, run), kMinServedSteps * budget.step_bytes(Rank::served, run));
+  return std::max(budget.reserved_for_latest(run), least);
+}
+
+bool is_pin_for_latest(const Hold& hold) {
+  return hold.reason() == Hold::PIN && hold.owner().empty() && hold.charged_to().empty();
+}
+
+void note_room_for_latest(pb::Retention& retention, const RetentionInputs& inputs, RunId run) {
   const DiskBudget budget(retention, inputs);
-  const double spare = (budget.room(Rank::served, run) - budget.taken(Rank::served)) / budget.step_bytes(run);
-  if (spare < kFewSpareSteps) retention.set_spare_served_steps(static_cast<uint32_t>(std::max(spare, 0.0)));
+  const double spare = std::max(budget.room(Rank::served, run) - budget.taken(Rank::served),
+                                allowance_for_latest(budget, run) - budget.taken(Rank::served, is_pin_for_latest));
+  if (spare < kAlmostOne * budget.step_bytes(Rank::served, run)) retention.set_spare_served_steps(0);
 }
 
 // Whether the run, or the pin's token, has more pins of this kind than it may have. `retention` includes the pin.
@@ -211,7 +224,7 @@ std::string check_room_for_pin(const pb::Retention& retention, const RetentionIn
                                bool is_renewal) {
   const DiskBudget budget(retention, inputs);
   const Rank rank = rank_of(pin);
-  const double step = budget.step_bytes(pin.run());
+  const double step = budget.step_bytes(rank, pin.run());
   const double room = budget.room(rank, pin.run());
   const auto is_on_another_step = [&](const Hold& hold) {
     return hold.run() != pin.run() || hold.first() != pin.first();
@@ -232,9 +245,14 @@ std::string check_room_for_pin(const pb::Retention& retention, const RetentionIn
   }
   const char* const no_room = "the pool's disks have no room to keep another step for readers; ask for `latest`";
   // The pool's own pins are for `latest`, which tokens must not be able to hold back.
-  if (pin.charged_to().empty()) return taken > room && by_token > std::min(room, kMinServedSteps * step) ? no_room : "";
-  if (taken + (is_renewal ? 0 : step) > room) return no_room;
-  return by_token > std::max(room / 2, step) ? "this token's queries take half of the room for readers; wait" : "";
+  if (pin.charged_to().empty()) {
+    return taken > room && kAlmostOne * by_token > allowance_for_latest(budget, pin.run()) ? no_room : "";
+  }
+  const double reserved = budget.reserved_for_latest(pin.run());
+  if (taken + std::max(reserved, is_renewal ? 0 : step) > room) return no_room;
+  return by_token > std::max((room - reserved) / 2, step)
+             ? "this token's queries take half of the room for readers; wait"
+             : "";
 }
 
 }  // namespace
@@ -266,7 +284,7 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     review_recovery(retention, inputs, run);
     review_checkpoints(retention, inputs, run);
     review_kept_steps(retention, inputs, run, budget);
-    note_spare_steps(retention, inputs, run.id());
+    note_room_for_latest(retention, inputs, run.id());
   }
 }
 

@@ -1,6 +1,7 @@
 // The pure parts of retention: the policy, the disk planner and the repair plan.
 #include <gmock/gmock.h>
 
+#include "cluster/leader/disk_budget.h"
 #include "cluster/leader/repair_plan.h"
 #include "cluster/leader/retention_policy.h"
 #include "cluster/state/storage_params.h"
@@ -178,6 +179,27 @@ TEST_F(RetentionPolicyTest, PinsOnAnIdlePoolLeaveRoomForTheNextRun) {
   for (uint64_t step = 1; step < 33; ++step) granted += pin(step, "ada") ? 1 : 0;
   EXPECT_GE(granted, 1);
   EXPECT_LE(granted, (kFullShare - kLastingShare) * 50 - kStepsOfRoomToAdvance);
+}
+
+TEST_F(RetentionPolicyTest, VisitorsGiveWayToLatestAndTogetherTheyStayWithinTheirRoom) {
+  start(0, 0);
+  set_room_for_steps(40);
+  std::set<uint64_t> visited;
+  size_t most_visited = 0;
+  for (uint64_t now = 12; now <= 900; now += 12) {
+    commit_up_to(now);
+    EXPECT_FALSE(config.retention().has_spare_served_steps());
+    EXPECT_TRUE(read(now, "")) << "`latest` could not move on to step " << now;
+    // No visitor ever leaves.
+    std::erase_if(visited, [&](uint64_t step) { return !read(step, fmt::format("visitor {}", step)); });
+    visited.insert(now);
+    most_visited = std::max(most_visited, visited.size());
+    const RetentionInputs given = inputs();
+    const DiskBudget budget(config.retention(), given);
+    EXPECT_LE(budget.taken(Rank::served), budget.room(Rank::served, kRun));
+  }
+  EXPECT_THAT(most_visited, testing::AllOf(testing::Ge(10U), testing::Le(40U)));
+  EXPECT_TRUE(visited.contains(900 - 5 * 12)) << "the oldest steps must be the ones that go";
 }
 
 TEST_F(RetentionPolicyTest, OneTokenGetsAQuarterOfTheBriefPins) {

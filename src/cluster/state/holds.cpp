@@ -161,7 +161,15 @@ std::optional<Step> newest_checkpoint(const pb::ClusterConfig& config, RunId run
 Retention store_retention(const pb::ClusterConfig& config, const Version& committed) {
   Retention retention{.committed = committed};
   for (const pb::Run& run : config.runs()) retention.runs[run.id()].physics = from_wire(run.physics());
-  for (const pb::Hold& hold : config.retention().holds()) retention.runs[hold.run()].held.push_back(range_of(hold));
+  for (const pb::Hold& hold : config.retention().holds()) {
+    Retention::OfRun& run = retention.runs[hold.run()];
+    const StepRange range = range_of(hold);
+    if (hold.reason() == pb::Hold::PIN && is_brief(hold) && range.first == range.last && range.contains(range.first)) {
+      run.served.insert(range.first);
+    } else {
+      run.held.push_back(range);
+    }
+  }
   return retention;
 }
 

@@ -9,6 +9,8 @@ namespace driftwell {
 
 // A particle takes 33 to 41 bytes in a base, with its last kick.
 constexpr uint64_t kPackedBytesPerParticle = 41;
+// An indexed base of a merger takes 33, and its description a little more.
+constexpr double kIndexedBytesPerParticle = 34;
 // A change takes 3.5 bytes in a merger. The run's own figure is used as soon as it is known.
 constexpr double kChangeBytesPerParticle = 3.5;
 
@@ -19,8 +21,10 @@ constexpr double kStepsOfRoomToAdvance = 1 + 96 * kChangeBytesPerParticle / kPac
 constexpr double kMinStepsOfRoomToAdvance = 3;
 // Readers always get this much, so that `latest` can move on while one token stays on an earlier step.
 constexpr double kMinServedSteps = 3;
-// The leader says how many more steps can be served only when they are this few.
-constexpr uint32_t kFewSpareSteps = 16;
+// In a large run `latest` moves on about this often, and each of its steps is pinned for about 80 s. So this many are
+// held for `latest` alone, and visitors get only the room that is left.
+constexpr std::chrono::seconds kLatestMovesEvery(12);
+constexpr double kStepsForLatest = 8;
 
 // ---- Shares of a server's usable disk space. ----
 // Kept steps, checkpoints and first steps are planned to take at most this much.

@@ -1,7 +1,5 @@
 #include "query/engine/common.h"
 
-#include <limits>
-
 namespace driftwell {
 
 ViewPtr empty_view() {
@@ -45,9 +43,9 @@ bool is_held_as(const PoolView& view, pb::Hold::Reason reason, const StepKey& st
   });
 }
 
-double spare_served_steps(const PoolView& view) {
+bool has_room_for_latest(const PoolView& view) {
   const pb::Retention& retention = view.config->retention();
-  return retention.has_spare_served_steps() ? retention.spare_served_steps() : std::numeric_limits<double>::infinity();
+  return !retention.has_spare_served_steps() || retention.spare_served_steps() > 0;
 }
 
 bool is_at_rest(const PoolView& view) {

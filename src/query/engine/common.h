@@ -49,8 +49,8 @@ bool is_working(const PoolView& view, ServerId server);
 
 // Whether a hold with that reason covers the step.
 bool is_held_as(const PoolView& view, pb::Hold::Reason reason, const StepKey& step);
-// How many more steps of the active run the disks can hold for readers. It is infinite if they are many.
-double spare_served_steps(const PoolView& view);
+// Whether the disks can hold one more step as the latest.
+bool has_room_for_latest(const PoolView& view);
 // Whether the selected run will commit no more steps unless someone tells it to.
 bool is_at_rest(const PoolView& view);
 

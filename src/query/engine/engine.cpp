@@ -6,7 +6,7 @@ QueryEngine::QueryEngine(net::Endpoint& net, Executor& executor, Store& store, c
     : net_(net),
       view_(empty_view()),
       scheduler_(net.overlay.clock(), executor, options.threads, options.cpu_share),
-      holder_(net, store, scheduler_, view_, options.memory_bytes),
+      holder_(net, store, scheduler_, view_, options.memory_bytes, options.copy_slice),
       locator_(net, store, view_),
       latest_(net, view_, options.small_run_particles_per_server, [this](RunId run) { publisher_.notice_demand(run); }),
       publisher_(net, latest_, locator_, view_, options.hold) {}
@@ -14,6 +14,7 @@ QueryEngine::QueryEngine(net::Endpoint& net, Executor& executor, Store& store, c
 void QueryEngine::update(ViewPtr view) {
   view_ = std::move(view);
   latest_.notice_view();
+  publisher_.notice_view();
 }
 
 }  // namespace driftwell

@@ -18,6 +18,7 @@ struct QueryEngineOptions {
   double small_run_particles_per_server = query_params::kSmallRunParticlesPerServer;
   // Asks the leader to keep a step that is about to become the latest. Runs on the loop, and may be unset.
   std::function<void(const StepKey&)> hold;
+  SliceCopier copy_slice;  // If it is unset, every slice is rebuilt from the store.
 };
 
 // Used on the loop. Destroy it only once the loop and the workers have stopped.

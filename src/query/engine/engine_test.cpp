@@ -136,6 +136,23 @@ TEST(QueryEngine, AHolderThatNoLongerHasASlicePassesItOnAtOnce) {
   EXPECT_LT(pool.now() - before, query_params::kSmallPatience);
 }
 
+TEST(QueryEngine, ABackupRebuildsASliceOnlyIfItsOwnerIsVeryLate) {
+  TestEngines pool(3, 60'000);
+  pool.step();
+  pool.show(0, 3);
+  const auto time_to_scan = [&](Duration owners_job_time) {
+    pool.hosts[1].executor.job_time = owners_job_time;
+    const Instant before = pool.now();
+    EXPECT_TRUE(pool.scan(0, 1, pick_task()));
+    const Duration time = pool.now() - before;
+    pool.run(5s);
+    return time;
+  };
+  time_to_scan({});
+  EXPECT_GE(time_to_scan(400ms), 400ms);
+  EXPECT_LT(time_to_scan(10s), 1s);
+}
+
 TEST(QueryEngine, LostAndRepeatedPacketsChangeNoAnswer) {
   TestEngines pool(50, kParticles);
   std::mt19937_64 random(1);
@@ -212,9 +229,10 @@ TEST(Latest, DoesNotGoBackOnAServerThatLags) {
 
 TEST(Latest, ALargeRunMovesOnInTimeToAStepThatIsStoredForReading) {
   TestEngines pool(3, kLargeRun);
+  // Only by its owner. Server 1 is also the backup of slice 0.
   const auto is_stored_for_reading = [&](uint64_t step) {
     const Version version{SampleRun::kRun, {step}, Epoch{1}};
-    return ServedSlice::open(pool.hosts[1].store, {version, 0}) != nullptr;
+    return ServedSlice::open(pool.hosts[1].store, {version, 1}) != nullptr && !pool.hosts[1].store.has_base(0, version);
   };
   std::set<uint64_t> steps{pool.latest(1).value()};
   for (uint64_t newest = 1; newest <= 30; ++newest) {
@@ -240,23 +258,31 @@ TEST(Latest, ALargeRunMovesOnInTimeToAStepThatIsStoredForReading) {
   EXPECT_EQ(sums(pool, 2, *steps.rbegin()), sums(unasked, 0, *steps.rbegin()));
 }
 
-TEST(Latest, LagsMoreWhileTheDisksAreShortOfRoom) {
+TEST(Latest, KeepsItsPromiseWhileThereIsRoomForOneMoreStep) {
   TestEngines pool(3, kParticles, {.small_run_particles_per_server = 0});
-  const auto steps_in_two_minutes = [&] {
-    std::set<uint64_t> steps;
-    for (size_t second = 0; second < 120; ++second) {
-      pool.step();
-      pool.show(0, 3);
-      pool.run(1s);
-      steps.insert(pool.latest(second % 3).value());
-    }
-    return steps.size();
-  };
-  EXPECT_GE(steps_in_two_minutes(), 9U);
   pool.config->mutable_retention()->set_spare_served_steps(1);
-  EXPECT_LE(steps_in_two_minutes(), 4U);
+  std::set<uint64_t> steps;
+  for (uint64_t newest = 1; newest <= 120; ++newest) {
+    pool.step();
+    pool.show(0, 3);
+    pool.run(1s);
+    const uint64_t latest = pool.latest(newest % 3).value();
+    EXPECT_LE(newest - latest, 15U);
+    steps.insert(latest);
+  }
+  EXPECT_LE(steps.size(), 11U) << "each step takes room, so it must not move more often than the promise needs";
+}
+
+TEST(Latest, TakesNoRoomThatTheRunNeeds) {
+  TestEngines pool(3, kParticles, {.small_run_particles_per_server = 0});
   pool.config->mutable_retention()->set_spare_served_steps(0);
-  EXPECT_EQ(steps_in_two_minutes(), 1U);
+  const uint64_t first = pool.latest(0).value();
+  for (size_t second = 0; second < 40; ++second) {
+    pool.step();
+    pool.show(0, 3);
+    pool.run(1s);
+    EXPECT_EQ(pool.latest(second % 3), first);
+  }
 }
 
 }  // namespace

@@ -8,12 +8,6 @@ namespace driftwell {
 
 using namespace query_params;
 
-namespace {
-
-uint32_t to_milliseconds(Duration duration) { return static_cast<uint32_t>(duration / 1ms); }
-
-}  // namespace
-
 LatestRegister::LatestRegister(net::Endpoint& net, const ViewPtr& view, double small_run_particles_per_server,
                                std::function<void(RunId)> on_demand)
     : net_(net),
@@ -61,21 +55,16 @@ void LatestRegister::begin_read(RunId run) {
   attempt.proposal.set_run(run);
   attempt.proposal.set_step(step_to_propose(run).value);
   attempt.proposal.set_for_client(true);
-  // A server that has restarted learns the longer lag from the others' reads.
-  if (state.max_lag > kMaxLag && state.latest == Step{attempt.proposal.step()}) {
-    attempt.proposal.set_max_lag_ms(to_milliseconds(state.max_lag));
-  }
   propose(attempt, [this, run, readers = std::exchange(state.next_readers, {})](const QueryOutcome<Step>& outcome) {
     for (const QueryCallback<Step>& reader : readers) reader(outcome);
     begin_read(run);
   });
 }
 
-void LatestRegister::raise(const StepKey& step, Duration max_lag, Task done) {
+void LatestRegister::raise(const StepKey& step, Task done) {
   Attempt attempt{.is_write_back = true};
   attempt.proposal.set_run(step.run);
   attempt.proposal.set_step(step.step.value);
-  attempt.proposal.set_max_lag_ms(to_milliseconds(max_lag));
   propose(attempt, [done = std::move(done)](const QueryOutcome<Step>&) { done(); });
 }
 
@@ -83,7 +72,7 @@ Step LatestRegister::step_to_propose(RunId run) const {
   const RunState& state = runs_.at(run);
   const PoolView view = view_->for_run(run);
   if (!state.latest) return state.newest;
-  const bool must_stay = lag_left(run) > Duration{} || spare_served_steps(view) == 0;
+  const bool must_stay = lag_left(run) > Duration{} || !has_room_for_latest(view);
   const bool is_usable = !is_always_newest(run) && must_stay && view.is_held(*state.latest);
   return is_usable ? *state.latest : std::max(*state.latest, state.newest);
 }
@@ -93,8 +82,8 @@ Duration LatestRegister::lag_left(RunId run) const {
   if (found == runs_.end()) return kMaxLag;
   const RunState& state = found->second;
   const Step known = state.latest.value_or(state.newest);
-  if (known >= state.newest) return state.max_lag;
-  double left_s = seconds(state.max_lag - (net_.overlay.clock().now() - state.newest_seen));
+  if (known >= state.newest) return kMaxLag;
+  double left_s = seconds(kMaxLag - (net_.overlay.clock().now() - state.newest_seen));
   for (Step step = state.newest; step > known + 1 && left_s > 0; step = step - 1) {
     const pb::Commit* commit = history_of(view_->histories, run).find(step);
     left_s = commit == nullptr ? 0 : left_s - commit->interval_s();
@@ -140,9 +129,6 @@ pb::LatestVotes LatestRegister::vote(const pb::LatestProposal& proposal) {
   if (!may_be_committed(proposal.run(), proposed)) return votes;
   if (state.latest > proposed) votes.add_later_steps(state.latest->value);
   state.latest = std::max(state.latest.value_or(proposed), proposed);
-  if (proposal.max_lag_ms() > 0 && state.latest == proposed) {
-    state.max_lag = std::clamp<Duration>(std::chrono::milliseconds(proposal.max_lag_ms()), kMaxLag, kMaxLagOnFullDisks);
-  }
   if (proposed >= state.first_seen) {
     votes.add_servers(view_->self);
   } else {

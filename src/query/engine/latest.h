@@ -1,6 +1,6 @@
 // Says which step of a run is `latest`. To store every step for reading would slow a large run, so one step stays the
-// latest for up to 15 s, or longer if the disks are nearly full. It never goes backward, even from one server to
-// another, and a minority has none to offer.
+// latest for up to 15 s. It stays longer only on disks that cannot hold the latest steps of one minute, even without
+// any visitor's. It never goes backward, even from one server to another, and a minority has none to offer.
 //
 // Each server remembers the highest step that it has been told. To read `latest`, a server tells its own choice to a
 // majority. If one of them has a later step, it tells a majority that one. Any two majorities share a server, so no
@@ -28,8 +28,8 @@ class LatestRegister {
 
   // The run must have committed a step. The answer may be a step that this server has not been shown yet.
   void read(RunId run, QueryCallback<Step> done);
-  // Makes a committed step the latest, unless a later one is. No server replaces it before it lags by `max_lag`.
-  void raise(const StepKey& step, Duration max_lag, Task done);
+  // Makes a committed step the latest, unless a later one is.
+  void raise(const StepKey& step, Task done);
 
   // How much more the latest step may lag, as far as this server knows. Its lag is the time since a newer step came.
   Duration lag_left(RunId run) const;
@@ -38,9 +38,8 @@ class LatestRegister {
 
  private:
   struct RunState {
-    std::optional<Step> latest;                // The highest that this process has been told.
-    Duration max_lag = query_params::kMaxLag;  // As it was told with that step.
-    Step first_seen;                           // The newest step when this process first knew of the run.
+    std::optional<Step> latest;  // The highest that this process has been told.
+    Step first_seen;             // The newest step when this process first knew of the run.
     Step newest;
     Instant newest_seen{};
     bool reading = false;

@@ -154,7 +154,11 @@ pb::Inventory Locator::own_inventory(const pb::Locate& request) const {
   holdings.set_server(net_.overlay.self());
   for (const Version& version : store_.versions(request.run())) {
     if (version.step.value != request.step()) continue;
-    for (const SliceInfo& info : store_.slices(version)) *holdings.add_slices() = to_wire(info);
+    for (const SliceInfo& info : store_.slices(version)) {
+      if (store_.was_made_here(info.slice, version)) holdings.add_made_here(holdings.slices_size());
+      if (store_.has_base(info.slice, version)) holdings.add_with_base(holdings.slices_size());
+      *holdings.add_slices() = to_wire(info);
+    }
   }
   return inventory;
 }

@@ -16,9 +16,8 @@ void Publisher::wait() {
   const PoolView view = view_->for_run(in_demand_.value_or(0));
   if (!in_demand_ || view.leader != view.self || latest_.is_always_newest(*in_demand_)) {
     stage_ = Stage::idle;
-  } else if (latest_.lag_left(*in_demand_) > kPublishBeforeMaxLag || spare_served_steps(view) == 0) {
+  } else if (latest_.lag_left(*in_demand_) > kPublishBeforeMaxLag || !has_room_for_latest(view)) {
     stage_ = Stage::waiting;
-    publish_kept_step(view);
     net_.overlay.clock().after(kCheckLagEvery, lifetime_.guard([this] { wait(); }));
   } else {
     index({*std::exchange(in_demand_, std::nullopt), Step{view.history().newest().step()}});
@@ -35,10 +34,13 @@ void Publisher::index(const StepKey& step) {
   publish(step, next_latest_);
 }
 
-// Tracks go through every kept step, so a new one is soon asked for. The store would index it only once it is old.
-void Publisher::publish_kept_step(const PoolView& view) {
+// The store would index a kept step only once it is old, and would then have to replay its log.
+void Publisher::notice_view() {
+  if (view_->leader != view_->self || !view_->caught_up) return;
+  const PoolView view = view_->for_run(active_run(*view_->config).id());
+  if (view.history().empty() || view.run().has_replay()) return;
   const std::set<Step> kept = steps_held_for(*view.config, view.selected, {pb::Hold::KEPT}, view.history().end());
-  if (kept.empty()) return;
+  if (kept.empty() || latest_.is_always_newest(view.selected)) return;
   const StepKey newest{view.selected, *kept.rbegin()};
   if (std::exchange(newest_kept_, newest) != newest) publish(newest, next_kept_);
 }
@@ -57,11 +59,7 @@ void Publisher::publish(const StepKey& step, net::Handle& scan) {
 void Publisher::raise(const StepKey& step) {
   if (!view_->for_run(step.run).is_held(step.step)) return wait();  // The leader had no room for it after all.
   stage_ = Stage::raising;
-  const double to_spare_disks_s =
-      std::min(seconds(kTimeToFillDisk) / std::max(spare_served_steps(*view_), 1.0), seconds(kMaxLagOnFullDisks));
-  const Duration max_lag = std::max<Duration>(kMaxLag, std::chrono::seconds(static_cast<int64_t>(to_spare_disks_s)));
-  if (max_lag > kMaxLag) net_.overlay.event("let the latest step lag to save disk space");
-  latest_.raise(step, max_lag, [this] { wait(); });
+  latest_.raise(step, [this] { wait(); });
 }
 
 }  // namespace driftwell

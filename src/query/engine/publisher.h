@@ -1,6 +1,8 @@
 // Moves `latest` on without making any query wait. Shortly before the latest step would lag too much, the leader has
 // the newest one stored for reading, and then makes it the latest. It does so only if a client has asked for `latest`
 // since the last time, so a pool that nobody queries spends nothing. Without it, the next read chooses the newest step.
+//
+// The leader also has each kept step stored for reading at once, while its owners still have it in memory.
 #pragma once
 
 #include "query/engine/latest.h"
@@ -18,13 +20,14 @@ class Publisher {
 
   // A client has read the run's latest step.
   void notice_demand(RunId run);
+  // To be called whenever `view` has changed.
+  void notice_view();
 
  private:
   enum class Stage { idle, waiting, indexing, raising };
 
   void wait();
   void index(const StepKey& step);
-  void publish_kept_step(const PoolView& view);
   void publish(const StepKey& step, net::Handle& scan);
   void raise(const StepKey& step);
 

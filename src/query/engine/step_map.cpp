@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <cfloat>
 #include <cmath>
+#include <set>
 #include <unordered_map>
 
-#include "query/params.h"
 #include "store/whole_version.h"
 #include "store/wire.h"
 
@@ -35,30 +35,34 @@ float round_outward(double value, float toward) {
   return std::nextafter(static_cast<float>(std::clamp<double>(value, -FLT_MAX, FLT_MAX)), toward);
 }
 
-// Puts first the holder that is to serve each slice. That is a backup where it can be: a server owns one region, and
-// would get all the queries about a dense one, while it backs up slices from all over. The balancer has given each
-// server particles in proportion to its speed, so those that it owns tell how many it can serve.
-void choose_holders(const Plan& plan, HeldSlices& slices) {
-  struct Load {
-    double owned = 0;
-    double served = 0;
-  };
-  std::unordered_map<SliceId, ServerId> owners;
-  std::unordered_map<ServerId, Load> loads;
-  for (const SlicePlan& slice : plan.slices) {
-    owners[slice.id] = slice.owner;
-    const auto found = slices.find(slice.id);
-    if (found != slices.end()) loads[slice.owner].owned += static_cast<double>(found->second.info.tally.count);
+using Copies = std::set<std::pair<SliceId, ServerId>>;
+
+// The copies of that version whose indices `listed` gives for each server's holdings.
+template <class Listed>
+Copies copies_listed(const pb::Inventory& inventory, const Version& version, const Listed& listed) {
+  Copies copies;
+  for (const auto& holdings : inventory.holdings()) {
+    for (const uint32_t index : listed(holdings)) {
+      if (index >= static_cast<uint32_t>(holdings.slices_size())) continue;
+      const pb::SliceInfo& slice = holdings.slices(static_cast<int>(index));
+      if (from_wire(slice.version()) == version) copies.emplace(slice.slice(), holdings.server());
+    }
   }
+  return copies;
+}
+
+// Puts first the holder that is to serve each slice. That is the one that computed it, since only that one indexes it
+// unasked. A server that has restarted no longer knows what it computed, but it still has the indexed base.
+void choose_holders(const Plan& plan, const pb::Inventory& inventory, const Version& version, HeldSlices& slices) {
+  const Copies made_here = copies_listed(inventory, version, [](const auto& of) { return of.made_here(); });
+  const Copies with_base = copies_listed(inventory, version, [](const auto& of) { return of.with_base(); });
+  std::unordered_map<SliceId, ServerId> owners;
+  for (const SlicePlan& slice : plan.slices) owners[slice.id] = slice.owner;
   for (auto& [id, copies] : slices) {
-    const auto count = static_cast<double>(copies.info.tally.count);
-    const auto rank = [&, owner = owners[id]](ServerId server) {
-      const Load& load = loads[server];
-      const double strain = (load.served + count) / std::max(load.owned, 1.0);
-      return std::tuple(std::max(strain, query_params::kMaxServedOverOwned), server == owner, server);
-    };
-    std::sort(copies.holders.begin(), copies.holders.end(), [&](ServerId a, ServerId b) { return rank(a) < rank(b); });
-    loads[copies.holders.front()].served += count;
+    std::ranges::sort(copies.holders, {}, [&, slice = id](ServerId server) {
+      const std::pair copy(slice, server);
+      return std::tuple(!made_here.contains(copy), !with_base.contains(copy), server != owners[slice], server);
+    });
   }
 }
 
@@ -82,7 +86,7 @@ std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& comm
   }
   if (!best) return std::nullopt;
 
-  choose_holders(*view.plan, best->second);
+  choose_holders(*view.plan, inventory, best->first, best->second);
   const Grid grid = from_wire(view.run().physics()).grid;
   pb::StepMap map;
   *map.mutable_version() = to_wire(best->first);

@@ -99,8 +99,15 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
     for (const pb::Part& part : share.parts()) parts_.push_back({part, task_->key_of(part)});
   }
 
-  void start(net::Cancellation& cancellation) {
+  void start(net::Cancellation& cancellation, Duration delay = {}) {
     cancellation.on_cancel([self = shared_from_this()] { self->end(); });
+    if (delay == Duration{}) return scan_all();
+    holder_.clock_.after(delay, [weak = weak_from_this()] {
+      if (const auto self = weak.lock(); self && !self->is_over_) self->scan_all();
+    });
+  }
+
+  void scan_all() {
     // If work is queueing here already, there is no point in waiting as long again.
     const Duration patience = task_->patience() - holder_.scheduler_.delay(task_->work_class());
     for (size_t index = 0; index < parts_.size(); ++index) scan(index, holder_.slices_.find(parts_[index].key));
@@ -235,13 +242,15 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
   bool is_over_ = false;
 };
 
-Holder::Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, const ViewPtr& view, uint64_t memory_bytes)
+Holder::Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, const ViewPtr& view, uint64_t memory_bytes,
+               SliceCopier copy_slice)
     : net_(net),
       clock_(net.overlay.clock()),
       store_(store),
       scheduler_(scheduler),
       view_(view),
-      slices_(clock_, memory_bytes) {
+      slices_(clock_, memory_bytes),
+      copy_slice_(std::move(copy_slice)) {
   const auto merge_answers = [this](const net::TreeTask& request, std::vector<SharedBytes> answers,
                                     const net::Responder& responder) {
     const ParsedTask task(request.question, *view_);
@@ -261,14 +270,21 @@ void Holder::take_share(const net::TreeTask& request, const net::Responder& resp
 void Holder::take_help_request(const net::Request& request, const net::Responder& responder) {
   auto help = parse<pb::HelpRequest>(*request.body);
   const auto task = std::make_shared<const ParsedTask>(share(std::move(*help.mutable_task())), *view_);
-  const bool is_open = slices_.find(task->key_of(help.part())) != nullptr;
+  const SliceKey key = task->key_of(help.part());
+  const bool is_open = slices_.find(key) != nullptr;
   const bool is_free = scheduler_.delay(task->work_class()) < task->patience() / 2 &&
                        (is_open || scheduler_.delay(WorkClass::indexing) < kMaxWaitToIndex);
   if (help.only_if_free() && !is_free) return responder.refuse("it is busy too");
   pb::Share share;
   *share.add_parts() = help.part();
   share.mutable_parts(0)->clear_other_holder();
-  std::make_shared<Job>(*this, task, share, responder)->start(*request.cancellation);
+  const auto job = std::make_shared<Job>(*this, task, share, responder);
+  // A backup has only a log of most steps. To replay it costs far more than the scan, so the backup first waits to see
+  // whether the owner is more than a little late. If the owner finishes, it cancels the request.
+  const bool must_rebuild = !is_open && !store_.has_base(key.slice, key.version);
+  const bool is_costly = must_rebuild && particles_in(store_, key) >= kMinParticlesToStore;
+  const Duration wait = task->work_class() == WorkClass::small ? kSmallWaitToRebuild : kWideWaitToRebuild;
+  job->start(*request.cancellation, help.only_if_free() && is_costly ? wait : Duration{});
 }
 
 // Sums are added up only when that must make them smaller, since the slices of a large picture mostly cover different
@@ -303,33 +319,69 @@ void Holder::build(const SliceKey& key, const ParsedTask& task, const std::share
   waiters.push_back({job, std::move(done)});
   if (waiters.size() > 1) return;
 
-  // Once a step is being published, its slices are needed whether or not the leader goes on waiting for them.
-  const auto is_wanted = [this, key, publish = task.task.has_publish()] {
+  const Build build{.key = key,
+                    .physics = task.physics.at(key.version.run),
+                    .user = task.task.user(),
+                    .is_metered = task.task.urgency() != pb::QueryTask::UNMETERED,
+                    .is_published = task.task.has_publish()};
+  if (!may_be_in_memory(key)) return index(build, {}, [] {});
+  to_copy_.push_back(build);
+  if (to_copy_.size() == 1) copy_next_slice();
+}
+
+bool Holder::may_be_in_memory(const SliceKey& key) const {
+  const PoolView view = view_->for_run(key.version.run);
+  return copy_slice_ && store_.was_made_here(key.slice, key.version) && !is_at_rest(view) &&
+         key.version.step + kStepsInMemory >= view.history().end();
+}
+
+void Holder::copy_next_slice() {
+  const SliceKey key = to_copy_.front().key;
+  const Task go_on = [this] {
+    to_copy_.pop_front();
+    if (!to_copy_.empty()) copy_next_slice();
+  };
+  copy_slice_(key.slice, key.version, [this, go_on, alive = lifetime_.token()](SliceCopy copy) {
+    if (alive.expired()) return;
+    net_.overlay.event(copy ? "slice copied from memory for queries" : "slice was no longer in memory for queries");
+    if (copy) return index(to_copy_.front(), std::move(copy), go_on);
+    index(to_copy_.front(), {}, [] {});
+    go_on();
+  });
+}
+
+void Holder::index(const Build& build, SliceCopy copy, const Task& ended) {
+  const SliceKey key = build.key;
+  const auto is_wanted = [this, key, ended, is_published = build.is_published] {
     const auto is_waiting = [](const Waiter& waiter) { return !waiter.job->is_over(); };
-    if (publish || std::any_of(building_.at(key).begin(), building_.at(key).end(), is_waiting)) return true;
+    if (is_published || std::ranges::any_of(building_.at(key), is_waiting)) return true;
     building_.erase(key);
+    ended();
     return false;
   };
+  const bool is_kept = is_held_as(*view_, pb::Hold::KEPT, {key.version.run, key.version.step});
   const auto built = std::make_shared<std::shared_ptr<ServedSlice>>();
-  const auto run = [built, key, &store = store_, physics = task.physics.at(key.version.run),
-                    publish = task.task.has_publish() ||
-                              is_held_as(*view_, pb::Hold::KEPT, {key.version.run, key.version.step})]() -> uint64_t {
+  const auto run = [built, build, is_kept, copy = std::move(copy), &store = store_]() -> uint64_t {
     try {
-      *built = ServedSlice::build(store, physics, key, publish);
+      *built = ServedSlice::build(store, build.physics, build.key, build.is_published || is_kept, copy);
+      // A step is kept whether or not anybody reads it.
+      if (is_kept && build.is_published && (*built)->is_in_store()) (*built)->release_blocks();
     } catch (const std::exception& error) {
-      spdlog::debug("cannot index slice {} of step {}: {}", key.slice, key.version.step.value, error.what());
+      spdlog::debug("cannot index slice {} of step {}: {}", build.key.slice, build.key.version.step.value,
+                    error.what());
     }
     return 0;
   };
-  const auto finish = [this, key, built] {
+  const auto finish = [this, key, built, ended] {
     if (*built) slices_.put(key, *built, true);
     const std::vector<Waiter> waiting = std::move(building_.extract(key).mapped());
     for (const Waiter& waiter : waiting) waiter.done(*built);
+    ended();
   };
   scheduler_.submit({.work_class = WorkClass::indexing,
-                     .user = task.task.user(),
+                     .user = build.user,
                      .estimated_seconds = static_cast<double>(particles_in(store_, key)) * kSecondsPerParticleIndexed,
-                     .metered = task.task.urgency() != pb::QueryTask::UNMETERED,
+                     .metered = build.is_metered,
                      .is_wanted = is_wanted,
                      .run = run,
                      .done = finish});

@@ -5,6 +5,8 @@
 // part is in the answer exactly once.
 #pragma once
 
+#include <deque>
+
 #include "query/engine/common.h"
 #include "query/holder/slice_cache.h"
 #include "query/scheduler.h"
@@ -15,11 +17,19 @@ namespace driftwell {
 class Holder {
  public:
   // Keeps the references. `view` is always the newest.
-  Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, const ViewPtr& view, uint64_t memory_bytes);
+  Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, const ViewPtr& view, uint64_t memory_bytes,
+         SliceCopier copy_slice);
 
  private:
   struct ParsedTask;
   class Job;
+  struct Build {
+    SliceKey key;
+    Physics physics;
+    std::string user;
+    bool is_metered = true;
+    bool is_published = false;  // Then it is needed whether or not anybody goes on waiting for it.
+  };
   using SliceCallback = std::function<void(std::shared_ptr<ServedSlice>)>;
 
   void take_share(const net::TreeTask& request, const net::Responder& responder);
@@ -28,6 +38,10 @@ class Holder {
 
   // Indexes the slice once, however many jobs need it. `done` gets null if that fails.
   void build(const SliceKey& key, const ParsedTask& task, const std::shared_ptr<Job>& job, SliceCallback done);
+  bool may_be_in_memory(const SliceKey& key) const;
+  void copy_next_slice();
+  // `ended` runs when the work is done or has been dropped.
+  void index(const Build& build, SliceCopy copy, const Task& ended);
 
   net::Endpoint& net_;
   Clock& clock_;
@@ -35,14 +49,18 @@ class Holder {
   QueryScheduler& scheduler_;
   const ViewPtr& view_;
   SliceCache slices_;
+  const SliceCopier copy_slice_;
 
   struct Waiter {
     std::shared_ptr<Job> job;
     SliceCallback done;
   };
   std::map<SliceKey, std::vector<Waiter>> building_;
+  // A copy from the step's memory is large, so only the first of these has one at any time.
+  std::deque<Build> to_copy_;
   // Zeroed room for the cells of a reduction. Only wide work uses it, and that runs one piece at a time.
   const std::shared_ptr<std::vector<uint64_t>> cells_ = std::make_shared<std::vector<uint64_t>>();
+  Lifetime lifetime_;
 };
 
 }  // namespace driftwell

@@ -2,12 +2,29 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "query/params.h"
 #include "store/base_record.h"
 
 namespace driftwell {
+namespace {
+
+SliceState state_of(Store& store, const Physics& physics, const SliceKey& key, const SliceCopy& copy) {
+  if (copy) {
+    SliceState state = copy();
+    const std::vector<SliceInfo> stored = store.slices(key.version);
+    const auto info = std::ranges::find(stored, key.slice, &SliceInfo::slice);
+    if (info != stored.end() && tally(state.particles) == info->tally) {
+      state.info = *info;
+      return state;
+    }
+  }
+  return store.load(physics, key.slice, key.version);
+}
+
+}  // namespace
 
 std::shared_ptr<ServedSlice> ServedSlice::open(const Store& store, const SliceKey& key) {
   const std::optional<Bytes> start = store.read_base(key.slice, key.version, 0, kMaxDirectoryBytes);
@@ -15,9 +32,9 @@ std::shared_ptr<ServedSlice> ServedSlice::open(const Store& store, const SliceKe
   return std::make_shared<ServedSlice>(&store, key, *start, nullptr);
 }
 
-std::shared_ptr<ServedSlice> ServedSlice::build(Store& store, const Physics& physics, const SliceKey& key,
-                                                bool publish) {
-  SliceState state = store.load(physics, key.slice, key.version);
+std::shared_ptr<ServedSlice> ServedSlice::build(Store& store, const Physics& physics, const SliceKey& key, bool publish,
+                                                const SliceCopy& copy) {
+  SliceState state = state_of(store, physics, key, copy);
   const SharedBytes payload = share(base_payload(pack_indexed(std::exchange(state.particles, {})), state.last_kicks));
   bool is_stored = state.info.tally.count >= query_params::kMinParticlesToStore &&
                    (publish || store.read_base(key.slice, key.version, 0, 0).has_value());

@@ -31,9 +31,11 @@ class ServedSlice {
 
   // Blocks, briefly. Null if the store has no indexed base of the slice.
   static std::shared_ptr<ServedSlice> open(const Store& store, const SliceKey& key);
-  // Blocks. Rebuilds the slice from the store, checks it against its digest, and indexes it in memory. It is written to
-  // the store too if `publish` is set, or if it takes the place of a plain base there.
-  static std::shared_ptr<ServedSlice> build(Store& store, const Physics& physics, const SliceKey& key, bool publish);
+  // Blocks. Takes the slice from `copy` if there is one, or else rebuilds it from the store. Then checks it against its
+  // digest, and indexes it in memory. It is written to the store too if `publish` is set, or if it takes the place of a
+  // plain base there.
+  static std::shared_ptr<ServedSlice> build(Store& store, const Physics& physics, const SliceKey& key, bool publish,
+                                            const SliceCopy& copy = {});
 
   // `store` is null if the slice exists only in `payload`. Without a payload, `directory` has the start of one.
   ServedSlice(const Store* store, const SliceKey& key, ByteView directory, const SharedBytes& payload);
@@ -41,6 +43,7 @@ class ServedSlice {
   const std::vector<IndexedBlock>& blocks() const { return blocks_; }
   uint64_t count() const { return count_; }
   bool is_in_store() const { return store_ != nullptr; }
+  bool was_deleted() const { return is_in_store() && !store_->holds(key_.slice, key_.version); }
 
   // Blocks. Gives one group for each of these blocks, whose numbers rise. If `keep` is set they stay in memory.
   std::vector<PackedGroup> read(ColumnGroup group, std::span<const uint8_t> numbers, bool keep) const;

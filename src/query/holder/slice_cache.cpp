@@ -52,6 +52,7 @@ void SliceCache::sweep_later() {
     const Instant now = clock_.now();
     std::erase_if(entries_, [&](const auto& named) {
       const Entry& entry = named.second;
+      if (entry.slice->was_deleted()) return true;
       return now - entry.used >
              (entry.slice->is_in_store() ? query_params::kUnusedSliceLasts : query_params::kUnusedCopyLasts);
     });
