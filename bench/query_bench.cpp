@@ -5,6 +5,7 @@
 
 #include "env/memory_disk.h"
 #include "query/answers/cells.h"
+#include "query/answers/image.h"
 #include "query/holder/binner.h"
 #include "query/holder/picker.h"
 #include "store/sample_run.h"
@@ -172,6 +173,48 @@ void bin(benchmark::State& state, const pb::Binning& binning) {
   });
 }
 
+pb::Binning picture(double half_width) {
+  return cells({axis(pb::QUANTITY_Y, 1024, -half_width, half_width), axis(pb::QUANTITY_X, 1024, -half_width, half_width)},
+               false);
+}
+
+std::vector<Bytes> sums_of_slices(const pb::Binning& binning) {
+  const Holding holding(kIndexedBlockParticles);
+  const pb::Selection everything;
+  std::vector<uint64_t> words;
+  std::vector<Bytes> parts;
+  for (const auto& slice : holding.slices) {
+    Binner binner(binning, sample_run().physics().grid, words);
+    Selector(everything, sample_run().physics().grid).scan(*slice, {}, binner);
+    parts.push_back(binner.encode_sums());
+  }
+  return parts;
+}
+
+// What a holder or a relay does before it sends the sums of several slices on.
+void merge(benchmark::State& state, const pb::Binning& binning) {
+  const std::vector<Bytes> parts = sums_of_slices(binning);
+  for (auto _ : state) {
+    Sums total;
+    for (const Bytes& part : parts) total.add(part);
+    state.counters["sent_kB"] = static_cast<double>(total.encode().size()) / 1e3;
+  }
+}
+
+void make_png(benchmark::State& state, const pb::Binning& binning) {
+  Sums sums;
+  for (const Bytes& part : sums_of_slices(binning)) sums.add(part);
+  const std::vector<double> density(sums.words.begin(), sums.words.end());
+  for (auto _ : state) {
+    const HttpResponse response = picture_response(density, binning.axes(1).bins(), std::nullopt, std::nullopt);
+    state.counters["sent_kB"] = static_cast<double>(response.body.size()) / 1e3;
+  }
+}
+
+pb::Binning histogram() {
+  return cells({axis(pb::QUANTITY_R, 128, 0, 300), axis(pb::QUANTITY_VR, 128, -600, 600)}, true);
+}
+
 void block_sizes(benchmark::internal::Benchmark* benchmark) {
   benchmark->Arg(1024)->Arg(4096)->Arg(16384)->Unit(benchmark::kMillisecond);
 }
@@ -191,12 +234,13 @@ BENCHMARK_CAPTURE(bin, velocity_map,
                   of_a_disc(cells({axis(pb::QUANTITY_Y, 256, -300, 300), axis(pb::QUANTITY_X, 256, -300, 300)}, false),
                             pb::QUANTITY_VLOS, 0))
     ->Apply(block_sizes);
-BENCHMARK_CAPTURE(bin, histogram,
-                  cells({axis(pb::QUANTITY_R, 128, 0, 300), axis(pb::QUANTITY_VR, 128, -600, 600)}, true))
-    ->Apply(block_sizes);
-BENCHMARK_CAPTURE(bin, picture,
-                  cells({axis(pb::QUANTITY_Y, 1024, -300, 300), axis(pb::QUANTITY_X, 1024, -300, 300)}, false))
-    ->Apply(block_sizes);
+BENCHMARK_CAPTURE(bin, histogram, histogram())->Apply(block_sizes);
+BENCHMARK_CAPTURE(bin, picture, picture(300))->Apply(block_sizes);
+BENCHMARK_CAPTURE(bin, close_picture, picture(30))->Apply(block_sizes);
+BENCHMARK_CAPTURE(merge, histogram, histogram())->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(merge, picture, picture(300))->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(merge, close_picture, picture(30))->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(make_png, close_picture, picture(30))->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace driftwell
