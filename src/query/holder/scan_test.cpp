@@ -122,7 +122,10 @@ TEST_F(ScanTest, SumsFromTheDirectoryHaveTheSameBitsAsSumsOverParticles) {
     for (size_t begin = 0; begin < selected.size(); begin += kSelectionBlock) {
       plain.take(0, particles, IndexSpan(selected).subspan(begin, std::min(kSelectionBlock, selected.size() - begin)));
     }
-    ASSERT_TRUE(binner.encode_sums() == plain.encode_sums()) << binning.ShortDebugString();
+    Sums sums, plain_sums;
+    sums.add(binner.encode_sums());
+    plain_sums.add(plain.encode_sums());
+    ASSERT_TRUE(sums.words == plain_sums.words && sums.moments == plain_sums.moments) << binning.ShortDebugString();
   }
 }
 
