@@ -35,7 +35,7 @@ class ScanTest : public testing::Test {
       for (int axis = 0; axis < 3; ++axis) selection.add_box(std::max(position(axis, a), position(axis, b)));
     }
     if (random() % 3 == 0) selection.set_types(random() % 16);
-    if (random() % 5 == 0) selection.set_sample(0.3);
+    if (random() % 3 == 0) selection.set_sample(std::array{0.3, kFixedSampleShare, 0.004}[random() % 3]);
     for (size_t index = random() % 8 == 0 ? a % 100 : SIZE_MAX; index < particles.size(); index += 97) {
       selection.add_ids(index % 2 == 0 ? particles.id[index] : random());
     }

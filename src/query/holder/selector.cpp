@@ -88,6 +88,9 @@ Selector::Overlap Selector::overlap(const GridBox& box) const {
 
 void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& visitor) const {
   const bool by_id = !selection_.ids().empty();
+  if (!by_id && is_sampled() && selection_.sample() <= kFixedSampleShare) {
+    return scan_sample(slice.sample(), range, visitor);
+  }
   const bool tests_ids = by_id || is_sampled() || selection_.has_id_range();
   const bool has_cuts = !selection_.cuts().empty();
   const std::span<const uint64_t> ids(selection_.ids().data(), selection_.ids_size());
@@ -179,6 +182,24 @@ void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& vis
   }
 }
 
+void Selector::scan_sample(const SliceSample& sample, BlockRange range, ScanVisitor& visitor) const {
+  Mask mask(sample.blocks.size());
+  std::transform(sample.blocks.begin(), sample.blocks.end(), mask.begin(),
+                 [range](size_t number) { return number >= range.first && number < range.end ? 1 : 0; });
+  test_ids(sample.particles, mask);
+  test_positions(sample.particles, Overlap::part, mask);
+  std::vector<uint32_t> indices;
+  list_indices(mask, indices);
+  if (!selection_.cuts().empty()) {
+    QuantityColumns columns(ReferenceFrame::of(selection_), grid_);
+    apply_cuts(sample.particles, columns, indices);
+  }
+  for (size_t begin = 0; begin < indices.size(); begin += kSelectionBlock) {
+    const IndexSpan batch = IndexSpan(indices).subspan(begin, std::min(kSelectionBlock, indices.size() - begin));
+    visitor.take(sample.blocks[batch.back()], sample.particles, batch);
+  }
+}
+
 bool Selector::cuts_need(ColumnGroup group) const {
   return std::ranges::any_of(selection_.cuts(), [group](const pb::Selection::Cut& cut) {
     return group == ColumnGroup::positions ||
@@ -211,7 +232,7 @@ void Selector::test_ids(const Particles& particles, Mask& mask) const {
                    id = particles.id.data()](size_t i) { return (id[i] >= first) & (id[i] <= last); });
   }
   if (!is_sampled()) return;
-  const auto limit = static_cast<uint64_t>(std::ldexp(selection_.sample(), 64));
+  const auto limit = hash_limit_of(selection_.sample());
   keep_if(mask, [limit, id = particles.id.data()](size_t i) { return scatter_id(id[i]) < limit; });
 }
 

@@ -22,6 +22,7 @@ class ScanVisitor {
   // not.
   virtual bool take_block(uint8_t /*number*/, const IndexedBlock& /*block*/, uint32_t /*whole_types*/) { return false; }
   // Takes from 1 to kSelectionBlock of a block's particles, by rising index. Only the needed columns are filled.
+  // The particles of a slice's fixed sample come from several blocks at once, and `number` is then the last of those.
   virtual void take(uint8_t number, const Particles& particles, IndexSpan indices) = 0;
 };
 
@@ -48,6 +49,7 @@ class Selector {
   Overlap overlap(const GridBox& box) const;
   uint32_t types() const;
   bool is_sampled() const { return selection_.has_sample() && selection_.sample() < 1; }
+  void scan_sample(const SliceSample& sample, BlockRange range, ScanVisitor& visitor) const;
   void test_ids(const Particles& particles, Mask& mask) const;
   void test_positions(const Particles& particles, Overlap overlap, Mask& mask) const;
   bool cuts_need(ColumnGroup group) const;

@@ -133,6 +133,12 @@ const IdIndex& ServedSlice::id_index() const {
   return *id_index_;
 }
 
+const SliceSample& ServedSlice::sample() const {
+  const std::lock_guard lock(sample_mutex_);
+  if (!sample_) sample_bytes_ = sample_.emplace(SliceSample::draw(*this)).bytes();
+  return *sample_;
+}
+
 void ServedSlice::release_blocks() {
   DW_CHECK(is_in_store());
   const std::lock_guard lock(mutex_);

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "query/holder/id_index.h"
+#include "query/holder/slice_sample.h"
 #include "store/indexed_slice.h"
 #include "store/store.h"
 
@@ -51,9 +52,11 @@ class ServedSlice {
   Particles read_all() const;
   // Blocks the first time, to read the slice's IDs.
   const IdIndex& id_index() const;
+  // Blocks the first time, to read the whole slice.
+  const SliceSample& sample() const;
 
   uint64_t block_bytes() const { return block_bytes_; }
-  uint64_t index_bytes() const { return blocks_.size() * sizeof(IndexedBlock) + id_index_bytes_; }
+  uint64_t index_bytes() const { return blocks_.size() * sizeof(IndexedBlock) + id_index_bytes_ + sample_bytes_; }
   // Frees the blocks, which must be in the store.
   void release_blocks();
 
@@ -73,6 +76,10 @@ class ServedSlice {
   mutable std::mutex id_index_mutex_;
   mutable std::unique_ptr<const IdIndex> id_index_;
   mutable std::atomic<uint64_t> id_index_bytes_ = 0;
+
+  mutable std::mutex sample_mutex_;
+  mutable std::optional<SliceSample> sample_;
+  mutable std::atomic<uint64_t> sample_bytes_ = 0;
 };
 
 }  // namespace driftwell

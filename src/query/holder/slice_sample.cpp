@@ -1,0 +1,43 @@
+#include "query/holder/slice_sample.h"
+
+#include <numeric>
+
+#include "query/holder/served_slice.h"
+#include "world/vectorized.h"
+
+namespace driftwell {
+
+SliceSample SliceSample::draw(const ServedSlice& slice) {
+  std::vector<uint8_t> numbers(slice.blocks().size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  std::vector<std::vector<ServedSlice::PackedGroup>> packed;
+  for (const ColumnGroup group : kColumnGroups) packed.push_back(slice.read(group, numbers, false));
+
+  constexpr double kSpareRoom = 1.1;
+  SliceSample sample;
+  sample.particles.reserve(static_cast<size_t>(kSpareRoom * kFixedSampleShare * static_cast<double>(slice.count())));
+  Particles members;
+  std::vector<uint8_t> is_sampled;
+  for (const uint8_t number : numbers) {
+    members.resize(slice.blocks()[number].count());
+    for (size_t group = 0; group < packed.size(); ++group) {
+      unpack_group(packed[group][number].bytes, kColumnGroups[group], members);
+    }
+    is_sampled.resize(members.size());
+    vectorized([out = is_sampled.data(), id = members.id.data(), size = members.size(),
+                limit = hash_limit_of(kFixedSampleShare)] {
+#pragma omp simd
+      for (size_t i = 0; i < size; ++i) out[i] = scatter_id(id[i]) < limit ? 1 : 0;
+    });
+    const auto end = is_sampled.end();
+    for (auto next = is_sampled.begin(); (next = std::find(next, end, 1)) != end; ++next) {
+      sample.particles.push_back(members.get(next - is_sampled.begin()));
+      sample.blocks.push_back(number);
+    }
+  }
+  return sample;
+}
+
+size_t SliceSample::bytes() const { return particles.size() * sizeof(Particle); }
+
+}  // namespace driftwell
