@@ -42,6 +42,7 @@ set_source_files_properties(
   src/dynamics/leapfrog.cpp src/store/indexed_slice.cpp
   src/query/holder/binner.cpp src/query/holder/quantities.cpp
   src/query/holder/selector.cpp src/query/holder/id_index.cpp src/query/holder/sums.cpp
+  src/query/holder/cell_counts.cpp src/query/holder/slice_sample.cpp src/query/answers/image.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
 
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES sanitize)

@@ -3,6 +3,8 @@
 // whole.
 #include <benchmark/benchmark.h>
 
+#include <numeric>
+
 #include "env/memory_disk.h"
 #include "query/answers/cells.h"
 #include "query/answers/image.h"
@@ -95,6 +97,18 @@ void index_ids(benchmark::State& state) {
   }
 }
 
+void draw_fixed_samples(benchmark::State& state) {
+  const Holding holding(state.range(0));
+  for (const auto& slice : holding.slices) {
+    std::vector<uint8_t> numbers(slice->blocks().size());
+    std::iota(numbers.begin(), numbers.end(), 0);
+    for (const ColumnGroup group : kColumnGroups) slice->read(group, numbers, true);
+  }
+  for (auto _ : state) {
+    for (const auto& slice : holding.slices) benchmark::DoNotOptimize(SliceSample::draw(*slice));
+  }
+}
+
 pb::Selection sphere(double radius) {
   pb::Selection selection;
   for (const double value : {kCore[0], kCore[1], kCore[2], radius}) selection.add_sphere(value);
@@ -174,8 +188,9 @@ void bin(benchmark::State& state, const pb::Binning& binning) {
 }
 
 pb::Binning picture(double half_width) {
-  return cells({axis(pb::QUANTITY_Y, 1024, -half_width, half_width), axis(pb::QUANTITY_X, 1024, -half_width, half_width)},
-               false);
+  return cells(
+      {axis(pb::QUANTITY_Y, 1024, -half_width, half_width), axis(pb::QUANTITY_X, 1024, -half_width, half_width)},
+      false);
 }
 
 std::vector<Bytes> sums_of_slices(const pb::Binning& binning) {
@@ -195,9 +210,8 @@ std::vector<Bytes> sums_of_slices(const pb::Binning& binning) {
 void merge(benchmark::State& state, const pb::Binning& binning) {
   const std::vector<Bytes> parts = sums_of_slices(binning);
   for (auto _ : state) {
-    Sums total;
-    for (const Bytes& part : parts) total.add(part);
-    state.counters["sent_kB"] = static_cast<double>(total.encode().size()) / 1e3;
+    const Bytes total = merge_sums(std::vector<ByteView>(parts.begin(), parts.end()));
+    state.counters["sent_kB"] = static_cast<double>(total.size()) / 1e3;
   }
 }
 
@@ -222,6 +236,7 @@ void block_sizes(benchmark::internal::Benchmark* benchmark) {
 BENCHMARK(write_bases)->Arg(0)->Apply(block_sizes);
 BENCHMARK(load_slices)->Arg(0)->Apply(block_sizes);
 BENCHMARK(index_ids)->Apply(block_sizes);
+BENCHMARK(draw_fixed_samples)->Apply(block_sizes);
 BENCHMARK_CAPTURE(pick, cutout, sphere(1))->Apply(block_sizes);
 BENCHMARK_CAPTURE(pick, id_list, id_list())->Apply(block_sizes);
 BENCHMARK_CAPTURE(bin, count, cells({}, true))->Apply(block_sizes);

@@ -1,6 +1,7 @@
 #include "query/answers/image.h"
 
 #include <png.h>
+#include <zlib.h>
 
 #include <algorithm>
 #include <array>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "dynamics/portable_math.h"
+#include "world/vectorized.h"
 
 namespace driftwell {
 namespace {
@@ -56,40 +58,62 @@ struct ColourRange {
 };
 
 ColourRange choose_range(std::span<const double> values, std::optional<double> low, std::optional<double> high) {
-  double faintest = INFINITY, brightest = 0;
-  for (const double value : values) {
-    brightest = std::max(brightest, value);
-    faintest = std::min(faintest, value > 0 ? value : INFINITY);
-  }
+  const auto [faintest, brightest] = vectorized([value = values.data(), size = values.size()] {
+    double least = INFINITY, greatest = 0;
+#pragma omp simd reduction(min : least) reduction(max : greatest)
+    for (size_t i = 0; i < size; ++i) {
+      const double lit = value[i] > 0 ? value[i] : INFINITY;
+      least = lit < least ? lit : least;
+      greatest = value[i] > greatest ? value[i] : greatest;
+    }
+    return std::pair(least, greatest);
+  });
   ColourRange range{.high = high.value_or(std::max(brightest, 2 * low.value_or(0)))};
   if (range.high == 0) range.high = 1;
   range.low = low.value_or(std::max(range.high / kWidestRange, kBelowFaintest * std::min(faintest, range.high)));
   return range;
 }
 
-Bytes render_png(std::span<const double> values, size_t width, ColourRange range, const Palette& palette) {
+std::vector<uint8_t> colours_of(std::span<const double> values, ColourRange range) {
   const double log_low = portable::log(range.low);
   const double colours_per_log = (kColours - 1) / std::max(portable::log(range.high) - log_low, 1e-9);
-  std::vector<uint8_t> pixels(values.size());
-  for (size_t i = 0; i < values.size(); ++i) {
-    if (values[i] <= range.low) continue;
-    pixels[i] =
-        static_cast<uint8_t>(std::min((portable::log(values[i]) - log_low) * colours_per_log + 0.5, kColours - 1.0));
-  }
+  std::vector<uint8_t> colours(values.size());
+  vectorized([=, out = colours.data(), value = values.data(), size = values.size()] {
+#pragma omp simd
+    for (size_t i = 0; i < size; ++i) {
+      const double colour = (portable::log(value[i]) - log_low) * colours_per_log + 0.5;
+      const double limited = colour < kColours - 1.0 ? colour : kColours - 1.0;
+      out[i] = static_cast<uint8_t>(static_cast<int32_t>(value[i] > range.low ? limited : 0.0));
+    }
+  });
+  return colours;
+}
 
-  png_image image{.version = PNG_IMAGE_VERSION,
-                  .width = static_cast<png_uint_32>(width),
-                  .height = static_cast<png_uint_32>(values.size() / width),
-                  .format = PNG_FORMAT_RGB_COLORMAP,
-                  .flags = PNG_IMAGE_FLAG_FAST,
-                  .colormap_entries = kColours};
-  png_alloc_size_t size = PNG_IMAGE_PNG_SIZE_MAX(image);
-  Bytes file(size, '\0');
-  const auto bottom_up = -static_cast<png_int_32>(width);
-  if (png_image_write_to_memory(&image, file.data(), &size, 0, pixels.data(), bottom_up, palette.data()) == 0) {
-    throw Error("cannot make a PNG: {}", image.message);
-  }
-  return file.substr(0, size);
+// The pixels are shot noise, in which zlib's usual search for repeated strings takes long and finds nothing. So it is
+// told to look only for runs of one colour, which libpng's simplified interface cannot do.
+Bytes render_png(std::span<const uint8_t> colours, size_t width, const Palette& palette) {
+  const size_t height = colours.size() / width;
+  Bytes file;
+  const auto append = [](png_structp writer, png_bytep data, size_t size) {
+    static_cast<Bytes*>(png_get_io_ptr(writer))->append(reinterpret_cast<const char*>(data), size);
+  };
+  std::array<png_color, kColours> entries;
+  for (size_t i = 0; i < kColours; ++i) entries[i] = {palette[3 * i], palette[3 * i + 1], palette[3 * i + 2]};
+
+  png_structp writer = png_create_write_struct(PNG_LIBPNG_VER_STRING, nullptr, nullptr, nullptr);
+  png_infop info = png_create_info_struct(writer);
+  DW_CHECK(info != nullptr);  // Here and below, libpng can fail only for lack of memory, and then aborts.
+  png_set_write_fn(writer, &file, append, [](png_structp) {});
+  png_set_IHDR(writer, info, width, height, 8, PNG_COLOR_TYPE_PALETTE, PNG_INTERLACE_NONE, PNG_COMPRESSION_TYPE_DEFAULT,
+               PNG_FILTER_TYPE_DEFAULT);
+  png_set_PLTE(writer, info, entries.data(), kColours);
+  png_set_filter(writer, PNG_FILTER_TYPE_BASE, PNG_FILTER_NONE);
+  png_set_compression_strategy(writer, Z_RLE);
+  png_write_info(writer, info);
+  for (size_t row = height; row-- > 0;) png_write_row(writer, &colours[row * width]);
+  png_write_end(writer, nullptr);
+  png_destroy_write_struct(&writer, &info);
+  return file;
 }
 
 }  // namespace
@@ -98,7 +122,7 @@ HttpResponse picture_response(std::span<const double> values, size_t width, std:
                               std::optional<double> high, bool grey) {
   const ColourRange range = choose_range(values, low, high);
   return {.content_type = "image/png",
-          .body = render_png(values, width, range, grey ? grey_palette() : colour_palette()),
+          .body = render_png(colours_of(values, range), width, grey ? grey_palette() : colour_palette()),
           .headers = {{"Driftwell-Range", fmt::format("{},{}", range.low, range.high)}}};
 }
 

@@ -28,12 +28,19 @@ template <class Stretch>
 void place_along(const pb::Binning::Axis& axis, const Stretch& stretch, std::span<const double> values, int32_t* cell) {
   const double low = axis.low(), high = axis.high(), start = stretch(low);
   const auto bins = static_cast<int32_t>(axis.bins());
-  vectorized([=, scale = bins / (stretch(high) - start)] {
+  const double scale = bins / (stretch(high) - start);
+  // Two loops, since the compiler vectorises a loop badly if it tests values of two widths.
+  std::array<int32_t, kSelectionBlock> found;
+  vectorized([=, bin = found.data(), value = values.data(), size = values.size()] {
 #pragma omp simd
-    for (size_t i = 0; i < values.size(); ++i) {
-      const bool inside = (values[i] >= low) & (values[i] < high) & (cell[i] >= 0);
-      const auto bin = std::min(static_cast<int32_t>((stretch(inside ? values[i] : low) - start) * scale), bins - 1);
-      cell[i] = inside ? cell[i] * bins + bin : kOutside;
+    for (size_t i = 0; i < size; ++i) {
+      const double place = (stretch(value[i]) - start) * scale;
+      bin[i] = static_cast<int32_t>((value[i] >= low) & (value[i] < high) ? place : kOutside);
+    }
+#pragma omp simd
+    for (size_t i = 0; i < size; ++i) {
+      const int32_t before = cell[i], own = bin[i];
+      cell[i] = (before | own) >= 0 ? before * bins + std::min(own, bins - 1) : kOutside;
     }
   });
 }
@@ -93,7 +100,6 @@ Binner::Binner(const pb::Binning& binning, const Grid& grid, std::vector<uint64_
       words_(words),
       moments_(layout_.cells() * layout_.moments_),
       columns_(ReferenceFrame::of(binning), grid) {
-  if (words_.size() < layout_.words()) words_.resize(layout_.words());
   for (const auto& axis : binning.axes()) needs_velocities_ |= is_velocity_dependent(axis.quantity());
   for (const auto& moment : binning.moments()) {
     needs_velocities_ |= is_velocity_dependent(moment.first()) || is_velocity_dependent(moment.second());
@@ -101,13 +107,43 @@ Binner::Binner(const pb::Binning& binning, const Grid& grid, std::vector<uint64_
 }
 
 Binner::~Binner() {
-  if (!is_empty())
+  if (has_summed_words_)
     std::fill_n(words_.data() + first_cell_ * layout_.stride_, (end_cell_ - first_cell_) * layout_.stride_, 0);
 }
 
-Bytes Binner::encode_sums() const {
-  const size_t first = is_empty() ? 0 : first_cell_ * layout_.stride_;
-  return driftwell::encode_sums(std::span(words_).first(layout_.words()), first, end_cell_ * layout_.stride_, moments_);
+Bytes Binner::encode_sums() {
+  std::vector<EqualParticles> counted;
+  for (size_t index = 0; index < counters_.size() && layout_.stride_ > 0; ++index) {
+    Bytes counts = counters_[index].encode(first_cell_, end_cell_);
+    if (!counts.empty()) counted.push_back({words_of_particle(counted_masses_[index]), std::move(counts)});
+  }
+  const size_t stride = has_summed_words_ ? layout_.stride_ : 0;
+  return driftwell::encode_sums(layout_.words(), words_, first_cell_ * stride, end_cell_ * stride, moments_, counted);
+}
+
+// Null if that mass is one too many.
+CellCounter* Binner::counter_for(double mass) {
+  const size_t index = std::find(counted_masses_.begin(), counted_masses_.end(), mass) - counted_masses_.begin();
+  if (index == kMaxCountedMasses) return nullptr;
+  if (index == counters_.size()) {
+    counted_masses_.push_back(mass);
+    counters_.emplace_back(layout_.cells());
+  }
+  return &counters_[index];
+}
+
+std::vector<uint64_t> Binner::words_of_particle(double mass) const {
+  const double scaled_mass = mass * (1 / layout_.mass_quantum_);
+  std::vector<uint64_t> words(layout_.count_words_, 1);
+  if (layout_.mass_words_ > 0) words.push_back(coarse_part(scaled_mass));
+  if (layout_.mass_words_ > 1) words.push_back(fine_part(scaled_mass));
+  return words;
+}
+
+uint64_t* Binner::summed_words() {
+  if (words_.size() < layout_.words()) words_.resize(layout_.words());
+  has_summed_words_ = true;
+  return words_.data();
 }
 
 bool Binner::needs(ColumnGroup group) const {
@@ -171,12 +207,12 @@ bool Binner::take_block(uint8_t, const IndexedBlock& block, uint32_t whole_types
     const int32_t cell = cells[2 * species.type];
     first_cell_ = std::min(first_cell_, cell);
     end_cell_ = std::max(end_cell_, cell + 1);
-    uint64_t* word = words_.data() + cell * layout_.stride_;
-    const uint64_t count = species.count;
-    const double scaled_mass = species.mass * (1 / layout_.mass_quantum_);
-    if (layout_.count_words_ > 0) *word++ += count;
-    if (layout_.mass_words_ > 0) *word++ += count * coarse_part(scaled_mass);
-    if (layout_.mass_words_ > 1) *word += count * fine_part(scaled_mass);
+    if (CellCounter* counter = counter_for(species.mass)) {
+      counter->add(cell, species.count);
+      continue;
+    }
+    uint64_t* sum = summed_words() + cell * layout_.stride_;
+    for (const uint64_t word : words_of_particle(species.mass)) *sum++ += species.count * word;
   }
   return true;
 }
@@ -203,7 +239,7 @@ void Binner::take(uint8_t, const Particles& particles, IndexSpan indices) {
   constexpr std::array<std::array<Adder, 3>, 2> kAdders{
       {{&Binner::add_words<0, 0>, &Binner::add_words<0, 1>, &Binner::add_words<0, 2>},
        {&Binner::add_words<1, 0>, &Binner::add_words<1, 1>, &Binner::add_words<1, 2>}}};
-  (this->*kAdders[layout_.count_words_][layout_.mass_words_])();
+  if (!count_by_mass(first, last + 1)) (this->*kAdders[layout_.count_words_][layout_.mass_words_])();
   if (!binning_.moments().empty()) add_moments(first, last + 1);
 }
 
@@ -215,6 +251,52 @@ void Binner::place(const pb::Binning::Axis& axis) {
       [x = columns_[pb::QUANTITY_X], y = columns_[pb::QUANTITY_Y], z = columns_[pb::QUANTITY_Z], a = axis.direction(0),
        b = axis.direction(1), c = axis.direction(2)](size_t i) { return a * x[i] + b * y[i] + c * z[i]; });
   place_along(axis, std::span(projected).first(columns_.size()), cell_.data());
+}
+
+// Gives the index of each particle's counter. Returns false if the particles have too many different masses.
+bool Binner::find_counters(uint8_t* which) {
+  constexpr uint8_t kUnknown = kMaxCountedMasses;
+  const size_t size = columns_.size();
+  Column masses;
+  const double* const mass = columns_.masses(masses);
+  std::fill_n(which, size, kUnknown);
+  for (const void* next = which; next != nullptr; next = std::memchr(which, kUnknown, size)) {
+    const double own = mass[static_cast<const uint8_t*>(next) - which];
+    const CellCounter* counter = counter_for(own);
+    if (counter == nullptr) return false;
+    vectorized([which, mass, size, own, index = static_cast<uint8_t>(counter - counters_.data())] {
+#pragma omp simd
+      for (size_t i = 0; i < size; ++i) which[i] = mass[i] == own ? index : which[i];
+    });
+  }
+  return true;
+}
+
+// Counts nothing and returns false if the particles have too many different masses.
+bool Binner::count_by_mass(int32_t first_cell, int32_t end_cell) {
+  constexpr int32_t kFewCells = 16;
+  static_assert(kMaxCountedMasses * kFewCells < UINT8_MAX);
+  const size_t size = columns_.size();
+  std::array<uint8_t, kSelectionBlock> which;
+  if (!find_counters(which.data())) return false;
+  if (end_cell - first_cell > kFewCells) {
+    CellCounter::add_each(counters_, which.data(), std::span(cell_).first(size));
+    return true;
+  }
+  // In a profile, nearly every increment would wait for the one before it. A vectorised pass for each cell is faster.
+  vectorized([&, size, first_cell, key = which.data(), cell = cell_.data()] {
+#pragma omp simd
+    for (size_t i = 0; i < size; ++i) key[i] = cell[i] < 0 ? UINT8_MAX : key[i] * kFewCells + (cell[i] - first_cell);
+    for (size_t index = 0; index < counters_.size(); ++index) {
+      for (int32_t offset = 0; offset < end_cell - first_cell; ++offset) {
+        const auto wanted = static_cast<uint8_t>(index * kFewCells + offset);
+        uint16_t count = 0;
+        for (size_t i = 0; i < size; ++i) count += key[i] == wanted ? 1 : 0;
+        if (count > 0) counters_[index].add(first_cell + offset, count);
+      }
+    }
+  });
+  return true;
 }
 
 // A particle outside every bin adds zeros to the first, since a branch for it would be mispredicted half of the time.
@@ -232,7 +314,7 @@ void Binner::add_words() {
       }
     });
   }
-  uint64_t* const all_words = words_.data();
+  uint64_t* const all_words = summed_words();
   for (size_t i = 0; i < size; ++i) {
     const int64_t inside = ~(cell_[i] >> 31);
     uint64_t* words = all_words + (cell_[i] & inside) * (kCountWords + kMassWords);

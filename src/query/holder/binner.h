@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "query/holder/cell_counts.h"
 #include "query/holder/selector.h"
 #include "query/holder/sums.h"
 
@@ -43,6 +44,9 @@ class BinLayout {
 
 // Sums the particles that a scan selects. A block that lies in a single cell, or outside all of them, is taken from its
 // entry in the directory where that gives the same bits.
+//
+// Most runs have only a few different masses. So it counts the particles of each mass, and leaves the multiplication to
+// whoever reads the sums. It sums the masses themselves only where there are more than kMaxCountedMasses.
 class Binner final : public ScanVisitor {
  public:
   // Keeps all three references. `words` must be empty or all zero, and is left so. Throws DataError on nonsense.
@@ -56,7 +60,7 @@ class Binner final : public ScanVisitor {
 
   bool is_empty() const { return first_cell_ >= end_cell_; }
   // For Sums::add.
-  Bytes encode_sums() const;
+  Bytes encode_sums();
 
  private:
   using Column = QuantityColumns::Column;
@@ -65,6 +69,14 @@ class Binner final : public ScanVisitor {
     double high;
   };
 
+  // Enough for three galaxies of three components and a black hole each.
+  static constexpr size_t kMaxCountedMasses = 12;
+
+  CellCounter* counter_for(double mass);
+  std::vector<uint64_t> words_of_particle(double mass) const;
+  uint64_t* summed_words();
+  bool find_counters(uint8_t* which);
+  bool count_by_mass(int32_t first_cell, int32_t end_cell);
   std::optional<Interval> values_within(const pb::Binning::Axis& axis, const GridBox& box) const;
   void place(const pb::Binning::Axis& axis);
   template <size_t kCountWords, size_t kMassWords>
@@ -76,7 +88,10 @@ class Binner final : public ScanVisitor {
   const Grid& grid_;
   const BinLayout layout_;
   bool needs_velocities_ = false;
+  std::vector<double> counted_masses_;
+  std::vector<CellCounter> counters_;  // One for each of those.
   std::vector<uint64_t>& words_;
+  bool has_summed_words_ = false;
   std::vector<ReproducibleSum> moments_;
   // A slice usually covers a few rows of a picture. Only the cells in this range are sent, and cleared afterwards.
   int32_t first_cell_ = INT32_MAX;

@@ -24,14 +24,10 @@ uint64_t particles_in(const Store& store, const SliceKey& key) {
 }
 
 Bytes add_up_sums(const std::vector<SharedBytes>& answers) {
-  pb::PartialResult merged;
-  Sums total;
-  for (const SharedBytes& answer : answers) {
-    const auto part = parse<pb::PartialResult>(*answer);
-    merged.mutable_scanned()->MergeFrom(part.scanned());
-    for (const Bytes& encoded : part.sums()) total.add(encoded);
-  }
-  merged.add_sums(total.encode());
+  auto merged = parse<pb::PartialResult>(*append_all(answers));
+  Bytes total = merge_sums(std::vector<ByteView>(merged.sums().begin(), merged.sums().end()));
+  merged.clear_sums();
+  merged.add_sums(std::move(total));
   return merged.SerializeAsString();
 }
 
@@ -80,6 +76,7 @@ struct Holder::ParsedTask {
       result.add_sums(field_of_slice(its_physics, slice.read_all(), task.field_at()).encode());
     } else if (task.has_publish()) {
       slice.id_index();
+      slice.sample();
     } else {
       throw DataError("the task is of a kind that this version does not know");
     }
@@ -287,17 +284,16 @@ void Holder::take_help_request(const net::Request& request, const net::Responder
   job->start(*request.cancellation, help.only_if_free() && is_costly ? wait : Duration{});
 }
 
-// Sums are added up only when that must make them smaller, since the slices of a large picture mostly cover different
-// pixels. A server that is busy leaves it to the next.
+// Sums are added up before they are sent on, since that costs less than the bytes that it saves. A server that is busy
+// leaves it to the next.
 void Holder::merge(const ParsedTask& task, std::vector<SharedBytes> answers, const net::Responder& responder) {
   size_t bytes = 0;
   for (const SharedBytes& answer : answers) bytes += answer->size();
-  const bool overlap =
-      task.task.has_field_at() || (task.task.has_binning() && bytes > BinLayout(task.task.binning(), {}).words());
+  const bool has_sums = task.task.has_field_at() || task.task.has_binning();
   const WorkClass work_class = bytes < kSmallMergeBytes ? WorkClass::small : WorkClass::wide;
   const bool must_wait =
       scheduler_.delay(work_class) > kMaxWaitToMerge || !scheduler_.may_start(work_class, task.task.user());
-  if (answers.size() < 2 || !overlap || must_wait) return responder.respond(append_all(answers));
+  if (answers.size() < 2 || !has_sums || must_wait) return responder.respond(append_all(answers));
 
   const auto run = [answers = std::move(answers), responder]() -> uint64_t {
     try {

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <numeric>
+
+#include "query/holder/cell_counts.h"
 
 namespace driftwell {
 namespace {
@@ -106,11 +109,49 @@ void add_words(ByteView bytes, std::vector<uint64_t>& words) {
   }
 }
 
+// The parts of encoded sums.
+struct Sections {
+  explicit Sections(ByteView encoded) {
+    ByteReader in(encoded);
+    word_count = in.get<uint64_t>();
+    moment_count = in.get<uint64_t>();
+    if (word_count > kMaxWords || moment_count > kMaxMomentsInAllCells) throw DataError("too many sums");
+    moments = in.get_bytes();
+    words = in.get_bytes();
+    for (ByteReader groups(in.get_bytes()); !groups.done();) {
+      std::vector<uint64_t> per_particle(groups.get<uint8_t>());
+      for (uint64_t& word : per_particle) word = groups.get<uint64_t>();
+      counted.emplace_back(std::move(per_particle), groups.get_bytes());
+    }
+  }
+
+  void add_moments_to(std::vector<ReproducibleSum>& sums) const {
+    sums.resize(std::max(sums.size(), moment_count));
+    for (ByteReader used(moments); !used.done();) {
+      const auto index = used.get<uint32_t>();
+      if (index >= moment_count) throw DataError("a moment lies outside its array");
+      sums[index] += ReproducibleSum::decode(used);
+    }
+  }
+
+  void add_words_to(std::vector<uint64_t>& sums) const {
+    sums.resize(std::max(sums.size(), word_count));
+    add_words(words, sums);
+  }
+
+  uint64_t word_count;
+  uint64_t moment_count;
+  ByteView moments;
+  ByteView words;
+  std::vector<std::pair<std::vector<uint64_t>, ByteView>> counted;  // As in EqualParticles.
+};
+
 }  // namespace
 
-Bytes encode_sums(std::span<const uint64_t> words, size_t first, size_t end, std::span<const ReproducibleSum> moments) {
+Bytes encode_sums(size_t word_count, std::span<const uint64_t> words, size_t first, size_t end,
+                  std::span<const ReproducibleSum> moments, std::span<const EqualParticles> counted) {
   ByteWriter out;
-  out.put<uint64_t>(words.size());
+  out.put<uint64_t>(word_count);
   out.put<uint64_t>(moments.size());
   ByteWriter used;  // A slice has particles in few of a map's cells.
   for (size_t index = 0; index < moments.size(); ++index) {
@@ -120,24 +161,39 @@ Bytes encode_sums(std::span<const uint64_t> words, size_t first, size_t end, std
   }
   out.put_bytes(used.take());
   out.put_bytes(encode_words(words, first, end));
+  ByteWriter groups;
+  for (const EqualParticles& group : counted) {
+    groups.put<uint8_t>(group.words.size());
+    for (const uint64_t word : group.words) groups.put(word);
+    groups.put_bytes(group.counts);
+  }
+  out.put_bytes(groups.take());
   return out.take();
 }
 
-Bytes Sums::encode() const { return encode_sums(words, 0, words.size(), moments); }
+Bytes merge_sums(std::span<const ByteView> encoded) {
+  Sums uncounted;
+  size_t word_count = 0;
+  std::map<std::vector<uint64_t>, std::vector<ByteView>> counts_by_words;
+  for (const ByteView each : encoded) {
+    const Sections sections(each);
+    word_count = std::max(word_count, sections.word_count);
+    sections.add_moments_to(uncounted.moments);
+    if (!sections.words.empty()) sections.add_words_to(uncounted.words);
+    for (const auto& [words, counts] : sections.counted) counts_by_words[words].push_back(counts);
+  }
+  std::vector<EqualParticles> counted;
+  for (const auto& [words, counts] : counts_by_words) counted.push_back({words, merge_counts(counts)});
+  return encode_sums(word_count, uncounted.words, 0, uncounted.words.size(), uncounted.moments, counted);
+}
+
+Bytes Sums::encode() const { return encode_sums(words.size(), words, 0, words.size(), moments, {}); }
 
 void Sums::add(ByteView encoded) {
-  ByteReader in(encoded);
-  const auto word_count = in.get<uint64_t>();
-  const auto moment_count = in.get<uint64_t>();
-  if (word_count > kMaxWords || moment_count > kMaxMomentsInAllCells) throw DataError("too many sums");
-  words.resize(std::max(words.size(), word_count));
-  moments.resize(std::max(moments.size(), moment_count));
-  for (ByteReader used(in.get_bytes()); !used.done();) {
-    const auto index = used.get<uint32_t>();
-    if (index >= moment_count) throw DataError("a moment lies outside its array");
-    moments[index] += ReproducibleSum::decode(used);
-  }
-  add_words(in.get_bytes(), words);
+  const Sections sections(encoded);
+  sections.add_moments_to(moments);
+  sections.add_words_to(words);
+  for (const auto& [per_particle, counts] : sections.counted) add_counts(counts, per_particle, words);
 }
 
 }  // namespace driftwell

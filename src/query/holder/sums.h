@@ -19,7 +19,19 @@ struct Sums {
   void add(ByteView encoded);
 };
 
-// The same as Sums::encode, when all the words outside [first, end) are known to be zero.
-Bytes encode_sums(std::span<const uint64_t> words, size_t first, size_t end, std::span<const ReproducibleSum> moments);
+// Particles that each add the same words to their cell, because they have the same mass. Their counts take far fewer
+// bytes than those words' sums.
+struct EqualParticles {
+  std::vector<uint64_t> words;  // What one of them adds.
+  Bytes counts;                 // As in cell_counts.h.
+};
+
+// The same as Sums::encode, when all the words outside [first, end) are known to be zero. `counted` adds to the words.
+// `words` may end at `end`, and `word_count` is their whole number.
+Bytes encode_sums(size_t word_count, std::span<const uint64_t> words, size_t first, size_t end,
+                  std::span<const ReproducibleSum> moments, std::span<const EqualParticles> counted);
+
+// Adds up encoded sums, without decoding the counts in them. Throws DataError on bad bytes.
+Bytes merge_sums(std::span<const ByteView> encoded);
 
 }  // namespace driftwell
