@@ -19,6 +19,7 @@ template <class Value>
 class Memo {
  public:
   using Shared = std::shared_ptr<const Value>;
+  using Callback = std::function<void(const Shared&)>;
   static constexpr Duration kOnlyIfUnderWay{-1};  // A `max_age` that no finished result meets.
 
   Memo(const ViewWatch& watch, size_t most_bytes, std::function<size_t(const Value&)> bytes_of)
@@ -45,7 +46,23 @@ class Memo {
     task();
     made->open();
     lock.lock();
-    return finish(entry);
+    const std::shared_future<Shared> result = entry->result;
+    const std::vector<Callback> callbacks = std::move(entry->callbacks);
+    const Shared value = finish(entry);
+    lock.unlock();
+    for (const Callback& callback : callbacks) callback(value);
+    return result.get();
+  }
+
+  // Does not block. The callback gets the result at once, or on the thread that is making it. It gets null if there is
+  // none and none is under way, or if making it fails.
+  void when_done(const std::string& key, Callback callback) {
+    std::unique_lock lock(mutex_);
+    const auto found = index_.find(key);
+    if (found != index_.end() && !found->second->done) return found->second->callbacks.push_back(std::move(callback));
+    const Shared value = found != index_.end() ? found->second->result.get() : nullptr;
+    lock.unlock();
+    callback(value);
   }
 
   // Null unless the result is there already.
@@ -72,16 +89,18 @@ class Memo {
     std::shared_ptr<Latch> made;
     bool done = false;
     size_t bytes = 0;
+    std::vector<Callback> callbacks;
   };
   using Position = typename std::list<Entry>::iterator;
 
+  // Null if it has failed.
   Shared finish(Position entry) {
     Shared value;
     try {
       value = std::shared_future(entry->result).get();
     } catch (...) {
       erase(entry);
-      throw;
+      return nullptr;
     }
     entry->done = true;
     entry->bytes = kEntryBytes + entry->key.size() + bytes_of_(*value);

@@ -60,6 +60,20 @@ constexpr uint64_t kParticlesInShortFirstScan = 50'000;
 constexpr uint64_t kMinPerPart = 200;
 constexpr uint64_t kParticlesInLaterScan = 4 * kPieceParticles;
 
+// ---- Sharing answers ----
+
+// Open pages ask about one latest step for as long as it is the latest.
+constexpr Duration kAnswersLast = 20s;
+constexpr Duration kClaimsLast = 15s;
+static_assert(kClaimsLast < kAnswersLast);
+constexpr size_t kMaxClaimedQuestions = 10'000;
+// Every wide query waits for its claim, so a slow registrar is given up after a few round trips.
+constexpr Duration kClaimTimeout = 300ms;
+// Nearly all wide answers take less, so that a server seldom repeats one that is only slow.
+constexpr Duration kFetchTimeout = 5s;
+// How many others fetch an answer from each server that has it. A page's picture takes about 5 ms to send.
+constexpr size_t kCopiesOfAnAnswer = 7;
+
 // ---- A holder's memory and disk ----
 
 constexpr Duration kUnusedSliceLasts = 5min;

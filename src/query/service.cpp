@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "query/answers/answer_exchange.h"
 #include "query/answers/answers.h"
 #include "query/answers/embedded.h"
 #include "query/answers/files.h"
@@ -18,15 +19,12 @@ using namespace std::chrono_literals;
 
 // Of the memory for queries, finished answers get one part in 16, and those that are being put together three.
 constexpr uint64_t kMemoryParts = 16, kAnswerParts = 1, kAssemblyParts = 3;
-constexpr Duration kAnswersLast = 10s;
 constexpr Duration kSweepEvery = 5s;
 // A stream waits for its turn again after this many bytes.
 constexpr uint64_t kBytesPerTurn = 1 << 20;
 
 using Question = Answerer (*)(Parameters&);
-
-// A stream is never kept, since it holds a slot and a file.
-size_t kept_bytes(const HttpResponse& response) { return response.stream ? SIZE_MAX / 4 : response.body.capacity(); }
+using Scope = AnswerExchange::Scope;
 
 std::string key_of(const StepReader& reader, const HttpRequest& request) {
   ByteWriter key;
@@ -39,12 +37,6 @@ std::string key_of(const StepReader& reader, const HttpRequest& request) {
     key.put_bytes(value);
   }
   return key.take();
-}
-
-// Sends the body without a copy.
-HttpResponse lend(const std::shared_ptr<const HttpResponse>& kept) {
-  if (kept->stream) return *kept;
-  return {.content_type = kept->content_type, .headers = kept->headers, .shared_body = {kept, &kept->body}};
 }
 
 }  // namespace
@@ -60,7 +52,7 @@ struct QueryService::Parts {
         digests(watch, client, net.tree, config.digests_folder),
         snapshots(pool, digests, net.tree, config.snapshot_folder, config.disk_quota),
         room(threads, config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
-        answers(watch, config.memory_bytes / kMemoryParts * kAnswerParts, kept_bytes),
+        answers(net.rpc, watch, client, config.memory_bytes / kMemoryParts * kAnswerParts),
         signed_alerts(config.signed_alerts) {}
 
   QueryEngineOptions engine_options(const QueryConfig& config) {
@@ -72,35 +64,23 @@ struct QueryService::Parts {
             .copy_slice = config.copy_slice};
   }
 
-  // Equal requests share one answer. They do not share a 429, which may be about another token's limits.
-  std::shared_ptr<const HttpResponse> shared_answer(const std::string& key, const std::function<HttpResponse()>& make) {
-    for (bool is_own = false;;) {
-      try {
-        return answers.get(key, kAnswersLast, [&] {
-          is_own = true;
-          return make();
-        });
-      } catch (const HttpError& error) {
-        if (is_own || error.status != 429) throw;
-      }
-    }
-  }
-
-  HttpResponse answer_once(const PoolAccess& access, const Answerer& answerer, const HttpRequest& request) {
+  HttpResponse answer_once(const PoolAccess& access, const Answerer& answerer, Scope scope,
+                           const HttpRequest& request) {
     StepReader reader(access, access.run, request.captures.at("step"), asker_of(request));
-    HttpResponse response = lend(shared_answer(key_of(reader, request), [&] { return answerer(reader, room); }));
+    HttpResponse response = answers.get(key_of(reader, request), request.body.empty() ? scope : Scope::server,
+                                        *request.cancellation, [&] { return answerer(reader, room); });
     reader.keep_askable();
     response.headers[kStepHeader] = std::to_string(reader.step().value);
     return response;
   }
 
-  HttpResponse answer(const PoolAccess& access, Question question, const HttpRequest& request) {
+  HttpResponse answer(const PoolAccess& access, Question question, Scope scope, const HttpRequest& request) {
     Parameters parameters(request);
     const Answerer answerer = question(parameters);
     parameters.finish();
     for (bool is_first = true;; is_first = false) {
       try {
-        return metered(request, [&] { return answer_once(access, answerer, request); });
+        return metered(request, [&] { return answer_once(access, answerer, scope, request); });
       } catch (const VersionChanged&) {
         if (!is_first) throw;
       } catch (const ClientGone&) {
@@ -139,7 +119,7 @@ struct QueryService::Parts {
     if (sweep_due.exchange(true)) return;
     clock.after(kSweepEvery, [this] {
       sweep_due = false;
-      if (answers.sweep(kAnswersLast)) sweep_later();
+      if (answers.sweep()) sweep_later();
     });
   }
 
@@ -152,7 +132,7 @@ struct QueryService::Parts {
   DigestLog digests;
   Snapshots snapshots;
   Room room;
-  Memo<HttpResponse> answers;
+  AnswerExchange answers;
   std::function<std::vector<std::string>()> signed_alerts;
   std::atomic<bool> sweep_due = false;
 };
@@ -202,7 +182,7 @@ std::vector<Route> QueryService::routes() {
   add("GET", "/v1/steps/{step}/replay", answer_replay_progress);
   add("GET", "/v1/record", [&parts](auto& pool, auto& request) { return answer_record(pool, parts.digests, request); });
   add("GET", "/v1/steps/{step}/download",
-      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_download, request); });
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_download, Scope::server, request); });
   add("GET", "/v1/snapshots",
       [&parts](auto& pool, auto& request) { return parts.snapshots.answer_list(pool.view(), request); });
   add("GET", "/v1/snapshots/{name}",
@@ -213,21 +193,23 @@ std::vector<Route> QueryService::routes() {
     add_run_route(routes, parts.pool, {"GET", pattern, role}, handler);
     add_run_route(routes, parts.pool, {"POST", pattern, role, nullptr, kMaxIdBytes}, handler);
   };
-  const auto add_question = [&](const std::string& name, Question question, Role role = Role::researcher) {
-    add_selecting("/v1/steps/{step}/" + name, role,
-                  [&parts, question](auto& pool, auto& request) { return parts.answer(pool, question, request); });
+  const auto add_question = [&](const std::string& name, Question question, Scope scope = Scope::pool,
+                                Role role = Role::researcher) {
+    add_selecting("/v1/steps/{step}/" + name, role, [&parts, question, scope](auto& pool, auto& request) {
+      return parts.answer(pool, question, scope, request);
+    });
   };
-  add_question("particles", ask_particles);
+  add_question("particles", ask_particles, Scope::server);
   add_question("sums", ask_sums);
   add_question("profile", ask_profile);
   add_question("histogram", ask_histogram);
   add_question("projection", ask_projection);
   add_question("centres", ask_centres);
   add_question("bound", ask_bound);
-  add_question("nearest", ask_nearest);
+  add_question("nearest", ask_nearest, Scope::server);
   add("GET", "/v1/steps/{step}/rotation-curve",
-      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_rotation_curve, request); });
-  add_question("force-check", ask_force_check, Role::administrator);
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_rotation_curve, Scope::pool, request); });
+  add_question("force-check", ask_force_check, Scope::server, Role::administrator);
   add_selecting("/v1/tracks", Role::researcher, [&parts](auto& pool, auto& request) {
     return parts.metered(request, [&] { return answer_tracks(pool, parts.room, request); });
   });

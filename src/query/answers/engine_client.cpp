@@ -67,6 +67,45 @@ pb::PartialResult EngineClient::scan(ScanRequest request, Cancellation& cancella
                                   });
 }
 
+std::vector<pb::PartialResult> EngineClient::scan_all(std::vector<ScanRequest> requests, Cancellation& cancellation) {
+  using Results = std::vector<pb::PartialResult>;
+  struct Progress {
+    Results results;
+    size_t left = 0;
+    QueryCallback<Results> done;  // Empty once it has been called.
+
+    void take(size_t index, QueryOutcome<pb::PartialResult> outcome) {
+      if (!done) return;
+      if (const auto* failure = std::get_if<QueryFailure>(&outcome)) return std::exchange(done, {})(*failure);
+      results[index] = std::get<pb::PartialResult>(std::move(outcome));
+      if (--left == 0) std::exchange(done, {})(std::move(results));
+    }
+  };
+
+  if (requests.empty()) return {};
+  return await<Results>(cancellation, [this, requests = std::move(requests)](QueryCallback<Results> done) mutable {
+    const auto progress =
+        std::make_shared<Progress>(Progress{Results(requests.size()), requests.size(), std::move(done)});
+    const auto scans = std::make_shared<std::vector<net::Handle>>();
+    for (size_t index = 0; index < requests.size(); ++index) {
+      scans->push_back(engine_.scan(std::move(requests[index]), std::bind_front(&Progress::take, progress, index)));
+    }
+    return net::Handle([scans] { scans->clear(); });
+  });
+}
+
+SharedBytes EngineClient::call(ServerId server, pb::Method method, SharedBytes request, Duration timeout,
+                               Cancellation& cancellation) {
+  return await<SharedBytes>(cancellation, [=, this, request = std::move(request)](QueryCallback<SharedBytes> done) {
+    if (net_.overlay.health().is_suspect(server)) {
+      done(SharedBytes());
+      return net::Handle();
+    }
+    return net_.rpc.call(server, method, request, {.lane = Lane::query, .timeout = timeout},
+                         [done = std::move(done)](const net::CallResult& result) { done(result.body); });
+  });
+}
+
 net::TreeResult EngineClient::ask(pb::Method method, Bytes question, net::TreeTargets targets, Duration timeout) {
   const net::TreeOptions options{
       .call = {.lane = Lane::query, .timeout = timeout, .max_silence = 4 * net::kDefaultMaxSilence}};

@@ -27,6 +27,11 @@ class EngineClient {
   Step latest(RunId run, Cancellation& cancellation);
   StepMaps locate(std::vector<StepKey> steps, bool fresh, Cancellation& cancellation);
   pb::PartialResult scan(ScanRequest request, Cancellation& cancellation);
+  // Runs the scans at the same time. If one fails, all do.
+  std::vector<pb::PartialResult> scan_all(std::vector<ScanRequest> requests, Cancellation& cancellation);
+  // The response, or null if none has come in time. A server that is suspected of being down is not called.
+  SharedBytes call(ServerId server, pb::Method method, SharedBytes request, Duration timeout,
+                   Cancellation& cancellation);
   // Puts a question of the caller's own to those servers.
   net::TreeResult ask(pb::Method method, Bytes question, net::TreeTargets targets, Duration timeout);
 

@@ -1,0 +1,109 @@
+#include "query/answers/answer_exchange.h"
+
+#include "query/holder/id_index.h"
+#include "query/params.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using namespace query_params;
+
+// A stream is never kept, since it holds a slot and a file.
+size_t kept_bytes(const HttpResponse& response) { return response.stream ? SIZE_MAX / 4 : response.body.capacity(); }
+
+// Sends the body without a copy.
+HttpResponse lend(const std::shared_ptr<const HttpResponse>& kept) {
+  if (kept->stream) return *kept;
+  return {.content_type = kept->content_type, .headers = kept->headers, .shared_body = {kept, &kept->body}};
+}
+
+// By rendezvous hashing, so that a server that comes or goes changes the registrar of few questions. It is 0 if fewer
+// than two servers work.
+ServerId registrar_of(const PoolView& view, const std::string& key) {
+  const net::TreeTargets servers = targets_of(view, Audience::working);
+  if (servers.size() < 2) return 0;
+  const auto is_less_fit = [hash = checksum(key)](const auto& a, const auto& b) {
+    return scatter_id(hash ^ a.first) < scatter_id(hash ^ b.first);
+  };
+  return std::max_element(servers.begin(), servers.end(), is_less_fit)->first;
+}
+
+}  // namespace
+
+AnswerExchange::AnswerExchange(net::Rpc& rpc, const ViewWatch& watch, EngineClient& engine, uint64_t memory_bytes)
+    : watch_(watch), engine_(engine), answers_(watch, memory_bytes, kept_bytes) {
+  rpc.serve(pb::METHOD_CLAIM_ANSWER, std::bind_front(&AnswerExchange::take_claim, this));
+  rpc.serve(pb::METHOD_FETCH_ANSWER, std::bind_front(&AnswerExchange::take_fetch, this));
+}
+
+HttpResponse AnswerExchange::get(const std::string& key, Scope scope, Cancellation& cancellation,
+                                 const std::function<HttpResponse()>& make) {
+  for (bool is_own = false;;) {
+    try {
+      return lend(answers_.get(key, kAnswersLast, [&] {
+        is_own = true;
+        std::optional<HttpResponse> fetched = scope == Scope::pool ? fetch_from_pool(key, cancellation) : std::nullopt;
+        return fetched ? std::move(*fetched) : make();
+      }));
+    } catch (const HttpError& error) {
+      if (is_own || error.status != 429) throw;
+    }
+  }
+}
+
+bool AnswerExchange::sweep() { return answers_.sweep(kAnswersLast); }
+
+std::optional<HttpResponse> AnswerExchange::fetch_from_pool(const std::string& key, Cancellation& cancellation) {
+  const ServerId registrar = registrar_of(*watch_.view(), key);
+  if (registrar == 0) return std::nullopt;
+  pb::AnswerKey question;
+  question.set_key(key);
+  const SharedBytes request = share(question.SerializeAsString());
+
+  const SharedBytes claimed = engine_.call(registrar, pb::METHOD_CLAIM_ANSWER, request, kClaimTimeout, cancellation);
+  pb::AnswerSource source;
+  if (!claimed || !source.ParseFromString(*claimed) || source.server() == 0) return std::nullopt;
+
+  const SharedBytes fetched =
+      engine_.call(source.server(), pb::METHOD_FETCH_ANSWER, request, kFetchTimeout, cancellation);
+  pb::SharedAnswer answer;
+  if (!fetched || !answer.ParseFromString(*fetched)) return std::nullopt;
+  engine_.charge(WorkClass::wide, {}, fetched->size());
+  return HttpResponse{.content_type = answer.content_type(),
+                      .body = std::move(*answer.mutable_body()),
+                      .headers = {answer.headers().begin(), answer.headers().end()}};
+}
+
+void AnswerExchange::take_claim(const net::Request& request, const net::Responder& responder) {
+  const Instant now = watch_.now();
+  while (!first_claims_.empty() &&
+         (now - first_claims_.front().first > kClaimsLast || first_claims_.size() >= kMaxClaimedQuestions)) {
+    claimants_.erase(first_claims_.front().second);
+    first_claims_.pop_front();
+  }
+  const uint64_t hash = checksum(parse<pb::AnswerKey>(*request.body).key());
+  std::vector<ServerId>& servers = claimants_[hash];
+  if (servers.empty()) first_claims_.emplace_back(now, hash);
+  const size_t place = std::find(servers.begin(), servers.end(), request.from) - servers.begin();
+  if (place == servers.size()) servers.push_back(request.from);
+
+  pb::AnswerSource source;
+  if (place > 0) source.set_server(servers[(place - 1) / kCopiesOfAnAnswer]);
+  responder.respond(share(source.SerializeAsString()));
+}
+
+void AnswerExchange::take_fetch(const net::Request& request, const net::Responder& responder) {
+  const auto send = [this, responder, cancellation = request.cancellation](const Memo<HttpResponse>::Shared& kept) {
+    if (!kept || kept->stream || cancellation->cancelled()) return responder.refuse("it does not have that answer");
+    pb::SharedAnswer answer;
+    answer.set_content_type(kept->content_type);
+    answer.mutable_headers()->insert(kept->headers.begin(), kept->headers.end());
+    answer.set_body(kept->body);
+    engine_.charge(WorkClass::wide, {}, kept->body.size());
+    responder.respond(share(answer.SerializeAsString()));
+  };
+  answers_.when_done(parse<pb::AnswerKey>(*request.body).key(), send);
+}
+
+}  // namespace driftwell

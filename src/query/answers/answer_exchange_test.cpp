@@ -1,0 +1,91 @@
+#include "query/answers/answer_exchange.h"
+
+#include <gtest/gtest.h>
+
+#include "env/lockstep_threads.h"
+#include "query/engine/test_engines.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+class AnswerExchangeTest : public testing::Test {
+ protected:
+  static constexpr size_t kServers = 20;
+
+  struct Front {
+    Front(TestEngines& pool, Threads& threads, size_t server)
+        : watch(pool, threads),
+          client(pool[TestEngines::id(server)], pool.hosts[server].engine, watch),
+          exchange(pool[TestEngines::id(server)].rpc, watch, client, 1 << 20) {
+      watch.update(std::make_shared<PoolView>(PoolView{.config = pool.config, .plan = std::make_shared<Plan>()}));
+    }
+
+    ViewWatch watch;
+    EngineClient client;
+    AnswerExchange exchange;
+  };
+
+  AnswerExchangeTest() {
+    for (size_t server = 0; server < kServers; ++server) fronts.emplace_back(pool, threads, server);
+  }
+  ~AnswerExchangeTest() override { threads.kill_all(); }
+
+  // The answer to a question is its own key, and takes a second to compute.
+  void ask(size_t server, const std::string& key, bool is_refused = false) {
+    threads.start([=, this] {
+      const auto compute = [&] {
+        fronts[server].watch.sleep(1s);
+        if (is_refused) throw HttpError(429, "that token has had its share");
+        ++computed;
+        return HttpResponse{.content_type = "text/plain", .body = key, .headers = {{"Key", key}}};
+      };
+      Cancellation never;
+      try {
+        const HttpResponse answer = fronts[server].exchange.get(key, AnswerExchange::Scope::pool, never, compute);
+        if (*answer.shared_body == key && answer.headers.at("Key") == key && answer.content_type == "text/plain")
+          ++right;
+      } catch (const HttpError&) {
+        EXPECT_TRUE(is_refused);
+      }
+    });
+  }
+
+  TestEngines pool{kServers, 1000};
+  LockstepThreads threads{pool};
+  std::deque<Front> fronts;
+  size_t computed = 0;
+  size_t right = 0;
+};
+
+TEST_F(AnswerExchangeTest, EachQuestionIsComputedOnceInThePool) {
+  for (size_t server = 0; server < kServers; ++server) {
+    for (const char* key : {"one", "one", "another"}) ask(server, key);
+    pool.run(server < kServers / 2 ? 0ms : 200ms);  // Some come at once, some while it is computed, and some after.
+  }
+  pool.run(2s);
+  EXPECT_EQ(right, 3 * kServers);
+  EXPECT_EQ(computed, 2U);
+}
+
+TEST_F(AnswerExchangeTest, ARefusalIsNotPassedOn) {
+  ask(0, "one", true);
+  pool.run(500ms);
+  for (size_t server = 0; server < kServers; ++server) ask(server, "one");
+  pool.run(4s);
+  EXPECT_EQ(right, kServers);
+}
+
+TEST_F(AnswerExchangeTest, NobodyDependsOnAServerThatHasGoneSilent) {
+  // One of these questions has its registrar there too.
+  for (size_t question = 0; question < 100; ++question) ask(1, std::to_string(question));
+  pool.run(500ms);
+  pool.cut_off({1});
+  for (size_t question = 0; question < 100; ++question) ask(2, std::to_string(question));
+  pool.run(query_params::kFetchTimeout + 2s);
+  EXPECT_EQ(right, 200U);
+}
+
+}  // namespace
+}  // namespace driftwell
