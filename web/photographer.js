@@ -10,6 +10,18 @@ const WHITE_SHARE = 0.6;   // Of the peak density.
 const WHITE_EASING = 0.35; // How far the exposure follows the peak from one picture to the next.
 export const PICTURE_TIMEOUT_MS = 15000;
 const MAX_REMEMBERED = 256;
+const CENTRE_STEP_PIXELS = 64, SIDE_STEP_PIXELS = 128;
+
+// A slightly larger view, from a coarse set of them. Pages that look at about the same place then ask the same
+// question, which the pool answers once. `pixel` is the least length that a pixel may have.
+function snap(centre, sides, pixel) {
+  const octave = 2 ** Math.floor(Math.log2(pixel));
+  const length = octave * [1, 1.5, 2].find((step) => octave * step >= pixel);
+  const pixels = sides.map(
+      (side) => SIDE_STEP_PIXELS * Math.ceil((side / length + CENTRE_STEP_PIXELS) / SIDE_STEP_PIXELS));
+  const spacing = CENTRE_STEP_PIXELS * length;
+  return {centre: centre.map((x) => spacing * Math.round(x / spacing)), width: pixels[0] * length, pixels};
+}
 
 function layersOf(types) {
   const luminous = types.filter((type) => type !== HALO);
@@ -29,7 +41,7 @@ export class Photographer {
 
   // The {centre, width} that hold most of the light in the first of `steps`, made wide enough for the others too.
   async aim(steps, {axis, types, size}) {
-    const pixels = size.map((side) => Math.ceil(64 * side / Math.max(...size)));
+    const pixels = size.map((side) => 8 * Math.ceil(8 * side / Math.max(...size)));
     const [light] = layersOf(types);
     const answers = await Promise.all(steps.map((step) => this.#project(step, {axis, pixels, types: light.types})));
     return {
@@ -38,15 +50,20 @@ export class Photographer {
     };
   }
 
-  // Gives the layers, the light first, each with its `bitmap`, its `look` and the density that is `white`.
-  take(step, {axis, centre, width, types, size}) {
-    const scale = Math.min(devicePixelRatio, MAX_PIXELS / Math.max(...size));
-    return Promise.all(layersOf(types).map(async ({types, look, pixel}) => {
-      const pixels = size.map((side) => Math.ceil(side * scale / pixel));
-      const grid = smooth(await decode(await this.#project(step, {axis, centre, width, types, pixels})), look.grain);
+  // Gives the `centre` and `width` that were taken, and the `layers`, the light first. Each has its `bitmap`, its `look`,
+  // the density that is `white`, and the share of the particles that are in its `sample`.
+  async take(step, view) {
+    const {axis, size} = view, scale = Math.min(devicePixelRatio, MAX_PIXELS / Math.max(...size));
+    const lengthPerPixel = view.width / size[0];
+    const {centre, width, pixels} = snap(view.centre, size.map((side) => side * lengthPerPixel), lengthPerPixel / scale);
+    const layers = await Promise.all(layersOf(view.types).map(async ({types, look, pixel}) => {
+      const answer = await this.#project(step, {axis, centre, width, types, pixels: pixels.map((side) => side / pixel)});
+      const grid = smooth(await decode(answer), look.grain);
       const white = this.#expose(String(types), grid);
-      return {bitmap: await colourIn(grid, look, white), look, white};
+      const sample = Number(answer.headers.get('Driftwell-Sample') ?? 1);
+      return {bitmap: await colourIn(grid, look, white), look, white, sample};
     }));
+    return {centre, width, layers};
   }
 
   #expose(layer, {values, unit}) {
@@ -59,7 +76,8 @@ export class Photographer {
   async #project(step, parameters) {
     const key = JSON.stringify([step, parameters]);
     const answer = this.#remembered.get(key) ??
-        await this.#api.get(`steps/${step}/projection`, {...parameters, palette: 'grey'}, PICTURE_TIMEOUT_MS);
+        await this.#api.get(`steps/${step}/projection`, {...parameters, palette: 'grey', exact: false},
+                            PICTURE_TIMEOUT_MS);
     this.#remembered.set(key, answer);
     if (this.#remembered.size > MAX_REMEMBERED) this.#remembered.delete(this.#remembered.keys().next().value);
     return answer;

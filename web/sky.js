@@ -21,7 +21,7 @@ export class Sky {
   #timeline = new Timeline(() => this.#changed());
   #photographer;
   #run = null;
-  #shown = null;  // {view, step, time, layers}
+  #shown = null;  // {view, step, time, centre, width, layers}
   #aimedAt = 0;
   #dirty = false;
   #wake = () => {};
@@ -112,10 +112,10 @@ export class Sky {
 
     const view = this.#view();
     if (step !== this.#shown?.step || JSON.stringify(view) !== JSON.stringify(this.#shown.view)) {
-      const layers = await this.#photographer.take(step, view);
+      const picture = await this.#photographer.take(step, view);
       if (run !== this.#run) return;
       for (const layer of this.#shown?.layers ?? []) layer.bitmap.close();
-      this.#shown = {view, step, time, layers};
+      this.#shown = {view, step, time, ...picture};
       this.#draw();
     }
     this.#caption();
@@ -153,8 +153,8 @@ export class Sky {
     Object.assign(this.#canvas, {width: clientWidth * devicePixelRatio, height: clientHeight * devicePixelRatio});
     if (!this.#shown) return;
 
-    const {view, layers} = this.#shown, [x, y] = this.#camera.offsetOf(view.centre);
-    const width = view.width / this.#camera.lengthPerPixel;
+    const {centre, layers} = this.#shown, [x, y] = this.#camera.offsetOf(centre);
+    const width = this.#shown.width / this.#camera.lengthPerPixel;
     context.scale(devicePixelRatio, devicePixelRatio);
     context.globalCompositeOperation = 'screen';
     for (const {bitmap} of layers) {
@@ -166,9 +166,10 @@ export class Sky {
   }
 
   #caption() {
-    const {step, time, layers: [{look, white}]} = this.#shown, {units} = this.#run;
+    const {step, time, layers} = this.#shown, [{look, white}] = layers, {units} = this.#run;
+    const sample = Math.min(...layers.map((layer) => layer.sample));
     find('#moment b').textContent = simulatedTime(time, units);
-    find('#moment span').textContent = `step ${whole(step)}`;
+    find('#moment span').textContent = `step ${whole(step)}${sample < 1 ? ` · 1 particle in ${1 / sample}` : ''}`;
     const colours = look.colours.map((colour) => `rgb(${colour})`);
     showKey('#colours', surfaceDensities(white / 10 ** look.decades, white, units),
             {background: `linear-gradient(to right, ${colours})`});

@@ -54,7 +54,8 @@ class Answer(dict):
 @dataclass(frozen=True)
 class Picture:
     """A PNG of projected density, which a notebook shows by itself. Pass its `centre`, `width`, `vmin` and `vmax` to
-    another call to get a picture that can be compared with it."""
+    another call to get a picture that can be compared with it. `sample` is the share of the selected particles that it
+    was made from, which is 1 unless it was asked for with exact=False."""
 
     png: bytes = field(repr=False)
     step: int
@@ -62,6 +63,7 @@ class Picture:
     width: float
     vmin: float
     vmax: float
+    sample: float = 1
 
     def save(self, path):
         Path(path).write_bytes(self.png)

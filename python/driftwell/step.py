@@ -155,12 +155,14 @@ class Step:
         """Surface `density`, bottom row first, seen along "x", "y", "z" or any direction, with its `centre`, `width`,
         `height`, and the directions `right` and `up`. `pixels` may be (columns, rows), and `weight` "count".
         `mean="vlos"` adds a velocity map, as `mean_vlos` and `dispersion_vlos`. With a `pole`, `axis` is in that frame.
-        "y" looks from (0, -1, 0), and a velocity map needs that written out."""
+        "y" looks from (0, -1, 0), and a velocity map needs that written out.
+        With exact=False, a large run may answer from a fixed sample, and `sample` then gives its share, or else 1."""
         parameters = dict(selection, axis=axis, centre=centre, width=width, pixels=pixels, weight=weight)
         return self._arrays("/projection", parameters, density=(-2, int(weight == "mass"), 0))
 
     def picture(self, axis="z", centre=None, width=None, pixels=768, vmin=None, vmax=None, **selection):
-        """The projection as a Picture, on a logarithmic scale from the density `vmin` to `vmax`."""
+        """The projection as a Picture, on a logarithmic scale from the density `vmin` to `vmax`. A large run gives it
+        sooner with exact=False."""
         file = io.BytesIO()
         headers = self._fetch(file, "/projection", dict(selection, axis=axis, centre=centre, width=width, pixels=pixels,
                                                         vmin=vmin, vmax=vmax, format="png"))
@@ -169,7 +171,7 @@ class Step:
             return tuple(map(float, headers[f"Driftwell-{name}"].split(",")))
 
         return Picture(file.read(), int(headers["Driftwell-Step"]), numbers("Centre"), *numbers("Width"),
-                       *numbers("Range"))
+                       *numbers("Range"), float(headers.get("Driftwell-Sample", 1)))
 
     def centres(self, count=2, **selection):
         """At most `count` `centres`, densest first, with their `velocities`, `radii` and `densities`."""

@@ -143,6 +143,25 @@ def test_a_projection_frames_itself(pool, world):
     assert 0.8 < found["density"].sum() * (found["width"] / 512) ** 2 / len(world) < 1
 
 
+def test_a_picture_that_need_not_be_exact_says_whether_it_is(pool, core):
+    def project(**parameters):
+        return fetch(pool, f"steps/{STEPS}/projection", centre=list(core), format="npz", **parameters)
+
+    def table(answer):
+        return np.load(io.BytesIO(answer.body))
+
+    rough = project(width=80, pixels=16, exact="false")
+    assert float(rough.headers["Driftwell-Sample"]) == table(rough)["sample"] == 1 / 64
+    sampled = table(project(width=80, pixels=16, sample=1 / 64))["density"]
+    np.testing.assert_array_equal(table(rough)["density"], 64 * sampled)
+    # The sample is too small for many pixels, and for a view that holds few particles.
+    for view in dict(width=80, pixels=64), dict(width=0.2, pixels=16):
+        exact, fallen_back = project(**view), project(**view, exact="false")
+        assert "Driftwell-Sample" not in exact.headers and "Driftwell-Sample" not in fallen_back.headers
+        assert table(fallen_back)["sample"] == 1
+        np.testing.assert_array_equal(table(fallen_back)["density"], table(exact)["density"])
+
+
 def test_the_densest_centres_are_the_two_galaxies(pool, world, core):
     centres = arrays(pool, "centres")["centres"]
     distances = np.sort(np.linalg.norm(centres - core, axis=1))

@@ -36,6 +36,13 @@ std::vector<double> edges_of(const pb::Binning::Axis& axis) {
   return edges;
 }
 
+size_t Cells::occupied() const {
+  const size_t stride = layout_.words() / layout_.cells();
+  size_t cells = 0;
+  for (size_t word = 0; word < layout_.words(); word += stride) cells += sums_.words[word] != 0 ? 1 : 0;
+  return cells;
+}
+
 void add_moment(pb::Binning& binning, pb::Quantity first, pb::Quantity second) {
   pb::Binning::Moment& moment = *binning.add_moments();
   moment.set_first(first);

@@ -26,6 +26,8 @@ class Cells {
  public:
   Cells(StepReader& reader, const pb::Selection& selection, const pb::Binning& binning)
       : layout_(binning, reader.physics().grid), sums_(reader.bin(selection, binning)) {}
+  // For sums that have been gathered already.
+  Cells(const pb::Binning& binning, const Grid& grid, Sums sums) : layout_(binning, grid), sums_(std::move(sums)) {}
 
   template <class Formula>
   auto each(const Formula& formula) const {
@@ -38,6 +40,8 @@ class Cells {
   double moment(size_t cell, size_t which) const { return layout_.moment(sums_, cell, which); }
   // The moment over the mass. It is NaN in a cell with no mass.
   double mean(size_t cell, size_t which) const { return mass(cell) > 0 ? moment(cell, which) / mass(cell) : NAN; }
+  // How many cells have a count or a mass.
+  size_t occupied() const;
   std::vector<uint64_t> counts() const {
     return each([&](size_t cell) { return count(cell); });
   }

@@ -1,8 +1,12 @@
 // The densest centres. A sample shows roughly where they are. Shrinking spheres (Power et al. 2003) then find each one
 // in denser samples from around it. journal/bound-mass-and-nuclei.md has the measurements behind the constants.
+//
+// Each scan of the pool waits for its slowest server, so all the samples that will probably be needed are drawn at the
+// same time. An answer usually takes four rounds: a count, the first sample, the local samples, and the exact sums.
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <numeric>
 #include <span>
 #include <utility>
 
@@ -31,11 +35,17 @@ constexpr int kMaxMoves = 100;
 // A sphere holds a peak if its stiffness is at least the first of these, plus the second over the root of its count.
 constexpr double kLeastStiffness = 0.15;
 constexpr double kNoiseInStiffness = 2;
-// A local sample covers a cube of this half-width, in radii of the sphere. It is drawn again if the sphere leaves the
-// cube, or shrinks until it holds less than this many of a sample that is not whole.
-constexpr uint64_t kLocalSample = 16384;
-constexpr double kCubeInRadii = 2;
+// Local samples of this size are drawn from nested cubes about a sphere. The outermost has this half-width, in radii of
+// the sphere, and each of the others is smaller by this factor. In a cusp they last for seven shrinks.
+constexpr double kLocalSample = 16384;
+constexpr int kNestedCubes = 3;
+constexpr double kCubeInRadii = 1.6;
+constexpr double kNesting = 2.2;
+// More are drawn if a sphere stands still with fewer sampled particles than this, but only so often.
 constexpr size_t kFewestSampled = 1000;
+constexpr int kMaxDrawsForASphere = 3;
+// A type with no more particles than this, such as black holes, is not sampled, but taken whole.
+constexpr uint64_t kMaxOfRareType = 1000;
 
 struct Point {
   Vector position;
@@ -107,11 +117,13 @@ std::vector<Clump> find_peaks(std::vector<Clump> clumps, size_t most) {
   return peaks;
 }
 
-std::vector<Point> points_of(const Grid& grid, const Particles& particles) {
+// `share` is the part of all such particles that these are. Those whose type has no bit in `types` are left out.
+std::vector<Point> points_of(const Grid& grid, const Particles& particles, double share = 1, uint32_t types = ~0U) {
   const std::vector<double> xyz = coordinates_of(grid, particles);
   std::vector<Point> points;
   for (size_t i = 0; i < particles.size(); ++i) {
-    points.push_back({{xyz[3 * i], xyz[3 * i + 1], xyz[3 * i + 2]}, particles.mass[i]});
+    if ((types >> particles.type[i] & 1) == 0) continue;
+    points.push_back({{xyz[3 * i], xyz[3 * i + 1], xyz[3 * i + 2]}, particles.mass[i] / share});
   }
   return points;
 }
@@ -167,60 +179,150 @@ Sphere recentre(const Sphere& sphere, std::span<const Point> points) {
   return moved;
 }
 
-// Recentres spheres until they stand still, in a sample from around them that it draws again when it has to.
+// The half-width of the smallest cube about `centre` that holds `position`.
+double reach_from(const Vector& centre, const Vector& position) {
+  return std::max(
+      {std::abs(position[0] - centre[0]), std::abs(position[1] - centre[1]), std::abs(position[2] - centre[2])});
+}
+
+// A share of the selected particles in a cube, without the rare types.
+struct CubeSample {
+  Vector centre{};
+  double half_width = INFINITY;
+  double share = 1;
+  std::vector<Point> points;
+
+  bool covers(const Vector& middle, double reach) const { return reach_from(centre, middle) + reach <= half_width; }
+
+  // How many of the points another cube is expected to hold. Where they are too few to tell, it assumes a cusp.
+  double expected_within(const Vector& middle, double reach) const {
+    constexpr size_t kFewestToTell = 16;
+    if (points.size() < kFewestToTell) return kFewestToTell;
+    std::vector<double> reaches;
+    for (const Point& point : points) reaches.push_back(reach_from(middle, point.position));
+    const auto inside = static_cast<size_t>(std::ranges::count_if(reaches, [&](double each) { return each <= reach; }));
+    if (inside >= kFewestToTell) return static_cast<double>(inside);
+    std::nth_element(reaches.begin(), reaches.begin() + kFewestToTell - 1, reaches.end());
+    const double ratio = reach / reaches[kFewestToTell - 1];
+    return kFewestToTell * std::max(ratio * ratio, 0.5);  // The limit keeps an unseen clump from making a sample huge.
+  }
+};
+
+// Recentres spheres until they stand still, in the densest of the samples that it has drawn so far.
 class SphereSettler {
  public:
-  SphereSettler(StepReader& reader, const pb::Selection& selection) : reader_(reader), selection_(selection) {}
+  // `selection` leaves the rare types out, and `whole` is a sample of all of it.
+  SphereSettler(StepReader& reader, pb::Selection selection, CubeSample whole, std::vector<Point> rare,
+                double least_radius)
+      : reader_(reader),
+        selection_(std::move(selection)),
+        samples_{std::move(whole)},
+        rare_(std::move(rare)),
+        least_radius_(least_radius) {}
 
-  Sphere settle(const Vector& start, double radius) {
-    Sphere sphere{start, radius};
-    if (!is_whole_ && radius < drawn_for_.radius && recentre(sphere, points_).count < kFewestSampled) draw(sphere);
+  double least_radius() const { return least_radius_; }
+
+  // Draws nothing.
+  Sphere settle_roughly(Sphere sphere) const {
+    constexpr double kSlack = 0.3;  // A sphere moves among the points near it until it has gone this many radii.
+    const CubeSample* sample = &densest_covering(sphere.centre, sphere.radius);
     int moves = 0;
     for (bool is_still = false; !is_still && moves < kMaxMoves;) {
-      if (!is_covered(sphere)) draw(sphere);
-      reader_.compute(points_.size(), [&] {
-        for (; !is_still && moves < kMaxMoves && is_covered(sphere); ++moves) {
-          const Vector before = std::exchange(sphere, recentre(sphere, points_)).centre;
-          is_still = std::sqrt(squared_distance(before, sphere.centre)) < kStill * radius;
-        }
+      if (!sample->covers(sphere.centre, sphere.radius)) sample = &densest_covering(sphere.centre, sphere.radius);
+      const Vector start = sphere.centre;
+      const std::vector<Point> near = points_within(*sample, start, (1 + kSlack) * sphere.radius);
+      const auto is_in_range = [&] {
+        return std::sqrt(squared_distance(start, sphere.centre)) <= kSlack * sphere.radius &&
+               sample->covers(sphere.centre, sphere.radius);
+      };
+      reader_.compute(near.size(), [&] {
+        do {
+          const Vector before = std::exchange(sphere, recentre(sphere, near)).centre;
+          is_still = std::sqrt(squared_distance(before, sphere.centre)) < kStill * sphere.radius;
+        } while (++moves < kMaxMoves && !is_still && is_in_range());
       });
     }
     return sphere;
   }
 
- private:
-  bool is_covered(const Sphere& sphere) const {
-    const double moved = std::sqrt(squared_distance(sphere.centre, drawn_for_.centre));
-    return moved + sphere.radius <= kCubeInRadii * drawn_for_.radius;
+  // A sphere that has far to go travels in whatever sample there is, and gets a denser one where it comes to rest.
+  Sphere settle(const Vector& start, double radius) {
+    Sphere sphere{start, radius};
+    if (sampled_within(sphere) < kFewestInSphere) draw_about({sphere});
+    sphere = settle_roughly(sphere);
+    for (int draws = 0; draws < kMaxDrawsForASphere && sphere.count < kFewestSampled; ++draws) {
+      if (sampled_within(sphere) < kFewestSampled) draw_about({sphere});
+      if (sampled_within(sphere) <= sphere.count) break;
+      sphere = settle_roughly(sphere);
+    }
+    return sphere;
   }
 
-  void draw(const Sphere& sphere) {
-    const WeightedSample sample = draw_weighted_sample(
-        reader_, within_cube(selection_, sphere.centre, kCubeInRadii * sphere.radius), kLocalSample);
-    points_ = points_of(reader_.physics().grid, sample.particles);
-    is_whole_ = sample.is_whole;
-    drawn_for_ = sphere;
+  // Takes one round of scans, or none if the samples there are dense enough already.
+  void draw_about(const std::vector<Sphere>& spheres) {
+    constexpr double kWorthwhileGain = 2;
+    std::vector<CubeSample> wanted;
+    std::vector<pb::Selection> selections;
+    for (const Sphere& sphere : spheres) {
+      double half_width = kCubeInRadii * sphere.radius;
+      for (int cube = 0; cube < kNestedCubes && half_width > least_radius_; ++cube, half_width /= kNesting) {
+        const CubeSample& known = densest_covering(sphere.centre, half_width);
+        if (known.share == 1) break;
+        const double share =
+            std::min(known.share * kLocalSample / known.expected_within(sphere.centre, half_width), 1.0);
+        if (share < 1 && share < kWorthwhileGain * known.share) continue;
+        wanted.push_back({sphere.centre, half_width, share});
+        thin(selections.emplace_back(within_cube(selection_, sphere.centre, half_width)), share);
+        if (share == 1) break;
+      }
+    }
+    if (wanted.empty()) return;
+    const std::vector<Particles> drawn = reader_.pick_each(selections, positions_only());
+    for (size_t i = 0; i < drawn.size(); ++i) {
+      wanted[i].points = points_of(reader_.physics().grid, drawn[i], wanted[i].share);
+      samples_.push_back(std::move(wanted[i]));
+    }
+  }
+
+ private:
+  const CubeSample& densest_covering(const Vector& centre, double reach) const {
+    const CubeSample* densest = &samples_.front();
+    for (const CubeSample& sample : samples_) {
+      if (sample.share > densest->share && sample.covers(centre, reach)) densest = &sample;
+    }
+    return *densest;
+  }
+
+  std::vector<Point> points_within(const CubeSample& sample, const Vector& centre, double radius) const {
+    std::vector<Point> inside;
+    for (const std::vector<Point>* points : {&sample.points, &rare_}) {
+      std::copy_if(points->begin(), points->end(), std::back_inserter(inside),
+                   [&](const Point& point) { return squared_distance(point.position, centre) < radius * radius; });
+    }
+    return inside;
+  }
+
+  size_t sampled_within(const Sphere& sphere) const {
+    return points_within(densest_covering(sphere.centre, sphere.radius), sphere.centre, sphere.radius).size();
   }
 
   StepReader& reader_;
-  const pb::Selection& selection_;
-  std::vector<Point> points_;
-  bool is_whole_ = true;
-  Sphere drawn_for_;
+  const pb::Selection selection_;
+  std::vector<CubeSample> samples_;  // The first covers everything.
+  const std::vector<Point> rare_;
+  const double least_radius_;
 };
 
 // The smallest sphere that still holds a peak. In a smaller one, or in a flat core, the centre would follow the noise.
-Sphere find_nucleus(StepReader& reader, const pb::Selection& selection, const Clump& clump, double softening) {
-  SphereSettler settler(reader, selection);
-  Sphere best = settler.settle(clump.centre, 3 * clump.radius);
+Sphere find_nucleus(SphereSettler& settler, const Sphere& start) {
+  Sphere best = settler.settle(start.centre, start.radius);
   if (!best.holds_a_peak()) {
     for (int widenings = 0; widenings < kMaxWidenings && !best.holds_a_peak(); ++widenings) {
       best = settler.settle(best.centre, best.radius / kShrink);
     }
     return best;
   }
-  for (int shrinks = 0; shrinks < kMaxShrinks; ++shrinks) {
-    if (kShrink * best.radius < kLeastRadiusInSoftenings * softening) break;
+  for (int shrinks = 0; shrinks < kMaxShrinks && kShrink * best.radius >= settler.least_radius(); ++shrinks) {
     const Sphere smaller = settler.settle(best.centre, kShrink * best.radius);
     if (smaller.count < kFewestInSphere || !smaller.holds_a_peak()) break;
     best = smaller;
@@ -228,30 +330,90 @@ Sphere find_nucleus(StepReader& reader, const pb::Selection& selection, const Cl
   return best;
 }
 
-// The density and the mean velocity of all the selected particles in the sphere.
-Clump measure(StepReader& reader, const pb::Selection& selection, const Sphere& sphere) {
-  pb::Binning binning;
-  binning.mutable_centre()->Assign(sphere.centre.begin(), sphere.centre.end());
-  binning.set_mass_words(2);
-  *binning.add_axes() = make_axis(pb::QUANTITY_R, 1, 0, sphere.radius);
-  for (const pb::Quantity quantity : {pb::QUANTITY_VX, pb::QUANTITY_VY, pb::QUANTITY_VZ}) add_moment(binning, quantity);
-  const Cells inside(reader, within_cube(selection, sphere.centre, sphere.radius), binning);
-  return {.centre = sphere.centre,
-          .radius = sphere.radius,
-          .density = density_of(inside.mass(0), sphere.radius),
-          .velocity = {inside.mean(0, 0), inside.mean(0, 1), inside.mean(0, 2)}};
+// The density and the mean velocity of all the selected particles in each sphere.
+std::vector<Clump> measure(StepReader& reader, const pb::Selection& selection, const std::vector<Sphere>& spheres) {
+  std::vector<pb::Selection> cubes;
+  std::vector<pb::Binning> binnings;
+  for (const Sphere& sphere : spheres) {
+    cubes.push_back(within_cube(selection, sphere.centre, sphere.radius));
+    pb::Binning& binning = binnings.emplace_back();
+    binning.mutable_centre()->Assign(sphere.centre.begin(), sphere.centre.end());
+    binning.set_mass_words(2);
+    *binning.add_axes() = make_axis(pb::QUANTITY_R, 1, 0, sphere.radius);
+    for (const pb::Quantity quantity : {pb::QUANTITY_VX, pb::QUANTITY_VY, pb::QUANTITY_VZ})
+      add_moment(binning, quantity);
+  }
+  std::vector<Sums> sums = reader.bin_each(cubes, binnings);
+  std::vector<Clump> clumps;
+  for (size_t i = 0; i < spheres.size(); ++i) {
+    const Cells inside(binnings[i], reader.physics().grid, std::move(sums[i]));
+    clumps.push_back({.centre = spheres[i].centre,
+                      .radius = spheres[i].radius,
+                      .density = density_of(inside.mass(0), spheres[i].radius),
+                      .velocity = {inside.mean(0, 0), inside.mean(0, 1), inside.mean(0, 2)}});
+  }
+  return clumps;
+}
+
+// A sample of all of a selection, and what is needed to draw local ones.
+struct FirstSample {
+  Particles particles;  // Of all types.
+  double share = 1;
+  uint32_t common_types = 0;  // A bit for each type that is selected and not rare.
+  Particles rare;             // All the selected particles of the other types.
+};
+
+FirstSample draw_first_sample(StepReader& reader, const pb::Selection& selection) {
+  pb::Binning by_type;
+  by_type.set_count(true);
+  *by_type.add_axes() = type_axis();
+  const std::vector<uint64_t> counts = Cells(reader, selection, by_type).counts();
+  const uint64_t selected = std::accumulate(counts.begin(), counts.end(), uint64_t{0});
+  if (selected == 0) return {};
+
+  FirstSample first{.share = std::min(static_cast<double>(kSample) / static_cast<double>(selected), 1.0)};
+  uint32_t rare_types = 0;
+  for (int type = 0; type < kTypes; ++type) {
+    const bool is_rare = first.share < 1 && counts[type] <= kMaxOfRareType;
+    if (counts[type] > 0) (is_rare ? rare_types : first.common_types) |= 1U << type;
+  }
+  std::vector<pb::Selection> selections{selection};
+  thin(selections.front(), first.share);
+  if (rare_types != 0) selections.emplace_back(selection).set_types(rare_types);
+  std::vector<Particles> drawn = reader.pick_each(selections, positions_only());
+  first.particles = std::move(drawn.front());
+  if (rare_types != 0) first.rare = std::move(drawn.back());
+  return first;
+}
+
+std::vector<Sphere> find_nuclei(StepReader& reader, const pb::Selection& selection, size_t most) {
+  const FirstSample first = draw_first_sample(reader, selection);
+  if (first.particles.empty()) return {};
+  const Grid& grid = reader.physics().grid;
+  double softening = INFINITY;
+  for (const uint8_t type : first.particles.type) softening = std::min(softening, reader.physics().softening[type]);
+  std::vector<Point> points = points_of(grid, first.particles);
+  std::vector<Clump> clumps;
+  split_into_clumps(points, softening, clumps);
+
+  pb::Selection common = selection;
+  common.set_types(first.common_types);
+  SphereSettler settler(
+      reader, std::move(common),
+      {.share = first.share, .points = points_of(grid, first.particles, first.share, first.common_types)},
+      points_of(grid, first.rare), kLeastRadiusInSoftenings * softening);
+  std::vector<Sphere> spheres;
+  for (const Clump& peak : find_peaks(std::move(clumps), most)) {
+    spheres.push_back(settler.settle_roughly({peak.centre, 3 * peak.radius}));
+  }
+  settler.draw_about(spheres);
+  for (Sphere& sphere : spheres) sphere = find_nucleus(settler, sphere);
+  return spheres;
 }
 
 std::vector<Clump> find_centres(StepReader& reader, const pb::Selection& selection, size_t most) {
-  const Particles sample = draw_sample(reader, selection, kSample);
-  if (sample.empty()) return {};
-  std::vector<Point> points = points_of(reader.physics().grid, sample);
-  double softening = INFINITY;
-  for (const uint8_t type : sample.type) softening = std::min(softening, reader.physics().softening[type]);
-  std::vector<Clump> clumps, centres;
-  split_into_clumps(points, softening, clumps);
-  for (const Clump& peak : find_peaks(std::move(clumps), most)) {
-    const Clump centre = measure(reader, selection, find_nucleus(reader, selection, peak, softening));
+  std::vector<Clump> centres;
+  for (const Clump& centre : measure(reader, selection, find_nuclei(reader, selection, most))) {
     const auto is_same = [&](const Clump& other) {
       return std::sqrt(squared_distance(centre.centre, other.centre)) < std::max(centre.radius, other.radius);
     };

@@ -9,6 +9,7 @@
 #include "query/answers/frames.h"
 #include "query/answers/image.h"
 #include "query/answers/samples.h"
+#include "query/holder/slice_sample.h"
 
 namespace driftwell {
 namespace {
@@ -16,6 +17,9 @@ namespace {
 constexpr uint64_t kFramingSample = 4096;
 constexpr double kFramedShare = 0.8;  // Of the particles, in a picture whose width is not given.
 constexpr uint64_t kMaxJsonPixels = 1 << 20;
+// The fixed sample is enough for a picture if it lights this share of the pixels. If it does not, then either few
+// particles are in view or most blocks lie within one pixel, so the exact picture is cheap too.
+constexpr double kLeastLitShare = 1.0 / 32;
 
 // Its directions are in the coordinates of the request's frame.
 struct Camera {
@@ -82,7 +86,7 @@ double quantile(std::vector<double> values, double share) {
 // Aims at the bulk of the particles, which a bounding box would not: one escaper makes that useless.
 void aim(Camera& camera, const ReferenceFrame& frame, StepReader& reader, const pb::Selection& selection) {
   const std::vector<double> sample =
-      coordinates_of(reader.physics().grid, draw_sample(reader, selection, kFramingSample));
+      coordinates_of(reader.physics().grid, draw_sample(reader, selection, kFramingSample, positions_only()));
   std::vector<double> values(sample.size() / 3);
   for (size_t axis = camera.centre.size(); axis < 3; ++axis) {
     for (size_t i = 0; i < values.size(); ++i) values[i] = sample[3 * i + axis];
@@ -124,8 +128,29 @@ Cells project(StepReader& reader, pb::Selection selection, const pb::Binning& bi
   return {reader, selection, binning};
 }
 
-std::vector<double> surface_density(const Cells& pixels, const Camera& camera, bool by_count) {
-  const double side = *camera.width / static_cast<double>(camera.columns), per_area = 1 / (side * side);
+struct Exposure {
+  Cells pixels;
+  double share = 1;  // Of the selected particles, which it was made from.
+};
+
+// From the fixed sample, if that gives a good picture. The choice does not depend on how the particles are split.
+Exposure project_roughly(StepReader& reader, const pb::Selection& selection, const pb::Binning& binning) {
+  const auto pixel_count = static_cast<double>(binning.axes(0).bins() * binning.axes(1).bins());
+  const double sampled = kFixedSampleShare * static_cast<double>(reader.commit().tally().count());
+  if (sampled >= pixel_count && selection.ids().empty()) {
+    pb::Selection sample = selection;
+    thin(sample, kFixedSampleShare);
+    Cells pixels = project(reader, std::move(sample), binning);
+    if (static_cast<double>(pixels.occupied()) >= kLeastLitShare * pixel_count)
+      return {std::move(pixels), kFixedSampleShare};
+  }
+  return {project(reader, selection, binning)};
+}
+
+std::vector<double> surface_density(const Exposure& exposure, const Camera& camera, bool by_count) {
+  const Cells& pixels = exposure.pixels;
+  const double side = *camera.width / static_cast<double>(camera.columns),
+               per_area = 1 / (side * side) / exposure.share;
   return pixels.each([&](size_t pixel) {
     return (by_count ? static_cast<double>(pixels.count(pixel)) : pixels.mass(pixel)) * per_area;
   });
@@ -142,6 +167,7 @@ Answerer ask_projection(Parameters& parameters) {
   }
   const auto low = parameters.positive("vmin"), high = parameters.positive("vmax");
   const bool grey = parameters.choice("palette", {"colour", "grey"}) == "grey";
+  const bool must_be_exact = parameters.choice("exact", {"true", "false"}) == "true";
   if (low && high && *low >= *high) throw HttpError(400, "vmin must be below vmax");
 
   pb::Binning unplaced = read_frame(parameters);  // It gets its centre and axes once the camera is aimed.
@@ -163,8 +189,9 @@ Answerer ask_projection(Parameters& parameters) {
     if (camera.centre.empty() || !camera.width) aim(camera, frame, reader, selection);
     pb::Binning binning = unplaced;
     set_screen(binning, camera);
-    const Cells pixels = project(reader, selection, binning);
-    std::vector<double> density = surface_density(pixels, camera, by_count);
+    const Exposure exposure =
+        must_be_exact ? Exposure{project(reader, selection, binning)} : project_roughly(reader, selection, binning);
+    std::vector<double> density = surface_density(exposure, camera, by_count);
     const auto listed = [&](const Vector& direction) {
       const Vector in_run = frame.to_run_axes(direction);
       return std::vector(in_run.begin(), in_run.end());
@@ -179,11 +206,13 @@ Answerer ask_projection(Parameters& parameters) {
                                 make_scalar("height", camera.height()),
                                 make_array("right", listed(camera.right)),
                                 make_array("up", listed(camera.up))};
-      means.append(pixels, {camera.rows, camera.columns}, arrays);
+      if (!must_be_exact) arrays.push_back(make_scalar("sample", exposure.share));
+      means.append(exposure.pixels, {camera.rows, camera.columns}, arrays);
       response = table_response(reader, std::move(arrays), format);
     }
     response.headers["Driftwell-Centre"] = fmt::format("{}", fmt::join(camera.centre, ","));
     response.headers["Driftwell-Width"] = fmt::format("{}", *camera.width);
+    if (exposure.share < 1) response.headers["Driftwell-Sample"] = fmt::format("{}", exposure.share);
     return response;
   };
 }

@@ -12,10 +12,6 @@ namespace {
 constexpr double kFewestOfAType = 100;
 constexpr double kLeastShareOfAType = 0.05;
 
-void thin(pb::Selection& selection, double share) {
-  if (share < 1) selection.set_sample((selection.has_sample() ? selection.sample() : 1) * share);
-}
-
 void give_masses(Particles& sample, const std::vector<double>& type_masses) {
   std::array<double, kTypes> sampled{};
   for (size_t i = 0; i < sample.size(); ++i) sampled[sample.type[i]] += sample.mass[i];
@@ -26,7 +22,17 @@ void give_masses(Particles& sample, const std::vector<double>& type_masses) {
 
 }  // namespace
 
-Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t count) {
+void thin(pb::Selection& selection, double share) {
+  if (share < 1) selection.set_sample((selection.has_sample() ? selection.sample() : 1) * share);
+}
+
+pb::Pick positions_only() {
+  pb::Pick pick;
+  pick.set_without_velocities(true);
+  return pick;
+}
+
+Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t count, const pb::Pick& pick) {
   uint64_t selected = reader.commit().tally().count();
   if (selection.ByteSizeLong() > 0) {
     pb::Binning counting;
@@ -34,7 +40,7 @@ Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t coun
     selected = reader.bin(selection, counting).words[0];
   }
   if (selected > count) thin(selection, static_cast<double>(count) / static_cast<double>(selected));
-  return reader.pick_all(selection);
+  return std::move(reader.pick_each({&selection, 1}, pick).front());
 }
 
 WeightedSample draw_weighted_sample(StepReader& reader, const pb::Selection& selection, uint64_t count) {
@@ -58,12 +64,13 @@ WeightedSample draw_weighted_sample(StepReader& reader, const pb::Selection& sel
     const double share = std::max(wanted / selected, fewest / static_cast<double>(types.count(type)));
     types_by_share[std::min(share, 1.0)] |= 1U << type;
   }
+  std::vector<pb::Selection> parts;
   for (const auto& [share, type_bits] : types_by_share) {
-    pb::Selection part = selection;
+    pb::Selection& part = parts.emplace_back(selection);
     part.set_types(type_bits);
     thin(part, share);
-    sample.particles.append(reader.pick_all(part));
   }
+  for (const Particles& part : reader.pick_each(parts)) sample.particles.append(part);
   if (types_by_share.size() > 1) sample.particles = sorted_by_id(sample.particles);
   give_masses(sample.particles, types.masses());
   sample.is_whole = types_by_share.empty() || types_by_share.begin()->first == 1;

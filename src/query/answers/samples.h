@@ -6,8 +6,14 @@
 
 namespace driftwell {
 
+// Keeps that share of the selection, by the hash of the ID.
+void thin(pb::Selection& selection, double share);
+
+// Leaves velocities out, which halves a sample's bytes.
+pb::Pick positions_only();
+
 // About `count` of the selected particles, sorted by ID.
-Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t count);
+Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t count, const pb::Pick& pick = {});
 
 struct WeightedSample {
   Particles particles;  // Sorted by ID. Their masses are scaled so that each type has its mass in the selection.

@@ -174,11 +174,25 @@ void StepReader::compute(uint64_t items, const Task& work) const {
   });
 }
 
-pb::PartialResult StepReader::scan(pb::QueryTask task, std::vector<pb::Part> parts) {
-  keep_askable();
+ScanRequest StepReader::request_for(pb::QueryTask task, std::vector<pb::Part> parts) const {
   task.set_user(asker_.user);
   task.set_urgency(urgency_);
-  return pool_.engine.scan({{map_}, std::move(task), std::move(parts)}, *asker_.cancellation);
+  return {{map_}, std::move(task), std::move(parts)};
+}
+
+pb::PartialResult StepReader::scan(pb::QueryTask task, std::vector<pb::Part> parts) {
+  keep_askable();
+  return pool_.engine.scan(request_for(std::move(task), std::move(parts)), *asker_.cancellation);
+}
+
+std::vector<pb::PartialResult> StepReader::scan_each(std::vector<pb::QueryTask> tasks) {
+  keep_askable();
+  std::vector<ScanRequest> requests;
+  for (pb::QueryTask& task : tasks) {
+    std::vector<pb::Part> parts = touched_by(task.selection());
+    requests.push_back(request_for(std::move(task), std::move(parts)));
+  }
+  return pool_.engine.scan_all(std::move(requests), *asker_.cancellation);
 }
 
 // This takes a scan of all IDs, so it is done only after a selection has come back empty.
@@ -200,13 +214,16 @@ void StepReader::check_galaxy_exists(const pb::Selection& selection) {
 }
 
 Sums StepReader::reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums) {
-  const pb::PartialResult result = scan(task, touched_by(task.selection()));
+  return add_up(scan(task, touched_by(task.selection())), empty_sums);
+}
+
+Sums StepReader::add_up(const pb::PartialResult& result, const std::function<Sums()>& empty_sums) const {
   uint64_t bytes = 0;
   for (const Bytes& encoded : result.sums()) bytes += encoded.size();
   Sums sums;
   compute(bytes / sizeof(uint64_t), [&] {
     sums = empty_sums();
-    for (const Bytes& encoded : result.sums()) sums.add(encoded);
+    sums.add(merge_sums(std::vector<ByteView>(result.sums().begin(), result.sums().end())));
   });
   pool_.engine.charge(class_of(urgency_), {}, bytes);
   return sums;
@@ -220,6 +237,21 @@ Sums StepReader::bin(const pb::Selection& selection, const pb::Binning& binning)
   Sums sums = reduce(task, [&] { return layout.empty_sums(); });
   if (selection.galaxy() != 0 && std::ranges::all_of(sums.words, [](uint64_t word) { return word == 0; })) {
     check_galaxy_exists(selection);
+  }
+  return sums;
+}
+
+std::vector<Sums> StepReader::bin_each(std::span<const pb::Selection> selections,
+                                       std::span<const pb::Binning> binnings) {
+  std::vector<pb::QueryTask> tasks(selections.size());
+  for (size_t i = 0; i < tasks.size(); ++i) {
+    *tasks[i].mutable_selection() = selections[i];
+    *tasks[i].mutable_binning() = binnings[i];
+  }
+  std::vector<Sums> sums;
+  for (const pb::PartialResult& result : scan_each(std::move(tasks))) {
+    const BinLayout layout(binnings[sums.size()], physics_.grid);
+    sums.push_back(add_up(result, [&] { return layout.empty_sums(); }));
   }
   return sums;
 }
@@ -312,6 +344,28 @@ Particles StepReader::pick_all(const pb::Selection& selection) {
   pick(
       selection, {}, [&](uint64_t total) { all.reserve(total); }, append);
   return sorted_by_id(all);
+}
+
+std::vector<Particles> StepReader::pick_each(std::span<const pb::Selection> selections, const pb::Pick& pick) {
+  std::vector<pb::QueryTask> tasks(selections.size());
+  for (size_t i = 0; i < tasks.size(); ++i) {
+    *tasks[i].mutable_selection() = selections[i];
+    *tasks[i].mutable_pick() = pick;
+    tasks[i].mutable_pick()->set_max_per_part(UINT64_MAX);
+  }
+  std::vector<Particles> found;
+  uint64_t bytes = 0;
+  for (const pb::PartialResult& result : scan_each(std::move(tasks))) {
+    Particles all;
+    for (const pb::PartialResult::Picked& picked : result.picked()) {
+      all.append(unpack(picked.particles()));
+      bytes += picked.particles().size();
+    }
+    found.push_back(sorted_by_id(all));
+  }
+  pool_.engine.charge(class_of(urgency_), {}, bytes);
+  asker_.budget->charge(static_cast<double>(bytes) * kSecondsPerByteSent);
+  return found;
 }
 
 std::vector<Particles> StepReader::pick_all(std::span<StepReader> readers, const pb::Selection& selection) {

@@ -99,6 +99,8 @@ class StepReader {
   void compute(uint64_t items, const Task& work) const;
 
   Sums bin(const pb::Selection& selection, const pb::Binning& binning);
+  // Several reductions at the same time. Each binning goes with the selection at its index.
+  std::vector<Sums> bin_each(std::span<const pb::Selection> selections, std::span<const pb::Binning> binnings);
   std::array<uint64_t, kTypes> count_types();
   // query/holder/fields.h says what the sums are.
   Sums field_at(Particles targets, pb::FieldAt::Method method);
@@ -111,14 +113,19 @@ class StepReader {
   uint64_t share_of_first_scan(const pb::Selection& selection, uint64_t particles);
   // For a selection that is known to be small. Sorted by ID.
   Particles pick_all(const pb::Selection& selection);
-  // The same for a list of IDs in each of several steps, in a single scan.
+  // For selections whose sizes are known, and small in all. They are fetched at the same time, without being counted.
+  std::vector<Particles> pick_each(std::span<const pb::Selection> selections, const pb::Pick& pick = {});
+  // As the first `pick_all`, for a list of IDs in each of several steps, in a single scan.
   static std::vector<Particles> pick_all(std::span<StepReader> readers, const pb::Selection& selection);
 
  private:
   std::vector<pb::Part> touched_by(const pb::Selection& selection);
   void check_galaxy_exists(const pb::Selection& selection);
   Sums reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums);
+  Sums add_up(const pb::PartialResult& result, const std::function<Sums()>& empty_sums) const;
+  ScanRequest request_for(pb::QueryTask task, std::vector<pb::Part> parts) const;
   pb::PartialResult scan(pb::QueryTask task, std::vector<pb::Part> parts);
+  std::vector<pb::PartialResult> scan_each(std::vector<pb::QueryTask> tasks);
 
   PoolAccess pool_;
   Asker asker_;
