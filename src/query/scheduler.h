@@ -25,7 +25,7 @@ WorkClass class_of(pb::QueryTask::Urgency urgency);
 
 struct QueryWork {
   WorkClass work_class = WorkClass::wide;
-  std::string user;
+  std::string user;  // Empty for the pool's own work of publishing a step.
   double estimated_seconds = 0;
   bool metered = true;
   // Asked on the loop just before the work would start. If it says no, neither `run` nor `done` is called.

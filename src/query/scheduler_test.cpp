@@ -100,6 +100,26 @@ TEST_F(SchedulerTest, OneUsersOverrunsDoNotKeepAnotherFromTheIdleTime) {
   EXPECT_EQ(std::ranges::count(finished, "ada"), 20);
 }
 
+// The slowest of 80 servers waited for about a fifth of each step.
+TEST_F(SchedulerTest, TheSlowestServerIndexesAPublishedStepBeforeTheNextOne) {
+  constexpr size_t kSlices = 22;
+  executor.speed = 0.5;
+  executor.job_time = 100ms;
+  const auto run_step = [&] {
+    for (int wait = 0; wait < 3; ++wait) {
+      executor.is_computing = true;
+      clock.run(650ms);
+      executor.is_computing = false;
+      clock.run(150ms);
+    }
+  };
+  for (size_t published = 1; published <= 5; ++published) {
+    for (size_t slice = 0; slice < kSlices; ++slice) submit("", WorkClass::indexing, 0.1);
+    for (int step = 0; step < 5; ++step) run_step();
+    EXPECT_EQ(finished.size(), published * kSlices);
+  }
+}
+
 TEST_F(SchedulerTest, OneUsersQueueDoesNotHoldUpAnother) {
   for (int piece = 0; piece < 100; ++piece) submit("mallory", WorkClass::wide, 0.01);
   submit("ada", WorkClass::wide, 0.01);
