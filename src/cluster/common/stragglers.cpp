@@ -17,6 +17,10 @@ constexpr double kLongestStretchS = 0.1;  // A longer one counts no more, so tha
 constexpr double kMinStretchCost = 1e6;   // With less, the overheads are all that is measured.
 // Of its best. Half a core, shared with a leader's other duties, still gives more.
 constexpr double kSlowedSpeed = 0.2;
+// Of its usual speed. A server that is slower than this would hold up the step under way and the next, which is planned
+// already, for longer than a new epoch takes.
+constexpr double kHopelessSpeed = 0.25;
+constexpr double kUsualSpeedGain = 0.25;  // The weight of the newest step.
 // A CPU probe that ends later than this has met a pause. At a tenth of its speed, a busy loop has been 0.7 s late.
 constexpr Duration kLongestCpuProbe = std::chrono::milliseconds(1500);
 
@@ -30,18 +34,19 @@ constexpr size_t kRarity = 3;
 void StragglerDetector::begin_epoch(RunId run) {
   if (std::exchange(run_, run) != run) {
     steps_ = 0;
-    best_speed_ = 0;
+    best_speed_ = usual_speed_ = 0;
   }
   opening_ = true;
 }
 
 void StragglerDetector::end_step(Instant now, double cost) {
   const Instant began = std::exchange(ended_, now);
-  judged_ = false;
+  is_forgiven_ = false;
   paused_s_ = 0;
   if (std::exchange(opening_, false)) return;
   step_s_[steps_++ % step_s_.size()] = seconds(now - began);
   cost_ = cost;
+  if (cost > 0) usual_speed_ += (usual_speed_ > 0 ? kUsualSpeedGain : 1) * (force_speed() - usual_speed_);
 }
 
 void StragglerDetector::worked(double cost, double busy_s) {
@@ -56,7 +61,7 @@ void StragglerDetector::worked(double cost, double busy_s) {
 void StragglerDetector::cpu_probed(double share, Duration span) {
   if (span > kLongestCpuProbe || best_speed_ <= 0 || share <= 0) return;
   weighted_speed_ = std::min(weighted_speed_, weight_ * share * best_speed_);
-  if (has_slowed()) steps_ = 0;  // The leader is about to hear of it, and another epoch would add nothing.
+  if (has_slowed()) rest();  // The leader is about to hear of it, and another epoch would add nothing.
 }
 
 bool StragglerDetector::has_slowed() const { return force_speed() < kSlowedSpeed * best_speed_; }
@@ -67,14 +72,24 @@ void StragglerDetector::tick(Instant now, bool was_paused) {
 }
 
 bool StragglerDetector::overdue(double busy_s, double cost_so_far) {
-  if (judged_ || opening_ || steps_ < step_s_.size() || cost_ <= 0) return false;
-  // Not the longest, which may be the step in which this server began to slow.
+  if (opening_ || steps_ < step_s_.size() || cost_ <= 0) return false;
   std::array sorted = step_s_;
   std::sort(sorted.begin(), sorted.end());
+  // The speed of force work is not spoiled by moves, by pauses or by steps that waited for others.
+  const bool is_hopeless = force_speed() < kHopelessSpeed * usual_speed_ && busy_s > std::max(sorted[0], kMinDelayS);
+  // Not the longest, which may be the step in which this server began to slow.
   const double due_s = sorted[sorted.size() / 2] * std::max(1.0, cost_so_far / cost_);
-  judged_ = busy_s - paused_s_ > std::max(kOverdueSteps * due_s, due_s + kMinDelayS);
-  if (judged_) steps_ = 0;  // It speaks again only after more steps, so the run advances whatever happens.
-  return judged_;
+  const bool is_far_too_late =
+      !is_forgiven_ && busy_s - paused_s_ > std::max(kOverdueSteps * due_s, due_s + kMinDelayS);
+  if (!is_hopeless && !is_far_too_late) return false;
+  rest();
+  return true;
+}
+
+// It speaks again only after more steps, so the run advances whatever happens.
+void StragglerDetector::rest() {
+  steps_ = 0;
+  usual_speed_ = 0;
 }
 
 void Stragglers::add(ServerId server, Step step, Instant now) {

@@ -36,11 +36,13 @@ class StragglerDetector {
   // a very slow server also seems to stand still now and then.
   void tick(Instant now, bool was_paused);
   // This server had many particles to move, which says nothing about its speed.
-  void forgive() { judged_ = true; }
-  // Whether the step has kept this server busy for far too long. True at most once a step.
+  void forgive() { is_forgiven_ = true; }
+  // Whether the step has kept this server busy for far too long, or is sure to. True at most once a step.
   bool overdue(double busy_s, double cost_so_far);
 
  private:
+  void rest();
+
   std::array<double, 3> step_s_{};  // The last few, with their waits.
   size_t steps_ = 0;
   RunId run_ = 0;
@@ -52,7 +54,8 @@ class StragglerDetector {
   double weighted_speed_ = 0;  // These two fade together.
   double weight_ = 0;
   double best_speed_ = 0;
-  bool judged_ = false;  // Nothing more is to be said about this step.
+  double usual_speed_ = 0;    // Over the last few steps, or 0 if this server has spoken since.
+  bool is_forgiven_ = false;  // For the length of this step.
 };
 
 // The leader's list of those who say that they are overdue.

@@ -74,6 +74,19 @@ StragglerDetector at_full_speed() {
   return straggler_detector;
 }
 
+TEST(StragglerDetector, ALastingDropInSpeedIsReportedAfterOneStepsTimeEvenDuringAMove) {
+  StragglerDetector straggler_detector = at_full_speed();
+  straggler_detector.end_step(Instant{} + 8s, 100);
+  straggler_detector.end_step(Instant{} + 12s, 100);
+  straggler_detector.forgive();
+  straggler_detector.worked(6e6, 1.5);
+  EXPECT_FALSE(straggler_detector.overdue(1.6, 10));
+  for (int turn = 0; turn < 12; ++turn) straggler_detector.worked(6e6, 0.06);
+  EXPECT_FALSE(straggler_detector.overdue(0.9, 10));
+  EXPECT_TRUE(straggler_detector.overdue(1.6, 10));
+  EXPECT_FALSE(straggler_detector.overdue(100, 10));
+}
+
 TEST(StragglerDetector, ACpuProbeShowsASlowdownWithoutAnyWorkAndServesAsItsAlarm) {
   StragglerDetector straggler_detector = at_full_speed();
   straggler_detector.cpu_probed(0.1, kCpuProbeSpan);
