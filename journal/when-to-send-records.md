@@ -1,6 +1,6 @@
 # When to send a step's records
 
-A server that is late keeps its records until it next has to wait. That gained about 4% on 64 machines.
+A record travels when its sender and its receiver both wait, and at the latest when the next step's walk begins. The last section has the latest trial.
 
 ## The problem
 
@@ -45,3 +45,23 @@ they were waiting for.
 
 "Has waited" is now 15% of the server's last step, in place of 60 ms, so that it also suits servers with many cores. The price
 is that a commit can trail its step by two steps in place of one, so a failure can cost one more step.
+
+## Later still: the deadline is the next walk
+
+On the working day that price was far higher than we had thought. A loaded pool has little idle time, so most commits waited for the deadline. On 80 machines
+the median commit came 3.7 s after its step had ended, which was 1.4 steps, and every fault threw away one or two finished steps.
+
+Four ways took turns, eight steps at a time, in 420 s on 80 one-core virtual machines. They had the day's mixed speeds, pauses, kills and slow CPUs, a round trip of
+28 ms between any two, and a light load of researchers. The commit "Let four ways of sending a step's records take turns, for a trial" has that code. Steps that build a served step
+are much longer and did not fall evenly, so the table gives the result of a regression on each step's CPU time and bytes, and also the plain mean of the steps without such work.
+
+| Records are sent | Step, over the first row's | Mean of the quiet steps | From a step's end to its commit, median |
+|---|---|---|---|
+| When both ends wait, or at the walk after next | | 1.62 s (33 steps) | 2.54 s |
+| At once | +0.09 ± 0.05 s | 1.74 s (27) | 0.54 s |
+| **When both ends wait, or at the next walk** | −0.01 ± 0.05 s | 1.61 s (22) | 0.97 s |
+| When the owner first waits | +0.08 ± 0.05 s | 1.74 s (18) | 0.85 s |
+
+We had expected "at once" to win, and it does give the earliest commits. But it costs about 5% of every step, since the last server then receives its records while all others
+wait for its tree. The earlier commit would save only about 1% on the working day: a third of a step in each of eleven faults. The errors are large, but the sign agrees with the
+first trial above. So we took the third way. The late deadline had gained nothing.

@@ -8,8 +8,8 @@
 
 namespace driftwell {
 
-// Stepping runs at most this far ahead of what is committed. A commit trails its step by one or two, and the next plan
-// goes out a step early, so this leaves one step of slack.
+// Stepping runs at most this far ahead of what is committed. A commit trails its step by about half a step, and the
+// next plan goes out a step early, so this leaves two steps of slack for new bases and slow disks.
 constexpr uint64_t kRunAheadSteps = 4;
 
 // A slice's particles are expected to move at most this many times as far as its fastest one would at its present

@@ -10,10 +10,6 @@
 namespace driftwell {
 namespace {
 
-// For a trial, the ways of sending a step's records take turns, eight steps at a time.
-enum class Sending { when_both_wait, at_once, by_the_next_walk, when_the_owner_waits };
-Sending sending_in(Step step) { return static_cast<Sending>(step.value / 8 % 4); }
-
 // The slices that pass from one owner to another with this step.
 std::vector<SliceId> handovers(const Assignment& assignment, const auto& concerns) {
   std::vector<SliceId> slices;
@@ -171,7 +167,6 @@ void StepRunner::schedule() {
   // A server that waits for cells may well be the last.
   const bool awaits_cells = task_ && task_->stage() == StepTask::Stage::walk;
   if (!awaits_cells) replicator_.idle();
-  if (sending_in(step_ - 1) == Sending::when_the_owner_waits) replicator_.send_all();
   context_.host.set_idle(!awaits_cells);
 }
 
@@ -238,10 +233,8 @@ std::optional<Job> StepRunner::advance_step() {
     finished_pass_->auditor.reset();
   }
   std::optional<Job> job = task_->next_job();
-  // A sender or a holder that is always late must not hold up the commits for ever.
-  if (task_->stage() == StepTask::Stage::walk)
-    replicator_.send_before(task_->substep() > 0 || sending_in(step_ - 1) != Sending::when_both_wait ? step_
-                                                                                                     : step_ - 1);
+  // Until now, records would have delayed the summaries of a late server, for which everyone waits.
+  if (task_->stage() == StepTask::Stage::walk) replicator_.send_before(step_);
   return job;
 }
 
@@ -306,7 +299,6 @@ void StepRunner::report_loads(const StepOutput& output) {
 
 void StepRunner::end_step(StepOutput output) {
   replicator_.end_step(step_, context_.meter.busy_s() / context_.physics.substeps, std::move(output.deliveries));
-  if (sending_in(step_) == Sending::at_once) replicator_.send_all();
   const SharedLayout layout = assignments_.extract(step_).mapped()->layout;
 
   pb::Report report;
