@@ -25,5 +25,5 @@ Servers that are left out for their links are not called back for the sake of an
 ## Results
 
 In 250 seeds of the simulator, 1,034 epochs adopted a step, and the referee found every shown step on two machines. On 80 machines, two of the first four recoveries
-of a trial adopted a step. One of the others had nothing to adopt, and in the fourth the server was killed before the step had ended everywhere.
+of a trial adopted a step. One of the others had nothing to adopt, and in the fourth the step had ended a moment before, and was not stored yet.
 [Earlier commits](when-to-send-records.md) leave less to adopt, so this matters most after a second alarm and with a slow disk.

@@ -40,7 +40,6 @@ class StepTask {
   std::optional<Job> next_job();
 
   Stage stage() const { return stage_; }
-  uint32_t substep() const { return substep_; }
   // The phase to charge while it has no job.
   const char* awaited() const;
   double cost_so_far() const { return cost_; }
