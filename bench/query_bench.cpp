@@ -1,5 +1,5 @@
 // What queries cost a holder, on one server's worth of a merger in eight slices: CPU time, and bytes stored and read.
-// The argument of each benchmark is the number of particles in a block. 0 stands for plain bases, which must be loaded
+// The argument of most benchmarks is the number of particles in a block. 0 stands for plain bases, which must be loaded
 // whole.
 #include <benchmark/benchmark.h>
 
@@ -84,6 +84,39 @@ void load_slices(benchmark::State& state) {
   for (auto _ : state) {
     for (SliceId slice = 0; slice < kSlices; ++slice) {
       benchmark::DoNotOptimize(holding.store.load(sample_run().physics(), slice, sample_run().version()));
+    }
+  }
+}
+
+// The two ways to a served step's particles. Here the argument is a number of steps.
+void replay_log(benchmark::State& state) {
+  SampleRun run(kSlices, kParticles, 5);
+  MemoryDisk disk;
+  Store store(disk, {});
+  store.write(run.bases());
+  for (int64_t step = 0; step < state.range(0); ++step) store.write(run.step());
+  for (auto _ : state) {
+    for (SliceId slice = 0; slice < kSlices; ++slice) {
+      benchmark::DoNotOptimize(store.load(run.physics(), slice, run.version()));
+    }
+  }
+}
+
+// With no step to undo, it stops after the copy, which is the part that the step's own thread does.
+void copy_and_rewind(benchmark::State& state) {
+  std::vector<SliceStepper> steppers;
+  for (SliceId slice = 0; slice < kSlices; ++slice) {
+    SliceStepper& stepper = steppers.emplace_back(sample_run().physics(), sample_run().particles(slice));
+    for (int step = 0; step < 3; ++step) {
+      stepper.depart(Cuts({Key{}}), 0);
+      stepper.finish(std::vector<Force>(stepper.particles().size()));
+    }
+  }
+  for (auto _ : state) {
+    for (const SliceStepper& stepper : steppers) {
+      SliceStepper copy = stepper;
+      copy.rewind(state.range(0));
+      if (state.range(0) > 0) benchmark::DoNotOptimize(tally(copy.particles()));
     }
   }
 }
@@ -235,6 +268,8 @@ void block_sizes(benchmark::internal::Benchmark* benchmark) {
 
 BENCHMARK(write_bases)->Arg(0)->Apply(block_sizes);
 BENCHMARK(load_slices)->Arg(0)->Apply(block_sizes);
+BENCHMARK(replay_log)->Arg(9)->Arg(48)->Unit(benchmark::kMillisecond);
+BENCHMARK(copy_and_rewind)->Arg(0)->Arg(2)->Unit(benchmark::kMillisecond);
 BENCHMARK(index_ids)->Apply(block_sizes);
 BENCHMARK(draw_fixed_samples)->Apply(block_sizes);
 BENCHMARK_CAPTURE(pick, cutout, sphere(1))->Apply(block_sizes);
