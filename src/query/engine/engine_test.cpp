@@ -153,6 +153,22 @@ TEST(QueryEngine, ABackupRebuildsASliceOnlyIfItsOwnerIsVeryLate) {
   EXPECT_LT(time_to_scan(10s), 1s);
 }
 
+TEST(QueryEngine, BackupsAnswerForADeadOwnerInEveryStepWithoutWriting) {
+  TestEngines pool(3, 60'000);
+  std::vector<Bytes> expected;
+  for (uint64_t step = 1; step <= 6; ++step) {
+    pool.step();
+    pool.show(0, 3);
+    expected.push_back(sums(pool, 0, step));
+  }
+  pool.cut_off({1});
+  const uint64_t written = pool.hosts[2].disk.bytes_written();
+  // Some of these start from a step that was rebuilt before them.
+  for (const uint64_t step : {3, 6, 1, 4, 2, 5}) EXPECT_EQ(sums(pool, 0, step), expected[step - 1]);
+  EXPECT_EQ(pool.hosts[2].disk.bytes_written(), written);
+  EXPECT_EQ(pool.hosts[2].store.losses(), 0U);
+}
+
 TEST(QueryEngine, LostAndRepeatedPacketsChangeNoAnswer) {
   TestEngines pool(50, kParticles);
   std::mt19937_64 random(1);

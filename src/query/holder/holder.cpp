@@ -348,7 +348,10 @@ void Holder::copy_next_slice() {
 
 void Holder::index(const Build& build, SliceCopy copy, const Task& ended) {
   const SliceKey key = build.key;
-  const auto is_wanted = [this, key, ended, is_published = build.is_published] {
+  const auto shortcuts = std::make_shared<ServedSlice::Shortcuts>(ServedSlice::Shortcuts{std::move(copy)});
+  const auto is_wanted = [this, key, ended, shortcuts, is_published = build.is_published] {
+    // When an owner dies, its backup is asked for many steps at once. Each can start from one that was built before it.
+    shortcuts->earlier = slices_.find_unstored_before(key);
     const auto is_waiting = [](const Waiter& waiter) { return !waiter.job->is_over(); };
     if (is_published || std::ranges::any_of(building_.at(key), is_waiting)) return true;
     building_.erase(key);
@@ -357,9 +360,10 @@ void Holder::index(const Build& build, SliceCopy copy, const Task& ended) {
   };
   const bool is_kept = is_held_as(*view_, pb::Hold::KEPT, {key.version.run, key.version.step});
   const auto built = std::make_shared<std::shared_ptr<ServedSlice>>();
-  const auto run = [built, build, is_kept, copy = std::move(copy), &store = store_]() -> uint64_t {
+  const auto run = [built, build, is_kept, shortcuts, &store = store_]() -> uint64_t {
     try {
-      *built = ServedSlice::build(store, build.physics, build.key, build.is_published || is_kept, copy);
+      *built = ServedSlice::build(store, build.physics, build.key, build.is_published || is_kept,
+                                  std::exchange(*shortcuts, {}));
       // A step is kept whether or not anybody reads it.
       if (is_kept && build.is_published && (*built)->is_in_store()) (*built)->release_blocks();
     } catch (const std::exception& error) {

@@ -11,17 +11,10 @@
 namespace driftwell {
 namespace {
 
-SliceState state_of(Store& store, const Physics& physics, const SliceKey& key, const SliceCopy& copy) {
-  if (copy) {
-    SliceState state = copy();
-    const std::vector<SliceInfo> stored = store.slices(key.version);
-    const auto info = std::ranges::find(stored, key.slice, &SliceInfo::slice);
-    if (info != stored.end() && tally(state.particles) == info->tally) {
-      state.info = *info;
-      return state;
-    }
-  }
-  return store.load(physics, key.slice, key.version);
+std::optional<SliceInfo> find_info(const Store& store, const SliceKey& key) {
+  const std::vector<SliceInfo> stored = store.slices(key.version);
+  const auto info = std::ranges::find(stored, key.slice, &SliceInfo::slice);
+  return info == stored.end() ? std::nullopt : std::optional(*info);
 }
 
 }  // namespace
@@ -32,9 +25,23 @@ std::shared_ptr<ServedSlice> ServedSlice::open(const Store& store, const SliceKe
   return std::make_shared<ServedSlice>(&store, key, *start, nullptr);
 }
 
+SliceState ServedSlice::state_of(Store& store, const Physics& physics, const SliceKey& key,
+                                 const Shortcuts& shortcuts) {
+  if (const std::optional<SliceInfo> info = find_info(store, key); info && shortcuts.from_memory) {
+    SliceState state = shortcuts.from_memory();
+    state.info = *info;
+    if (tally(state.particles) == info->tally) return state;
+  }
+  std::optional<SliceState> start;
+  if (const auto info = shortcuts.earlier ? find_info(store, shortcuts.earlier->key_) : std::nullopt) {
+    read_base_payload(*shortcuts.earlier->unstored_payload_, start.emplace(SliceState{*info}));
+  }
+  return store.load(physics, key.slice, key.version, std::move(start));
+}
+
 std::shared_ptr<ServedSlice> ServedSlice::build(Store& store, const Physics& physics, const SliceKey& key, bool publish,
-                                                const SliceCopy& copy) {
-  SliceState state = state_of(store, physics, key, copy);
+                                                const Shortcuts& shortcuts) {
+  SliceState state = state_of(store, physics, key, shortcuts);
   const SharedBytes payload = share(base_payload(pack_indexed(std::exchange(state.particles, {})), state.last_kicks));
   bool is_stored = state.info.tally.count >= query_params::kMinParticlesToStore &&
                    (publish || store.read_base(key.slice, key.version, 0, 0).has_value());
@@ -48,7 +55,11 @@ std::shared_ptr<ServedSlice> ServedSlice::build(Store& store, const Physics& phy
 }
 
 ServedSlice::ServedSlice(const Store* store, const SliceKey& key, ByteView directory, const SharedBytes& payload)
-    : store_(store), key_(key), blocks_(read_directory(directory)), block_bytes_(payload ? payload->size() : 0) {
+    : store_(store),
+      key_(key),
+      unstored_payload_(store == nullptr ? payload : nullptr),
+      blocks_(read_directory(directory)),
+      block_bytes_(payload ? payload->size() : 0) {
   for (const IndexedBlock& block : blocks_) {
     count_ += block.count();
     for (size_t group = 0; group < in_memory_.size(); ++group) {

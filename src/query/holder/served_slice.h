@@ -32,11 +32,15 @@ class ServedSlice {
 
   // Blocks, briefly. Null if the store has no indexed base of the slice.
   static std::shared_ptr<ServedSlice> open(const Store& store, const SliceKey& key);
-  // Blocks. Takes the slice from `copy` if there is one, or else rebuilds it from the store. Then checks it against its
-  // digest, and indexes it in memory. It is written to the store too if `publish` is set, or if it takes the place of a
-  // plain base there.
+  // Where a slice's particles may be had more cheaply than from its base and log. Either may be unset.
+  struct Shortcuts {
+    SliceCopy from_memory;
+    std::shared_ptr<const ServedSlice> earlier;  // The same slice in an earlier step. It must not be in the store.
+  };
+  // Blocks. Rebuilds the slice, checks it against its digest, and indexes it in memory. It is written to the store too
+  // if `publish` is set, or if it takes the place of a plain base there.
   static std::shared_ptr<ServedSlice> build(Store& store, const Physics& physics, const SliceKey& key, bool publish,
-                                            const SliceCopy& copy = {});
+                                            const Shortcuts& shortcuts);
 
   // `store` is null if the slice exists only in `payload`. Without a payload, `directory` has the start of one.
   ServedSlice(const Store* store, const SliceKey& key, ByteView directory, const SharedBytes& payload);
@@ -61,11 +65,13 @@ class ServedSlice {
   void release_blocks();
 
  private:
+  static SliceState state_of(Store& store, const Physics& physics, const SliceKey& key, const Shortcuts& shortcuts);
   void read_run(ColumnGroup group, std::span<const uint8_t> numbers, std::span<PackedGroup> found) const;
   std::vector<uint8_t> all_numbers() const;
 
   const Store* const store_;
   const SliceKey key_;
+  const SharedBytes unstored_payload_;  // Null if the slice is in the store.
   const std::vector<IndexedBlock> blocks_;
   uint64_t count_ = 0;
 

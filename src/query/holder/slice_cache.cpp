@@ -9,6 +9,16 @@ std::shared_ptr<ServedSlice> SliceCache::find(const SliceKey& key) const {
   return found == entries_.end() ? nullptr : found->second.slice;
 }
 
+std::shared_ptr<ServedSlice> SliceCache::find_unstored_before(const SliceKey& key) const {
+  const Version first_of_step{key.version.run, key.version.step};
+  for (auto at = entries_.lower_bound({first_of_step}); at != entries_.begin();) {
+    const auto& [earlier, entry] = *--at;
+    if (earlier.version.run != key.version.run) break;
+    if (earlier.slice == key.slice) return entry.slice->is_in_store() ? nullptr : entry.slice;
+  }
+  return nullptr;
+}
+
 void SliceCache::put(const SliceKey& key, std::shared_ptr<ServedSlice> slice, bool scanned) {
   Entry& entry = entries_[key];
   entry.slice = std::move(slice);
@@ -22,8 +32,10 @@ bool SliceCache::free_one() {
   constexpr uint64_t kEntryBytes = 1024;  // Bookkeeping, roughly.
   uint64_t index_bytes = 0;
   uint64_t block_bytes = 0;
+  uint64_t unstored_bytes = 0;
   auto least_used = entries_.begin();
   auto least_scanned = entries_.end();  // Of those that have blocks in memory.
+  auto least_scanned_in_store = entries_.end();
   for (auto at = entries_.begin(); at != entries_.end(); ++at) {
     const Entry& entry = at->second;
     index_bytes += kEntryBytes + entry.slice->index_bytes();
@@ -31,9 +43,16 @@ bool SliceCache::free_one() {
     if (entry.used < least_used->second.used) least_used = at;
     if (entry.slice->block_bytes() == 0) continue;
     if (least_scanned == entries_.end() || entry.scanned < least_scanned->second.scanned) least_scanned = at;
+    if (!entry.slice->is_in_store()) {
+      unstored_bytes += entry.slice->block_bytes();
+    } else if (least_scanned_in_store == entries_.end() || entry.scanned < least_scanned_in_store->second.scanned) {
+      least_scanned_in_store = at;
+    }
   }
   if (index_bytes + block_bytes <= max_bytes_) return false;
 
+  if (unstored_bytes <= max_bytes_ / 2 && least_scanned_in_store != entries_.end())
+    least_scanned = least_scanned_in_store;
   if (index_bytes > max_bytes_ / 4 * 3 || least_scanned == entries_.end()) {
     entries_.erase(least_used);
   } else if (least_scanned->second.slice->is_in_store()) {

@@ -1,7 +1,8 @@
 // The slices that this server has open for queries, within a limit on their memory.
 //
 // Every list of IDs needs the ID index of every slice of its step, while blocks can be read again a few at a time. So
-// blocks are freed first, for as long as the indexes take no more than three quarters of the memory.
+// blocks are freed first, for as long as the indexes take no more than three quarters of the memory. A slice that
+// exists only in memory costs far more to make again than blocks do, so such slices may keep up to half.
 #pragma once
 
 #include <map>
@@ -19,6 +20,8 @@ class SliceCache {
 
   // Null unless the slice is open.
   std::shared_ptr<ServedSlice> find(const SliceKey& key) const;
+  // The latest earlier step of that slice that is open and exists only in memory, or null.
+  std::shared_ptr<ServedSlice> find_unstored_before(const SliceKey& key) const;
   // Notes that the slice has been used, and frees others if it has grown. `scanned` says that its blocks were needed
   // in bulk, and not just for a few IDs.
   void put(const SliceKey& key, std::shared_ptr<ServedSlice> slice, bool scanned);
