@@ -70,6 +70,7 @@ void EventLoop::on_signal(int signal, Task handler) {
 }
 
 void EventLoop::run() {
+  ask_for_short_time_slices();
   impl_->context.run();
   impl_->context.restart();
 }

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -72,6 +73,24 @@ uint64_t available_memory_bytes() {
 
 void set_thread_niceness(int niceness) {
   ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::getpid()) + niceness);
+}
+
+void ask_for_short_time_slices() {
+  // Linux's struct sched_attr, which the C library does not declare.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t niceness;
+    uint32_t priority;
+    uint64_t slice_ns, deadline_ns, period_ns;
+  } attributes{};
+  constexpr uint64_t kShortestSliceNs = 100'000;
+  constexpr uint64_t kNotInherited = 1;  // SCHED_FLAG_RESET_ON_FORK
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  if (attributes.policy != SCHED_OTHER || attributes.niceness < 0) return;  // The operator has made a choice.
+  attributes.flags = kNotInherited;
+  attributes.slice_ns = kShortestSliceNs;
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 void allow_many_open_files() {

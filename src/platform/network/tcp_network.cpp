@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "platform/machine.h"
 #include "platform/network/connection_pool.h"
 
 namespace driftwell {
@@ -38,9 +39,9 @@ struct TcpNetwork::Impl {
     {
       const std::lock_guard lock(mutex);
       copy_orders.push_back(std::move(copy_order));
-      if (copy_orders.size() > 1) return;  // The thread has been woken already.
+      if (copy_orders.size() > 1) return;  // The thread is about to be woken.
     }
-    boost::asio::post(*context, [this] { run_copy_orders(); });
+    clock.after(Duration::zero(), [this] { boost::asio::post(*context, [this] { run_copy_orders(); }); });
   }
 
   void run_copy_orders() {
@@ -55,6 +56,7 @@ struct TcpNetwork::Impl {
 
   void run() {
     ::pthread_setname_np(::pthread_self(), "network");
+    ask_for_short_time_slices();
     schedule_tick();
     context->run();
   }
@@ -67,10 +69,21 @@ struct TcpNetwork::Impl {
     });
   }
 
+  // On the network's thread. Tasks keep their order.
+  void hand_to_loop(Task task) {
+    for_loop.push_back(std::move(task));
+    if (for_loop.size() > 1) return;
+    boost::asio::post(*context, [this] {
+      clock.after(Duration::zero(), [tasks = std::exchange(for_loop, {})]() mutable {
+        for (Task& each : tasks) std::exchange(each, nullptr)();
+      });
+    });
+  }
+
   // Calls a handler on the loop, if it is set by then.
   template <class Handler, class Argument>
   void notify(const Handler& slot, Argument argument) {
-    clock.after(Duration::zero(), [this, &slot, argument] {
+    hand_to_loop([this, &slot, argument] {
       if (const Handler handler = current(slot)) handler(argument);
     });
   }
@@ -82,7 +95,7 @@ struct TcpNetwork::Impl {
       return;
     }
     unhandled_bytes += bytes + kBookkeepingBytes;
-    clock.after(Duration::zero(), [this, from, lane, bytes, packet = std::move(packet)]() mutable {
+    hand_to_loop([this, from, lane, bytes, packet = std::move(packet)]() mutable {
       unhandled_bytes -= bytes + kBookkeepingBytes;
       if (const auto handler = current(packet_handlers[static_cast<size_t>(lane)])) handler(from, std::move(packet));
     });
@@ -109,6 +122,7 @@ struct TcpNetwork::Impl {
   std::vector<CopyOrder> copy_orders;
 
   // These belong to the network's thread.
+  std::vector<Task> for_loop;
   std::optional<ConnectionPool> connection_pool;
   boost::asio::steady_timer ticker{*context};
   std::thread thread;
@@ -124,8 +138,8 @@ void TcpNetwork::set_address(ServerId server, const std::string& address) {
 }
 
 void TcpNetwork::send(ServerId to, Lane lane, Packet packet) {
-  if (to == impl_->self) return impl_->deliver(to, lane, std::move(packet));
-  impl_->post([to, lane, packet = std::move(packet)](ConnectionPool& connection_pool) mutable {
+  impl_->post([impl = impl_.get(), to, lane, packet = std::move(packet)](ConnectionPool& connection_pool) mutable {
+    if (to == impl->self) return impl->deliver(to, lane, std::move(packet));
     connection_pool.enqueue(to, lane, std::move(packet));
   });
 }
