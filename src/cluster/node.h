@@ -57,6 +57,8 @@ struct NodeOptions {
   ConfigVersion seen_config;
   Timing timing;
   double reach_margin = kReachMargin;
+  // The balancer counts each particle this many times. That lets a simulation of a large pool do with few particles.
+  uint64_t particle_weight = 1;
   // Run by the leader on a server that wants to take part: why it is refused, or nothing. May be unset.
   std::function<std::string(const pb::Server&, const pb::ClusterConfig&)> admit;
   // Run by the leader once on every command but a request for the status. If it is unset, all are allowed.

@@ -383,7 +383,7 @@ void Overlay::choose_bulk_peers() {
   bulk_peers_chosen_ = clock_.now();
   std::vector<std::pair<double, ServerId>> ranked;
   for (auto& [server, bytes] : recent_bytes_) {
-    if (bytes >= kMinBulkBytes && is_active(server) && !contains(group_and_gateways_, server)) {
+    if (bytes >= options_.min_bulk_bytes && is_active(server) && !contains(group_and_gateways_, server)) {
       ranked.emplace_back(bytes, server);
     }
     bytes /= 2;

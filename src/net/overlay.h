@@ -25,6 +25,7 @@ struct OverlayOptions {
   uint64_t pool = 0;
   uint64_t seed = 0;  // Must differ at every start.
   size_t max_single_group = kMaxSingleGroup;
+  double min_bulk_bytes = kMinBulkBytes;
   std::function<void(const char* event)> on_event;  // A rare path was taken. May be unset.
 };
 

@@ -140,6 +140,7 @@ class LocalDomain {
   std::unique_ptr<Gravity> gravity_;
   std::unique_ptr<ForcePass> pass_;
   std::unique_ptr<ForcePass> finished_pass_;
+  Bytes targets_;  // Of the last pass that was finished in this run, in whichever epoch.
 };
 
 }  // namespace driftwell

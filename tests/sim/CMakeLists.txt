@@ -1,7 +1,15 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(driftwell_sim ${sources})
-target_include_directories(driftwell_sim PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(driftwell_sim PRIVATE driftwell_query)
+list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+add_library(simulator STATIC ${sources})
+target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(simulator PUBLIC driftwell_query)
+add_executable(driftwell_sim main.cpp)
+target_link_libraries(driftwell_sim PRIVATE simulator)
+
+# The same simulator with a model in place of the force calculation, for timing large pools.
+file(GLOB day_sources CONFIGURE_DEPENDS day/*.cpp)
+add_executable(driftwell_day ${day_sources})
+target_link_libraries(driftwell_day PRIVATE simulator)
 
 # 2,000 seeds, in shards that CTest runs side by side.
 foreach(shard RANGE 15)

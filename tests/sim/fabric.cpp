@@ -36,6 +36,7 @@ void Fabric::Port::send(ServerId to, Lane lane, Packet packet) {
   const bool passes = fabric_.passes(self_, to);
   const bool arrives = passes && fabric_.sites_.at(to).port;
   Instant departure = fabric_.contacts ? fabric_.contacts->send(self_, to, arrives) : timeline.now();
+  if (fabric_.handling_time) departure += fabric_.handling_time(self_, lane, packet);
   if (lane == Lane::background && departure < fabric_.background_is_slow_until) departure += kSlowBackgroundDelay;
   if (!passes || timeline.chance.happens(weather.lost)) return;
 
@@ -57,7 +58,8 @@ void Fabric::arrive(ServerId from, ServerId to, Lane lane, Packet packet) {
   if (!site.port) return site.refusing ? hint_hangup(to, from) : void();
   site.port->known_.insert(from);  // As real links do, which open with the caller's address.
   if (tap) tap(from, to, lane, packet);
-  site.port->runtime_.after({}, [port = site.port, from, lane, packet = std::move(packet)] {
+  const Duration handling = handling_time ? handling_time(to, lane, packet) : Duration{};
+  site.port->runtime_.after(handling, [port = site.port, from, lane, packet = std::move(packet)] {
     if (const auto& handler = port->handlers_[static_cast<size_t>(lane)]) handler(from, packet);
   });
 }

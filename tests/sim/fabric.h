@@ -73,6 +73,8 @@ class Fabric {
   // Until then, other traffic leaves so little of every link that a packet on the background lane takes seconds.
   Instant background_is_slow_until{};
   std::optional<Contacts> contacts;  // Without it, first contact is as quick as any.
+  // How long a server takes to send or to receive a packet. May be unset.
+  std::function<Duration(ServerId, Lane, const Packet&)> handling_time;
   // Sees each packet as it arrives, and may change it. May be unset.
   std::function<void(ServerId from, ServerId to, Lane, Packet&)> tap;
 

@@ -31,7 +31,8 @@ World::~World() = default;
 
 Host::Process::Process(World& world, Host& host)
     : runtime(
-          world.timeline, world.scenario.job_time, [&host] { host.check_fuse(); }, world.scenario.steady_clocks),
+          world.timeline, world.scenario.job_time, [&host] { host.check_fuse(); }, world.scenario.steady_clocks,
+          host.core.get()),
       port(world.fabric, host.id, runtime),
       net(runtime, port, host.overlay_options()),
       seat(world.etcd_clusters, host.id, runtime),
@@ -72,6 +73,7 @@ net::OverlayOptions Host::overlay_options() {
           .pool = kPoolId,
           .seed = world_.timeline.chance.bits(),
           .max_single_group = world_.scenario.routed ? 0 : net::kMaxSingleGroup,
+          .min_bulk_bytes = net::kMinBulkBytes / static_cast<double>(world_.scenario.particle_weight),
           .on_event = [this](const char* event) { world_.timeline.count(name(), event); }};
 }
 
@@ -100,6 +102,8 @@ NodeOptions Host::config() {
     config.is_signed = std::mem_fn(&pb::Command::has_signed_request);
   }
   config.reach_margin = world_.scenario.reach_margin;
+  config.particle_weight = world_.scenario.particle_weight;
+  if (world_.on_plan) config.on_plan = std::bind_front(world_.on_plan, std::ref(*this));
   config.seen_config = seen_config_;
   config.on_event = [this, &timeline](const char* event) {
     timeline.count(name(), event);

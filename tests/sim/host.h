@@ -40,7 +40,8 @@ struct World {
   std::function<void(Host&)> on_exit;  // A while after the pool dismissed it.
   std::function<void(Host&, std::string_view event)> on_event;
   std::function<void(Host&, const PoolView&)> on_view;
-  std::function<void(const pb::Command&)> on_query_command;  // A QueryService sends this to the leader.
+  std::function<void(Host&, const Version&, const Plan&)> on_plan;  // May be unset.
+  std::function<void(const pb::Command&)> on_query_command;         // A QueryService sends this to the leader.
 };
 
 class Host {
@@ -83,8 +84,9 @@ class Host {
   const pb::Server server;
   const ServerId id;
   MemoryDisk disk;
-  bool wanted = false;   // Its owner starts it again whenever it stops.
-  bool removed = false;  // It is no longer a member, so its disk counts for nothing.
+  std::unique_ptr<Core> core;  // May be null. Set it before the host starts.
+  bool wanted = false;         // Its owner starts it again whenever it stops.
+  bool removed = false;        // It is no longer a member, so its disk counts for nothing.
 
  private:
   struct Process {

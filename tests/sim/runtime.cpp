@@ -2,10 +2,11 @@
 
 namespace driftwell::sim {
 
-Runtime::Runtime(Timeline& timeline, Duration job_time, Task after_job, bool keeps_true_time)
+Runtime::Runtime(Timeline& timeline, Duration job_time, Task after_job, bool keeps_true_time, Core* core)
     : timeline_(timeline),
       job_time_(job_time),
       after_job_(std::move(after_job)),
+      core_(core),
       offset_(timeline.chance.between(1h, 1000h)),
       rate_(keeps_true_time ? 1 : timeline.chance.among({1.0, 1.0, 0.97, 1.03, 0.8, 1.25})) {
   slowness_.fill(1);
@@ -16,7 +17,14 @@ Instant Runtime::now() const { return offset_ + std::chrono::duration_cast<Durat
 void Runtime::after(Duration delay, Task task) {
   // Rounded up, so that the task never finds its own clock early.
   const Duration wait = delay > Duration{} ? std::chrono::ceil<Duration>(delay / rate_) + 1us : Duration{};
-  timeline_.after(wait, std::move(task), &actor_);
+  if (!core_) return timeline_.after(wait, std::move(task), &actor_);
+  timeline_.after(
+      wait, [this, task = std::move(task)]() mutable { run_when_possible(std::move(task)); }, &actor_);
+}
+
+void Runtime::run_when_possible(Task task) {
+  const Duration wait = core_->time_until_running();
+  wait == Duration{} ? task() : after(wait, std::move(task));
 }
 
 void Runtime::submit(Queue queue, Task job, Task done) {
@@ -26,7 +34,9 @@ void Runtime::submit(Queue queue, Task job, Task done) {
 }
 
 void Runtime::cpu_probe(Duration span, std::function<void(double)> done) {
-  after(span, [this, done = std::move(done)] { done(1.0 / slowness_[static_cast<size_t>(Queue::compute)]); });
+  after(span, [this, done = std::move(done)] {
+    done(core_ ? core_->speed : 1.0 / slowness_[static_cast<size_t>(Queue::compute)]);
+  });
 }
 
 void Runtime::halt() {
@@ -43,14 +53,21 @@ Duration Runtime::duration_of(size_t queue) {
 
 // A job has its whole effect at one moment of its time, so that the loop can run both before and after that.
 void Runtime::start_next(size_t queue) {
-  const Duration duration = duration_of(queue);
-  if (queue == static_cast<size_t>(Queue::compute)) cpu_time_ += duration;
-  const Duration until_effect = timeline_.chance.between(Duration{}, duration);
   const auto finish = [this, queue] {
     after({}, std::move(queues_[queue].front().done));
     queues_[queue].pop_front();
     if (!queues_[queue].empty()) start_next(queue);
   };
+  const bool computes = queue == static_cast<size_t>(Queue::compute);
+  if (computes && core_) {
+    const auto run = [this, queue, finish] {
+      core_->run(std::exchange(queues_[queue].front().work, {}), finish, actor_);
+    };
+    return timeline_.after({}, run, &actor_);
+  }
+  const Duration duration = duration_of(queue);
+  if (computes) cpu_time_ += duration;
+  const Duration until_effect = timeline_.chance.between(Duration{}, duration);
   const auto take_effect = [this, queue, finish, rest = duration - until_effect] {
     std::exchange(queues_[queue].front().work, {})();
     timeline_.after(rest, finish, &actor_);

@@ -4,7 +4,7 @@
 #include <array>
 #include <deque>
 
-#include "tests/sim/timeline.h"
+#include "tests/sim/core.h"
 
 namespace driftwell::sim {
 
@@ -12,7 +12,8 @@ class Runtime final : public Clock, public Executor {
  public:
   // A compute job takes up to `job_time`. `after_job` runs straight after each job, before its `done`.
   // Unless it keeps true time, its clock may run up to 25% fast or slow.
-  Runtime(Timeline& timeline, Duration job_time, Task after_job, bool keeps_true_time = false);
+  // If it has a `core`, that decides how long a compute job takes, and when the loop can run.
+  Runtime(Timeline& timeline, Duration job_time, Task after_job, bool keeps_true_time = false, Core* core = nullptr);
   ~Runtime() override { halt(); }
 
   Instant now() const override;
@@ -20,7 +21,7 @@ class Runtime final : public Clock, public Executor {
   void submit(Queue queue, Task job, Task done) override;
   bool is_busy(Queue queue) const override { return !queues_[static_cast<size_t>(queue)].empty(); }
   void cpu_probe(Duration span, std::function<void(double)> done) override;
-  Duration process_cpu_time() const override { return cpu_time_; }
+  Duration process_cpu_time() const override { return core_ ? core_->cpu_time() : cpu_time_; }
 
   void pause() { actor_.paused = true; }
   void resume() { timeline_.resume(actor_); }
@@ -36,6 +37,7 @@ class Runtime final : public Clock, public Executor {
     Task done;
   };
 
+  void run_when_possible(Task task);
   void start_next(size_t queue);
   Duration duration_of(size_t queue);
 
@@ -43,6 +45,7 @@ class Runtime final : public Clock, public Executor {
   Timeline::Actor actor_;
   Duration job_time_;
   Task after_job_;
+  Core* core_;
   Duration cpu_time_{};  // Of the compute jobs that have begun.
   Duration offset_;
   double rate_;

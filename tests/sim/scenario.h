@@ -16,6 +16,7 @@ struct Options {
   std::string staged;    // The situation of staging.h that takes the place of the storm, if any.
   bool calm = false;     // No faults, and the product's own settings: for counting peers and messages.
   bool drill = false;    // Also calm, but for one fault after another: for timing the recoveries.
+  bool day = false;      // Also calm, but set up for the working day (day/day.h).
   bool garbled = false;  // Packets are altered, so no promise holds but that no server crashes.
   bool hostile = false;  // The last member attacks the pool, and is then revoked.
   bool report = false;   // Print a drill's figures.
@@ -52,6 +53,7 @@ struct Scenario {
   size_t branches = 0;          // The most that the operator may make.
 
   double reach_margin = kReachMargin;  // With 0, many migrants are not foreseen.
+  uint64_t particle_weight = 1;        // See NodeOptions.
   Timing timing;
   bool steady_clocks = false;  // They all keep true time, so that what servers promise can be checked closely.
   bool routed = false;         // However few they are, the servers stand in groups and pass packets on.
@@ -75,6 +77,7 @@ struct Scenario {
   void choose_servers(Chance& chance, const Options& options);
   void choose_hardships(Chance& chance);
   void prepare_drill(Chance& chance);
+  void prepare_day();
   void prepare_attack(Chance& chance);
 };
 

@@ -34,6 +34,9 @@ struct Context : Environment {
   // Runs `job` on a queue, then `done` on the loop with the Error that it threw, or with null.
   void attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done);
 
+  // Measures `cpu_share`, which takes kCpuProbeSpan. `done` runs on the loop.
+  void probe_cpu(Task done);
+
   // Adopts the suspicion timeout that a leader asks for.
   void set_suspicion_timeout_ms(uint32_t milliseconds);
   uint32_t suspicion_timeout_ms() const;
@@ -46,12 +49,15 @@ struct Context : Environment {
   const uint64_t incarnation;
   Duration suspicion_timeout;  // How long a silent server is waited for.
   StragglerDetector straggler_detector;
+  double cpu_share = 0;  // Of a core, when this server last measured that, or 0 if it never has.
 };
 
 // Where to start when telling a server of the commits that it lacks: its last few may have been replaced.
 inline Step overlap_before(Step end) { return end - std::min(end.value, kRunAheadSteps); }
 
 inline ServerId id_of(const pb::Server& server) { return server_id(server.name()); }
+// Whether the server had most of a core when it last measured that. One that never has gets the benefit of the doubt.
+bool has_whole_core(const pb::NodeStatus& node_status);
 std::vector<net::Member> members_of(const pb::ClusterConfig& config);
 pb::Contact contact_of(const pb::Server& server);
 pb::Contact contact_of(const pb::NodeStatus& node_status);

@@ -19,7 +19,7 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
                const std::optional<pb::Relief>& inherited)
     : parts_(std::move(parts)),
       context_(parts_.context),
-      planner_(std::make_shared<Planner>(context_.random())),
+      planner_(std::make_shared<Planner>(context_.random(), context_.options.particle_weight)),
       disks_(context_.options.timing.retention),
       health_(context_, inherited),
       next_cpu_probe_(context_.now() + kCpuProbeRest * context_.suspicion_timeout),

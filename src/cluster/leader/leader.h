@@ -89,6 +89,7 @@ class Leader {
   void announce(Planned planned);
   void reopen(const std::string& why, const std::set<ServerId>& suspected = {});
   bool transfer_leadership(const pb::Relief& relief, const Participants& participants, Epoch epoch);
+  bool yield_if_slow(const Participants& participants, Epoch epoch);
   void prepare_next_epoch();
   void review_health();
   void resign(Campaign::Outcome lost, bool retires);

@@ -39,6 +39,14 @@ std::vector<Key> merged(const std::vector<Bytes>& previews) {
   return all;
 }
 
+ServerLoad weighted(ServerLoad load, uint64_t particle_weight) {
+  for (SliceLoad& slice : load.slices) {
+    slice.migrants *= particle_weight;
+    for (Piece& piece : slice.profile) piece.count *= particle_weight;
+  }
+  return load;
+}
+
 Planned whole_plan(Plan plan) {
   validate(plan);
   Planned planned{std::make_shared<const Plan>(std::move(plan))};
@@ -62,10 +70,12 @@ Planned Planner::open(const pb::Run& run, const WorkerSet& worker_set, const std
   if (!found) {
     const auto model = Model::parse(run.model());
     const std::vector<Key> sample = sample_of(*model, from_wire(run.physics()).grid, worker_set.servers.size());
-    return asking_for_preview(whole_plan(balancer_->first_plan(worker_set, sample, model->count())));
+    return asking_for_preview(whole_plan(balancer_->first_plan(worker_set, sample, particle_weight_ * model->count())));
   }
 
-  Planned planned = whole_plan(balancer_->recover(worker_set, found->slices, previous));
+  std::vector<FoundSlice> slices = found->slices;
+  for (FoundSlice& slice : slices) slice.count *= particle_weight_;
+  Planned planned = whole_plan(balancer_->recover(worker_set, slices, previous));
   planned.very_slow = very_slow_in(worker_set, *balancer_);
   std::map<SliceId, const FoundSlice*> by_id;
   for (const FoundSlice& slice : found->slices) {
@@ -100,13 +110,15 @@ Planned Planner::next(const WorkerSet& worker_set, std::shared_ptr<const Plan> c
   Planned planned;
   for (const Observation& observation : observations) {
     std::vector<ServerLoad> loads;
-    for (const Bytes& load : observation.loads.loads()) loads.push_back(from_wire(parse<pb::ServerLoad>(load)));
+    for (const Bytes& load : observation.loads.loads()) {
+      loads.push_back(weighted(from_wire(parse<pb::ServerLoad>(load)), particle_weight_));
+    }
     balancer_->observe(*observation.plan, loads);
     for (const ServerLoad& load : loads) {
       planned.workloads[load.id] = {load.busy_s, balancer_->speed(load.id)};
       for (const SliceLoad& slice : load.slices) {
         uint64_t& count = planned.counts[slice.id] = 0;
-        for (const Piece& piece : slice.profile) count += piece.count;
+        for (const Piece& piece : slice.profile) count += piece.count / particle_weight_;
       }
     }
   }

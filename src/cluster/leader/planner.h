@@ -38,7 +38,8 @@ struct Observation {
 
 class Planner {
  public:
-  explicit Planner(uint64_t seed) : seed_(seed) {}
+  // See NodeOptions::particle_weight.
+  Planner(uint64_t seed, uint64_t particle_weight) : seed_(seed), particle_weight_(particle_weight) {}
 
   // A plan without slices, whose relay tree keeps the previous relays where it can.
   static Planned idle(const WorkerSet& worker_set, const Plan& previous);
@@ -59,6 +60,7 @@ class Planner {
   Planned asking_for_preview(Planned planned) const;
 
   uint64_t seed_;
+  uint64_t particle_weight_;
   RunId run_ = 0;
   std::unique_ptr<Balancer> balancer_;
 };

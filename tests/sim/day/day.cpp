@@ -1,0 +1,183 @@
+#include "tests/sim/day/day.h"
+
+#include <algorithm>
+
+#include "proto/cluster.pb.h"
+#include "store/wire.h"
+#include "tests/sim/day/modelled_gravity.h"
+
+namespace driftwell::sim {
+namespace {
+
+constexpr size_t kParticlesPerServer = 256;
+constexpr double kBareStepS = 0.36;
+
+// For each particle, as measured on one-core virtual machines.
+constexpr double kWholeBytes = 33, kChangeBytes = 3;
+constexpr double kGenerateS = 150e-9, kRewindS = 30e-9, kLoadS = 800e-9;
+
+Options simulation_options(const DayOptions& options) {
+  return {.servers = options.servers, .particles = kParticlesPerServer * options.servers, .calm = true, .day = true};
+}
+
+// The size that the packet would have in a real run.
+double modelled_size(Lane lane, const Packet& packet) {
+  const auto actual = static_cast<double>(packet.head.size() + (packet.body ? packet.body->size() : 0));
+  if (!packet.body || (lane != Lane::step && lane != Lane::store)) return actual;
+  const auto frame = parse<pb::Frame>(packet.head);
+  if (!frame.has_channel()) return actual;
+  const double weight = modelled_world().particle_weight;
+  if (!frame.channel().head().empty()) {
+    const pb::Record record = parse<pb::Message>(frame.channel().head()).record();
+    return weight * static_cast<double>(record.info().tally().count()) *
+           (record.has_parent() ? kChangeBytes : kWholeBytes);
+  }
+  const auto message = parse<pb::Message>(*packet.body);
+  const pb::StepMessage& step = message.step();
+  return actual + weight * kWholeBytes * static_cast<double>(step.migrants().count()) + modelled_bytes(step.cells()) +
+         modelled_bytes(step.member_summary().summaries()) + modelled_bytes(step.group_summary().summaries());
+}
+
+}  // namespace
+
+Day::Day(const DayOptions& options)
+    : options_(options),
+      simulation_options_(simulation_options(options)),
+      world_(options.seed, simulation_options_),
+      plan_(~options.seed),
+      referee_(world_, simulation_options_),
+      operator_(world_, referee_),
+      timetable_(timeline_, options.print_steps) {
+  ModelledWorld& model = modelled_world() = {.servers = options.servers,
+                                             .particle_weight = static_cast<double>(world_.scenario.particle_weight),
+                                             .on_kick = std::bind_front(&Day::take_kick, this)};
+  const Particles& particles = world_.scenario.job.initial;
+  for (size_t i = 0; i < particles.size(); ++i)
+    model.keys.push_back(key_of(particles.get(i).position, particles.id[i]));
+  std::sort(model.keys.begin(), model.keys.end());
+
+  std::map<ServerId, Core*> cores;
+  for (Host& host : world_.hosts) {
+    host.core = std::make_unique<Core>(timeline_);
+    host.core->has_old_scheduler = options.old_scheduler;
+    cores[host.id] = host.core.get();
+  }
+  world_.fabric.handling_time = [cores](ServerId server, Lane lane, const Packet& packet) {
+    return cores.at(server)->carry(lane, modelled_size(lane, packet));
+  };
+  world_.on_plan = std::bind_front(&Day::take_plan, this);
+  world_.on_view = [this, referee = world_.on_view](Host& host, const PoolView& view) {
+    referee(host, view);
+    timetable_.shown({referee_.shown()});
+  };
+}
+
+size_t Day::play() {
+  double mean_speed = options_.slow_from_start ? mix_speeds() : 1;
+  operator_.found_pool();
+  timeline_.run(world_.scenario.submit_after);
+  size_t uncaused = pass("From the submission", options_.healthy_s, mean_speed);
+  if (!options_.slow_from_start) mean_speed = mix_speeds();
+  uncaused += pass("With mixed speeds", options_.slowdown_s, mean_speed);
+  for (Host& host : world_.hosts) send_queries(host);
+  timeline_.after(plan_.between(0s, 35s), [this] { strike(); });
+  return uncaused + pass("The working day", options_.day_s, mean_speed);
+}
+
+size_t Day::pass(const std::string& name, int span_s, double mean_speed) {
+  if (span_s == 0) return 0;
+  const Instant from = timeline_.now();
+  timeline_.run(std::chrono::seconds(span_s));
+  return timetable_.summarize(name, from, kBareStepS / mean_speed);
+}
+
+// The force pass charges for itself. This adds what it costs to get slices into memory.
+void Day::take_plan(Host& host, const Version& version, const Plan& plan) {
+  if (plan.slices.empty()) return;
+  Duties& duties = duties_[host.id];
+  const bool is_new_epoch = std::exchange(duties.epoch, version.epoch) != version.epoch;
+  if (is_new_epoch) duties.steps.clear();
+  const std::set<SliceId> backed_up = std::exchange(duties.backed_up, {});
+  std::set<ServerId> owners;
+  double owned = 0;
+  double taken_over = 0;
+  for (size_t i = 0; i < plan.slices.size(); ++i) {
+    const SlicePlan& slice = plan.slices[i];
+    if (i == 0 || slice.owner != plan.slices[i - 1].owner) owners.insert(slice.owner);
+    if (std::ranges::count(slice.backups, host.id) > 0) duties.backed_up.insert(slice.id);
+    if (slice.owner != host.id) continue;
+    const double count =
+        modelled_world().count_between(slice.from, i + 1 < plan.slices.size() ? &plan.slices[i + 1].from : nullptr);
+    owned += count;
+    if (backed_up.contains(slice.id)) taken_over += count;
+  }
+  timetable_.planned(version, owners.size());
+  if (!timetable_.is_start(version) && owners.contains(host.id)) duties.steps.push_back(version);
+  if (timetable_.is_start(version)) {
+    host.core->spend(owned * (timetable_.end() == Step{} ? kGenerateS : kRewindS));
+    host.core->hold(owned);
+  }
+  host.core->spend(kLoadS * taken_over);
+}
+
+void Day::take_kick(ServerId server) {
+  std::deque<Version>& steps = duties_.at(server).steps;
+  if (steps.empty()) return;  // The job is left over from an earlier epoch.
+  Core::current()->on_job_end = [this, version = steps.front()] { timetable_.computed(version); };
+  steps.pop_front();
+}
+
+// Returns the mean speed.
+double Day::mix_speeds() {
+  std::vector<double> speeds;
+  for (size_t i = 0; i < options_.servers; ++i) {
+    const size_t percentile = (100 * i + 50) / options_.servers;
+    speeds.push_back(percentile < 50 ? 1 : percentile < 80 ? 0.5 : percentile < 95 ? 0.4 : 0.1);
+    std::swap(speeds.back(), speeds[plan_.below(speeds.size())]);
+  }
+  double sum = 0;
+  for (size_t i = 0; i < speeds.size(); ++i) sum += world_.hosts[i].core->speed = speeds[i];
+  fmt::print("{:8.1f} * Half the servers slow down\n", seconds(now()));
+  return sum / static_cast<double>(speeds.size());
+}
+
+// They come in bursts, and take 7% of a fast core.
+void Day::send_queries(Host& host) {
+  timeline_.after(timeline_.chance.between(0s, 15s), [this, &host] {
+    host.core->answer_queries(host.core->speed * seconds(timeline_.chance.skewed(20ms, 2s)));
+    send_queries(host);
+  });
+}
+
+void Day::strike() {
+  constexpr int kSlowDisk = 40;  // A write then takes a third of a second on average.
+  timeline_.after(plan_.between(17500ms, 52500ms), [this] { strike(); });
+  Host& host = world_.hosts[plan_.below(world_.hosts.size())];
+  if (!struck_.insert(host.id).second) return;
+  const double speed = host.core->speed;
+  const double slow_speed = std::min(speed, 0.1 + 0.4 * plan_.fraction());
+  struct Fault {
+    std::string name;
+    Task begin;
+    Task end;
+  };
+  const std::vector<Fault> faults{
+      {"is paused", [&] { host.pause(); }, [&] { host.resume(); }},
+      {"is killed", [&] { host.crash(); }, [&] { host.start(); }},
+      {"loses power", [&] { host.cut_power(); }, [&] { host.start(); }},
+      {fmt::format("slows to {:.2f}", slow_speed), [&] { host.core->speed = slow_speed; },
+       [&host, speed] { host.core->speed = speed; }},
+      {"has a slow disk", [&] { host.slow_down(Queue::store, kSlowDisk); }, [&] { host.slow_down(Queue::store, 1); }}};
+  const Fault& fault = plan_.among(faults);
+  const Duration lasting = &fault == faults.data() ? plan_.between(1s, 60s) : plan_.between(20s, 150s);
+  fmt::print("{:8.1f} * {}, of speed {}, {} for {:.0f} s\n", seconds(now()), host.name(), speed, fault.name,
+             seconds(lasting));
+  timetable_.fault();
+  fault.begin();
+  timeline_.after(lasting, [this, id = host.id, end = fault.end] {
+    end();
+    struck_.erase(id);
+  });
+}
+
+}  // namespace driftwell::sim

@@ -1,0 +1,56 @@
+// The working day of docs/performance.md on a simulated pool: a run is submitted, half the servers slow down, and then
+// come the researchers and the faults.
+#pragma once
+
+#include "tests/sim/day/timetable.h"
+#include "tests/sim/operator.h"
+
+namespace driftwell::sim {
+
+struct DayOptions {
+  uint64_t seed = 1;
+  size_t servers = 270;
+  int healthy_s = 30;
+  int slowdown_s = 60;
+  int day_s = 300;
+  bool slow_from_start = false;  // The servers have their mixed speeds before the run is submitted.
+  bool old_scheduler = false;    // See Core.
+  bool print_steps = false;
+};
+
+class Day {
+ public:
+  explicit Day(const DayOptions& options);
+
+  // Prints its figures, and returns how many epochs no fault caused. Throws Violation.
+  size_t play();
+  Instant now() const { return world_.timeline.now(); }
+
+ private:
+  // What a server has been told to do.
+  struct Duties {
+    Epoch epoch;
+    std::set<SliceId> backed_up;
+    std::deque<Version> steps;
+  };
+
+  void take_plan(Host& host, const Version& version, const Plan& plan);
+  void take_kick(ServerId server);
+  double mix_speeds();
+  void send_queries(Host& host);
+  void strike();
+  size_t pass(const std::string& name, int span_s, double mean_speed);
+
+  const DayOptions options_;
+  const Options simulation_options_;
+  World world_;
+  Timeline& timeline_ = world_.timeline;
+  Chance plan_;  // Speeds and faults have their own, so that a change to the product meets the same day.
+  Referee referee_;
+  Operator operator_;
+  Timetable timetable_;
+  std::map<ServerId, Duties> duties_;
+  std::set<ServerId> struck_;
+};
+
+}  // namespace driftwell::sim

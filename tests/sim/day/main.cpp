@@ -1,0 +1,69 @@
+// Plays the working day on a simulated pool. docs/simulator.md explains it.
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+#include <tbb/global_control.h>
+
+#include <CLI/CLI.hpp>
+
+#include "tests/sim/day/day.h"
+
+namespace driftwell::sim {
+namespace {
+
+// Prints the servers' logs with the simulated time: all of them, or only the lines about epochs and leaders.
+class LogSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  LogSink(const Day& day, bool prints_all) : day_(day), prints_all_(prints_all) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    const std::string_view text(message.payload.data(), message.payload.size());
+    const bool is_warning = message.level >= spdlog::level::warn && text.find("stood still") == std::string_view::npos;
+    if (prints_all_ || is_warning || text.starts_with("Epoch ") || text.starts_with("This server leads")) {
+      fmt::print("{:8.1f}   {}\n", seconds(day_.now()), text);
+    }
+  }
+  void flush_() override {}
+
+  const Day& day_;
+  bool prints_all_;
+};
+
+}  // namespace
+}  // namespace driftwell::sim
+
+int main(int argc, char** argv) {
+  using namespace driftwell::sim;
+  CLI::App app("Plays the working day on a simulated pool, with a model of what each step costs.");
+  DayOptions options;
+  std::optional<size_t> most_false_epochs;
+  bool log = false;
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", options.seed);
+  app.add_option("--servers", options.servers)->check(CLI::Range(8, 1000));
+  app.add_option("--healthy", options.healthy_s, "Seconds from the submission until half the servers slow down");
+  app.add_option("--slowdown", options.slowdown_s, "Seconds from then until the researchers and the faults come");
+  app.add_option("--day", options.day_s, "Seconds with researchers and faults");
+  app.add_flag("--slow-from-start", options.slow_from_start, "The servers are slow before the run is submitted");
+  app.add_flag("--old-scheduler", options.old_scheduler, "Slow servers stand still for as long as before Linux 6.12");
+  app.add_flag("--steps", options.print_steps, "Print a line for each step");
+  app.add_flag("--log", log, "Print the servers' logs");
+  app.add_option("--most-false-epochs", most_false_epochs, "Fail if more epochs than this had no fault as their cause");
+  CLI11_PARSE(app, argc, argv);
+
+  const tbb::global_control threads(tbb::global_control::max_allowed_parallelism, 1);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  Day day(options);
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<LogSink>(day, log)));
+  spdlog::set_level(log ? spdlog::level::debug : spdlog::level::info);
+  int status = 0;
+  try {
+    const size_t false_epochs = day.play();
+    require(false_epochs <= most_false_epochs.value_or(false_epochs), "no fault caused {} epochs", false_epochs);
+  } catch (const Violation& violation) {
+    fmt::print("At {:.3f} s, {}\n", driftwell::seconds(day.now()), violation.what);
+    status = 1;
+  }
+  spdlog::set_level(spdlog::level::off);
+  return status;
+}

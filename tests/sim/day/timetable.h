@@ -1,0 +1,54 @@
+// When each step of a simulated working day ended and was committed, and why each epoch began.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "store/store.h"
+#include "tests/sim/timeline.h"
+
+namespace driftwell::sim {
+
+class Timetable {
+ public:
+  // `verbose`: print a line for each step.
+  Timetable(const Timeline& timeline, bool verbose) : timeline_(timeline), verbose_(verbose) {}
+
+  // A plan has reached some server. An epoch's first is for the step that it starts from, which is not computed.
+  void planned(const Version& version, size_t owners);
+  bool is_start(const Version& version) const { return epochs_.at(version.epoch).start == version.step; }
+  // One owner has computed its part.
+  void computed(const Version& version);
+  // Some server shows all steps before this one.
+  void shown(Step end);
+  Step end() const { return {commits_.size()}; }
+  // A fault begins or ends. It excuses one epoch that opens soon.
+  void fault() { excuses_.push_back(timeline_.now()); }
+
+  // Prints the figures of the time since `from`, and returns how many of its epochs no fault caused.
+  size_t summarize(const std::string& name, Instant from, double ideal_step_s) const;
+
+ private:
+  struct Attempt {
+    size_t owners_left = 0;
+    std::optional<Instant> ended;
+  };
+  struct EpochRecord {
+    Instant opened{};
+    Step start;
+    bool is_excused = false;
+    std::map<Step, Attempt> steps;
+  };
+
+  void print_first_steps(Instant from) const;
+
+  const Timeline& timeline_;
+  const bool verbose_;
+  std::map<Epoch, EpochRecord> epochs_;
+  std::multimap<Step, Instant> ends_;  // A step that was computed twice has two.
+  std::vector<Instant> commits_;
+  std::vector<Instant> excuses_;
+};
+
+}  // namespace driftwell::sim
