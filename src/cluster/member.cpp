@@ -10,14 +10,11 @@
 namespace driftwell {
 namespace {
 
-constexpr double kNotableShare = 0.7;  // Of a core. With less, the machine's owner may want to know.
-
 // Holds this server's answer back until it can state its present speed.
 Polls::Reply after_cpu_probe(Context& context, Polls::Reply reply) {
   return [&context, reply = std::move(reply)](pb::Answers answers) {
-    context.executor.cpu_probe(kCpuProbeSpan, [&context, reply, answers, began = context.now()](double share) mutable {
-      if (share < kNotableShare) spdlog::info("This server gets only {:.0f}% of a core", 100 * share);
-      context.straggler_detector.cpu_probed(share, context.now() - began);
+    context.probe_cpu([&context, reply, answers]() mutable {
+      answers.mutable_servers(0)->set_cpu_share(static_cast<float>(context.cpu_share));
       answers.mutable_servers(0)->set_force_speed(static_cast<float>(context.straggler_detector.force_speed()));
       reply(std::move(answers));
     });
@@ -52,6 +49,7 @@ Member::Member(Environment environment, NodeOptions options)
   context_.suspicion_timeout =
       least_suspicion_timeout(context_.options.timing.suspicion, metadata_.config()->members().size());
   serve_peers();
+  context_.probe_cpu([] {});
   context_.clock.after({}, [this] { tick(); });
 }
 
@@ -589,6 +587,7 @@ pb::NodeStatus Member::node_status() const {
   status.set_unfit(disk_.why_unfit());
   for (const ServerId peer : link_watch_.stalled_links()) status.add_stalled_links(peer);
   status.set_force_speed(static_cast<float>(context_.straggler_detector.force_speed()));
+  status.set_cpu_share(static_cast<float>(context_.cpu_share));
   status.set_seen_config_epoch(context_.options.seen_config.first);
   status.set_seen_config_revision(context_.options.seen_config.second);
   return status;

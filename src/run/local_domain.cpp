@@ -67,6 +67,7 @@ void LocalDomain::adopt_run(const pb::Run& run) {
   // A hostile leader can plan a hidden run with other physics, under the ID of a run that is about to be submitted.
   if (const Physics physics = from_wire(run.physics()); run.id() != run_.id() || !gravity_ || physics != physics_) {
     slices_.clear();
+    targets_.clear();
     physics_ = physics;
     gravity_ = std::make_unique<Gravity>(physics_);
   }
@@ -181,6 +182,7 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
     record.payload = base_of(slices_.at(record.info.slice).stepper, physics_);
   });
   output.preview = preview(assignment);
+  output.targets = targets_;
   substeps_ = 0;
   return output;
 }
@@ -365,7 +367,7 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
       std::move(slice.deliveries.begin(), slice.deliveries.end(), std::back_inserter(output.deliveries));
     }
   }
-  if (assignment.groups.size() > 1) output.targets = pass_->targets();
+  if (assignment.groups.size() > 1) output.targets = targets_ = pass_->targets();
   finished_pass_ = std::move(pass_);
   return output;
 }

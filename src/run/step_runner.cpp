@@ -100,6 +100,8 @@ Job StepRunner::open_epoch(const pb::StepPlan::Start& start) {
       [&domain = context_.domain, run = run_, assignment = assignments_.at(step_), generate = start_.epoch == epoch_,
        fills = std::move(fills)] { return domain.open(run, *assignment, generate, fills); },
       [this](StepOutput output) {
+        // The first round of the next step carries them, so that its second has pruned summaries already.
+        context_.own_targets = std::move(output.targets);
         if (output.preview) report_loads(output);
         end_step(std::move(output));
         replicator_.send_all();  // The pool shows nothing until this step is stored.

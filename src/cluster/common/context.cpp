@@ -1,10 +1,18 @@
 #include "cluster/common/context.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "cluster/health/params.h"
 
 namespace driftwell {
+namespace {
+
+// A server that measures at least this share of a core counts as having all of it, since the measurement is rough.
+constexpr double kNearlyWholeCore = 0.7;
+
+}  // namespace
 
 Context::Context(Environment environment, NodeOptions node_options)
     : Environment(environment),
@@ -60,6 +68,19 @@ void Context::attempt(Queue queue, Task job, std::function<void(const std::excep
         }
       },
       [failure, done = std::move(done)] { done(*failure); });
+}
+
+void Context::probe_cpu(Task done) {
+  executor.cpu_probe(kCpuProbeSpan, [this, began = now(), done = std::move(done)](double share) {
+    cpu_share = share < kNearlyWholeCore ? share : 1;
+    if (cpu_share < 1) spdlog::info("This server gets only {:.0f}% of a core", 100 * share);
+    straggler_detector.cpu_probed(share, now() - began);
+    done();
+  });
+}
+
+bool has_whole_core(const pb::NodeStatus& node_status) {
+  return !(node_status.cpu_share() > 0 && node_status.cpu_share() < 1);
 }
 
 void Context::set_suspicion_timeout_ms(uint32_t milliseconds) {

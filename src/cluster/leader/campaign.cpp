@@ -67,6 +67,8 @@ Campaign::Campaign(Context& context, MetadataLog& metadata, Polls& polls, Option
       done_(std::move(done)),
       polls_left_(kMaxPolls) {
   campaign_options_.above = std::max(campaign_options_.above, metadata.promised());
+  // The first plan of a run has nothing else to go by.
+  campaign_options_.cpu_probes |= active_run(*metadata_.config()).id() != 0 && metadata_.history().empty();
   if (!campaign_options_.incumbent) metadata_.forget_revoked_majority();
   ask(campaign_options_.incumbent || campaign_options_.successor ? pb::Poll::PREPARE : pb::Poll::PRE_VOTE);
 }
@@ -88,7 +90,7 @@ void Campaign::ask(pb::Poll::Kind kind) {
   }
   pb::Poll::Question question = question_from(context_, metadata_, kind, epoch_);
   question.set_pre_voted(!campaign_options_.incumbent);
-  question.set_cpu_probes(std::exchange(campaign_options_.cpu_probes, false));
+  question.set_cpu_probes(kind == pb::Poll::PREPARE && std::exchange(campaign_options_.cpu_probes, false));
   question.set_waiting(campaign_options_.blocked_reason.why);
   question.set_awaits_operator(campaign_options_.blocked_reason.awaits_operator);
   question.mutable_waiting_for()->Add(campaign_options_.blocked_reason.servers.begin(),

@@ -101,7 +101,9 @@ std::vector<ServerId> EtcdCommitter::choose_voters() const {
   }
   // Nothing tells which voter or which link made an etcd cluster fail, so all its seats go to others if there are any.
   const auto failures = [&](ServerId id) { return failures_.contains(id) ? failures_.at(id) : 0; };
-  std::stable_sort(candidates.begin() + 1, candidates.end(), [&](auto a, auto b) { return failures(a) < failures(b); });
+  // Voters are the first to stand for election, so fast servers are preferred.
+  const auto drawback = [&](ServerId id) { return std::pair(failures(id), !has_whole_core(participants_.at(id))); };
+  std::stable_sort(candidates.begin() + 1, candidates.end(), [&](auto a, auto b) { return drawback(a) < drawback(b); });
   std::vector<ServerId> voters;
   std::set<std::string> labs;
   std::set<std::string> machines;

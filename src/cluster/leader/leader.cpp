@@ -186,7 +186,7 @@ void Leader::prepare_next_epoch() {
       .incumbent = true, .cpu_probes = leader_epoch_->held_up, .above = highest_promise_};
   campaign_options.yields = [this](const Participants& present, Epoch epoch) {
     const std::optional<pb::Relief> relief = health_.own_lab_at_fault(present);
-    return relief && transfer_leadership(*relief, present, epoch);
+    return relief ? transfer_leadership(*relief, present, epoch) : yield_if_slow(present, epoch);
   };
   campaign_options.suspected = std::exchange(suspected_, {});
   for (const pb::MemberEntry& member : config().members()) {
@@ -274,7 +274,8 @@ bool Leader::transfer_leadership(const pb::Relief& relief, const Participants& p
   const pb::NodeStatus* successor = nullptr;
   const auto merit = [&](const pb::NodeStatus& node_status) {
     const ServerId id = id_of(node_status.server());
-    return std::pair(is_voter(config().etcd_cluster(), id), !context_.net.overlay.health().is_suspect(id));
+    return std::tuple(is_voter(config().etcd_cluster(), id), !context_.net.overlay.health().is_suspect(id),
+                      has_whole_core(node_status));
   };
   for (const auto& [id, node_status] : participants) {
     if (node_status.server().lab() == relief.lab() || shunned(id) || !health_.eligibility().may_work(id)) continue;

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/common/log_text.h"
 #include "cluster/election/params.h"
@@ -11,6 +12,27 @@
 #include "cluster/server/store_worker.h"
 
 namespace driftwell {
+namespace {
+
+double median_or_one(std::vector<double> values) {
+  std::erase_if(values, [](double value) { return !(std::isnormal(value) && value > 0); });
+  if (values.empty()) return 1;
+  std::sort(values.begin(), values.end());
+  return values[values.size() / 2];
+}
+
+// What a thread with a whole core would state as its force speed. A server that has done no force work yet is assumed
+// to reach its share of that.
+double speed_of_a_whole_core(const Participants& participants) {
+  std::vector<double> speeds;
+  for (const auto& [id, node_status] : participants) {
+    if (!has_whole_core(node_status)) continue;
+    speeds.push_back(node_status.force_speed() / static_cast<double>(std::max(node_status.server().threads(), 1U)));
+  }
+  return median_or_one(std::move(speeds));
+}
+
+}  // namespace
 
 const pb::ClusterConfig& Leader::config() const {
   return leader_epoch_ && leader_epoch_->replicator ? leader_epoch_->replicator->config() : *parts_.metadata.config();
@@ -41,14 +63,32 @@ void Leader::review_own_speed() {
     return;
   }
   next_cpu_probe_ = context_.now() + kCpuProbeRest * context_.suspicion_timeout;
-  context_.executor.cpu_probe(kCpuProbeSpan,
-                              leader_epoch_->lifetime.guard([this, began = context_.now()](double share) {
-                                context_.straggler_detector.cpu_probed(share, context_.now() - began);
-                                if (!in_epoch() || !context_.straggler_detector.has_slowed()) return;
-                                spdlog::warn("This server has turned very slow, and lets another lead");
-                                context_.event("slow leader stepped down");
-                                resign({}, true);
-                              }));
+  context_.probe_cpu(leader_epoch_->lifetime.guard([this] {
+    if (!in_epoch()) return;
+    leader_epoch_->participants.at(context_.self).set_cpu_share(static_cast<float>(context_.cpu_share));
+    if (yield_if_slow(leader_epoch_->participants, epoch_)) return resign({}, true);
+    if (!context_.straggler_detector.has_slowed()) return;
+    spdlog::warn("This server has turned very slow, and lets another lead");
+    context_.event("slow leader stepped down");
+    resign({}, true);
+  }));
+}
+
+// Asks a server with a whole core to lead, if this one has less. In a small pool the leader has little to do.
+bool Leader::yield_if_slow(const Participants& participants, Epoch epoch) {
+  constexpr size_t kMinPoolForAFastLeader = 16;
+  const auto own = participants.find(context_.self);
+  if (participants.size() < kMinPoolForAFastLeader || own == participants.end() || has_whole_core(own->second)) {
+    return false;
+  }
+  Participants fast = participants;
+  std::erase_if(fast, [](const auto& entry) { return !has_whole_core(entry.second); });
+  pb::Relief relief;
+  relief.set_reason(
+      fmt::format("{} gets only {:.0f}% of a core", context_.options.self.name(), 100 * context_.cpu_share));
+  if (!transfer_leadership(relief, fast, epoch)) return false;
+  context_.event("slow leader stepped down");
+  return true;
 }
 
 // While the run waits for lost slices, even a relieved server is asked once what it holds.
@@ -76,13 +116,17 @@ WorkerSet Leader::worker_set() const {
   const std::set<ServerId> barred = barred_servers();
   const double step_s = parts_.metadata.history().typical_step_s();
   const std::map<ServerId, uint64_t> memory = usable_memory(leader_epoch_->participants);
+  const double core_speed = speed_of_a_whole_core(leader_epoch_->participants);
   for (const auto& [id, node_status] : leader_epoch_->participants) {
     const pb::Server& server = node_status.server();
+    const uint32_t threads = std::max(server.threads(), 1U);
+    const double speed =
+        node_status.force_speed() > 0 ? node_status.force_speed() : node_status.cpu_share() * threads * core_speed;
     const pb::DiskReport* disk = disks_.report_of(id);
-    worker_set.servers.push_back(
-        {id, server.lab(), server.machine(), std::max(server.threads(), 1U), memory.at(id),
-         disk ? disk->usable_bytes() : server.disk_bytes(), is_voter(config().etcd_cluster(), id),
-         departing_.contains(id) || barred.contains(id) || disks_.is_relieved(id), node_status.force_speed()});
+    worker_set.servers.push_back({id, server.lab(), server.machine(), threads, memory.at(id),
+                                  disk ? disk->usable_bytes() : server.disk_bytes(),
+                                  is_voter(config().etcd_cluster(), id),
+                                  departing_.contains(id) || barred.contains(id) || disks_.is_relieved(id), speed});
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
   }
