@@ -22,7 +22,8 @@ KINDS = [PAGE_PICTURE, "page framing", "page polling", "guide centres", "guide b
 HALO, DISC, BULGE = 1, 2, 3
 
 # These follow web/main.js, web/sky.js and web/photographer.js.
-STATUS_REST_S, REST_S_PER_SERVER, HISTORY_REST_S, RUNS_REST_S, LIVE_REST_S = 0.7, 0.002, 2.5, 2, 0.4
+STATUS_REST_S, REST_S_PER_SERVER, HISTORY_REST_S, RUNS_REST_S = 0.7, 0.002, 2.5, 2
+LIVE_REST_S, LIVE_REST_S_PER_SERVER, MAX_LIVE_REST_S = 0.4, 0.01, 3
 AIM_EVERY_S, OUTGROWN, MARGIN = 5, 1.3, 1.3
 CENTRE_STEP_PIXELS, SIDE_STEP_PIXELS, HAZE_PIXEL = 64, 128, 4
 # The page's picture in common windows, in pixels.
@@ -67,6 +68,7 @@ class PageViewer:
     def watch(self):
         shown = None
         rest_s = self._opens_after_s
+        least_rest_s = min(LIVE_REST_S + LIVE_REST_S_PER_SERVER * len(self._load.pool.urls), MAX_LIVE_REST_S)
         with concurrent.futures.ThreadPoolExecutor(1) as haze_thread:
             while self._load.sleep_until(time.monotonic() + rest_s):
                 began = time.monotonic()
@@ -74,7 +76,7 @@ class PageViewer:
                 step = json.loads(answer.body)["step"] if answer.body else shown
                 if step != shown and self._aim(step, is_first=shown is None) and self._take(step, haze_thread):
                     shown = step
-                rest_s = max(LIVE_REST_S, time.monotonic() - began)
+                rest_s = max(least_rest_s, time.monotonic() - began)
 
     def _projection(self, kind, step, **parameters):
         inexact = dict(exact="false") if self._load.survey.has_inexact_pictures else {}

@@ -10,6 +10,8 @@ import {Timeline} from './timeline.js';
 const TYPE_NAMES = ['Gas', 'Halo', 'Disc', 'Bulge', 'Stars', 'Boundary'];  // GADGET's.
 const SETTLE_MS = 100;  // Lets a gesture go on a little before the pool is asked.
 const LIVE_REST_MS = 400, PLAY_REST_MS = 60, FAILURE_REST_MS = 1000;
+// To say which step is the latest takes a majority of the servers, and in a large pool it changes less often.
+const LIVE_REST_MS_PER_SERVER = 10, MAX_LIVE_REST_MS = 3000;
 const AIM_EVERY_MS = 5000, OUTGROWN = 1.3;
 const LONGEST_RULER_REM = 11;
 
@@ -23,6 +25,7 @@ export class Sky {
   #run = null;
   #shown = null;  // {view, step, time, centre, width, layers}
   #aimedAt = 0;
+  #liveRestMs = LIVE_REST_MS;
   #dirty = false;
   #wake = () => {};
 
@@ -33,7 +36,8 @@ export class Sky {
     this.#keepUp();
   }
 
-  update({run, step, kept}) {
+  update({run, step, kept, servers}) {
+    this.#liveRestMs = Math.min(LIVE_REST_MS + LIVE_REST_MS_PER_SERVER * servers.length, MAX_LIVE_REST_MS);
     const shownRun = step === null ? null : run;
     if (shownRun?.id !== this.#run?.id) {
       this.#run = shownRun;
@@ -90,7 +94,7 @@ export class Sky {
       let restMs = LIVE_REST_MS;
       try {
         if (this.#run && !document.hidden) await this.#refresh();
-        restMs = this.#timeline.playing ? PLAY_REST_MS : Math.max(LIVE_REST_MS, performance.now() - started);
+        restMs = this.#timeline.playing ? PLAY_REST_MS : Math.max(this.#liveRestMs, performance.now() - started);
       } catch (error) {
         if (!(error instanceof ApiError)) reportError(error);
         const shown = this.#shown ? `step ${whole(this.#shown.step)} · ` : '';
