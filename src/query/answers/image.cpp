@@ -74,19 +74,15 @@ ColourRange choose_range(std::span<const double> values, std::optional<double> l
   return range;
 }
 
-std::vector<uint8_t> colours_of(std::span<const double> values, ColourRange range) {
+void colour_in(uint8_t* colours, std::span<const double> values, ColourRange range) {
   const double log_low = portable::log(range.low);
   const double colours_per_log = (kColours - 1) / std::max(portable::log(range.high) - log_low, 1e-9);
-  std::vector<uint8_t> colours(values.size());
-  vectorized([=, out = colours.data(), value = values.data(), size = values.size()] {
 #pragma omp simd
-    for (size_t i = 0; i < size; ++i) {
-      const double colour = (portable::log(value[i]) - log_low) * colours_per_log + 0.5;
-      const double limited = colour < kColours - 1.0 ? colour : kColours - 1.0;
-      out[i] = static_cast<uint8_t>(static_cast<int32_t>(value[i] > range.low ? limited : 0.0));
-    }
-  });
-  return colours;
+  for (size_t i = 0; i < values.size(); ++i) {
+    const double colour = (portable::log(values[i]) - log_low) * colours_per_log + 0.5;
+    const double limited = colour < kColours - 1.0 ? colour : kColours - 1.0;
+    colours[i] = static_cast<uint8_t>(static_cast<int32_t>(values[i] > range.low ? limited : 0.0));
+  }
 }
 
 // The pixels are shot noise, in which zlib's usual search for repeated strings takes long and finds nothing. So it is
@@ -121,8 +117,10 @@ Bytes render_png(std::span<const uint8_t> colours, size_t width, const Palette& 
 HttpResponse picture_response(std::span<const double> values, size_t width, std::optional<double> low,
                               std::optional<double> high, bool grey) {
   const ColourRange range = choose_range(values, low, high);
+  std::vector<uint8_t> colours(values.size());
+  vectorized([&] { colour_in(colours.data(), values, range); });
   return {.content_type = "image/png",
-          .body = render_png(colours_of(values, range), width, grey ? grey_palette() : colour_palette()),
+          .body = render_png(colours, width, grey ? grey_palette() : colour_palette()),
           .headers = {{"Driftwell-Range", fmt::format("{},{}", range.low, range.high)}}};
 }
 

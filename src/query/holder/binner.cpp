@@ -16,11 +16,46 @@ namespace {
 constexpr int kCoarseBits = 60;
 constexpr double kFineSteps = 1 << 30;
 constexpr int32_t kOutside = -1;
+// Particles that lie within so few cells are counted with a pass for each cell.
+constexpr int32_t kFewCells = 16;
 
 bool is_sound(const pb::Binning::Axis& axis) {
   if (axis.bins() == 0 || !(axis.low() < axis.high()) || !pb::Quantity_IsValid(axis.quantity())) return false;
   if (!axis.logarithmic()) return std::isnormal(axis.bins() / (axis.high() - axis.low()));
   return axis.low() > 0 && std::isnormal(axis.low()) && portable::log(axis.low()) < portable::log(axis.high());
+}
+
+// The loops that write integers are functions of their own. In a lambda, the compiler would have to assume that each
+// write changes what the lambda has captured, and could not vectorise them.
+
+void narrow_cells(int32_t* cell, const int32_t* bin, size_t size, int32_t bins) {
+#pragma omp simd
+  for (size_t i = 0; i < size; ++i) {
+    const int32_t narrowed = cell[i] * bins + (bin[i] < bins ? bin[i] : bins - 1);
+    cell[i] = (cell[i] | bin[i]) >= 0 ? narrowed : kOutside;
+  }
+}
+
+void mark_equal(uint8_t* marks, const double* values, size_t size, double wanted, uint8_t mark) {
+#pragma omp simd
+  for (size_t i = 0; i < size; ++i) {
+    const uint8_t before = marks[i];
+    marks[i] = values[i] == wanted ? mark : before;
+  }
+}
+
+// Appends each particle's cell, counted from `first_cell`, to its key. A particle outside gets the greatest key.
+void append_cells(uint8_t* keys, const int32_t* cell, size_t size, int32_t first_cell) {
+#pragma omp simd
+  for (size_t i = 0; i < size; ++i) {
+    keys[i] = static_cast<uint8_t>((keys[i] * kFewCells + (cell[i] - first_cell)) | cell[i] >> 31);
+  }
+}
+
+uint16_t count_equal(const uint8_t* keys, size_t size, uint8_t wanted) {
+  uint16_t count = 0;
+  for (size_t i = 0; i < size; ++i) count += keys[i] == wanted ? 1 : 0;
+  return count;
 }
 
 // Narrows each cell down to a bin along one more axis, on which bins are even in `stretch` of the value.
@@ -29,7 +64,6 @@ void place_along(const pb::Binning::Axis& axis, const Stretch& stretch, std::spa
   const double low = axis.low(), high = axis.high(), start = stretch(low);
   const auto bins = static_cast<int32_t>(axis.bins());
   const double scale = bins / (stretch(high) - start);
-  // Two loops, since the compiler vectorises a loop badly if it tests values of two widths.
   std::array<int32_t, kSelectionBlock> found;
   vectorized([=, bin = found.data(), value = values.data(), size = values.size()] {
 #pragma omp simd
@@ -37,11 +71,7 @@ void place_along(const pb::Binning::Axis& axis, const Stretch& stretch, std::spa
       const double place = (stretch(value[i]) - start) * scale;
       bin[i] = static_cast<int32_t>((value[i] >= low) & (value[i] < high) ? place : kOutside);
     }
-#pragma omp simd
-    for (size_t i = 0; i < size; ++i) {
-      const int32_t before = cell[i], own = bin[i];
-      cell[i] = (before | own) >= 0 ? before * bins + std::min(own, bins - 1) : kOutside;
-    }
+    narrow_cells(cell, bin, size, bins);
   });
 }
 
@@ -264,17 +294,14 @@ bool Binner::find_counters(uint8_t* which) {
     const double own = mass[static_cast<const uint8_t*>(next) - which];
     const CellCounter* counter = counter_for(own);
     if (counter == nullptr) return false;
-    vectorized([which, mass, size, own, index = static_cast<uint8_t>(counter - counters_.data())] {
-#pragma omp simd
-      for (size_t i = 0; i < size; ++i) which[i] = mass[i] == own ? index : which[i];
-    });
+    const auto index = static_cast<uint8_t>(counter - counters_.data());
+    vectorized([=] { mark_equal(which, mass, size, own, index); });
   }
   return true;
 }
 
 // Counts nothing and returns false if the particles have too many different masses.
 bool Binner::count_by_mass(int32_t first_cell, int32_t end_cell) {
-  constexpr int32_t kFewCells = 16;
   static_assert(kMaxCountedMasses * kFewCells < UINT8_MAX);
   const size_t size = columns_.size();
   std::array<uint8_t, kSelectionBlock> which;
@@ -284,14 +311,11 @@ bool Binner::count_by_mass(int32_t first_cell, int32_t end_cell) {
     return true;
   }
   // In a profile, nearly every increment would wait for the one before it. A vectorised pass for each cell is faster.
-  vectorized([&, size, first_cell, key = which.data(), cell = cell_.data()] {
-#pragma omp simd
-    for (size_t i = 0; i < size; ++i) key[i] = cell[i] < 0 ? UINT8_MAX : key[i] * kFewCells + (cell[i] - first_cell);
+  vectorized([&] {
+    append_cells(which.data(), cell_.data(), size, first_cell);
     for (size_t index = 0; index < counters_.size(); ++index) {
       for (int32_t offset = 0; offset < end_cell - first_cell; ++offset) {
-        const auto wanted = static_cast<uint8_t>(index * kFewCells + offset);
-        uint16_t count = 0;
-        for (size_t i = 0; i < size; ++i) count += key[i] == wanted ? 1 : 0;
+        const uint16_t count = count_equal(which.data(), size, static_cast<uint8_t>(index * kFewCells + offset));
         if (count > 0) counters_[index].add(first_cell + offset, count);
       }
     }

@@ -141,7 +141,8 @@ void QuantityColumns::compute(pb::Quantity quantity) {
       return set([squared = dot(QUANTITY_VX, QUANTITY_VX)](size_t i) { return std::sqrt(squared(i)); });
     case QUANTITY_VR:
       return set([along_r = dot(QUANTITY_X, QUANTITY_VX), r = of[QUANTITY_R]](size_t i) {
-        return r[i] > 0 ? along_r(i) / r[i] : 0;
+        const double speed = along_r(i) / r[i];  // Outside the condition, or the loop would not be vectorised.
+        return r[i] > 0 ? speed : 0;
       });
     case QUANTITY_CYLINDRICAL_R:
       return set([x = of[QUANTITY_X], y = of[QUANTITY_Y]](size_t i) { return std::sqrt(x[i] * x[i] + y[i] * y[i]); });

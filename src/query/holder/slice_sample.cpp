@@ -6,6 +6,15 @@
 #include "world/vectorized.h"
 
 namespace driftwell {
+namespace {
+
+void mark_sampled(std::span<const uint64_t> ids, uint8_t* marks) {
+  const uint64_t limit = hash_limit_of(kFixedSampleShare);
+#pragma omp simd
+  for (size_t i = 0; i < ids.size(); ++i) marks[i] = scatter_id(ids[i]) < limit ? 1 : 0;
+}
+
+}  // namespace
 
 SliceSample SliceSample::draw(const ServedSlice& slice) {
   std::vector<uint8_t> numbers(slice.blocks().size());
@@ -24,11 +33,7 @@ SliceSample SliceSample::draw(const ServedSlice& slice) {
       unpack_group(packed[group][number].bytes, kColumnGroups[group], members);
     }
     is_sampled.resize(members.size());
-    vectorized([out = is_sampled.data(), id = members.id.data(), size = members.size(),
-                limit = hash_limit_of(kFixedSampleShare)] {
-#pragma omp simd
-      for (size_t i = 0; i < size; ++i) out[i] = scatter_id(id[i]) < limit ? 1 : 0;
-    });
+    vectorized([&] { mark_sampled(members.id, is_sampled.data()); });
     const auto end = is_sampled.end();
     for (auto next = is_sampled.begin(); (next = std::find(next, end, 1)) != end; ++next) {
       sample.particles.push_back(members.get(next - is_sampled.begin()));
