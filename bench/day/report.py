@@ -6,6 +6,7 @@ import statistics
 import subprocess
 import threading
 
+from day.logs import ServerLogs
 from day.plan import Plan
 from researchers import percentile, print_summary
 
@@ -38,6 +39,7 @@ class Report:
         self._plan = Plan.read(results[0].parent)
         self._commits = sorted(read_lines(results[0].with_name("commits.jsonl")), key=lambda commit: commit["step"])
         self._events = [event for path in folder.rglob("*.events") for event in read_lines(path)]
+        self._logs = ServerLogs(folder)
         self._failures = []
 
     def print(self, references=(), evolve_program=None, evolve_seconds=0, notes=()):
@@ -59,6 +61,7 @@ class Report:
         elif not references:
             print("The digests were not compared with another record.")
         self._check_answers()
+        self._logs.print(self._plan, self._commits, self._result["start"])
         steps = self._print_pace()
         for failure in self._failures:
             print("FAILED:", failure)

@@ -32,7 +32,7 @@ def server_command(options, plan):
     server = plan.servers[options.index]
     command = [options.program, "server", "--dir", options.data / "server", "--name", server.name,
                "--machine", server.name, "--address", server.address, "--threads", plan.threads,
-               "--invitation", options.day / f"{server.lab}.invitation"]
+               "--log-level", "debug", "--invitation", options.day / f"{server.lab}.invitation"]
     first_of_lab = plan.first_of_each_lab()[server.lab]
     if options.index == 0:
         command.append("--found")

@@ -30,6 +30,9 @@ BUGS = {
         ("run/step_runner.cpp", "is_durable = [&](SliceId slice) {",
          "is_durable = [&](SliceId slice) { if (layout.find(slice)->owner != context_.self) return true;"),
     ],
+    "adopted-on-one-copy": [
+        ("cluster/leader/recovery_point.cpp", "return machines.size() >= 2;", "return machines.size() >= 1;"),
+    ],
     "copies-on-one-machine": [
         ("balance/draft.cpp", "workers[holder].machine == workers[worker].machine", "holder == worker"),
     ],
