@@ -1,5 +1,8 @@
 #include "query/answers/answer_exchange.h"
 
+#include <algorithm>
+#include <cctype>
+
 #include "query/holder/id_index.h"
 #include "query/params.h"
 #include "store/wire.h"
@@ -27,6 +30,22 @@ ServerId registrar_of(const PoolView& view, const std::string& key) {
     return scatter_id(hash ^ a.first) < scatter_id(hash ^ b.first);
   };
   return std::max_element(servers.begin(), servers.end(), is_less_fit)->first;
+}
+
+// Another server may be hostile. It can falsify numbers in any case, but it must not make this server send a web page
+// or a header of its choice.
+bool is_only_data(const pb::SharedAnswer& answer) {
+  constexpr std::array<std::string_view, 4> kTypesOfData{"application/json", "application/x-npz", "application/x-npy",
+                                                         "image/png"};
+  const auto is_plain = [](const std::string& text) {
+    return std::ranges::all_of(text, [](unsigned char c) {
+      return std::isalnum(c) != 0 || std::string_view("+-.,").find(c) != std::string_view::npos;
+    });
+  };
+  for (const auto& [name, value] : answer.headers()) {
+    if (!name.starts_with("Driftwell-") || !is_plain(name) || !is_plain(value)) return false;
+  }
+  return std::ranges::count(kTypesOfData, answer.content_type()) > 0;
 }
 
 }  // namespace
@@ -68,7 +87,7 @@ std::optional<HttpResponse> AnswerExchange::fetch_from_pool(const std::string& k
   const SharedBytes fetched =
       engine_.call(source.server(), pb::METHOD_FETCH_ANSWER, request, kFetchTimeout, cancellation);
   pb::SharedAnswer answer;
-  if (!fetched || !answer.ParseFromString(*fetched)) return std::nullopt;
+  if (!fetched || !answer.ParseFromString(*fetched) || !is_only_data(answer)) return std::nullopt;
   engine_.charge(WorkClass::wide, {}, fetched->size());
   return HttpResponse{.content_type = answer.content_type(),
                       .body = std::move(*answer.mutable_body()),

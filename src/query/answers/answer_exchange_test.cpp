@@ -39,12 +39,13 @@ class AnswerExchangeTest : public testing::Test {
         fronts[server].watch.sleep(1s);
         if (is_refused) throw HttpError(429, "that token has had its share");
         ++computed;
-        return HttpResponse{.content_type = "text/plain", .body = key, .headers = {{"Key", key}}};
+        return HttpResponse{.content_type = "image/png", .body = key, .headers = {{"Driftwell-Key", key}}};
       };
       Cancellation never;
       try {
         const HttpResponse answer = fronts[server].exchange.get(key, AnswerExchange::Scope::pool, never, compute);
-        if (*answer.shared_body == key && answer.headers.at("Key") == key && answer.content_type == "text/plain")
+        if (*answer.shared_body == key && answer.headers.at("Driftwell-Key") == key &&
+            answer.content_type == "image/png")
           ++right;
       } catch (const HttpError&) {
         EXPECT_TRUE(is_refused);
@@ -75,6 +76,23 @@ TEST_F(AnswerExchangeTest, ARefusalIsNotPassedOn) {
   for (size_t server = 0; server < kServers; ++server) ask(server, "one");
   pool.run(4s);
   EXPECT_EQ(right, kServers);
+}
+
+TEST_F(AnswerExchangeTest, OnlyDataIsTakenFromAnotherServer) {
+  const std::map<std::string, HttpResponse> forgeries{
+      {"page", {.content_type = "text/html"}},
+      {"cookie", {.headers = {{"Set-Cookie", "1"}}}},
+      {"line", {.headers = {{"Driftwell-Width", "1\r\nLocation: elsewhere"}}}}};
+  for (const auto& forgery : forgeries) {
+    threads.start([&] {
+      Cancellation never;
+      fronts[0].exchange.get(forgery.first, AnswerExchange::Scope::pool, never, [&] { return forgery.second; });
+    });
+    pool.run(500ms);
+    ask(1, forgery.first);
+  }
+  pool.run(2s);
+  EXPECT_EQ(right, forgeries.size());
 }
 
 TEST_F(AnswerExchangeTest, NobodyDependsOnAServerThatHasGoneSilent) {
