@@ -74,8 +74,13 @@ class PageViewer:
                 began = time.monotonic()
                 answer = self._ask_for_light(Query("page polling", "steps/latest", {}, about_step=False))
                 step = json.loads(answer.body)["step"] if answer.body else shown
-                if step != shown and self._aim(step, is_first=shown is None) and self._take(step, haze_thread):
+                if step != shown and self._centre is None:
+                    self._ask_for_light(Query("page framing", f"steps/{step}/sums", {}, about_step=False))
+                    self._aim(step)
+                if step != shown and self._centre is not None and self._take(step, haze_thread):
                     shown = step
+                    if time.monotonic() > self._aimed_at + AIM_EVERY_S:
+                        self._aim(step)
                 rest_s = max(least_rest_s, time.monotonic() - began)
 
     def _projection(self, kind, step, **parameters):
@@ -83,26 +88,20 @@ class PageViewer:
         return Query(kind, f"steps/{step}/projection", parameters | inexact | dict(axis="z", palette="grey"),
                      about_step=False)
 
-    def _aim(self, step, is_first):
-        """Returns whether the camera has been aimed."""
-        if is_first:
-            self._ask_for_light(Query("page framing", f"steps/{step}/sums", {}, about_step=False))
-        if time.monotonic() < self._aimed_at + AIM_EVERY_S:
-            return True
+    def _aim(self, step):
         steps = [step, *self._load.survey.kept[:1]]
         pixels = [8 * math.ceil(8 * side / max(self._size)) for side in self._size]
         for each in steps:
             if each not in self._framings:
                 answer = self._ask_for_light(self._projection("page framing", each, pixels=pixels, types=[DISC, BULGE]))
                 if not answer.body:
-                    return self._centre is not None
+                    return
                 self._framings[each] = answer.headers
         self._aimed_at = time.monotonic()
         width = MARGIN * max(float(self._framings[each]["Driftwell-Width"]) for each in steps)
         if self._centre is None or width > OUTGROWN * self._width:
             self._centre = [float(x) for x in self._framings[step]["Driftwell-Centre"].split(",")]
             self._width = width
-        return True
 
     def _take(self, step, haze_thread):
         """A picture is two layers, which are asked for together. It counts as one query, as slow as the slower."""

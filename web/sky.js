@@ -111,10 +111,10 @@ export class Sky {
     const {step, time} = wanted === this.#shown?.step ? this.#shown : await this.#api.json(`steps/${wanted}`);
     if (run !== this.#run) return;
     if (this.#types().length === 0) await this.#listTypes(step);
-    if (run === this.#run) await this.#aimIfNeeded(step);
-    if (run !== this.#run) return;
+    if (run === this.#run && !this.#camera.centre) await this.#aim(step);
+    if (run !== this.#run || !this.#camera.centre) return;
 
-    const view = this.#view();
+    const view = this.#view(), isNewer = step > this.#shown?.step;
     if (step !== this.#shown?.step || JSON.stringify(view) !== JSON.stringify(this.#shown.view)) {
       const picture = await this.#photographer.take(step, view);
       if (run !== this.#run) return;
@@ -124,15 +124,14 @@ export class Sky {
     }
     this.#caption();
     if (this.#timeline.playing && this.#timeline.step === wanted) this.#timeline.advance();
+    // After the picture, which need not wait for it.
+    if (isNewer && !this.#camera.isSteered && performance.now() > this.#aimedAt + AIM_EVERY_MS) await this.#aim(step);
   }
 
   // Left alone, the camera backs away when the particles spread. The oldest kept step has a say too, or a page opened
   // as two galaxies pass would show only their cores.
-  async #aimIfNeeded(step) {
-    const camera = this.#camera;
-    const isDue = !camera.isSteered && step > this.#shown?.step && performance.now() > this.#aimedAt + AIM_EVERY_MS;
-    if (camera.centre && !isDue) return;
-    const run = this.#run;
+  async #aim(step) {
+    const camera = this.#camera, run = this.#run;
     const aim = await this.#photographer.aim([step, ...this.#timeline.kept.slice(0, 1)], this.#view());
     if (run !== this.#run) return;
     this.#aimedAt = performance.now();
