@@ -94,6 +94,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Scheduling queries](scheduling-queries.md): idle time is free, admission happens once, and TCP's windows were stuck.
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
+- [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
 - [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
