@@ -189,9 +189,20 @@ double DiskBudget::measured_room() const {
   return taken_by_readers() + (kReadersShare - disks.used_share) * static_cast<double>(disks.usable_bytes);
 }
 
+// About half of what served steps take is their backups' logs. The newest of those are also the backups' half of the
+// recent steps, and of the room that the run needs to advance. The owners' half of that room is not needed meanwhile,
+// since each served step gives them a new base.
+double DiskBudget::logs_shared_with_served_steps() const {
+  const pb::Run& active = active_run(inputs_.config);
+  if (!wants_steps(active, history_of(inputs_.histories, active.id()))) return 0;
+  const double logs_to_advance = (kStepsOfRoomToAdvance - kMinStepsOfRoomToAdvance) * step_bytes(active.id());
+  return std::min(taken_by_served_steps_ / 2, logs_to_advance + recent_bytes_ / 2);
+}
+
 double DiskBudget::room(Rank rank, RunId run) const {
   const double step = step_bytes(rank, run);
-  const double for_readers = std::min(forecast_for(rank).room, measured_room());
+  const double counted_twice = rank == Rank::served ? logs_shared_with_served_steps() : 0;
+  const double for_readers = std::min(forecast_for(rank).room + counted_twice, measured_room());
   if (rank == Rank::pinned) return inputs_.disks.crowded ? 0 : std::max(for_readers - kMinServedSteps * step, step);
   const pb::Run& active = active_run(inputs_.config);
   const bool run_waits = inputs_.disks.full && wants_steps(active, history_of(inputs_.histories, active.id()));
