@@ -16,7 +16,9 @@ namespace driftwell {
 namespace {
 
 // A log file is deleted whole, so a small disk needs small ones.
-constexpr uint64_t kMinLogsOnADisk = 128;
+constexpr uint64_t kMinLogsOnADisk = 64;
+// An owner's changes get a log and a sync of their own only if they are at least this part of a log, which is 128 KiB.
+constexpr uint64_t kLogOverSmallBatch = 256;
 // Beyond this share of the usable space, the store spends CPU time to keep its logs short.
 constexpr uint64_t kShortOfSpaceParts = 2, kShortOfSpaceDivisor = 3;
 
@@ -187,6 +189,10 @@ void Store::Impl::write_changes(const Batch& changes) {
     if (is_own) in_own_batch.emplace(change->info.slice, change->info.version);
     (is_own ? own : backed_up).push_back(change);
   }
+  uint64_t own_bytes = 0;
+  for (const SliceRecord* change : own) own_bytes += change->payload->size();
+  const bool is_worth_a_sync = own_bytes >= options.log_bytes / kLogOverSmallBatch;
+  if (!is_worth_a_sync) return append_to_log(backup_log, changes);
   append_to_log(backup_log, backed_up);
   append_to_log(own_log, own);
 }
