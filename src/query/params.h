@@ -43,8 +43,8 @@ constexpr Duration kWidePatience = 600ms;
 // own.
 constexpr Duration kMaxWaitToIndex = 100ms;
 // A helper that would have to replay a slice's log waits this much longer first, in case the owner finishes.
-constexpr Duration kSmallWaitToRebuild = 500ms;
-constexpr Duration kWideWaitToRebuild = 2s;
+constexpr Duration kSmallWaitToRebuild = 1s;
+constexpr Duration kWideWaitToRebuild = 3s;
 // A server that the plan has dropped has no warm link, but it is more likely to be dead than slow to connect. The
 // network layer would wait 5 s for it.
 constexpr Duration kMaxSilenceOfDoubtful = 1s;

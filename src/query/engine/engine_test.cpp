@@ -150,7 +150,7 @@ TEST(QueryEngine, ABackupRebuildsASliceOnlyIfItsOwnerIsVeryLate) {
   };
   time_to_scan({});
   EXPECT_GE(time_to_scan(400ms), 400ms);
-  EXPECT_LT(time_to_scan(10s), 1s);
+  EXPECT_LT(time_to_scan(10s), 1500ms);
 }
 
 TEST(QueryEngine, BackupsAnswerForADeadOwnerInEveryStepWithoutWriting) {

@@ -320,6 +320,7 @@ void Holder::build(const SliceKey& key, const ParsedTask& task, const std::share
                     .user = task.task.user(),
                     .is_metered = task.task.urgency() != pb::QueryTask::UNMETERED,
                     .is_published = task.task.has_publish()};
+  if (!store_.was_made_here(key.slice, key.version)) net_.overlay.event("a backup rebuilt a slice for queries");
   if (!may_be_in_memory(key)) return index(build, {}, [] {});
   to_copy_.push_back(build);
   if (to_copy_.size() == 1) copy_next_slice();
