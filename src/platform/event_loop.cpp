@@ -18,9 +18,11 @@ namespace driftwell {
 namespace asio = boost::asio;
 namespace {
 
-// Against an ordinary thread, Linux gives one at niceness 5 a third of the weight, and one at 10 a ninth.
+// Against an ordinary thread, Linux gives one at niceness 5 a third of the weight. One at 15 gets a tenth of
+// that, so the four threads that have it delay a step little. A still lower priority would starve them on a core that
+// another program uses too. journal/priority-of-queries.md has the figures.
 constexpr int kComputeNiceness = 5;
-constexpr int kBackgroundNiceness = 10;
+constexpr int kBackgroundNiceness = 15;
 
 double process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
