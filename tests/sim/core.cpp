@@ -5,7 +5,7 @@
 namespace driftwell::sim {
 namespace {
 
-// These were measured on one-core virtual machines. docs/simulator.md says how.
+// These were measured on one-core virtual machines. journal/false-alarms.md has the stalls.
 constexpr Duration kThrottlePeriod = 20ms;
 constexpr double kPacketS = 30e-6;      // At each end.
 constexpr double kByteS = 5e-9;         // Likewise.

@@ -20,6 +20,8 @@ constexpr double kSlowedSpeed = 0.2;
 // Of its usual speed. A server that is slower than this would hold up the step under way and the next, which is planned
 // already, for longer than a new epoch takes.
 constexpr double kHopelessSpeed = 0.25;
+// Of its usual speed. If a CPU probe leaves it less than this, its earlier steps say nothing about its next ones.
+constexpr double kChangedSpeed = 0.7;
 constexpr double kUsualSpeedGain = 0.25;  // The weight of the newest step.
 // A CPU probe that ends later than this has met a pause. At a tenth of its speed, a busy loop has been 0.7 s late.
 constexpr Duration kLongestCpuProbe = std::chrono::milliseconds(1500);
@@ -61,7 +63,9 @@ void StragglerDetector::worked(double cost, double busy_s) {
 void StragglerDetector::cpu_probed(double share, Duration span) {
   if (span > kLongestCpuProbe || best_speed_ <= 0 || share <= 0) return;
   weighted_speed_ = std::min(weighted_speed_, weight_ * share * best_speed_);
-  if (has_slowed()) rest();  // The leader is about to hear of it, and another epoch would add nothing.
+  // The leader is about to hear of it, and another epoch would add nothing. Judged by its old pace, a server at half
+  // speed would be overdue as soon as it took over a slice.
+  if (has_slowed() || force_speed() < kChangedSpeed * usual_speed_) rest();
 }
 
 bool StragglerDetector::has_slowed() const { return force_speed() < kSlowedSpeed * best_speed_; }

@@ -96,6 +96,13 @@ TEST(StragglerDetector, ACpuProbeShowsASlowdownWithoutAnyWorkAndServesAsItsAlarm
   EXPECT_GT(straggler_detector.force_speed(), 0.99e9);
 }
 
+TEST(StragglerDetector, AServerThatACpuProbeFindsAtHalfSpeedIsNotJudgedByItsOldPace) {
+  StragglerDetector straggler_detector = at_full_speed();
+  straggler_detector.end_step(Instant{} + 6s, 100);
+  straggler_detector.cpu_probed(0.5, kCpuProbeSpan);
+  EXPECT_FALSE(straggler_detector.overdue(3, 10));
+}
+
 TEST(StragglerDetector, ACpuProbeNeitherCountsASlowdownTwiceNorHidesOne) {
   StragglerDetector straggler_detector = at_full_speed();
   for (int turn = 0; turn < 100; ++turn) straggler_detector.worked(6e6, 0.06);
