@@ -89,15 +89,26 @@ void HealthMonitor::take_join_request(const pb::NodeStatus& status, const std::f
 
 std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, const pb::Delays& delays) {
   std::vector<ServerId> accused(delays.slow().begin(), delays.slow().end());
-  for (const pb::Delays::Silent& silent : delays.silent()) accused.push_back(silent.server());
+  // Failing links are reported as slow before they are as silent. A silence without that warning is a closed
+  // connection.
+  std::set<ServerId> exited;
+  for (const pb::Delays::Silent& silent : delays.silent()) {
+    accused.push_back(silent.server());
+    if (silent.watched() && !ledger_.evidence().contains({from, silent.server()})) exited.insert(silent.server());
+  }
   ledger_.report(from, std::move(accused), context_.now(), context_.suspicion_timeout);
 
   Verdict verdict;
   for (const pb::Delays::Silent& silent : delays.silent()) {
     if (verdict.suspected.contains(from) || verdict.suspected.contains(silent.server())) continue;
-    const std::optional<Culprit> culprit =
+    std::optional<Culprit> culprit =
         widen(blame(ledger_.evidence(), places_, context_.self, {{from, silent.server()}}));
     if (!culprit) continue;
+    // A process that exits says nothing about its lab, whatever small delays the lab's other servers have had.
+    if (exited.contains(silent.server()) && silent.server() != context_.self &&
+        culprit->party.lab == places_[silent.server()].lab) {
+      culprit = Culprit{{.server = silent.server()}, {silent.server()}};
+    }
     verdict.why = fmt::format("{} hears nothing from {}", places_[from].name, places_[silent.server()].name);
     if (is_own_lab(culprit->party)) continue;
     const std::set<ServerId> servers = servers_to_relieve(*culprit);

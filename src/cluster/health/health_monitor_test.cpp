@@ -93,6 +93,20 @@ TEST_F(HealthMonitorTest, TheRestOfAFailingLabIsLeftOutOnlyUpToAThirdOfThePool) 
   EXPECT_TRUE(monitor.eligibility().may_work(id(3, 2)) && monitor.eligibility().may_work(id(3, 3)));
 }
 
+TEST_F(HealthMonitorTest, AServerThatExitsDoesNotTakeItsLabWithIt) {
+  pb::Delays brief;
+  brief.add_slow(id(3, 1));
+  brief.add_slow(id(3, 2));
+  for (const ServerId reporter : {id(1, 1), id(5, 1)}) monitor.take_report(reporter, brief);
+  pb::Delays exit;
+  exit.add_silent()->set_server(id(3, 0));
+  exit.mutable_silent(0)->set_watched(true);
+  const auto verdict = monitor.take_report(id(2, 0), exit);
+  ASSERT_TRUE(verdict);
+  EXPECT_EQ(verdict->suspected, std::set{id(3, 0)});
+  EXPECT_EQ(monitor.eligibility().left_out(), 0);
+}
+
 TEST_F(HealthMonitorTest, DelaysRelieveAServerOnlyUpToAThirdOfThePool) {
   for (int lab = 1; lab <= 2; ++lab) {
     for (int machine = 0; machine < kLabSize; ++machine) {
