@@ -30,6 +30,14 @@ bool is_for_earlier_incarnation(const pb::StepPlan& step_plan, const Context& co
   });
 }
 
+// A step is also late if the server's own queries and messages have taken its core. That is over sooner than a new
+// epoch would be. A probe tells the two apart, except among several busy threads, which use a core between them in any
+// case.
+bool may_lack_cpu(const Context& context) {
+  constexpr double kShareOfAStraggler = 1.0 / 3;
+  return context.options.self.threads() > 1 || context.cpu_share < kShareOfAStraggler;
+}
+
 }  // namespace
 
 Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
@@ -384,7 +392,11 @@ void Session::tick(bool was_paused) {
   if (closed_) return;
   report_delays(was_paused);
 
-  if (worker_ && worker_->overdue(was_paused)) failure_reports_.mention_overdue(worker_->runner().step());
+  if (worker_ && worker_->overdue(was_paused)) {
+    parts_.context.probe_cpu(lifetime_.guard([this, step = worker_->runner().step()] {
+      if (!closed_ && may_lack_cpu(parts_.context)) failure_reports_.mention_overdue(step);
+    }));
+  }
   // If the leader cannot hear this one, it will hear of this server's silence.
   if (failure_reports_.unheard()) close();
 }

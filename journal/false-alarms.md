@@ -1,0 +1,66 @@
+# False alarms
+
+## The problem
+
+On 80 one-core virtual machines, five epochs ended within 10 s of a submission because a server "heard nothing" from one that
+ran at a tenth of full speed. A healthy lab was left out, and the first three steps took 25, 11 and 9 s, since the slow
+servers had full shares. On 600 machines the same happened when half the pool slowed down. The simulator showed none of it.
+
+## Why a slow server fell silent
+
+Of the 31 times that a server stood still for over 0.5 s in that run, 25 were at the start, when four slow servers generated particles.
+We repeated that on one machine: four servers, one of them alone on a core and held to a tenth by `bench/throttle.py`, and traced the
+scheduler. The loop was not busy. It had about a millisecond of CPU time a second, and was runnable nearly all the time.
+
+- Linux's scheduler (EEVDF) often ran the compute thread first, despite its lower priority. That used up the 2 ms for which the process
+  ran. A page fault on new memory kept it in the kernel for up to 35 ms.
+- When the loop did run, its first packet woke the network's thread, which preempted it. The compute thread came next, so each packet cost a period of 20 ms or more.
+- The loop also waited for the one malloc arena, but seldom for longer than a period or two. TLS runs on the network's thread, and played no part.
+
+| Runs of 14 s | Runs | False alarms | The longest stall of each run |
+|---|---|---|---|
+| As it was | 4 | 5 | 1.9, 2.1, 5.7 and 6.0 s |
+| One wake-up for each batch of packets, both ways | 4 | 5 | 0.8, 2.0, 2.2 and 5.6 s |
+| Time slices of 0.1 ms for the loop and the network's thread | 4 | 1 | Under 0.5 s twice, 1.0 and 1.3 s |
+| **Both** | 8 | 0 | 0.8 s at most |
+
+Niceness 19 for the compute thread made no difference in one smaller trial. The time slices need Linux 6.12. We had no older kernel to try.
+
+We did not build a timeout for each peer. It would notice a hung server later whenever that server had been slow, and with the changes
+below the simulator raised no alarm about a silence, even with the old stalls.
+
+## A simulator that shows it
+
+With few particles, the real force calculation has every server write to all others, and with enough of them a step of 270 servers
+takes seconds to simulate. So `driftwell_day` links a model in its place, and the balancer counts each particle 7,812 times
+([the guide](../docs/simulator.md#the-working-day)). It takes about 2 s for each simulated second of 270 servers.
+
+On the code before these changes, and with the old stalls, it showed commits 1.3 to 1.5 s behind their steps, steps computed twice, first
+steps of twice the usual length, and cascades that left healthy labs out. That code already adopted finished steps. We did not run it on an earlier one.
+
+## What changed
+
+- **Every server measures its share of a core** when it starts, and again before a run's first step. The first plan goes by that. Voters are chosen among
+  those with a whole core, and a leader without one names a successor during a prepare round.
+- **A server keeps its targets from one epoch to the next.** Without them it got every other server's summaries unpruned, in the epoch's first two steps.
+- **A process that exits is not held against its lab.** Small delays that other servers of the lab had had were enough to leave all of it out.
+- **A server that a probe finds slower forgets its old pace.** Servers at half speed had called themselves overdue just after the slowdown, in two seeds of four.
+- **A one-core server that is overdue probes its core before it says so.** Otherwise a burst of queries and messages could end an epoch.
+
+| Simulated with the old stalls, one seed each | Before | After |
+|---|---|---|
+| 60 servers, slow from the start: epochs that no fault caused in 30 s | 5 | 0 |
+| 270 servers, likewise | 10, and no step was committed | 0, and 16 steps |
+| 270 servers: steps in the 35 s after half of them slow down | 10 | 19 |
+| 270 servers: the first step after a kill | 3.8 s | 2.7 s |
+
+The last two rows also gained from quicker reports of stragglers, which were made at the same time. We have no figure for each change alone.
+
+## What is left
+
+The slowdown still costs one epoch, on purpose, since a twentieth of the servers falls to a tenth of its speed. The balancer then takes
+about eight steps to settle.
+
+An epoch's first step is still about 1 s longer than the others, and the second is not. All servers wait for the slowest backup to rebuild a slice that it takes
+over, which took 0.85 s in the simulator and 0.4 to 0.7 s on real machines. Only rebuilding it earlier would remove that. The step
+without a forecast adds two hops. We did not measure new links apart from these.
