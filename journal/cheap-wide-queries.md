@@ -22,6 +22,10 @@ Sharing is of no use unless pages ask the same thing, and they differed in their
 two values in each factor of two, the centre to 64 pixels, and the sides to 128. It also used to aim again before each picture. All pages then waited for the same framing, and asked for the picture at the same
 moment, so none found it ready. It now aims after the picture.
 
+Pages ask about a step as soon as it is the latest, so they also wait for any owner that has not indexed it yet. The leader allowed a fixed 2.5 s for that, and under load it took
+up to 5 s. It now allows as long as the last step took. On a busy day of a minute, with five local servers and ten pages, the picture's median and 90th percentile
+fell from 1.41 and 2.67 s to 0.46 and 1.41 s. Bytes written rose from 9.2 to 9.4 a particle-step. Such a day has only five new steps, so these figures are rough.
+
 ## Summaries or a sample
 
 Two designs were built for pictures and for `centres`. Commit e11ca1e has both, in `bench/summary_bench.cpp`.

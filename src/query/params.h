@@ -16,14 +16,16 @@ using namespace std::chrono_literals;
 // Each step that becomes the latest is stored for as long as anyone stays on it, so it should last as long as
 // the API allows: `latest` lags by at most 15 s.
 constexpr Duration kMaxLag = 14500ms;
-// The leader has the newest step stored for reading this long before it makes it the latest. That takes a server a
-// second or two.
-constexpr Duration kPublishingTime = 2500ms;
-constexpr Duration kPublishBeforeMaxLag = 3s;
+// The leader has the newest step stored for reading before it makes it the latest. It allows a little more time for
+// that than it took the last time, within these limits. The longer it allows, the more often it must publish a step.
+constexpr Duration kMinPublishingTime = 2500ms;
+constexpr Duration kMaxPublishingTime = 6s;
+constexpr Duration kSparePublishingTime = 750ms;
+constexpr Duration kRaiseBeforeMaxLag = 500ms;
 constexpr Duration kCheckLagEvery = 250ms;
 // With no more particles than this on each server, indexing a step takes milliseconds, so `latest` is the newest step.
 constexpr double kSmallRunParticlesPerServer = 1e5;
-static_assert(kCheckLagEvery + kPublishingTime < kPublishBeforeMaxLag);
+static_assert(kCheckLagEvery < kRaiseBeforeMaxLag && 2 * kMaxPublishingTime + kRaiseBeforeMaxLag < kMaxLag);
 
 // ---- Finding and asking the holders ----
 
