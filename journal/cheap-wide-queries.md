@@ -4,7 +4,7 @@ On 80 machines, pictures and profiles took 11 and 4 s at the 99th percentile, an
 Giving the step strict priority only made them slower. After its accuracy was mended, `centres` took 7.8 s at the median, where it had taken 1.2 s.
 So the queries themselves had to become cheaper.
 
-All figures here are from one shared machine, and each is from one run. [performance.md](../docs/performance.md) has those from real pools.
+Each figure is from one run. All but those of the last section are from one shared machine.
 
 ## Computing a question once
 
@@ -98,3 +98,17 @@ The PNG's gain comes from a vectorised logarithm, and from telling zlib to look 
 
 **Profiles and velocity maps gained almost nothing.** Their time goes into reading 20 bytes a particle from memory and sorting each block by cell, and a map's bytes are its moments, at 53 each. Giving
 neighbouring particles different counters in that sort made no difference, and was dropped.
+
+## On 80 machines
+
+A working day of about six minutes was played before these changes and after them (3aaa9ca), on 80 one-core virtual machines. Other changes came in between, such as indexing by the owner alone,
+and the time allowed for publishing was still fixed.
+
+| Seconds: median and 99th percentile | Before | After |
+|---|---|---|
+| `centres` | 7.8 and 22 | 1.9 and 11 |
+| Pictures | 0.88 and 5.4 | 0.68 and 5.9 |
+| Profiles | 0.64 and 5.9 | 0.66 and 7.5 |
+| The burst of 150 pictures | 5.5 and 14 | 4.4 and 11 |
+
+Only `centres` gained much. A scan costs a server tens of milliseconds, so most of these times must be waiting. It was not traced whether that is for idle time, for slow servers or for backups after a fault.
