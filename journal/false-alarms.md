@@ -24,6 +24,7 @@ scheduler. The loop was not busy. It had about a millisecond of CPU time a secon
 | Time slices of 0.1 ms for the loop and the network's thread | 4 | 1 | Under 0.5 s twice, 1.0 and 1.3 s |
 | **Both** | 8 | 0 | 0.8 s at most |
 
+In these trials the time slices were set from outside. Three more runs of the finished program had no stall of over 0.5 s.
 Niceness 19 for the compute thread made no difference in one smaller trial. The time slices need Linux 6.12. We had no older kernel to try.
 
 We did not build a timeout for each peer. It would notice a hung server later whenever that server had been slow, and with the changes
@@ -51,15 +52,19 @@ steps of twice the usual length, and cascades that left healthy labs out. That c
 |---|---|---|
 | 60 servers, slow from the start: epochs that no fault caused in 30 s | 5 | 0 |
 | 270 servers, likewise | 10, and no step was committed | 0, and 16 steps |
-| 270 servers: steps in the 35 s after half of them slow down | 10 | 19 |
-| 270 servers: the first step after a kill | 3.8 s | 2.7 s |
+| 270 servers: steps in the 35 s after half of them slow down | 10 | 19. Three other seeds made 11, 13 and 20 |
+| 270 servers: the first step after a kill | 3.8 s | 2.0 s |
 
 The last two rows also gained from quicker reports of stragglers, which were made at the same time. We have no figure for each change alone.
 
 ## What is left
 
 The slowdown still costs one epoch, on purpose, since a twentieth of the servers falls to a tenth of its speed. The balancer then takes
-about eight steps to settle.
+about eight steps to settle. In two seeds of four, single steps of 3 s or more kept coming afterwards. In the one that we traced, a
+server that had rested was given work again. A tenth of full speed is close to the limit for resting, which is a quarter of the median speed.
+
+In the worse of those two seeds, the day then had one more epoch that no fault caused, in which a server was relieved for its delays.
+And a paused server still took its healthy lab with it.
 
 An epoch's first step is still about 1 s longer than the others, and the second is not. All servers wait for the slowest backup to rebuild a slice that it takes
 over, which took 0.85 s in the simulator and 0.4 to 0.7 s on real machines. Only rebuilding it earlier would remove that. The step
