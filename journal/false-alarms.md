@@ -60,8 +60,8 @@ The last two rows also gained from quicker reports of stragglers, which were mad
 ## What is left
 
 The slowdown still costs one epoch, on purpose, since a twentieth of the servers falls to a tenth of its speed. The balancer then takes
-about eight steps to settle. In two seeds of four, single steps of 3 s or more kept coming afterwards. In the one that we traced, a
-server that had rested was given work again. A tenth of full speed is close to the limit for resting, which is a quarter of the median speed.
+about eight steps to settle. In two seeds of four, single steps of 3 s or more kept coming afterwards. In the one that we traced, the
+pool gained an owner in such a step, and waited for a server that spent over a second on taking slices over. We did not find out why the balancer did that.
 
 In the worse of those two seeds, the day then had one more epoch that no fault caused, in which a server was relieved for its delays.
 And a paused server still took its healthy lab with it.
