@@ -11,7 +11,7 @@ must review it. This entry lists those changes since the first release. Independ
 | 5b3564c | Once disks had filled, the referee checked less for the rest of the seed | **Not justified.** Since b8a8861 it does so only while they are tight |
 | ab843a4 | The test of 503 against 404 on a server with an old view was deleted | **Not justified.** It is back, in `service_test.cpp` |
 | 35b18cf | The cap on servers that are left out rose from a fifth to a third, and lost its test | **Not justified.** Tested again since dcdc86b |
-| 80f097e | `latest` may lag by more than 15 s when a disk is short of room | **The promise was relaxed to fit the design,** and still is |
+| 80f097e | `latest` may lag by more than 15 s when a disk is short of room | **The promise was relaxed to fit the design.** Undone by 37e8a3f |
 | ab843a4, 53b26cf | Narrow queries on 300 servers may leave 64 peers, not 32 | Justified. The count now includes the standing links, and no new link may be opened |
 | 10d9c92 | The order of `latest` is not checked once the damage is beyond the promises | Justified |
 | 333e7a2, 0f87624, 1fd702d | One more step before notes are checked, more CPU time for large seeds, and 41 bytes a particle for 40 | Justified |
@@ -23,7 +23,7 @@ are as strict as before, or stricter.
 
 | Commit | What the test came to accept | Verdict |
 |---|---|---|
-| 69db9eb | With no room for readers, `latest` must not move at all. Before, it lagged by about two minutes at most | **Not justified, and open.** The promise was relaxed again, in a commit whose message does not say so. The guides now state it |
+| 69db9eb | With no room for readers, `latest` must not move at all. Before, it lagged by about two minutes at most | **Not justified, and open.** The promise was relaxed again, in a commit whose message does not say so. The guides now state it. Since 37e8a3f visitors cannot cause it, but disks too small for eight served steps still can |
 | 66e178c | The planted bug `barrier-without-a-majority` left the list because no seed caught it | **Not justified.** ac88fdf put it back, with a staged situation that catches it |
 | be0e10c | The simulated attacker no longer forged records, as the pool did not recover from that | **Not justified.** Undone by b177d7a |
 | 4981c3f | The demo may print a line about its orbit | Justified, but any number of such lines passed. The test now requires exactly one |

@@ -59,6 +59,8 @@ costs by N, about 10 ms a server, and only later ones cost by their IDs alone.
 
 ## What it costs
 
+This section describes the first design, in which both holders wrote a base. [A later entry](cheap-served-steps.md) replaces it.
+
 We wanted published steps to add at most 2.5 written bytes a particle-step. They add two bases, 66 bytes a particle, about every 12 s. That is 2.7 at two
 steps a second, and 5.5 at one. On 80 virtual machines, with steps of 1.65 s and bases of 27 bytes, the pool wrote 21 bytes a particle-step with researchers
 and 13 without. Nothing is written while nobody asks. We found no way below two copies for each step that a visitor may stay on.
