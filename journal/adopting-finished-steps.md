@@ -15,7 +15,7 @@ to a commit, and the step's energies existed only in reports that were sent once
 | Take any version whose slices add up to the right N and identity sum | It needs no message, but the commit would lack its energies, and nothing would vouch for the digest |
 | Store each slice's share of the energies with the slice | It changes the format on disk for a rare case |
 | Keep the unfinished commits in the leader's memory | A new leader would not have them |
-| **Report digest and energies when a step ends, and send them to all servers with the next plan** | Chosen. It adds about 200 bytes to a plan, and no round trip |
+| **Report digest and energies when a step ends, and send them to all servers with the next plan** | Chosen. It adds under a kilobyte to a plan, and no round trip |
 
 A step may be committed only when it is on two machines. The dead server's disk cannot be asked, so its slices have one known copy. The opening of an epoch makes the
 missing copies of one step only. That gives the rule: any number of steps with two copies, and then one with a single copy.

@@ -25,21 +25,21 @@ void merge_costs(pb::Costs& sum, const pb::Costs& part) {
   sum.set_leader_messages(sum.leader_messages() + part.leader_messages());
 }
 
+void merge_stored(pb::Report::Stored& into, const pb::Report::Stored& from) {
+  *into.mutable_tally() = to_wire(from_wire(into.tally()) += from_wire(from.tally()));
+  merge_costs(*into.mutable_costs(), from.costs());
+  into.set_workers(into.workers() + from.workers());
+}
+
 void merge_loads(pb::Report::Loads& into, pb::Report::Loads& from) {
   for (Bytes& load : *from.mutable_loads()) into.add_loads(std::move(load));
   for (Bytes& preview : *from.mutable_previews()) into.add_previews(std::move(preview));
-  *into.mutable_tally() = to_wire(from_wire(into.tally()) += from_wire(from.tally()));
+  if (from.has_totals()) merge_stored(*into.mutable_totals(), from.totals());
   if (into.diagnostics().empty()) {
     into.set_diagnostics(from.diagnostics());
   } else if (!from.diagnostics().empty()) {
     into.set_diagnostics((Diagnostics::decode(into.diagnostics()) += Diagnostics::decode(from.diagnostics())).encode());
   }
-}
-
-void merge_stored(pb::Report::Stored& into, const pb::Report::Stored& from) {
-  *into.mutable_tally() = to_wire(from_wire(into.tally()) += from_wire(from.tally()));
-  merge_costs(*into.mutable_costs(), from.costs());
-  into.set_workers(into.workers() + from.workers());
 }
 
 }  // namespace

@@ -102,7 +102,7 @@ Job StepRunner::open_epoch(const pb::StepPlan::Start& start) {
       [this](StepOutput output) {
         // The first round of the next step carries them, so that its second has pruned summaries already.
         context_.own_targets = std::move(output.targets);
-        if (output.preview) report_loads(output);
+        if (output.preview) context_.host.report(loads_of(output));
         end_step(std::move(output));
         replicator_.send_all();  // The pool shows nothing until this step is stored.
       });
@@ -280,12 +280,12 @@ void StepRunner::keep_pass(Round round) {
 
 void StepRunner::finish_task() {
   StepOutput output = task_->take_output();
-  if (!output.loads.empty()) report_loads(output);
-  end_step(std::move(output));
+  std::optional<pb::Report> loads = output.loads.empty() ? std::nullopt : std::optional(loads_of(output));
+  end_step(std::move(output), std::move(loads));
 }
 
 // The balancer plans for one leapfrog step.
-void StepRunner::report_loads(const StepOutput& output) {
+pb::Report StepRunner::loads_of(const StepOutput& output) const {
   pb::Report report;
   report.set_step(step_.value);
   const ServerLoad load{.id = context_.self,
@@ -294,12 +294,11 @@ void StepRunner::report_loads(const StepOutput& output) {
                         .cpu_s = context_.meter.cpu_s() / context_.physics.substeps};
   report.mutable_loads()->add_loads(to_wire(load).SerializeAsString());
   if (output.preview) report.mutable_loads()->add_previews(*output.preview);
-  *report.mutable_loads()->mutable_tally() = to_wire(output.tally);
   if (output.diagnostics) report.mutable_loads()->set_diagnostics(output.diagnostics->encode());
-  context_.host.report(std::move(report));
+  return report;
 }
 
-void StepRunner::end_step(StepOutput output) {
+void StepRunner::end_step(StepOutput output, std::optional<pb::Report> loads) {
   replicator_.end_step(step_, context_.meter.busy_s() / context_.physics.substeps, std::move(output.deliveries));
   const SharedLayout layout = assignments_.extract(step_).mapped()->layout;
 
@@ -319,6 +318,10 @@ void StepRunner::end_step(StepOutput output) {
     costs.clear_mean_cpu_s();
   } else {
     stored.set_workers(1);
+  }
+  if (loads) {
+    *loads->mutable_loads()->mutable_totals() = stored;
+    context_.host.report(std::move(*loads));
   }
   unstored_[step_] = {layout, std::move(report)};
 

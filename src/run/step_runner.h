@@ -85,8 +85,8 @@ class StepRunner {
 
   void keep_pass(Round round);
   void finish_task();
-  void report_loads(const StepOutput& output);
-  void end_step(StepOutput output);
+  pb::Report loads_of(const StepOutput& output) const;
+  void end_step(StepOutput output, std::optional<pb::Report> loads = std::nullopt);
   void ask_for_records();
   void report_stored_steps();
 

@@ -157,7 +157,8 @@ void StepCoordinator::note_finished(const pb::Report::Loads& loads) {
   pb::Commit commit;
   commit.set_run(start_.run);
   commit.set_step(observed_.value);
-  *commit.mutable_tally() = to_wire(from_wire(loads.tally()));
+  *commit.mutable_tally() = to_wire(from_wire(loads.totals().tally()));
+  *commit.mutable_costs() = mean_costs(loads.totals());
   describe(Diagnostics::decode(loads.diagnostics()).result(physics_), commit);
   const Instant now = parts_.context.now();
   commit.set_interval_s(seconds(now - std::exchange(last_finished_, now)));
