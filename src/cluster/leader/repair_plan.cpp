@@ -158,7 +158,8 @@ class RepairPlanner {
     std::vector<ServerId> sources = slice.holders;
     const auto first = sources.begin() + static_cast<ptrdiff_t>(slice.info.slice % sources.size());
     std::rotate(sources.begin(), first, sources.end());
-    std::ranges::stable_partition(sources, [&](ServerId holder) { return !inventory_.at(holder).leaving; });
+    std::stable_partition(sources.begin(), sources.end(),
+                          [&](ServerId holder) { return !inventory_.at(holder).leaving; });
     return sources;
   }
 
