@@ -69,3 +69,8 @@ And a paused server still took its healthy lab with it.
 An epoch's first step is still about 1 s longer than the others, and the second is not. All servers wait for the slowest backup to rebuild a slice that it takes
 over, which took 0.85 s in the simulator and 0.4 to 0.7 s on real machines. Only rebuilding it earlier would remove that. The step
 without a forecast adds two hops. We did not measure new links apart from these.
+
+## A fault that only real machines showed
+
+The first trial on 80 real machines with a slow founder never formed its pool. The founder handed the lead to a fast server that had only just asked to join. That server knew no
+members, so it could not win, and the founder was elected again 7 s later. A successor must now be enrolled, and a leader without a run does not step down for being slow.

@@ -279,6 +279,7 @@ bool Leader::transfer_leadership(const pb::Relief& relief, const Participants& p
   };
   for (const auto& [id, node_status] : participants) {
     if (node_status.server().lab() == relief.lab() || shunned(id) || !health_.eligibility().may_work(id)) continue;
+    if (!find_member(*parts_.metadata.config(), id)) continue;  // A newcomer knows nobody yet, and could not win.
     if (!successor || merit(node_status) > merit(*successor)) successor = &node_status;
   }
   if (!successor) return false;

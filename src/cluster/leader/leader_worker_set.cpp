@@ -74,13 +74,15 @@ void Leader::review_own_speed() {
   }));
 }
 
-// Asks a server with a whole core to lead, if this one has less. In a small pool the leader has little to do.
+// Asks a server with a whole core to lead, if this one has less. In a small pool the leader has little to do, and so
+// has one without a run, which may still be taking its servers in.
 bool Leader::yield_if_slow(const Participants& participants, Epoch epoch) {
   constexpr size_t kMinPoolForAFastLeader = 16;
   const auto own = participants.find(context_.self);
   if (participants.size() < kMinPoolForAFastLeader || own == participants.end() || has_whole_core(own->second)) {
     return false;
   }
+  if (config().runs().empty()) return false;
   Participants fast = participants;
   std::erase_if(fast, [](const auto& entry) { return !has_whole_core(entry.second); });
   pb::Relief relief;
