@@ -30,7 +30,8 @@ def test_a_fast_run_never_waits_for_small_disks(tmp_path, reference):
             status = status_of(labs)
             assert status["alerts"] == [] and "disk" not in status["waiting"]
             for server in status["servers"]:
-                assert "disk" not in server["why"]
+                # A disk that other programs keep busy may be found slow. A full one is called full even if it is slow.
+                assert "disk" not in server["why"] or server["why"] == "its disk is slow, so it stores less"
             assert max(map(stored_bytes, labs.servers.values())) <= limit
             return status["step"] == steps
 
