@@ -39,3 +39,20 @@ are as strict as before, or stricter.
 | 0e11c6e | Deleted slices are no copies, so damage to the other copies now excuses a loss | Justified. Every count of copies becomes stricter by the same rule |
 | c976f5a | A replacement that is meant to fail may be `blocked` instead, with an alert | Justified. Its first step is an upload, whose holders may be away. The harness does not check that they are |
 | d55966e | The history of a branch that has not begun promises no step | Justified. Only the `Driftwell-Step` header makes that promise, and a history has none |
+
+## From d55966e to 1e4cd90
+
+The review read these 86 commits in the same way. Nothing had to be restored. 37e8a3f, 5731956 and 63e04de should have changed their tests in commits of their own.
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| d97315a | A copy may be sent again if either forwarder of its route has changed, and not only the last | Justified. The reason for the excuse holds for both forwarders. A copy that is sent twice on one route still fails |
+| 298a6fd | Nothing more. The upgrade tests use a pool certificate that has only a name | Justified. The first release made such certificates, and no assertion changed |
+| edad431 | Equal sums may have different encodings | Justified. Every word and every moment is still compared exactly, and sums have no other content |
+| 37e8a3f | A served step is indexed on its owner alone. With no room at all, `latest` is watched for 40 s instead of 120 s | Justified. With room for one step, the lag must now be within 15 s, which is stricter. The case of no room stays open, as under 69db9eb |
+| 5731956 | A scan whose owner is very late may take 1.5 s instead of 1 s | Justified as a test of the backup's wait, which grew by the same half second. **The longer wait has a price:** a small query with a paused or throttled owner now takes over a second. The two waits were not compared under the same load |
+| 63e04de | A lightly used researcher's token gets the ordinary priority | Justified. That is the documented change. A heavily used token must get the lowest, and now an operator's must too |
+| 904357f, cc6565a | The benchmark's pages poll less often, and aim after their picture | Justified, as the real page changed with them. Figures of the busy day from before and after are not of the same load |
+
+The review itself changed one test. `test_a_fast_run_never_waits_for_small_disks` refused any mention of a disk in a server's state, and failed three times on a
+crowded machine because a disk was found slow. The test is about full disks, so it now accepts that one sentence. A disk that is both slow and full is reported as full.
