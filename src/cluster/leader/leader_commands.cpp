@@ -124,6 +124,7 @@ bool Leader::awaits_new_epoch(const pb::Command& command) {
   if (is_new) {
     context_.clock.after(kTimeToCutLinks, lifetime_.guard([this, entry = entry] {
       entry->second = true;
+      parts_.metadata.forget_finished();
       reopen("a lab or a server was revoked");
     }));
   }

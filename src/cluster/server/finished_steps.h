@@ -14,6 +14,7 @@ class FinishedSteps {
  public:
   // Takes the commit that the step would get.
   void add(const pb::Commit& commit);
+  void clear() { commits_.clear(); }
   // Those that continue the run's history without a gap, as far as the run may go.
   std::vector<pb::Commit> after(const pb::Run& run, const History& history) const;
 

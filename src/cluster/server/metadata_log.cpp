@@ -182,6 +182,7 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   const uint64_t revision = (news.has_config() ? news.config() : *state_.config).revision();
   if (news.update().revision() <= revision) news.clear_update();
   if (is_oversized(news.update().retention())) throw DataError("a list of holds is refused: it is too large");
+  if (news.has_config() && news.config().members_size() < state_.config->members_size()) forget_finished();
   is_amended_ |= news.has_config();
   news.set_promised(news.config().epoch());
   news.set_incomplete(state_.incomplete);

@@ -34,6 +34,8 @@ class MetadataLog {
   // Those of the active run that would continue its history. They are not written to the journal.
   std::vector<pb::Commit> finished_steps() const { return finished_.after(active_run(*state_.config), history()); }
   void note_finished(const pb::Commit& commit) { finished_.add(commit); }
+  // Nobody signs them, so they must not outlast a revocation.
+  void forget_finished() { finished_.clear(); }
   // When the configuration came, and what the pool's clock (pb::Retention) has at least reached by now.
   Instant config_received() const { return config_received_; }
   uint64_t clock_ms() const;
