@@ -65,3 +65,12 @@ The time to answer while an owner is dead was not measured on real processes. `e
   about 250 s is refused. Fast servers fill first, because they also back up the most. Giving the slow ones more backups would make room, but would cost them time in every step.
 - **The first track on a step still costs by N** if the step's table of IDs is not in memory: 12 ms a server. The table is built when a step is published, and is dropped after five minutes without use.
   A table on the disk was not built, since 100 IDs would read about half of its pages.
+
+## On 80 machines: the fastest servers filled up
+
+In 300 s of the working day without faults, the disks of the fastest servers passed 85% after about 200 s. Fourteen of them were then given no work, and the step rose from 1.8 to about 2.7 s,
+although the median disk was under half full. Readers had slowed the run, which their rank forbids. There were two causes.
+
+- **The room for readers was measured on the disk that a third of all exceeded.** It is now measured on the fullest few.
+- **The servers that owned the most also backed up the most.** One owned 4.5M particles. A server now holds at most one particle for 1,400 bytes of disk, where it was 800,
+  so the fastest ones back up little. The limit on what it owns is unchanged.

@@ -33,9 +33,10 @@ Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& spee
     worker.voter = server.voter;
     worker.draining = server.draining;
     const double in_memory = particles_in(static_cast<double>(server.memory_bytes), kMemoryBytesOwned);
-    const double on_disk = particles_in(static_cast<double>(server.disk_bytes), kDiskBytesHeld);
-    worker.max_held = std::min(on_disk, particles_in(server.store_limit_bytes, kStoredBytes));
-    worker.max_owned = std::min({in_memory, on_disk / copies, worker.max_held});
+    const auto disk_bytes = static_cast<double>(server.disk_bytes);
+    worker.max_held =
+        std::min(particles_in(disk_bytes, kDiskBytesHeld), particles_in(server.store_limit_bytes, kStoredBytes));
+    worker.max_owned = std::min({in_memory, particles_in(disk_bytes, kDiskBytesOwned * copies), worker.max_held});
     const double other_s = std::isnormal(server.other_cpu_s) ? std::max(server.other_cpu_s, 0.0) : 0;
     worker.fixed_work = kStepWork + other_s / std::max(server.threads, 1U) * worker.speed;
     workers.push_back(worker);

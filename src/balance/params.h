@@ -32,10 +32,12 @@ inline constexpr double kMaxLeaderShare = 0.75;            // Of the leader's ow
 // Bytes for each particle. With all of 2 million particles arriving in every step, servers peaked at 1.1 GB.
 inline constexpr double kMemoryBytesOwned = 200;
 inline constexpr double kMemoryBytesArrived = 300;  // In addition.
-inline constexpr double kDiskBytesHeld = 800;       // Bases, logs and kept steps.
-inline constexpr double kStoredBytes = 4;           // In each step, with the usual migration and the share of bases.
-inline constexpr double kFullness = 0.92;           // Servers are filled to this share of a limit, as counts drift.
-inline constexpr double kMinRoom = 1.1;             // The limits of all servers together, over what they must hold.
+inline constexpr double kDiskBytesOwned = 800;      // Bases, logs and kept steps, for each copy.
+// As owner and backup together, with the steps that readers stay on. So the fastest servers back up little.
+inline constexpr double kDiskBytesHeld = 1400;
+inline constexpr double kStoredBytes = 4;  // In each step, with the usual migration and the share of bases.
+inline constexpr double kFullness = 0.92;  // Servers are filled to this share of a limit, as counts drift.
+inline constexpr double kMinRoom = 1.1;    // The limits of all servers together, over what they must hold.
 static_assert(kFullness * kMinRoom > 1);
 
 // ---- Estimate ----

@@ -183,10 +183,12 @@ DiskBudget::Forecast DiskBudget::forecast(Rank rank) const {
   return forecast;
 }
 
-// What readers may take in all, by the disks' own reports.
-double DiskBudget::measured_room() const {
+// What readers may take in all, by the disks' own reports. Served steps fill the fastest servers first, and the run
+// would have to do without those.
+double DiskBudget::measured_room(Rank rank) const {
   const DiskOutlook& disks = inputs_.disks;
-  return taken_by_readers() + (kReadersShare - disks.used_share) * static_cast<double>(disks.usable_bytes);
+  const double share = rank == Rank::served ? std::max(disks.used_share, disks.fullest_share) : disks.used_share;
+  return taken_by_readers() + (kReadersShare - share) * static_cast<double>(disks.usable_bytes);
 }
 
 // About half of what served steps take is their backups' logs. The newest of those are also the backups' half of the
@@ -202,7 +204,7 @@ double DiskBudget::logs_shared_with_served_steps() const {
 double DiskBudget::room(Rank rank, RunId run) const {
   const double step = step_bytes(rank, run);
   const double counted_twice = rank == Rank::served ? logs_shared_with_served_steps() : 0;
-  const double for_readers = std::min(forecast_for(rank).room + counted_twice, measured_room());
+  const double for_readers = std::min(forecast_for(rank).room + counted_twice, measured_room(rank));
   if (rank == Rank::pinned) return inputs_.disks.crowded ? 0 : std::max(for_readers - kMinServedSteps * step, step);
   const pb::Run& active = active_run(inputs_.config);
   const bool run_waits = inputs_.disks.full && wants_steps(active, history_of(inputs_.histories, active.id()));

@@ -64,7 +64,7 @@ class DiskBudget {
 
   Forecast forecast(Rank rank) const;
   const Forecast& forecast_for(Rank rank) const { return rank == Rank::pinned ? for_pins_ : for_served_steps_; }
-  double measured_room() const;
+  double measured_room(Rank rank) const;
   double logs_shared_with_served_steps() const;
   double steps_within(const pb::Run& run, Duration time) const;
   double bytes_of_recent_steps() const;

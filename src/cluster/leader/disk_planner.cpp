@@ -82,6 +82,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   const std::set<ServerId> was_full = std::exchange(full_, {});
   std::set<std::string> machines_with_room;
   std::vector<double> shares;
+  std::vector<double> own_shares;
   size_t beyond_full = 0;
   double usable_bytes = 0;
   size_t reported = 0;
@@ -89,6 +90,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   for (const auto& [server, machine] : machines) {
     const double share = used_share(server);
     shares.push_back(share);
+    if (!has_shrunk(server)) own_shares.push_back(share);
     beyond_full += share > kFullShare || refuses_writes(server);
     if (const pb::DiskReport* report = report_of(server)) {
       usable_bytes += static_cast<double>(report->usable_bytes());
@@ -108,6 +110,10 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   outlook_.usable_bytes = static_cast<uint64_t>(std::min(usable_bytes * scale, 1e18));
   std::ranges::sort(shares, std::greater());
   outlook_.used_share = shares.empty() ? 0 : shares[shares.size() / 3];
+  // One odd disk in a large pool must not cost all readers their steps.
+  constexpr size_t kServersForEachOddDisk = 32;
+  std::ranges::sort(own_shares, std::greater());
+  outlook_.fullest_share = own_shares.empty() ? 0 : own_shares[own_shares.size() / kServersForEachOddDisk];
   outlook_.crowded = outlook_.used_share > kCrowdedShare;
   outlook_.tight |= outlook_.crowded;
 

@@ -23,6 +23,7 @@ struct DiskOutlook {
   bool crowded = false;       // Many of them are.
   bool full = false;          // Many of them are, so the run waits.
   bool stuck = false;         // The run has waited in vain, so kept steps must go.
+  double fullest_share = 0;   // Of the fullest few, apart from those that other programs have filled.
 };
 
 class DiskPlanner {

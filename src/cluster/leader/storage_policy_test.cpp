@@ -202,6 +202,16 @@ TEST_F(RetentionPolicyTest, VisitorsGiveWayToLatestAndTogetherTheyStayWithinThei
   EXPECT_TRUE(visited.contains(900 - 5 * 12)) << "the oldest steps must be the ones that go";
 }
 
+TEST_F(RetentionPolicyTest, VisitorsGetNoMoreStepsOnceTheFullestDisksHaveNoRoom) {
+  start(0, 0);
+  set_room_for_steps(1000);
+  commit_up_to(40);
+  disks.used_share = 0.3;
+  for (uint64_t step = 1; step <= 20; ++step) ASSERT_TRUE(read(step, std::to_string(step)));
+  disks.fullest_share = kReadersShare + 0.01;
+  EXPECT_FALSE(read(21, "ada"));
+}
+
 TEST_F(RetentionPolicyTest, OneTokenGetsAQuarterOfTheBriefPins) {
   start(0, 0);
   commit_up_to(1);
