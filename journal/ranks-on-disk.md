@@ -80,3 +80,8 @@ ten of them have their copies back within 35 s. That is also an estimate.
 - We first let a reader's pin be refused whenever the disks were full. An existing test then could not export a step from a *stopped* run. Readers are refused only while a run waits for the room.
 - The hold for steps that were promised before the window closed expired by the pool's clock alone. That clock stops in an outage, and the simulator found the steps kept too long (seed 905). They now also
   leave one by one, as they would have with the window open.
+
+## A forecast that ended a promise too soon
+
+A fault campaign on three servers got 410 for steps that a status had named two seconds before. Its steps took 20 ms, so 45 s of them were forecast to be slightly more than the room, although the disks were
+nearly empty. We first let the promise stand until half of the room was really used. A fast run on disks of 60 MB then filled one of them. So the forecast still counts at once when it is over three times the room.

@@ -277,8 +277,17 @@ double DiskBudget::coming_recent_bytes(RunId id) const {
   return steps_within(run, inputs_.timing.retention) * change_bytes(run, history_of(inputs_.histories, id));
 }
 
+// The pace of short steps varies much. So a promise that has been made outlasts a forecast that is somewhat too large,
+// until half of the room is really used.
 bool DiskBudget::has_room_for_recent_steps(RunId run) const {
-  return !inputs_.disks.tight && coming_recent_bytes(run) <= room_for_unasked_promises(run);
+  const bool are_promised = std::ranges::any_of(retention_.holds(), [&](const Hold& hold) {
+    return hold.run() == run && hold.reason() == Hold::RECENT && !hold.has_expires_ms() && hold.notice_ms() > 0;
+  });
+  const double room = room_for_unasked_promises(run);
+  constexpr double kToleratedForecast = 3;
+  const double used = recent_bytes_ + kMinStepsOfRoomToAdvance * step_bytes(run);  // Ending it takes new bases.
+  const double tolerance = are_promised && used <= room / 2 ? kToleratedForecast : 1;
+  return !inputs_.disks.tight && coming_recent_bytes(run) <= tolerance * room;
 }
 
 bool DiskBudget::has_room_for_notice(RunId run) const {
