@@ -221,6 +221,25 @@ A thread in the idle class also gets under 1% of a core while the step computes,
 So tracks still leave only about 80%. Their pieces of work are long, because `holder/selector.cpp` searches a block once for each ID, and they run on into the step.
 Their answers are also encoded on the request's own thread, outside the scheduler.
 
+### The floods after those changes
+
+We repeated the floods on quiet six-core virtual machines, for 30 s each, once queries had been given a [lower priority](priority-of-queries.md).
+Each figure is one run's pace, as a percentage of the pace just before the flood. Figures over 100 show how noisy so short a run is.
+
+| Flood | Each run | Flood | Each run |
+|---|---|---|---|
+| Tracks | 96, 85, 86 | Metrics | 85, 85, 93 |
+| Potentials | 117, 96 | Long polls | 96, 94 |
+| Large cutouts | 116, 102, 97 | Pictures | 102 |
+| JSON cutouts | 107, 86 | Downloads | 91 |
+| Bodies of commas | 86, 110 | Status | 93 |
+| History | 112 | Force checks | 110 |
+| Pins | 90 | A wrong token | 100 |
+| Hang-ups | **63, 68** | | |
+
+No server used more than 654 MB, against `--memory 1GiB`. **Every flood of requests left 85% or more, but a flood of connections that hang up at once did not.**
+The kernel's work for those comes before anything that we can meter. In one flood of long polls with an operator's token, 57 requests of other clients were not answered with 200.
+
 ## What the security changes cost
 
 The budget for all of them together, with the meter, was 3% of the steps an hour. We timed 488c0e0, which has none of them, and 63e04de in turn, on an otherwise empty virtual machine

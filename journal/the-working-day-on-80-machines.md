@@ -49,3 +49,25 @@ The real remedy must avoid writing two whole bases for each served step.
 
 While the model's particles were generated, slowed servers stood still for up to 3.4 s. That ended six epochs in 16 s, and a
 healthy lab was left out for a while. The first plan also gives very slow servers a full share, so step 1 took 20 s.
+
+## After prompt commits and cheaper queries
+
+Three short days followed the work on [adopting finished steps](adopting-finished-steps.md), [false alarms](false-alarms.md), [served steps](cheap-served-steps.md),
+[wide queries](cheap-wide-queries.md) and [priorities](priority-of-queries.md). Each ran once, with sites 20 to 40 ms apart. The slow disks of their plans
+were not caused, and neither answers nor digests were checked, so they are trials and not results.
+
+| | Before that work | 3aaa9ca, the same seed | 1e4cd90, without faults |
+|---|---|---|---|
+| Length | 360 s | 330 s | 300 s |
+| Mean step over the ideal | 4.46 | 3.84 | 3.34 |
+| Longest gap between commits | 11.2 s | 8.7 s | 5.6 s |
+| Small queries, 99th percentile | 9.7 s | 11.0 s | 3.4 s |
+| Centres, median | 7.8 s | 1.9 s | 2.1 s |
+| Lag of `latest`, 99th percentile | Not measured | 13.8 s | 14.0 s |
+| Bytes written a particle-step | 18 | 13.8 | 14.4 |
+
+- **Queries are slow for 10 to 20 s after a slice's owner dies.** Only the owner stores a served step, so the backup replays its log for every old step that a visitor still asks about,
+  and does so again and again. The next thing to try is that a backup whose owner is gone stores what it builds.
+- **The fastest servers' disks filled after 200 s without faults.** They hold the most particles, and the room for served steps was reckoned for the mean server. It is now reckoned for the fullest.
+- **A server that slows to 0.4 costs about 9 s,** and two epochs at the start of a run still had no fault as their cause.
+- Even without faults the step is 3.3 times the ideal. So the faults are now the smaller part of the loss, and the healthy step under queries is the larger.
