@@ -71,3 +71,27 @@ were not caused, and neither answers nor digests were checked, so they are trial
 - **The fastest servers' disks filled after 200 s without faults.** They hold the most particles, and the room for served steps was reckoned for the mean server. It is now reckoned for the fullest.
 - **A server that slows to 0.4 costs about 9 s,** and two epochs at the start of a run still had no fault as their cause.
 - Even without faults the step is 3.3 times the ideal. So the faults are now the smaller part of the loss, and the healthy step under queries is the larger.
+
+## A whole day was worse than the trials
+
+We expected the trials' gain to hold, and it did not. On a whole day with slow disks (seed 5150), 02d82c7 took 4.38 times the ideal step, and 488c0e0 took 4.07 on other machines at the same time.
+[Performance](../docs/performance.md#the-present-code) has the table. The trials had been too short, had left out the slow disks, and had been compared with our own code of that morning instead of 488c0e0.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Commits, 488c0e0 | 31 | 21 | 15 | 19 | 19 | 23 | 20 | 25 | 26 | 26 |
+| Commits, 02d82c7 | 29 | 25 | 24 | 20 | 10 | 16 | 22 | 20 | 18 | 20 |
+| Small queries that took over 3 s or failed at the first try, 488c0e0 | 19 | 3 | 1 | 1 | 2 | 3 | 1 | 2 | 0 | 7 |
+| The same, 02d82c7 | 28 | 0 | 24 | 19 | 72 | 43 | 50 | 45 | 59 | 23 |
+
+The newer code was ahead for four minutes, and behind from then on. The logs show these things:
+
+- **Recovery read from a slow disk.** When a server paused, another took 18.4 s to load its slices from a disk that was limited to 10 MiB/s. That is most of the gap of 27.6 s. Recovery should read from the faster holder.
+- **A slow disk held a step.** One drift took 5.4 s on a server whose disk had been slowed 40 s before.
+- **The lead changed hands four times, although no leader had a fault.** Three times the leader found that it got only 38 to 70% of a core as an epoch ended, all on servers that were not throttled then. We suspect that the probe counts
+  the server's own queries and indexing as a slow machine. Once the leader's lab was wrongly blamed for failing links when a server of another lab paused.
+- **Slow queries came in the first half minute, and then from the first pause until the end of the day.** This fits the weakness of [storing a served step only at its owner](cheap-served-steps.md). It may also be that indexing
+  starves at its [lower priority](priority-of-queries.md). The two have not been told apart. The same design did not save disk writes either, because a fresh `latest` means many more served steps: researchers were answered about 134, against 78.
+- **Twelve queries were refused for lack of room,** though no server held more than 5.3 GB after the day.
+
+So neither the served steps' design nor the leader's probe is settled. Each should be timed against its alternative on whole days with slow disks.
