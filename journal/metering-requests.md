@@ -238,7 +238,9 @@ Each figure is one run's pace, as a percentage of the pace just before the flood
 | Hang-ups | **63, 68** | | |
 
 No server used more than 654 MB, against `--memory 1GiB`. **Every flood of requests left 85% or more, but a flood of connections that hang up at once did not.**
-The kernel's work for those comes before anything that we can meter. In one flood of long polls with an operator's token, 57 requests of other clients were not answered with 200.
+The kernel's work for those comes before anything that we can meter. In one flood of long polls with an operator's token, 57 of the watching clients' requests were not answered with 200.
+A repeat of 10 s on the development machine showed which: status requests with the flooded token itself got 429 (19 of 20), while all 40 requests with another token were answered.
+That run kept 80% of the pace just before it, and 69% of the pace without queries.
 
 ## What the security changes cost
 
