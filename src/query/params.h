@@ -69,7 +69,7 @@ constexpr Duration kAnswersLast = 20s;
 constexpr Duration kClaimsLast = 15s;
 static_assert(kClaimsLast < kAnswersLast);
 constexpr size_t kMaxClaimedQuestions = 10'000;
-// Every wide query waits for its claim, so a slow registrar is given up after a few round trips.
+// Every wide query waits for its claim, so a slow directory server is given up after a few round trips.
 constexpr Duration kClaimTimeout = 300ms;
 // Nearly all wide answers take less, so that a server seldom repeats one that is only slow.
 constexpr Duration kFetchTimeout = 5s;

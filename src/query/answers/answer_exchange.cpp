@@ -21,9 +21,9 @@ HttpResponse lend(const std::shared_ptr<const HttpResponse>& kept) {
   return {.content_type = kept->content_type, .headers = kept->headers, .shared_body = {kept, &kept->body}};
 }
 
-// By rendezvous hashing, so that a server that comes or goes changes the registrar of few questions. It is 0 if fewer
-// than two servers work.
-ServerId registrar_of(const PoolView& view, const std::string& key) {
+// By rendezvous hashing, so that a server that comes or goes changes the directory server of few questions. It is 0 if
+// fewer than two servers work.
+ServerId directory_server_of(const PoolView& view, const std::string& key) {
   const net::TreeTargets servers = targets_of(view, Audience::working);
   if (servers.size() < 2) return 0;
   const auto is_less_fit = [hash = checksum(key)](const auto& a, const auto& b) {
@@ -74,13 +74,14 @@ HttpResponse AnswerExchange::get(const std::string& key, Scope scope, Cancellati
 bool AnswerExchange::sweep() { return answers_.sweep(kAnswersLast); }
 
 std::optional<HttpResponse> AnswerExchange::fetch_from_pool(const std::string& key, Cancellation& cancellation) {
-  const ServerId registrar = registrar_of(*watch_.view(), key);
-  if (registrar == 0) return std::nullopt;
+  const ServerId directory_server = directory_server_of(*watch_.view(), key);
+  if (directory_server == 0) return std::nullopt;
   pb::AnswerKey question;
   question.set_key(key);
   const SharedBytes request = share(question.SerializeAsString());
 
-  const SharedBytes claimed = engine_.call(registrar, pb::METHOD_CLAIM_ANSWER, request, kClaimTimeout, cancellation);
+  const SharedBytes claimed =
+      engine_.call(directory_server, pb::METHOD_CLAIM_ANSWER, request, kClaimTimeout, cancellation);
   pb::AnswerSource source;
   if (!claimed || !source.ParseFromString(*claimed) || source.server() == 0) return std::nullopt;
 

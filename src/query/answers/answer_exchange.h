@@ -1,8 +1,9 @@
 // Has each question answered once, however many clients ask it, and whichever servers they ask.
 //
-// Equal requests to one server share one answer. For a wide question, that server first claims it at its *registrar*,
-// a server that is chosen by the question's hash. The first to claim a question computes the answer. Each later one is
-// told to fetch it from an earlier one, so the answer spreads through a tree, and no server sends many copies.
+// Equal requests to one server share one answer. For a wide question, that server first claims it at its *directory
+// server*, a server that is chosen by the question's hash. The first to claim a question computes the answer. Each
+// later one is told to fetch it from an earlier one, so the answer spreads through a tree, and no server sends many
+// copies.
 //
 // A committed step never changes, so an answer is never out of date. Sharing is only a saving: a server that does not
 // get the answer in time, for whatever reason, computes it.
@@ -40,7 +41,7 @@ class AnswerExchange {
   EngineClient& engine_;
   Memo<HttpResponse> answers_;
 
-  // This server's part as a registrar, on the loop. Questions are known by their hashes.
+  // This server's part as a directory server, on the loop. Questions are known by their hashes.
   std::unordered_map<uint64_t, std::vector<ServerId>> claimants_;  // In the order of their claims.
   std::deque<std::pair<Instant, uint64_t>> first_claims_;          // Oldest first.
 };

@@ -96,7 +96,7 @@ TEST_F(AnswerExchangeTest, OnlyDataIsTakenFromAnotherServer) {
 }
 
 TEST_F(AnswerExchangeTest, NobodyDependsOnAServerThatHasGoneSilent) {
-  // One of these questions has its registrar there too.
+  // One of these questions has its directory server there too.
   for (size_t question = 0; question < 100; ++question) ask(1, std::to_string(question));
   pool.run(500ms);
   pool.cut_off({1});

@@ -21,7 +21,7 @@ constexpr int kMaxRounds = 100;
 // The cube of the next sample reaches this many times as far as any bound particle, and holds at least this share of
 // the present sample. It is worth drawing if it holds at most half.
 constexpr double kCubeMargin = 1.5;
-constexpr double kLeastShareInCube = 0.125;
+constexpr double kMinShareInCube = 0.125;
 constexpr int kMaxSamples = 4;
 
 Unbinding unbind(StepReader& reader, const Particles& sample) {
@@ -55,7 +55,7 @@ std::optional<pb::Selection> narrowed(const pb::Selection& selection, const Grid
     centre[axis] = grid.position(axis, unbinding.deepest()->position[axis]);
   }
   const std::vector<double> reaches = reaches_of(grid, sample, centre);
-  double half_width = reaches[static_cast<size_t>(kLeastShareInCube * static_cast<double>(reaches.size()))];
+  double half_width = reaches[static_cast<size_t>(kMinShareInCube * static_cast<double>(reaches.size()))];
   if (!bound.empty()) half_width = std::max(half_width, kCubeMargin * reaches_of(grid, bound, centre).back());
   if (half_width >= reaches[reaches.size() / 2]) return std::nullopt;
   return within_cube(selection, centre, half_width);

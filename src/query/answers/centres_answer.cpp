@@ -28,12 +28,12 @@ constexpr double kShrink = 0.7;
 constexpr int kMaxShrinks = 32;
 constexpr int kMaxWidenings = 6;
 constexpr size_t kFewestInSphere = 200;
-constexpr double kLeastRadiusInSoftenings = 2;  // The softened force erases smaller peaks.
+constexpr double kMinRadiusInSoftenings = 2;  // The softened force erases smaller peaks.
 // A sphere is recentred until it moves by less than this share of its radius.
 constexpr double kStill = 1e-3;
 constexpr int kMaxMoves = 100;
 // A sphere holds a peak if its stiffness is at least the first of these, plus the second over the root of its count.
-constexpr double kLeastStiffness = 0.15;
+constexpr double kMinStiffness = 0.15;
 constexpr double kNoiseInStiffness = 2;
 // Local samples of this size are drawn from nested cubes about a sphere. The outermost has this half-width, in radii of
 // the sphere, and each of the others is smaller by this factor. In a cusp they last for seven shrinks.
@@ -137,7 +137,7 @@ struct Sphere {
   double stiffness = 0;
 
   bool holds_a_peak() const {
-    return stiffness > kLeastStiffness + kNoiseInStiffness / std::sqrt(static_cast<double>(count));
+    return stiffness > kMinStiffness + kNoiseInStiffness / std::sqrt(static_cast<double>(count));
   }
 };
 
@@ -401,7 +401,7 @@ std::vector<Sphere> find_nuclei(StepReader& reader, const pb::Selection& selecti
   SphereSettler settler(
       reader, std::move(common),
       {.share = first.share, .points = points_of(grid, first.particles, first.share, first.common_types)},
-      points_of(grid, first.rare), kLeastRadiusInSoftenings * softening);
+      points_of(grid, first.rare), kMinRadiusInSoftenings * softening);
   std::vector<Sphere> spheres;
   for (const Clump& peak : find_peaks(std::move(clumps), most)) {
     spheres.push_back(settler.settle_roughly({peak.centre, 3 * peak.radius}));

@@ -19,7 +19,7 @@ constexpr double kFramedShare = 0.8;  // Of the particles, in a picture whose wi
 constexpr uint64_t kMaxJsonPixels = 1 << 20;
 // The fixed sample is enough for a picture if it lights this share of the pixels. If it does not, then either few
 // particles are in view or most blocks lie within one pixel, so the exact picture is cheap too.
-constexpr double kLeastLitShare = 1.0 / 32;
+constexpr double kMinLitShare = 1.0 / 32;
 
 // Its directions are in the coordinates of the request's frame.
 struct Camera {
@@ -141,7 +141,7 @@ Exposure project_roughly(StepReader& reader, const pb::Selection& selection, con
     pb::Selection sample = selection;
     thin(sample, kFixedSampleShare);
     Cells pixels = project(reader, std::move(sample), binning);
-    if (static_cast<double>(pixels.occupied()) >= kLeastLitShare * pixel_count)
+    if (static_cast<double>(pixels.occupied()) >= kMinLitShare * pixel_count)
       return {std::move(pixels), kFixedSampleShare};
   }
   return {project(reader, selection, binning)};

@@ -9,8 +9,8 @@ namespace driftwell {
 namespace {
 
 // A type gets at least the greater of these in a weighted sample, if it has so many particles.
-constexpr double kFewestOfAType = 100;
-constexpr double kLeastShareOfAType = 0.05;
+constexpr double kMinOfAType = 100;
+constexpr double kMinShareOfAType = 0.05;
 
 void give_masses(Particles& sample, const std::vector<double>& type_masses) {
   std::array<double, kTypes> sampled{};
@@ -57,7 +57,7 @@ WeightedSample draw_weighted_sample(StepReader& reader, const pb::Selection& sel
     sample.selected_mass += types.mass(type);
   }
   const auto wanted = static_cast<double>(count);
-  const double fewest = std::max(kFewestOfAType, kLeastShareOfAType * wanted);
+  const double fewest = std::max(kMinOfAType, kMinShareOfAType * wanted);
   std::map<double, uint32_t> types_by_share;  // Types with the same share are fetched in one scan.
   for (size_t type = 0; type < kTypes; ++type) {
     if (types.count(type) == 0) continue;
