@@ -45,6 +45,8 @@ def add_plan_options(parser):
     for ingredient in ("speeds", "delays", "faults", "researchers"):
         group.add_argument(f"--{ingredient}", action=argparse.BooleanOptionalAction, default=True)
     group.add_argument("--fault-every", type=float, default=35, metavar="SECONDS")
+    group.add_argument("--slow-down", type=float, metavar="SECONDS",
+                       help="the servers start at full speed, and slow down all at once this long before the day")
     group.add_argument("--researcher-count", type=int, default=RESEARCHERS)
     group.add_argument("--load", type=float, default=1, help="the researchers think this many times faster")
     group.add_argument("--busy", action="store_true", help="the busy day: add open pages, and scripts that run in loops")

@@ -15,6 +15,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Planning disk space](planning-disk-space.md): a reserve, a window that shrinks, and kept steps that thin out evenly.
 - [Ranks on disk](ranks-on-disk.md): readers get only the room that the run will not need, and a pin is confirmed by its copies.
 - [Slow disks](slow-disks.md): each server measures its own, the plan gives it less, and commits do not wait for its sync.
+- [Slow links](slow-links.md): receivers measure how long messages queue, and a server or lab that holds up the steps gets no slices for a while.
 - [Choosing a run](choosing-a-run.md): names for people, IDs for programs, and what a command means without either.
 - [Every step's digest](every-digest.md): 24 bytes a step on each server, beside a history that is thinned out.
 - [Replaying a step](replaying-a-step.md): a hidden run that ends at the step's number, and takes turns with the others.
@@ -48,6 +49,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## Balancing
 
 - [The balancer in four stages](four-stage-balancer.md): which of the old passes mattered, and why slices are lent.
+- [Balancing noisy machines](balancing-noisy-machines.md): loans follow wandering speeds, and the cuts stand still.
 - [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
 - [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap and are followed in strides.
 - [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.
@@ -74,9 +76,11 @@ Entries from the first release use some words that have since changed. [Plain na
 ## The protocol
 
 - [One recovery path](commit-protocol.md): every failure is met by a roll call, and the plan is never stored.
+- [Putting etcd in charge](etcd-in-charge.md): it decides who leads and what each change is, and a dead worker causes no election.
+- [Checking the consensus with Spin](checking-the-consensus.md): four flaws in the design and one more limit, found before the code first ran.
 - [Starting a large pool](starting-a-large-pool.md): few servers stand at once, and late answers make them patient.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
-- [Disposable etcd](disposable-etcd.md): councils are thrown away, never repaired.
+- [Disposable etcd](disposable-etcd.md): a member never reopens its data, and a cluster without a quorum is thrown away.
 - [What broke beyond 256 machines](broken-links.md): broken links, detours, and servers with too many peers.
 - [Rows and doors](routes.md): light traffic takes warm links, so peers are bounded and no step meets a stranger.
 - [Recovering a large pool](recovering-a-large-pool.md): roll calls and hellos keep to links that are warm.
@@ -86,7 +90,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Who may work](who-may-work.md): servers and labs are judged by the delays that they cause, and return after a probation.
 - [Explicit roles](explicit-roles.md): how `Member` was broken up, and what a server no longer takes on a peer's word.
 - [Reaching full size](the-full-size-run.md): from 379 steps an hour on 600 machines to 3,216, and what each cause was.
-- [Starting etcd](starting-etcd.md): one voter's head start saves seconds.
+- [Starting etcd](starting-etcd.md): one member founds a cluster alone, and the others join as learners.
+- [Talking to etcd](talking-to-etcd.md): tunnels that admit only its members, and its bounds on disk and memory.
 
 ## Queries and clients
 

@@ -56,3 +56,36 @@ The review read these 86 commits in the same way. Nothing had to be restored. 37
 
 The review itself changed one test. `test_a_fast_run_never_waits_for_small_disks` refused any mention of a disk in a server's state, and failed three times on a
 crowded machine because a disk was found slow. The test is about full disks, so it now accepts that one sentence. A disk that is both slow and full is reported as full.
+
+## From 951aeee to 104fae1
+
+An independent review read every change to a test, a checker, a model or a harness in these commits. Those that are not listed only add tests or checks.
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| b2a348b, 2e196d2 | The step of a status or a history without `Driftwell-Step` may go early, if the recorded sizes and pace show a shortage of room within the last 60 s. On a server that is cut off, its 30 s count from the cut | Justified, but it narrows the promise. To keep 45 s of steps on such disks would slow the run. The header is still always a promise. Disks that had not been reported counted as having no room, and ce45c83 ends that. See below |
+| 3178b94 | Visitors need not be refused until the fullest disks are 86% full. It was 71% | The higher limit is justified, since the old one refused visitors while the median disk was half full. **The test was too weak,** as a disk gets no new steps from 85% on. Since 7973e2c it demands the refusal at 84.5% |
+| e0d7862 | The recent steps must be given up when the disks are nearly full, and no longer when one is tight | Justified. More steps stay, and a new test demands that a few full disks do not end them |
+| 104fae1 | A simulated job's or packet's CPU time counts as it is worked off, and not all at its start. This made `simulator_slow_uplink` pass | Justified. A real process's clock behaves so, and the old model showed a starved process where there was none. No limit changed |
+| c442274 | A simulated server that is slowed down gets no more CPU time for a job than before | Justified as a model of throttling. The simulator now has no server that turns slow while it still gets its CPU time |
+| e1b817d, cce4651 | The balancer's model hides most of the loading of a slice in idle time, and its stated speeds include the present noise | Justified. Only new tests use those settings, and no limit changed. Noise is now drawn for idle servers too, which changes the old tests' random numbers. The new tests' limits were set on this model, and show nothing about real machines |
+| 4b07226 | Nothing more. The query tests mark a backup's records as sent by a peer | Justified. The product does the same |
+| 4f7fbca | The harness followed a status's progress instead of its step | Undone by cb18a9a |
+
+The checker's excuse was tried on records of real campaigns:
+
+| Record | Result |
+|---|---|
+| Seed 201, recorded before the checker noted disk sizes | It still fails, with 40 early 410s |
+| Seed 201 with the old program and the new recorder | It fails with 57. No moment counts as short of room, so the excuse does not hide that bug |
+| Seed 201 with the new program | It passes with nothing excused. The check of the lag has 5,125 verdicts |
+| The same, with one server's statuses put back by 3 s | The check of the lag finds 623 breaches |
+| Seeds 213 and 223, on tight disks | Every status without the header is excused. There, only steps that a header named are checked |
+
+The excuse is wider than its reason. One second of fast steps can count as a shortage, and it then holds for a minute. The sizes are also the pool's own reports.
+
+## After 1093d66
+
+| Change | What the test came to accept | Verdict |
+|---|---|---|
+| The referee's check of kept steps | A run that may have been replaced, but is still listed, may have its kept steps thinned. Seed 31,198 had failed because a refused replacement made the referee take a living run for deleted | Justified. Such a run now gets every check of a living one: an alert, a real lack of room, and even thinning. A deleted run is checked as before. The ten planted bugs about kept steps, branches and replacements that were tried are still caught |

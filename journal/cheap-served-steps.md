@@ -74,3 +74,33 @@ although the median disk was under half full. Readers had slowed the run, which 
 - **The room for readers was measured on the disk that a third of all exceeded.** It is now measured on the fullest few.
 - **The servers that owned the most also backed up the most.** One owned 4.5M particles. A server now holds at most one particle for 1,400 bytes of disk, where it was 800,
   so the fastest ones back up little. The limit on what it owns is unchanged.
+
+## One indexed copy or two
+
+A whole day showed slow queries after every fault, so we built the alternative: the backup also indexes each served step while its disk has room. Commit 7897de1 has it, and a33d7d7 removed it.
+Both played the same day at the same time, once each, on two sets of 80 one-core virtual machines.
+
+| | The owner alone | Owner and backup |
+|---|---|---|
+| Mean step over the ideal | 3.80 | 4.20 |
+| Small queries that were not refused, 99th percentile | 2.6 s | 1.1 s |
+| Bytes written a particle-step | 14.3 | 18.4 |
+| The first refusal for lack of room came after | 351 s | 285 s |
+
+We first put the whole tenth of the steps down to the second copy. Later days showed that the second set of machines is about 6% slower, so the true price is nearer 4%. The bytes and the room decide the matter either way.
+
+The slow answers came mostly from throttled backups, which need ten times as long to replay a log. So only **a throttled backup indexes ahead,** in its idle time. It backs up few slices, so this adds under one byte a particle-step.
+
+## Cheaper indexing
+
+Sorting a slice's columns by gathering them took 117 ms for 2M particles. Scattering them takes 72 to 95 ms. Gathering one column at a time gained nothing.
+
+## Why ten bytes are out of reach
+
+A lag of 15 s means one served step in about six. Its base of 33 bytes adds at least 4.5 bytes to the 7 that the log takes, so about 11.5 is the floor of this design. Going lower needs served steps that are never
+written, but are read from memory or from the log. Visits last for minutes, so up to 37 steps are in use at once, and they do not fit in memory.
+
+## Visitors' room
+
+Visitors were refused when the fullest disks were about 60% full, because the reserve for `latest` was subtracted from a limit that already left room for it. Their limit is now the one at which a disk counts as full. The first refusal
+moved from 280 s into the day to about 370 s.

@@ -1,27 +1,30 @@
-# etcd councils are thrown away, never repaired
+# etcd's members are thrown away, never repaired
 
-A voter never reopens its data, and the servers' own journals are the witness that outlasts etcd.
+A member never reopens its data, and the servers' own logs are the record that outlasts etcd.
 
 ## The problem
 
 The design study showed etcd 3.4 going back in time. A write reached members A and B, B restarted on an older copy of
 its disk, and B and C then answered a linearizable read with the older value. A server cannot tell that its disk is old.
+A later trial repeated this with fsync on, three times of three. It also killed all members after a write and reopened each
+with `--force-new-cluster`, and none of them had that write.
+
 We must also go on when a majority of the servers holds only a minority of the voters, and replace voters by ourselves.
 
 ## Options
 
-Weighed on paper, apart from the study's experiment.
+Weighed on paper, apart from those experiments.
 
 | Option | Against |
 |---|---|
 | Restart voters on their data, and check etcd against the servers afterwards | The old member has voted by then |
-| Wipe a restarted voter, then remove it and add it again as a learner | Needs an etcd quorum to do. A whole-pool outage, or two voters lost, needs a second mechanism, which founds a new cluster |
-| Always found a new cluster | Two more ports, and some seconds of a second etcd on three machines |
+| Always found a new cluster | A second port, and some seconds of a second etcd on each voter. The leader must be electable without etcd, so etcd decides nothing |
+| Remove a lost voter, and add a new one as a learner | Needs an etcd quorum. A whole-pool outage needs a second mechanism, which founds a new cluster |
 
-We took the last, since the second needs it anyway. The leader names new voters in the charter. They start etcd in fresh
-folders on the other of their two ports. The leader writes its epoch and the last commit there, and moves over. Steps
-commit in the old council meanwhile, if it still has a quorum.
+The first release always founded a new cluster, since the third option needs that anyway. Its elections were a roll call of the
+servers, and etcd held one fenced register.
 
-It follows that a leader must be electable with no etcd at all, so elections are a roll call of the servers. etcd
-remains the point at which a step commits, and a second, independent fence against an old leader. It does not hold the
-membership or the plan, which the starting design had put there.
+Now etcd decides who leads and what each change is, so one cluster has to outlive its leaders, and we take the third option.
+The life of one cluster is a generation. The leader replaces a lost voter through etcd's own calls, and a restarted server
+comes back as a new member on an empty folder. When etcd loses its quorum, one server [founds the next generation
+alone](starting-etcd.md) from the servers' logs.

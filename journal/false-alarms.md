@@ -74,3 +74,9 @@ without a forecast adds two hops. We did not measure new links apart from these.
 
 The first trial on 80 real machines with a slow founder never formed its pool. The founder handed the lead to a fast server that had only just asked to join. That server knew no
 members, so it could not win, and the founder was elected again 7 s later. A successor must now be enrolled, and a leader without a run does not step down for being slow.
+
+## Three more causes on 80 machines
+
+- **The leader gave up the lead at faults that were not its own.** It probed its core as an epoch ended, which is when it is busiest, and three times in one day it found too little. A leader now keeps the lead through a fault.
+- **Throttled servers called themselves slow.** [That entry](reporting-a-straggler.md#servers-that-are-always-throttled) has the figures.
+- **Sending a new run to its holders made slow servers fall silent.** Servers now wait longer for a silent peer until a run's first step is committed. A real death in that phase is noticed a few seconds later.

@@ -46,3 +46,23 @@ A client whose own front server is paused waits for its timeout of 10 s.
 
 We left `ServerTraits::other_cpu_s` empty, and did not try it on a pool. What queries take during a step is already part of the server's measured speed. On the 80 machines, a server's CPU time beyond its busy time
 had a correlation of 0.55 with that one step later, but only 0.19 with that six steps later. Slices would mostly move after the load had gone.
+
+## On 80 machines the idle class gained nothing
+
+Once served steps and wide queries had become cheaper, we repeated the trial where it matters. The options took turns within one working day on 80 one-core virtual machines.
+
+| Option, against niceness 15 | Change of the step | Wide queries, median |
+|---|---|---|
+| `SCHED_IDLE` | −0.003 ± 0.055 s | 0.84 s, against 0.52 s |
+| Short time slices for the step's thread | +0.03 s | |
+
+We had expected the idle class to gain about a tenth. What the researchers still cost is therefore not the scheduler's choice. It is packets, which the kernel and the tunnel handle at any priority, and the
+publishing of served steps, which lengthened one step by 0.43 s each time.
+
+## Indexing that a query waits for is not held back
+
+At niceness 15 and within the queries' share, publishing cost only 0.19 s of a step. But a backup that stood in for a dead owner then took up to 30 s to answer a list of IDs, and `latest` lagged.
+Indexing for publication, and a backup's first rebuilding of a slice, now run at the step's priority and outside the share. This costs about 2% of the steps. It took the 99th percentile of small queries from 19.6 s to
+between 1.5 and 3.5 s. Only the first rebuilding is free, since an independent review showed that a reader could otherwise cause any number of them.
+
+Scans of the fixed sample, which make the page's picture, are small work too, unless their cells take over 2 MB. As wide work the page's picture had a median of 1.5 s on the busy day.

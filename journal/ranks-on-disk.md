@@ -84,4 +84,54 @@ ten of them have their copies back within 35 s. That is also an estimate.
 ## A forecast that ended a promise too soon
 
 A fault campaign on three servers got 410 for steps that a status had named two seconds before. Its steps took 20 ms, so 45 s of them were forecast to be slightly more than the room, although the disks were
-nearly empty. We first let the promise stand until half of the room was really used. A fast run on disks of 60 MB then filled one of them. So the forecast still counts at once when it is over three times the room.
+nearly empty. We first let the promise stand until half of the room was really used. A fast run on disks of 60 MB then filled one of them. So the forecast still counted at once when it was over three times the room.
+That tolerance has since been removed.
+
+## When the recent steps do not fit
+
+An independent test of 7473f2d got 410 for steps that a status or a history had shown a few seconds before, in three campaigns. In each, the leader had stopped keeping
+45 s of recent steps. A status then went on naming the newest step, and only left out the header that promised it.
+
+| Campaign | Why the recent steps were given up |
+|---|---|
+| `--disk 100MB`, one run | They did not fit. The forecast was 0.8 to 1.2 GB and the room about 0.5 GB, of which nearly half was used |
+| `--disk 100MB`, several runs | They did not fit. The forecast was 0.66 GB, and all disks together held 0.7 GB |
+| Disks of 1 GiB | Not the forecast, which was 0.9 GB for a room of about 5 GB. It happened in a new leader's first steps, and lasted for one period of notice. The cause was one disk that was over 60% for a moment, as [the last section](#giving-up-the-recent-steps-only-when-they-cannot-stay) shows |
+
+So no better forecast could have helped. There are runs whose recent steps really do not fit. Three things cannot all hold for them: that a status shows the newest commit, that this step stays for 30 s, and that readers never slow the run.
+
+| Option | Verdict |
+|---|---|
+| Always keep 45 s of steps, and let the run wait for room | The reading case above writes about 2 GB in that time, on disks of 2 GB in all. The lowest rank would set the run's pace. Rejected on paper |
+| Replay a named step when it is asked for | A replay interrupts the run, so readers would slow it. Rejected on paper |
+| Let a status name `latest`, and pin it | Asking for the status would need a majority and a leader, and would make the pool index steps. Rejected on paper |
+| The leader offers steps as often as there is room, and answers name only an offered step | Built in 4f7fbca, measured in 65a8999, and reverted |
+| **Show the newest commit, and leave out the header that would promise it** | Chosen, as in the first release. The interface ties the promise to the header |
+
+### Offered steps, which were built and lost
+
+An offer was a hold, so it survived restarts and changes of leader. A status named the newest offered step, a history ended with it, and a new `progress` field gave the newest commit.
+
+Two drafts were wrong. The first offered a step every second whenever a quarter of the room allowed it. An offered step is a whole one, so a run with one step a second would have taken twelve times the room of the
+logs that it had just given up. The second let a deleted run offer the last step that its branch shared, and a campaign saw that run's status go back from step 53 to 47.
+
+The three campaigns then passed with their own seeds and faults. The one with several runs was repeated after the second draft was mended. These are single runs of `bench/small_disks.py` for 90 s, on a busy machine:
+
+| Case | Steps: alone, and with the token | Kept steps | What the token got |
+|---|---|---|---|
+| Pins | 1,467 and 1,353 | 12 and 13 | 2 pins, and 30 refusals |
+| Reading | 2,176 and 2,101 | 22 and 22 | All 180 answers |
+
+It was reverted because it broke the fixed interface, in which a status gives the newest committed step that the server knows. With offers that step lagged by up to 45 s, or was null,
+and a history could be a 503. Every monitor and benchmark measures progress by those fields, also on tight disks.
+
+## Giving up the recent steps only when they cannot stay
+
+We repeated the campaign on disks of 1 GiB (seed 201) with the disks' figures in the record. The window closed again, for about 50 s, when the disks were 39% full on average and the fullest held 440 of 821 MB.
+It was the moment at which a new leader founded an etcd cluster. Each copy of etcd's files lowers a disk's capacity by 120 MB, and a voter briefly has two, which puts that disk at 63%. The statuses showed such
+a dip on other disks, but missed this one. One disk over 60% was enough to end the window for the whole pool. The fastest servers of a large pool are that full all day, although 45 s of steps take only about 4% of its disks.
+
+Now the window stays while its forecast fits in the readers' room, and no more than a third of the disks are nearly full. A single disk that fills up hands over its work, as it always did. The tolerance
+for the forecast is gone too. It only delayed the end of a window that could not fit, and left its steps on the disks for 45 s more.
+
+With this rule the same campaign kept its window throughout, while four disks passed 60%, and no named step got a 410.

@@ -36,6 +36,7 @@ backward would carry a negative time step.
 
 The first replay starts at once, and a series of short ones follows in quick succession. A turn lasts at least one step, so both sides advance even where
 changing runs takes longer than a turn. The turn is in the cluster configuration, so a new leader honours it.
+The rule was later [extended to three kinds of work](restoring-lost-steps.md#three-kinds-of-work).
 
 ## What it costs
 

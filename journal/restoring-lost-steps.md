@@ -78,3 +78,56 @@ simulator's 150 s. Nothing was stuck: each had about a minute of recomputing to 
 | **Two thirds of the pool** | While steps are being restored, the run has a third of its pace, where it had two thirds. Its longest pause is still 15 s. |
 
 The share is a judgement, and was not tuned. Clients' replays still get a third, so the cause of seed 3969 remains until runs can advance side by side.
+
+## Three kinds of work
+
+An independent test, `tests/faults/operations.py all --seed 212 --substeps 3`, stalled for 120 s after two disks were lost while one server's links shared 10 Mbit/s.
+The logs showed where the time went. Changing runs took 5 to 140 ms, so nearly all of it went into steps. These took about 0.6 s each instead of 0.045 s,
+because the slow server took part in all of them. There were three causes.
+
+1. **A resumed run waited for a replay's whole turn.** When a side run finished, a replay got the pool for 15 s. The operator resumed the main run about 0.2 s later, and paused
+   it again after 5 to 10 s. This happened three times in a row, so the main run made no step.
+2. **Restoring replays shut out clients' replays.** A client's replay of 34 steps waited 88 s for its first one.
+3. **The pool had more work than time.** Restoring about 150 steps took about 80 s of the whole pool.
+
+One rule replaced the two ratios and the strict priority, and mends the first two causes. In the order restoring, runs, clients, the first kind that has work gets twice as much
+time as each of the others. That gives the old shares for two kinds, and a half and two quarters for all three. Each kind of replay keeps its own debt to the runs.
+A run that takes over from another ends the replay's turn at once, and may borrow 7.5 s. The loan is paid back, so an operator who keeps changing runs cannot hold back a restoration.
+
+**The campaign with seed 212 still failed at that point, because of the third cause.** It was run once for each version of the rule. How many steps are lost depends on timing.
+With the new seed 231 the campaign ran through all 30 faults, but there the two disks were lost while all links were fast.
+
+| Version | What happened |
+|---|---|
+| A loan of 15 s | The main run had made its 8 steps 27 s after the loss, and clients' replays took at most 78 s. A side run took 102 s, because it paid back the loan. The lost steps were not back 120 s after those 8 steps, which is the test's next limit. All but one were back 188 s after the loss. |
+| **A loan of 7.5 s** | The main run's newest step was among the lost ones, so the run could not advance until that step was restored. This took about 140 s. Judging by the lengths of the turns, restoring replays had about 95 s of that, and computed about 50 steps twice, because a client had asked for a lost recent step on the way. |
+
+A rough model of this fault compared other rules, with 400 trials each. It had steps of 0.6 s, 80 to 125 s of restoring, and the test's operator and researcher. It is not kept.
+
+| Rule | Trials in which the run, the side runs and the client all met their limits | And the restoration too |
+|---|---|---|
+| The old rule | 0% | 0% |
+| No loan | 7% | 4% |
+| **A loan of 7.5 s** | 39% | 20% |
+| A loan of 15 s | 24% | 11% |
+| A loan of 7.5 s, and three times the weight for restoring | 20% | 19% |
+| A loan of 7.5 s, and turns of 7.5 s | 30% | 12% |
+
+None of 32 combinations did better than 20%, so the order of the turns is unlikely to cure this. Advancing runs side by side will not help much either, since they would share the slow link.
+The steps must become faster, by leaving out a server whose link is slow. The pool does that only when a link stalls for 0.3 s at a time, and it did not do so here.
+Replays could also ignore the test's `--balance scrambled`, which may make them send less. That was not tried, because it would only make the test easier.
+
+## After slow links were mended
+
+The pool now [gives no slices to a server whose links hold up the steps](slow-links.md). The fault that had stalled seed 212 then took 31 s, with the link slow throughout. Two more causes were mended.
+
+**A resumed run waited for a whole stretch.** While a run was paused, nothing waited for its newest step, so that step was taken along at the end of a replay for seven older ones.
+A replay stores its steps only when it has finished. Now a step for which something begins to wait leaves the stretch and gets a replay of its own, if that is done at least 3 s sooner.
+The longer replay keeps its work, and goes on afterwards. Ending it would have thrown that work away. A client's request for a lost recent step on such a stretch can still compute the same steps again.
+
+**The advancing run was recomputed from step 0.** The campaign with seed 212 passed with the first version of the rule for slow links. With the final version it stalled at a later fault, with all links fast.
+Two disks had held a slice of the newest step, 1451, and of the eleven newest kept and pinned steps. The leader asked only about the eight newest and the checkpoints, so it
+started from step 0 although step 1280 was whole, and took 126 s. Asking about every kept step would make each server's answer too large. The leader now also asks about older
+steps at distances that grow by half each time, which are about a dozen more for 1,000 kept steps.
+
+With that change the campaign with seed 212 ran through all 30 faults and passed the checker. The fault with the slow link took 36 s. The new seed 241, which slowed a link eight times, passed just before that change.

@@ -95,3 +95,35 @@ The newer code was ahead for four minutes, and behind from then on. The logs sho
 - **Twelve queries were refused for lack of room,** though no server held more than 5.3 GB after the day.
 
 So neither the served steps' design nor the leader's probe is settled. Each should be timed against its alternative on whole days with slow disks.
+
+## Three days of each
+
+We then tried the open questions one by one on whole days, each against its alternative. Their entries have the figures.
+
+| Change | Mean step over the ideal | Kept |
+|---|---|---|
+| [Indexing that a query waits for runs at the step's priority](priority-of-queries.md) | 4.38 to 4.11 | Yes |
+| [Throttled servers are judged by their usual share of a core](reporting-a-straggler.md), and the leader stays through faults | 4.11 to 3.80 | Yes |
+| [The idle scheduling class](priority-of-queries.md) | No change | No |
+| [Two indexed copies of each served step](cheap-served-steps.md) | 4.20, on slower machines | No |
+| [Loans that follow wandering speeds](balancing-noisy-machines.md) | 3.80 to 3.88 | Yes, with the next |
+| Throttled servers get less work, and index ahead | 3.88 to 3.59 | Yes |
+
+All of these were the same day, seed 5150, and that was our mistake. On three new days the finished code took 3.87, 3.72 and 3.92 times the ideal, against 3.90, 3.50 and 4.85 for 488c0e0.
+One day differs from the next by more than any of our changes, so most of the small gains above are not established. What is established is that the spread is smaller, since false alarms and their cascades are gone.
+
+The comparison also hides a cost. After a few minutes 488c0e0 lets `latest` lag by two minutes, so it stores about a third as many served steps. The newer code keeps the promise of 15 s, and pays
+about 4% of its steps and 3 bytes a particle-step for that. It also runs out of room for long visits, which the old code never did, since it had so few steps to keep.
+
+The first two new days lost their time as follows.
+
+| Cause | Share of the day |
+|---|---|
+| 17 dead workers, at 4.4 s each: 1.2 s of work thrown away, 0.75 s to notice, 0.25 s to plan, 1.1 s to load slices, and 1.2 s in the next six steps | 6% |
+| Nine slow CPUs. Seven ended no epoch, and made two steps last 5 to 8 s | 5% |
+| Nine slow disks | About 1% |
+
+Without those, the mean step was 2.15 s, or 3.3 times the ideal. In it the mean server is busy for 1.0 s, and the slowest for 1.8 times as long. Only 62% of a busy server's CPU time goes to the step's computing. The network's tunnel takes
+about 70 µs a packet and 2 ms a megabyte, at 1,100 packets a second, and the host steals 5 to 7%. So the limit of 3.4 needs both cheaper faults and a cheaper healthy step.
+
+At five times the researchers' load, an earlier build had lost 26% of its steps, and the finished one lost 47%. Each figure is from 110 s. We have not found out whether that is noise or the higher priority of indexing.

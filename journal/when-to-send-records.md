@@ -65,3 +65,9 @@ are much longer and did not fall evenly, so the table gives the result of a regr
 We had expected "at once" to win, and it does give the earliest commits. But it costs about 5% of every step, since the last server then receives its records while all others
 wait for its tree. The earlier commit would save only about 1% on the working day: a third of a step in each of eleven faults. The errors are large, but the sign agrees with the
 first trial above. So we took the third way. The late deadline had gained nothing.
+
+## The last server sends while it waits for the top of the tree
+
+With the third way, the last server's records always waited for the deadline, since that server is never idle for long. But even it waits once in a step: for the top of the tree, after
+it has sent its summaries. It now sends its records then. The two ways took turns in one day on 80 machines. The step changed by −0.07 ± 0.05 s, and the commit came 0.08 s sooner.
+The gain is within the error, but nothing speaks against the rule, and it needs no constant.

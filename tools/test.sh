@@ -1,6 +1,6 @@
 #!/bin/bash
 # Usage: test.sh BUILD_FOLDER JOBS STAGE...
-# Runs those stages (format, names, tidy, unit, system, races), all of them even if one fails, and ends with a summary.
+# Runs those stages (format, names, tidy, model, unit, system, races), all of them even if one fails, and ends with a summary.
 # shellcheck disable=SC2317 # The stages are called by name.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
@@ -31,6 +31,10 @@ stage_tidy() {
   find src -name '*.cpp' ! -name '*_test.cpp' -printf '%s %p\n' | sort -rn | cut -d' ' -f2 |
     xargs -P "$jobs" -n 1 clang-tidy --quiet -p "$build" --extra-arg=-Wno-error \
       --extra-arg=-Wno-unknown-warning-option 2>&1 | sed '/warnings\? generated\.$/d'
+}
+
+stage_model() {
+  tests/model/check.py --jobs "$jobs"
 }
 
 stage_unit() {

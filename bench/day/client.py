@@ -139,7 +139,7 @@ def _run_day(options, plan, pool, answers, starts_day):
         wait_until(lambda: recorder.newest >= plan.warm_up_steps, f"step {plan.warm_up_steps}")
         load = Load(pool, plan.seed, plan.researchers, plan.load, plan.is_busy) if plan.researchers else None
         if starts_day:
-            options.start_file.write_text(str(time.time() + 1))
+            options.start_file.write_text(str(time.time() + 1 + (plan.slow_down_s or 0)))
         progress(f"Ready at step {recorder.newest}. The day starts at the time in {options.start_file}")
         refreshed = time.monotonic()
         while not (start := read_start(options.start_file)):

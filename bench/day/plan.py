@@ -62,6 +62,7 @@ class Plan:
     links: list  # For each pair of sites: `sites`, `round_trip_ms` and `loss_percent`.
     faults: list
     is_busy: bool = False
+    slow_down_s: float = None  # If it is set, the servers run at full speed until this long before the day.
 
     @property
     def n(self):
@@ -137,7 +138,7 @@ def draw(options):
     return Plan(seed=options.seed, seconds=options.seconds, particles=options.particles, threads=options.threads,
                 keep_every=options.keep_every, warm_up_steps=options.warm_up_steps,
                 researchers=options.researcher_count if options.researchers else 0, load=options.load, servers=servers,
-                is_busy=options.busy,
+                is_busy=options.busy, slow_down_s=options.slow_down,
                 links=draw_links(sites, stream("links")) if options.delays else [],
                 faults=draw_faults(count, options.seconds, options.fault_every, stream("faults"))
                 if options.faults else [])

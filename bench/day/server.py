@@ -6,6 +6,7 @@ command can simply be run again.
 
 import contextlib
 import json
+import math
 import os
 import signal
 import statistics
@@ -67,7 +68,7 @@ class Supervisor:
         try:
             while not self.is_ending:
                 start = start or read_start(self._start_file)
-                self._follow_plan(time.time() - start if start else -1)
+                self._follow_plan(time.time() - start if start else -math.inf)
                 time.sleep(TICK_S)
         finally:
             self._kill()
@@ -92,7 +93,8 @@ class Supervisor:
             time.sleep(RESTART_AFTER_S)
         if not self._process:
             self._start()
-        speed = self._server.speed if now_s < self._plan.seconds + DRAIN_S else 1
+        is_slowed = -(self._plan.slow_down_s or math.inf) <= now_s < self._plan.seconds + DRAIN_S
+        speed = self._server.speed if is_slowed else 1
         if kind == "slow-cpu":
             speed = min(speed, fault.speed)
         self._throttle.speed = 0 if kind == "pause" else speed

@@ -104,8 +104,7 @@ class Server {
         quota_({config.dir, config.snapshot_dir, config.disk_bytes}, disk_),
         store_(disk_, {}),
         workers_(loop_, config.threads),
-        consensus_(loop_, {etcd_clusters_folder(config.dir), server_id(config.name), config.bind.host, config.bind.port,
-                           config.tls ? &credentials_ : nullptr}),
+        consensus_(loop_, etcd_config()),
         network_(loop_, credentials_, network_config()),
         net_(loop_, network_, overlay_options()),
         queries_(
@@ -116,7 +115,7 @@ class Server {
   void run() {
     node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_, signatures_}, node_options());
     observe(node_->view());
-    credentials_.save_access();  // What the disk says is revoked must be in force before etcd starts.
+    credentials_.save_access();
     pass_on_records_later();
     http_.emplace(http_config(), routes());
 
@@ -131,6 +130,14 @@ class Server {
   }
 
  private:
+  EtcdConfig etcd_config() {
+    return {.folder = etcd_clusters_folder(config_.dir),
+            .self = server_id(config_.name),
+            .listen = config_.bind,
+            .credentials = config_.tls ? &credentials_ : nullptr,
+            .judge = [this](const Identity& peer) { return peer_authorizer_.judge(peer); }};
+  }
+
   NetworkConfig network_config() {
     return {.listen = config_.bind,
             .advertised = config_.address.text(),
@@ -290,7 +297,7 @@ class Server {
 
   [[noreturn]] void exit(int status, const std::string& why) {
     spdlog::log(status == EXIT_SUCCESS ? spdlog::level::info : spdlog::level::err, "stopping: {}", why);
-    consensus_.sit({});
+    consensus_.stop();
     spdlog::default_logger()->flush();
     std::_Exit(status);
   }

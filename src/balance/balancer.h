@@ -29,7 +29,8 @@ struct ServerTraits {
   bool draining = false;   // It takes part, but must soon have no slices and relay for nobody.
   double force_speed = 0;  // As it stated when the epoch opened, or 0. Only its ratio to the others' counts.
   // The most bytes that it should be asked to store in a step, for its own slices and its backups together, or 0 for no
-  // limit. It gives up its backups first, and then its own slices.
+  // limit. A limit marks a slow disk, so the server gives up its backups and takes over no slices. It lends those of
+  // its own that are over the limit.
   double store_limit_bytes = 0;
   // The CPU time a step, summed over its threads, that it spends on other duties such as queries. Count only time that
   // is not part of ServerLoad::busy_s. The plan leaves that much time free.

@@ -71,10 +71,10 @@ std::string check_reachable(const Address& address) {
 std::string check_ports(const ServerConfig& config) {
   const Endpoint advertised(config.address);
   if (folder_is_locked(config.dir)) return "the server is running, and " + check_reachable(config.address);
-  for (int offset = 0; offset < kHttpPortOffset; ++offset) check_free(config.bind.plus(offset));
+  for (int offset = 0; offset <= kEtcdPortOffset; ++offset) check_free(config.bind.plus(offset));
   for (const Address& address : config.http) check_free(address);
-  return fmt::format("free; let other labs reach {} to {}, and users {}", config.address.text(),
-                     config.address.port + kHttpPortOffset - 1, config.url);
+  return fmt::format("free; let other labs reach {} and {}, and users {}", config.address.text(),
+                     config.address.port + kEtcdPortOffset, config.url);
 }
 
 std::string check_clock() {

@@ -27,9 +27,6 @@ void require_sender(bool is_allowed) {
 
 // A server whose epoch has ended finds that out within this many suspicion timeouts.
 constexpr int kTimeToWake = 4;
-// A leader that has sent something forged gets no vote for this many suspicion timeouts. It is not for ever, since the
-// forger may have been a server between the two.
-constexpr int kDistrustTimeouts = 10;
 
 // Clients are promised less time than a step really stays, and the difference covers a pause of this length.
 Duration longest_harmless_pause(const Timing& timing) { return std::max(timing.retention / 8, timing.suspicion); }
@@ -45,6 +42,11 @@ Member::Member(Environment environment, NodeOptions options)
                                [this](const std::exception_ptr& failure) { store_worker_failed(failure); }}),
       local_domain_(context_.self, context_.store),
       polls_(context_, metadata_, std::bind_front(&Member::answer, this)),
+      copy_(
+          context_, metadata_,
+          {std::bind_front(&Member::is_known_peer, this), [this] { return disk_.is_fit() && role_ != Role::dismissed; },
+           [this] { return store_worker_.disk_report(); }, [this] { applied(); },
+           std::bind_front(&Member::shown, this)}),
       finder_(context_, metadata_, [this] { return join_request(); }) {
   context_.suspicion_timeout =
       least_suspicion_timeout(context_.options.timing.suspicion, metadata_.config()->members().size());
@@ -57,60 +59,71 @@ Member::Member(Environment environment, NodeOptions options)
 
 void Member::become_follower() {
   DW_CHECK(role_ != Role::dismissed);
-  campaign_.reset();
+  restore_.reset();
+  copy_.forget_leader(context_.self);
   if (std::exchange(role_, Role::follower) != Role::leader) return;
   spdlog::info("This server no longer leads");
   context_.event("leader stepped down");
-  session_->close();
+  if (session_ && session_->leader() == context_.self) session_->close();
   leader_->stop();
   former_leader_ = std::move(leader_);
   context_.clock.after({}, [this] { former_leader_.reset(); });
 }
 
-// `inherited` is set if the last leader has asked this server to take over.
-void Member::become_candidate(const std::optional<pb::Relief>& inherited) {
-  DW_CHECK(role_ == Role::follower && disk_.is_fit());
-  Campaign::Options options{
-      .successor = inherited.has_value(), .trust_disks = operator_trusts_disks_, .blocked_reason = blocked_reason_};
-  if (inherited) options.suspected.insert(inherited->servers().begin(), inherited->servers().end());
-  if (finder_.leader_hint() != context_.self) options.suspected.insert(finder_.leader_hint());
+// The last leader, and those who had no part in the last plan, are probably gone.
+std::set<ServerId> Member::absent_servers() const {
+  std::set<ServerId> absent{finder_.leader_hint()};
+  if (inherited_) absent = {inherited_->servers().begin(), inherited_->servers().end()};
   const auto& last_working = publisher_.draft().plan->parents;
   for (const pb::MemberEntry& member : metadata_.config()->members()) {
     const ServerId id = id_of(member.server());
-    if (!last_working.empty() && !last_working.contains(id)) options.suspected.insert(id);
+    if (!last_working.empty() && !last_working.contains(id)) absent.insert(id);
   }
+  absent.erase(context_.self);
+  return absent;
+}
+
+void Member::become_candidate() {
+  DW_CHECK(role_ == Role::follower && disk_.is_fit());
   role_ = Role::candidate;
-  campaign_ = std::make_unique<Campaign>(
-      context_, metadata_, polls_, std::move(options), [this, inherited](Campaign::Outcome outcome) {
-        outcome.won ? become_leader(std::move(outcome), inherited) : take_defeat(std::move(outcome));
+  inherited_.reset();
+  Restore::Options options{
+      .trust_disks = operator_trusts_disks_, .suspected = absent_servers(), .blocked_reason = blocked_reason_};
+  restore_ = std::make_unique<Restore>(
+      context_, metadata_, copy_, polls_, std::move(options), [this](Restore::Outcome outcome) {
+        outcome.won ? become_leader(std::move(*outcome.won)) : take_defeat(std::move(outcome));
       });
 }
 
-void Member::become_leader(Campaign::Outcome won, const std::optional<pb::Relief>& inherited) {
-  DW_CHECK(role_ == Role::candidate && session_ && session_->leader() == context_.self);
-  const auto resign = [this](Campaign::Outcome lost, bool retires) {
-    if (retires) election_timer_.retire(context_.now(), context_.suspicion_timeout);
+void Member::take_over(pb::Head head) {
+  if (role_ == Role::leader || role_ == Role::dismissed || !disk_.is_fit()) return;
+  become_leader({.head = std::move(head), .suspected = absent_servers()});
+}
+
+void Member::become_leader(Term term) {
+  const auto resign = [this](Restore::Outcome lost, bool retires) {
+    if (retires) restore_timer_.retire(context_.now(), context_.suspicion_timeout);
     take_defeat(std::move(lost));
   };
   role_ = Role::leader;
-  campaign_.reset();
+  restore_.reset();
   leader_ = std::make_unique<Leader>(
-      Leader::Parts{context_, metadata_, polls_, retention_window_, step_pace_, session_, resign}, std::move(won),
-      publisher_.draft().plan, inherited);
+      Leader::Parts{context_, metadata_, copy_, polls_, retention_window_, step_pace_, session_, resign},
+      std::move(term), publisher_.draft().plan, std::exchange(inherited_, std::nullopt));
 }
 
 void Member::become_dismissed(const pb::Decommission& order) {
   become_follower();
   role_ = Role::dismissed;
+  copy_.stop_etcd();
   if (session_) session_->close();
   if (context_.options.on_dismissed) context_.options.on_dismissed(order.refused(), order.why());
 }
 
-// This server has lost an election, or has given up the lead.
-void Member::take_defeat(Campaign::Outcome lost) {
+// This server's restore has failed, or it has given up the lead.
+void Member::take_defeat(Restore::Outcome lost) {
   become_follower();
-  if (session_ && session_->leader() == context_.self) session_->close();
-  election_timer_.campaign_lost(context_.now(), turn(), context_.repeat_every());
+  restore_timer_.restore_lost(context_.now(), turn(), context_.repeat_every());
   if (lost.leader) return finder_.redirected(lost.informant, *lost.leader);
   if (lost.blocked_reason.why.empty()) return;
   if (lost.blocked_reason.why != blocked_reason_.why) spdlog::warn("The run waits: {}", lost.blocked_reason.why);
@@ -120,12 +133,10 @@ void Member::take_defeat(Campaign::Outcome lost) {
 }
 
 void Member::check_invariants() const {
-  DW_CHECK((role_ == Role::candidate) == (campaign_ != nullptr));
+  DW_CHECK((role_ == Role::candidate) == (restore_ != nullptr));
   DW_CHECK((role_ == Role::leader) == (leader_ != nullptr));
-  DW_CHECK(role_ != Role::leader || (session_ && session_->leader() == context_.self));
-  DW_CHECK(!session_ || session_->epoch() <= metadata_.promised());
   // A server that cannot write takes part in nothing.
-  DW_CHECK(disk_.is_fit() || (!campaign_ && !leader_ && (!session_ || session_->closed())));
+  DW_CHECK(disk_.is_fit() || (!restore_ && !leader_ && (!session_ || session_->closed())));
 }
 
 // ---- Time ----
@@ -148,51 +159,59 @@ void Member::tick() {
     disk_.tick();
     if (session_) session_->tick(was_paused);
     if (leader_) leader_->tick(was_paused);
-    report_dead_voters();
+    standby_.tick(role_ != Role::leader && disk_.is_fit() && !restore_timer_.is_retired(now), was_paused);
+    hurry_for_revocations();
     seek_leader();
   }
   if (publisher_.is_due()) publish();
   check_invariants();
 }
 
+// The leader sets the suspicion timeout. If it falls silent while a revocation waits, it may be the one that is
+// revoked.
+void Member::hurry_for_revocations() {
+  const pb::ClusterConfig& config = *metadata_.config();
+  const Duration least = least_suspicion_timeout(context_.options.timing.suspicion, config.members().size());
+  const bool is_silent = context_.now() - copy_.heard_at() > consensus::kLeaderLostAfter * least;
+  if (context_.suspicion_timeout <= least || !is_silent || context_.signatures.notes_missing_from(config).empty())
+    return;
+  context_.suspicion_timeout = least;
+  restore_timer_.stand_at_once();
+  leaderless_since_.reset();  // So it takes its turn anew.
+}
+
 void Member::seek_leader() {
   const Instant now = context_.now();
-  if (in_open_epoch() || role_ == Role::leader) {
-    finder_.joined();
-    return leaderless_since_.reset();
-  }
+  if (role_ == Role::leader || leader() == context_.self) return leaderless_since_.reset();
+  // After a relay's death the next epoch is on its way, and a crowd of join requests would only hold it up.
+  if (std::exchange(was_in_epoch_, in_open_epoch()) && !in_open_epoch())
+    finder_.postpone_requests(turn().delay_to_join());
   if (leader() != 0) {
-    // It has answered a prepare round. If no plan follows, it was left out, and asks to be taken in.
+    finder_.follows(leader());
     leaderless_since_.reset();
-    const Duration overdue = now - promise_.last_asked - context_.suspicion_timeout;
-    if (finder_.is_due() && overdue > Duration{} && overdue > turn().delay_to_join()) ask_to_join();
+    if (in_open_epoch()) return finder_.joined();
+    // It may have answered an opening. If no plan follows, it was left out, and asks to be taken in.
+    const bool awaits_plan = session_ && !session_->closed();
+    const Duration overdue = now - called_at_ - context_.suspicion_timeout;
+    if (finder_.is_due() && (!awaits_plan || (overdue > Duration{} && overdue > turn().delay_to_join()))) ask_to_join();
     return;
   }
   if (!leaderless_since_) {
     leaderless_since_ = now;
-    election_timer_.leader_lost(now, turn());
-    // After a relay's death a prepare round is on its way, and a crowd of join requests would only hold it up.
-    if (session_) finder_.postpone_requests(turn().delay_to_join());
+    const Instant voters_are_done = copy_.heard_at() + consensus::kRestoreAfter * context_.suspicion_timeout;
+    restore_timer_.leader_lost(now, turn(),
+                               copy_.voters().size() > 1 ? std::max(voters_are_done - now, Duration{}) : Duration{});
     if (blocked_reason_.why.empty()) blocked_reason_.why = "this server has lost the leader";
   }
   if (finder_.is_due()) ask_to_join();
   const bool may_stand = role_ == Role::follower && disk_.is_fit() && find_member(*metadata_.config(), context_.self);
-  if (may_stand && election_timer_.is_due(now)) become_candidate(std::nullopt);
+  if (may_stand && restore_timer_.is_due(now)) become_candidate();
 }
 
 // Each enquiry may cost two handshakes. That matters most in a large pool that is starting.
 void Member::ask_to_join() {
   const Duration pause = session_ ? context_.suspicion_timeout / 2 : 2 * context_.suspicion_timeout;
   finder_.ask(context_.now() - leaderless_since_.value_or(context_.now()), turn().is_far_back() ? pause : Duration{});
-}
-
-void Member::report_dead_voters() {
-  for (const EtcdCluster& seat : seats_) {
-    if (!in_open_epoch() || context_.consensus.sitting(seat.id)) continue;
-    pb::FailureReport report;
-    report.set_voter_died(seat.id);
-    session_->complain(std::move(report));
-  }
 }
 
 // ---- Messages ----
@@ -206,6 +225,7 @@ void Member::serve_peers() {
   });
   overlay.on_hangup([this](ServerId peer) {
     if (session_) session_->hangup(peer);
+    if (peer == leader()) standby_.leader_hung_up();
   });
   net::Rpc& rpc = context_.net.rpc;
   rpc.serve(pb::METHOD_FAILURE_REPORT, [this](const net::Request& request, const net::Responder& responder) {
@@ -238,10 +258,7 @@ void Member::note_sender(const std::string& what, const net::Path& path) const {
 
 void Member::take_channel_frame(const net::Arrival& arrival) {
   if (role_ == Role::dismissed || !session_) return;
-  const Epoch epoch{arrival.frame.channel().channel()};
-  const bool is_ping = arrival.frame.channel().kind() == pb::ChannelFrame::PING;
-  if (epoch == session_->epoch()) return session_->receive(arrival);
-  if (is_ping && epoch < session_->epoch() && session_->open()) redirect(arrival.from);
+  if (Epoch{arrival.frame.channel().channel()} == session_->epoch()) session_->receive(arrival);
 }
 
 void Member::take_datagram(const net::Path& path, pb::Datagram datagram) {
@@ -282,61 +299,32 @@ void Member::take_join_request(const net::Path& path, const pb::JoinRequest& req
   require_sender(from == id_of(request.node_status().server()));
   polls_.sight(request.node_status());
   if (leader_) return leader_->take(path, request);
-  if (leader() != 0) redirect(from);
-}
-
-void Member::redirect(ServerId to) {
+  if (leader() == 0 || leader() == context_.self) return;
   pb::Datagram datagram;
-  *datagram.mutable_redirect()->mutable_leader() = promise_.leader;
-  datagram.mutable_redirect()->set_epoch(session_->epoch().value);
-  context_.notify(to, datagram);
+  *datagram.mutable_redirect()->mutable_leader() = copy_.head().leader();
+  context_.notify(from, datagram);
 }
 
 void Member::take_redirect(const net::Path& path, const pb::Redirect& redirect) {
   const ServerId from = path.origin;
   const ServerId named = redirect.leader().server();
-  if (named == context_.self) return;
-  const bool is_later = !session_ || Epoch{redirect.epoch()} > session_->epoch();
-  if (in_open_epoch()) {
-    if (!is_later) return;
-    note_sender("Word of a later epoch", path);
-    context_.event("woke in a later epoch");
-    become_follower();
-    session_->close();
-  }
+  if (named == context_.self || (in_open_epoch() && leader() != 0)) return;
   finder_.redirected(from, redirect.leader());
   if (redirect.on_probation()) {
     context_.net.overlay.test_links_for(health::kProbationTimeouts * context_.suspicion_timeout);
   }
 
-  // A sponsor in this server's own epoch may just not have noticed yet that the leader is dead.
+  // A sponsor may just not have noticed yet that the leader is dead.
   const bool left_out = leaderless_since_ && context_.now() - *leaderless_since_ > context_.suspicion_timeout;
-  if (from != named && !is_later && !left_out) return;
-  election_timer_.leader_heard(context_.now(), turn());
-  if (leader() == 0) blocked_reason_ = {"this server waits to be taken in by the leader"};
-
-  // A server that cannot write at all is told what it may delete.
-  const bool is_current = config_version(redirect.config()) >= config_version(*metadata_.config());
-  const bool is_from_leader = from == named && find_member(*metadata_.config(), from);
-  if (!disk_.is_fit() && redirect.has_config() && is_current && is_from_leader) make_room(from, redirect.config());
-}
-
-void Member::make_room(ServerId from, const pb::ClusterConfig& config) {
-  const std::string why = check_runs(metadata_.committed_config(), config, context_.signatures);
-  if (why.empty()) return store_worker_.retain(metadata_.retention(config, {}));
-  spdlog::warn("Refused the cluster configuration in a redirect from {}: {}", name_and_lab(*metadata_.config(), from),
-               why);
-  context_.event("configuration refused");
+  if ((from != named && !left_out) || !copy_.may_lead(named)) return;
+  restore_timer_.leader_heard(context_.now(), turn());
+  blocked_reason_ = {"this server waits to be taken in by the leader"};
 }
 
 void Member::take_transfer(const net::Path& path, const pb::LeadershipTransfer& transfer) {
-  const bool is_from_leader =
-      session_ && session_->epoch() <= Epoch{transfer.epoch()} && session_->leader() == path.origin;
-  if (!is_from_leader || !disk_.is_fit() || role_ == Role::leader) return;
-  if (std::exchange(last_transfer_, session_->epoch()) == session_->epoch()) return;
-  note_sender("The request to take the lead", path);
-  become_follower();
-  become_candidate(transfer.relief());
+  if (path.origin != leader() || transfer.term() != copy_.head().term() || role_ == Role::leader) return;
+  if (!std::exchange(inherited_, transfer.relief())) note_sender("The request to take the lead", path);
+  standby_.invited();
 }
 
 // No server can make another exit. That takes the server's own wish, or an operator's signature. Only a server that has
@@ -387,7 +375,7 @@ pb::Reply Member::trust_disks() {
   if (leader() == 0 && blocked_reason_.awaits_operator) {
     spdlog::warn("The operator vouches for the disks of the servers that are here");
     operator_trusts_disks_ = true;
-    election_timer_.stand_at_once();
+    restore_timer_.stand_at_once();
     return reply;
   }
   reply.set_outcome(pb::Reply::REFUSED);
@@ -399,14 +387,14 @@ pb::Reply Member::trust_disks() {
 // ---- Polls ----
 
 void Member::answer(const pb::Poll::Question& question, const Polls::Asking& asking, Polls::Reply reply) {
-  const bool willing = cast_vote(question, asking);
+  const bool willing = is_willing(question, asking);
   pb::Answers answers;
   pb::NodeStatus& own = *answers.add_servers() = node_status();
   own.set_willing(willing);
-  if (!willing && leader() != 0) *own.mutable_leader() = promise_.leader;
-  if (willing) list_slices(context_.store, question, own);
+  if (!willing && leader() != 0) *own.mutable_leader() = copy_.head().leader();
+  if (willing && question.kind() == pb::Poll::OPEN) list_slices(context_.store, question, own);
   if (question.kind() == pb::Poll::INVENTORY) {
-    own.set_lists_holdings(is_known_peer(question.origin().server()));
+    own.set_lists_holdings(is_known_peer(question.head().leader().server()));
     if (own.lists_holdings()) list_holdings(context_.store, question.holds(), own);
     for (const pb::Run& run : metadata_.config()->runs()) {
       const std::vector<Version> versions = context_.store.versions(run.id());
@@ -417,124 +405,128 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
 
   const pb::ClusterConfig& config = *metadata_.config();
   const ConfigVersion origins_version(question.config_epoch(), question.config_revision());
-  if (config_version(config) > origins_version) *answers.mutable_config() = config;
   if (config_version(config) != origins_version || !is_enrolled_as(config, context_.options.self)) {
     *own.mutable_enrolment() = context_.signatures.sign_enrolment(context_.options.self);
   }
-  // A server that returns to a pool with a leader may ask again and again. It gets the commits when it joins.
-  const bool turned_away = question.kind() == pb::Poll::PRE_VOTE && own.has_leader();
-  if (!turned_away) metadata_.add_commits_after(question.history_ends(), *answers.mutable_commits());
+  if (question.kind() == pb::Poll::OPEN) {
+    return (willing && question.cpu_probes() ? after_cpu_probe(context_, std::move(reply)) : reply)(std::move(answers));
+  }
+
+  // A server that returns to a pool with a leader may ask again and again. It catches up through the rounds.
+  const bool is_turned_away = question.kind() == pb::Poll::PRE_VOTE && own.has_leader();
+  const auto& ends = question.history_ends();
+  const Step origins_end{ends.contains(question.run()) ? ends.at(question.run()) : 0};
+  if (!is_turned_away && metadata_.version() > MetadataLog::CopyVersion(origins_version, origins_end)) {
+    metadata_.fill_whole_entry(ends, *answers.mutable_copy());
+    answers.mutable_copy()->set_history_end(metadata_.history().end().value);
+  }
   if (!willing || question.kind() == pb::Poll::PRE_VOTE) return reply(std::move(answers));
-  if (question.cpu_probes()) reply = after_cpu_probe(context_, std::move(reply));
   // A promise counts only once it is on the disk.
   metadata_.save([reply = std::move(reply), answers = std::move(answers)] { reply(answers); });
 }
 
-// Carries out the vote, and returns whether it is a yes.
-bool Member::cast_vote(const pb::Poll::Question& question, const Polls::Asking& asking) {
-  const ServerId origin = question.origin().server();
-  // A campaign of this server's own that has been given up must not bind it.
+// Does what the question asks, and returns whether it has.
+bool Member::is_willing(const pb::Poll::Question& question, const Polls::Asking& asking) {
+  const ServerId origin = question.head().leader().server();
+  // A poll of this server's own that has been given up must not bind it.
   if (origin == context_.self && (role_ == Role::follower || asking.path.origin != context_.self)) return false;
-  if (!is_known_peer(origin)) return false;
-
-  if (distrusted_until_.contains(origin) && context_.now() < distrusted_until_.at(origin)) return false;
-
-  VoterState voter{.can_take_part = disk_.is_fit() && role_ != Role::dismissed,
-                   .promised = metadata_.promised(),
-                   .ceiling = metadata_.epoch_ceiling(),
-                   .live_leader = leader()};
-  if (session_ && !session_->closed()) voter.following = {session_->epoch(), session_->leader(), session_->open()};
-  switch (decide_vote(voter, question)) {
-    case Vote::refuse:
-      return false;
-    case Vote::too_far_ahead:
-      context_.event("epoch too far ahead");
-      // A candidate climbs too, or it could call the others to an epoch just beyond its own reach for ever.
-      if (leader() == 0 && (role_ == Role::follower || origin == context_.self)) metadata_.promise(voter.ceiling);
-      return false;
-    case Vote::grant_pre_vote:
-      if (origin != context_.self) defer_to_candidate(question, asking.vouched);
-      return true;
-    case Vote::promise:
-      if (origin != context_.self) {
-        note_sender(fmt::format("The call to follow {} in epoch {:x}", name_and_lab(*metadata_.config(), origin),
-                                question.epoch()),
-                    asking.path);
-      }
-      promise(question);
-      break;
-    case Vote::confirm:
-      break;
+  if (!disk_.is_fit() || role_ == Role::dismissed || !copy_.may_lead(origin)) return false;
+  switch (question.kind()) {
+    case pb::Poll::PRE_VOTE:
+      return grant_pre_vote(question, asking.vouched);
+    case pb::Poll::FENCE:
+      return promise(question.head(), asking.path);
+    case pb::Poll::OPEN:
+      return join_epoch(question);
+    default:
+      return session_ && !session_->closed() && session_->epoch() == Epoch{question.epoch()} &&
+             session_->leader() == origin;
   }
-  if (question.kind() == pb::Poll::PREPARE) {
-    promise_.vouched |= asking.vouched;
-    promise_.last_asked = context_.now();
-    finder_.promised_to(origin);
-    blocked_reason_ = {};
-  }
+}
+
+bool Member::grant_pre_vote(const pb::Poll::Question& question, bool vouched) {
+  const ServerId origin = question.head().leader().server();
+  if (leader() != 0 && leader() != origin) return false;
+  // Each fence that fails uses up a generation. A candidate that is ahead would so stay ahead of those who climb.
+  if (!copy_.can_reach({question.head().generation()})) return false;
+  // A candidate that has heard from this server is as good as this one. Those far back defer to every candidate.
+  const bool is_far_back = turn().is_far_back();
+  if (origin == context_.self || (!vouched && !is_far_back)) return true;
+  context_.set_suspicion_timeout_ms(std::max(context_.suspicion_timeout_ms(), question.suspicion_timeout_ms()));
+  if (is_far_back) finder_.postpone_enquiries(2 * context_.suspicion_timeout);
+  restore_timer_.candidate_heard(context_.now(), turn());
+  if (question.waiting().empty()) return true;
+  blocked_reason_ = {
+      question.waiting(), {question.waiting_for().begin(), question.waiting_for().end()}, question.awaits_operator()};
   return true;
 }
 
-// A candidate that has heard from this server is as good as this one. Those far back defer to every candidate.
-void Member::defer_to_candidate(const pb::Poll::Question& question, bool vouched) {
-  const bool is_far_back = turn().is_far_back();
-  if (!vouched && !is_far_back) return;
-  context_.set_suspicion_timeout_ms(std::max(context_.suspicion_timeout_ms(), question.suspicion_timeout_ms()));
-  if (is_far_back) finder_.postpone_enquiries(2 * context_.suspicion_timeout);
-  election_timer_.candidate_heard(context_.now(), turn());
-  if (question.waiting().empty()) return;
-  blocked_reason_ = {
-      question.waiting(), {question.waiting_for().begin(), question.waiting_for().end()}, question.awaits_operator()};
+// Each generation is promised to one process only, so at most one can found it.
+bool Member::promise(const pb::Head& head, const net::Path& path) {
+  const bool is_repeat = head.generation() == copy_.head().generation() &&
+                         head.leader().incarnation() == copy_.head().leader().incarnation();
+  if (Generation{head.generation()} <= metadata_.promised() && !is_repeat) return false;
+  if (!copy_.hear(head)) return false;
+  if (head.leader().server() == context_.self || is_repeat) return true;
+  note_sender(fmt::format("The call to begin generation {:x}", head.generation()), path);
+  become_follower();
+  return true;
 }
 
-void Member::promise(const pb::Poll::Question& question) {
-  const ServerId leader = question.origin().server();
-  if (leader != context_.self) become_follower();
-  former_leader_.reset();  // It refers to the session that is about to go.
-  Session::Handlers handlers{[this] { accepted(); }, [this](const pb::Append& append) { committed(append); },
-                             [this](pb::Report report) {
-                               if (leader_) leader_->take(std::move(report));
-                             },
-                             [this](const std::exception_ptr& failure) { disk_failed(failure); },
-                             [this] { refused(); }};
-  metadata_.promise({question.epoch()});
-  session_ =
-      std::make_unique<Session>(Session::Parts{context_, metadata_, store_worker_, local_domain_, auditor_, step_pace_},
-                                Epoch{question.epoch()}, leader, std::move(handlers));
-  promise_ = {.leader = question.origin()};
-  context_.set_suspicion_timeout_ms(question.suspicion_timeout_ms());
+bool Member::join_epoch(const pb::Poll::Question& question) {
+  const ServerId origin = question.head().leader().server();
+  const Epoch epoch{question.epoch()};
+  const uint64_t index = epoch.value - question.head().generation();
+  if (index == 0 || index > kMaxIndex || !copy_.hear(question.head()) || leader() != origin) return false;
+  if (session_ && epoch <= session_->epoch()) {
+    if (epoch < session_->epoch() || session_->closed() || session_->leader() != origin) return false;
+  } else {
+    if (origin != context_.self) become_follower();
+    former_leader_.reset();  // It refers to the session that is about to go.
+    Session::Handlers handlers{[this](pb::Report report) {
+                                 if (leader_) leader_->take(std::move(report));
+                               },
+                               [this](const std::exception_ptr& failure) { disk_failed(failure); },
+                               [this, origin] { origin == context_.self ? take_defeat({}) : copy_.distrust(origin); }};
+    session_ = std::make_unique<Session>(
+        Session::Parts{context_, metadata_, store_worker_, local_domain_, auditor_, step_pace_}, epoch, origin,
+        std::move(handlers));
+    inherited_.reset();
+  }
+  called_at_ = context_.now();
+  blocked_reason_ = {};
+  return true;
 }
 
-// ---- What the session and the disk report ----
+// ---- What the log and the disk report ----
 
-void Member::accepted() {
-  log_is_current_ |= promise_.vouched;
-  // The view must have the new commits' numbers before this server acknowledges them. LatestRegister relies on that.
+// The view must have the new commits' numbers before this server acknowledges them. LatestRegister relies on that.
+void Member::applied() {
   if (publisher_.has_new_commits()) publish();
-  std::vector<EtcdCluster> seats = seats_of(*metadata_.config(), context_.self, context_.incarnation);
-  if (seats == seats_) return;
-  seats_ = std::move(seats);
-  context_.consensus.sit(seats_);
 }
 
-void Member::committed(const pb::Append& append) {
-  log_is_current_ = true;
-  operator_trusts_disks_ = false;
-  metadata_.mark_committed();
-  publisher_.take_commit(append.number(), {append.history_end()});
+void Member::shown(const pb::Entry& entry) {
+  const Epoch epoch{entry.epoch()};
   const pb::ClusterConfig& config = *metadata_.config();
+  // An epoch may recompute steps that no earlier list of holds covers.
+  if (!session_ || epoch >= session_->epoch())
+    store_worker_.retain(metadata_.retention(config, from_wire(entry.stored())));
+  if (session_ && epoch > session_->epoch() && !session_->closed()) {
+    context_.event("woke in a later epoch");
+    session_->close();
+  }
+  if (session_ && epoch == session_->epoch() && entry.has_stored()) {
+    session_->mark_committed({entry.stored().step()});
+    if (entry.stored().step() + 1 >= entry.history_end()) session_->clear_blocked_reason();
+  }
+  if (!copy_.is_caught_up()) return;
+
+  operator_trusts_disks_ = false;
+  publisher_.take_shown(entry.index(), {entry.history_end()});
   const RunId active = active_run(config).id();
   const History& history = publisher_.draft().histories.at(active);
   if (!history.empty()) retention_window_.shown(active, history.end() - 1, context_.now());
-  store_worker_.retain(metadata_.retention(config, from_wire(append.stored())));
-  if (append.has_stored() && append.stored().step() + 1 >= append.history_end()) session_->clear_blocked_reason();
   publish();
-}
-
-void Member::refused() {
-  if (session_->leader() == context_.self) return take_defeat({});
-  std::erase_if(distrusted_until_, [&](const auto& entry) { return entry.second <= context_.now(); });
-  distrusted_until_[session_->leader()] = context_.now() + kDistrustTimeouts * context_.suspicion_timeout;
 }
 
 void Member::store_worker_failed(const std::exception_ptr& failure) {
@@ -554,24 +546,16 @@ void Member::disk_failed(const std::exception_ptr& failure) {
   disk_.fail(failure);
   become_follower();
   store_worker_.abandon();
+  copy_.stop_etcd();
+  copy_.show_again();  // So the store learns what it may delete, even if nothing can be written.
   if (session_) session_->close();
   ask_to_join();  // That tells the leader at once.
 }
 
 // ---- State ----
 
-ServerId Member::leader() const {
-  if (!session_ || session_->closed()) return 0;
-  if (session_->open()) return session_->leader();
-  // It has answered a prepare round, and waits for the first plan. Soon it asks the leader, which must then answer.
-  const Duration waited = context_.now() - promise_.last_asked;
-  const bool seems_gone =
-      waited > context_.suspicion_timeout && context_.net.overlay.health().is_suspect(session_->leader());
-  return seems_gone || waited >= election::kOpeningTimeouts * context_.suspicion_timeout ? 0 : session_->leader();
-}
-
 Turn Member::turn() const {
-  return {*metadata_.config(), context_.self, finder_.leader_hint(), context_.suspicion_timeout};
+  return {*metadata_.config(), copy_.voters(), context_.self, finder_.leader_hint(), context_.suspicion_timeout};
 }
 
 pb::NodeStatus Member::node_status() const {
@@ -580,10 +564,10 @@ pb::NodeStatus Member::node_status() const {
   status.set_incarnation(context_.incarnation);
   status.mutable_known_answers()->insert(known_answers().begin(), known_answers().end());
   status.set_promised(metadata_.promised().value);
-  *status.mutable_history_ends() = metadata_.history_ends();
+  status.set_epoch(session_ ? session_->epoch().value : 0);
   *status.mutable_disk() = store_worker_.disk_report();
   status.set_informed(metadata_.informed());
-  status.set_caught_up(log_is_current_);
+  status.set_caught_up(copy_.is_caught_up());
   status.set_unfit(disk_.why_unfit());
   for (const ServerId peer : link_watch_.stalled_links()) status.add_stalled_links(peer);
   status.set_force_speed(static_cast<float>(context_.straggler_detector.force_speed()));
@@ -602,19 +586,17 @@ pb::JoinRequest Member::join_request() const {
   return request;
 }
 
-// A server that wakes from a long pause believes for a while that its epoch goes on, though others may have ended it
+// A server that wakes from a long pause takes the rounds that have waited for it, though they may be from
 // long ago. It must not promise clients that steps will stay on the strength of that.
 bool Member::may_have_missed_news() const {
   return context_.now() < woken_until_ || context_.now() - ticked_ > longest_harmless_pause(context_.options.timing);
 }
 
 void Member::publish() {
-  ViewPublisher::Status status{.leader = leader(), .blocked_reason = blocked_reason_};
-  if (in_open_epoch()) {
-    status.plan = session_->plan();
-    status.blocked_reason = session_->blocked_reason();
-    if (session_->confirmed() && !may_have_missed_news()) status.last_heard = session_->last_heard();
-  }
+  ViewPublisher::Status status{.leader = leader(), .voters = copy_.voters(), .blocked_reason = blocked_reason_};
+  if (in_open_epoch()) status.plan = session_->plan();
+  if (in_open_epoch() && leader() != 0) status.blocked_reason = session_->blocked_reason();
+  if (!may_have_missed_news()) status.last_heard = copy_.confirmed_at();
   if (!disk_.is_fit()) {
     status.blocked_reason.why = "this server has given up its work, as " + disk_.why_unfit();
   } else if (const Disk::Space space = context_.disk.space(); space.used > space.usable()) {

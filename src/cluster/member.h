@@ -4,8 +4,8 @@
 
 #include <memory>
 
-#include "cluster/election/election_timer.h"
-#include "cluster/election/vote.h"
+#include "cluster/consensus/restore_timer.h"
+#include "cluster/consensus/standby.h"
 #include "cluster/health/link_watch.h"
 #include "cluster/leader/leader.h"
 #include "cluster/server/auditor.h"
@@ -26,33 +26,28 @@ class Member {
   void copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done);
 
  private:
-  // In every role but the last, the server also works in the epoch that it has promised. That is its session.
+  // In every role but the last, the server also works in the last epoch that it was called to. That is its session.
   enum class Role {
     follower,   // It follows a leader, or looks for one.
-    candidate,  // It owns a campaign.
+    candidate,  // It owns a restore.
     leader,     // It owns a Leader, which may itself be between two epochs.
     dismissed,  // It has been told to leave, and ignores everything.
-  };
-  // The prepare round that began the session.
-  struct Promise {
-    pb::Contact leader;
-    Instant last_asked{};
-    bool vouched = false;  // The round began after this process did.
   };
 
   // Roles. Only these functions change `role_`.
   void become_follower();
-  void become_candidate(const std::optional<pb::Relief>& inherited);
-  void become_leader(Campaign::Outcome won, const std::optional<pb::Relief>& inherited);
+  void become_candidate();
+  void become_leader(Term term);
+  void take_over(pb::Head head);
   void become_dismissed(const pb::Decommission& order);
-  void take_defeat(Campaign::Outcome lost);
+  void take_defeat(Restore::Outcome lost);
   void check_invariants() const;
 
   // Time.
   void tick();
   void seek_leader();
+  void hurry_for_revocations();
   void ask_to_join();
-  void report_dead_voters();
 
   // Messages.
   void serve_peers();
@@ -63,29 +58,27 @@ class Member {
   void take_join_request(const net::Path& path, const pb::JoinRequest& request);
   void take_redirect(const net::Path& path, const pb::Redirect& redirect);
   void take_transfer(const net::Path& path, const pb::LeadershipTransfer& transfer);
-  void make_room(ServerId from, const pb::ClusterConfig& config);
   void take_decommission(const pb::Decommission& order);
   void take_audit(const net::Path& path, pb::Audit audit);
-  void redirect(ServerId to);
   pb::Reply trust_disks();
 
   // Polls.
   void answer(const pb::Poll::Question& question, const Polls::Asking& asking, Polls::Reply reply);
-  bool cast_vote(const pb::Poll::Question& question, const Polls::Asking& asking);
-  void defer_to_candidate(const pb::Poll::Question& question, bool vouched);
-  void promise(const pb::Poll::Question& question);
+  bool is_willing(const pb::Poll::Question& question, const Polls::Asking& asking);
+  bool grant_pre_vote(const pb::Poll::Question& question, bool vouched);
+  bool promise(const pb::Head& head, const net::Path& path);
+  bool join_epoch(const pb::Poll::Question& question);
 
-  // What the session and the disk report.
-  void accepted();
-  void committed(const pb::Append& append);
-  void refused();
+  // What the log and the disk report.
+  void applied();
+  void shown(const pb::Entry& entry);
   void store_worker_failed(const std::exception_ptr& failure);
   void disk_failed(const std::exception_ptr& failure);
 
   // State.
   bool in_open_epoch() const { return session_ && session_->open(); }
-  // The leader that this server believes to be alive, or 0.
-  ServerId leader() const;
+  ServerId leader() const { return copy_.leader(); }
+  std::set<ServerId> absent_servers() const;
   Turn turn() const;
   pb::NodeStatus node_status() const;
   pb::JoinRequest join_request() const;
@@ -98,9 +91,11 @@ class Member {
   DiskFitness disk_{context_, store_worker_};
   LocalDomain local_domain_;
   Polls polls_;
+  StateCopy copy_;
+  Standby standby_{context_, copy_, std::bind_front(&Member::take_over, this)};
   LeaderClient leader_client_{context_};
   LeaderFinder finder_;
-  ElectionTimer election_timer_;
+  RestoreTimer restore_timer_;
   Auditor auditor_{context_, metadata_};
   StepPace step_pace_;
   LinkWatch link_watch_;
@@ -109,20 +104,18 @@ class Member {
 
   Role role_ = Role::follower;
   std::unique_ptr<Session> session_;
-  std::unique_ptr<Campaign> campaign_;
+  std::unique_ptr<Restore> restore_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Leader> former_leader_;  // Stopped, but it may still be on the call stack.
 
-  Promise promise_;
-  std::map<ServerId, Instant> distrusted_until_;  // Leaders that have sent something forged.
-  Epoch last_transfer_;                           // A transfer comes in several copies, and only the first counts.
+  Instant called_at_{};                  // When it last answered the opening of its session's epoch.
+  bool was_in_epoch_ = false;            // At the last tick.
+  std::optional<pb::Relief> inherited_;  // From a leader that has asked this server to take over.
   std::optional<Instant> leaderless_since_;
   BlockedReason blocked_reason_{"this server is looking for the pool's leader"};
-  bool log_is_current_ = false;  // A leader has brought its metadata log up to date since it started.
   bool operator_trusts_disks_ = false;
   bool asked_to_leave_ = false;
   bool has_declined_to_leave_ = false;
-  std::vector<EtcdCluster> seats_;
   Instant ticked_ = context_.now();
   Instant woken_until_{};  // Until then, it has just woken from a long pause.
 };

@@ -34,11 +34,11 @@ struct PoolView {
   Histories histories;  // A majority has stored each of these commits.
   // For each run, the step after the last commit in this server's own log, which a majority may not have yet.
   std::map<RunId, Step> logged_ends;
-  // The last committed append that this view reflects: its epoch, and its number within that epoch.
-  std::pair<uint64_t, uint64_t> last_append;
-  RunId selected = 0;  // The default run (runs.h), unless `for_run` chose another.
+  std::pair<uint64_t, uint64_t> last_entry;  // The generation and the index of the shown entry that this view reflects.
+  RunId selected = 0;                        // The default run (runs.h), unless `for_run` chose another.
 
   ServerId leader = 0;                   // 0 while there is none.
+  std::set<ServerId> voters;             // Of etcd, as the leader last named them.
   Instant last_heard{};                  // From a leader with a majority.
   std::vector<Sighting> sightings;       // Of the last few seconds, oldest first.
   std::shared_ptr<const Plan> plan;      // The newest known, of the active run. Never null, but may be empty.

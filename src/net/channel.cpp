@@ -34,6 +34,7 @@ pb::Frame Channel::frame(pb::ChannelFrame::Kind kind, uint64_t number) const {
   frame.mutable_channel()->set_kind(kind);
   frame.mutable_channel()->set_channel(number_);
   frame.mutable_channel()->set_number(number);
+  frame.mutable_channel()->set_sent_us(clock_.now().count());
   return frame;
 }
 
@@ -77,6 +78,7 @@ void Channel::receive(const Arrival& arrival) {
   if (peer.incarnation != arrival.frame.incarnation()) return;  // It has restarted, and has lost its streams.
   peer.established = true;
   if (arrival.is_answer || head.kind() == Kind::ACK) peer.silent_since = peer.answered = clock_.now();
+  measure_delay(peer, arrival);
   take_counts(peer, head);
 
   Stream& stream = peer.streams[static_cast<size_t>(arrival.lane)];
@@ -93,6 +95,22 @@ void Channel::receive(const Arrival& arrival) {
   } else if (head.kind() == Kind::RESEND) {
     resend(arrival.from, peer, head);
   }
+}
+
+void Channel::measure_delay(Peer& peer, const Arrival& arrival) {
+  const uint64_t sent_us = arrival.frame.channel().sent_us();
+  if (sent_us == 0 || arrival.path.last_forwarder != 0 || arrival.from == overlay_.self()) return;
+  const Instant now = clock_.now();
+  const double delay_s = seconds(now) - 1e-6 * static_cast<double>(sent_us);
+  const double drift_s = kMaxClockDrift * seconds(now - std::exchange(peer.delay_measured, now));
+  peer.least_delay_s = std::min(peer.least_delay_s.value_or(delay_s) + drift_s, delay_s);
+  if (!arrival.body || arrival.lane == Lane::background) return;
+
+  const double waited_s =
+      std::min(delay_s - *peer.least_delay_s, seconds(now - std::exchange(peer.message_arrived, now)));
+  const std::chrono::duration<double> overdue(waited_s -
+                                              static_cast<double>(arrival.body->size()) / kMinBytesPerSecond);
+  if (overdue.count() > 0) overdue_times_[arrival.from] += std::chrono::duration_cast<Duration>(overdue);
 }
 
 void Channel::take_counts(Peer& peer, const pb::ChannelFrame& frame) {

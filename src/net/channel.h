@@ -10,6 +10,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "net/overlay.h"
 
@@ -50,6 +51,12 @@ class Channel {
   // This server has stood still, so its peers are not to blame for their silence.
   void restart_silences();
 
+  // For how long messages from each peer have been overdue since the last call. The receiver measures this, and so it
+  // shows delays that are far shorter than the wait for an acknowledgement. A message is due once it could have come at
+  // kMinBytesPerSecond, with the shortest delay that its link has shown. Time in which several messages were overdue
+  // counts once. Background messages do not count, and nor do forwarded ones, whose delay could be anybody's fault.
+  std::map<ServerId, Duration> take_overdue_times() { return std::exchange(overdue_times_, {}); }
+
   // When the peer last answered within this channel, or 0.
   Instant last_answer(ServerId peer) const;
   bool is_watched_and_heard(ServerId peer) const;
@@ -84,6 +91,10 @@ class Channel {
     Instant silent_since{};
     Instant pinged{};
     Instant answered{};
+    // The least time that a direct packet from it has lately taken, plus the difference between the two clocks.
+    std::optional<double> least_delay_s;
+    Instant delay_measured{};
+    Instant message_arrived{};
 
     bool is_awaited() const;
     // When the oldest message that it has not acknowledged was sent.
@@ -97,6 +108,7 @@ class Channel {
   void transmit(ServerId to, const Peer& peer, Lane lane, uint64_t number, const Message& message);
   bool needs_ping(const Peer& peer) const;
   void ping(ServerId server, Peer& peer);
+  void measure_delay(Peer& peer, const Arrival& arrival);
   void take_counts(Peer& peer, const pb::ChannelFrame& frame);
   void take_message(ServerId from, Stream& stream, uint64_t number, Message message);
   void resend(ServerId to, Peer& peer, const pb::ChannelFrame& request);
@@ -107,6 +119,7 @@ class Channel {
   const Handler handler_;
   Duration ack_delay_ = kMaxAckDelay;
   std::map<ServerId, Peer> peers_;
+  std::map<ServerId, Duration> overdue_times_;
 };
 
 }  // namespace driftwell::net

@@ -62,6 +62,28 @@ TEST_F(ChannelTest, DoesNotRepeatAMessageThatIsOnlySlow) {
   EXPECT_EQ(bodies, 1);
 }
 
+TEST_F(ChannelTest, CountsTheTimeInAQueueOnceAndTheDistanceNotAtAll) {
+  pool_.latency = 100ms;
+  for (int number = 0; number < 3; ++number) {
+    send(number);
+    run(1s);
+  }
+  EXPECT_LT(channels_[1].take_overdue_times()[1], 1ms);
+  pool_.latency = 180ms;
+  for (int number = 3; number < 6; ++number) send(number);
+  run(1s);
+  EXPECT_NEAR(seconds(channels_[1].take_overdue_times()[1]), 0.08, 0.002);
+}
+
+TEST_F(ChannelTest, ALargeMessageIsNotOverdueWhileItComesAtAFairRate) {
+  send(1);
+  run(1s);
+  pool_.latency = 400ms;
+  channels_[0].send(2, Lane::store, {.body = share("2" + std::string(5'000'000, ' '))});
+  run(1s);
+  EXPECT_LT(channels_[1].take_overdue_times()[1], 1ms);
+}
+
 TEST_F(ChannelTest, ReportsAWatchedPeerThatHearsNothing) {
   channels_[0].watch({2});
   channels_[1].watch({1});

@@ -52,6 +52,8 @@ constexpr double kMinBulkBytes = 64 << 10;  // Of a count that is halved at each
 constexpr Duration kMaxAckDelay = 1350ms;
 // A message is not overdue before it could have been sent at this rate, a tenth of a gigabit link.
 constexpr double kMinBytesPerSecond = 12e6;
+// Two clocks drift apart by less than this share of the time. NTP slews a clock by half as much at the most.
+constexpr double kMaxClockDrift = 1e-3;
 // Unacknowledged messages of more than this size are worth a ping, to free their memory.
 constexpr size_t kBulkyBytes = 1 << 20;
 constexpr uint64_t kMaxEarlyMessages = 4096;

@@ -60,7 +60,8 @@ class TreeBuilder {
  private:
   bool can_relay(ServerId server) const {
     const auto target = targets_.find(server);
-    return target != targets_.end() && !target->second.suspected && !overlay_.health().is_suspect(server);
+    return target != targets_.end() && !target->second.suspected && !target->second.is_slow &&
+           !overlay_.health().is_suspect(server);
   }
 
   // The target to which the origin has a link, or else one that differs from origin to origin. 0 if there is none.

@@ -12,6 +12,7 @@ struct TreeTarget {
   Bytes task;              // What this server alone is told. May be empty.
   std::string address;     // For a server that its caller may not know yet. May be empty.
   bool suspected = false;  // It is probably dead, so nobody is put beneath it.
+  bool is_slow = false;    // Nobody is put beneath it either, but it is waited for.
 };
 using TreeTargets = std::map<ServerId, TreeTarget>;
 

@@ -6,7 +6,7 @@
 
 namespace driftwell {
 
-// A server's ports follow its first: other servers, two for etcd, then HTTP.
+// A server's ports follow its first: other servers, etcd, one that is unused, then HTTP.
 constexpr uint16_t kDefaultPort = 7400;
 constexpr int kEtcdPortOffset = 1;
 constexpr int kHttpPortOffset = 3;

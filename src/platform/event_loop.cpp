@@ -19,7 +19,7 @@ namespace asio = boost::asio;
 namespace {
 
 // Against an ordinary thread, Linux gives one at niceness 5 a third of the weight. One at 15 gets a tenth of
-// that, so the four threads that have it delay a step little. A still lower priority would starve them on a core that
+// that, so the three threads that have it delay a step little. A still lower priority would starve them on a core that
 // another program uses too. journal/priority-of-queries.md has the figures.
 constexpr int kComputeNiceness = 5;
 constexpr int kBackgroundNiceness = 15;
@@ -152,7 +152,8 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads)
   start(Queue::small_queries, "small queries", 0);
   start(Queue::wide_queries, "wide queries", kBackgroundNiceness);
   start(Queue::bulk_queries, "bulk queries", kBackgroundNiceness);
-  start(Queue::indexing, "indexing", kBackgroundNiceness);
+  // Queries wait for this one. It has work when a step is published, or when this server stands in for another.
+  start(Queue::indexing, "indexing", kComputeNiceness);
   threads_[static_cast<size_t>(Queue::compute)]->submit([this] { pool_->watch_this_threads_arena(); });
 }
 

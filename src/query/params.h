@@ -16,16 +16,15 @@ using namespace std::chrono_literals;
 // Each step that becomes the latest is stored for as long as anyone stays on it, so it should last as long as
 // the API allows: `latest` lags by at most 15 s.
 constexpr Duration kMaxLag = 14500ms;
-// The leader has the newest step stored for reading before it makes it the latest. It allows a little more time for
-// that than it took the last time, within these limits. The longer it allows, the more often it must publish a step.
-constexpr Duration kMinPublishingTime = 2500ms;
-constexpr Duration kMaxPublishingTime = 6s;
-constexpr Duration kSparePublishingTime = 750ms;
-constexpr Duration kRaiseBeforeMaxLag = 500ms;
+// The leader has the newest step stored for reading this long before it makes it the latest. That took one-core servers
+// about a second, and the slowest of 80 about two. The longer it allows, the more often it must publish a step.
+constexpr Duration kPublishingTime = 2s;
+// If the leader is later than this, a front server makes its own newest step the latest, and two are indexed.
+constexpr Duration kRaiseBeforeMaxLag = 750ms;
 constexpr Duration kCheckLagEvery = 250ms;
 // With no more particles than this on each server, indexing a step takes milliseconds, so `latest` is the newest step.
 constexpr double kSmallRunParticlesPerServer = 1e5;
-static_assert(kCheckLagEvery < kRaiseBeforeMaxLag && 2 * kMaxPublishingTime + kRaiseBeforeMaxLag < kMaxLag);
+static_assert(kCheckLagEvery < kRaiseBeforeMaxLag && 2 * kPublishingTime + kRaiseBeforeMaxLag < kMaxLag);
 
 // ---- Finding and asking the holders ----
 
@@ -36,17 +35,21 @@ constexpr size_t kMaxMaps = 256;
 // Ask one holder, then the other, and then whoever a new inventory finds. A failed relay can cost one more round.
 constexpr int kScanRounds = 4;
 constexpr Duration kScanTimeout = 25s;  // Clients give up after about 30 s.
+constexpr Duration kScanWorthLogging = 1s;
 constexpr Duration kBulkScanTimeout = 30min;
 // A holder that has not scanned a part by then asks the other holder to help. A small scan usually takes a few
 // milliseconds, and a wide one a few dozen.
 constexpr Duration kSmallPatience = 200ms;
 constexpr Duration kWidePatience = 600ms;
+// A scan of the fixed sample is small work only if its cells take no more than this. A pixel takes a byte, and
+// the page's picture in a large window has 1.5 million.
+constexpr double kMaxSmallCellBytes = 2 << 20;
 // To help with a slice that is not open may mean indexing it, which a holder does only if it is not behind with its
 // own.
 constexpr Duration kMaxWaitToIndex = 100ms;
 // A helper that would have to replay a slice's log waits this much longer first, in case the owner finishes.
-constexpr Duration kSmallWaitToRebuild = 1s;
-constexpr Duration kWideWaitToRebuild = 3s;
+constexpr Duration kSmallWaitToRebuild = 300ms;
+constexpr Duration kWideWaitToRebuild = 1s;
 // A server that the plan has dropped has no warm link, but it is more likely to be dead than slow to connect. The
 // network layer would wait 5 s for it.
 constexpr Duration kMaxSilenceOfDoubtful = 1s;

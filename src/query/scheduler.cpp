@@ -138,7 +138,7 @@ void QueryScheduler::start(WorkClass work_class, Waiting next) {
     queue.running = false;
     queue.arrivals.erase(queue.arrivals.find(since));
     const bool is_computing = executor_.is_busy(Queue::compute);
-    // The leader paces the pool's own work, and to hold that back would only leave queries waiting for it.
+    // Work that names no user has nobody to pay an overrun back.
     if (metered && !user.empty() && !was_computing && is_computing) add_overrun(work_class, user, *cost);
     if (metered) spend(work_class, *cost, is_computing ? 1 : was_computing ? 0.5 : 0);
     if (done) done();

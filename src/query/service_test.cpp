@@ -56,7 +56,7 @@ class QueryServiceTest : public testing::Test {
                                                        .config = std::make_shared<pb::ClusterConfig>(config),
                                                        .caught_up = true,
                                                        .histories = {{SampleRun::kRun, history}},
-                                                       .last_append = {1, appends},
+                                                       .last_entry = {1, appends},
                                                        .selected = SampleRun::kRun,
                                                        .leader = self,
                                                        .plan = std::make_shared<Plan>()}));
@@ -69,8 +69,8 @@ class QueryServiceTest : public testing::Test {
     }
     if (!command.has_read_barrier()) return done(reply);
     if (link == Link::leader_is_silent) return;
-    reply.set_epoch(1);
-    reply.set_append(++appends);
+    reply.set_generation(1);
+    reply.set_index(++appends);
     if (link == Link::good) show();
     pool.after(100ms, [done, reply] { done(reply); });
   }

@@ -44,14 +44,22 @@ void DeltaReplicator::idle() {
   if (is_early_) {
     send_to_early_holders();
   } else {
-    once_waited(std::chrono::duration_cast<Duration>(kWaitOfAnEarlyServer * last_busy_time_), [this] {
-      is_early_ = true;
-      became_early_();
-      send_to_early_holders();
-    });
+    once_waited(std::chrono::duration_cast<Duration>(kWaitOfAnEarlyServer * last_busy_time_),
+                [this] { become_early(); });
   }
   // The pool may be waiting for these very records.
   if (!unsent_.empty()) once_waited(last_busy_time_ + kLongestWaitForAHolder, [this] { send_all(); });
+}
+
+void DeltaReplicator::idle_until_walk() {
+  idle();
+  if (!is_early_) become_early();
+}
+
+void DeltaReplicator::become_early() {
+  if (std::exchange(is_early_, true)) return;
+  became_early_();
+  send_to_early_holders();
 }
 
 // Runs the task when this step's waits add up to `total`, if the current wait lasts so long.

@@ -2,8 +2,9 @@
 //
 // A record costs CPU at both ends, to encrypt, to pass through the kernel and to write, and no thread's priority can
 // put off the receiver's part. A server that is late in a step would hold up the whole pool with that. So a server that
-// has waited for a while, and thus is early, tells the owners of the slices that it backs up. A record goes when both
-// its sender and its receiver are early in the same step, or else when it cannot wait any longer.
+// is early tells the owners of the slices that it backs up. It is early once it has waited for a while, or has nothing
+// left to do before the top of the tree comes. A record goes when both its sender and its receiver are early in the
+// same step, or else when it cannot wait any longer.
 #pragma once
 
 #include <functional>
@@ -29,6 +30,8 @@ class DeltaReplicator {
   // This server begins a job, or begins to wait for servers that are behind it.
   void busy();
   void idle();
+  // It has done its part for the top of the tree, so nobody waits for it until the walk begins.
+  void idle_until_walk();
   // That server is early in this step.
   void holder_is_early(ServerId holder, Step step);
 
@@ -42,6 +45,7 @@ class DeltaReplicator {
   template <class Test>
   void send_if(const Test& test);
   void once_waited(Duration total, Task task);
+  void become_early();
   void send_to_early_holders();
 
   const ServerId self_;

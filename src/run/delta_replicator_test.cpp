@@ -69,6 +69,14 @@ TEST_F(DeltaReplicatorTest, SendsOnlyWhenBothEndsAreEarlyInTheSameStep) {
   EXPECT_EQ(times_early, 1);
 }
 
+TEST_F(DeltaReplicatorTest, EvenTheLastServerSendsWhileItWaitsForTheTopOfTheTree) {
+  replicator.holder_is_early(kBackup, {6});
+  replicator.idle_until_walk();
+  EXPECT_THAT(sent, ElementsAre(kBackup, kSelf));
+  pass(500ms);
+  EXPECT_EQ(times_early, 1);
+}
+
 TEST_F(DeltaReplicatorTest, SendsAnywayAfterALongWait) {
   replicator.idle();
   pass(900ms);

@@ -23,6 +23,7 @@ void merge_costs(pb::Costs& sum, const pb::Costs& part) {
   sum.set_most_particles(std::max(sum.most_particles(), part.most_particles()));
   sum.set_migrants(sum.migrants() + part.migrants());
   sum.set_leader_messages(sum.leader_messages() + part.leader_messages());
+  sum.mutable_slow_links()->MergeFrom(part.slow_links());
 }
 
 void merge_stored(pb::Report::Stored& into, const pb::Report::Stored& from) {
@@ -48,11 +49,11 @@ void merge_report(pb::Report& into, pb::Report from) {
   DW_CHECK(into.kind_case() == from.kind_case() && into.step() == from.step());
   if (into.has_loads()) merge_loads(*into.mutable_loads(), *from.mutable_loads());
   if (into.has_stored()) merge_stored(*into.mutable_stored(), from.stored());
-  if (into.has_acked()) into.mutable_acked()->mutable_disks()->MergeFrom(from.acked().disks());
 }
 
 pb::Costs mean_costs(const pb::Report::Stored& stored) {
   pb::Costs costs = stored.costs();
+  costs.clear_slow_links();
   const double workers = std::max(stored.workers(), 1U);
   for (auto& phase : *costs.mutable_seconds()) phase.second /= workers;
   costs.set_mean_busy_s(costs.mean_busy_s() / workers);

@@ -168,7 +168,11 @@ void StepRunner::schedule() {
 
   // A server that waits for cells may well be the last.
   const bool awaits_cells = task_ && task_->stage() == StepTask::Stage::walk;
-  if (!awaits_cells) replicator_.idle();
+  if (task_ && task_->stage() == StepTask::Stage::await_top) {
+    replicator_.idle_until_walk();
+  } else if (!awaits_cells) {
+    replicator_.idle();
+  }
   context_.host.set_idle(!awaits_cells);
 }
 

@@ -31,8 +31,8 @@ uint32_t steps_between_bases(uint32_t compaction_steps, uint64_t count, uint64_t
   return steps;
 }
 
-std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention,
-                                                DiskRoom room) const {
+std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention, DiskRoom room,
+                                                ServedBackups backups) const {
   for (const auto& [version, slices] : catalog.versions()) {
     const auto is_held = [&, run = version.run](Step step) { return retention.holds(run, step); };
     if (!is_held(version.step) || !retention.runs.at(version.run).physics) continue;
@@ -45,7 +45,8 @@ std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Re
       // The log before it is stored for its sake alone. If the next step is held too, the hold will soon move on.
       if (room == DiskRoom::very_tight) max_depth = std::min(max_depth, kChangesWorthABase);
       if (!is_held(version.step + 1)) max_depth = 0;
-      spares_backups = version != retention.committed && retention.is_only_served(version.run, version.step);
+      spares_backups = version != retention.committed && retention.is_only_served(version.run, version.step) &&
+                       (backups == ServedBackups::keep_logs || room != DiskRoom::ample);
     }
     if (max_depth == UINT64_MAX) continue;
 

@@ -2,7 +2,7 @@
 // time, so this is left with the kept steps, and with slices that missed their turn by changing hands.
 //
 // A served step needs a base only on its owner, which answers the queries. A backup keeps the log instead, unless its
-// disk is short and the log is much larger than a base.
+// disk is short and the log is much larger than a base, or it is told to index them (ServedBackups).
 #pragma once
 
 #include <vector>
@@ -33,7 +33,8 @@ class CompactionSchedule {
   explicit CompactionSchedule(uint32_t compaction_steps) : compaction_steps_(compaction_steps) {}
 
   // One large slice, or several small ones of one version, or none if no compaction is due.
-  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, DiskRoom room) const;
+  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, DiskRoom room,
+                              ServedBackups backups) const;
 
  private:
   uint64_t compaction_steps_;

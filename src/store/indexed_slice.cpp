@@ -183,6 +183,18 @@ Bytes pack_indexed(const Particles& particles, size_t min_block_particles) {
   const Bytes block_of_row = assign_blocks(particles, std::max(min_block_particles, multiples * kBlockMultiple));
   std::array<uint32_t, kMaxIndexedBlocks> counts;
   const std::vector<uint32_t> indices = rows_by_block(block_of_row, counts);
+  // One column at a time, and in the order of its rows. A slice is far larger than a core's cache, and to gather each
+  // block's rows took a third of the time.
+  std::vector<uint32_t> places(indices.size());
+  for (uint32_t place = 0; place < indices.size(); ++place) places[indices[place]] = place;
+  Particles ordered;
+  ordered.resize(indices.size());
+  Particles::for_columns(
+      [places = places.data(), count = places.size()](auto& to, const auto& from) {
+        auto* const out = to.data();
+        for (size_t row = 0; row < count; ++row) out[places[row]] = from[row];
+      },
+      ordered, particles);
 
   std::vector<IndexedBlock> blocks;
   std::array<Bytes, kColumnGroups.size()> groups;
@@ -190,11 +202,8 @@ Bytes pack_indexed(const Particles& particles, size_t min_block_particles) {
   Particles members;
   for (size_t begin = 0; begin < indices.size(); begin += members.size()) {
     members.resize(counts[blocks.size()]);
-    Particles::for_columns(
-        [rows = &indices[begin], count = members.size()](auto& to, const auto& from) {
-          for (size_t i = 0; i < count; ++i) to[i] = from[rows[i]];
-        },
-        members, particles);
+    Particles::for_columns([&](auto& to, const auto& from) { std::copy_n(&from[begin], to.size(), to.begin()); },
+                           members, ordered);
     IndexedBlock& block = blocks.emplace_back(summarise(members));
     for (size_t group = 0; group < groups.size(); ++group) {
       const size_t offset = groups[group].size();

@@ -384,7 +384,7 @@ bool Store::drop(SliceId slice, const Version& version) {
   return true;
 }
 
-bool Store::collect_garbage() {
+bool Store::collect_garbage(ServedBackups backups) {
   DW_CHECK(!impl_->options.read_only);
   const bool lacks_room = is_short(impl_->disk.space());
   std::unique_lock lock(impl_->mutex);
@@ -403,8 +403,8 @@ bool Store::collect_garbage() {
   const DiskRoom room = room_on(space);
   // The held steps come first, and must not depend on those that may be given up.
   const Retention* served = &*impl_->retention;
-  std::vector<SliceInfo> due = impl_->schedule.next(impl_->catalog, *served, room);
-  if (due.empty() && !lacks_room) due = impl_->schedule.next(impl_->catalog, *(served = &with_floor), room);
+  std::vector<SliceInfo> due = impl_->schedule.next(impl_->catalog, *served, room, backups);
+  if (due.empty() && !lacks_room) due = impl_->schedule.next(impl_->catalog, *(served = &with_floor), room, backups);
   if (due.empty()) return false;
   const Physics physics = *served->runs.at(due[0].version.run).physics;
   lock.unlock();

@@ -105,6 +105,12 @@ struct Retention {
   bool is_only_served(RunId run, Step step) const;
 };
 
+// What a store does with a served step of the slices that it only backs up.
+enum class ServedBackups {
+  keep_logs,  // It rebuilds one only if the owner fails.
+  index,      // It writes an indexed base while its disk has room, since it would be too slow to stand in otherwise.
+};
+
 class Store {
  public:
   struct Options {
@@ -145,7 +151,7 @@ class Store {
   // Says what `collect_garbage` must leave, from this moment on. With nothing, as at the start, it deletes nothing.
   void retain(std::optional<Retention> retention);
   // Blocks, briefly. Does one piece of deleting or compacting, and returns whether there is more to do now.
-  bool collect_garbage();
+  bool collect_garbage(ServedBackups backups = ServedBackups::keep_logs);
   // Stops listing a slice that is held, unless a later step is rebuilt from it. Its space is freed with the garbage.
   // A step of the floor is dropped only from a short disk. Returns false if the floor forbids it.
   bool drop(SliceId slice, const Version& version);

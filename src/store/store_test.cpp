@@ -72,9 +72,9 @@ class ServedStepsTest : public testing::Test {
     records[1].from_peer = true;
     store.write(records);
   }
-  void collect() {
+  void collect(ServedBackups backups = ServedBackups::keep_logs) {
     store.retain(retention);
-    while (store.collect_garbage()) continue;
+    while (store.collect_garbage(backups)) continue;
   }
   static Version version(uint64_t step) { return {kRun, {step}, Epoch{1}}; }
 
@@ -95,6 +95,15 @@ TEST_F(ServedStepsTest, TheOwnerKeepsBasesAndTheBackupKeepsItsLog) {
   EXPECT_FALSE(restarted.holds(0, version(12)));
   EXPECT_TRUE(restarted.holds(1, version(12)));
   EXPECT_EQ(load_all(restarted, run.physics()), 0U);
+}
+
+TEST_F(ServedStepsTest, ASlowBackupIndexesThemOnlyWhileItHasRoom) {
+  disk.set_capacity(2 * disk.space().used);
+  collect(ServedBackups::index);
+  EXPECT_FALSE(store.has_base(1, version(15)));
+  disk.set_capacity(20 * disk.space().used);
+  collect(ServedBackups::index);
+  for (uint64_t step = 1; step <= 30; ++step) EXPECT_EQ(store.has_base(1, version(step)), step % 5 == 0);
 }
 
 TEST_F(ServedStepsTest, ABackupCompactsAStepThatIsAlsoKept) {

@@ -5,12 +5,14 @@ import contextlib
 import json
 import os
 import re
+import signal
 import threading
 import time
 
 import pytest
 
 from support.consortium import Consortium
+from support.pool import group_members
 from support.program import BINARY, driftwell, wait_until
 from support.stored_steps import exported_digest, get_json, pool_of, scheduled_steps, status_of, wait_for_step
 
@@ -170,3 +172,21 @@ def test_commands_work_while_another_program_takes_every_free_byte(tmp_path):
         free_disks(labs)
         labs.operate("resume")
         labs.advance()
+
+
+@needs_root
+def test_a_run_can_be_deleted_when_etcd_must_start_anew_on_full_disks(tmp_path):
+    with pool_on_own_disks(tmp_path) as labs:
+        labs.operate("submit", "--ic", "plummer:n=2000", "--name", "first")
+        labs.advance()
+        generation = get_json(labs, "/v1/admin/config")["epoch"]
+        fill_disks(labs)
+        with repeating(lambda: fill_disks(labs), pause_s=0.01):
+            for server in labs.servers.values():
+                for pid, name in group_members(server.pid).items():
+                    if name == "etcd":
+                        with contextlib.suppress(ProcessLookupError):
+                            os.kill(pid, signal.SIGKILL)
+            wait_until(lambda: get_json(labs, "/v1/admin/config")["epoch"] != generation, "a new generation")
+            labs.operate("delete", "first")
+            assert any("kept in memory" in labs.log(name).read_text() for name in labs.servers)

@@ -12,8 +12,8 @@ import pytest
 import xxhash
 
 from faults.disks import INDEXED_MAGIC, sound_frames
-from support.hostile import (HONEST, HOSTILE, KEEP_EVERY, links_to, pb, pool_with_hostile_lab, require_whole_pool,
-                             revoke_and_require_recovery, server_id)
+from support.hostile import (HONEST, HOSTILE, KEEP_EVERY, ONE_GENERATION, links_to, pb, pool_with_hostile_lab,
+                             require_whole_pool, revoke_and_require_recovery, server_id)
 from support.program import wait_until
 from support.stored_steps import get_json, return_on_empty_disks, wait_for_step
 
@@ -21,7 +21,6 @@ from support.stored_steps import get_json, return_on_empty_disks, wait_for_step
 DESCRIPTION = struct.Struct("<II4Q32s4Q6q2Q")
 BLOCK_ENTRY = struct.Struct("<6q4xI16xdII80x" + 3 * "QII")
 INVENTED_SLICE = 1 << 20
-EPOCH_STEP = 1 << 24  # The lower bits of an epoch are random.
 
 Stored = collections.namedtuple("Stored", "info payload")
 
@@ -65,8 +64,8 @@ class Channel:
         self._sent += 1
 
 
-def current_epoch(labs):
-    return int(get_json(labs, "/v1/admin/config")["epoch"])
+def current_epoch(links):
+    return max(link.read_state(name).servers[0].epoch for name, link in links.items())
 
 
 def wait_for_the_disks(links):
@@ -97,8 +96,8 @@ def first_slice(slices):
 @pytest.mark.parametrize("way", ["copies", "records"])
 def test_rubbish_replaces_no_slice(tmp_path, way):
     with pool_with_hostile_lab(tmp_path, True) as labs:
-        epoch = current_epoch(labs)
         with links_to(labs) as links:
+            epoch = current_epoch(links)
             for name, link in links.items():
                 channel = Channel(link, epoch)
                 for info, _ in kept_slices(labs, name):
@@ -156,16 +155,19 @@ def lead_and_order_copies(labs, offers):
         fetched.add(name)
         return pb.CopyPiece(info=info, total_size=len(payload), bytes=payload[request.offset:][:request.size])
 
-    epochs, leader = itertools.count(current_epoch(labs) + 100 * EPOCH_STEP, 100 * EPOCH_STEP), server_id(HOSTILE)
+    first = int(get_json(labs, "/v1/admin/config")["epoch"]) + 100 * ONE_GENERATION
+    generations, leader = itertools.count(first, 100 * ONE_GENERATION), server_id(HOSTILE)
     orders = pb.RepairOrders(orders=[
         {"version": info.version, "slice": info.slice, "fetch": {"sources": [leader], "tally": info.tally}}
         for info, _ in by_name.values()])
 
     def lead(links):
         """The honest servers may soon elect another leader, so this is repeated until all has been fetched."""
-        epoch = orders.epoch = next(epochs)
+        generation = next(generations)
+        epoch = orders.epoch = generation + 1
         for name, link in links.items():
-            link.poll(name, wait=False, kind="PREPARE", epoch=epoch, pre_voted=True)
+            link.poll(name, kind="FENCE", generation=generation)
+            link.poll(name, kind="OPEN", generation=generation, epoch=epoch)
             plan = {"servers": [leader, server_id(name)], "parents": [0, leader]}
             Channel(link, epoch).send(pb.Message(step_plan={"start": {}, "plan": plan, "suspicion_timeout_ms": 5000}))
             link.send_datagram(pb.Datagram(repair_orders=orders))

@@ -1,16 +1,15 @@
 """A member that forges the cluster configuration, even as the leader, does no harm that outlasts its revocation."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 import pytest
 
-from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, links_to, pb, pool_with_hostile_lab, require_whole_pool,
-                             revoke_and_require_recovery, server_id, sign_enrolment, tree_response)
+from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, MAX_INDEX, ONE_GENERATION, links_to, pb,
+                             pool_with_hostile_lab, require_whole_pool, revoke_and_require_recovery, server_id,
+                             sign_enrolment, tree_response)
+from support.hostile_leader import HostileLeader
 from support.program import driftwell, wait_until
 
 HUGE_REVISION = 2**62
-NEXT_EPOCH = 1 << 24
-PREPARE = pb.Poll.Question(kind="PREPARE").kind
+FENCE = pb.Poll.Question(kind="FENCE").kind
 
 
 # ---- Forgeries ----
@@ -51,50 +50,20 @@ def sign_for_ghosts(labs, config):
 # ---- Ways to deliver them ----
 
 def ask_for_config(links, target=HONEST[0]):
-    """Any member is told the configuration, and the epoch, in answer to a pre-vote."""
-    return wait_until(lambda: links[target].poll(target, kind="PRE_VOTE"), "the answer to a pre-vote")
-
-
-def send_messages(link, epoch, messages):
-    for number, message in enumerate(messages):
-        link.send_frame(pb.Message(**message), channel={"channel": epoch, "number": number})
-    link.targets_incarnation()
-
-
-def on_every_link(links, action):
-    with ThreadPoolExecutor(len(links)) as threads:
-        return dict(zip(links, threads.map(action, links)))
-
-
-def win_epoch(links):
-    """Has every server promise an epoch. Returns the configuration and their statuses, or None if it was outbid."""
-    answers = ask_for_config(links)
-    question = {"kind": "PREPARE", "epoch": answers.servers[0].promised + 100 * NEXT_EPOCH, "pre_voted": True,
-                "suspicion_timeout_ms": 5000, "holds": [{"run": answers.config.runs[0].id, "stride": KEEP_EVERY}]}
-    promises = on_every_link(links, lambda name: links[name].poll(name, **question))
-    if not all(promise and promise.servers[0].willing for promise in promises.values()):
-        return None
-    answers.config.epoch = question["epoch"]
-    return answers.config, {name: promise.servers[0] for name, promise in promises.items()}
+    return links[target].read_state(target).copy.config
 
 
 def lead(links, forge, commits=(), then=None):
-    """Takes the lead, and has every server commit a configuration. `then(link, epoch, kept slices)` follows."""
-    config, statuses = wait_until(lambda: win_epoch(links), "every server to promise")
-    history_end = min(status.history_ends[config.runs[0].id] for status in statuses.values())
-    forge(config)
-    config.revision = HUGE_REVISION
-    tree = {"servers": [server_id(name) for name in (HOSTILE, *HONEST)], "parents": [0, *[server_id(HOSTILE)] * len(HONEST)]}
-
-    def commit(name):
-        send_messages(links[name], config.epoch, [
-            {"step_plan": {"start": {"version": {"epoch": config.epoch}}, "plan": tree, "suspicion_timeout_ms": 5000}},
-            {"append": {"number": 1, "config": config, "commits": commits, "history_end": history_end}},
-            {"committed": 1}])
-        if then:
-            then(links[name], config.epoch, statuses[name].holdings)
-
-    on_every_link(links, commit)
+    """Takes the lead, and has every server commit a configuration, with the highest revision that a server takes.
+    `then(link, epoch, kept slices)` follows."""
+    leader = HostileLeader(links)
+    holds = [{"run": leader.run.id, "stride": KEEP_EVERY}]
+    inventories = leader.on_every_link(lambda link, name: link.poll(name, kind="INVENTORY", holds=holds))
+    assert any(answers.servers[0].holdings for answers in inventories.values())
+    forge(leader.config)
+    leader.commit(commits, index=MAX_INDEX)
+    if then:
+        leader.on_every_link(lambda link, name: then(link, leader.epoch, inventories[name].servers[0].holdings))
 
 
 def drop_all(link, epoch, holdings):
@@ -110,16 +79,19 @@ def pause(labs):
     return steps[-1]
 
 
-def append_at_the_leader(labs, forge):
-    """The leader passes an append down its own tree. This leaves the run paused, and returns the leader's name."""
-    step = pause(labs)  # The append must name the step at which the leader stands.
+def entry_at_the_leader(labs, forge):
+    """The leader passes a round in its own name down a tree. This leaves the run paused, and returns the leader's name."""
+    step = pause(labs)  # The entry must name the step at which the servers stand.
     leader = labs.status()["leader"]
     with links_to(labs) as links:
-        config = ask_for_config(links, leader).config
+        config = ask_for_config(links, leader)
         forge(config)
-        config.revision = HUGE_REVISION
-        append = {"number": 2**40, "step": step, "config": config, "history_end": step + 1}
-        send_messages(links[leader], config.epoch, [{"append": append}, {"committed": append["number"]}])
+        head = {"generation": config.epoch, "leader": {"server": server_id(leader)}, "index": MAX_INDEX}
+        for config.revision in MAX_INDEX, HUGE_REVISION:
+            entry = {"index": MAX_INDEX, "config": config, "history_end": step + 1, "basis": {}}
+            standings = links[leader].send_round(leader, [name for name in HONEST if name != leader], head=head,
+                                                 entry=entry, shown=MAX_INDEX, has_quorum=True)
+            assert len(standings.servers) == len(HONEST)
     return leader
 
 
@@ -130,9 +102,9 @@ def refusals(labs, name):
 # ---- Tests ----
 
 @pytest.mark.parametrize("forge", FORGERIES)
-def test_an_append_to_the_leader(tmp_path, forge):
+def test_an_entry_to_the_leader(tmp_path, forge):
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
-        leader = append_at_the_leader(labs, forge)
+        leader = entry_at_the_leader(labs, forge)
         labs.servers[leader].kill()  # The next leader starts from what the servers have stored.
         labs.servers[leader].start()
         labs.operate("resume")
@@ -141,36 +113,46 @@ def test_an_append_to_the_leader(tmp_path, forge):
 
 def test_a_huge_revision_does_not_hide_the_leaders_own(tmp_path):
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
-        append_at_the_leader(labs, no_holds)
+        entry_at_the_leader(labs, no_holds)
         labs.operate("resume")
         revoke_and_require_recovery(labs)
 
 
 def test_an_answer_to_a_poll(tmp_path):
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
-        pause(labs)  # A pool at rest takes a server in with a prepare round of all.
+        pause(labs)
         answers, asked = pb.Answers(), []
 
+        def question_of(request):
+            return pb.TreeRequest.FromString(request).question
+
         def answer(request):
-            asked.append(pb.Poll.Question.FromString(pb.TreeRequest.FromString(request).question))
-            answers.config.epoch, answers.config.revision = asked[-1].config_epoch, HUGE_REVISION
+            asked.append(pb.Poll.Question.FromString(question_of(request)))
+            answers.copy.config.epoch, answers.copy.config.revision = asked[-1].config_epoch, HUGE_REVISION
             return tree_response(answers)
 
-        with links_to(labs, handlers={"METHOD_POLL": answer}) as links:
-            theirs = ask_for_config(links)
+        def claim_a_later_promise(request):
+            """The leader then begins a restore, which asks every server for its copy."""
+            promised = pb.Round.FromString(question_of(request)).head.generation + ONE_GENERATION
+            return tree_response(pb.Standings(servers=[{"server": server_id(HOSTILE), "promised": promised}]))
+
+        handlers = {}
+        with links_to(labs, handlers=handlers) as links:
+            theirs = links["a"].read_state("a")
             own = answers.servers.add()
             own.CopyFrom(theirs.servers[0])
-            own.server.CopyFrom(entry_of(theirs.config, HOSTILE).server)
+            own.server.CopyFrom(entry_of(theirs.copy.config, HOSTILE).server)
             own.ClearField("leader")
-            answers.config.CopyFrom(theirs.config)
-            no_runs(answers.config)
+            answers.copy.CopyFrom(theirs.copy)
+            no_runs(answers.copy.config)
+            handlers.update(METHOD_POLL=answer, METHOD_ROUND=claim_a_later_promise)
 
             def is_asked():
                 for link in links.values():
                     link.send_datagram(pb.Datagram(join_request={"node_status": own}))
-                return sum(question.kind == PREPARE for question in asked) >= 3
+                return sum(question.kind == FENCE for question in asked) >= 3
 
-            wait_until(is_asked, "prepare rounds")
+            wait_until(is_asked, "fences")
         labs.operate("resume")
         revoke_and_require_recovery(labs)
         assert any(f"{HOSTILE} of the lab {HOSTILE}" in line for name in HONEST for line in refusals(labs, name))
@@ -192,9 +174,9 @@ def test_a_leader_that_has_every_step_deleted(tmp_path):
     driftwell("evolve", "--ic", IC, "--steps", 0, "--out", ic)
     with pool_with_hostile_lab(tmp_path, True, ic=ic) as labs:
         with links_to(labs) as links:
-            wait_until(lambda: any(hold.complete for hold in ask_for_config(links).config.retention.holds),
+            wait_until(lambda: any(hold.complete for hold in ask_for_config(links).retention.holds),
                        "the first step to have all of its copies")
-            run = ask_for_config(links).config.runs[0].id
+            run = ask_for_config(links).runs[0].id
             false_commit = {"run": run, "step": 0, "epoch": 2**60, "tally": {"count": 1}}
             lead(links, no_holds, [false_commit], drop_all)
         revoke_and_require_recovery(labs, ic=ic)

@@ -1,15 +1,15 @@
-"""A member that has been broken into can neither make servers exit, nor use up the epochs, nor have an honest one barred."""
+"""A member that has been broken into can neither make servers exit, nor use up the generations, nor have an honest one barred."""
 
 import contextlib
 
 import pytest
 
 from support.consortium import Consortium
-from support.hostile import HostileMember, encode, quoted, server_id
+from support.hostile import HostileMember, server_id
 from support.program import wait_until
 
 HONEST = "abcd"
-LAST_EPOCH = 2**64 - 1
+LAST_GENERATION = 2**64 - 1
 
 
 @pytest.fixture
@@ -43,20 +43,27 @@ def test_no_server_exits_on_its_word(attacked):
     assert_unharmed(labs, links)
 
 
-def test_it_cannot_use_up_the_epochs(attacked):
+def test_it_cannot_use_up_the_generations(attacked):
     labs, links = attacked
-    question = encode("Poll.Question",
-                      f'kind: PREPARE origin {{ server: {server_id("e")} }} epoch: {LAST_EPOCH} pre_voted: true')
     for name, link in links.items():
-        request = f"question: {quoted(question)} nodes {{ server: {server_id(name)} }}"
-        link.call("METHOD_POLL", encode("TreeRequest", request))
-        link.send_datagram(f'join_request {{ node_status {{ server {{ name: "e" lab: "e" }} promised: {LAST_EPOCH} }} }}')
+        for kind in "PRE_VOTE", "FENCE":
+            link.poll(name, wait=False, kind=kind, generation=LAST_GENERATION)
+        link.poll(name, wait=False, kind="OPEN", generation=LAST_GENERATION - 1, epoch=LAST_GENERATION)
+        link.send_round(name, head=link.head(LAST_GENERATION))
+        link.send_datagram(f'join_request {{ node_status {{ server {{ name: "e" lab: "e" }} promised: {LAST_GENERATION} }} }}')
     assert_unharmed(labs, links)
 
     # An election must still be possible.
     leader = labs.status()["leader"]
     labs.servers.pop(leader).kill()
     wait_until(lambda: {labs.status().get("leader")} & set(labs.servers), "another leader")
+    labs.advance()
+
+    # So must a restore.
+    for server in labs.servers.values():
+        server.kill()
+    for name in HONEST:
+        labs.start(name, labs.folder / f"{name}.invitation")
     labs.advance()
 
 

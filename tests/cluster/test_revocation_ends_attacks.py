@@ -1,8 +1,8 @@
 """Each test attacks a pool from a hostile lab, revokes the lab, and requires the pool to be whole again."""
 
 import contextlib
-import http.client
 import json
+import re
 import socket
 import ssl
 import threading
@@ -15,16 +15,16 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from floods import Flood, Flooding, id_list
 from support import signing
 from support.consortium import PEER_PORT
-from support.hostile import (HONEST, HOSTILE, HostileMember, links_to, pb, pool_with_hostile_lab, read_greeting,
-                             require_whole_pool, revoke_and_require_recovery, send_greeting, server_id, sign_enrolment,
-                             tls_context)
+from support.hostile import (HONEST, HOSTILE, ONE_GENERATION, HostileMember, links_to, pb, pool_with_hostile_lab,
+                             read_greeting, require_whole_pool, revoke_and_require_recovery, send_greeting, server_id,
+                             sign_enrolment, tls_context)
 from support.hostile_leader import hostile_leader
+from support.hostile_voter import propose_to_etcd, put, two_voters
 from support.program import driftwell, wait_until
 from support.stand_in import json_answer, stand_in
 from support.stored_steps import get_json, status_of
 
-EPOCH_RANDOM_BITS = 24
-EPOCH_BURST, EPOCHS_PER_SECOND = 2**20, 16  # How fast a server lets its promise rise.
+GENERATION_BURST, GENERATIONS_PER_SECOND = 2**12, 0.5  # How fast a server lets its promise rise.
 
 
 @pytest.fixture
@@ -58,10 +58,13 @@ def for_seconds(seconds, pause_s=0.1):
         time.sleep(pause_s)
 
 
-def prepare(link, target, count):
-    """Has the target promise the epoch with this count to the hostile server."""
-    link.poll(target, wait=False, kind="PREPARE", epoch=count << EPOCH_RANDOM_BITS, pre_voted=True,
-              origin={"server": server_id(HOSTILE), "address": link.greeting.address})
+def count_of_generation(labs):
+    return int(config_of(labs)["epoch"]) // ONE_GENERATION
+
+
+def fence(link, target, count):
+    """Has the target promise the generation with this count to the hostile server."""
+    link.poll(target, wait=False, kind="FENCE", generation=count * ONE_GENERATION)
 
 
 # ---- Making servers exit ----
@@ -88,7 +91,7 @@ def refusing_every_caller(labs, greeting):
 
 
 def test_servers_that_are_kept_leaderless_and_refused_stay(labs):
-    count = int(config_of(labs)["epoch"]) >> EPOCH_RANDOM_BITS
+    count = count_of_generation(labs)
     with HostileMember(labs, HOSTILE, "a") as link:
         greeting = link.greeting
     with refusing_every_caller(labs, greeting) as refused:
@@ -97,7 +100,7 @@ def test_servers_that_are_kept_leaderless_and_refused_stay(labs):
             for name in HONEST:
                 # The link is closed at once, so that the server has to call back.
                 with contextlib.suppress(OSError), HostileMember(labs, HOSTILE, name) as link:
-                    prepare(link, name, count)
+                    fence(link, name, count)
         assert set(refused) == set(HONEST)
     revoke_and_require_recovery(labs)
 
@@ -165,44 +168,24 @@ def test_a_member_that_disputes_a_forged_sample_is_barred_itself(labs):
 
 # ---- Writing to etcd ----
 
-def varint(number):
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
-
-
-def field(number, value):
-    """One field of a Protocol Buffers message. etcd's own schemas are not at hand."""
-    if isinstance(value, int):
-        return varint(number << 3) + varint(value)
-    return varint(number << 3 | 2) + varint(len(value)) + value
-
-
-def write_to_etcd(labs, voter, value):
-    """Sends a Raft proposal to the voter's peer port, as another voter would."""
-    port = PEER_PORT + 1 + config_of(labs)["etcd_cluster"].get("slot", 0)
-    connection = http.client.HTTPSConnection(labs.host(voter), port, context=tls_context(labs, HOSTILE), timeout=10)
-    connection.request("GET", "/members")
-    answer = connection.getresponse()
-    ids = {member["name"]: member["id"] for member in json.load(answer)}
-    request = field(100, field(1, 1)) + field(4, field(1, b"register") + field(2, value))  # A header and a put.
-    proposal = field(1, 2) + field(2, ids.pop(f"{server_id(voter):08x}")) + field(3, min(ids.values())) + \
-        field(7, field(4, request))
-    connection.request("GET", "/version")
-    version = json.load(connection.getresponse())["etcdserver"]
-    connection.request("POST", "/raft", proposal, {"X-Etcd-Cluster-ID": answer.headers["X-Etcd-Cluster-ID"],
-                                                   "X-Server-Version": version, "X-Min-Cluster-Version": "3.0.0"})
-    assert connection.getresponse().status == 204
-    connection.close()
-
-
-@pytest.mark.parametrize("forged_commits", [0, 1000])
-def test_what_is_written_to_etcd_is_not_believed(invited, forged_commits):
+def test_an_invitation_cannot_reach_etcd(invited):
     labs = invited
-    config, step = config_of(labs), status_of(labs)["step"]
-    commits = [{"run": int(config["runs"][0]["id"]), "step": step + ahead, "tally": {"count": 2000}, "epoch": 2**63}
-               for ahead in range(forged_commits)]
-    write_to_etcd(labs, leader_and_others(labs)[0], b"f" * 32 + pb.Register(commits=commits).SerializeToString())
+    voter, other_voter = two_voters(labs)
+    for claimed in (HOSTILE, other_voter):
+        with pytest.raises((ConnectionError, ssl.SSLError)):
+            propose_to_etcd(labs, HOSTILE, claimed, voter, [put("head", b"forged")])
     revoke_and_require_recovery(labs)
-    assert config_of(labs)["etcd_cluster"]["id"] != config["etcd_cluster"]["id"], "the write did not reach etcd"
+
+
+@pytest.mark.parametrize("is_readable", [False, True])
+def test_a_head_forged_with_a_voters_key_does_no_lasting_harm(invited, is_readable):
+    labs = invited
+    voter, other_voter = two_voters(labs)
+    generation = int(config_of(labs)["epoch"])
+    head = pb.Head(generation=generation, term=2**63, index=2**63).SerializeToString() if is_readable else b"\xff" * 32
+    propose_to_etcd(labs, other_voter, other_voter, voter, [put("head", head)])
+    wait_until(lambda: int(config_of(labs)["epoch"]) != generation, "the write to spoil its generation")
+    revoke_and_require_recovery(labs)
 
 
 # ---- Lesser damage ----
@@ -236,13 +219,13 @@ def test_a_drain_in_another_servers_name_is_undone_and_its_path_is_logged(labs):
 
 def test_the_leader_climbs_to_the_promises_of_a_minority(labs):
     victims = leader_and_others(labs)[1][:1]
-    ceiling = (int(config_of(labs)["epoch"]) >> EPOCH_RANDOM_BITS) + EPOCH_BURST - 1
+    ceiling = count_of_generation(labs) + GENERATION_BURST - 1
     with links_to(labs, victims) as links:
         for elapsed_s in for_seconds(8):
             for name, link in links.items():
-                prepare(link, name, ceiling + int(EPOCHS_PER_SECOND * max(elapsed_s - 0.5, 0)))
+                fence(link, name, ceiling + int(GENERATIONS_PER_SECOND * max(elapsed_s - 0.5, 0)))
     revoke_and_require_recovery(labs)
-    assert int(config_of(labs)["epoch"]) >> EPOCH_RANDOM_BITS > ceiling
+    assert count_of_generation(labs) > ceiling
 
 
 def test_a_seed_that_invents_members_cannot_stop_a_forced_revocation(labs):
@@ -266,14 +249,17 @@ def test_a_seed_that_invents_members_cannot_stop_a_forced_revocation(labs):
 def test_an_invitation_is_only_good_for_joining(invited):
     labs = invited
     leader, others = leader_and_others(labs)
-    epoch = config_of(labs)["epoch"]
+    generation = config_of(labs)["epoch"]
+    epoch = int(re.findall("Epoch ([0-9a-f]+) opens", labs.log(leader).read_text())[-1], 16)
     with HostileMember(labs, HOSTILE, leader) as link:
-        answers = link.poll(leader, kind="PRE_VOTE")
+        answers = [link.poll(leader, kind=kind) for kind in ("PRE_VOTE", "FENCE")]
+        standings = link.send_round(leader, head=link.head(int(generation) + ONE_GENERATION))
         link.call("METHOD_COMMAND", pb.Request(id=1, command={"drain": others[0]}), origin=server_id(others[0]))
-        link.call("METHOD_FAILURE_REPORT", pb.FailureReport(epoch=int(epoch), stuck="no"), origin=server_id(others[1]))
+        link.call("METHOD_FAILURE_REPORT", pb.FailureReport(epoch=epoch, stuck="no"), origin=server_id(others[1]))
         link.targets_incarnation()
     revoke_and_require_recovery(labs)
-    assert answers is None, "it was told the cluster configuration"
+    assert answers == [None, None], "it was told the cluster configuration"
+    assert standings is None
     assert "came from" not in "".join(line for line in labs.log(leader).open() if "drain" in line or "stuck" in line)
 
 

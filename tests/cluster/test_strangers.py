@@ -16,7 +16,8 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
-from support.consortium import ETCD_PORTS, HTTP_PORT, PEER_PORT, Consortium
+from support.consortium import ETCD_PORT, HTTP_PORT, PEER_PORT, Consortium
+from support.hostile import etcd_greeting
 from support.program import TIMEOUT_S, ROOT, wait_until
 from support.signing import authorization
 
@@ -63,10 +64,8 @@ def member_ports(labs):
     """Each server's port for other servers, and a voter's port for etcd."""
     hosts = [labs.host(name) for name in "abc"]
     wait_until(lambda: sum(server["voter"] for server in labs.status().get("servers", [])) == 3, "a full etcd cluster")
-    def voter_port():
-        ports = [port for port in ETCD_PORTS if listening(hosts[1], port)]
-        return len(ports) == 1 and ports[0]
-    return [(host, PEER_PORT) for host in hosts] + [(hosts[1], wait_until(voter_port, "one etcd port"))]
+    wait_until(lambda: listening(hosts[1], ETCD_PORT), "etcd's port")
+    return [(host, PEER_PORT) for host in hosts] + [(hosts[1], ETCD_PORT)]
 
 
 def connect(address, identity=None):
@@ -78,8 +77,10 @@ def connect(address, identity=None):
     return context.wrap_socket(socket.create_connection(address, TIMEOUT_S))
 
 
-def is_answered(address, identity):
-    question = with_length(b"") if address[1] == PEER_PORT else b"GET /version HTTP/1.0\r\n\r\n"
+def is_answered(labs, address, identity, name="c"):
+    """`address` is one of the member_ports, and `name` is the one in the identity's certificate."""
+    for_etcd = etcd_greeting(labs, name, "b") + b"GET /version HTTP/1.0\r\n\r\n"
+    question = with_length(b"") if address[1] == PEER_PORT else for_etcd
     with contextlib.suppress(ssl.SSLError, ConnectionError), connect(address, identity) as connection:
         connection.sendall(question)
         return connection.recv(1) != b""
@@ -124,10 +125,10 @@ def test_missing_foreign_and_expired_certificates(labs, tmp_path):
         other.start("c", other.invite("east"), "--seed", f"a={labs.host('a')}:{PEER_PORT}")
         wait_until(lambda: "another pool" in other.log("c").read_text(), "the stranger to learn why")
         for address in member_ports(labs):
-            assert is_answered(address, resigned(labs, "c", days_left=1))
-            assert not is_answered(address, resigned(labs, "c", days_left=-1))
-            assert not is_answered(address, identity_of(other, "c"))
-            assert not is_answered(address, None)
+            assert is_answered(labs, address, resigned(labs, "c", days_left=1))
+            assert not is_answered(labs, address, resigned(labs, "c", days_left=-1))
+            assert not is_answered(labs, address, identity_of(other, "c"))
+            assert not is_answered(labs, address, None)
 
 
 def test_certificates_renew_themselves_on_every_port(tmp_path, reference):
@@ -182,7 +183,7 @@ def test_revocation_cuts_off_a_running_server(labs, kind, name):
     revoked.start()
     assert revoked.wait() == 2 and "revoked" in labs.log("d").read_text()
     etcd = member_ports(labs)[-1]
-    assert is_answered(etcd, identity_of(labs, "c")) and not is_answered(etcd, identity_of(labs, "d"))
+    assert is_answered(labs, etcd, identity_of(labs, "c")) and not is_answered(labs, etcd, identity_of(labs, "d"), "d")
 
     labs.operate("revoke", kind, name, "--undo")
     revoked.start()

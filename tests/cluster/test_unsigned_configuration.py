@@ -262,7 +262,7 @@ def test_removed_servers_do_not_return_as_leaving(tmp_path):
             labs.start(name, labs.invite(name))
             wait_until(lambda name=name: labs.states().get(name) in ("working", "idle"), "the server to join")
             with HostileMember(labs, HOSTILE, "a") as link:
-                config = wait_until(lambda: link.poll("a", kind="PRE_VOTE"), "the answer to a pre-vote").config
+                config = link.read_state("a").copy.config
             entry = next(member for member in config.members if member.server.name == name)
             entries.append((entry, config.lab_certificates[entry.enrolment.certificate_index]))
             labs.operate("remove", name)

@@ -21,7 +21,7 @@ def working_day(*arguments):
 def draw(**changes):
     options = dict(seed=1, seconds=600, servers=80, labs=None, particles=2_000_000, threads=1, keep_every=100,
                    warm_up_steps=20, speeds=True, delays=True, faults=True, researchers=True, fault_every=35,
-                   researcher_count=200, load=1, busy=False)
+                   researcher_count=200, load=1, busy=False, slow_down=None)
     return plan.draw(argparse.Namespace(**options | changes))
 
 

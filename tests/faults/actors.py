@@ -75,13 +75,14 @@ class Desk:
 
         def attempt():
             attempts.append(record.now())
+            url = self.any_url()
             try:
-                done = driftwell(*arguments, "--pool", self.any_url(), check=False, timeout_s=timeout_s)
+                done = driftwell(*arguments, "--pool", url, check=False, timeout_s=timeout_s)
                 status, said = done.returncode, done.stderr[-400:]
             except subprocess.TimeoutExpired:
                 status, said = None, ""
             self.stage.note("command", arguments=arguments, sent=attempts[-1], attempt=len(attempts), status=status,
-                            said=said)
+                            said=said, url=url)
             return status == 0 or is_done() or time.sleep(0.5)
 
         self.stage.expect(attempt, f"`{' '.join(map(str, arguments))}` to succeed")

@@ -27,6 +27,7 @@ EXPORTED = "2: export gives that step, less any one machine"
 MINORITIES = "5: without a majority nothing advances"
 REFUSALS = "refusals are 404, 410, 429 or 503"
 PRINTED = "run prints each step once and in order"
+UP_TO_DATE = "a server that is in touch shows the newest commit"
 RECOVERS = "the pool recovers by itself"
 
 
@@ -67,6 +68,7 @@ def judge_run(history, truth, first_step=0):
         MINORITIES: promises.minorities_stop(history),
         "latest never goes back for a client": promises.latest_never_goes_back(history),
         "a named step stays for 30 s": promises.named_steps_stay(history, first_step),
+        UP_TO_DATE: promises.newest_commit_is_shown(history, first_step),
         "a committed step is never a 404, and latest is never gone": promises.committed_steps_are_known(history),
         REFUSALS: promises.refusals_are_documented(history),
         PRINTED: promises.lines_come_once_and_in_order(history),

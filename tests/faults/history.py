@@ -67,6 +67,7 @@ class History:
         self.exchanges = sorted(read_lines(self.folder.glob("clients*.jsonl")), key=lambda exchange: exchange["sent"])
         self.commits = read_lines(self.folder.glob("commits.jsonl"))
         self._events = read_lines(self.folder.glob("events.jsonl"))
+        self.whole = self  # A part keeps this.
         self._index()
 
     def _index(self):

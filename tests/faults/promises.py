@@ -3,12 +3,14 @@ promise held, and otherwise a complaint."""
 
 import collections
 import math
+import re
 import tempfile
 from pathlib import Path
 
 import numpy as np
 
 from faults import disks
+from faults.conditions import conditions_of
 from faults.history import Timeline, asked_step, told_step
 from faults.reference import read_particles
 from support.program import driftwell
@@ -18,6 +20,8 @@ STEP_STAYS_S = 30
 # anyone had shown this long after the cut, plus the steps that can be in flight.
 CUT_SETTLES_S = 2
 STEPS_IN_FLIGHT = 4
+# A server that does not answer for this long is left out, and so is no longer in touch.
+COMMIT_SPREADS_S = 2
 REFUSALS = {404, 410, 429, 503}
 # An export reads every disk, so in a larger pool it is tried once. The checker's own reader still leaves out each.
 MAX_MACHINES_FOR_ALL_EXPORTS = 16
@@ -115,17 +119,42 @@ def refusals_are_documented(history):
             yield None if known else f"{describe(exchange)} got {exchange['status']}: {exchange['error']}"
 
 
+def promised_until(answer, conditions):
+    """The Driftwell-Step header is always a promise. So is a status or a history without it, unless the record shows
+    that no pool could have kept it. A server that is cut off cannot know how old its newest step has become."""
+    if "step" in answer:
+        return answer["sent"] + STEP_STAYS_S
+    if conditions.was_short_of_room(answer):
+        return -math.inf
+    return min(answer["sent"], conditions.cut_off_since(answer)) + STEP_STAYS_S
+
+
 def named_steps_stay(history, first_step):
     """For 30 s after a step is named, it may be unavailable, but no server may say that it is unknown or gone."""
-    naming = collections.defaultdict(list)
+    naming, conditions = collections.defaultdict(list), conditions_of(history)
     for answer in history.answers:
         # Until a branch has begun, its history ends with an old commit of its parent. That names no step.
         if answer["kind"] != "history" or told_step(answer) >= first_step:
-            naming[told_step(answer)].append(answer)
+            naming[told_step(answer)].append((answer["got"], promised_until(answer, conditions)))
     for exchange in history.exchanges:
-        if any(answer["got"] < exchange["sent"] and exchange["got"] < answer["sent"] + STEP_STAYS_S
-               for answer in naming.get(asked_step(exchange), [])):
+        if any(since < exchange["sent"] and exchange["got"] < until
+               for since, until in naming.get(asked_step(exchange), [])):
             yield denial(exchange)
+
+
+def newest_commit_is_shown(history, first_step):
+    """A server that is in touch gives a status and a history, and they reach what anyone had shown a moment before."""
+    conditions = conditions_of(history)
+    for exchange in history.exchanges:
+        if exchange["kind"] not in ("status", "history") or exchange["status"] not in (200, 503):
+            continue
+        if "since it started" in exchange.get("error", ""):
+            continue  # A server can restart and rejoin between two statuses that show it at work.
+        wanted, step = history.shown.newest_at(exchange["sent"] - COMMIT_SPREADS_S), told_step(exchange)
+        start = re.search(r"from=(\d+)", exchange["path"])
+        if wanted >= max(first_step + 1, int(start[1]) if start else 0) and conditions.was_in_touch(exchange):
+            is_new = step is not None and step >= wanted
+            yield None if is_new else f"{describe(exchange)} gave step {step}, though step {wanted} had been shown"
 
 
 def committed_steps_are_known(history):

@@ -145,7 +145,11 @@ def watch_runs(recorder):
 
 def keep_status(body):
     status = json.loads(body)
-    return {"answer": {field: status.get(field) for field in STATUS_FIELDS}}
+    servers = status["servers"]
+    return {"answer": {field: status.get(field) for field in STATUS_FIELDS}, "kept": len(status["kept"]),
+            "state": next((server["state"] for server in servers if server["name"] == status["server"]), None),
+            "disks": [[server["disk_used_bytes"], server["disk_usable_bytes"]] for server in servers],
+            "written": status.get("costs", {}).get("bytes", {}).get("written")}
 
 
 def keep_runs(body):

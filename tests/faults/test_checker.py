@@ -9,7 +9,7 @@ import sys
 
 import pytest
 
-from faults import check, record, run_promises
+from faults import check, promises, record, run_promises
 from faults.history import History, read_lines, told_step
 from faults.runs import Runs
 from support.program import driftwell, evolve_digests, json_lines, wait_until
@@ -55,6 +55,7 @@ def forge_exchanges(exchanges, later):
         exchange.update(sent=later, got=later + 1, step=1, path=exchange["path"].replace(f"{STEPS},{STEPS}", "1"))
         if exchange["kind"] == "status":
             exchange["answer"].update(step=1, n=1)
+            forged += [{**exchange, "sent": later + 10 + at, "got": later + 10 + at} for at in (0.1, 0.2, 0.3)]
         elif exchange["kind"] == "tracks":
             exchange["answer"]["steps"] = [1]
         elif exchange["kind"] == "subsample":
@@ -78,8 +79,8 @@ def test_each_forged_breach_is_found(start_pool, tmp_path):
                                             {"event": "no majority", "since": 0, "at": later, "urls": urls}])
     for disk in sorted((tmp_path / "disks").iterdir())[1:]:
         shutil.rmtree(disk)
-    found, promises = broken(tmp_path)
-    assert found == promises
+    found, examined = broken(tmp_path)
+    assert found == examined
 
 
 def test_a_record_without_evidence_does_not_pass(tmp_path):
@@ -194,3 +195,52 @@ def test_each_forged_breach_among_several_runs_is_found(digests, tmp_path):
         assert promise in broken_in(sound_record(digests) + forged, tmp_path)
     hopeless = status(43, digests, "main", 8, "Kept step 4 of run main is lost. Only the return of a disk can help.")
     assert broken_in([*sound_record(digests), hopeless], tmp_path) == {run_promises.TRUE_ALERTS}
+
+
+# Seven servers with disks of 1,000 MB make ten steps a second. Each status lacks the Driftwell-Step header.
+
+
+def statuses(used_mb=(100,) * 7, step_mb=1, step_at=lambda at: 10 * at, **content):
+    disks = [[used * 1e6, 1000e6] for used in used_mb]
+    return [{**exchange(at, "status", None, "status"), "got": at + 0.01, "answer": {"step": step_at(at), "n": 1e5},
+             "state": "working", "disks": disks, "written": step_mb * 1e6, **content}
+            for at in (half / 2 for half in range(40))]
+
+
+def complaints(promise, lines, folder):
+    write_lines(folder / "events.jsonl", [line for line in lines if "event" in line])
+    write_lines(folder / "clients.jsonl", [line for line in lines if "event" not in line])
+    return list(filter(None, promise(History(folder), 0)))
+
+
+def test_a_step_without_the_header_may_go_only_if_it_could_not_stay(tmp_path):
+    def is_breach(lines, at=35):
+        gone = exchange(at, "sums", None, "steps/100/sums", 410)
+        return bool(complaints(promises.named_steps_stay, [*lines, gone], tmp_path))
+
+    assert is_breach(statuses())
+    assert is_breach(statuses(used_mb=[1000, 800, 700, 500, 500, 500, 500]))
+    assert not is_breach(statuses(used_mb=[800, 800, 800, 100, 100, 100, 100]))
+    assert not is_breach(statuses(step_mb=12))
+    assert is_breach(statuses(step_mb=12, step=100))
+    assert is_breach(statuses(step_mb=8, used_mb=[600] * 7))
+    assert is_breach(statuses(step_mb=8, disks=[[100e6, 1000e6]] * 4 + [[0, 0]] * 3))
+    assert not is_breach(statuses(step_mb=8, used_mb=[600] * 7, kept=300))
+
+    cut = event(20, "no majority", since=2, urls=["u"])
+    assert is_breach([*statuses(), cut], at=31)
+    assert not is_breach([*statuses(), cut])
+
+
+def test_only_a_server_that_is_out_of_touch_may_lag(tmp_path):
+    def is_breach(lines):
+        others = statuses(url="another")
+        return bool(complaints(promises.newest_commit_is_shown, [*lines, *others], tmp_path))
+
+    assert not is_breach(statuses())
+    assert is_breach(statuses(step_at=lambda at: 100 * (at // 10), step_mb=12))
+    assert is_breach(statuses(step_at=lambda at: None))
+    assert not is_breach(statuses(step_at=lambda at: 0, state="unknown"))
+    for status_code, content in (503, {}), (200, {"answer": []}):
+        history = exchange(10.1, "history", None, "history?from=5", status_code, **content)
+        assert is_breach([*statuses(), history])

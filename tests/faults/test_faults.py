@@ -52,3 +52,7 @@ def test_promises_hold_while_runs_come_and_go(name, tmp_path):
 @pytest.mark.parametrize("name", CAMPAIGNS)
 def test_promises_hold(name, tmp_path):
     run_and_check("campaign.py", CAMPAIGNS[name], tmp_path / "record")
+
+
+def test_the_pool_does_without_a_server_whose_links_are_slow(tmp_path):
+    run_and_check("slow_links.py", [], tmp_path / "record")

@@ -20,11 +20,19 @@ endforeach()
 add_test(NAME simulator_repeats COMMAND driftwell_sim --seeds 1..30 --jobs 1 --twice)
 add_test(NAME simulator_drill COMMAND driftwell_sim --drill --seeds 1..10 --jobs 1)
 add_test(NAME simulator_drill_in_groups COMMAND driftwell_sim --drill --servers 80 --particles 30 --seeds 1..2 --jobs 1)
-foreach(situation IN ITEMS deleted-ancestors holders-left-out lost-upload pin-with-one-copy replaced-leader
-                           replay-from-a-lost-step replay-in-absence revoked-during-a-replay room-again suddenly-full)
+foreach(situation IN ITEMS deleted-ancestors holders-left-out lagging-copies lost-upload pin-with-one-copy
+                           replaced-leader replay-from-a-lost-step replay-in-absence revoked-during-a-replay room-again
+                           suddenly-full)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
 endforeach()
 add_test(NAME simulator_slow_servers COMMAND driftwell_day --servers 60 --slow-from-start --old-scheduler --healthy 30
                                              --slowdown 0 --day 0 --most-false-epochs 0)
+add_test(NAME simulator_slow_uplink
+         COMMAND driftwell_day --servers 40 --healthy 15 --slow-uplinks 40 --uplink-mbit 400 --slowdown 0 --day 0
+                 --slow-link-findings 1 --most-false-epochs 0)
+add_test(NAME simulator_all_uplinks_slow
+         COMMAND driftwell_day --servers 40 --healthy 15 --slow-uplinks 60 --slow-labs 3 --uplink-mbit 400 --slowdown 0
+                 --day 0 --slow-link-findings 0 --most-false-epochs 0)
 add_test(NAME simulator_hostile COMMAND driftwell_sim --seeds 1..200 --jobs 1 --hostile)
+add_test(NAME simulator_false_commits COMMAND driftwell_sim --seeds 1..60 --jobs 1 --hostile --only "false commits")
 add_test(NAME simulator_garbled COMMAND driftwell_sim --seeds 1..200 --jobs 1 --garbled)

@@ -1,6 +1,7 @@
 #include "tests/sim/attack.h"
 
 #include "cluster/common/quorum.h"
+#include "cluster/state/holds.h"
 #include "store/wire.h"
 #include "tests/sim/hostile_member.h"
 
@@ -11,10 +12,11 @@ constexpr Duration kTimeToRecover = 150s;  // As after a storm.
 
 }  // namespace
 
-Attack::Attack(World& world, Referee& referee)
+Attack::Attack(World& world, Referee& referee, Operator& pools_operator)
     : world_(world),
       referee_(referee),
-      run_(*referee.runs().begin()),
+      operator_(pools_operator),
+      run_(&*referee.runs().begin()),
       hostile_(world.hosts[world.scenario.members - 1]) {
   for (size_t i = 0; i + 1 < world.scenario.members; ++i) honest_.push_back(&world.hosts[i]);
 }
@@ -25,6 +27,16 @@ void Attack::run(const std::string& only) {
   await("start", [&] {
     return servers_behind(head_start) + (hostile_.up() && hostile_.view()->caught_up ? "" : " it is behind");
   });
+
+  std::optional<Step> checkpoint;
+  if (only == HostileMember::kFalseCommits) {
+    await("complete a checkpoint", [&] {
+      checkpoint = newest_checkpoint(referee_.config(), run_->id());
+      return checkpoint ? "" : "it has none";
+    });
+    const uint64_t goal = run_->end() + 1;  // Every server then knows of that checkpoint.
+    await("go on", [&] { return servers_behind(goal); });
+  }
 
   // The usual referee assumes that no server lies.
   referee_.stop_judging();
@@ -41,13 +53,14 @@ void Attack::run(const std::string& only) {
   revoke();
   timeline.run(5s);  // The operator looks at the status.
   clean_up();
+  if (checkpoint) go_back_to(checkpoint->value);
 
-  const uint64_t goal = run_.end() + 5;
+  const uint64_t goal = run_->end() + 5;
   await("advance with every honest server", [&] { return servers_behind(goal); });
   await("have every honest server at work", [&] { return servers_left_out(); });
   await("give its latest step", [&] { return latest_not_answered(); });
-  await("keep its steps", [&] { return steps_not_kept(); });
-  check_digests();
+  await("keep its steps", [&] { return steps_not_kept(run_->end() - kStepsInFlight); });
+  check_digests(UINT64_MAX);
 }
 
 // What `driftwell revoke lab` does.
@@ -89,10 +102,23 @@ void Attack::clean_up() {
   if (has_harm([](const PoolView& view) { return view.run().state() == pb::Run::FAILED; })) {
     world_.timeline.count("operator", "(operator) resumes the run");
     pb::Command resume;
-    resume.set_run(run_.id());
+    resume.set_run(run_->id());
     resume.set_set_state(pb::Run::RUNNING);
     command(resume);
   }
+}
+
+void Attack::go_back_to(uint64_t checkpoint) {
+  await("keep its steps up to the checkpoint", [&] { return steps_not_kept(checkpoint + 1); });
+  check_digests(checkpoint + 1);
+  RunRecord& branch = operator_.add_branch(*run_, checkpoint - checkpoint % run_->job.run.keep_every());
+  branch.replaces = run_->id();
+  run_ = &branch;
+  pb::Command submit;
+  *submit.mutable_submit()->mutable_run() = branch.job.run;
+  submit.mutable_submit()->set_replace(true);
+  submit.set_run(branch.replaces);
+  command(submit);
 }
 
 // Gives the command to one honest server after another, until it is carried out.
@@ -103,9 +129,11 @@ void Attack::command(const pb::Command& command) {
     if (*stage != Stage::to_be_sent) return *stage == Stage::answered ? "" : "it does not answer";
     *stage = Stage::sent;
     const pb::Command signed_command = signed_by_operator(command, world_.timeline);
-    world_.timeline.chance.among(honest_)->command(signed_command, [stage](const pb::Reply& reply) {
-      *stage = reply.outcome() == pb::Reply::UNAVAILABLE ? Stage::to_be_sent : Stage::answered;
-    });
+    world_.timeline.chance.among(honest_)->command(
+        signed_command, [stage, timeline = &world_.timeline](const pb::Reply& reply) {
+          if (reply.outcome() == pb::Reply::REFUSED) timeline->trace("operator: is refused: {}", reply.message());
+          *stage = reply.outcome() == pb::Reply::UNAVAILABLE ? Stage::to_be_sent : Stage::answered;
+        });
     return "no leader has answered";
   });
 }
@@ -128,7 +156,7 @@ std::string Attack::servers_behind(uint64_t end) {
     const pb::MemberEntry* member = view ? find_member(*view->config, host->id) : nullptr;
     if (!member || !member->barred().empty()) {
       why += fmt::format(" {} is down, barred or no member;", host->name());
-    } else if (const uint64_t own_end = history_of(view->histories, run_.id()).end().value; own_end < end) {
+    } else if (const uint64_t own_end = history_of(view->histories, run_->id()).end().value; own_end < end) {
       why += fmt::format(" {} has {} of {} steps ({});", host->name(), own_end, end, view->waiting);
     } else if (!hostile_.wanted && find_member(*view->config, hostile_.id)) {
       why += fmt::format(" {} still counts the hostile member;", host->name());
@@ -155,19 +183,19 @@ std::string Attack::latest_not_answered() {
   std::string why;
   for (Host* host : honest_) {
     const auto answer = std::make_shared<std::optional<QueryOutcome<Step>>>();
-    host->queries().latest(run_.id(), [answer](QueryOutcome<Step> outcome) { *answer = std::move(outcome); });
+    host->queries().latest(run_->id(), [answer](QueryOutcome<Step> outcome) { *answer = std::move(outcome); });
     world_.timeline.run(10s, [&] { return answer->has_value(); });
     const Step* step = *answer ? std::get_if<Step>(&**answer) : nullptr;
-    if (!step || step->value >= run_.end()) why += fmt::format(" {} has none that is committed;", host->name());
+    if (!step || step->value >= run_->end()) why += fmt::format(" {} has none that is committed;", host->name());
   }
   return why;
 }
 
-std::string Attack::steps_not_kept() {
+std::string Attack::steps_not_kept(uint64_t end) {
   Autopsy disks(world_);
-  const uint64_t stride = run_.job.run.keep_every();
-  for (uint64_t step = 0; step + kStepsInFlight < run_.end(); step += stride) {
-    if (const size_t copies = disks.copies(run_, step); copies < 2) {
+  const uint64_t stride = run_->job.run.keep_every();
+  for (uint64_t step = run_->first(); step < end; step += stride) {
+    if (const size_t copies = disks.copies(*run_, step); copies < 2) {
       return fmt::format("step {} has {} copies", step, copies);
     }
     for (const Host* host : honest_) {
@@ -177,11 +205,12 @@ std::string Attack::steps_not_kept() {
   return "";
 }
 
-void Attack::check_digests() {
+void Attack::check_digests(uint64_t end) {
   for (const Host* host : honest_) {
-    for (const pb::Commit* commit : history_of(host->view()->histories, run_.id()).since({})) {
-      require(from_wire(commit->tally()) == run_.expected(commit->step()).tally, "{} shows step {} with a wrong digest",
-              host->name(), commit->step());
+    for (const pb::Commit* commit : history_of(host->view()->histories, run_->id()).since({})) {
+      if (commit->step() >= end) break;
+      require(from_wire(commit->tally()) == run_->expected(commit->step()).tally,
+              "{} shows step {} with a wrong digest", host->name(), commit->step());
     }
   }
 }

@@ -39,10 +39,10 @@ Host* Clients::choose_host() {
   }
   if (up.empty()) return nullptr;
   if (chance_.happens(0.5)) return chance_.among(up);
-  const auto epoch_of = [](const Host* host) { return host->view()->last_append.first; };
-  const uint64_t newest = epoch_of(*std::ranges::max_element(up, {}, epoch_of));
+  const auto entry_of = [](const Host* host) { return host->view()->last_entry; };
+  const auto newest = entry_of(*std::ranges::max_element(up, {}, entry_of));
   std::vector<Host*> behind = up;
-  std::erase_if(behind, [&](const Host* host) { return !host->view()->caught_up || epoch_of(host) == newest; });
+  std::erase_if(behind, [&](const Host* host) { return !host->view()->caught_up || entry_of(host) == newest; });
   const auto deposed = std::ranges::find_if(behind, [](const Host* host) { return host->view()->leader == host->id; });
   return deposed != behind.end() ? *deposed : chance_.among(behind.empty() ? up : behind);
 }

@@ -58,7 +58,10 @@ Duration Core::time_until_running() const {
   return seconds(into_period) < speed * seconds(kThrottlePeriod) ? Duration{} : kThrottlePeriod - into_period;
 }
 
-Duration Core::cpu_time() const { return from_seconds(used_s_); }
+// Jobs and packets count as they are worked off, since a server judges by this how much of its core it gets.
+Duration Core::cpu_time() const {
+  return from_seconds(used_s_ - speed * seconds(network_time_ - network_time_so_far()));
+}
 
 void Core::run(const Task& job, Task done, Timeline::Actor& actor) {
   constexpr double kShortestJobS = 50e-6;
@@ -68,7 +71,6 @@ void Core::run(const Task& job, Task done, Timeline::Actor& actor) {
   current_ = nullptr;
   const double luck = 1 + kNoise * (2 * timeline_.chance.fraction() - 1);
   const double cpu_s = kShortestJobS + luck * std::exchange(owed_s_, 0);
-  used_s_ += cpu_s;
   const auto end = [this, done = std::move(done), on_end = std::exchange(on_job_end, {})] {
     uses_new_memory_ = false;
     if (on_end) on_end();
@@ -87,6 +89,7 @@ void Core::work_off(double cpu_s, Task done, Timeline::Actor& actor) {
   maybe_stall(turn);
   auto next = [=, this, &actor, before = network_time_so_far(), done = std::move(done)]() mutable {
     const Duration own = std::max(turn - (network_time_so_far() - before), Duration{});
+    used_s_ += std::min(rate * seconds(own), cpu_s);
     work_off(cpu_s - rate * seconds(own), std::move(done), actor);
   };
   timeline_.after(turn, std::move(next), &actor);

@@ -12,12 +12,12 @@ bool relays(const Plan& plan, ServerId server) {
   return std::any_of(plan.parents.begin(), plan.parents.end(), [&](auto& entry) { return entry.second == server; });
 }
 
-// The call's number, if the packet is the request of a prepare round.
+// The call's number, if the packet calls its receiver to an epoch.
 std::optional<uint64_t> prepare_call_in(const Packet& packet) {
   const pb::RpcFrame rpc = parse<pb::Frame>(packet.head).rpc();
   if (rpc.kind() != pb::RpcFrame::REQUEST || rpc.method() != pb::METHOD_POLL) return {};
   const auto question = parse<pb::Poll::Question>(parse<pb::TreeRequest>(*packet.body).question());
-  return question.kind() == pb::Poll::PREPARE ? std::optional(rpc.call()) : std::nullopt;
+  return question.kind() == pb::Poll::OPEN ? std::optional(rpc.call()) : std::nullopt;
 }
 
 bool is_last_leg(const Packet& packet) { return parse<pb::Frame>(packet.head).destination() == 0; }
@@ -171,8 +171,8 @@ void Drill::split_three_ways() {
 
 // Or to any other server, if the pool's leader is etcd's too.
 void Drill::cut_link_to_etcds_leader() {
-  const ServerId chief = world_.etcd_clusters.chief(leaders_view()->config->etcd_cluster().id());
-  const ServerId voter = chief != leader().id ? chief : relay().id;
+  const ServerId chief = world_.etcd_clusters.chief(world_.etcd_clusters.newest_generation());
+  const ServerId voter = chief != 0 && chief != leader().id ? chief : relay().id;
   struck_.insert(voter);
   cut_for_a_while({{leader().id}, {voter}}, {}, absence_);
   cut_for_a_while({{voter}, {leader().id}}, {}, absence_);

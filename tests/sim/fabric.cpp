@@ -37,6 +37,7 @@ void Fabric::Port::send(ServerId to, Lane lane, Packet packet) {
   const bool arrives = passes && fabric_.sites_.at(to).port;
   Instant departure = fabric_.contacts ? fabric_.contacts->send(self_, to, arrives) : timeline.now();
   if (fabric_.handling_time) departure += fabric_.handling_time(self_, lane, packet);
+  if (fabric_.queueing_time) departure += fabric_.queueing_time(self_, to, lane, packet);
   if (lane == Lane::background && departure < fabric_.background_is_slow_until) departure += kSlowBackgroundDelay;
   if (!passes || timeline.chance.happens(weather.lost)) return;
 

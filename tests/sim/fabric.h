@@ -75,6 +75,8 @@ class Fabric {
   std::optional<Contacts> contacts;  // Without it, first contact is as quick as any.
   // How long a server takes to send or to receive a packet. May be unset.
   std::function<Duration(ServerId, Lane, const Packet&)> handling_time;
+  // How long a packet waits for a slow link. May be unset.
+  std::function<Duration(ServerId from, ServerId to, Lane, const Packet&)> queueing_time;
   // Sees each packet as it arrives, and may change it. May be unset.
   std::function<void(ServerId from, ServerId to, Lane, Packet&)> tap;
 

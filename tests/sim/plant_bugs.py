@@ -37,14 +37,14 @@ BUGS = {
         ("balance/draft.cpp", "workers[holder].machine == workers[worker].machine", "holder == worker"),
     ],
     "no-epoch-fence": [
-        ("cluster/member.cpp", "if (epoch == session_->epoch())", "if (epoch <= session_->epoch())"),
+        ("cluster/member.cpp", "channel()} == session_->epoch())", "channel()} <= session_->epoch())"),
         ("net/channel.cpp", "DW_CHECK(head.channel() == number_);", ""),
     ],
     "no-majority-rule": [
         ("cluster/common/quorum.cpp", "return 2 * present > members.size();", "return present > 0;"),
         ("cluster/common/quorum.cpp", "return answered == members.size() ||", "return answered > 0 ||"),
     ],
-    "no-catch-up-rule": [("cluster/common/quorum.cpp", "if (!node_status.caught_up())", "if (false)")],
+    "no-catch-up-rule": [("cluster/common/quorum.cpp", "found->second == Trust::doubted ? 1 : 0;", "0;")],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
     ],
@@ -53,10 +53,14 @@ BUGS = {
         ("run/distribution.cpp", "counts_[check(transfer.range())] += transfer.count();", "check(transfer.range());"),
     ],
     "uncommitted-step-shown": [
-        ("cluster/member.cpp", "void Member::accepted() {",
-         "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(0, metadata_.history().end()); publish(); }"),
+        ("cluster/member.cpp", "void Member::applied() {",
+         "void Member::applied() { if (publisher_.draft().caught_up) {"
+         " publisher_.take_shown(copy_.applied(), metadata_.history().end()); publish(); }"),
     ],
-    "pins-ignored": [("cluster/state/holds.cpp", "holds()) retention.runs[", "holds()) if (hold.reason() != pb::Hold::PIN) retention.runs[")],
+    "pins-ignored": [
+        ("cluster/state/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
+         "if (hold.reason() == pb::Hold::PIN) continue; Retention::OfRun& run = retention.runs[hold.run()];"),
+    ],
     "kept-steps-not-repaired": [
         ("cluster/leader/storage_manager.cpp", "} else if (hold.copies() > 0) {",
          "} else if (hold.copies() > 0 && hold.reason() != Hold::KEPT) {"),
@@ -97,9 +101,9 @@ BUGS = {
     "replay-waits-for-a-lost-source": [
         ("cluster/leader/replay_list.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
     ],
-    "slices-dropped-under-a-replay": [("cluster/leader/storage_manager.cpp", "replicator.opening_run() != 0 &&", "false &&")],
+    "slices-dropped-under-a-replay": [("cluster/leader/storage_manager.cpp", "draft.opening_run() != 0 &&", "false &&")],
     "alerts-never-end": [
-        ("cluster/leader/log_replicator.cpp", "  auto& alerts = *amend()",
+        ("cluster/leader/draft.cpp", "  auto& alerts = *amend()",
          "  if (text.empty()) return false;\n  auto& alerts = *amend()"),
     ],
     "thinning-without-an-alert": [("cluster/leader/retention_policy.cpp", "if (stride <= run.keep_every())", "if (stride)")],
@@ -153,9 +157,9 @@ BUGS = {
     ],
     "refusal-from-an-old-view": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.size())")],
     "gone-from-an-old-view": [("query/run_routes.cpp", " && first.status != 410)", ")")],
-    "barrier-not-awaited": [("query/answers/commands.cpp", "view.last_append >= append", "view.caught_up")],
+    "barrier-not-awaited": [("query/answers/commands.cpp", "view.last_entry >= entry", "view.caught_up")],
     "barrier-without-a-majority": [
-        ("cluster/leader/leader_commands.cpp", "leader_epoch_->replicator->when_committed(answer);", "answer();"),
+        ("cluster/leader/command_queue.cpp", "draft_->when_committed(answer);", "answer();"),
     ],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [
@@ -167,6 +171,7 @@ BUGS = {
 FLAGS = {
     "plan-for-an-earlier-incarnation": "--drill",
     "pin-confirmed-before-its-copies": "--staged pin-with-one-copy",
+    "adopted-on-one-copy": "--staged lagging-copies",
     "pins-not-repaired": "--staged pin-with-one-copy",
     "absent-servers-called-empty": "--staged holders-left-out",
     "branch-loses-earlier-steps": "--staged deleted-ancestors",

@@ -47,7 +47,7 @@ class Simulation {
       if (options_.drill) {
         Drill(world_, referee_, options_.report).run(options_.only);
       } else if (options_.hostile) {
-        Attack(world_, referee_).run(options_.only);
+        Attack(world_, referee_, operator_).run(options_.only);
       } else {
         options_.calm ? count_traffic() : options_.garbled ? garble() : suffer_and_recover();
       }

@@ -147,6 +147,29 @@ class Stage : Actors {
     world.timeline.run(5s);
   }
 
+  // A server's disk falls behind, so that several finished steps lack their second copy, and then it loses power. The
+  // next epoch copies only the last step that it adopts, so it must not adopt any step after the first of those.
+  void cut_power_while_copies_lag() {
+    constexpr int kRounds = 6;
+    constexpr int kSlowness = 1000;
+    for (int round = 0; round < kRounds; ++round) {
+      advance(run_, 2 * kStepsInFlight);
+      const uint64_t first = run_.end();
+      Host& victim = *holders_of_a_slice(first - 1).front();
+      victim.slow_down(Queue::store, kSlowness);
+      world.timeline.run(world.timeline.chance.between(200ms, 2s));
+      victim.cut_power();
+      advance(run_, 2 * kStepsInFlight);
+      Autopsy disks(world);
+      for (uint64_t step = first; step < run_.end(); ++step) {
+        const size_t copies = disks.copies(run_, step);
+        require(copies >= 2, "step {} is shown with {} durable copies", step, copies);
+      }
+      victim.start();
+      await("take the server back", [&] { return referee.all_repaired(); });
+    }
+  }
+
  private:
   void await(const char* what, const std::function<bool()>& is_done) {
     for (const Instant end = world.timeline.now() + 150s; !is_done(); world.timeline.run(200ms)) {
@@ -208,6 +231,7 @@ const std::map<std::string, Situation>& situations() {
       {"replay-from-a-lost-step", {&Stage::lose_source_of_replay, keep_only_recent_steps}},
       {"lost-upload", {&Stage::lose_upload, upload_one_step}},
       {"pin-with-one-copy", {&Stage::pin_step_with_one_copy, keep_all_steps_as_recent}},
+      {"lagging-copies", {&Stage::cut_power_while_copies_lag, keep_all_steps_as_recent}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},

@@ -125,7 +125,8 @@ void StorageReferee::check_kept_list(const RunRecord& run) {
   const uint64_t every = run.job.run.keep_every();
   const std::vector<uint64_t> listed = listed_kept_steps(run);
   const auto is_listed = [&](uint64_t step) { return std::ranges::binary_search(listed, step); };
-  if (!runs_.is_wanted(run)) {
+  const pb::Run* in_config = find_run(*config_, run.id());
+  if (!runs_.is_wanted(run) && (!in_config || in_config->hidden())) {
     for (const uint64_t step : last_listed_[run.id()]) {
       require(is_listed(step) || !runs_.is_wanted(run, step), "kept step {} of {} goes, though its branch shares it",
               step, run.name());

@@ -24,12 +24,21 @@ std::unique_ptr<Message> parse_as(const Bytes& bytes) {
 
 void replace_body(Packet& packet, pb::Frame&, Bytes bytes) { packet.body = share(std::move(bytes)); }
 
-// A poll's request holds its question, and its response holds its answers.
+// A response does not name its method. The answers to a poll and to a round have no field number in common.
+std::unique_ptr<Message> parse_tree_answer(const Bytes& bytes) {
+  if (pb::Standings standings; standings.ParseFromString(bytes) && !standings.servers().empty()) {
+    return std::make_unique<pb::Standings>(std::move(standings));
+  }
+  return parse_as<pb::Answers>(bytes);
+}
+
+// The request of a poll or a round holds its question, and the response holds its answers.
 Body parse_call(const pb::RpcFrame& rpc, const Bytes& bytes, bool innermost) {
-  if (rpc.kind() == pb::RpcFrame::REQUEST && rpc.method() == pb::METHOD_POLL) {
+  if (rpc.kind() == pb::RpcFrame::REQUEST && (rpc.method() == pb::METHOD_POLL || rpc.method() == pb::METHOD_ROUND)) {
     const auto request = parse<pb::TreeRequest>(bytes);
     if (!innermost) return {parse_as<pb::TreeRequest>(bytes), replace_body};
-    return {parse_as<pb::Poll::Question>(request.question()), [request](Packet& packet, pb::Frame&, Bytes question) {
+    const auto parse_question = rpc.method() == pb::METHOD_POLL ? parse_as<pb::Poll::Question> : parse_as<pb::Round>;
+    return {parse_question(request.question()), [request](Packet& packet, pb::Frame&, Bytes question) {
               pb::TreeRequest changed = request;
               changed.set_question(std::move(question));
               packet.body = share(changed.SerializeAsString());
@@ -40,7 +49,7 @@ Body parse_call(const pb::RpcFrame& rpc, const Bytes& bytes, bool innermost) {
   if (rpc.kind() != pb::RpcFrame::RESPONSE) return {};
   ByteReader reader(bytes);
   const Bytes head(reader.get_bytes());
-  return {parse_as<pb::Answers>(Bytes(reader.get_bytes())), [head](Packet& packet, pb::Frame&, const Bytes& answers) {
+  return {parse_tree_answer(Bytes(reader.get_bytes())), [head](Packet& packet, pb::Frame&, const Bytes& answers) {
             ByteWriter writer;
             writer.put_bytes(head);
             writer.put_bytes(answers);

@@ -47,6 +47,10 @@ IC = "plummer:n=2000,seed=5"
 KEEP_EVERY = 50
 RECOVERY_TIMEOUT_S = 90
 
+# As in src/cluster/state/runs.h. A generation's lower bits are random, and an epoch is a generation plus an index.
+ONE_GENERATION = 1 << 33
+MAX_INDEX = 2**32 - 1
+
 CONTROL_LANE = 0
 PIECE_HEADER = struct.Struct("<4B3I")
 PIECE_BYTES = 1 << 16
@@ -140,6 +144,11 @@ def tls_context(labs, name, protocol=ssl.PROTOCOL_TLS_CLIENT):
 
 # ---- Links ----
 
+def etcd_greeting(labs, caller, callee):
+    """What a caller sends first on a voter's port for etcd (src/platform/etcd/tunnel.h)."""
+    return struct.pack("<QII", int(get_json(labs, "/v1/admin/config")["epoch"]), server_id(caller), server_id(callee))
+
+
 def send_greeting(connection, greeting):
     connection.sendall(GREETING_LENGTH.pack(greeting.ByteSize()) + greeting.SerializeToString())
 
@@ -218,18 +227,35 @@ class HostileMember:
             wait_until(lambda: number in self._responses, "a response", timeout_s)
         return self._responses.get(number)
 
-    def poll(self, target, wait=True, **question):
+    def poll(self, target, wait=True, generation=0, **question):
         """Puts a Poll.Question to the target alone, in this member's name. Returns its Answers, or None."""
-        question = pb.Poll.Question(**{"origin": {"server": server_id(self.name)}, **question})
+        question = pb.Poll.Question(**{"head": self.head(generation), **question})
         request = tree_request(target, question)
         if not wait:
             self.call("METHOD_POLL", request)
             return None
-        response = self.ask("METHOD_POLL", request)
+        return self._ask_as_tree("METHOD_POLL", request, pb.Answers)
+
+    def read_state(self, target):
+        """Any member is told the configuration and the commits in answer to a fence, even to one that is turned down.
+        They are in the `copy` of the Answers."""
+        return wait_until(lambda: self.poll(target, kind="FENCE"), "the answer to a fence")
+
+    def head(self, generation, **fields):
+        """A Head that names this member as the leader."""
+        leader = {"server": server_id(self.name), "address": self.greeting.address, "incarnation": self._incarnation}
+        return pb.Head(**{"generation": generation, "leader": leader, **fields})
+
+    def send_round(self, target, beneath=(), **fields):
+        """Gives the target a Round with these fields, to pass on to the servers `beneath`. Returns Standings, or None."""
+        return self._ask_as_tree("METHOD_ROUND", tree_request(target, pb.Round(**fields), beneath), pb.Standings)
+
+    def _ask_as_tree(self, method, request, answer_type):
+        response = self.ask(method, request)
         if response is None:
             return None
         head_size, = FIELD_LENGTH.unpack_from(response)
-        return pb.Answers.FromString(response[2 * FIELD_LENGTH.size + head_size:])
+        return answer_type.FromString(response[2 * FIELD_LENGTH.size + head_size:])
 
     def share_calls_with(self, other):
         """A response may come by way of another server, and so on another link."""
@@ -302,9 +328,11 @@ class HostileMember:
         self._thread.join()
 
 
-def tree_request(target, question):
-    """Puts a question to one server, for a method that is served down a tree."""
-    return pb.TreeRequest(question=question.SerializeToString(), nodes=[{"server": server_id(target)}])
+def tree_request(target, question, beneath=()):
+    """Puts a question to one server and those beneath it, for a method that is served down a tree."""
+    nodes = [{"server": server_id(target), "descendants": len(beneath)}, *({"server": server_id(name)} for name in beneath)]
+    return pb.TreeRequest(question=question.SerializeToString(), nodes=nodes, max_silence_ms=1000,
+                          max_silence_unconnected_ms=1000)
 
 
 def tree_response(answer):

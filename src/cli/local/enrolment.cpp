@@ -17,7 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kNextEpoch = uint64_t{1} << kEpochRandomBits;
 // A run's invitations never leave its folder, and a server's `command` must work for as long as the run does.
 constexpr auto kInvitationLifetime = std::chrono::hours(24 * 3650);
 
@@ -88,15 +87,14 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
   config.set_is_checked(true);
 }
 
-// Opens an epoch later than any before, with these members and no etcd cluster.
+// Begins a generation later than any before, with these members.
 void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Server>& members,
            MetadataRecord& metadata_record) {
   pb::ClusterConfig& config = metadata_record.config;
   issue_credentials(folder, members, config);
-  metadata_record.promised = std::max(metadata_record.promised, Epoch{config.epoch()}) + kNextEpoch;
+  metadata_record.promised = generation_after(std::max(metadata_record.promised, Generation{config.epoch()}), 0);
   config.set_epoch(metadata_record.promised.value);
-  config.clear_etcd_cluster();
-  config.clear_next_etcd_cluster();
+  config.clear_incarnations();
   auto& holds = *config.mutable_retention()->mutable_holds();
   holds.erase(std::remove_if(holds.begin(), holds.end(), is_dropped_on_restart), holds.end());
   config.clear_members();

@@ -79,10 +79,6 @@ void Context::probe_cpu(Task done) {
   });
 }
 
-bool has_whole_core(const pb::NodeStatus& node_status) {
-  return !(node_status.cpu_share() > 0 && node_status.cpu_share() < 1);
-}
-
 void Context::set_suspicion_timeout_ms(uint32_t milliseconds) {
   const Duration least = options.timing.suspicion;
   suspicion_timeout =

@@ -52,12 +52,15 @@ struct Context : Environment {
   double cpu_share = 0;  // Of a core, when this server last measured that, or 0 if it never has.
 };
 
-// Where to start when telling a server of the commits that it lacks: its last few may have been replaced.
-inline Step overlap_before(Step end) { return end - std::min(end.value, kRunAheadSteps); }
+// The steps that an epoch has adopted, and those that it has run ahead.
+constexpr uint64_t kMaxCommitsOfAnEntry = 3 * kRunAheadSteps + 1;
+// Where to start when telling a server of the commits that it lacks: its last entry may never have been shown.
+inline Step overlap_before(Step end) { return end - std::min(end.value, kMaxCommitsOfAnEntry); }
 
 inline ServerId id_of(const pb::Server& server) { return server_id(server.name()); }
 // Whether the server had most of a core when it last measured that. One that never has gets the benefit of the doubt.
-bool has_whole_core(const pb::NodeStatus& node_status);
+inline bool has_whole_core(double cpu_share) { return !(cpu_share > 0 && cpu_share < 1); }
+inline bool has_whole_core(const pb::NodeStatus& node_status) { return has_whole_core(node_status.cpu_share()); }
 std::vector<net::Member> members_of(const pb::ClusterConfig& config);
 pb::Contact contact_of(const pb::Server& server);
 pb::Contact contact_of(const pb::NodeStatus& node_status);

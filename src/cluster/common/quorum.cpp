@@ -8,12 +8,14 @@
 namespace driftwell {
 namespace {
 
+using Members = std::vector<const pb::Server*>;
+
 template <class Rule>
 bool before_and_after(const pb::ClusterConfig& config, Rule rule) {
   for (const auto left_out : {pb::MemberEntry::JOINING, pb::MemberEntry::LEAVING}) {
-    std::vector<ServerId> members;
+    Members members;
     for (const pb::MemberEntry& member : config.members()) {
-      if (member.state() != left_out) members.push_back(id_of(member.server()));
+      if (member.state() != left_out) members.push_back(&member.server());
     }
     if (members.empty() || !rule(members)) return false;
   }
@@ -29,39 +31,51 @@ const pb::MemberEntry* find_member(const pb::ClusterConfig& config, ServerId ser
   return nullptr;
 }
 
+// New members are added at the end of the list.
+bool keeps_all_members(const pb::ClusterConfig& before, const pb::ClusterConfig& after) {
+  const auto is_same = [](const pb::MemberEntry& a, const pb::MemberEntry& b) {
+    return a.server().name() == b.server().name();
+  };
+  return std::ranges::mismatch(before.members(), after.members(), is_same).in1 == before.members().end();
+}
+
 pb::MemberEntry* find_member(pb::ClusterConfig& config, ServerId server) {
   return const_cast<pb::MemberEntry*>(find_member(std::as_const(config), server));
 }
 
 bool is_majority(const pb::ClusterConfig& config, const std::set<ServerId>& servers) {
-  return before_and_after(config, [&](const std::vector<ServerId>& members) {
-    const size_t present = std::count_if(members.begin(), members.end(), [&](auto id) { return servers.contains(id); });
+  return before_and_after(config, [&](const Members& members) {
+    const size_t present =
+        std::ranges::count_if(members, [&](auto* member) { return servers.contains(id_of(*member)); });
     return 2 * present > members.size();
   });
 }
 
-bool knows_everything(const pb::ClusterConfig& config, const Participants& present) {
-  for (const auto& [id, node_status] : present) {
-    if (config_version(config) < ConfigVersion(node_status.seen_config_epoch(), node_status.seen_config_revision()))
-      return false;
-  }
-  return before_and_after(config, [&](const std::vector<ServerId>& members) {
+bool is_quorum(const pb::ClusterConfig& config, const Witnesses& witnesses) {
+  return before_and_after(config, [&](const Members& members) {
+    struct Count {
+      size_t informed = 0;
+      size_t doubted = 0;
+    };
     size_t answered = 0;
     size_t informed = 0;
-    size_t most_doubted = 0;
-    std::map<std::string, size_t> doubted_by_lab;
-    for (const ServerId id : members) {
-      const auto found = present.find(id);
-      if (found == present.end()) continue;
-      const pb::NodeStatus& node_status = found->second;
+    std::map<std::string_view, Count> labs;
+    for (const pb::Server* member : members) {
+      const auto found = witnesses.find(id_of(*member));
+      if (found == witnesses.end()) continue;
       ++answered;
-      if (!node_status.informed()) continue;
+      if (found->second == Trust::uninformed) continue;
       ++informed;
-      if (!node_status.caught_up()) most_doubted = std::max(most_doubted, ++doubted_by_lab[node_status.server().lab()]);
+      ++labs[member->lab()].informed;
+      labs[member->lab()].doubted += found->second == Trust::doubted ? 1 : 0;
     }
-    const size_t majority = members.size() / 2 + 1;
+    // Exactly half will do only if none of it is in that lab. Two halves of one lab could each vouch for the other.
+    const auto can_do_without = [&](const auto& lab) {
+      return 2 * (informed - lab.second.doubted) > members.size() ||
+             2 * (informed - lab.second.informed) >= members.size();
+    };
     // With everyone here there is nobody left to wait for.
-    return answered == members.size() || informed - most_doubted + majority > members.size();
+    return answered == members.size() || (2 * informed > members.size() && std::ranges::all_of(labs, can_do_without));
   });
 }
 

@@ -9,7 +9,7 @@ namespace {
 
 // Starting again costs about two steps, so it does not pay for a server that is less slow than this,
 constexpr double kOverdueSteps = 2.5;
-// nor when steps are so short that a prepare round takes longer than many of them.
+// nor when steps are so short that an opening takes longer than many of them.
 constexpr double kMinDelayS = 1;
 
 constexpr double kForceMemoryS = 0.25;
@@ -22,6 +22,13 @@ constexpr double kSlowedSpeed = 0.2;
 constexpr double kHopelessSpeed = 0.25;
 // Of its usual speed. If a CPU probe leaves it less than this, its earlier steps say nothing about its next ones.
 constexpr double kChangedSpeed = 0.7;
+// Of its usual share of a core. Noisy virtual machines went down to 0.4 for a tenth of a second.
+constexpr double kStarvedShare = 0.3;
+// A server at a tenth of its share reports that after three quarters of a step, and one at a fifth after one and a
+// half.
+constexpr double kStarvedPart = 0.5;
+// Virtual machines with a whole core gave the process about 0.75 of it, and those held to a half about 0.4.
+constexpr double kThrottledShare = 0.52;
 constexpr double kUsualSpeedGain = 0.25;  // The weight of the newest step.
 // A CPU probe that ends later than this has met a pause. At a tenth of its speed, a busy loop has been 0.7 s late.
 constexpr Duration kLongestCpuProbe = std::chrono::milliseconds(1500);
@@ -44,8 +51,10 @@ void StragglerDetector::begin_epoch(RunId run) {
 void StragglerDetector::end_step(Instant now, double cost) {
   const Instant began = std::exchange(ended_, now);
   is_forgiven_ = false;
-  paused_s_ = 0;
+  paused_s_ = starved_s_ = 0;
+  const double computing_s = std::exchange(computing_s_, 0), cpu_s = std::exchange(cpu_s_, 0);
   if (std::exchange(opening_, false)) return;
+  if (computing_s > 0) usual_share_ += (usual_share_ > 0 ? kUsualSpeedGain : 1) * (cpu_s / computing_s - usual_share_);
   step_s_[steps_++ % step_s_.size()] = seconds(now - began);
   cost_ = cost;
   if (cost > 0) usual_speed_ += (usual_speed_ > 0 ? kUsualSpeedGain : 1) * (force_speed() - usual_speed_);
@@ -90,10 +99,26 @@ bool StragglerDetector::overdue(double busy_s, double cost_so_far) {
   return true;
 }
 
+void StragglerDetector::computed(double wall_s, double cpu_s) {
+  computing_s_ += wall_s;
+  cpu_s_ += cpu_s;
+  // It grows by a second in each second without any CPU time, and stands still at the starved share.
+  if (usual_share_ > 0) starved_s_ = std::max(starved_s_ + wall_s - cpu_s / (kStarvedShare * usual_share_), 0.0);
+}
+
+bool StragglerDetector::is_starved() {
+  if (opening_ || steps_ < step_s_.size() || cost_ <= 0) return false;
+  if (starved_s_ < kStarvedPart * std::max(std::ranges::min(step_s_), kMinDelayS)) return false;
+  rest();
+  return true;
+}
+
+bool StragglerDetector::is_throttled() const { return usual_share_ > 0 && usual_share_ < kThrottledShare; }
+
 // It speaks again only after more steps, so the run advances whatever happens.
 void StragglerDetector::rest() {
   steps_ = 0;
-  usual_speed_ = 0;
+  usual_speed_ = usual_share_ = 0;
 }
 
 void Stragglers::add(ServerId server, Step step, Instant now) {

@@ -40,6 +40,14 @@ class StragglerDetector {
   // Whether the step has kept this server busy for far too long, or is sure to. True at most once a step.
   bool overdue(double busy_s, double cost_so_far);
 
+  // The step was computing for `wall_s` more, in which the whole process got `cpu_s` of CPU time.
+  void computed(double wall_s, double cpu_s);
+  // Replaces `overdue` on a server with one thread, whose own queries and messages can take most of the core for a
+  // while. It is true if the machine has long given the process far less of that core than it usually does.
+  bool is_starved();
+  // Whether such a server usually gets only about half of its core, or less.
+  bool is_throttled() const;
+
  private:
   void rest();
 
@@ -54,7 +62,11 @@ class StragglerDetector {
   double weighted_speed_ = 0;  // These two fade together.
   double weight_ = 0;
   double best_speed_ = 0;
-  double usual_speed_ = 0;    // Over the last few steps, or 0 if this server has spoken since.
+  double usual_speed_ = 0;  // Over the last few steps, or 0 if this server has spoken since.
+  double computing_s_ = 0;  // In this step, with the CPU time that the process got meanwhile.
+  double cpu_s_ = 0;
+  double usual_share_ = 0;    // The second over the first, over the last few steps.
+  double starved_s_ = 0;      // Rises while the share is far below that, and falls otherwise.
   bool is_forgiven_ = false;  // For the length of this step.
 };
 

@@ -129,6 +129,41 @@ TEST(StragglerDetector, KnowsThatItHasSlowedAfterOnlyMomentsOfWork) {
   EXPECT_TRUE(straggler_detector.has_slowed());
 }
 
+// Steps of two seconds, in half of which the server computes with that share of a core.
+StragglerDetector after_steps_with_share(double share) {
+  StragglerDetector straggler_detector;
+  for (int step = 0; step < 5; ++step) {
+    straggler_detector.computed(1, share);
+    straggler_detector.end_step(Instant{} + step * 2s, 100);
+  }
+  return straggler_detector;
+}
+
+// How long it computes with that share before it speaks, up to ten seconds.
+double time_until_starved(StragglerDetector straggler_detector, double share) {
+  int ticks = 0;
+  for (; ticks < 200 && !straggler_detector.is_starved(); ++ticks) straggler_detector.computed(0.05, 0.05 * share);
+  return 0.05 * ticks;
+}
+
+TEST(StragglerDetector, AServerWithOneThreadIsJudgedByItsUsualShareOfACore) {
+  EXPECT_LT(time_until_starved(after_steps_with_share(1), 0.1), 1.6);
+  EXPECT_LT(time_until_starved(after_steps_with_share(0.4), 0.04), 1.6);
+  EXPECT_LT(time_until_starved(after_steps_with_share(1), 0.2), 3.1);
+  // However late these are, they get most of the CPU time that they usually get.
+  EXPECT_EQ(time_until_starved(after_steps_with_share(0.4), 0.2), 10);
+  EXPECT_EQ(time_until_starved(after_steps_with_share(1), 1), 10);
+}
+
+TEST(StragglerDetector, BriefStallsDoNotAddUpToStarvation) {
+  StragglerDetector straggler_detector = after_steps_with_share(1);
+  for (int stall = 0; stall < 20; ++stall) {
+    straggler_detector.computed(0.5, 0);
+    EXPECT_FALSE(straggler_detector.is_starved());
+    straggler_detector.computed(0.3, 0.3);
+  }
+}
+
 TEST(Stragglers, AreGatheredAndActedOnOnlyIfThatHelps) {
   const Instant start = Instant{} + 1h;
   const auto two_late_in_step_7 = [&] {

@@ -1,5 +1,7 @@
 #include "cluster/epoch/links.h"
 
+#include <algorithm>
+
 #include "cluster/health/params.h"
 #include "store/wire.h"
 
@@ -40,10 +42,26 @@ Links::Traffic Links::take_traffic() {
   return std::exchange(traffic_, {});
 }
 
-pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
+void Links::add_slow_links(pb::Costs& costs) {
+  const Duration elapsed = context_.now() - std::exchange(slow_links_taken_, context_.now());
+  std::vector<std::pair<Duration, ServerId>> slowest;
+  for (const auto& [peer, overdue] : channel_.take_overdue_times()) {
+    if (overdue > health::times(health::kReportedLinkShare, elapsed)) slowest.emplace_back(overdue, peer);
+  }
+  std::sort(slowest.rbegin(), slowest.rend());
+  slowest.resize(std::min(slowest.size(), health::kMaxReportedLinks));
+  for (const auto& [overdue, peer] : slowest) {
+    pb::Costs::SlowLink& link = *costs.add_slow_links();
+    link.set_sender(peer);
+    link.set_receiver(context_.self);
+    link.set_overdue_s(static_cast<float>(seconds(overdue)));
+  }
+}
+
+pb::Delays Links::tick(bool was_paused, bool steps_are_late, bool is_congested) {
   if (was_paused) channel_.restart_silences();
   net::Overlay& overlay = context_.net.overlay;
-  const Duration timeout = context_.suspicion_timeout;
+  const Duration timeout = (is_congested ? health::kPatienceWhenCongested : 1) * context_.suspicion_timeout;
   const Duration noticeable = health::times(health::kReportDelayAfter, timeout);
   pb::Delays delays;
   const auto add_silent = [&](ServerId server, bool watched) {

@@ -26,7 +26,8 @@ class Links {
   // These are pinged all the time, and are reported after one suspicion timeout.
   void watch(const std::set<ServerId>& servers) { channel_.watch(servers); }
   // Returns the peers that keep this server waiting. While `steps_are_late`, it spends more pings on finding them.
-  pb::Delays tick(bool was_paused, bool steps_are_late);
+  // While `is_congested`, all servers are known to be sending all that they have, so silences may be longer.
+  pb::Delays tick(bool was_paused, bool steps_are_late, bool is_congested);
   // The peer's process may be gone. Returns whether the next tick will report it as silent.
   bool hangup(ServerId server);
   Instant last_heard(ServerId server) const { return channel_.last_answer(server); }
@@ -40,6 +41,8 @@ class Links {
     uint32_t messages = 0;  // Received ones too.
   };
   Traffic take_traffic();
+  // Names the links on which messages for this server have been overdue for longest since the last call.
+  void add_slow_links(pb::Costs& costs);
 
  private:
   void deliver(ServerId from, const net::Channel::Message& message);
@@ -49,6 +52,7 @@ class Links {
   net::Channel channel_;
   std::set<ServerId> gone_;
   Traffic traffic_;
+  Instant slow_links_taken_ = context_.now();
 };
 
 }  // namespace driftwell

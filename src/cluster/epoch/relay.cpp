@@ -15,7 +15,7 @@ void Relay::receive(ServerId from, pb::Report report) {
   if (gathering_.size() >= kMaxOpenTopics || report.kind_case() == pb::Report::KIND_NOT_SET) {
     throw DataError("a stray report");
   }
-  const Topic topic{Step{report.step()}, report.kind_case(), report.acked().number()};
+  const Topic topic{Step{report.step()}, report.kind_case()};
   gathering_[topic][from] = std::move(report);
   try_to_merge(topic);
 }

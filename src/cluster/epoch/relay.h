@@ -19,7 +19,7 @@ class Relay {
   void plan_arrived(Step step);
 
  private:
-  using Topic = std::tuple<Step, pb::Report::KindCase, uint64_t>;  // The last is the number of an append.
+  using Topic = std::tuple<Step, pb::Report::KindCase>;
 
   void try_to_merge(const Topic& topic);
 

@@ -21,21 +21,12 @@ bool is_first_plan(const pb::StepPlan& step_plan, ServerId server) {
   return step_plan.has_start() && (joins || step_plan.step() == step_plan.start().version().step());
 }
 
-// A server that restarts without its disk forgets its promise, and may answer the same prepare round again. The plan
-// then counts on slices and a history that it no longer has.
+// A server that restarts may answer the same opening again. The plan then counts on slices that it may no longer have.
 bool is_for_earlier_incarnation(const pb::StepPlan& step_plan, const Context& context) {
   return std::any_of(step_plan.contacts().begin(), step_plan.contacts().end(), [&](const pb::Contact& contact) {
     return contact.server() == context.self && contact.incarnation() != 0 &&
            contact.incarnation() != context.incarnation;
   });
-}
-
-// A step is also late if the server's own queries and messages have taken its core. That is over sooner than a new
-// epoch would be. A probe tells the two apart, except among several busy threads, which use a core between them in any
-// case.
-bool may_lack_cpu(const Context& context) {
-  constexpr double kShareOfAStraggler = 1.0 / 3;
-  return context.options.self.threads() > 1 || context.cpu_share < kShareOfAStraggler;
 }
 
 }  // namespace
@@ -49,12 +40,6 @@ Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
       relay_(epoch_context_, handlers_.top),
       failure_reports_(parts.context, epoch, leader) {
   parts.store_worker.abandon();
-}
-
-Instant Session::last_heard() const {
-  if (!open()) return {};
-  const ServerId parent = epoch_context_.layouts.rbegin()->second->parent;
-  return parent == 0 ? parts_.context.now() : std::max(opened_, epoch_context_.links.last_heard(parent));
 }
 
 std::shared_ptr<const Plan> Session::plan() const {
@@ -98,10 +83,6 @@ void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) 
       return take_records();
     case pb::Message::kReport:
       return relay_.receive(from, std::move(*message.mutable_report()));
-    case pb::Message::kAppend:
-      return take_append(from, std::move(*message.mutable_append()));
-    case pb::Message::kCommitted:
-      return mark_committed(message.committed(), true);
     case pb::Message::kRecord:
       if (!payload) throw DataError("a record came without its payload");
       early_records_.emplace_back(from, from_wire(message.record(), std::move(payload)));
@@ -182,7 +163,6 @@ void Session::take_plan(const pb::StepPlan& step_plan) {
 }
 
 void Session::begin(const pb::StepPlan& step_plan, SharedLayout layout) {
-  opened_ = parts_.context.now();
   blocked_reason_ = {start_.waiting(), {start_.waiting_for().begin(), start_.waiting_for().end()}};
   if (!start_.has_run()) return;
   const Worker::Parts parts{epoch_context_, parts_.local_domain, parts_.store_worker, parts_.auditor,
@@ -268,67 +248,14 @@ std::string Session::objection_to(const pb::StepPlan::Start& start) const {
                            parts_.context.signatures);
 }
 
-void Session::take_append(ServerId from, pb::Append append) {
-  const Step step{append.step()};
+void Session::mark_committed(Step step) {
   const SharedLayout layout = epoch_context_.layout(step);
-  if (!layout || (worker_ && worker_->runner().unreported() < step) ||
-      Epoch{(append.has_config() ? append.config() : *parts_.metadata.config()).epoch()} != epoch()) {
-    throw DataError("an append came out of turn");
-  }
-  // After a forged revision the leader's own would be acknowledged and ignored. A new epoch starts again from 0.
-  const ConfigVersion version(epoch().value,
-                              append.has_config() ? append.config().revision() : append.update().revision());
-  if ((append.has_config() || append.has_update()) && version <= config_version(*parts_.metadata.config())) {
-    throw DataError("an append has an old revision of the cluster configuration");
-  }
-  mark_committed(append.number() - 1, false);
-  if (append.has_config() && !accept("a cluster configuration", from, parts_.metadata.objection_to(append.config()))) {
-    return;
-  }
-  pb::Message message;
-  *message.mutable_append() = append;
-  epoch_context_.links.send(layout->children, Lane::step, message);
-
+  if (closed_ || !layout || !worker_ || worker_->runner().unreported() < step) return;
+  committed_plan_ = layout->plan;
   // Everything before this step is stored, so its plans are done with.
   epoch_context_.layouts.erase(epoch_context_.layouts.begin(), epoch_context_.layouts.find(step));
   watch_neighbours();
-
-  pb::MetadataRecord news;
-  const bool amends = append.has_config();
-  if (amends) news.mutable_config()->Swap(append.mutable_config());
-  if (append.has_update()) news.mutable_update()->Swap(append.mutable_update());
-  news.mutable_commits()->Swap(append.mutable_commits());
-  parts_.metadata.learn(std::move(news));
-  parts_.metadata.mark_complete();
-
-  pb::Report acked;
-  acked.set_step(append.step());
-  acked.mutable_acked()->set_number(append.number());
-  pb::DiskReport& disk = *acked.mutable_acked()->add_disks() = parts_.store_worker.disk_report();
-  disk.set_sync_s(static_cast<float>(seconds(parts_.metadata.sync_time())));
-  const bool is_excused = std::ranges::count(append.excused(), parts_.context.self) > 0;
-  uncommitted_ = std::move(append);
-  parts_.metadata.save(lifetime_.guard([this, acked, is_excused] {
-    handlers_.accepted();
-    if (!is_excused) report(acked);
-  }));
-  if (!is_excused) return;
-  parts_.context.event("acknowledged before syncing");
-  report(acked);
-}
-
-void Session::mark_committed(uint64_t number, bool pass_on) {
-  if (!uncommitted_ || uncommitted_->number() != number) return;
-  const pb::Append append = *std::exchange(uncommitted_, std::nullopt);
-  committed_plan_ = epoch_context_.layout({append.step()})->plan;
-  if (pass_on) {
-    pb::Message message;
-    message.set_committed(number);
-    epoch_context_.links.send(epoch_context_.layout({append.step()})->children, Lane::step, message);
-  }
-  confirmed_ = true;
-  if (worker_ && append.has_stored()) worker_->runner().mark_committed({append.stored().step()});
-  handlers_.committed(append);
+  worker_->runner().mark_committed(step);
 }
 
 void Session::stored() {
@@ -357,8 +284,16 @@ void Session::fail(const std::exception_ptr& failure) {
   complain(std::move(failure_report));
 }
 
+// Whether this epoch has made a run from its model, and the first two steps are still on their way to the disks.
+bool Session::is_spreading_new_run() const {
+  const auto& layouts = epoch_context_.layouts;
+  const Version start = from_wire(start_.version());
+  return worker_ && start.epoch == epoch() && layouts.contains(start.step) && (layouts.size() > 1 || !committed_plan_);
+}
+
 void Session::report_delays(bool was_paused) {
-  const pb::Delays delays = epoch_context_.links.tick(was_paused, parts_.step_pace.is_late(parts_.context.now()));
+  const pb::Delays delays =
+      epoch_context_.links.tick(was_paused, parts_.step_pace.is_late(parts_.context.now()), is_spreading_new_run());
   if (open()) failure_reports_.report_delays(delays);
   for (const pb::Delays::Silent& silent : delays.silent()) close_if_parent(silent.server());
 }
@@ -392,11 +327,7 @@ void Session::tick(bool was_paused) {
   if (closed_) return;
   report_delays(was_paused);
 
-  if (worker_ && worker_->overdue(was_paused)) {
-    parts_.context.probe_cpu(lifetime_.guard([this, step = worker_->runner().step()] {
-      if (!closed_ && may_lack_cpu(parts_.context)) failure_reports_.mention_overdue(step);
-    }));
-  }
+  if (worker_ && worker_->overdue(was_paused)) failure_reports_.mention_overdue(worker_->runner().step());
   // If the leader cannot hear this one, it will hear of this server's silence.
   if (failure_reports_.unheard()) close();
 }

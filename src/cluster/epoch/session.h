@@ -1,5 +1,5 @@
-// One server's part in one epoch, from its promise until the next one. It follows the leader's plans and appends,
-// passes them down the relay tree, and sorts the epoch's other messages.
+// One server's part in one epoch, which is one attempt at a run. It follows the leader's plans, passes them down the
+// relay tree, and sorts the epoch's other messages.
 #pragma once
 
 #include <map>
@@ -17,9 +17,7 @@ namespace driftwell {
 class Session {
  public:
   struct Handlers {
-    Task accepted;                                     // An append is on this server's disk.
-    std::function<void(const pb::Append&)> committed;  // It is on everyone's.
-    std::function<void(pb::Report)> top;               // For the leader.
+    std::function<void(pb::Report)> top;  // For the leader.
     std::function<void(const std::exception_ptr&)> disk_failed;
     Task refused;  // The leader has sent something forged, and the session has been closed.
   };
@@ -38,9 +36,6 @@ class Session {
   // It is open from its first plan until the way to the leader is lost.
   bool open() const { return !closed_ && !epoch_context_.layouts.empty(); }
   bool closed() const { return closed_; }
-  // An append of this epoch has been committed, so its leader had a majority.
-  bool confirmed() const { return confirmed_; }
-  Instant last_heard() const;
   std::shared_ptr<const Plan> plan() const;
   const BlockedReason& blocked_reason() const { return blocked_reason_; }
   void clear_blocked_reason() { blocked_reason_ = {}; }
@@ -49,6 +44,8 @@ class Session {
   // The leader's own way in.
   void announce(pb::Message message);
   void stored();
+  // The log shows that this step of this epoch is on all of its holders.
+  void mark_committed(Step step);
   void fail(const std::exception_ptr& failure);
   void complain(pb::FailureReport failure_report);
   // Tells the servers under this one to close too.
@@ -67,14 +64,13 @@ class Session {
   void take_plan(const pb::StepPlan& step_plan);
   void begin(const pb::StepPlan& step_plan, SharedLayout layout);
   void pass_on(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
-  void take_append(ServerId from, pb::Append append);
   // Unless `objection` is empty, this closes the session and returns false.
   bool accept(const char* what, ServerId from, const std::string& objection);
   std::string objection_to(const pb::StepPlan::Start& start) const;
-  void mark_committed(uint64_t number, bool pass_on);
   void announce_active_servers(const Layout& layout);
   void watch_neighbours();
   bool has_left(ServerId server) const;
+  bool is_spreading_new_run() const;
   void report_delays(bool was_paused);
   void report(pb::Report report);
 
@@ -92,10 +88,7 @@ class Session {
   std::map<Step, pb::StepPlan> early_plans_;
   std::vector<std::pair<ServerId, pb::StepMessage>> early_work_;  // What came before the first plan.
   std::vector<std::pair<ServerId, SliceRecord>> early_records_;
-  std::optional<pb::Append> uncommitted_;
   std::shared_ptr<const Plan> committed_plan_;
-  Instant opened_{};
-  bool confirmed_ = false;
   bool closed_ = false;
   Lifetime lifetime_;
 };

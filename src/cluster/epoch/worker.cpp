@@ -16,7 +16,13 @@ Worker::Worker(Parts parts, const pb::StepPlan& plan, SharedLayout layout)
 bool Worker::overdue(bool was_paused) {
   context_.straggler_detector.tick(context_.now(), was_paused);
   const std::optional<StepRunner::Progress> progress = runner_.progress();
-  return progress && context_.straggler_detector.overdue(progress->busy_s, progress->cost);
+  const Tick tick{context_.now(), context_.executor.process_cpu_time()};
+  const std::optional<Tick> last = std::exchange(last_busy_tick_, progress ? std::optional(tick) : std::nullopt);
+  if (!progress) return false;
+  StragglerDetector& detector = context_.straggler_detector;
+  if (context_.options.self.threads() > 1) return detector.overdue(progress->busy_s, progress->cost);
+  if (last && !was_paused) detector.computed(seconds(tick.time - last->time), seconds(tick.cpu_time - last->cpu_time));
+  return detector.is_starved();
 }
 
 void Worker::send(std::span<const ServerId> to, pb::StepMessage message) {
@@ -70,6 +76,7 @@ void Worker::step_ended(double cost, pb::Costs& costs) {
   costs.set_most_peers(static_cast<uint32_t>(traffic.peers.size()));
   const bool is_leader = parts_.epoch_context.layouts.rbegin()->second->parent == 0;
   if (is_leader) costs.set_leader_messages(traffic.messages);
+  parts_.epoch_context.links.add_slow_links(costs);
 }
 
 void Worker::event(const char* name) { context_.event(name); }

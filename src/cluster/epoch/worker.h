@@ -40,7 +40,12 @@ class Worker final : private RunHost {
 
   Parts parts_;
   Context& context_;
-  uint64_t bytes_sent_;  // By the end of the last step.
+  struct Tick {
+    Instant time;
+    Duration cpu_time;
+  };
+  std::optional<Tick> last_busy_tick_;  // Unless the step was waiting at the last tick.
+  uint64_t bytes_sent_;                 // By the end of the last step.
   uint64_t bytes_written_;
   Lifetime lifetime_;
   StepRunner runner_;

@@ -51,6 +51,25 @@ size_t Eligibility::left_out() const {
   return servers.size();
 }
 
+std::set<ServerId> Eligibility::with_slow_links(Instant now) const {
+  std::set<ServerId> servers;
+  for (const auto& [party, entry] : entries_) {
+    if (now < entry.slow_until) servers.insert(entry.servers.begin(), entry.servers.end());
+  }
+  return servers;
+}
+
+Duration Eligibility::rest_for_slow_links(const Party& party, const std::set<ServerId>& servers, uint64_t incarnation,
+                                          Duration held_up, Instant now) {
+  Entry& entry = entries_[party];
+  if (entry.state != State::unfit && entry.incarnation != incarnation) entry = {.incarnation = incarnation};
+  if (!keeps_out(entry)) entry.servers = servers;
+  entry.slow_rest =
+      std::min(std::max(2 * entry.slow_rest, health::kSlowLinkRestOverDelay * held_up), health::kLongestProbation);
+  entry.slow_until = now + entry.slow_rest;
+  return entry.slow_rest;
+}
+
 void Eligibility::strike(Strike strike, size_t pool_size, Instant now) {
   DW_CHECK(!strike.servers.empty());
   Entry& entry = entries_[strike.party];
@@ -104,6 +123,7 @@ void Eligibility::asks_to_return(ServerId server, size_t stalled_links, Instant 
 void Eligibility::forget_old_strikes(Instant now) {
   std::erase_if(entries_, [&](const auto& item) {
     const Entry& entry = item.second;
+    if (now - entry.slow_until < entry.slow_rest) return false;
     if (entry.state == State::relieved) return now - entry.until > health::kLongestProbation;
     return entry.state != State::unfit && now - entry.until > health::kStrikesRememberedUnits * unit_;
   });

@@ -5,6 +5,9 @@
 // long. A party whose links are in doubt must also pass a probation: it tests its links while it has no work, and
 // returns once they have stopped stalling. So a lab that keeps losing packets holds up the pool once, and not again.
 //
+// A party whose links are sound but slow stays in the epoch, so that its copies can be read and repaired. It only gets
+// no slices for a while.
+//
 // The table is advice. The leader still uses a server that it cannot do without, for a majority or for a slice.
 #pragma once
 
@@ -32,6 +35,10 @@ class Eligibility {
     int strikes = 0;
     Instant struck{};
     Instant heard{};
+
+    // These are independent of the state.
+    Instant slow_until{};
+    Duration slow_rest{};
   };
   enum class Fault {
     silence,  // It may simply have died.
@@ -47,6 +54,8 @@ class Eligibility {
   // A sentence for the operator, or nothing if the server may work.
   std::string explain(ServerId server, Instant now) const;
   size_t left_out() const;
+  // Those that should get no slices, because their links are slow.
+  std::set<ServerId> with_slow_links(Instant now) const;
 
   struct Strike {
     Party party;
@@ -56,6 +65,9 @@ class Eligibility {
     std::string reason;
   };
   void strike(Strike strike, size_t pool_size, Instant now);
+  // The party's slow links have held up the steps for so long. Returns for how long it gets no slices.
+  Duration rest_for_slow_links(const Party& party, const std::set<ServerId>& servers, uint64_t incarnation,
+                               Duration held_up, Instant now);
   // An empty reason means that the server is fit.
   void set_unfit(ServerId server, const std::string& reason);
 

@@ -7,7 +7,7 @@ namespace {
 
 using Fault = Eligibility::Fault;
 
-// It takes this many stalled links before a prepare round's answers alone are held against a lab.
+// It takes this many stalled links before an opening's answers alone are held against a lab.
 constexpr size_t kMinStallsAgainstALab = 3;
 
 }  // namespace
@@ -123,6 +123,26 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, 
   return verdict.why.empty() ? std::nullopt : std::optional(verdict);
 }
 
+void HealthMonitor::take_step(const pb::Costs& costs, Duration interval) {
+  const auto finding = slow_links_.take_step(costs, interval, places_, context_.suspicion_timeout);
+  if (!finding) return;
+  const Party& party = finding->culprit.party;
+  std::set<ServerId> servers;
+  for (const auto& [server, place] : places_) {
+    if (party.is_lab() ? place.lab == party.lab : server == party.server) servers.insert(server);
+  }
+  // It may still be handing over its slices, or be needed.
+  if (std::ranges::includes(eligibility_.with_slow_links(context_.now()), servers)) return;
+  if (health::kSlowUpToOneIn * count_without_work(servers) > places_.size()) return;
+
+  const uint64_t incarnation = party.is_lab() ? 0 : incarnations_[party.server];
+  const Duration rest = eligibility_.rest_for_slow_links(party, servers, incarnation, finding->held_up, context_.now());
+  spdlog::warn(
+      "{} holds up the steps with slow links, so it gets no slices for {:.0f} s if the others can do without it",
+      describe(party), seconds(rest));
+  context_.event("slow links found");
+}
+
 std::optional<HealthMonitor::Verdict> HealthMonitor::tick(bool steps_are_late, const CanSpare& can_spare) {
   const Instant now = context_.now();
   context_.suspicion_timeout = timeout_.after_tick(context_.suspicion_timeout, places_.size(), now);
@@ -134,7 +154,7 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::tick(bool steps_are_late, c
       widen(ledger_.worth_relieving(places_, context_.self, context_.suspicion_timeout));
   if (!culprit) return {};
   const std::set<ServerId> servers = servers_to_relieve(*culprit);
-  const bool too_many = health::kRelievedUpToOneIn * (eligibility_.left_out() + servers.size()) > places_.size();
+  const bool too_many = health::kRelievedUpToOneIn * count_without_work(servers) > places_.size();
   if (too_many || !can_spare(servers)) return {};
   const std::string why = describe(culprit->party) + " holds up the steps with links that stall";
   if (is_own_lab(culprit->party)) return may_hand_over() ? std::optional(Verdict{why}) : std::nullopt;
@@ -145,7 +165,7 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::tick(bool steps_are_late, c
 
 std::optional<pb::Relief> HealthMonitor::own_lab_at_fault() const {
   const std::optional<Culprit> culprit = blame(ledger_.evidence(), places_, context_.self);
-  if (!culprit || !is_own_lab(culprit->party) || culprit->share < health::kClearShare) return {};
+  if (!culprit || !is_own_lab(culprit->party) || !is_clearly_at_fault(*culprit, places_)) return {};
   return relief_of_own_lab(*culprit);
 }
 
@@ -193,6 +213,13 @@ std::set<ServerId> HealthMonitor::servers_to_relieve(const Culprit& culprit) con
     left_out += eligibility_.may_work(server) ? 1 : 0;
   }
   return health::kRelievedUpToOneIn * left_out <= places_.size() ? lab : culprit.servers;
+}
+
+// How many would have no work if these lost theirs.
+size_t HealthMonitor::count_without_work(const std::set<ServerId>& servers) const {
+  const auto is_further = [&](ServerId server) { return eligibility_.may_work(server) && !servers.contains(server); };
+  return eligibility_.left_out() + servers.size() +
+         std::ranges::count_if(eligibility_.with_slow_links(context_.now()), is_further);
 }
 
 std::string HealthMonitor::describe(const Party& party) const {

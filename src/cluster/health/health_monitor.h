@@ -6,13 +6,14 @@
 #include "cluster/common/quorum.h"
 #include "cluster/health/delay_ledger.h"
 #include "cluster/health/eligibility.h"
+#include "cluster/health/slow_links.h"
 #include "cluster/health/suspicion_timeout.h"
 
 namespace driftwell {
 
 class HealthMonitor {
  public:
-  // Why the epoch must end, and who is not to be waited for in the next prepare round.
+  // Why the epoch must end, and who is not to be waited for in the next opening.
   struct Verdict {
     std::string why;
     std::set<ServerId> suspected;
@@ -25,7 +26,7 @@ class HealthMonitor {
 
   const Eligibility& eligibility() const { return eligibility_; }
 
-  // A prepare round has ended. Call this before choosing who works in the epoch.
+  // An opening has ended. Call this before choosing who works in the epoch.
   void begin_epoch(const pb::ClusterConfig& config, const Participants& present);
   // The server has become a participant of the running epoch.
   void add(const pb::Server& server);
@@ -33,11 +34,14 @@ class HealthMonitor {
   void take_join_request(const pb::NodeStatus& status, const std::function<bool(ServerId)>& is_working);
   // The reporter, and all that the report names, must be participants.
   std::optional<Verdict> take_report(ServerId from, const pb::Delays& delays);
+  // Takes the whole pool's costs of a step, which was stored `interval` after the one before. No epoch ends for slow
+  // links. The result shows in Eligibility::with_slow_links.
+  void take_step(const pb::Costs& costs, Duration interval);
   // Call this at every tick. `can_spare` is unset while the epoch is not stepping.
   std::optional<Verdict> tick(bool steps_are_late, const CanSpare& can_spare);
   // Set if the evidence points at the leader's own lab. The leader should then hand over the lead, with this message.
   std::optional<pb::Relief> own_lab_at_fault() const;
-  // The same, judged by the answers to a prepare round.
+  // The same, judged by the answers to an opening.
   std::optional<pb::Relief> own_lab_at_fault(const Participants& present) const;
 
  private:
@@ -45,6 +49,7 @@ class HealthMonitor {
   std::optional<Culprit> failing_lab(const Participants& present) const;
   std::optional<pb::Relief> relief_of_own_lab(const Culprit& culprit) const;
   std::set<ServerId> servers_to_relieve(const Culprit& culprit) const;
+  size_t count_without_work(const std::set<ServerId>& servers) const;
   std::string describe(const Party& party) const;
   bool is_own_lab(const Party& party) const { return party.is_lab() && party.lab == context_.options.self.lab(); }
   bool may_hand_over() const { return context_.now() >= keeps_lead_until_; }
@@ -55,6 +60,7 @@ class HealthMonitor {
   Eligibility eligibility_;
   TimeoutController timeout_;
   DelayLedger ledger_;
+  SlowLinks slow_links_;
   ServerPlaces places_;
   std::map<ServerId, uint64_t> incarnations_;
   std::map<ServerId, Instant> asked_to_join_;

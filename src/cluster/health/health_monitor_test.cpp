@@ -16,9 +16,17 @@ constexpr int kLabs = 6;
 constexpr int kLabSize = 4;
 
 struct NoConsensus final : Consensus {
-  void sit(const std::vector<EtcdCluster>&) override {}
-  bool sitting(uint64_t) const override { return false; }
-  void write(uint64_t, Epoch, Bytes, std::function<void(Outcome)>) override {}
+  void found(uint64_t, const std::string&) override {}
+  void join(uint64_t, const std::string&, const std::vector<EtcdMember>&) override {}
+  void stop() override {}
+  bool is_running() override { return false; }
+  void admit(const std::map<ServerId, std::string>&) override {}
+  void swap(const Bytes&, const Bytes&, const Keys&, std::function<void(std::optional<Bytes>)>) override {}
+  void read_all(std::function<void(std::optional<Keys>)>) override {}
+  void list_members(MembersCallback) override {}
+  void add_learner(const std::string&, MembersCallback) override {}
+  void promote(uint64_t, MembersCallback) override {}
+  void remove(uint64_t, MembersCallback) override {}
 };
 
 struct NoSignatures final : Signatures {
@@ -74,6 +82,33 @@ class HealthMonitorTest : public testing::Test {
     return false;
   }
 
+  // Steps of a second, in which the slowest server is busy for `busy_s`. Returns those who then get no slices.
+  std::set<ServerId> take_steps(int steps, const std::function<double(ServerId from, ServerId to)>& overdue_s,
+                                double busy_s = 0.1) {
+    pb::Costs costs;
+    costs.set_slowest_busy_s(busy_s);
+    for (int from = 0; from < kLabs * kLabSize; ++from) {
+      for (int to = 0; to < kLabs * kLabSize; ++to) {
+        if (from == to) continue;
+        pb::Costs::SlowLink& link = *costs.add_slow_links();
+        link.set_sender(id(from / kLabSize, from % kLabSize));
+        link.set_receiver(id(to / kLabSize, to % kLabSize));
+        link.set_overdue_s(static_cast<float>(overdue_s(link.sender(), link.receiver())));
+      }
+    }
+    for (int step = 0; step < steps; ++step) {
+      pool.run(1s);
+      monitor.tick(/*steps_are_late=*/false, {});
+      monitor.take_step(costs, 1s);
+    }
+    return monitor.eligibility().with_slow_links(context.now());
+  }
+
+  static auto slow_between_others_and(const std::set<ServerId>& servers) {
+    return [servers](ServerId from, ServerId to) { return servers.contains(from) != servers.contains(to) ? 0.7 : 0.1; };
+  }
+  static std::set<ServerId> lab(int lab) { return {id(lab, 0), id(lab, 1), id(lab, 2), id(lab, 3)}; }
+
   net::TestPool pool{{1}};
   TestExecutor executor{pool};
   NoConsensus consensus;
@@ -118,6 +153,48 @@ TEST_F(HealthMonitorTest, DelaysRelieveAServerOnlyUpToAThirdOfThePool) {
   }
   EXPECT_EQ(monitor.eligibility().left_out(), 2 * kLabSize);
   EXPECT_FALSE(holds_up_the_steps(id(3, 0)));
+}
+
+TEST_F(HealthMonitorTest, AServerWithSlowLinksGetsNoSlicesButStaysInTheEpoch) {
+  for (const ServerId slow : {id(3, 1), id(0, 0)}) {  // The second is the leader.
+    EXPECT_FALSE(take_steps(2, slow_between_others_and({slow})).contains(slow));
+    EXPECT_TRUE(take_steps(1, slow_between_others_and({slow})).contains(slow));
+  }
+  EXPECT_EQ(monitor.eligibility().with_slow_links(context.now()).size(), 2);
+  EXPECT_EQ(monitor.eligibility().left_out(), 0);
+}
+
+TEST_F(HealthMonitorTest, SlowUplinksCostLabsTheirSlicesOnlyUpToHalfOfThePool) {
+  EXPECT_EQ(take_steps(3, slow_between_others_and(lab(2))), lab(2));
+  EXPECT_EQ(take_steps(3, slow_between_others_and(lab(0))).size(), 2 * kLabSize);
+  EXPECT_EQ(take_steps(3, slow_between_others_and(lab(4))).size(), 3 * kLabSize);
+  EXPECT_EQ(take_steps(9, slow_between_others_and(lab(5))).size(), 3 * kLabSize);
+}
+
+TEST_F(HealthMonitorTest, ThoseWithSlowLinksCountTowardTheThirdThatDelaysMayRelieve) {
+  take_steps(3, slow_between_others_and(lab(1)));
+  take_steps(3, slow_between_others_and(lab(2)));
+  EXPECT_FALSE(holds_up_the_steps(id(3, 0)));
+}
+
+TEST_F(HealthMonitorTest, EachTryOfASlowLinkIsFollowedByTwiceTheRest) {
+  const auto all_fast = slow_between_others_and({});
+  for (const int rest_s : {24, 48, 96, 192, 384, 600, 600}) {
+    take_steps(3, slow_between_others_and({id(3, 1)}));
+    EXPECT_FALSE(take_steps(rest_s - 1, all_fast).empty());
+    EXPECT_TRUE(take_steps(1, all_fast).empty());
+  }
+}
+
+TEST_F(HealthMonitorTest, NobodyLosesSlicesIfThatWouldNotSpeedUpTheSteps) {
+  const ServerId one = id(3, 1);
+  const auto all_slow = [&](ServerId from, ServerId) { return from == one ? 0.9 : 0.4; };
+  EXPECT_TRUE(take_steps(20, all_slow).empty());
+  EXPECT_TRUE(take_steps(20, slow_between_others_and({one}), /*busy_s=*/0.6).empty());
+  for (int large_move = 0; large_move < 5; ++large_move) {
+    EXPECT_TRUE(take_steps(2, slow_between_others_and({one})).empty());
+    take_steps(2, slow_between_others_and({}));
+  }
 }
 
 }  // namespace

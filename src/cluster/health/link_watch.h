@@ -1,4 +1,4 @@
-// Remembers which of this server's direct links have lately stalled. The server names them when it answers an election
+// Remembers which of this server's direct links have lately stalled. The server names them when it answers an opening
 // or asks to join, so that the leader can tell a failing lab from a sound one without giving it work.
 #pragma once
 

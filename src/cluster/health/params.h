@@ -35,7 +35,10 @@ constexpr double kReportEvery = 1.0 / 4;
 constexpr int kWatchedSilence = 1;
 constexpr int kUnwatchedSilence = 3;
 constexpr int kFirstContactSilence = 6;
-// A server names the links that have stalled within this time, when it answers an election or asks to join.
+// A run that is made from a model is sent twice in its first two steps: to the backups, and to the slices where its
+// particles belong. Healthy virtual machines were then silent for over a second in five starts of seven.
+constexpr int kPatienceWhenCongested = 3;
+// A server names the links that have stalled within this time, when it answers an opening or asks to join.
 constexpr int kTroubleRemembered = 2;
 
 // ---- When a step is late ----
@@ -53,6 +56,7 @@ constexpr int kEvidenceLasts = 10;
 // costs. Waiting longer would cost more than acting.
 constexpr double kDelayWorthARecovery = 1.5;
 // With less of the evidence against one party, the whole pool is overloaded, and relieving somebody would not help.
+// When a lab is blamed for delays, this is a share of the evidence beyond what chance would hold against it.
 constexpr double kClearShare = 0.6;
 // A lab is blamed only if at least this share of the evidence against it is not about its worst machine.
 constexpr double kMinShareBeyondOneMachine = 0.25;
@@ -63,6 +67,26 @@ constexpr size_t kRelievedUpToOneIn = 3;
 constexpr Duration kMinTermAfterTransfers = 15s;
 constexpr unsigned kFreeTransfers = 2;
 constexpr Duration kQuickTransferWithin = 30s;
+
+// ---- Slow links (journal/slow-links.md). The shares are of the time. ----
+
+// A stretch of steps counts against a party if messages on one of its links were overdue for this share,
+constexpr double kSlowLinkShare = 1.0 / 3;
+// which is this many times as long as on any link between other servers,
+constexpr double kSlowLinkOverOthers = 3;
+// and if the slowest servers were busy for no more than this share. With a half, a simulated lab lost its slices
+// although the others were then hardly faster, and the moves cost more than that.
+constexpr double kMaxBusyShare = 1.0 / 3;
+// Up to one part in so many of the pool may be without work. The rest is then still faster.
+constexpr size_t kSlowUpToOneIn = 2;
+// A stretch has whole steps, and lasts at least a suspicion timeout. One hiccup or one large move can spoil two.
+constexpr size_t kSlowStretches = 3;
+// What a server reports with a step. Links that did better could not change the result.
+constexpr double kReportedLinkShare = kSlowLinkShare / kSlowLinkOverOthers;
+constexpr size_t kMaxReportedLinks = 4;
+// The party gets no slices for this many times as long as it held up the steps. That doubles with each further
+// strike, up to the longest probation. So the tries take a ninth of the time at first, and then less and less.
+constexpr int kSlowLinkRestOverDelay = 8;
 
 // ---- Coming back ----
 

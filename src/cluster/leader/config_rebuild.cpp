@@ -17,7 +17,6 @@ using Config = pb::ClusterConfig;
 constexpr size_t kMaxTextBytes = 2048;
 constexpr size_t kMaxHoldBytes = 512;
 constexpr size_t kMaxUnsignedNoteBytes = 256 << 10;  // For all of them together.
-constexpr size_t kMaxEtcdClusterBytes = 32 << 10;
 constexpr size_t kMaxUsedSignatures = 1 << 14;
 constexpr int kMaxRangesOfAKind = 8;  // Holds on more than one step, for one run and one reason.
 
@@ -173,13 +172,11 @@ void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>
   }
 }
 
-// The leader replaces an etcd cluster that does not work, and forgets signatures when they expire.
+// The leader names each server's process anew, and forgets signatures when they expire.
 void copy_what_mends_itself(const Config& old, Config& config) {
-  if (old.has_etcd_cluster() && old.etcd_cluster().ByteSizeLong() <= kMaxEtcdClusterBytes) {
-    *config.mutable_etcd_cluster() = old.etcd_cluster();
-  }
-  if (old.has_next_etcd_cluster() && old.next_etcd_cluster().ByteSizeLong() <= kMaxEtcdClusterBytes) {
-    *config.mutable_next_etcd_cluster() = old.next_etcd_cluster();
+  for (const pb::MemberEntry& member : config.members()) {
+    const auto named = old.incarnations().find(server_id(member.server().name()));
+    if (named != old.incarnations().end()) (*config.mutable_incarnations())[named->first] = named->second;
   }
   if (old.used_signatures().size() <= kMaxUsedSignatures) *config.mutable_used_signatures() = old.used_signatures();
 }

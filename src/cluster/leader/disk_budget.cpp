@@ -184,11 +184,14 @@ DiskBudget::Forecast DiskBudget::forecast(Rank rank) const {
 }
 
 // What readers may take in all, by the disks' own reports. Served steps fill the fastest servers first, and the run
-// would have to do without those.
+// would have to do without those. Their limits are higher than that of pins, since visitors are refused well before
+// them, by the room that is reserved for `latest`.
 double DiskBudget::measured_room(Rank rank) const {
   const DiskOutlook& disks = inputs_.disks;
-  const double share = rank == Rank::served ? std::max(disks.used_share, disks.fullest_share) : disks.used_share;
-  return taken_by_readers() + (kReadersShare - share) * static_cast<double>(disks.usable_bytes);
+  const double spare = rank == Rank::served
+                           ? std::min(kCrowdedShare - disks.used_share, kFullShare - disks.fullest_share)
+                           : kReadersShare - disks.used_share;
+  return taken_by_readers() + spare * static_cast<double>(disks.usable_bytes);
 }
 
 // About half of what served steps take is their backups' logs. The newest of those are also the backups' half of the
@@ -277,17 +280,9 @@ double DiskBudget::coming_recent_bytes(RunId id) const {
   return steps_within(run, inputs_.timing.retention) * change_bytes(run, history_of(inputs_.histories, id));
 }
 
-// The pace of short steps varies much. So a promise that has been made outlasts a forecast that is somewhat too large,
-// until half of the room is really used.
+// The recent steps are judged by the pool's disks as a whole. A few that fill up hand over their work instead.
 bool DiskBudget::has_room_for_recent_steps(RunId run) const {
-  const bool are_promised = std::ranges::any_of(retention_.holds(), [&](const Hold& hold) {
-    return hold.run() == run && hold.reason() == Hold::RECENT && !hold.has_expires_ms() && hold.notice_ms() > 0;
-  });
-  const double room = room_for_unasked_promises(run);
-  constexpr double kToleratedForecast = 3;
-  const double used = recent_bytes_ + kMinStepsOfRoomToAdvance * step_bytes(run);  // Ending it takes new bases.
-  const double tolerance = are_promised && used <= room / 2 ? kToleratedForecast : 1;
-  return !inputs_.disks.tight && coming_recent_bytes(run) <= tolerance * room;
+  return !inputs_.disks.nearly_full && coming_recent_bytes(run) <= room_for_unasked_promises(run);
 }
 
 bool DiskBudget::has_room_for_notice(RunId run) const {

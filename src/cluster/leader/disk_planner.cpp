@@ -56,15 +56,6 @@ double DiskPlanner::store_limit_bytes(ServerId server, double step_s) const {
   return is_slow ? kSlowDiskBusyShare * speed * step_s : 0;
 }
 
-std::vector<ServerId> DiskPlanner::slow_to_sync() const {
-  std::vector<ServerId> slow;
-  for (const auto& [server, report] : reports_) {
-    if (report.sync_s() > kSlowSyncS || is_slow(server)) slow.push_back(server);
-  }
-  std::ranges::stable_sort(slow, std::greater(), [&](ServerId server) { return reports_.at(server).sync_s(); });
-  return slow;
-}
-
 void DiskPlanner::review_speeds(const std::map<ServerId, std::string>& machines) {
   std::vector<float> speeds;
   for (const auto& entry : machines) {
@@ -84,6 +75,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   std::vector<double> shares;
   std::vector<double> own_shares;
   size_t beyond_full = 0;
+  size_t without_headroom = 0;
   double usable_bytes = 0;
   size_t reported = 0;
   outlook_.tight = false;
@@ -92,6 +84,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
     shares.push_back(share);
     if (!has_shrunk(server)) own_shares.push_back(share);
     beyond_full += share > kFullShare || refuses_writes(server);
+    without_headroom += lacks_headroom(report_of(server));
     if (const pb::DiskReport* report = report_of(server)) {
       usable_bytes += static_cast<double>(report->usable_bytes());
       ++reported;
@@ -100,7 +93,6 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
       full_.insert(server);
     } else {
       machines_with_room.insert(machine);
-      // A few disks that others are filling do not cost the whole pool its recent steps. They hand over their work.
       outlook_.tight |= !has_shrunk(server) && (share > kTightShare || lacks_headroom(report_of(server)));
     }
   }
@@ -116,6 +108,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   outlook_.fullest_share = own_shares.empty() ? 0 : own_shares[own_shares.size() / kServersForEachOddDisk];
   outlook_.crowded = outlook_.used_share > kCrowdedShare;
   outlook_.tight |= outlook_.crowded;
+  outlook_.nearly_full = outlook_.crowded || are_many(without_headroom);
 
   // A few full servers hand their work to the others. Many would only fill the others too, so the run first waits for
   // the recent steps to expire, and after that goes on with whoever has room.
@@ -129,7 +122,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   if (!many_full_since_) next_stuck_ = now + 2 * notice_;
   many_full_since_ = many_full_since_.value_or(now);
   outlook_.full = !can_do_without || now - *many_full_since_ < notice_;
-  outlook_.tight = outlook_.crowded = true;
+  outlook_.tight = outlook_.crowded = outlook_.nearly_full = true;
   outlook_.used_share = std::max(outlook_.used_share, kFullShare);
 
   // Another program may take whatever room is freed. It must not cost the run all of its kept steps.

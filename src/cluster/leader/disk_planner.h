@@ -21,6 +21,7 @@ struct DiskOutlook {
   double used_share = 0;      // Many of them are at least this full.
   bool tight = false;         // Any of them is.
   bool crowded = false;       // Many of them are.
+  bool nearly_full = false;   // Many of them are crowded, or so small that they lack headroom.
   bool full = false;          // Many of them are, so the run waits.
   bool stuck = false;         // The run has waited in vain, so kept steps must go.
   double fullest_share = 0;   // Of the fullest few, apart from those that other programs have filled.
@@ -45,8 +46,6 @@ class DiskPlanner {
   // The most bytes that the server should be asked to store in a step of this length, or 0 for no limit.
   double store_limit_bytes(ServerId server, double step_s) const;
   bool is_slow(ServerId server) const { return store_limit_bytes(server, 1) > 0; }
-  // The servers that a commit should not wait for if it can help it, the slowest first.
-  std::vector<ServerId> slow_to_sync() const;
   // The share of its usable space that is used, or 0 if it has not reported.
   double used_share(ServerId server) const;
   const pb::DiskReport* report_of(ServerId server) const;

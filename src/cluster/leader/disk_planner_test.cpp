@@ -32,6 +32,11 @@ class DiskPlannerTest : public testing::Test {
     return planner_.outlook().tight;
   }
 
+  bool is_nearly_full() {
+    planner_.review(machines_, kServers, Instant(1h));
+    return planner_.outlook().nearly_full;
+  }
+
   std::map<ServerId, std::string> machines_;
   DiskPlanner planner_{45s};
 };
@@ -42,18 +47,35 @@ TEST_F(DiskPlannerTest, ADiskThatHasNotBeenReportedCountsLikeTheOthers) {
   EXPECT_EQ(planner_.outlook().usable_bytes, 1000 * kMegabyte * 2 * kServers);
 }
 
-TEST_F(DiskPlannerTest, OneDiskThatTheRunFillsEndsTheWindowOfRecentSteps) {
+TEST_F(DiskPlannerTest, OneDiskThatTheRunFillsMakesThePoolTight) {
   EXPECT_FALSE(is_tight());
   report(1, 700, 1000);
   EXPECT_TRUE(is_tight());
 }
 
-TEST_F(DiskPlannerTest, DisksThatAnotherProgramFillsEndItOnlyIfTheyAreMany) {
+TEST_F(DiskPlannerTest, DisksThatAnotherProgramFillsDoSoOnlyIfTheyAreMany) {
   report(1, 100, 125);
   EXPECT_FALSE(is_tight());
   report(2, 100, 125);
   report(3, 100, 125);
   EXPECT_TRUE(is_tight());
+}
+
+TEST_F(DiskPlannerTest, ThePoolIsNearlyFullOnlyIfManyDisksAreCrowded) {
+  for (ServerId server = 1; server <= kServers; ++server) report(server, 700, 1000);
+  report(1, 800, 1000);
+  report(2, 1000, 1000);
+  EXPECT_FALSE(is_nearly_full());
+  report(3, 760, 1000);
+  EXPECT_TRUE(is_nearly_full());
+}
+
+TEST_F(DiskPlannerTest, VerySmallDisksAreNearlyFullSooner) {
+  report(1, 30, 60);
+  report(2, 30, 60);
+  EXPECT_FALSE(is_nearly_full());
+  report(3, 30, 60);
+  EXPECT_TRUE(is_nearly_full());
 }
 
 TEST_F(DiskPlannerTest, AProgramThatTakesAllFreedRoomCostsKeptStepsOnlyOnce) {

@@ -41,9 +41,13 @@ std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const Histo
 }
 
 std::set<Step> fallback_steps(const pb::ClusterConfig& config, const pb::Run& run, const History& history) {
-  constexpr size_t kMaxKeptSteps = 8;  // Each adds every server's slices to the answers.
-  std::set<Step> steps = lasting_steps(config, run.id(), history.end());
-  while (steps.size() > kMaxKeptSteps) steps.erase(steps.begin());
+  // Each step adds every server's slices to the answers, so the older ones are taken ever more sparsely. Neighbouring
+  // steps tend to have the same holders, and so any number of the newest may be lost together.
+  constexpr size_t kNewestSteps = 8;
+  const std::set<Step> lasting = lasting_steps(config, run.id(), history.end());
+  const std::vector<Step> newest_first(lasting.rbegin(), lasting.rend());
+  std::set<Step> steps;
+  for (size_t i = 0; i < newest_first.size(); i += i < kNewestSteps ? 1 : i / 2) steps.insert(newest_first[i]);
   steps.merge(steps_held_for(config, run.id(), {pb::Hold::CHECKPOINT}, history.end()));
   steps.insert({run.first_step()});
   return steps;

@@ -2,449 +2,367 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "cluster/common/log_text.h"
-#include "cluster/leader/config_rebuild.h"
-#include "cluster/leader/run_list.h"
-#include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
-// The last resort against a hang that no heartbeat shows. It doubles each time, so a step that is merely long ends.
-constexpr Duration kFirstStallLimit = std::chrono::minutes(5);
+// In units of the suspicion timeout. A new leader waits as long, so that the run advances even if all voters are slow.
+constexpr int kCpuProbeRest = 4;
+constexpr int kLearnersBeforeAlert = 4;
+
+std::string alert_about_voters(const Voters& voters, const std::string& leader) {
+  if (voters.failed_learners() < kLearnersBeforeAlert) return "";
+  return fmt::format(
+      "Servers fail to join etcd, so the leader's death would cost several seconds more; check etcd and its port, "
+      "first on the leader, {}, with `driftwell doctor`",
+      leader);
+}
 
 }  // namespace
 
-Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan,
+Leader::Leader(Parts parts, Term term, std::shared_ptr<const Plan> last_plan,
                const std::optional<pb::Relief>& inherited)
     : parts_(std::move(parts)),
       context_(parts_.context),
-      planner_(std::make_shared<Planner>(context_.random(), context_.options.particle_weight)),
-      disks_(context_.options.timing.retention),
-      health_(context_, inherited),
-      next_cpu_probe_(context_.now() + kCpuProbeRest * context_.suspicion_timeout),
-      last_plan_(std::move(last_plan)),
-      stall_limit_(kFirstStallLimit) {
+      roster_(context_, parts_.metadata, inherited),
+      memory_{std::make_shared<Planner>(context_.random(), context_.options.particle_weight), std::move(last_plan)},
+      commands_(context_, parts_.metadata, roster_, [this] { renew("a lab or a server was revoked"); }),
+      next_cpu_probe_(context_.now() + kCpuProbeRest * context_.suspicion_timeout) {
   spdlog::info("This server leads the pool now");
   context_.event("leader elected");
-  open(std::move(won));
+  begin_term(std::move(term));
 }
 
-// Leaves out the relieved and the departing, as far as the rest can do as much without them.
-Participants Leader::choose_worker_set(Participants present, RecoveryPoint& recovery_point) {
-  const Duration waited = context_.now() - lacking_since_.value_or(context_.now());
-  const auto recovery_point_for = [&](const Participants& participants) {
-    return choose_recovery_point(config(), parts_.metadata.history(), participants, *last_plan_, waited,
-                                 context_.options.timing.wait_for_holders);
-  };
-  const auto start_of = [](const RecoveryPoint& o) {
-    return o.found ? std::optional(o.found->version.step) : std::nullopt;
-  };
-  recovery_point = recovery_point_for(present);
-  for (const ServerId id : ids_of(present)) {
-    const bool unwanted = id != context_.self && (!health_.eligibility().may_work(id) ||
-                                                  (departing_.contains(id) && departing_.at(id).copied));
-    if (!unwanted || !can_spare(present, id)) continue;
-    auto spared = present.extract(id);
-    RecoveryPoint without = recovery_point_for(present);
-    if (without.steps == recovery_point.steps && start_of(without) == start_of(recovery_point)) {
-      recovery_point = std::move(without);
-    } else {
-      present.insert(std::move(spared));
-    }
-  }
-  return present;
-}
-
-void Leader::open(Campaign::Outcome won) {
-  DW_CHECK(stage_ == Stage::preparing && !leader_epoch_);
-  campaign_.reset();
-  if (const bool retires = won.yielded; !won.won) return resign(std::move(won), retires);
-  epoch_ = won.epoch;
-  stage_ = Stage::planning;
-  for (auto& [id, node_status] : won.present) {
-    disks_.take(node_status.disk());
-    pending_joins_.erase(id);
-    const auto departure = departing_.find(id);
-    if (departure != departing_.end() && departure->second.incarnation != node_status.incarnation() &&
-        !departure->second.for_good) {
-      departing_.erase(departure);
-    }
-  }
-
-  health_.begin_epoch(config(), won.present);
-  review_disks(won.present);
-  auto leader_epoch = std::make_unique<LeaderEpoch>();
-  leader_epoch->answered = ids_of(won.present);
-  leader_epoch->participants = choose_worker_set(std::move(won.present), leader_epoch->recovery_point);
-  adopt_finished_steps(leader_epoch->recovery_point, active_run(config()), parts_.metadata.history(),
-                       parts_.metadata.finished_steps(), leader_epoch->participants);
-  for (auto& entry : leader_epoch->participants) entry.second.clear_slices();
-  leader_epoch->seen = ids_of(leader_epoch->participants);
-  leader_epoch->opened = context_.now();
-  leader_epoch_ = std::move(leader_epoch);
-
-  const RecoveryPoint& recovery_point = leader_epoch_->recovery_point;
-  const bool lacking = recovery_point.replays || recovery_point.replays_after;
-  lacking_since_ = lacking ? std::optional(lacking_since_.value_or(context_.now())) : std::nullopt;
-  spdlog::info("Epoch {:x} opens with {} of {} servers{}", epoch_.value, leader_epoch_->participants.size(),
-               std::max<size_t>(config().members_size(), leader_epoch_->participants.size()),
-               recovery_point.blocked_reason.why.empty() ? "" : ": " + recovery_point.blocked_reason.why);
-  context_.event("epoch opened");
-  if (!recovery_point.adopted.empty()) {
-    spdlog::info("It goes on from step {}, which was finished but not committed", recovery_point.adopted.back().step());
-    context_.event("finished step adopted");
-  }
-  if (!recovery_point.blocked_reason.why.empty())
-    context_.event(recovery_point.replays ? "replay begun" : "waited for a slice");
-
-  const auto planned = std::make_shared<Planned>();
-  context_.attempt(
-      Queue::plan,
-      [planned, planner = planner_, recovery_point, run = active_run(config()), worker_set = worker_set(),
-       previous = last_plan_] {
-        *planned = recovery_point.steps ? planner->open(run, worker_set, recovery_point.found, *previous)
-                                        : Planner::idle(worker_set, *previous);
-      },
-      leader_epoch_->lifetime.guard([this, planned](const std::exception_ptr& failure) {
-        if (in_epoch()) failure ? parts_.session->fail(failure) : announce(std::move(*planned));
-      }));
-}
-
-void Leader::announce(Planned planned) {
-  DW_CHECK(stage_ == Stage::planning);
-  stage_ = Stage::running;
-  LeaderEpoch& leader_epoch = *leader_epoch_;
-  Session& session = *parts_.session;
-  const RecoveryPoint& recovery_point = leader_epoch.recovery_point;
-  const Version start =
-      recovery_point.found ? recovery_point.found->version : Version{active_run(config()).id(), {}, epoch_};
-
-  pb::Message message;
-  pb::StepPlan& step_plan = *message.mutable_step_plan() = std::move(planned.step_plan);
-  step_plan.set_step(start.step.value);
-  step_plan.set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
-  for (const auto& entry : leader_epoch.participants) *step_plan.add_contacts() = contact_of(entry.second);
-  pb::StepPlan::Start& wire = *step_plan.mutable_start();
-  if (recovery_point.steps) *wire.mutable_run() = active_run(config());
-  if (const pb::Run* replayed = find_run(config(), wire.run().replay().run())) *wire.mutable_replayed_run() = *replayed;
-  *wire.mutable_version() = to_wire(start);
-  wire.set_waiting(recovery_point.blocked_reason.why);
-  wire.mutable_waiting_for()->Add(recovery_point.blocked_reason.servers.begin(),
-                                  recovery_point.blocked_reason.servers.end());
-  session.announce(std::move(message));
-
-  leader_epoch.replicator = std::make_unique<LogReplicator>(
-      context_, parts_.metadata, session, leader_epoch.participants, start.step, planned.plan,
-      LogReplicator::Handlers{[this] { leader_epoch_->storage->review_holds(); },
-                              [this] { return disks_.slow_to_sync(); }, [this] { committed(); }});
-  leader_epoch.committer =
-      std::make_unique<EtcdCommitter>(context_, *leader_epoch.replicator, leader_epoch.participants, epoch_,
-                                      [this](ServerId id) { return unfit_to_vote(id); });
-  const bool has_start = recovery_point.found || recovery_point.steps;
-  leader_epoch.storage =
-      std::make_unique<StorageManager>(StorageManager::Parts{context_, parts_.metadata, parts_.polls,
-                                                             parts_.retention_window, *leader_epoch.replicator, disks_},
-                                       epoch_, has_start ? std::optional(start.step) : std::nullopt);
-  leader_epoch.replicator->set_alert("recomputing", recovery_point.replays ? recovery_point.blocked_reason.why : "",
-                                     start.run);
-  note_newcomers();
-  if (recovery_point.steps) {
-    leader_epoch.coordinator = std::make_unique<StepCoordinator>(
-        StepCoordinator::Parts{context_, parts_.metadata, session, *leader_epoch.replicator, *leader_epoch.committer,
-                               leader_epoch.participants, planner_,
-                               [this](const Plan& current) { return next_worker_set(current); }},
-        start, std::move(planned), recovery_point.adopted);
-  }
-  // This may suspend the epoch's run, so it comes after the coordinator has read that run's physics.
-  if (needs_rebuilding(config(), context_.signatures)) {
-    spdlog::warn("No honest leader can have made this cluster configuration, so it is rebuilt");
-    rebuild_config();
-  }
-  for (const auto& entry : std::map(requests_)) carry_out(entry.second);
-}
-
-void Leader::reopen(const std::string& why, const std::set<ServerId>& suspected) {
-  suspected_.insert(suspected.begin(), suspected.end());
-  if (!in_epoch()) return;
-  stage_ = Stage::ending;
-  spdlog::info("Epoch {:x} ends: {}", epoch_.value, why);
-  context_.event("epoch reopened");
-  if (const auto relief = health_.own_lab_at_fault();
-      relief && transfer_leadership(*relief, leader_epoch_->participants, epoch_)) {
-    return resign({}, true);
-  }
-  context_.clock.after({}, lifetime_.guard([this] { prepare_next_epoch(); }));
-}
-
-void Leader::prepare_next_epoch() {
+void Leader::tick(bool was_paused) {
   if (stage_ == Stage::stopped) return;
-  DW_CHECK(stage_ == Stage::ending);
-  stage_ = Stage::preparing;
-  if (leader_epoch_->coordinator) last_plan_ = leader_epoch_->coordinator->latest().plan;
-  Campaign::Options campaign_options{
-      .incumbent = true, .cpu_probes = leader_epoch_->held_up, .above = highest_promise_};
-  campaign_options.yields = [this](const Participants& present, Epoch epoch) {
-    const std::optional<pb::Relief> relief = health_.own_lab_at_fault(present);
-    return relief ? transfer_leadership(*relief, present, epoch) : yield_if_slow(present, epoch);
-  };
-  campaign_options.suspected = std::exchange(suspected_, {});
-  for (const pb::MemberEntry& member : config().members()) {
-    const ServerId id = id_of(member.server());
-    if (!leader_epoch_->participants.contains(id) && !pending_joins_.contains(id))
-      campaign_options.suspected.insert(id);
-  }
-  campaign_options.newcomers = ids_of(leader_epoch_->participants);
-  campaign_options.newcomers.merge(std::exchange(pending_joins_, {}));
-
-  leader_epoch_.reset();
-  campaign_ = std::make_unique<Campaign>(context_, parts_.metadata, parts_.polls, std::move(campaign_options),
-                                         [this](Campaign::Outcome outcome) { open(std::move(outcome)); });
+  roster_.review_bars(config());
+  log_->set_newcomers(ids_of(roster_.admitted()));
+  log_->tick(was_paused);
+  if (has_sound_log()) review_log();
+  if (stage_ != Stage::driving) return;
+  driver_->tick(was_paused);
+  commands_.tick();
+  if (roster_.departures().contains(context_.self)) hand_over();
+  review_own_speed();
 }
 
 void Leader::stop() {
   stage_ = Stage::stopped;
-  campaign_.reset();
-  for (const auto& [id, responder] : std::exchange(responders_, {})) responder.refuse("it no longer leads");
-  for (const auto& [id, responder] : std::exchange(read_barriers_, {})) responder.refuse("it no longer leads");
+  restore_.reset();
+  opening_.reset();
+  if (driver_) driver_->stop();
+  log_->stop();
+  commands_.stop();
 }
 
-void Leader::resign(Campaign::Outcome lost, bool retires) {
-  if (stage_ != Stage::stopped) parts_.resign(std::move(lost), retires);
-}
+// ---- Messages ----
 
 void Leader::take(const net::Path& path, const pb::FailureReport& failure_report) {
-  const ServerId from = path.origin;
-  if (!in_epoch() || Epoch{failure_report.epoch()} != epoch_ || !participant(from)) return;
-  spdlog::info("The failure report {} came from {}", quote_briefly(failure_report.ShortDebugString()),
-               describe(config(), path));
-  if (failure_report.has_voter_died()) {
-    if (leader_epoch_->committer) leader_epoch_->committer->voter_died(from, failure_report.voter_died());
-  } else if (failure_report.has_off_grid()) {
-    if (leader_epoch_->coordinator)
-      leader_epoch_->coordinator->fail_at({failure_report.step()}, failure_report.off_grid());
-  } else if (failure_report.has_no_room_for()) {
-    overflow(from, failure_report.no_room_for());
-  } else if (failure_report.has_overdue()) {
-    leader_epoch_->stragglers.add(from, {failure_report.step()}, context_.now());
-  } else if (failure_report.has_stuck()) {
-    reopen(fmt::format("{} says that {}", participant(from)->server().name(), quote_briefly(failure_report.stuck())));
-  }
+  if (driver_) driver_->take(path, failure_report);
 }
 
 void Leader::take(const net::Path& path, pb::Delays delays) {
+  if (driver_) driver_->take(path, std::move(delays));
+}
+
+void Leader::take(pb::Report report) {
+  if (driver_) driver_->take(std::move(report));
+}
+
+void Leader::take(const pb::Request& request, const net::Responder& responder) { commands_.take(request, responder); }
+
+void Leader::take(const net::Path& path, pb::Audit audit) {
+  if (driver_ && driver_->is_running() && driver_->coordinator())
+    judge_.take(path, std::move(audit), *driver_, *draft_);
+}
+
+void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
   const ServerId from = path.origin;
-  if (!in_epoch() || Epoch{delays.epoch()} != epoch_ || !participant(from)) return;
-  const auto is_irrelevant = [&](ServerId id) { return id == from || !participant(id); };
-  auto& slow = *delays.mutable_slow();
-  slow.erase(std::remove_if(slow.begin(), slow.end(), is_irrelevant), slow.end());
-  auto& silent = *delays.mutable_silent();
-  silent.erase(std::remove_if(silent.begin(), silent.end(), [&](auto& each) { return is_irrelevant(each.server()); }),
-               silent.end());
-  if (const auto verdict = health_.take_report(from, delays)) {
-    reopen(fmt::format("{}, as reported by {}", verdict->why, describe(config(), path)), verdict->suspected);
+  const pb::NodeStatus& status = join_request.node_status();
+  pb::Datagram answer;
+  if (const std::string why = refusal(context_, config(), status); !why.empty()) {
+    context_.event("server refused");
+    answer.mutable_decommission()->set_incarnation(status.incarnation());
+    answer.mutable_decommission()->set_refused(true);
+    answer.mutable_decommission()->set_why(why);
+    return context_.notify(from, answer);
+  }
+  if (!roster_.departures().take_join_request(from, join_request, config())) return;
+  if (parts_.metadata.is_out_of_reach({status.promised()})) return climb_toward(path, status);
+  roster_.admit(status);
+  roster_.health().take_join_request(status, [this](ServerId id) { return driver_ && driver_->participant(id); });
+
+  const Eligibility::Entry* obstacle = roster_.eligibility().obstacle(from);
+  *answer.mutable_redirect()->mutable_leader() = context_.contact();
+  answer.mutable_redirect()->set_on_probation(obstacle && obstacle->state == Eligibility::State::probation);
+  context_.notify(from, answer);
+  if (stage_ == Stage::driving && driver_->participant(from)) return driver_->take(path, join_request);
+  if (driver_ ? driver_->may_join(from) : !obstacle && !roster_.departures().contains(from))
+    roster_.pending_joins().insert(from);
+}
+
+// ---- Terms ----
+
+void Leader::begin_term(Term term) {
+  restore_.reset();
+  next_opening_.suspected = term.suspected;
+
+  Log::Handlers handlers{[this](uint64_t index) { return draft_->next_entry(index); }, [this] { entry_shown(); },
+                         [this] { take_standings(); },
+                         [this](ServerId id) { return roster_.eligibility().may_work(id); },
+                         [this](ServerId id) { return may_vote(id); }};
+  log_ =
+      std::make_unique<Log>(context_, parts_.metadata, parts_.copy, parts_.polls, std::move(term), std::move(handlers));
+  draft_ = std::make_unique<Draft>(context_, parts_.metadata, *log_, [this] { review_holds(); });
+  commands_.begin_term(*log_, *draft_);
+  stage_ = Stage::waiting;
+  open_next_epoch();
+}
+
+void Leader::review_log() {
+  constexpr size_t kVotersThatOutliveOne = 3;
+  switch (log_->failure()) {
+    case Log::Failure::none:
+      return void(draft_->set_alert("etcd", alert_about_voters(log_->voters(), context_.options.self.name())));
+    case Log::Failure::deposed:
+      return resign({}, false);
+    case Log::Failure::no_etcd:
+      if (log_->shown() > 0 && log_->voters().servers().size() < kVotersThatOutliveOne)
+        return renew("its etcd has died");
+      parts_.copy.stop_etcd();
+      return resign({.blocked_reason = {"etcd does not run on this server; check it with `driftwell doctor`"}}, true);
+    case Log::Failure::lost_etcd:
+      return renew("etcd has lost its quorum");
+    case Log::Failure::lost_quorum:
+      return renew("too few servers answer");
+    case Log::Failure::fenced:
+      return renew("a server has promised a later generation");
   }
 }
 
-void Leader::review_health() {
-  const auto can_spare = [this](const std::set<ServerId>& servers) {
-    // Those who were relieved before and are here all the same were needed for their slices. Until a step has been
-    // committed without that need, a new epoch would only take them again.
-    const auto was_needed = [&](ServerId id) { return participant(id) && !health_.eligibility().may_work(id); };
-    const std::optional<Version>& committed = leader_epoch_->replicator->committed_version();
-    const bool has_advanced = committed && committed->epoch == epoch_;
-    return can_spare_all(leader_epoch_->participants, servers) &&
-           (has_advanced || std::none_of(servers.begin(), servers.end(), was_needed));
+// Begins a new generation. The old log goes on sending rounds until the fence reaches it, so that no voter takes over.
+void Leader::renew(const std::string& why) {
+  if (!has_sound_log()) return;
+  spdlog::info("Generation {:x} ends: {}", log_->head().generation(), why);
+  context_.event("generation renewed");
+  stage_ = Stage::restoring;
+  opening_.reset();
+  if (driver_) driver_->stop();
+  context_.clock.after({}, lifetime_.guard([this] {
+    if (stage_ != Stage::restoring) return;
+    drop_driver();
+    Restore::Options options{.above = highest_promise_};
+    for (const auto& [id, follower] : log_->followers()) {
+      if (follower.is_suspected) options.suspected.insert(id);
+    }
+    const auto done = [this](Restore::Outcome outcome) {
+      if (outcome.won) return begin_term(std::move(*outcome.won));
+      parts_.copy.stop_etcd();  // Or else voters without a quorum of servers would take over from each other for ever.
+      resign(std::move(outcome), false);
+    };
+    restore_ =
+        std::make_unique<Restore>(context_, parts_.metadata, parts_.copy, parts_.polls, std::move(options), done);
+  }));
+}
+
+// No generation that this leader may begin now could take the server in. The pool's ceiling rises only while part of
+// its allowance is spent (GenerationLimiter), so the leader spends half. If the promise is beyond reach, that costs one
+// restore every hour or so.
+void Leader::climb_toward(const net::Path& path, const pb::NodeStatus& node_status) {
+  context_.event("generation too far ahead");
+  if (stage_ != Stage::driving || !find_member(config(), path.origin)) return;
+  if (!driver_->participant(path.origin)) {
+    pb::NodeStatus waiting = node_status;  // So that the pool's status says why it is left out.
+    waiting.set_unfit("it was led to promise a generation that is far ahead of the pool's");
+    roster_.health().take_join_request(waiting, [](ServerId) { return false; });
+  }
+  const uint64_t generation = log_->head().generation();
+  if (parts_.metadata.generation_ceiling().value - generation < kHalfGenerationBurst * 3 / 2) return;
+  highest_promise_ = std::max(highest_promise_, Generation{generation + kHalfGenerationBurst});
+  renew(fmt::format("the far later generation {:x} was promised by {}", node_status.promised(),
+                    describe(config(), path)));
+}
+
+// Between epochs nobody knows which steps are whole, so only those go whose time is up.
+void Leader::review_holds() {
+  if (driver_ && driver_->storage()) return driver_->storage()->review_holds();
+  const RunId run = active_run(config()).id();
+  pb::Retention retention = config().retention();
+  expire_recent_steps(retention, run, parts_.retention_window.floor(run, context_.now()));
+  draft_->set_retention(std::move(retention));
+}
+
+void Leader::take_standings() {
+  if (!has_sound_log()) return;
+  for (const auto& [id, follower] : log_->followers()) {
+    if (follower.standing.disk().server() == id && context_.now() - follower.asked < context_.suspicion_timeout) {
+      roster_.disks().take(follower.standing.disk());
+    }
+  }
+  draft_->review_members(roster_.admitted());
+}
+
+void Leader::entry_shown() {
+  if (!has_sound_log()) return;
+  take_standings();  // Those who wait for the entry may want the disks' newest reports.
+  draft_->entry_shown();
+  if (stage_ == Stage::driving) driver_->entry_shown();
+}
+
+// The next leader is one of the voters, and every entry waits for them.
+bool Leader::may_vote(ServerId server) const {
+  return roster_.may_vote(server) && !(driver_ && driver_->is_very_slow(server));
+}
+
+// ---- Epochs ----
+
+// An epoch takes its number from a shown entry. So no two leaders can use the same one, and the numbers rise.
+void Leader::open_next_epoch() {
+  if (stage_ != Stage::waiting) return;
+  const Epoch epoch{log_->head().generation() + log_->shown()};
+  const auto open_now = [this] {
+    if (stage_ != Stage::waiting) return;
+    stage_ = Stage::opening;
+    epoch_ = {log_->head().generation() + log_->shown()};
+    next_opening_.newcomers.merge(std::exchange(roster_.pending_joins(), {}));
+    opening_ = std::make_unique<Opening>(context_, parts_.metadata, parts_.polls, log_->head(), epoch_,
+                                         std::exchange(next_opening_, {}), std::bind_front(&Leader::open, this));
   };
-  const bool is_late = parts_.step_pace.is_late(context_.now());
-  if (const auto verdict = health_.tick(is_late, stepping() ? can_spare : HealthMonitor::CanSpare())) {
-    reopen(verdict->why, verdict->suspected);
-  }
+  draft_->idle() && log_->shown() > 0 && epoch > epoch_ ? open_now() : draft_->when_committed(open_now);
 }
 
-// Asks one of the participants to take over, or returns false if none can. A voter is preferred, since it can commit at
-// once.
-bool Leader::transfer_leadership(const pb::Relief& relief, const Participants& participants, Epoch epoch) {
+void Leader::open(Opening::Outcome outcome) {
+  DW_CHECK(stage_ == Stage::opening && !driver_);
+  opening_.reset();
+  // A new leader must learn every server's speed again, so a fault in the middle of a run is a bad time for one.
+  const std::optional<pb::Relief> relief = roster_.health().own_lab_at_fault(outcome.present);
+  if (relief ? transfer_leadership(*relief) : !was_stepping_ && yield_if_slow()) return resign({}, true);
+  if (outcome.has_failed) return renew("no epoch could be opened");
+  stage_ = Stage::driving;
+  roster_.begin_epoch(config(), outcome.present);
+  driver_ = std::make_unique<RunDriver>(
+      RunDriver::Parts{context_, parts_.metadata, parts_.polls, parts_.retention_window, parts_.step_pace,
+                       *parts_.session, *log_, *draft_, roster_, memory_, [this] { commands_.begin_epoch(*driver_); },
+                       std::bind_front(&Leader::end_epoch, this)},
+      epoch_, std::move(outcome.present));
+}
+
+void Leader::end_epoch(RunDriver::Ending ending) {
+  DW_CHECK(stage_ == Stage::driving);
+  stage_ = Stage::ending;
+  next_opening_ = {.cpu_probes = ending.was_held_up, .suspected = std::move(ending.suspected)};
+  if (const auto relief = roster_.health().own_lab_at_fault(); relief && transfer_leadership(*relief))
+    return resign({}, true);
+  context_.clock.after({}, lifetime_.guard([this] {
+    if (stage_ != Stage::ending) return;
+    drop_driver();
+    stage_ = Stage::waiting;
+    open_next_epoch();
+  }));
+}
+
+void Leader::drop_driver() {
+  if (!driver_) return;
+  commands_.end_epoch();
+  draft_->end_epoch();
+  const StepCoordinator* coordinator = driver_->coordinator();
+  if (coordinator) memory_.last_plan = coordinator->latest().plan;
+  was_stepping_ = coordinator && coordinator->wants_more_steps();
+  next_opening_.newcomers = ids_of(driver_->participants());
+  for (const pb::MemberEntry& member : config().members()) {
+    const ServerId id = id_of(member.server());
+    if (!driver_->participants().contains(id) && !roster_.pending_joins().contains(id))
+      next_opening_.suspected.insert(id);
+  }
+  driver_.reset();
+}
+
+// ---- Giving up the lead ----
+
+// Its own account must agree with the balancer's, to which a leader's other duties look like slowness. By now it may
+// have no work left to judge itself by, so it measures its share of a core.
+void Leader::review_own_speed() {
+  if (stage_ != Stage::driving || !driver_->stepping() || context_.now() < next_cpu_probe_ ||
+      !driver_->is_very_slow(context_.self)) {
+    return;
+  }
+  next_cpu_probe_ = context_.now() + kCpuProbeRest * context_.suspicion_timeout;
+  context_.probe_cpu(lifetime_.guard([this] {
+    if (stage_ != Stage::driving) return;
+    if (yield_if_slow()) return resign({}, true);
+    pb::Relief relief;
+    relief.set_reason(fmt::format("{} has turned very slow", context_.options.self.name()));
+    if (!context_.straggler_detector.has_slowed() || !transfer_leadership(relief)) return;
+    context_.event("slow leader stepped down");
+    resign({}, true);
+  }));
+}
+
+// Asks a server with a whole core to lead, if this one has less. In a small pool the leader has little to do, and so
+// has one without a run, which may still be taking its servers in.
+bool Leader::yield_if_slow() {
+  constexpr int kMinPoolForAFastLeader = 16;
+  if (config().members_size() < kMinPoolForAFastLeader || has_whole_core(context_.cpu_share) ||
+      config().runs().empty()) {
+    return false;
+  }
+  pb::Relief relief;
+  relief.set_reason(
+      fmt::format("{} gets only {:.0f}% of a core", context_.options.self.name(), 100 * context_.cpu_share));
+  if (!transfer_leadership(relief, true)) return false;
+  context_.event("slow leader stepped down");
+  return true;
+}
+
+void Leader::hand_over() {
+  if (stage_ != Stage::driving || !driver_->prepare_to_leave()) return;
+  pb::Relief relief;
+  relief.set_reason(fmt::format("{} is leaving", context_.options.self.name()));
+  // Without a successor the others begin a restore, which takes some seconds more.
+  if (!transfer_leadership(relief) && log_->voters().offer().server() != 0) return;
+  context_.event("leader handed over");
+  resign({}, true);
+}
+
+// Asks a voter in another lab to take over, or returns false if none can.
+bool Leader::transfer_leadership(const pb::Relief& relief, bool needs_whole_core) {
   const std::set<ServerId> relieved(relief.servers().begin(), relief.servers().end());
   std::set<ServerId> others;
   for (const pb::MemberEntry& member : config().members()) {
     if (!relieved.contains(id_of(member.server()))) others.insert(id_of(member.server()));
   }
   if (!is_majority(config(), others)) return false;
-  const pb::NodeStatus* successor = nullptr;
-  const auto merit = [&](const pb::NodeStatus& node_status) {
-    const ServerId id = id_of(node_status.server());
-    return std::tuple(is_voter(config().etcd_cluster(), id), !context_.net.overlay.health().is_suspect(id),
-                      has_whole_core(node_status));
+  ServerId successor = 0;
+  const auto is_fast = [&](ServerId id) { return has_whole_core(log_->followers().at(id).standing.cpu_share()); };
+  const auto merit = [&](ServerId id) {
+    return std::tuple(!log_->followers().at(id).is_suspected, !context_.net.overlay.health().is_suspect(id),
+                      is_fast(id));
   };
-  for (const auto& [id, node_status] : participants) {
-    if (node_status.server().lab() == relief.lab() || shunned(id) || !health_.eligibility().may_work(id)) continue;
-    if (!find_member(*parts_.metadata.config(), id)) continue;  // A newcomer knows nobody yet, and could not win.
-    if (!successor || merit(node_status) > merit(*successor)) successor = &node_status;
+  for (const auto& [id, address] : log_->voters().servers()) {
+    const pb::MemberEntry* member = find_member(config(), id);
+    if (id == context_.self || !member || !log_->voters().has_vote(id) || !log_->followers().contains(id)) continue;
+    if (member->server().lab() == relief.lab() || !may_vote(id) || (needs_whole_core && !is_fast(id))) continue;
+    if (successor == 0 || merit(id) > merit(successor)) successor = id;
   }
-  if (!successor) return false;
-  spdlog::warn("{}, so {} is asked to lead", relief.reason(), successor->server().name());
+  if (successor == 0) return false;
+  spdlog::warn("{}, so {} is asked to lead", relief.reason(), find_member(config(), successor)->server().name());
   context_.event("leader named a successor");
   pb::Datagram datagram;
-  datagram.mutable_leadership_transfer()->set_epoch(epoch.value);
+  datagram.mutable_leadership_transfer()->set_term(log_->head().term());
   *datagram.mutable_leadership_transfer()->mutable_relief() = relief;
   // Any one link may be stalled, so the message takes all that are open.
-  const ServerId to = id_of(successor->server());
-  context_.notify(to, datagram);
+  context_.notify(successor, datagram);
   for (const ServerId hop : context_.net.overlay.topology().links_of(context_.self)) {
-    if (context_.net.overlay.is_connected(hop)) context_.notify(to, datagram, Lane::control, {.first_hop = hop});
+    if (context_.net.overlay.is_connected(hop)) context_.notify(successor, datagram, Lane::control, {.first_hop = hop});
   }
   return true;
 }
 
-void Leader::take(pb::Report report) {
-  if (stage_ != Stage::running) return;
-  if (report.has_acked()) {
-    for (const pb::DiskReport& disk : report.acked().disks()) disks_.take(disk);
-    leader_epoch_->replicator->acked(report.acked().number());
-  } else if (leader_epoch_->coordinator) {
-    leader_epoch_->coordinator->take(std::move(report));
-  }
-}
-
-void Leader::committed() {
-  if (leader_epoch_->coordinator) leader_epoch_->coordinator->proceed();
-  dismiss_departed();
-  review_epoch();
-}
-
-bool Leader::stepping() const {
-  const StepCoordinator* coordinator = leader_epoch_->coordinator.get();
-  return coordinator && coordinator->wants_more_steps() && !coordinator->replaying() && !coordinator->held() &&
-         !leader_epoch_->winding_down;
-}
-
-bool Leader::steps_under_way() const {
-  const StepCoordinator* coordinator = leader_epoch_->coordinator.get();
-  return coordinator && !coordinator->failing() && (coordinator->wants_more_steps() || !coordinator->quiet());
-}
-
-// Opens a new epoch for changes that no next step will carry.
-void Leader::review_epoch() {
-  LeaderEpoch& leader_epoch = *leader_epoch_;
-  StepCoordinator* coordinator = leader_epoch.coordinator.get();
-  if (stage_ != Stage::running || !leader_epoch.replicator->committed_plan()) return;
-  if (leader_epoch.replicator->idle() && active_run(config()).id() != leader_epoch.replicator->opening_run()) {
-    return reopen("there is a new run");
-  }
-  review_runs();
-  const auto has_room_again = [&](const auto& entry) {
-    return entry.second.disk().refuses_writes() && !disks_.full_servers().contains(entry.first);
-  };
-  if (!coordinator && std::ranges::any_of(leader_epoch.participants, has_room_again))
-    return reopen("a disk has room again");
-  if (leader_epoch.recovery_point.replays_after &&
-      context_.now() - *lacking_since_ > *leader_epoch.recovery_point.replays_after) {
-    return reopen("the holders of lost slices have not returned");
-  }
-  if (stepping()) return;
-
-  const Plan& plan = coordinator ? *coordinator->latest().plan : *leader_epoch.replicator->committed_plan();
-  const bool settling_in = context_.now() - leader_epoch.opened < context_.repeat_every();  // Lets newcomers gather.
-  leader_epoch.winding_down |=
-      !settling_in && (!pending_joins_.empty() || plan.parents.size() != leader_epoch.participants.size());
-  for (const auto& entry : departing_) {
-    const ServerId id = entry.first;
-    leader_epoch.winding_down |= !settling_in && entry.second.copied && id != context_.self &&
-                                 plan.parents.contains(id) && can_spare(leader_epoch.participants, id);
-  }
-  if (!leader_epoch.winding_down) return;
-  if (coordinator) coordinator->hold();
-  const bool failed = active_run(config()).state() == pb::Run::FAILED;
-  if (leader_epoch.replicator->idle() && (!coordinator || coordinator->quiet() || failed)) reopen("servers come or go");
-}
-
-// Turns to another run when the active one has ended, has had its turn, or has long been unable to go on.
-void Leader::review_runs() {
-  LogReplicator& replicator = *leader_epoch_->replicator;
-  StepCoordinator* coordinator = leader_epoch_->coordinator.get();
-  const pb::Run& active = active_run(config());
-  if (active.id() != replicator.opening_run()) return;
-  if (coordinator && coordinator->replaying() && coordinator->wants_more_steps()) return;
-  const Duration waited = context_.now() - leader_epoch_->opened;
-  const bool blocked =
-      !coordinator && !leader_epoch_->recovery_point.replays_after && waited > context_.options.timing.wait_for_holders;
-  const RunId next = choose_run(config(), parts_.metadata.histories(), blocked, parts_.metadata.clock_ms());
-  if (next == active.id()) return;
-  // The steps under way are committed first, unless they never can be.
-  leader_epoch_->winding_down |= coordinator && coordinator->wants_more_steps();
-  if (!replicator.idle() || (coordinator && !coordinator->quiet() && !coordinator->failing())) return;
-  context_.event("another run is activated");
-  activate_run(replicator.amend(), parts_.metadata.histories(), next, parts_.metadata.clock_ms());
-}
-
-void Leader::review_disks(const Participants& participants) {
-  next_disk_review_ = context_.now() + context_.options.timing.suspicion / 8;
-  std::map<ServerId, std::string> machines;
-  for (const auto& [id, node_status] : participants) machines[id] = node_status.server().machine();
-  const bool was_full = disks_.outlook().full;
-  disks_.review(machines, config().members_size(), context_.now());
-  if (disks_.outlook().full && !was_full) context_.event("waited for disk space");
-}
-
-void Leader::review_stragglers() {
-  const std::set<ServerId> slow = leader_epoch_->stragglers.take(context_.now(), leader_epoch_->coordinator->observed(),
-                                                                 leader_epoch_->participants.size());
-  const auto adaptive = static_cast<uint32_t>(BalanceMode::adaptive);
-  if (slow.empty() || !stepping() || active_run(config()).balance_mode() != adaptive) return;
-  context_.event("step taken from a straggler");
-  leader_epoch_->held_up = true;
-  context_.executor.submit(
-      Queue::plan, [planner = planner_, slow] { planner->slowed(slow); }, [] {});
-  const auto first = participant(*slow.begin());
-  reopen(fmt::format("{} turned very slow", slow.size() == 1 && first ? first->server().name() : "some servers"));
-}
-
-void Leader::overflow(ServerId server, uint64_t count) {
-  context_.event("step given up for lack of memory");
-  context_.executor.submit(
-      Queue::plan, [planner = planner_] { planner->surprised(); }, [] {});
-  const pb::NodeStatus* node_status = participant(server);
-  reopen(fmt::format("{} would get {} particles, which is more than it has memory for",
-                     node_status ? node_status->server().name() : "a server", count));
-}
-
-void Leader::tick(bool was_paused) {
-  if (stage_ != Stage::running) return;
-  review_health();
-  if (!in_epoch()) return;
-  leader_epoch_->committer->tick();
-  issue_read_barrier();
-  if (context_.now() >= next_disk_review_) review_disks(leader_epoch_->participants);
-  if (disks_.is_relieved(context_.self) && leader_epoch_->committer->has_lost_own_voter()) {
-    spdlog::warn("This server's disk has no room for etcd, so it lets another lead");
-    context_.event("leader with a full disk stepped down");
-    return resign({}, true);
-  }
-  if (leader_epoch_->coordinator) leader_epoch_->coordinator->wait_for_room(disks_.outlook().full);
-  leader_epoch_->storage->tick(steps_under_way());
-  review_departures();
-  welcome();
-  dismiss_departed();
-  review_epoch();
-
-  StepCoordinator* coordinator = leader_epoch_->coordinator.get();
-  if (!coordinator || !in_epoch()) return;
-  review_own_speed();
-  coordinator->proceed();
-  review_stragglers();
-  if (!coordinator->replaying()) {
-    lacking_since_.reset();
-    leader_epoch_->replicator->set_alert("recomputing", "");
-  }
-  if (was_paused) leader_epoch_->opened = context_.now();
-  const Instant progress = std::max(coordinator->last_progress(), leader_epoch_->opened);
-  if (!coordinator->quiet() && coordinator->wants_more_steps() &&
-      context_.now() - progress > stall_limit_ * coordinator->substeps()) {
-    stall_limit_ *= 2;
-    context_.event("stall");
-    reopen("no step has been stored for a long time");
-  }
+void Leader::resign(Restore::Outcome lost, bool retires) {
+  if (stage_ != Stage::stopped) parts_.resign(std::move(lost), retires);
 }
 
 }  // namespace driftwell

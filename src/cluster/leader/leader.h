@@ -1,18 +1,13 @@
-// The leader: it opens an epoch whenever the last one cannot go on, takes servers in and lets them go, and carries out
-// commands. All that it knows can be rebuilt by a prepare round.
+// The leader. It keeps a log going, opens an epoch whenever the last one has ended, and passes each message to the part
+// that deals with it. All that it knows can be rebuilt from the log and from the opening of an epoch.
 #pragma once
 
-#include <map>
 #include <memory>
-#include <set>
 
-#include "cluster/common/stragglers.h"
-#include "cluster/health/health_monitor.h"
-#include "cluster/health/step_pace.h"
-#include "cluster/leader/campaign.h"
-#include "cluster/leader/recovery_point.h"
-#include "cluster/leader/step_coordinator.h"
-#include "cluster/leader/storage_manager.h"
+#include "cluster/consensus/restore.h"
+#include "cluster/leader/audit_judge.h"
+#include "cluster/leader/command_queue.h"
+#include "cluster/leader/opening.h"
 
 namespace driftwell {
 
@@ -21,16 +16,16 @@ class Leader {
   struct Parts {
     Context& context;
     MetadataLog& metadata;
+    StateCopy& copy;
     Polls& polls;
     RetentionWindow& retention_window;
     const StepPace& step_pace;
     const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
     // The leader is destroyed after this, but not at once. `retires`: it must let others lead for a while.
-    std::function<void(Campaign::Outcome lost, bool retires)> resign;
+    std::function<void(Restore::Outcome lost, bool retires)> resign;
   };
   // `inherited` is set if the last leader handed over the lead, and names those whom it blamed.
-  Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan,
-         const std::optional<pb::Relief>& inherited);
+  Leader(Parts parts, Term term, std::shared_ptr<const Plan> last_plan, const std::optional<pb::Relief>& inherited);
 
   void take(const net::Path& path, const pb::JoinRequest& join_request);
   void take(const net::Path& path, const pb::FailureReport& failure_report);
@@ -44,143 +39,59 @@ class Leader {
   void stop();
 
  private:
-  // In units of the suspicion timeout. A new leader waits as long, so that the run advances even if all voters are
-  // slow.
-  static constexpr int kCpuProbeRest = 4;
-
   enum class Stage {
-    preparing,  // A prepare round for the next epoch is under way.
-    planning,   // The epoch has been won, and its first plan is being made.
-    running,
-    ending,  // The epoch is over. Its state goes once none of it is on the call stack.
+    restoring,  // It is beginning a new generation.
+    waiting,    // The next epoch opens once the log has shown all that it has been given.
+    opening,
+    driving,  // The driver is at work.
+    ending,   // The driver goes once none of it is on the call stack.
     stopped,
   };
-  // What lasts for one epoch. The step coordinator is absent while there is nothing to compute.
-  struct LeaderEpoch {
-    Participants participants;
-    std::set<ServerId> answered;  // The prepare round, even if they were then left out.
-    std::set<ServerId> seen;      // Everyone who has had a part in this epoch.
-    // Those who have left the set of participants, with the last step that needs them. Its tree still counts on them.
-    std::map<ServerId, std::pair<pb::NodeStatus, Step>> released;
-    RecoveryPoint recovery_point;
-    std::unique_ptr<LogReplicator> replicator;
-    std::unique_ptr<EtcdCommitter> committer;
-    std::unique_ptr<StorageManager> storage;
-    std::unique_ptr<StepCoordinator> coordinator;
-    Stragglers stragglers;
-    Instant opened{};
-    bool winding_down = false;  // A new epoch follows once the steps under way are committed.
-    bool welcoming = false;
-    bool held_up = false;  // By a straggler, which is why it ends.
-    Lifetime lifetime;
-  };
-  struct Departure {
-    uint64_t incarnation = 0;
-    pb::Command order;  // The server checks its signature before it exits.
-    bool for_good = false;
-    bool force = false;    // It goes even if it may have the last copy of something.
-    bool copied = false;   // Nothing depends on what it stores, or that has been given up.
-    std::string given_up;  // Why it was still needed, if it was forced to go.
-  };
+  const pb::ClusterConfig& config() const { return draft_->config(); }
+  bool has_sound_log() const { return stage_ != Stage::restoring && stage_ != Stage::stopped; }
 
-  // leader.cpp: epochs.
-  void open(Campaign::Outcome won);
-  Participants choose_worker_set(Participants present, RecoveryPoint& recovery_point);
-  void announce(Planned planned);
-  void reopen(const std::string& why, const std::set<ServerId>& suspected = {});
-  bool transfer_leadership(const pb::Relief& relief, const Participants& participants, Epoch epoch);
-  bool yield_if_slow(const Participants& participants, Epoch epoch);
-  void prepare_next_epoch();
-  void review_health();
-  void resign(Campaign::Outcome lost, bool retires);
-  void committed();
-  void review_epoch();
-  void review_runs();
-  void review_disks(const Participants& participants);
-  void review_stragglers();
-  void overflow(ServerId server, uint64_t count);
-  bool in_epoch() const { return stage_ == Stage::planning || stage_ == Stage::running; }
-  bool stepping() const;
-  bool steps_under_way() const;
-
-  // leader_worker_set.cpp: servers coming and going.
-  const pb::ClusterConfig& config() const;
-  std::set<ServerId> barred_servers() const;
-  bool shunned(ServerId server) const;
-  bool may_join(ServerId server) const;
-  void review_own_speed();
-  bool unfit_to_vote(ServerId server) const;
-  const pb::NodeStatus* participant(ServerId server) const;
-  WorkerSet worker_set() const;
-  WorkerSet next_worker_set(const Plan& current);
-  bool can_spare(const Participants& participants, ServerId server) const;
-  static bool are_enough(const pb::ClusterConfig& config, const Participants& participants,
-                         const std::set<ServerId>& without);
-  bool can_spare_all(const Participants& participants, const std::set<ServerId>& servers) const;
-  void cancel_unwanted_drain(ServerId server);
+  // Terms.
+  void begin_term(Term term);
+  void review_log();
+  void renew(const std::string& why);
   void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);
-  void welcome();
-  void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
-  void note_newcomers();
-  void review_departures();
-  void dismiss_departed();
+  void review_holds();
+  void take_standings();
+  void entry_shown();
+  bool may_vote(ServerId server) const;
+
+  // Epochs.
+  void open_next_epoch();
+  void open(Opening::Outcome outcome);
+  void end_epoch(RunDriver::Ending ending);
+  void drop_driver();
+
+  // Giving up the lead.
+  void review_own_speed();
+  bool yield_if_slow();
   void hand_over();
-  void dismiss(ServerId server, const Departure& departure);
-  void turn_away(ServerId server, uint64_t incarnation, const std::string& why);
-
-  // leader_audits.cpp.
-  void take_dispute(const net::Path& path, pb::Audit audit);
-  bool bar(ServerId server, const std::string& why);
-  pb::Reply pardon_all();
-
-  // leader_commands.cpp.
-  bool authorize(const pb::Request& request);
-  bool awaits_new_epoch(const pb::Command& command);
-  void carry_out(const pb::Request& request, bool has_fresh_disk_reports = false);
-  pb::Reply amend_as_others_allow(const pb::Command& command);
-  pb::Reply amend(const pb::Command& command);
-  pb::Reply write_note(const pb::Command::Note& note);
-  std::string rebuild_config();
-  pb::Reply amend_run(const pb::Command& command);
-  pb::Reply send_away(const pb::Command& order);
-  void refuse_departure(ServerId server, const std::string& why);
-  void confirm(const pb::Request& request);
-  void respond(const pb::Request& request, pb::Reply reply);
-  void issue_read_barrier();
-  bool has_time_for_status();
-  pb::Reply status() const;
+  bool transfer_leadership(const pb::Relief& relief, bool needs_whole_core = false);
+  void resign(Restore::Outcome lost, bool retires);
 
   Parts parts_;
   Context& context_;
-  std::shared_ptr<Planner> planner_;
-  DiskPlanner disks_;
-  Instant next_disk_review_{};
-  HealthMonitor health_;
-  Instant next_cpu_probe_;
-  std::unique_ptr<Campaign> campaign_;
-  std::unique_ptr<LeaderEpoch> leader_epoch_;
-  Stage stage_ = Stage::preparing;
+  Stage stage_ = Stage::waiting;
+  Roster roster_;
+  RunMemory memory_;
+  CommandQueue commands_;
+  AuditJudge judge_{context_, parts_.metadata, roster_};
 
-  std::shared_ptr<const Plan> last_plan_;
+  std::unique_ptr<Restore> restore_;
+  std::unique_ptr<Log> log_;
+  std::unique_ptr<Draft> draft_;
+  Generation highest_promise_;
+
+  std::unique_ptr<Opening> opening_;
+  std::unique_ptr<RunDriver> driver_;
   Epoch epoch_;
-  Epoch highest_promise_;
-  std::set<ServerId> suspected_;
-  std::set<ServerId> pending_joins_;
-  std::map<ServerId, Departure> departing_;
-  std::map<ServerId, Departure> dismissed_;
-  std::optional<Instant> lacking_since_;
-  Duration stall_limit_;
-
-  Instant statuses_since_{};
-  int statuses_ = 0;
-  std::map<uint64_t, pb::Request> requests_;
-  std::map<uint64_t, CommandVerdict> verdicts_;  // Of those requests that have been carried out in some epoch.
-  std::map<uint64_t, net::Responder> responders_;
-  std::map<uint64_t, net::Responder> read_barriers_;  // Apart from the commands, so that they cannot crowd those out.
-  Instant next_read_barrier_{};
-  std::map<std::pair<std::string, uint64_t>, bool> has_reopened_for_;  // Each revocation, by its key and serial number.
-  // The third server to which each dispute was sent, by its subject, its auditor, its step and its sample's signature.
-  std::map<std::tuple<ServerId, ServerId, uint64_t, Bytes>, ServerId> appeals_;
+  Opening::Options next_opening_;
+  bool was_stepping_ = false;  // When the last epoch ended.
+  Instant next_cpu_probe_;
   Lifetime lifetime_;
 };
 

@@ -33,7 +33,7 @@ const pb::Run* waiting_branch(const pb::ClusterConfig& config, const Hold& hold)
   return branch && !branch->hidden() ? branch : nullptr;
 }
 
-// What an alert calls the step, or null if nobody was promised that it would last.
+// What an alert calls the step, or null if nobody counts on it.
 const char* kind_of(const RetentionInputs& inputs, const pb::Run& run, Step step) {
   const pb::ClusterConfig& config = inputs.config;
   const History& history = history_of(inputs.histories, run.id());
@@ -42,7 +42,9 @@ const char* kind_of(const RetentionInputs& inputs, const pb::Run& run, Step step
     const auto keeps_it = [&](const Hold& hold) {
       if (hold.reason() != kind.first || hold.run() != run.id() || !range_of(hold).contains(step)) return false;
       if (hold.reason() == Hold::RECENT && step != newest_or_first(run, history)) return false;
-      return (is_in_use_here || hold.reason() == Hold::BRANCH) && is_promised(config, history, run, hold);
+      // A pin that waits for its confirmation can get it only if the step is restored.
+      return (is_in_use_here || hold.reason() == Hold::BRANCH) &&
+             (is_promised(config, history, run, hold) || is_clients_pin(hold));
     };
     if (std::ranges::any_of(config.retention().holds(), keeps_it)) return kind.second;
   }
@@ -93,6 +95,21 @@ void restore_some(const Amend& amend, const RetentionInputs& inputs, const RunLo
   if (const auto route = route_to_lost_steps(inputs, *loss.run, due, Sources::lasting)) {
     begin_restoring(amend(), inputs, *route, loss.run->id());
   }
+}
+
+// A replay stores its steps only once it has reached the last, and may have begun before anything waited for this one.
+// The step then gets a replay of its own, if that is done sooner. The shorter of the two goes first.
+void hurry(const Amend& amend, const RetentionInputs& inputs, const pb::Run& holder, Step step) {
+  const pb::Run* replay = find_restoring_replay(inputs.config, holder.id(), step);
+  if (!replay || replay->replay().stage() != pb::Replay::COMPUTING || replay->replay().lost_steps_size() == 1) return;
+  if (!may_begin_restoring(inputs.config, kMaxRestoringReplays) || is_recovering(inputs, holder)) return;
+  const std::optional<ReplayRoute> route = route_to_lost_steps(inputs, holder, {step}, Sources::lasting);
+  const uint64_t left = steps_left(*replay, inputs.histories);
+  if (!route || route->length() >= left) return;
+  const double saved_share = 1 - static_cast<double>(route->length()) / static_cast<double>(left);
+  if (saved_share * seconds_left(*replay, inputs.histories) < seconds(kTimeToBeginAReplay)) return;
+  forget_lost_step(amend(), replay->id(), step);
+  begin_restoring(amend(), inputs, *route, holder.id());
 }
 
 // Why the step will not come back unless a disk does, or nothing.
@@ -167,6 +184,9 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
   const bool has_waited = waited >= kWaitsBeforeRestoring * inputs.timing.wait_for_holders;
   if (!inputs.disks.full) {
     for (const RunLoss& loss : losses) {
+      for (const auto& entry : loss.steps) {
+        if (is_awaited(inputs, *loss.run, entry.first)) hurry(amend, inputs, *loss.run, entry.first);
+      }
       restore_some(amend, inputs, loss, kMaxRestoringReplays,
                    [&](Step step) { return is_awaited(inputs, *loss.run, step); });
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "balance/params.h"
 #include "dynamics/model.h"
 #include "run/layout.h"
 #include "run/plan_wire.h"
@@ -10,23 +11,16 @@
 namespace driftwell {
 namespace {
 
-// The first slices then differ by a few per cent, and a server's eight together by less.
-constexpr size_t kLandmarksPerServer = 2048;
-// A guess, which the balancer corrects when it next tries the server.
-constexpr double kStragglerSpeed = 0.1;
-
 std::vector<Key> sample_of(const Model& model, const Grid& grid, size_t servers) {
-  const size_t size = std::min(model.blocks(), kLandmarksPerServer * servers);
+  const size_t size = std::min(model.blocks(), balance::kLandmarksPerServer * servers);
   std::vector<Key> sample(size);
   for (size_t i = 0; i < size; ++i) sample[i] = key_of(model.landmark(grid, i * model.blocks() / size), 0);
   std::sort(sample.begin(), sample.end());
   return sample;
 }
 
-// In a small worker set every server is needed, however slow.
 std::set<ServerId> very_slow_in(const WorkerSet& worker_set, const Balancer& balancer) {
-  constexpr size_t kMinWorkerSet = 16;
-  return worker_set.servers.size() < kMinWorkerSet ? std::set<ServerId>() : balancer.too_slow(worker_set);
+  return worker_set.servers.size() < balance::kMinServersToSpare ? std::set<ServerId>() : balancer.too_slow(worker_set);
 }
 
 std::vector<Key> merged(const std::vector<Bytes>& previews) {
@@ -102,7 +96,7 @@ Planned Planner::asking_for_preview(Planned planned) const {
 
 void Planner::slowed(const std::set<ServerId>& servers) {
   if (!balancer_) return;
-  for (const ServerId server : servers) balancer_->slowed(server, kStragglerSpeed);
+  for (const ServerId server : servers) balancer_->slowed(server, balance::kStragglerSpeed);
 }
 
 Planned Planner::next(const WorkerSet& worker_set, std::shared_ptr<const Plan> current,

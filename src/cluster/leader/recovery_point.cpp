@@ -11,8 +11,8 @@
 namespace driftwell {
 namespace {
 
-// Half of the usual peak. Between this and what the balancer allows for, its limits are overstepped.
-constexpr double kMinBytesOwned = 120;
+// Between this and what the balancer allows for, its limits are overstepped.
+constexpr double kMinBytesOwned = kUsualBytesOwned / 2;
 
 // Setting up a model takes a while, so it is the last resort.
 uint64_t count_of(const pb::Run& run, const History& history) {

@@ -1,10 +1,13 @@
-// Decides what an epoch starts from, given who answered its prepare round.
+// Decides what an epoch starts from, given who answered its opening.
 #pragma once
 
 #include "cluster/common/context.h"
 #include "cluster/leader/holdings.h"
 
 namespace driftwell {
+
+// The usual peak of a server's memory, for each particle that it owns.
+constexpr double kUsualBytesOwned = 240;
 
 struct RecoveryPoint {
   bool steps = false;                     // Otherwise the epoch only holds the pool together.

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/leader/disk_budget.h"
+#include "cluster/leader/holdings.h"
 #include "cluster/leader/lost_steps.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/replays.h"
@@ -214,6 +215,42 @@ TEST_F(ReplayListTest, OneReplayRestoresAStretchOfLostStepsAndThenEnds) {
   EXPECT_EQ(find_restoring_replay(config, kFirst, {9000})->replay().from_step(), 10'000);
 }
 
+TEST_F(ReplayListTest, AResumedRunDoesNotWaitForAWholeStretchOfLostSteps) {
+  pb::Run& run = *find_run(config, kFirst);
+  run.clear_last_step();
+  run.set_state(pb::Run::PAUSED);
+  keep({9949, 9950, 9960, 9970, 9980, 9988, 9990});
+  for (const uint64_t step : {9950, 9960, 9970, 9980, 9990, 10'000}) unreadable->insert({kFirst, {step}});
+  unreadable->insert({kFirst, {9988}});
+  take_inventory();
+  const pb::Run& stretch = *find_restoring_replay(config, kFirst, {10'000});
+  ASSERT_EQ(stretch.replay().from_step(), 9949);
+  pass_seconds(3);
+
+  unreadable->erase({kFirst, {9988}});
+  take_inventory({{{kFirst, {9988}}, 2}});
+  ASSERT_EQ(find_restoring_replay(config, kFirst, {10'000}), &stretch);
+  run.set_state(pb::Run::RUNNING);
+  take_inventory();
+  const pb::Run& own = *find_restoring_replay(config, kFirst, {10'000});
+  EXPECT_EQ(own.replay().from_step(), 9988);
+  pass_seconds(35);
+  EXPECT_EQ(own.replay().stage(), pb::Replay::FINISHED);
+  EXPECT_EQ(stretch.replay().stage(), pb::Replay::COMPUTING);
+  pass_seconds(80);
+  EXPECT_EQ(stretch.replay().stage(), pb::Replay::FINISHED);
+}
+
+TEST_F(ReplayListTest, ARunCanFallBackToANearStepHoweverManyOfItsNewestAreLost) {
+  for (uint64_t step = 10; step < 10'000; step += 10) keep({step});
+  const std::set<Step> asked = fallback_steps(config, *find_run(config, kFirst), histories[kFirst]);
+  EXPECT_LT(asked.size(), 25);
+  for (const uint64_t lost_steps : {50, 110, 400, 3000}) {
+    const Step source = *std::prev(asked.lower_bound({10'000 - lost_steps}));
+    EXPECT_LT(10'000 - source.value, 2 * lost_steps);
+  }
+}
+
 TEST_F(ReplayListTest, ALostStepGetsTwoThirdsOfThePoolAndTheRunGoesOn) {
   keep({5000});
   *unreadable = {{kFirst, {5000}}};
@@ -231,6 +268,54 @@ TEST_F(ReplayListTest, ClientsShortReplaysCannotHoldBackALostStep) {
     pass_seconds(1);
   }
   EXPECT_EQ(find_restoring_replay(config, kFirst, {9900})->replay().stage(), pb::Replay::FINISHED);
+}
+
+TEST_F(ReplayListTest, ALostStepGetsHalfOfThePoolAndAClientAndTheRunAQuarterEach) {
+  keep({5000});
+  *unreadable = {{kFirst, {5000}}};
+  take_inventory();
+  ask(3000);
+  for (int turn = 0; turn < 60; ++turn) {
+    const int before = steps[kSecond];
+    pass_seconds(kLongestReplayTurn.count() + 2);
+    ASSERT_GT(steps[kSecond], before);
+  }
+  EXPECT_NEAR(steps[find_restoring_replay(config, kFirst, {5000})->id()], 510, 20);
+  EXPECT_NEAR(steps[last_id], 255, 20);
+  EXPECT_NEAR(steps[kSecond], 255, 20);
+}
+
+TEST_F(ReplayListTest, ALostStepAndAClientShareAPoolWhoseRunIsPaused) {
+  find_run(config, kSecond)->set_state(pb::Run::PAUSED);
+  keep({5000});
+  *unreadable = {{kFirst, {5000}}};
+  take_inventory();
+  ask(3000);
+  pass_seconds(900);
+  EXPECT_NEAR(steps[last_id], 300, 20);
+}
+
+TEST_F(ReplayListTest, ARunThatTakesOverDoesNotWaitForAReplaysTurnToEnd) {
+  ask(5000);
+  pass_seconds(3);
+  ASSERT_EQ(active_run(config).id(), last_id);
+  find_run(config, kSecond)->set_state(pb::Run::PAUSED);
+  branch_from(10'000);
+  pass_seconds(8);
+  EXPECT_EQ(steps[kBranch], 8);
+}
+
+TEST_F(ReplayListTest, RunsThatKeepTakingOverCannotHoldBackALostStep) {
+  keep({5000});
+  *unreadable = {{kFirst, {5000}}};
+  take_inventory();
+  branch_from(10'000);
+  for (int i = 0; i < 90; ++i) {
+    find_run(config, kSecond)->set_state(i % 2 == 0 ? pb::Run::PAUSED : pb::Run::RUNNING);
+    find_run(config, kBranch)->set_state(i % 2 == 0 ? pb::Run::RUNNING : pb::Run::PAUSED);
+    pass_seconds(10);
+  }
+  EXPECT_NEAR(steps[kSecond] + steps[kBranch], 300, 30);
 }
 
 TEST_F(ReplayListTest, AStepWithAnotherDigestIsNotRestored) {

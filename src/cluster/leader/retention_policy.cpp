@@ -65,12 +65,7 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
     first = std::max(first, newest - std::min(newest.value, steps_to_pin));
   }
   window.set_first(std::max(window.first(), std::min(first, newest).value));
-  // The promised steps go one by one, as they would have. The pool's clock alone is not enough: it stops in an outage.
-  for (Hold* promised : holds_of(retention, run.id(), Hold::RECENT)) {
-    if (!is_active || !promised->has_expires_ms()) continue;
-    promised->set_first(std::max(promised->first(), std::min(inputs.oldest_owed, newest).value));
-    if (promised->first() > promised->last()) promised->set_expires_ms(0);
-  }
+  if (is_active) expire_recent_steps(retention, run.id(), std::min(inputs.oldest_owed, newest));
   // Waiting for the earlier promises to run out keeps the list short when disks hover about the limit.
   const bool has_promises = std::ranges::count(holds_of(retention, run.id(), Hold::RECENT), true,
                                                [](const Hold* hold) { return hold->has_expires_ms(); }) > 0;
@@ -267,6 +262,41 @@ uint64_t expiry_after(Duration term, const RetentionInputs& inputs) {
   return inputs.clock_ms + milliseconds_in(term + kCommitTime * inputs.timing.suspicion);
 }
 
+void note_showing(pb::Retention& retention, RunId run, Step newest, uint64_t clock_ms, Duration term) {
+  auto& showings = *retention.mutable_showings();
+  const auto is_possible = [&](const auto& each) { return each.step() <= newest.value && each.clock_ms() <= clock_ms; };
+  if (retention.shown_run() != run || !std::ranges::all_of(showings, is_possible)) showings.Clear();
+  retention.set_shown_run(run);
+  if (!showings.empty()) {
+    const pb::Retention::Showing& last = *showings.rbegin();
+    if (last.step() == newest.value || clock_ms - last.clock_ms() < milliseconds_in(term) / kShowingsPerTerm) return;
+  }
+  const Step owed = oldest_owed_step(retention, run, clock_ms, term);
+  showings.erase(showings.begin(),
+                 std::ranges::find_if(showings, [&](const auto& each) { return each.step() >= owed.value; }));
+  pb::Retention::Showing& showing = *showings.Add();
+  showing.set_step(newest.value);
+  showing.set_clock_ms(clock_ms);
+}
+
+Step oldest_owed_step(const pb::Retention& retention, RunId run, uint64_t clock_ms, Duration term) {
+  Step owed;
+  for (const pb::Retention::Showing& showing : retention.showings()) {
+    const bool is_old = showing.clock_ms() < clock_ms && clock_ms - showing.clock_ms() > milliseconds_in(term);
+    if (retention.shown_run() == run && is_old) owed = {showing.step()};
+  }
+  return owed;
+}
+
+// Steps that were promised before the room ran out also go one by one. The pool's clock alone is not enough for them,
+// since it stops in an outage.
+void expire_recent_steps(pb::Retention& retention, RunId run, Step oldest_owed) {
+  for (Hold* hold : holds_of(retention, run, Hold::RECENT)) {
+    hold->set_first(std::max(hold->first(), oldest_owed.value));
+    if (hold->has_expires_ms() && hold->first() > hold->last()) hold->set_expires_ms(0);
+  }
+}
+
 void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
   erase_holds(retention,
               [&](const Hold& hold) { return hold.has_expires_ms() && hold.expires_ms() <= inputs.clock_ms; });
@@ -283,7 +313,8 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     if (!is_active) continue;
     review_recovery(retention, inputs, run);
     review_checkpoints(retention, inputs, run);
-    review_kept_steps(retention, inputs, run, budget);
+    // A run can be deleted just as its turn comes. Its branches still share its kept steps.
+    if (!is_deleted(run)) review_kept_steps(retention, inputs, run, budget);
     note_room_for_latest(retention, inputs, run.id());
   }
 }

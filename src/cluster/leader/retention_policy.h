@@ -21,6 +21,14 @@ struct RetentionInputs {
   std::shared_ptr<const std::set<std::pair<RunId, Step>>> unreadable;
 };
 
+// A step stays for `term` after the next one is shown. RetentionWindow times that exactly, but forgets at a restart. So
+// a few of the times are also kept with the holds, and steps go even if every leader has only just started.
+void note_showing(pb::Retention& retention, RunId run, Step newest, uint64_t clock_ms, Duration term);
+// The newest step that has been shown for the whole term, or step 0. No earlier one is owed to anyone.
+Step oldest_owed_step(const pb::Retention& retention, RunId run, uint64_t clock_ms, Duration term);
+
+// Lets the active run's recent steps before `oldest_owed` go.
+void expire_recent_steps(pb::Retention& retention, RunId run, Step oldest_owed);
 // Ends the holds that have expired, and moves the others along: the recent steps, the checkpoints, and the kept steps,
 // which are thinned out evenly when they outgrow their room.
 void review_holds(pb::Retention& retention, const RetentionInputs& inputs);

@@ -196,22 +196,55 @@ RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& hist
   return next != queue.end() ? *next : queue.empty() ? 0 : queue.front();
 }
 
-// The one that can finish soonest, or 0. A blocked one comes last. Those that restore lost steps come first, since a
-// stream of short replays for clients could otherwise hold them back for ever.
-RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked) {
-  std::optional<std::tuple<bool, bool, double, uint64_t, RunId>> best;
-  for (const pb::Run& run : config.runs()) {
-    if (!run.has_replay() || !can_work(config, histories, run)) continue;
-    const std::tuple rank(run.id() == blocked, !is_restoring(run), seconds_left(run, histories),
-                          steps_left(run, histories), run.id());
-    if (!best || rank < *best) best = rank;
-  }
-  return best ? std::get<4>(*best) : 0;
+constexpr int64_t kTurnMs = std::chrono::milliseconds(kLongestReplayTurn).count();
+
+double ms_since(uint64_t then_ms, uint64_t clock_ms) {
+  return static_cast<double>(clock_ms - std::min(clock_ms, then_ms));
 }
 
-uint64_t age_ms(const pb::Turn& turn, uint64_t clock_ms) { return clock_ms - std::min(clock_ms, turn.began_ms()); }
+// A replay that has been ended is no longer marked as one.
+bool is_replays_turn(const pb::ClusterConfig& config) {
+  return active_run(config).has_replay() || config.turn().interrupted() != 0;
+}
 
-constexpr uint64_t kLongestReplayTurnMs = std::chrono::milliseconds(kLongestReplayTurn).count();
+// The time that one kind of replay owes to the ordinary runs, once the present turn has lasted for `turn_ms`.
+double debt_ms(const pb::ClusterConfig& config, bool restoring, double turn_ms) {
+  const pb::Run& active = active_run(config);
+  const auto before =
+      static_cast<double>(restoring ? config.turn().restoring_debt_ms() : config.turn().clients_debt_ms());
+  if (!is_replays_turn(config)) return before - turn_ms;
+  if (is_restoring(active) != restoring) return before;
+  const TimeWeights weights = time_weights(config);
+  return before + turn_ms * weights.ordinary / weights.of(active);
+}
+
+// The same at the end of the turn. Only a kind that has waited through the turn can be owed time. The limits are for a
+// replay or a run that had the pool to itself, because no other could use it.
+int64_t closing_debt_ms(const pb::ClusterConfig& config, const Histories& histories, bool restoring,
+                        uint64_t clock_ms) {
+  const bool has_waited = std::ranges::any_of(config.runs(), [&](const pb::Run& run) {
+    return run.has_replay() && is_restoring(run) == restoring && can_work(config, histories, run) &&
+           run.replay().stage_began_ms() <= config.turn().began_ms();
+  });
+  double turn_ms = ms_since(config.turn().began_ms(), clock_ms);
+  if (is_replays_turn(config)) turn_ms = std::min<double>(turn_ms, 2 * kTurnMs);
+  const double debt = debt_ms(config, restoring, turn_ms);
+  return static_cast<int64_t>(std::clamp<double>(debt, has_waited ? -kTurnMs : 0, 2 * kFirstRankWeight * kTurnMs));
+}
+
+// Of the kind that owes least, the one that can finish soonest, or null. A blocked one comes last.
+const pb::Run* choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked,
+                             double turn_ms) {
+  const auto rank = [&](const pb::Run& run) {
+    return std::tuple(run.id() == blocked, debt_ms(config, is_restoring(run), turn_ms), !is_restoring(run),
+                      seconds_left(run, histories), steps_left(run, histories), run.id());
+  };
+  const pb::Run* best = nullptr;
+  for (const pb::Run& run : config.runs()) {
+    if (run.has_replay() && can_work(config, histories, run) && (!best || rank(run) < rank(*best))) best = &run;
+  }
+  return best;
+}
 
 }  // namespace
 
@@ -351,31 +384,43 @@ RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bo
   const pb::Turn& turn = config.turn();
   const RunId ordinary = turn.interrupted() != 0 ? choose_ordinary_run(config, histories, turn.interrupted(), false)
                                                  : choose_ordinary_run(config, histories, active.id(), blocked);
-  const RunId replay = choose_replay(config, histories, blocked ? active.id() : 0);
-  if (ordinary == 0 && replay == 0) return active.hidden() ? 0 : active.id();
+  const double turn_ms = ms_since(turn.began_ms(), clock_ms);
+  const pb::Run* replay = choose_replay(config, histories, blocked ? active.id() : 0, turn_ms);
+  if (ordinary == 0 && !replay) return active.hidden() ? 0 : active.id();
 
   // A turn lasts for at least one step, however long it takes to change from one run to another.
   const bool can_go_on = can_work(config, histories, active) && !blocked;
   const bool has_stepped = history_of(histories, active.id()).end().value > turn.history_end();
-  const uint64_t length_ms = active.has_replay() ? kLongestReplayTurnMs : turn.owed_ms();
-  if (can_go_on && (!has_stepped || age_ms(turn, clock_ms) < length_ms)) return active.id();
-  if (ordinary == 0 || replay == 0) return ordinary != 0 ? ordinary : replay;
-  const bool replay_had_the_pool = active.has_replay() || turn.interrupted() != 0;
-  return replay_had_the_pool ? ordinary : replay;
+  if (can_go_on && !has_stepped) return active.id();
+  if (!replay) return ordinary;
+  if (is_replays_turn(config)) {
+    const bool is_new = ordinary != 0 && ordinary != turn.interrupted();
+    if (can_go_on && !is_new && turn_ms < kTurnMs) return active.id();
+    return ordinary != 0 ? ordinary : replay->id();
+  }
+  const double borrowed_ms = turn.may_borrow() ? kMaxBorrowedTime.count() : 0;
+  const bool is_paid = debt_ms(config, is_restoring(*replay), turn_ms) <= -borrowed_ms;
+  return can_go_on && !is_paid ? active.id() : replay->id();
 }
 
 void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId id, uint64_t clock_ms) {
   const pb::Run& last = active_run(config);
   const pb::Run* next = find_run(config, id);
+  const RunId last_ordinary = last.hidden() ? config.turn().interrupted() : last.id();
+  const auto opening_debt_ms = [&](bool restoring) {
+    const int64_t debt = closing_debt_ms(config, histories, restoring, clock_ms);
+    // A replay that gets the pool while it is in debt does so because no ordinary run can use the time.
+    return next && next->has_replay() && is_restoring(*next) == restoring ? std::min<int64_t>(debt, 0) : debt;
+  };
   pb::Turn turn;
   turn.set_began_ms(clock_ms);
+  turn.set_restoring_debt_ms(opening_debt_ms(true));
+  turn.set_clients_debt_ms(opening_debt_ms(false));
   if (next) turn.set_history_end(newest_or_first(*next, history_of(histories, id)).value + 1);
   if (next && next->has_replay()) {
-    turn.set_interrupted(last.hidden() ? config.turn().interrupted() : last.id());
-  } else if (last.has_replay() || config.turn().interrupted() != 0) {
-    // The limit is for a replay that had the pool to itself, because no other run had work.
-    const uint64_t taken_ms = std::min(age_ms(config.turn(), clock_ms), 2 * kLongestReplayTurnMs);
-    turn.set_owed_ms(static_cast<uint64_t>(run_time_per_time_of(last) * static_cast<double>(taken_ms)));
+    turn.set_interrupted(last_ordinary);
+  } else {
+    turn.set_may_borrow(id != last_ordinary && choose_replay(config, histories, 0, 0) != nullptr);
   }
   *config.mutable_turn() = turn;
 

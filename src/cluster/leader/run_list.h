@@ -28,8 +28,12 @@ bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histori
 void sweep_runs(pb::ClusterConfig& config, const Histories& histories);
 
 // The run that the pool should work on, or 0 for none. The active run keeps the pool while it wants steps, unless it is
-// `blocked`. After that the others have their turns in the order of their submission. A replay interrupts them for a
-// short turn, and the interrupted run is then owed a longer one before the next replay.
+// `blocked`. After that the others have their turns in the order of their submission.
+//
+// Replays interrupt them for short turns, and an ordinary run makes at least one step between two of those. Each kind
+// of replay then owes the ordinary runs time, in the ratio of their `time_weights`, and has its next turn when that is
+// paid. A run that takes over from another does not wait. It ends the replay's turn, and may borrow a little time,
+// which the replays get back later.
 RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked, uint64_t clock_ms);
 // No step of the active run may be under way.
 void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId run, uint64_t clock_ms);

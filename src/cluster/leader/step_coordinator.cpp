@@ -14,7 +14,7 @@ StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening, st
     : parts_(std::move(parts)),
       start_(start),
       replay_(start.step + 1 < parts_.metadata.history().end()),
-      physics_(from_wire(active_run(parts_.replicator.config()).physics())),
+      physics_(from_wire(active_run(parts_.draft.config()).physics())),
       latest_(std::move(opening)),
       planned_(start.step),
       finished_(adopted.begin(), adopted.end()),
@@ -28,22 +28,22 @@ StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening, st
 }
 
 bool StepCoordinator::wants_more_steps() const {
-  const pb::Run& run = active_run(parts_.replicator.config());
+  const pb::Run& run = active_run(parts_.draft.config());
   const Step next = planned_ + 1;
   if (run.id() != start_.run || run.state() == pb::Run::FAILED || (fail_at_ && next >= fail_at_->first)) return false;
   if (is_deleted(run) || waiting_for_room_) return false;
   // What was committed is rebuilt even in a run that has stopped, unless its replacement is waiting for the pool.
   const auto is_to_replace_it = [&](const pb::Run& other) {
     return other.replaces() == run.id() && wants_steps(other, parts_.metadata.history(other.id())) &&
-           !is_being_branched(parts_.replicator.config(), other.id());
+           !is_being_branched(parts_.draft.config(), other.id());
   };
   if (next < parts_.metadata.history().end())
-    return std::ranges::none_of(parts_.replicator.config().runs(), is_to_replace_it);
+    return std::ranges::none_of(parts_.draft.config().runs(), is_to_replace_it);
   return run.state() == pb::Run::RUNNING && (!run.has_last_step() || next.value <= run.last_step());
 }
 
 bool StepCoordinator::quiet() const {
-  const std::optional<Version>& committed = parts_.replicator.committed_version();
+  const std::optional<Version>& committed = parts_.draft.committed_version();
   return !planning_ && committed && committed->step == planned_;
 }
 
@@ -53,19 +53,20 @@ void StepCoordinator::fail_at(Step step, const std::string& why) {
 }
 
 void StepCoordinator::fail_run(const std::string& why) {
-  const pb::Run& active = active_run(parts_.replicator.config());
+  const pb::Run& active = active_run(parts_.draft.config());
   if (active.id() != start_.run || active.state() == pb::Run::FAILED) return;
   parts_.context.event("run failed");
-  pb::Run& run = *find_run(parts_.replicator.amend(), start_.run);
+  has_failed_ = true;
+  pb::Run& run = *find_run(parts_.draft.amend(), start_.run);
   run.set_state(pb::Run::FAILED);
   run.set_failure(why);
   const std::string sequel =
-      has_advanced(run, parts_.metadata.history()) ? "" : describe_failed_replacement(parts_.replicator.config(), run);
-  parts_.replicator.set_alert(failure_alert(run.id()), sequel.empty() ? why : why + ". " + sequel, run.id());
+      has_advanced(run, parts_.metadata.history()) ? "" : describe_failed_replacement(parts_.draft.config(), run);
+  parts_.draft.set_alert(failure_alert(run.id()), sequel.empty() ? why : why + ". " + sequel, run.id());
 }
 
 void StepCoordinator::proceed() {
-  const std::optional<Version>& committed = parts_.replicator.committed_version();
+  const std::optional<Version>& committed = parts_.draft.committed_version();
   if (fail_at_ && committed && committed->step + 1 >= fail_at_->first) fail_run(fail_at_->second);
 
   // A step is planned while the one before it runs, from the loads of the one before that.
@@ -167,15 +168,17 @@ void StepCoordinator::note_finished(const pb::Report::Loads& loads) {
 
 // A step waits for its loads too, as relays forget its plan once it is committed.
 void StepCoordinator::check_stored() {
-  if (active_run(parts_.replicator.config()).id() != start_.run) return;  // The history is the new run's by now.
+  if (active_run(parts_.draft.config()).id() != start_.run) return;  // The history is the new run's by now.
   while (checked_ <= observed_ && stored_.contains(checked_)) {
     const Step step = checked_;
     StoredStep stored{step == start_.step ? start_ : Version{start_.run, step, parts_.session.epoch()}};
-    if (!verify(step, stored_.extract(step).mapped(), stored.commits)) return;
+    const pb::Report::Stored report = std::move(stored_.extract(step).mapped());
+    if (!verify(step, report, stored.commits)) return;
+    if (step != start_.step) parts_.step_stored(report.costs(), parts_.context.now() - last_progress_);
     stored.plan = std::move(plans_.extract(step).mapped());
     checked_ = step + 1;
     last_progress_ = parts_.context.now();
-    parts_.committer.commit(std::move(stored));
+    parts_.draft.record(std::move(stored));
   }
 }
 

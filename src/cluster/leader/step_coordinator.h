@@ -5,7 +5,8 @@
 #include <map>
 #include <memory>
 
-#include "cluster/leader/etcd_committer.h"
+#include "cluster/epoch/session.h"
+#include "cluster/leader/draft.h"
 #include "cluster/leader/planner.h"
 
 namespace driftwell {
@@ -16,12 +17,13 @@ class StepCoordinator {
     Context& context;
     MetadataLog& metadata;
     Session& session;
-    LogReplicator& replicator;
-    EtcdCommitter& committer;
+    Draft& draft;
     const Participants& participants;
     std::shared_ptr<Planner> planner;
     // The servers for the plan after `current`.
     std::function<WorkerSet(const Plan& current)> worker_set;
+    // A step of this epoch has been stored, so long after the one before.
+    std::function<void(const pb::Costs&, Duration interval)> step_stored;
   };
   // The opening plan has been announced. `adopted` is RecoveryPoint::adopted.
   StepCoordinator(Parts parts, Version start, Planned opening, std::vector<pb::Commit> adopted);
@@ -42,8 +44,8 @@ class StepCoordinator {
   bool wants_more_steps() const;
   // Every step that was begun is committed.
   bool quiet() const;
-  // The run has failed, so the step under way will never be committed.
-  bool failing() const { return active_run(parts_.replicator.config()).state() == pb::Run::FAILED; }
+  // The run has failed, so the step under way will never be committed, even if the run has been resumed since.
+  bool failing() const { return has_failed_ || active_run(parts_.draft.config()).state() == pb::Run::FAILED; }
   // It is computing steps that had been committed before.
   bool replaying() const { return checked_ < parts_.metadata.history().end() && replay_; }
   uint32_t substeps() const { return physics_.substeps; }
@@ -70,6 +72,7 @@ class StepCoordinator {
   Step planned_;
   bool planning_ = false;
   bool held_ = false;
+  bool has_failed_ = false;
   bool waiting_for_room_ = false;
   std::optional<std::pair<Step, std::string>> fail_at_;
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/leader/alert_text.h"
-#include "cluster/leader/campaign.h"
 #include "cluster/leader/replay_list.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/storage_params.h"
@@ -57,75 +56,79 @@ StorageManager::StorageManager(Parts parts, Epoch epoch, std::optional<Step> sta
     : parts_(parts),
       epoch_(epoch),
       start_(start),
-      next_inventory_(parts.context.now() + parts.context.options.timing.suspicion) {}
+      opened_(parts.context.now()),
+      next_inventory_(opened_ + parts.context.options.timing.suspicion) {}
 
 RetentionInputs StorageManager::inputs() const {
-  const LogReplicator& replicator = parts_.replicator;
-  const RunId run = active_run(replicator.config()).id();
-  const std::optional<Version>& stored = replicator.stored_version();
-  return {.config = replicator.config(),
+  const Draft& draft = parts_.draft;
+  const RunId run = active_run(draft.config()).id();
+  const std::optional<Version>& stored = draft.stored_version();
+  return {.config = draft.config(),
           .histories = parts_.metadata.histories(),
           .timing = parts_.context.options.timing,
           .clock_ms = parts_.metadata.clock_ms(),
           .disks = parts_.disks.outlook(),
-          .oldest_owed = parts_.window.floor(run, parts_.context.now()),
-          .recovery_step = run != replicator.opening_run() ? std::nullopt
-                           : stored                        ? stored->step
-                                                           : start_,
+          .oldest_owed = std::max(parts_.window.floor(run, parts_.context.now()),
+                                  oldest_owed_step(draft.config().retention(), run, parts_.metadata.clock_ms(),
+                                                   parts_.context.options.timing.retention)),
+          .recovery_step = run != draft.opening_run() ? std::nullopt
+                           : stored                   ? stored->step
+                                                      : start_,
           .unreadable = unreadable_};
 }
 
 void StorageManager::review_holds() {
-  LogReplicator& replicator = parts_.replicator;
+  Draft& draft = parts_.draft;
   // A revocation may suspend the epoch's run while its steps are under way. They need its holds until the epoch ends.
-  if (replicator.opening_run() != 0 && active_run(replicator.config()).id() == 0) return;
-  if (const RetentionInputs now = inputs(); has_replays_to_review(now)) review_replays(replicator.amend(), now);
-  if (has_runs_to_sweep(replicator.config(), parts_.metadata.histories())) {
-    sweep_runs(replicator.amend(), parts_.metadata.histories());
+  if (draft.opening_run() != 0 && active_run(draft.config()).id() == 0) return;
+  if (const RetentionInputs now = inputs(); has_replays_to_review(now)) review_replays(draft.amend(), now);
+  if (has_runs_to_sweep(draft.config(), parts_.metadata.histories())) {
+    sweep_runs(draft.amend(), parts_.metadata.histories());
   }
   RetentionInputs known = inputs();
   known.disks = parts_.disks.take_outlook();
-  pb::Retention retention = replicator.config().retention();
+  pb::Retention retention = draft.config().retention();
+  if (const std::optional<Step> shown = draft.newest_shown();
+      shown && active_run(known.config).id() == draft.opening_run()) {
+    note_showing(retention, draft.opening_run(), *shown, known.clock_ms, known.timing.retention);
+  }
   driftwell::review_holds(retention, known);
-  replicator.set_retention(std::move(retention));
+  draft.set_retention(std::move(retention));
 
   // The alert is committed together with the thinning, so that neither a new leader nor another run can come between.
-  const pb::Run& run = active_run(replicator.config());
+  const pb::Run& run = active_run(draft.config());
   if (run.id() == 0 || run.hidden()) return;
-  if (replicator.set_alert(fmt::format("thinned {:x}", run.id()),
-                           describe_thinning(replicator.config().retention(), run), run.id())) {
+  if (draft.set_alert(fmt::format("thinned {:x}", run.id()), describe_thinning(draft.config().retention(), run),
+                      run.id())) {
     parts_.context.event("kept steps thinned");
   }
 }
 
 void StorageManager::tick(bool stepping) {
-  LogReplicator& replicator = parts_.replicator;
+  Draft& draft = parts_.draft;
   const Instant now = parts_.context.now();
   const Duration unit = parts_.context.options.timing.suspicion;
   if (std::exchange(stepping_, stepping) && !stepping) next_inventory_ = std::min(next_inventory_, now + rest());
-  if (!replicator.committed_plan() || now < next_review_) return;
+  if (!draft.committed_plan() || now < next_review_) return;
   next_review_ = now + unit / 8;
   review_holds();
   report_disks();
 
-  // Disks are reported with acknowledgements, so a pool that waits for room sends appends with no news.
-  if (!parts_.disks.full_servers().empty() && now >= next_disk_reports_) {
-    next_disk_reports_ = now + unit / 2;
-    replicator.when_committed([] {});
-  }
   if (inventory_) return;
   const auto awaits_copies = [&](const Hold& hold) {
     // Recent steps are not repaired, so one that has just been pinned may be short of copies already.
     if (is_clients_pin(hold)) return awaits_confirmation(hold) && hold.asked_ms() >= inventory_began_ms_;
     if (hold.reason() == Hold::RESTORING) {
-      const pb::Run* replay = find_run(replicator.config(), hold.run());
+      const pb::Run* replay = find_run(draft.config(), hold.run());
       return replay != nullptr && replay->replay().stage() == pb::Replay::FINISHED;
     }
     const bool is_stored = !parts_.metadata.history(hold.run()).empty();
     return hold.reason() == Hold::BRANCH || (is_checkpoint(hold) && !hold.complete() && is_stored);
   };
-  const bool is_urgent = std::ranges::any_of(replicator.config().retention().holds(), awaits_copies);
-  if (now >= next_inventory_ || (is_urgent && now >= last_inventory_ + rest())) take_inventory();
+  const bool is_urgent = std::ranges::any_of(draft.config().retention().holds(), awaits_copies);
+  const bool is_settling = stepping && now < opened_ + kLongestWaitToRepair * unit &&
+                           draft.committed_end() <= start_.value_or(Step{}) + kStepsBeforeRepair;
+  if ((now >= next_inventory_ && !is_settling) || (is_urgent && now >= last_inventory_ + rest())) take_inventory();
 }
 
 void StorageManager::set_leaving(const std::map<ServerId, Leaving>& leaving) {
@@ -144,7 +147,7 @@ StorageManager::Unrepaired StorageManager::unrepaired_steps(bool with_recent) co
   const pb::ClusterConfig& config = *parts_.metadata.config();
   const RunId active = active_run(config).id();
   Unrepaired unrepaired;
-  if (stepping_) unrepaired[active] = parts_.replicator.committed_end();
+  if (stepping_) unrepaired[active] = parts_.draft.committed_end();
   for (const Hold& hold : config.retention().holds()) {
     if (!with_recent || hold.reason() != Hold::RECENT) continue;
     const Step first{hold.first()};
@@ -159,7 +162,7 @@ StorageManager::Unrepaired StorageManager::unrepaired_steps(bool with_recent) co
 // A server that is present says what it stores. One that is absent may have any copy that is lacking.
 StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan& plan,
                                               const std::set<ServerId>& present) const {
-  const pb::ClusterConfig& config = parts_.replicator.config();
+  const pb::ClusterConfig& config = parts_.draft.config();
   const bool is_present = present.contains(server);
   const bool is_anyone_absent = !names_of_members(config, [&](ServerId id) { return !present.contains(id); }).empty();
   std::set<RunStep> unreadable;
@@ -187,7 +190,7 @@ StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan&
 }
 
 std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
-  const pb::ClusterConfig& config = parts_.replicator.config();
+  const pb::ClusterConfig& config = parts_.draft.config();
   std::map<RunStep, WantedStep> wanted;
   const auto want = [&](const pb::Run& run, Step step, const Hold& hold, uint32_t copies) {
     const pb::Commit* commit = parts_.metadata.history(run.id()).find(step);
@@ -201,7 +204,7 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
     entry.is_promised |= is_promised(config, parts_.metadata.history(run.id()), run, hold);
     entry.needs_checked_copies |= is_checkpoint(hold) && !hold.complete();
     // The epoch's first plan counts on every copy of the step from which it starts.
-    const bool is_start = run.id() == parts_.replicator.opening_run() && step == start_;
+    const bool is_start = run.id() == parts_.draft.opening_run() && step == start_;
     const bool is_irreplaceable = step.value == run.first_step() && run.model().empty();  // No store would drop it.
     entry.may_drop_spares = step < oldest_recent_step(config, run.id()) && !is_start && !is_irreplaceable;
     if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
@@ -244,16 +247,16 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
 }
 
 Duration StorageManager::rest() const {
-  return parts_.context.options.timing.suspicion / 2 +
-         kInventoryRestPerServer * parts_.replicator.config().members_size();
+  return parts_.context.options.timing.suspicion / 2 + kInventoryRestPerServer * parts_.draft.config().members_size();
 }
 
 void StorageManager::take_inventory() {
-  const Plan& tree = *parts_.replicator.committed_plan();
+  const Plan& tree = *parts_.draft.committed_plan();
   last_inventory_ = parts_.context.now();
   inventory_began_ms_ = parts_.metadata.clock_ms();
   std::map<RunStep, WantedStep> wanted = wanted_steps();
-  pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
+  pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY);
+  question.set_epoch(epoch_.value);
   for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);
   for (auto& [server, leaving] : leaving_) {
     const bool can_be_judged = tree.parents.contains(server) ? !leaving.state.has_work : !leaving.state.takes_part;
@@ -285,7 +288,7 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
     }
     auto& holdings = *status.mutable_holdings();
     // A server cannot pass for another lab's copy by naming that lab in its answer.
-    const pb::MemberEntry* member = find_member(parts_.replicator.config(), id);
+    const pb::MemberEntry* member = find_member(parts_.draft.config(), id);
     const pb::Server& server = member ? member->server() : status.server();
     inventory[id] = {server.lab(),
                      server.machine(),
@@ -304,8 +307,7 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
         next_inventory_ = parts_.context.now() + rest();
         if (failure) return inventory_.reset();
         carry_out(*plan, present);
-        review_replays_after_inventory(std::bind_front(&LogReplicator::amend, &parts_.replicator), inputs(),
-                                       plan->copies);
+        review_replays_after_inventory(std::bind_front(&Draft::amend, &parts_.draft), inputs(), plan->copies);
         survey_losses(present);
       }));
 }
@@ -333,7 +335,7 @@ void StorageManager::carry_out(RepairPlan& plan, const std::set<ServerId>& prese
 }
 
 void StorageManager::note_finished_copies(const RepairPlan& plan) {
-  pb::Retention retention = parts_.replicator.config().retention();
+  pb::Retention retention = parts_.draft.config().retention();
   retention.mutable_shortfall()->set_steps(plan.shortfall.steps());
   retention.mutable_shortfall()->set_bytes(plan.shortfall.bytes());
   for (Hold& hold : *retention.mutable_holds()) {
@@ -348,12 +350,12 @@ void StorageManager::note_finished_copies(const RepairPlan& plan) {
     const Step step{hold.first()};
     // A new checkpoint does not wait for absent servers. A later step takes its place.
     if (hold.reason() == Hold::CHECKPOINT) return !hold.complete() && plan.unreadable.contains({hold.run(), step});
-    const pb::Run* branch = find_run(parts_.replicator.config(), hold.branch());
+    const pb::Run* branch = find_run(parts_.draft.config(), hold.branch());
     if (hold.reason() != Hold::BRANCH || !branch) return false;
     const auto copies = plan.copies.find({branch->id(), {branch->first_step()}});
     return copies != plan.copies.end() && copies->second >= 2;
   });
-  parts_.replicator.set_retention(std::move(retention));
+  parts_.draft.set_retention(std::move(retention));
 }
 
 // Members that are left out of the epoch still have their copies, so all are asked before a step is called lost.
@@ -361,7 +363,7 @@ void StorageManager::survey_losses(const std::set<ServerId>& present) {
   const std::set<RunStep> unreadable = unreadable_lasting_steps(inputs());
   PollTargets targets;
   for (const ServerId id : present) targets[id].contact.set_server(id);
-  for (const pb::MemberEntry& member : parts_.replicator.config().members()) {
+  for (const pb::MemberEntry& member : parts_.draft.config().members()) {
     const ServerId id = id_of(member.server());
     if (present.contains(id)) continue;
     targets[id] = parts_.polls.target_for(id, contact_of(member.server()));
@@ -371,7 +373,8 @@ void StorageManager::survey_losses(const std::set<ServerId>& present) {
 
   std::map<RunStep, WantedStep> wanted = wanted_steps();
   std::erase_if(wanted, [&](const auto& entry) { return !unreadable.contains(entry.first); });
-  pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
+  pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY);
+  question.set_epoch(epoch_.value);
   for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);
   const auto done = [this, wanted = std::move(wanted)](pb::Answers answers) {
     weigh_survey(wanted, std::move(answers));
@@ -389,7 +392,7 @@ void StorageManager::weigh_survey(std::map<RunStep, WantedStep> wanted, pb::Answ
   }
   const size_t asked = wanted.size();
   const auto survey = std::make_shared<LossSurvey>();
-  survey->silent = names_of_members(parts_.replicator.config(), [&](ServerId id) { return !trusted.contains(id); });
+  survey->silent = names_of_members(parts_.draft.config(), [&](ServerId id) { return !trusted.contains(id); });
   parts_.context.attempt(
       Queue::plan,
       [survey, wanted = std::move(wanted), inventory = std::move(inventory)] {
@@ -404,17 +407,17 @@ void StorageManager::weigh_survey(std::map<RunStep, WantedStep> wanted, pb::Answ
 
 // This ends the inventory. An unreadable step stays held, and its other slices stay stored, since a disk may return.
 void StorageManager::act_on_losses(const LossSurvey& survey) {
-  LogReplicator& replicator = parts_.replicator;
-  const pb::ClusterConfig& config = replicator.config();
-  LossReport report = review_lost_steps(std::bind_front(&LogReplicator::amend, &replicator), inputs(), survey);
+  Draft& draft = parts_.draft;
+  const pb::ClusterConfig& config = draft.config();
+  LossReport report = review_lost_steps(std::bind_front(&Draft::amend, &draft), inputs(), survey);
   pb::Retention retention = config.retention();
   retention.mutable_shortfall()->set_unreadable_steps(report.unreadable_steps);
   *retention.mutable_losses() = report.losses;
-  replicator.set_retention(std::move(retention));
+  draft.set_retention(std::move(retention));
 
   for (const pb::Run& run : config.runs()) {
     const std::string& text = report.alerts[run.id()];
-    if (replicator.set_alert(fmt::format("unreadable {:x}", run.id()), text, run.id()) && !text.empty()) {
+    if (draft.set_alert(fmt::format("unreadable {:x}", run.id()), text, run.id()) && !text.empty()) {
       parts_.context.event("lasting step cannot be read");
     }
   }
@@ -422,7 +425,7 @@ void StorageManager::act_on_losses(const LossSurvey& survey) {
     const pb::Run& branch = *find_run(config, id);
     const std::string sequel = describe_failed_replacement(config, branch);
     parts_.context.event("run failed");
-    replicator.set_alert(failure_alert(id), branch.failure() + (sequel.empty() ? "" : ". " + sequel), id);
+    draft.set_alert(failure_alert(id), branch.failure() + (sequel.empty() ? "" : ". " + sequel), id);
   }
   constexpr int kRestsWhileRestoring = 4;
   if (report.losses.has_since_ms()) {
@@ -432,22 +435,22 @@ void StorageManager::act_on_losses(const LossSurvey& survey) {
 }
 
 void StorageManager::report_disks() {
-  LogReplicator& replicator = parts_.replicator;
+  Draft& draft = parts_.draft;
   const DiskPlanner& disks = parts_.disks;
   std::string text;
   if (!disks.full_servers().empty()) {
     const auto is_full = [&](ServerId id) { return disks.full_servers().contains(id); };
-    const pb::Run& run = active_run(replicator.config());
+    const pb::Run& run = active_run(draft.config());
     const char* consequence = "they get no new steps";
     if (disks.outlook().full) {
       consequence = wants_steps(run, parts_.metadata.history(run.id()))
                         ? "the run waits for room; delete a run, release pins or raise --disk"
                         : "no run can advance; delete a run, release pins or raise --disk";
     }
-    text = fmt::format("The disks of {} are nearly full, so {}",
-                       list_some(names_of_members(replicator.config(), is_full)), consequence);
+    text = fmt::format("The disks of {} are nearly full, so {}", list_some(names_of_members(draft.config(), is_full)),
+                       consequence);
   }
-  replicator.set_alert("full disks", text);
+  draft.set_alert("full disks", text);
 }
 
 }  // namespace driftwell

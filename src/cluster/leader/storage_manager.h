@@ -1,11 +1,11 @@
-// The leader's one loop over the list of holds, for one epoch. It applies the retention policy before each append,
+// The leader's one loop over the list of holds, for one epoch. It applies the retention policy before each entry,
 // takes an inventory of the held steps, has missing copies made and lost steps recomputed, and keeps the alerts about
 // storage true.
 #pragma once
 
 #include <functional>
 
-#include "cluster/leader/log_replicator.h"
+#include "cluster/leader/draft.h"
 #include "cluster/leader/lost_steps.h"
 #include "cluster/leader/repair_plan.h"
 #include "cluster/leader/retention_policy.h"
@@ -21,7 +21,7 @@ class StorageManager {
     const MetadataLog& metadata;
     Polls& polls;
     RetentionWindow& window;
-    LogReplicator& replicator;
+    Draft& draft;
     DiskPlanner& disks;
   };
 
@@ -86,7 +86,7 @@ class StorageManager {
   uint64_t inventory_began_ms_ = 0;  // Of the newest, by the pool's clock.
   std::map<ServerId, LeavingServer> leaving_;
   Instant next_review_{};
-  Instant next_disk_reports_{};
+  const Instant opened_;
   Instant next_inventory_{};
   Instant last_inventory_{};
   std::optional<Lifetime> inventory_;  // While one is under way.

@@ -102,17 +102,39 @@ TEST_F(RetentionPolicyTest, DisksThatAreCrowdedForAWhileCostOneKeptStepForEachNe
   EXPECT_EQ(kept().size(), 10);
 }
 
-TEST_F(RetentionPolicyTest, TightDisksShrinkTheWindowOnlyAfterItsPromisesHaveRunOut) {
+TEST_F(RetentionPolicyTest, NearlyFullDisksShrinkTheWindowOnlyAfterItsPromisesHaveRunOut) {
   start(0, 0);
   commit_up_to(100);
   EXPECT_EQ(oldest_recent_step(config, kRun), Step{56});
-  disks.tight = true;
+  disks.nearly_full = true;
   commit_up_to(144);
   EXPECT_TRUE(is_held(config, kRun, {100}));
   EXPECT_FALSE(is_held(config, kRun, {120}));
   commit_up_to(150);
   EXPECT_FALSE(is_held(config, kRun, {100}));
   EXPECT_EQ(oldest_recent_step(config, kRun), Step{149});  // One second is for a pin to arrive.
+}
+
+// The planner is new, as it is after a change of leader, so it cannot know why a disk is so full.
+TEST_F(RetentionPolicyTest, AFewDisksThatFillUpDoNotCostThePoolItsRecentSteps) {
+  const std::vector<uint64_t> used_percent{100, 80, 70, 65, 50, 50, 20};
+  DiskPlanner planner(timing.retention);
+  std::map<ServerId, std::string> machines;
+  for (ServerId server = 1; server <= used_percent.size(); ++server) {
+    pb::DiskReport report;
+    report.set_server(server);
+    report.set_usable_bytes(1'000'000'000);
+    report.set_used_bytes(report.usable_bytes() / 100 * used_percent[server - 1]);
+    planner.take(report);
+    machines[server] = std::to_string(server);
+  }
+  planner.review(machines, machines.size(), Instant{});
+  disks = planner.outlook();
+
+  start(0, 0);
+  commit_up_to(100);
+  EXPECT_FALSE(config.retention().lacks_recent_steps());
+  EXPECT_EQ(oldest_recent_step(config, kRun), Step{56});
 }
 
 TEST_F(RetentionPolicyTest, FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn) {
@@ -131,7 +153,7 @@ TEST_F(RetentionPolicyTest, KeptStepsDoNotGiveWayToPins) {
   set_room_for_steps(100);
   commit_up_to(95);
   for (uint64_t step = 71; step < 90; ++step) ASSERT_TRUE(pin(step, "ada"));
-  disks = {.usable_bytes = disks.usable_bytes, .used_share = 0.8, .tight = true, .crowded = true};
+  disks = {.usable_bytes = disks.usable_bytes, .used_share = 0.8, .tight = true, .crowded = true, .nearly_full = true};
   commit_up_to(115);
   EXPECT_EQ(kept().size(), 12);
 
@@ -208,7 +230,8 @@ TEST_F(RetentionPolicyTest, VisitorsGetNoMoreStepsOnceTheFullestDisksHaveNoRoom)
   commit_up_to(40);
   disks.used_share = 0.3;
   for (uint64_t step = 1; step <= 20; ++step) ASSERT_TRUE(read(step, std::to_string(step)));
-  disks.fullest_share = kReadersShare + 0.01;
+  // A full disk gets no new steps, so visitors must be refused before that, while `latest` still has room.
+  disks.fullest_share = kFullShare - 0.005;
   EXPECT_FALSE(read(21, "ada"));
 }
 
@@ -275,7 +298,6 @@ TEST(DiskPlanner, LimitsOnlyADiskThatIsMuchSlowerThanTheOthers) {
   measure({10e6, 300e6, 400e6});
   EXPECT_DOUBLE_EQ(planner.store_limit_bytes(1, 2), kSlowDiskBusyShare * 20e6);
   EXPECT_EQ(planner.store_limit_bytes(2, 2), 0);
-  EXPECT_THAT(planner.slow_to_sync(), ElementsAre(1));
   measure({10e6, 12e6, 15e6});
   EXPECT_EQ(planner.store_limit_bytes(1, 2), 0);
 }
@@ -359,6 +381,22 @@ TEST_F(RepairPlanTest, ALeavingServerStaysWhileItsSliceIsCopiedToAnotherLab) {
   const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory);
   EXPECT_THAT(plan.orders.at(4).orders(0).fetch().sources(), ElementsAre(2, 3, 1));
   EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
+}
+
+TEST(RecentSteps, TheirAgeOutlastsEveryLeader) {
+  constexpr RunId kRun = 7;
+  constexpr std::chrono::seconds kTerm(45);
+  pb::Retention retention;
+  for (uint64_t step = 0; step <= 2000; ++step) {
+    pb::Retention inherited;  // Each step has a new leader, which knows only the configuration.
+    ASSERT_TRUE(inherited.ParseFromString(retention.SerializeAsString()));
+    note_showing(retention = inherited, kRun, {step}, 100 * step, kTerm);
+  }
+  const Step owed = oldest_owed_step(retention, kRun, 200'000, kTerm);
+  EXPECT_LT(owed, Step{1550});
+  EXPECT_GE(owed, Step{1490});
+  EXPECT_LT(retention.showings_size(), 12);
+  EXPECT_EQ(oldest_owed_step(retention, kRun + 1, 200'000, kTerm), Step{});
 }
 
 }  // namespace

@@ -15,12 +15,9 @@ class DiskWatch {
   bool writing() const { return began_.has_value(); }
   void begin() { began_ = context_.now(); }
   void end() {
-    recent_ = std::max(context_.now() - *began_, recent_ - recent_ / kRecentWrites);
     slowest_ = std::max(context_.now() - *began_, slowest_ - slowest_ / kMemoryWrites);
     began_.reset();
   }
-  // The longest of the last few writes, or of the one under way.
-  Duration write_time() const { return std::max(recent_, context_.now() - began_.value_or(context_.now())); }
   // This server was paused, and its disk is not to blame.
   void forgive() {
     if (began_) begin();
@@ -36,12 +33,10 @@ class DiskWatch {
  private:
   static constexpr int kTolerance = 8;
   static constexpr int kMemoryWrites = 64;
-  static constexpr int kRecentWrites = 8;
 
   const Context& context_;
   std::optional<Instant> began_;
   Duration slowest_{};
-  Duration recent_{};
 };
 
 }  // namespace driftwell

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/election/params.h"
+#include "cluster/consensus/params.h"
 
 namespace driftwell {
 
@@ -10,7 +10,7 @@ LeaderFinder::LeaderFinder(Context& context, const MetadataLog& metadata, std::f
     : context_(context),
       metadata_(metadata),
       join_request_(std::move(join_request)),
-      enquiries_(context.random() % election::kMaxEnquired) {}
+      enquiries_(context.random() % consensus::kMaxEnquired) {}
 
 void LeaderFinder::send(ServerId to, net::SendOptions how) {
   if (to == 0 || to == context_.self) return;
@@ -49,7 +49,7 @@ void LeaderFinder::redirected(ServerId informant, const pb::Contact& leader) {
   }
   // There is a way to the leader, so nobody else need be asked for a while.
   const bool is_new = metadata_.config()->members().empty();
-  postpone_enquiries(context_.suspicion_timeout * (is_new ? election::kTimeoutsPerSeed : 1));
+  postpone_enquiries(context_.suspicion_timeout * (is_new ? consensus::kTimeoutsPerSeed : 1));
 }
 
 // It asks the same few again and again, or a server that stays cut off would dial the whole pool.
@@ -58,14 +58,14 @@ std::vector<const pb::Server*> LeaderFinder::whom_to_ask(Duration alone) {
   const std::vector<pb::Server>& seeds = context_.options.seeds;
   if (config.members().empty()) {
     if (seeds.empty()) return {};
-    return {&seeds[alone / (election::kTimeoutsPerSeed * context_.options.timing.suspicion) % seeds.size()]};
+    return {&seeds[alone / (consensus::kTimeoutsPerSeed * context_.options.timing.suspicion) % seeds.size()]};
   }
 
   const net::Overlay& overlay = context_.net.overlay;
   const std::vector<ServerId> linked = overlay.topology().links_of(context_.self);
   const auto is_connected = [&](ServerId server) { return overlay.is_connected(server); };
   const bool asks_anyone =
-      linked.empty() || (alone > election::kTimeoutsBeforeAskingAnyone * context_.suspicion_timeout &&
+      linked.empty() || (alone > consensus::kTimeoutsBeforeAskingAnyone * context_.suspicion_timeout &&
                          std::none_of(linked.begin(), linked.end(), is_connected));
   std::vector<const pb::Server*> known;
   for (const pb::Server& seed : seeds) {
@@ -78,9 +78,9 @@ std::vector<const pb::Server*> LeaderFinder::whom_to_ask(Duration alone) {
     if (asks_anyone || std::find(linked.begin(), linked.end(), id) != linked.end()) known.push_back(&member.server());
   }
   // The few are spread over all that are known, so that no lab holds them all.
-  const size_t few = std::min(known.size(), election::kMaxEnquired);
+  const size_t few = std::min(known.size(), consensus::kMaxEnquired);
   std::vector<const pb::Server*> asked;
-  while (asked.size() < std::min(few, election::kAskedAtOnce))
+  while (asked.size() < std::min(few, consensus::kAskedAtOnce))
     asked.push_back(known[enquiries_++ % few * known.size() / few]);
   return asked;
 }

@@ -23,8 +23,7 @@ class LeaderFinder {
   void postpone_requests(Duration delay);
   void postpone_enquiries(Duration delay) { next_enquiry_ = context_.now() + delay; }
 
-  // This server has answered that one's prepare round.
-  void promised_to(ServerId leader) { leader_hint_ = leader; }
+  void follows(ServerId leader) { leader_hint_ = leader; }
   // `informant` has named the leader, and may be the leader itself.
   void redirected(ServerId informant, const pb::Contact& leader);
   // This server has a part in an epoch.

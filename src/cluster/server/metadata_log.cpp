@@ -119,6 +119,7 @@ MetadataLog::MetadataLog(Context& context, std::function<void(const std::excepti
   }
   is_amended_ = state_.committed != state_.config;
   if (state_.incomplete) context_.event("journal damaged");
+  state_.incomplete |= state_.config->members().empty();
   announce_members();
 }
 
@@ -134,11 +135,11 @@ void MetadataLog::announce_members() {
   context_.net.overlay.set_members(members_of(*state_.config));
 }
 
-Epoch MetadataLog::epoch_ceiling() { return epoch_limiter_.ceiling(promised(), context_.now()); }
+Generation MetadataLog::generation_ceiling() { return limiter_.ceiling(promised(), context_.now()); }
 
-void MetadataLog::promise(Epoch epoch) {
-  if (epoch <= state_.promised) return;
-  state_.promised = epoch;
+void MetadataLog::promise(Generation generation) {
+  if (generation <= state_.promised) return;
+  state_.promised = generation;
   changed_ = true;
 }
 
@@ -153,12 +154,20 @@ MetadataLog::HistoryEnds MetadataLog::history_ends() const {
   return ends;
 }
 
-void MetadataLog::add_commits_after(const HistoryEnds& ends, Commits& commits) const {
-  for (const auto& [run, history] : state_.histories) {
-    const auto end = ends.find(run);
-    if (end == ends.end()) continue;
-    for (const pb::Commit* commit : history.since(overlap_before({end->second}))) *commits.Add() = *commit;
+void MetadataLog::fill_whole_entry(const HistoryEnds& ends, pb::Entry& entry) const {
+  *entry.mutable_config() = *state_.config;
+  HistoryEnds& basis = *entry.mutable_basis()->mutable_history_ends();
+  for (const pb::Run& run : state_.config->runs()) {
+    const Step end = std::min(Step{ends.contains(run.id()) ? ends.at(run.id()) : 0}, history(run.id()).end());
+    basis[run.id()] = end.value;
+    for (const pb::Commit* commit : history(run.id()).since(overlap_before(end))) *entry.add_commits() = *commit;
   }
+}
+
+bool MetadataLog::can_take_whole(const pb::Entry& entry) const {
+  const auto is_reached = [&](const auto& end) { return history(end.first).end() >= Step{end.second}; };
+  return entry.has_basis() && !entry.omits_members() && version_of(entry) >= version() &&
+         std::ranges::all_of(entry.basis().history_ends(), is_reached);
 }
 
 Retention MetadataLog::retention(const pb::ClusterConfig& committed, const Version& stored) const {
@@ -174,15 +183,40 @@ std::string MetadataLog::objection_to(const pb::ClusterConfig& config) const {
   return check_config(*state_.committed, config, context_.signatures);
 }
 
-void MetadataLog::learn(pb::MetadataRecord news) {
-  if (config_version(news.config()) <= config_version(*state_.config)) news.clear_config();
+// A later generation began from a copy with every commit that was ever shown. This server's last commits may not have
+// been, and may even have other digests, so the entry's replace them.
+void MetadataLog::drop_unshown_commits(const pb::Entry& entry) {
+  std::map<RunId, Step> fixed = fixed_ends(state_.floor, *state_.config);
+  for (auto& [run, history] : state_.histories) {
+    const auto basis = entry.basis().history_ends().find(run);
+    if (basis == entry.basis().history_ends().end()) continue;
+    const Step end = std::max(fixed[run], std::min(overlap_before(history.end()), Step{basis->second}));
+    history = history.before(std::max(end, overlap_before({basis->second})));
+  }
+  must_rewrite_ = true;
+}
+
+void MetadataLog::take(pb::Entry& entry) {
+  if (entry.omits_members()) {
+    *entry.mutable_config()->mutable_members() = state_.config->members();
+    *entry.mutable_config()->mutable_lab_certificates() = state_.config->lab_certificates();
+    entry.clear_omits_members();
+  }
+  pb::MetadataRecord news;
+  if (config_version(entry.config()) > config_version(*state_.config))
+    news.set_allocated_config(entry.release_config());
+  if (entry.has_update()) news.set_allocated_update(entry.release_update());
+  news.mutable_commits()->Swap(entry.mutable_commits());
+  entry.clear_config();
   if (const std::string why = news.has_config() ? objection_to(news.config()) : ""; !why.empty()) {
     throw DataError("a cluster configuration is refused: {}", why);
   }
   const uint64_t revision = (news.has_config() ? news.config() : *state_.config).revision();
   if (news.update().revision() <= revision) news.clear_update();
   if (is_oversized(news.update().retention())) throw DataError("a list of holds is refused: it is too large");
-  if (news.has_config() && news.config().members_size() < state_.config->members_size()) forget_finished();
+  // A member that has been revoked may have forged some.
+  if (news.has_config() && !keeps_all_members(*state_.config, news.config())) forget_finished();
+  if (news.config().epoch() > state_.config->epoch()) drop_unshown_commits(entry);
   is_amended_ |= news.has_config();
   news.set_promised(news.config().epoch());
   news.set_incomplete(state_.incomplete);
@@ -219,7 +253,7 @@ void MetadataLog::mark_committed() {
   save([] {});
 }
 
-void MetadataLog::forget_revoked_majority() {
+bool MetadataLog::forget_revoked_majority() {
   auto config = std::make_shared<pb::ClusterConfig>(*state_.config);
   for (const pb::Command::Note& note : context_.signatures.notes_missing_from(*config)) {
     // The configuration may have a newer record, which this server has not yet shown to anyone.
@@ -231,7 +265,7 @@ void MetadataLog::forget_revoked_majority() {
   for (const pb::MemberEntry& member : config->members()) others.insert(id_of(member.server()));
   for (const pb::MemberEntry* member : revoked_members(*config, context_.signatures))
     others.erase(id_of(member->server()));
-  if (!others.contains(context_.self) || is_majority(*config, others)) return;
+  if (!others.contains(context_.self) || is_majority(*config, others)) return false;
 
   spdlog::warn("{} of {} members are revoked, and no longer count towards a majority",
                config->members().size() - others.size(), config->members_size());
@@ -242,11 +276,13 @@ void MetadataLog::forget_revoked_majority() {
   state_.config = std::move(config);
   must_rewrite_ = true;
   announce_members();
+  return true;
 }
 
 void MetadataLog::mark_complete() {
-  changed_ |= state_.incomplete;
-  state_.incomplete = false;
+  if (!std::exchange(state_.incomplete, false)) return;
+  changed_ = true;
+  save([] {});
 }
 
 void MetadataLog::save(Task done) {

@@ -1,4 +1,4 @@
-// What a server must remember across a restart: the latest epoch that it has promised, the newest cluster
+// What a server must remember across a restart: the latest generation that it has promised, the newest cluster
 // configuration and the newest committed one, the commits of every run, and the checkpoints of its floor. Changes take
 // effect in memory at once, and must be saved before anyone is told of them.
 #pragma once
@@ -7,7 +7,7 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/election/epoch_limiter.h"
+#include "cluster/consensus/generation_limiter.h"
 #include "cluster/server/disk_watch.h"
 #include "cluster/server/finished_steps.h"
 #include "store/journal.h"
@@ -19,9 +19,15 @@ class MetadataLog {
   // Blocks, to read the disk. Throws InputError if the disk belongs to another pool.
   MetadataLog(Context& context, std::function<void(const std::exception_ptr&)> on_disk_error);
 
-  Epoch promised() const { return state_.promised; }
-  // The latest epoch that this server may promise now. Whatever names a later one is to be ignored.
-  Epoch epoch_ceiling();
+  Generation promised() const { return state_.promised; }
+  // The latest generation that this server may promise now. Whatever names a later one is to be ignored.
+  Generation generation_ceiling();
+  // Whether another server has promised so much that this one could not begin a later generation now. Such a server
+  // stays out, and must not drag the others after it.
+  bool is_out_of_reach(Generation promise) {
+    return promise > promised() &&
+           (promise >= generation_ceiling() || generation_after(promise, 0) > generation_ceiling());
+  }
   const std::shared_ptr<const pb::ClusterConfig>& config() const { return state_.config; }
   const pb::ClusterConfig& committed_config() const { return *state_.committed; }
   const pb::Floor& floor() const { return state_.floor; }
@@ -43,32 +49,38 @@ class MetadataLog {
   // For each run, the first step whose commit this server lacks.
   using HistoryEnds = google::protobuf::Map<uint64_t, uint64_t>;
   HistoryEnds history_ends() const;
-  // Adds the commits that a server with these ends may lack, for the runs that it names.
-  void add_commits_after(const HistoryEnds& ends, Commits& commits) const;
-  // Whether the journal was ever filled by a leader, and nothing of it has been lost since.
+  // Of two copies of the log, the one with the greater version holds all that was shown of the other.
+  using CopyVersion = std::pair<ConfigVersion, Step>;
+  CopyVersion version() const { return {config_version(*state_.config), history().end()}; }
+  static CopyVersion version_of(const pb::Entry& whole) {
+    return {config_version(whole.config()), {whole.history_end()}};
+  }
+  // Makes the entry a whole one, which brings a server whose histories end as `ends` says up to this copy.
+  void fill_whole_entry(const HistoryEnds& ends, pb::Entry& entry) const;
+  // Whether this server has all that a whole entry takes for granted, and nothing later.
+  bool can_take_whole(const pb::Entry& entry) const;
+  // Whether the server has ever caught up, and nothing of its journal has been lost since.
   bool informed() const { return !state_.incomplete && state_.config->members_size() > 0; }
 
-  void promise(Epoch epoch);
+  void promise(Generation generation);
   // Why this server will not take the configuration (state/config_check.h), or nothing.
   std::string objection_to(const pb::ClusterConfig& config) const;
-  // Takes what is new, and ignores the rest. Throws DataError, and changes nothing, if it objects to the configuration.
-  void learn(pb::MetadataRecord news);
+  // Moves the entry's configuration and commits into the log. Throws DataError, and changes nothing, if it objects.
+  void take(pb::Entry& entry);
   // The present configuration is committed.
   void mark_committed();
   // If the members that are not revoked could never be a majority, this takes the revoked ones out of the present
-  // configuration. No leader could do that, as none could be elected.
-  void forget_revoked_majority();
-  // A leader has told this server all that it knows.
+  // configuration. No leader could do that, as none could get a quorum. Returns whether it did.
+  bool forget_revoked_majority();
+  // This server has caught up.
   void mark_complete();
 
   // Runs `done` once everything so far is durable, or never if the disk fails.
   void save(Task done);
-  // How long a write takes at present.
-  Duration sync_time() const { return watch_.write_time(); }
   void tick(bool was_paused);
 
   struct State {
-    Epoch promised;
+    Generation promised;
     std::shared_ptr<const pb::ClusterConfig> config = std::make_shared<pb::ClusterConfig>();
     Histories histories;
     bool incomplete = false;
@@ -77,6 +89,7 @@ class MetadataLog {
   };
 
  private:
+  void drop_unshown_commits(const pb::Entry& entry);
   void announce_members();
   void write();
 
@@ -96,7 +109,7 @@ class MetadataLog {
   Instant config_received_;
   uint64_t commits_since_thinning_ = 0;
   std::vector<Task> waiters_;
-  EpochLimiter epoch_limiter_;
+  GenerationLimiter limiter_;
   std::unordered_map<ServerId, std::string> announced_addresses_;
 };
 

@@ -6,22 +6,21 @@
 
 #include "cluster/common/log_text.h"
 #include "cluster/health/params.h"
+#include "cluster/leader/physics_support.h"
 #include "cluster/server/metadata_log.h"
+#include "cluster/state/config_check.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
-// In units of the suspicion timeout: the longest that a poll takes, even if a server answers probes but not the poll.
-constexpr double kLongestPoll = 6;
-constexpr double kLongestFastPoll = 1.25;
 // An address that a server gave this recently outranks the one in the cluster configuration.
 constexpr Duration kSightingIsFreshFor = std::chrono::seconds(10);
 
 void merge(pb::Answers& into, pb::Answers from) {
   for (pb::NodeStatus& server : *from.mutable_servers()) *into.add_servers() = std::move(server);
-  if (config_version(from.config()) > config_version(into.config())) into.mutable_config()->Swap(from.mutable_config());
-  keep_longer_histories(*into.mutable_commits(), std::move(*from.mutable_commits()));
+  if (MetadataLog::version_of(from.copy()) > MetadataLog::version_of(into.copy()))
+    into.mutable_copy()->Swap(from.mutable_copy());
 }
 
 // Throws DataError, so that whoever weighs the merged answers need not expect a malformed one.
@@ -43,7 +42,7 @@ pb::Answers Polls::merge_all(const std::vector<SharedBytes>& parts) {
     try {
       if (!part) continue;
       pb::Answers answers = read_answers(*part);
-      if (answers.has_config()) drop_forged_config(answers);
+      if (answers.has_copy()) drop_forged_config(answers);
       merge(merged, std::move(answers));
     } catch (const DataError& error) {
       spdlog::debug("Ignored some answers to a poll: {}", error.what());
@@ -53,16 +52,18 @@ pb::Answers Polls::merge_all(const std::vector<SharedBytes>& parts) {
 }
 
 void Polls::drop_forged_config(pb::Answers& answers) {
-  const std::string why = metadata_.objection_to(answers.config());
+  const std::string why = metadata_.objection_to(answers.copy().config());
   if (!why.empty()) {
     // Each server's own answer comes before those that it passes on.
     const ServerId sender = answers.servers().empty() ? 0 : id_of(answers.servers(0).server());
     spdlog::warn("Refused the cluster configuration in the answer of {} to a poll: {}",
                  name_and_lab(*metadata_.config(), sender), why);
     context_.event("configuration refused");
-    answers.clear_commits();
   }
-  if (!why.empty() || Epoch{answers.config().epoch()} >= metadata_.epoch_ceiling()) answers.clear_config();
+  if (why.empty() && Generation{answers.copy().config().epoch()} < metadata_.generation_ceiling()) return;
+  answers.clear_copy();
+  // The copy may be genuine after all, and a promise must never count without the copy that came with it.
+  for (pb::NodeStatus& status : *answers.mutable_servers()) status.set_willing(false);
 }
 
 Polls::Polls(Context& context, MetadataLog& metadata, Responder responder)
@@ -83,7 +84,8 @@ void Polls::ask(const pb::Poll::Question& question, const PollTargets& targets, 
   const Duration max_silence = context_.suspicion_timeout * 2 / 3;
   const net::TreeOptions options{
       .shape = net::TreeShape::own_group_first,
-      .call = {.timeout = health::times(question.fast() ? kLongestFastPoll : kLongestPoll, context_.suspicion_timeout),
+      .call = {.timeout = health::times(question.fast() ? consensus::kLongestFastPoll : consensus::kLongestPoll,
+                                        context_.suspicion_timeout),
                .max_silence = question.fast() ? net::kDefaultMaxSilence : max_silence,
                .max_silence_unconnected = max_silence},
       .wait_for_suspects = !question.fast()};
@@ -113,10 +115,76 @@ PollTarget Polls::target_for(ServerId server, const pb::Contact& enrolled) const
 
 void Polls::answer(const net::TreeTask& task, const net::Responder& responder) {
   const auto question = parse<pb::Poll::Question>(*task.question);
-  context_.meet(question.origin());
+  context_.meet(question.head().leader());
   const bool vouched = parse<pb::Poll::Task>(task.task).incarnation() == context_.incarnation;
   responder_(question, {task.path, vouched},
              [responder](const pb::Answers& answers) { responder.respond(share(answers.SerializeAsString())); });
 }
+
+std::string refusal(const Context& context, const pb::ClusterConfig& config, const pb::NodeStatus& node_status) {
+  const pb::Server& server = node_status.server();
+  if (const std::string why = physics_mismatch(config, node_status); !why.empty())
+    return fmt::format("{} (it runs {}, and the leader {})", why, server.software(), context.options.self.software());
+  const pb::MemberEntry* member = find_member(config, id_of(server));
+  if (member && (member->server().name() != server.name() || member->server().lab() != server.lab())) {
+    return fmt::format("its name is taken by {} of lab {}", member->server().name(), member->server().lab());
+  }
+  std::string why = context.options.admit ? context.options.admit(server, config) : "";
+  return why.empty() && !member ? check_enrolment(config, server, node_status.enrolment(), context.signatures) : why;
+}
+
+pb::Poll::Question question_from(const Context& context, const MetadataLog& metadata, pb::Poll::Kind kind) {
+  pb::Poll::Question question;
+  question.set_kind(kind);
+  *question.mutable_head()->mutable_leader() = context.contact();
+  question.set_suspicion_timeout_ms(context.suspicion_timeout_ms());
+  question.set_config_epoch(metadata.config()->epoch());
+  question.set_config_revision(metadata.config()->revision());
+  question.set_run(active_run(*metadata.config()).id());
+  *question.mutable_history_ends() = metadata.history_ends();
+  return question;
+}
+
+Participants willing_servers(const Context& context, const pb::ClusterConfig& config, const pb::Answers& answers) {
+  Participants participants;
+  for (const pb::NodeStatus& node_status : answers.servers()) {
+    if (node_status.willing() && refusal(context, config, node_status).empty())
+      participants[id_of(node_status.server())] = node_status;
+  }
+  return participants;
+}
+
+PollTargets RepeatedPoll::targets() const {
+  PollTargets targets;
+  for (const pb::MemberEntry& member : metadata_.config()->members()) {
+    targets[id_of(member.server())] = polls_.target_for(id_of(member.server()), contact_of(member.server()));
+  }
+  for (const ServerId newcomer : newcomers_) targets.try_emplace(newcomer, polls_.target_for(newcomer));
+  for (auto& [id, target] : targets) target.suspected = suspected_.contains(id);
+  return targets;
+}
+
+void RepeatedPoll::ask(pb::Poll::Question question, std::function<void(const pb::Poll::Question&, pb::Answers)> done) {
+  ++asked_;
+  question.set_fast(std::exchange(is_fast_, true));
+  polls_.ask(question, targets(), lifetime_.guard([this, question, done = std::move(done)](pb::Answers answers) {
+    for (const pb::NodeStatus& status : answers.servers()) polls_.sight(status);
+    done(question, std::move(answers));
+  }));
+}
+
+bool RepeatedPoll::note_silences(const pb::Answers& answers, bool most_are_here) {
+  std::set<ServerId> silent = ids_of(targets());
+  for (const ServerId server : answers.unasked()) {
+    if (most_are_here) silent.erase(server);
+  }
+  suspected_.merge(silent);
+  for (const pb::NodeStatus& status : answers.servers()) suspected_.erase(id_of(status.server()));
+  return answers.servers_size() > std::exchange(most_answers_, std::max(most_answers_, answers.servers_size()));
+}
+
+bool RepeatedPoll::has_only_begun() const { return asked_ < consensus::kMaxPolls / 2; }
+
+bool RepeatedPoll::is_exhausted() const { return asked_ >= consensus::kMaxPolls; }
 
 }  // namespace driftwell

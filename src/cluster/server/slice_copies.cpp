@@ -89,8 +89,8 @@ void CopySource::pack_next() {
       return pack_next();
     }
     // The rest keeps repair to a small share of the CPU. Small slices go back to back, and do not each wait for a tick.
-    const double full_rate =
-        std::min(kRepairBytesPerSecond * std::max(context_.options.self.threads(), 1U), kMaxRepairBytesPerSecond);
+    const double cores = std::max(context_.options.self.threads(), 1U) * std::max(context_.cpu_share, kMinRepairCores);
+    const double full_rate = std::min(kRepairBytesPerSecond * cores, kMaxRepairBytesPerSecond);
     const double rate = call.is_urgent ? full_rate : kPartOfRateForServedSteps * full_rate;
     const std::chrono::duration<double> rest(static_cast<double>(packed->payload.size()) / rate);
     next_packing_ = std::max(next_packing_, context_.now() - context_.options.timing.tick) +

@@ -207,7 +207,9 @@ void StoreWorker::next_background_job() {
   } else if (has_garbage_) {
     has_garbage_ = false;
     const auto more = std::make_shared<bool>();
-    background_job([this, more] { *more = context_.store.collect_garbage(); },
+    const bool indexes = context_.straggler_detector.is_throttled() && !speed_.is_slow();
+    const ServedBackups backups = indexes ? ServedBackups::index : ServedBackups::keep_logs;
+    background_job([this, more, backups] { *more = context_.store.collect_garbage(backups); },
                    [this, more](const std::exception_ptr&) { has_garbage_ |= *more; });
   } else if (speed_.needs_test(context_.now()) &&
              context_.disk.space().used + kDiskTestBytes < context_.disk.space().usable()) {

@@ -14,14 +14,14 @@ std::shared_ptr<const PoolView> ViewPublisher::view() const {
   return view_;
 }
 
-void ViewPublisher::take_commit(uint64_t append_number, Step end) {
+void ViewPublisher::take_shown(uint64_t index, Step end) {
   if (!std::exchange(draft_.caught_up, true)) context_.event("caught up");
   draft_.config = metadata_.config();
-  draft_.last_append = {draft_.config->epoch(), append_number};
+  draft_.last_entry = {draft_.config->epoch(), index};
   draft_.config_received = metadata_.config_received();
   draft_.histories = metadata_.histories();
   const RunId active = active_run(*draft_.config).id();
-  // This server may know of a later commit, from an epoch that ended before a majority had it.
+  // This server may know of a later commit, which is not shown yet.
   draft_.histories[active] = metadata_.history().before(end);
   if (std::exchange(sighted_run_, active) != active) draft_.sightings.clear();
 }
@@ -47,6 +47,7 @@ void ViewPublisher::publish(Status status) {
   if (!draft_.caught_up) draft_.config = metadata_.config();
   draft_.logged_ends = logged_ends();
   draft_.leader = status.leader;
+  draft_.voters = std::move(status.voters);
   if (status.plan) draft_.plan = std::move(status.plan);
   draft_.last_heard = std::max(draft_.last_heard, status.last_heard);
   note_sighting();

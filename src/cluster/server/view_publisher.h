@@ -15,8 +15,9 @@ class ViewPublisher {
   // What the view says about this server's present state.
   struct Status {
     ServerId leader = 0;
+    std::set<ServerId> voters;
     std::shared_ptr<const Plan> plan;  // Null keeps the last.
-    Instant last_heard{};              // When it was last sure to be in a working epoch.
+    Instant last_heard{};              // When it was last sure to know all that was shown.
     BlockedReason blocked_reason;
   };
 
@@ -27,8 +28,8 @@ class ViewPublisher {
   // The next view, as far as it is known.
   const PoolView& draft() const { return draft_; }
 
-  // An append has been committed. It vouches for the log's configuration, and for the active run's steps before `end`.
-  void take_commit(uint64_t append_number, Step end);
+  // This entry is shown. It vouches for the log's configuration, and for the active run's steps before `end`.
+  void take_shown(uint64_t index, Step end);
   bool is_due() const { return context_.now() - published_ >= context_.repeat_every(); }
   // Whether the log has changed from what `PoolView::logged_ends` says.
   bool has_new_commits() const { return logged_ends() != draft_.logged_ends; }

@@ -144,20 +144,4 @@ const History& history_of(const Histories& histories, RunId run) {
   return found == histories.end() ? kEmpty : found->second;
 }
 
-void keep_longer_histories(Commits& into, Commits from) {
-  if (from.empty()) return;
-  const auto ends_of = [](const Commits& commits) {
-    std::map<RunId, std::pair<uint64_t, uint64_t>> ends;
-    for (const pb::Commit& commit : commits) ends[commit.run()] = {commit.step() + 1, commit.epoch()};
-    return ends;
-  };
-  auto ours = ends_of(into);
-  auto theirs = ends_of(from);
-  const auto is_superseded = [&](const pb::Commit& commit) { return theirs[commit.run()] > ours[commit.run()]; };
-  into.erase(std::remove_if(into.begin(), into.end(), is_superseded), into.end());
-  for (pb::Commit& commit : from) {
-    if (is_superseded(commit)) *into.Add() = std::move(commit);
-  }
-}
-
 }  // namespace driftwell

@@ -47,9 +47,4 @@ using Histories = std::map<RunId, History>;
 // An empty history if the run has none.
 const History& history_of(const Histories& histories, RunId run);
 
-using Commits = google::protobuf::RepeatedPtrField<pb::Commit>;
-
-// Each list has the commits of several runs, one run after another. For each run, `into` gets the longer history.
-void keep_longer_histories(Commits& into, Commits from);
-
 }  // namespace driftwell

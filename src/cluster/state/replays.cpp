@@ -82,8 +82,28 @@ double seconds_left(const pb::Run& replay, const Histories& histories) {
   return static_cast<double>(left) * seconds_a_step(history);
 }
 
-double run_time_per_time_of(const pb::Run& replay) {
-  return is_restoring(replay) ? kRunTimePerRestoringTime : kRunTimePerReplayTime;
+TimeWeights time_weights(const pb::ClusterConfig& config) {
+  const auto restores = [](const pb::Run& run) {
+    return is_restoring(run) && run.replay().stage() == pb::Replay::COMPUTING;
+  };
+  return {.restoring = kFirstRankWeight,
+          .ordinary = std::ranges::any_of(config.runs(), restores) ? 1 : kFirstRankWeight,
+          .clients = 1};
+}
+
+double slowdown_of(const pb::Run& replay, const pb::ClusterConfig& config, const Histories& histories) {
+  const TimeWeights weights = time_weights(config);
+  double ordinary = 0;
+  double other_replays = 0;
+  for (const pb::Run& run : config.runs()) {
+    if (!wants_steps(run, history_of(histories, run.id()))) continue;
+    if (!run.has_replay()) {
+      ordinary = weights.ordinary;
+    } else if (is_restoring(run) != is_restoring(replay)) {
+      other_replays = weights.of(run);
+    }
+  }
+  return 1 + (ordinary + other_replays) / weights.of(replay);
 }
 
 }  // namespace driftwell

@@ -39,11 +39,19 @@ uint64_t steps_left(const pb::Run& replay, const Histories& histories);
 // How long the pool would need for them if it did nothing else.
 double seconds_left(const pb::Run& replay, const Histories& histories);
 
-// While both have work, ordinary runs get this many times as much of the pool's time as clients' replays do.
-constexpr double kRunTimePerReplayTime = 2;
-// Lost steps outrank the run. Their restoration costs it the same time whenever it is done, and then ends.
-constexpr double kRunTimePerRestoringTime = 0.5;
-// The one of those two that applies to this replay.
-double run_time_per_time_of(const pb::Run& replay);
+// Three kinds of work share the pool's time. In the order of their rank, they are restoring replays, ordinary runs and
+// clients' replays. The first kind that has work gets this many times as much as each of the others.
+constexpr double kFirstRankWeight = 2;
+
+struct TimeWeights {
+  double restoring = 0;
+  double ordinary = 0;
+  double clients = 0;
+
+  double of(const pb::Run& replay) const { return is_restoring(replay) ? restoring : clients; }
+};
+TimeWeights time_weights(const pb::ClusterConfig& config);
+// How many times longer the replay takes than if it had the pool to itself, because of the other kinds of work.
+double slowdown_of(const pb::Run& replay, const pb::ClusterConfig& config, const Histories& histories);
 
 }  // namespace driftwell

@@ -9,8 +9,15 @@
 
 namespace driftwell {
 
-// An epoch is a count above random bits, so that candidates who cannot hear each other still choose different ones.
-constexpr int kEpochRandomBits = 24;
+// A generation is the life of one etcd cluster. Its number is a count above random bits, so that servers which cannot
+// hear each other still choose different ones. Its epochs are numbered by adding the index of an entry, so they all lie
+// below the next generation.
+using Generation = Epoch;
+constexpr uint64_t kMaxIndex = UINT32_MAX;
+constexpr int kGenerationCountShift = 33;
+inline Generation generation_after(Generation generation, uint32_t random) {
+  return {((generation.value >> kGenerationCountShift) + 1) << kGenerationCountShift | random};
+}
 
 // Of two cluster configurations, the one with the later version wins.
 using ConfigVersion = std::pair<uint64_t, uint64_t>;

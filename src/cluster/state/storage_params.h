@@ -29,11 +29,11 @@ constexpr double kStepsForLatest = 8;
 // ---- Shares of a server's usable disk space. ----
 // Kept steps, checkpoints and first steps are planned to take at most this much.
 constexpr double kLastingShare = 0.45;
-// Beyond this, the recent steps shrink to the newest one, and spare copies are dropped.
+// Beyond this, spare copies are dropped.
 constexpr double kTightShare = 0.6;
-// Pins and served steps are granted only while the disks stay below this.
+// Pins are granted only while the disks stay below this.
 constexpr double kReadersShare = 0.7;
-// Beyond this, a server gets no more copies, and the number of kept steps stops growing.
+// Beyond this, a server gets no more copies. If many are, the kept steps stop growing and the recent ones are given up.
 constexpr double kCrowdedShare = 0.75;
 // Beyond this, a server gets no new steps until it is no longer crowded. The rest is for the steps under way.
 constexpr double kFullShare = 0.85;
@@ -56,8 +56,6 @@ constexpr size_t kDiskTestBytes = 8 << 20;  // A throttled disk lets a smaller b
 // step. The rest of its time is for new bases, for repair, and for the steps that queries read.
 constexpr double kSlowDiskFactor = 3;
 constexpr double kSlowDiskBusyShare = 0.35;
-// Longer than a sync takes on an idle spinning disk.
-constexpr double kSlowSyncS = 0.03;
 
 // ---- Limits on holds. ----
 // An inventory sends the leader about 400 bytes for each server and held step, which this bounds at 80 MB a run.
@@ -76,6 +74,8 @@ constexpr std::chrono::seconds kLongestPin = std::chrono::hours(1);
 constexpr std::chrono::seconds kLongestWaitForCopies(20);
 // Even without room for recent steps, a step stays long enough for a query's request for a pin to reach the leader.
 constexpr std::chrono::seconds kTimeToPin(1);
+// The time at which a step was shown is kept with the holds this often in Timing::retention.
+constexpr uint64_t kShowingsPerTerm = 8;
 // If others took the room that the thinning of kept steps had freed, no more are dropped for their sake for this long.
 constexpr std::chrono::seconds kRestAfterVainThinning = std::chrono::hours(1);
 // An upload that was given up is deleted after this long, or when so many later ones have been announced.
@@ -90,6 +90,10 @@ constexpr int kMaxAwaitedReplaysOfAnOwner = 4;
 constexpr size_t kMaxWaitingForAReplay = 256;
 // The longest that a replay keeps another run waiting. A change of runs costs about as much as a few steps.
 constexpr std::chrono::seconds kLongestReplayTurn(15);
+// How far a run that takes over from another may get ahead of the replays. The next run has to pay this back.
+// journal/restoring-lost-steps.md has the trials.
+constexpr std::chrono::milliseconds kMaxBorrowedTime(7500);
+static_assert(kMaxBorrowedTime <= kLongestReplayTurn);
 // A replay is given up if it has no readable step to start from after this long,
 constexpr std::chrono::seconds kWaitForSource(60);
 // or if it has taken this many times its estimate, and this long on top.
@@ -114,7 +118,13 @@ constexpr std::chrono::seconds kTimeToBeginAReplay(3);
 // What a server sends for each of its compute threads, which is about 5% of a core. At this rate the 16 partners of a
 // lost server restore ten kept steps of 2 million particles a server in about 10 s.
 constexpr double kRepairBytesPerSecond = 10e6;
+constexpr double kMinRepairCores =
+    0.4;  // A throttled server sends less, but at least as if it had this much of a core.
 constexpr double kMaxRepairBytesPerSecond = 60e6;  // Half of a gigabit link.
+// The servers that took over a lost server's slices are the last in an epoch's first steps, and they also have the only
+// copies that are left. So repair waits for this many steps, but at most this many times Timing::suspicion.
+constexpr uint64_t kStepsBeforeRepair = 3;
+constexpr int kLongestWaitToRepair = 10;
 // The leader rests this long for each server between two inventories, even while repairs are under way.
 constexpr std::chrono::milliseconds kInventoryRestPerServer(10);
 

@@ -1,37 +1,54 @@
-// The commit register on real etcd. This server runs one etcd process for each etcd cluster that it sits in.
+// The Consensus interface on real etcd. A member is a folder, a gate, an etcd process and a client of that process.
 #pragma once
 
-#include <map>
 #include <memory>
-#include <set>
 
 #include "env/consensus.h"
 #include "env/runtime.h"
-#include "platform/etcd/etcd_process.h"
+#include "platform/etcd/etcd_config.h"
 
 namespace driftwell {
 
+struct Introduction;
+
 class EtcdConsensus final : public Consensus {
  public:
-  // Deletes what earlier etcd clusters left in the folder. Destroy it only once the loop has stopped.
+  // Deletes what earlier members left in the folder. Throws Error if etcd is not installed.
   EtcdConsensus(Clock& clock, EtcdConfig config);
   ~EtcdConsensus() override;
 
-  void sit(const std::vector<EtcdCluster>& etcd_clusters) override;
-  bool sitting(uint64_t etcd_cluster) const override;
-  void write(uint64_t etcd_cluster, Epoch epoch, Bytes value, std::function<void(Outcome)> done) override;
+  void found(uint64_t generation, const std::string& address) override;
+  void join(uint64_t generation, const std::string& address, const std::vector<EtcdMember>& members) override;
+  void stop() override;
+  bool is_running() override;
+  void admit(const std::map<ServerId, std::string>& servers) override;
+
+  void swap(const Bytes& expected, const Bytes& head, const Keys& changes,
+            std::function<void(std::optional<Bytes>)> done) override;
+  void read_all(std::function<void(std::optional<Keys>)> done) override;
+
+  void list_members(MembersCallback done) override;
+  void add_learner(const std::string& address, MembersCallback done) override;
+  void promote(uint64_t member, MembersCallback done) override;
+  void remove(uint64_t member, MembersCallback done) override;
 
  private:
-  class Seat;
+  struct Member;
 
-  void take_seat(const EtcdCluster& etcd_cluster);
-  void give_up(const EtcdCluster& etcd_cluster, const Error& error);
+  void open_member(uint64_t generation);
+  void start_learner(const std::string& address, const Introduction& introduction);
+  void later(std::weak_ptr<Member> member, Duration delay, Task task);
+  void stop_if_it_fails(const Task& action);
+
+  template <class Answer, class Request>
+  void call(const char* method, const Request& request, std::function<void(std::optional<Answer>)> done);
+  template <class Answer, class Request>
+  void call_for_members(const char* method, const Request& request, MembersCallback done);
 
   Clock& clock_;
-  EtcdConfig config_;
-  std::map<uint64_t, std::unique_ptr<Seat>> seats_;  // Null until its process is started.
-  std::set<uint64_t> joined_;                        // Ever.
-  uint64_t writes_ = 0;
+  const EtcdConfig config_;
+  std::map<ServerId, std::string> admitted_;
+  std::shared_ptr<Member> member_;  // Null unless one runs. Timers and other threads hold only weak pointers to it.
 };
 
 }  // namespace driftwell

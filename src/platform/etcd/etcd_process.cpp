@@ -1,8 +1,8 @@
 #include "platform/etcd/etcd_process.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,65 +10,53 @@
 #include <csignal>
 #include <sstream>
 
-#include "platform/address.h"
+#include "platform/etcd/params.h"
 
 namespace driftwell {
 namespace {
 
 namespace fs = std::filesystem;
 
-// etcd takes only "host:port", even for a socket, which it then makes in its working folder.
-constexpr const char* kSocket = "client:0";
+constexpr std::string_view kScheme = "unix://";
 
-Address voter_address(const Address& server, const EtcdCluster& etcd_cluster) {
-  return server.plus(kEtcdPortOffset + static_cast<int>(etcd_cluster.slot));
-}
-
-std::vector<std::string> etcd_arguments(const EtcdConfig& config, const EtcdCluster& etcd_cluster) {
-  const auto url = [&](const Address& server) {
-    return (config.credentials ? "https://" : "http://") + voter_address(server, etcd_cluster).text();
-  };
-  std::vector<std::string> arguments = {
-      find_etcd(), fmt::format("--name={:08x}", config.self), "--data-dir=data",
-      fmt::format("--initial-cluster-token={:016x}", etcd_cluster.id),
-      "--listen-peer-urls=" + url({config.bind_host, config.first_port}),
-      fmt::format("--listen-client-urls=unix://{}", kSocket), fmt::format("--advertise-client-urls=unix://{}", kSocket),
-      "--enable-grpc-gateway=false",
-      // An election takes one to two timeouts. This one is ten round trips between distant labs.
-      "--heartbeat-interval=50", "--election-timeout=400", "--pre-vote",
-      // A voter never restarts from its folder, so syncing it would protect nothing.
-      "--unsafe-no-fsync",
-      // Only the newest value matters.
-      "--auto-compaction-retention=30s", "--snapshot-count=1000", "--max-snapshots=1", "--max-wals=1", "--logger=zap",
-      "--log-outputs=stderr", "--log-level=panic"};
-
-  std::vector<std::string> members;
-  for (const EtcdCluster::Voter& voter : etcd_cluster.voters) {
-    const std::string voter_url = url(Address::parse(voter.address));
-    members.push_back(fmt::format("{:08x}={}", voter.server, voter_url));
-    if (voter.server == config.self) arguments.push_back("--initial-advertise-peer-urls=" + voter_url);
+std::vector<std::string> etcd_arguments(uint64_t generation, const std::string& address,
+                                        const std::vector<EtcdMember>& members) {
+  using namespace etcd_params;
+  std::vector<std::string> others;
+  for (const EtcdMember& member : members) {
+    if (member.address != address)
+      others.push_back(fmt::format(",{}={}", member.address, etcd_peer_url(member.address)));
   }
-  arguments.push_back(fmt::format("--initial-cluster={}", fmt::join(members, ",")));
-
-  if (const Credentials* credentials = config.credentials) {
-    arguments.insert(arguments.end(), {"--peer-client-cert-auth",
-                                       // Behind address translation, a caller's address is not the one it advertises.
-                                       "--experimental-peer-skip-client-san-verification",
-                                       "--peer-cert-file=" + credentials->chain_file().string(),
-                                       "--peer-key-file=" + credentials->key_file().string(),
-                                       "--peer-trusted-ca-file=" + credentials->pool_file().string(),
-                                       "--peer-crl-file=" + credentials->revocations_file().string()});
-  }
-  return arguments;
+  return {find_etcd(), "--name=" + address, "--data-dir=data",
+          fmt::format("--initial-cluster={}={}{}", address, etcd_peer_url(address), fmt::join(others, "")),
+          fmt::format("--initial-cluster-state={}", members.empty() ? "new" : "existing"),
+          fmt::format("--initial-cluster-token={:016x}", generation),
+          "--initial-advertise-peer-urls=" + etcd_peer_url(address),
+          fmt::format("--listen-peer-urls={}{}", kScheme, kEtcdPeerSocket),
+          fmt::format("--listen-client-urls={}{}", kScheme, kEtcdClientSocket),
+          fmt::format("--advertise-client-urls={}{}", kScheme, kEtcdClientSocket), "--enable-grpc-gateway=false",
+          fmt::format("--heartbeat-interval={}", kHeartbeat.count()),
+          fmt::format("--election-timeout={}", kElectionTimeout.count()), "--pre-vote",
+          // The pool's leader knows who is alive. etcd's own check refuses any change for 5 s after the last.
+          "--strict-reconfig-check=false",
+          // A member never restarts from its folder, so syncing it would protect nothing.
+          "--unsafe-no-fsync", fmt::format("--max-request-bytes={}", kMaxRequestBytes),
+          // Only the newest values matter.
+          fmt::format("--auto-compaction-retention={}s", kHistory.count()),
+          fmt::format("--quota-backend-bytes={}", kDatabaseQuotaBytes),
+          fmt::format("--snapshot-count={}", kWritesPerSnapshot), "--max-snapshots=1", "--max-wals=1", "--logger=zap",
+          "--log-outputs=stderr", "--log-level=panic"};
 }
 
 // vfork, because fork would copy the page tables of a server's gigabytes, and posix_spawn cannot tie the child's life
 // to its parent's.
 [[gnu::noinline]] pid_t spawn(char* const* arguments, char* const* environment, int directory) {
   const pid_t parent = ::getpid();
+  const rlimit memory{etcd_params::kMaxMemoryBytes, etcd_params::kMaxMemoryBytes};
   const pid_t child = ::vfork();
   if (child != 0) return child;
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent && ::fchdir(directory) == 0) {
+    ::setrlimit(RLIMIT_DATA, &memory);
     ::close_range(STDERR_FILENO + 1, ~0U, 0);
     ::execve(arguments[0], arguments, environment);
   }
@@ -84,6 +72,14 @@ std::vector<char*> pointers(std::vector<std::string>& strings) {
 
 }  // namespace
 
+std::string etcd_peer_url(const std::string& address) { return fmt::format("{}{}", kScheme, address); }
+
+std::string address_in_peer_url(const std::string& url) { return url.substr(std::min(url.size(), kScheme.size())); }
+
+bool etcd_has_started(const EtcdFolder& folder) {
+  return ::access(folder.path_of("data/member/wal").c_str(), F_OK) == 0;
+}
+
 fs::path find_etcd() {
   std::error_code ignored;
   const char* const path = std::getenv("PATH");
@@ -96,58 +92,36 @@ fs::path find_etcd() {
   throw Error("etcd is neither beside this program nor on the PATH: install Debian's etcd-server");
 }
 
-// A new etcd opens its port, asks the others in the order of their URLs whether it has been a member before, and only
-// then answers anyone. Started together, they would wait a second for each other in turn.
-Duration head_start_to_give(const EtcdConfig& config, const EtcdCluster& etcd_cluster) {
-  constexpr Duration kHeadStart = std::chrono::milliseconds(250);  // To be refused by four others, 40 ms away.
-  const auto url = [&](const EtcdCluster::Voter& voter) {
-    return voter_address(Address::parse(voter.address), etcd_cluster).text();
-  };
-  const auto first = std::min_element(etcd_cluster.voters.begin(), etcd_cluster.voters.end(),
-                                      [&](const auto& a, const auto& b) { return url(a) < url(b); });
-  return first == etcd_cluster.voters.end() || first->server == config.self ? Duration::zero() : kHeadStart;
-}
-
-EtcdProcess::EtcdProcess(const EtcdConfig& config, const EtcdCluster& etcd_cluster)
-    : folder_(config.folder / fmt::format("{:016x}", etcd_cluster.id)) {
-  std::error_code error;
-  fs::create_directories(folder_, error);
-  fs::permissions(folder_, fs::perms::owner_all, error);
-  directory_ = Descriptor(::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory_) throw DiskError("cannot make {}: {}", folder_.string(), error.message());
-
-  std::vector<std::string> arguments = etcd_arguments(config, etcd_cluster);
-  // Nothing is inherited: etcd would obey any ETCD_* variable, and any proxy.
-  std::vector<std::string> environment = {"GOMAXPROCS=1"};
-  pid_ = spawn(pointers(arguments).data(), pointers(environment).data(), directory_.get());
+EtcdProcess::EtcdProcess(const EtcdFolder& folder, uint64_t generation, const std::string& address,
+                         const std::vector<EtcdMember>& members) {
+  std::vector<std::string> arguments = etcd_arguments(generation, address, members);
+  // Nothing is inherited: etcd would obey any ETCD_* variable, and any proxy. The memory limit here only makes it
+  // collect its garbage sooner.
+  std::vector<std::string> environment = {"GOMAXPROCS=1",
+                                          fmt::format("GOMEMLIMIT={}", etcd_params::kMaxMemoryBytes * 3 / 4)};
+  pid_ = spawn(pointers(arguments).data(), pointers(environment).data(), folder.descriptor());
   if (pid_ < 0) throw Error("cannot start etcd: {}", std::strerror(errno));
 }
 
 EtcdProcess::~EtcdProcess() {
-  if (pid_ != 0) {
-    ::kill(pid_, SIGKILL);
-    while (::waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
-  }
-  std::error_code ignored;
-  fs::remove_all(folder_, ignored);
+  if (pid_ == 0) return;
+  ::kill(pid_, SIGKILL);
+  while (::waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 
-bool EtcdProcess::running() {
+bool EtcdProcess::is_running() {
   int status = 0;
   if (pid_ == 0 || ::waitpid(pid_, &status, WNOHANG) == 0) return pid_ != 0;
   pid_ = 0;
   if (WIFSIGNALED(status)) {
     spdlog::warn("this server's etcd was ended by signal {}", WTERMSIG(status));
+  } else if (WEXITSTATUS(status) == EXIT_SUCCESS) {
+    spdlog::info("this server's etcd has stopped, as it does when it is removed from its cluster");
   } else {
     spdlog::error("this server's etcd gave up with status {}; it says why on stderr, and `driftwell doctor` may too",
                   WEXITSTATUS(status));
   }
   return false;
-}
-
-// Through the descriptor, since a socket's path can have only 108 bytes.
-std::string EtcdProcess::client_target() const {
-  return fmt::format("unix:/proc/self/fd/{}/{}", directory_.get(), kSocket);
 }
 
 }  // namespace driftwell

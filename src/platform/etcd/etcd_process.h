@@ -1,4 +1,5 @@
-// One voter of one etcd cluster: an etcd process on a fresh folder, which goes when the process does.
+// One etcd process. It opens no port and has no certificate. It listens on two Unix sockets in its working folder, and
+// it reaches another member through a socket there whose name is that member's server's address (peer_gate.h).
 #pragma once
 
 #include <sys/types.h>
@@ -6,40 +7,36 @@
 #include <filesystem>
 
 #include "env/consensus.h"
-#include "env/runtime.h"
-#include "platform/files.h"
-#include "platform/trust/credentials.h"
+#include "platform/etcd/etcd_folder.h"
 
 namespace driftwell {
 
-struct EtcdConfig {
-  std::filesystem::path folder;  // Holds one folder for each etcd cluster.
-  ServerId self = 0;
-  std::string bind_host = "127.0.0.1";       // A number.
-  uint16_t first_port = 0;                   // The server's own, as bound.
-  const Credentials* credentials = nullptr;  // Without them there is no TLS.
-};
+// etcd takes only "host:port", even for a socket. No server has port 0, so these cannot be a server's address.
+constexpr const char* kEtcdClientSocket = "client:0";
+constexpr const char* kEtcdPeerSocket = "peer:0";
+
+// What etcd calls the member of the server at `address`, and the reverse.
+std::string etcd_peer_url(const std::string& address);
+std::string address_in_peer_url(const std::string& url);
+
+// Whether the etcd in that folder has asked the other members all that it needs to start, and has made its log.
+bool etcd_has_started(const EtcdFolder& folder);
 
 // The etcd beside this program, or else on the PATH. Throws Error if there is none.
 std::filesystem::path find_etcd();
 
-// How long this voter should wait before it starts, for the etcd cluster to form soonest.
-Duration head_start_to_give(const EtcdConfig& config, const EtcdCluster& etcd_cluster);
-
 class EtcdProcess {
  public:
+  // With no `members` it founds a cluster. Otherwise they are the whole list of a cluster that has added `address`.
   // The process is in this one's group, and dies with the calling thread. Throws Error.
-  EtcdProcess(const EtcdConfig& config, const EtcdCluster& etcd_cluster);
+  EtcdProcess(const EtcdFolder& folder, uint64_t generation, const std::string& address,
+              const std::vector<EtcdMember>& members);
   ~EtcdProcess();
 
   // Logs its end, the first time that it is seen.
-  bool running();
-  // For gRPC. A Unix socket, which only this server's user can reach.
-  std::string client_target() const;
+  bool is_running();
 
  private:
-  std::filesystem::path folder_;
-  Descriptor directory_;
   pid_t pid_ = 0;  // 0 once it has ended.
 };
 

@@ -80,7 +80,7 @@ Owned<EVP_PKEY, EVP_PKEY_free> decode_public_key(Bytes point) {
 
 uint64_t hash_number(ByteView text) { return ByteReader(sha256(text)).get<uint64_t>(); }
 
-// Serial numbers follow from names, so that a server or a lab can be revoked without a list of its certificates.
+// Serial numbers follow from names, as it is a server or a lab that is revoked, and never one certificate.
 Serial serial_of(const char* kind, const std::string& name) {
   Serial serial(ASN1_INTEGER_new());
   ASN1_INTEGER_set_uint64(serial.get(), hash_number(fmt::format("{}/{}", kind, name)));
@@ -289,23 +289,6 @@ std::string make_server_chain(const Signer& lab, const std::string& key, const s
                                {NID_subject_alt_name, names}},
                 .expires = expires}) +
          lab.certificate;
-}
-
-std::string make_revocation_list(const std::string& key, const std::vector<std::string>& servers,
-                                 const std::vector<std::string>& labs) {
-  const Owned<X509_CRL, X509_CRL_free> list(X509_CRL_new());
-  const Time now = to_asn1(system_clock::now());
-  X509_CRL_set1_lastUpdate(list.get(), now.get());
-  const auto revoke = [&](const Serial& serial) {
-    X509_REVOKED* entry = X509_REVOKED_new();
-    X509_REVOKED_set_serialNumber(entry, serial.get());
-    X509_REVOKED_set_revocationDate(entry, now.get());
-    X509_CRL_add0_revoked(list.get(), entry);
-  };
-  for (const std::string& server : servers) revoke(serial_of("server", server));
-  for (const std::string& lab : labs) revoke(serial_of("lab", lab));
-  if (X509_CRL_sign(list.get(), read_key(key).get(), EVP_sha256()) <= 0) throw DataError("a key cannot sign");
-  return to_pem([&](BIO* out) { return PEM_write_bio_X509_CRL(out, list.get()); });
 }
 
 uint64_t pool_id(const std::string& pool_certificate) {

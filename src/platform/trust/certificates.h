@@ -50,10 +50,6 @@ std::string make_lab_certificate(const Signer& pool, const std::string& key, con
 std::string make_server_chain(const Signer& lab, const std::string& key, const std::string& name,
                               const std::vector<std::string>& hosts, WallTime expires);
 
-// A list in the form that etcd reads. It refuses all certificates of those servers and labs.
-std::string make_revocation_list(const std::string& key, const std::vector<std::string>& servers,
-                                 const std::vector<std::string>& labs);
-
 uint64_t pool_id(const std::string& pool_certificate);
 // Whether the pool was founded by a version that keeps signatures in the cluster configuration.
 bool promises_signed_config(const std::string& pool_certificate);

@@ -97,8 +97,6 @@ void Credentials::save_access() {
   const uint64_t version = access_->version();
   if (saved_access_version_ == version) return;
   write_secret(access_file(), access_->save().SerializeAsString());
-  write_secret(revocations_file(), make_revocation_list(key_, access_->names(pb::AccessRecord::SERVER, true),
-                                                        access_->names(pb::AccessRecord::LAB, true)));
   saved_access_version_ = version;
 }
 

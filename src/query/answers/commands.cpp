@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReplyTime = 3s;
 constexpr Duration kStatusTime = 700ms;  // Better the local view than a long wait.
-constexpr Duration kAppendArrives = 1s;  // Far longer than it takes, unless this server is left out.
+constexpr Duration kEntryArrives = 1s;   // Far longer than it takes, unless this server is left out.
 constexpr Duration kPromised = 35s;      // 30 s, and some for the answer to arrive.
 // A pin waits for a majority's disks, and for seconds while the pool recovers from a failure. So it is asked for before
 // it is needed. A visitor thinks for about 10 s between queries, and seldom for longer than a renewal is early. A
@@ -72,9 +72,9 @@ bool Commands::catch_up() {
     barrier = read_barriers_.get("", Memo<ReadBarrier>::kOnlyIfUnderWay, ask);
     if (barrier->reply.outcome() != pb::Reply::DONE) return false;
   }
-  const std::pair append(barrier->reply.epoch(), barrier->reply.append());
-  const auto has_append = [&](const PoolView& view) { return view.last_append >= append; };
-  return has_append(*watch_.wait(kAppendArrives, has_append));
+  const std::pair entry(barrier->reply.generation(), barrier->reply.index());
+  const auto has_entry = [&](const PoolView& view) { return view.last_entry >= entry; };
+  return has_entry(*watch_.wait(kEntryArrives, has_entry));
 }
 
 RunId Commands::new_run_id() {

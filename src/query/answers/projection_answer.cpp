@@ -140,9 +140,12 @@ Exposure project_roughly(StepReader& reader, const pb::Selection& selection, con
   if (sampled >= pixel_count && selection.ids().empty()) {
     pb::Selection sample = selection;
     thin(sample, kFixedSampleShare);
+    // It costs a holder a millisecond or two, and many open pages wait for this one answer.
+    reader.set_urgency(pb::QueryTask::SMALL);
     Cells pixels = project(reader, std::move(sample), binning);
     if (static_cast<double>(pixels.occupied()) >= kMinLitShare * pixel_count)
       return {std::move(pixels), kFixedSampleShare};
+    reader.set_urgency(pb::QueryTask::WIDE);
   }
   return {project(reader, selection, binning)};
 }

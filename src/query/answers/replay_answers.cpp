@@ -31,11 +31,7 @@ Json progress_json(const PoolView& view, Step step) {
     json.update({{"stage", "failed"}, {"failure", replay->failure()}});
     return json;
   }
-  const bool shares_the_pool = std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) {
-    return !run.has_replay() && wants_steps(run, history_of(view.histories, run.id()));
-  });
-  const double seconds =
-      seconds_left(*replay, view.histories) * (shares_the_pool ? 1 + run_time_per_time_of(*replay) : 1);
+  const double seconds = seconds_left(*replay, view.histories) * slowdown_of(*replay, *view.config, view.histories);
   json.update({{"stage", "computing"}, {"estimated_s", std::ceil(seconds)}});
   return json;
 }

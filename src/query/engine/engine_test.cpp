@@ -169,6 +169,51 @@ TEST(QueryEngine, BackupsAnswerForADeadOwnerInEveryStepWithoutWriting) {
   EXPECT_EQ(pool.hosts[2].store.losses(), 0U);
 }
 
+TEST(QueryEngine, ABackupStandsInForItsOwnerOnceEvenWhenItsShareIsUsedUp) {
+  TestEngines pool(3, 60'000);
+  pool.step();
+  pb::Hold& pin = *pool.config->mutable_retention()->add_holds();
+  pin.set_run(SampleRun::kRun);
+  pin.set_reason(pb::Hold::PIN);
+  pin.set_first(1);
+  pin.set_last(1);
+  pool.show(0, 3);
+  ASSERT_TRUE(pool.scan(0, 1, pick_task()));
+
+  pool.cut_off({1});
+  pool.hosts[2].executor.is_computing = true;
+  pool.hosts[2].engine.scheduler().charge(WorkClass::indexing, 10, 0);
+  const Instant before = pool.now();
+  EXPECT_TRUE(pool.scan(0, 1, pick_task()));
+  EXPECT_LT(pool.now() - before, 1s);
+
+  pool.run(query_params::kUnusedCopyLasts + 2 * query_params::kSweepEvery);
+  pool.hosts[2].engine.scheduler().charge(WorkClass::indexing, 10, 0);
+  const Instant again = pool.now();
+  pool.scan(0, 1, pick_task());
+  EXPECT_GT(pool.now() - again, 5s) << "to rebuild the same slice again must wait for the share";
+}
+
+TEST(QueryEngine, AScanOfTheFixedSampleIsSmallWorkOnlyIfItsCellsAreFew) {
+  const auto waits_for_the_wide_share = [](uint32_t cells) {
+    TestEngines pool(3, kParticles);
+    pb::QueryTask task = sums_task();
+    task.set_urgency(pb::QueryTask::WIDE);
+    task.mutable_selection()->set_sample(0.01);
+    task.mutable_binning()->mutable_axes(0)->set_bins(cells);
+    EXPECT_TRUE(pool.scan(0, 0, task));
+    for (auto& host : pool.hosts) {
+      host.executor.is_computing = true;
+      host.engine.scheduler().charge(WorkClass::wide, 10, 0);
+    }
+    const Instant before = pool.now();
+    pool.scan(0, 0, task);
+    return pool.now() - before > 1s;
+  };
+  EXPECT_FALSE(waits_for_the_wide_share(100));
+  EXPECT_TRUE(waits_for_the_wide_share(100'000));
+}
+
 TEST(QueryEngine, LostAndRepeatedPacketsChangeNoAnswer) {
   TestEngines pool(50, kParticles);
   std::mt19937_64 random(1);
@@ -287,6 +332,18 @@ TEST(Latest, KeepsItsPromiseWhileThereIsRoomForOneMoreStep) {
     steps.insert(latest);
   }
   EXPECT_LE(steps.size(), 11U) << "each step takes room, so it must not move more often than the promise needs";
+}
+
+TEST(Latest, CountsItsLagFromWhenTheNextStepWasShown) {
+  TestEngines pool(3, kParticles, {.small_run_particles_per_server = 0});
+  const uint64_t first = pool.latest(1).value();
+  // The commits say that they are a second apart, but they come more slowly, as they do after a fault.
+  for (int step = 0; step < 3; ++step) {
+    pool.step();
+    pool.show(0, 3);
+    pool.run(5s);
+  }
+  EXPECT_GT(pool.latest(1).value(), first);
 }
 
 TEST(Latest, TakesNoRoomThatTheRunNeeds) {

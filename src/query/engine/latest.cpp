@@ -29,7 +29,11 @@ void LatestRegister::notice_view() {
     const Step newest = newest_or_first(run, history_of(view_->histories, run.id()));
     const RunState first_state{.first_seen = newest, .newest = newest};
     RunState& state = runs_.try_emplace(run.id(), first_state).first->second;
-    if (std::exchange(state.newest, newest) != newest) state.newest_seen = now;
+    if (std::exchange(state.newest, newest) != newest || state.seen_at.empty()) state.seen_at[newest] = now;
+    // The oldest entry that stays is past the limit, and so stands for all steps before it.
+    while (state.seen_at.size() > 1 && now - std::next(state.seen_at.begin())->second > kMaxLag) {
+      state.seen_at.erase(state.seen_at.begin());
+    }
     // Only a step that a hostile member named, and that was never committed, can be taken back here.
     if (state.latest && !may_be_committed(run.id(), *state.latest)) state.latest = newest;
   }
@@ -83,12 +87,7 @@ Duration LatestRegister::lag_left(RunId run) const {
   const RunState& state = found->second;
   const Step known = state.latest.value_or(state.newest);
   if (known >= state.newest) return kMaxLag;
-  double left_s = seconds(kMaxLag - (net_.overlay.clock().now() - state.newest_seen));
-  for (Step step = state.newest; step > known + 1 && left_s > 0; step = step - 1) {
-    const pb::Commit* commit = history_of(view_->histories, run).find(step);
-    left_s = commit == nullptr ? 0 : left_s - commit->interval_s();
-  }
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(std::max(left_s, 0.0)));
+  return std::max(state.seen_at.upper_bound(known)->second + kMaxLag - net_.overlay.clock().now(), Duration{});
 }
 
 void LatestRegister::propose(Attempt attempt, QueryCallback<Step> done) {
@@ -142,7 +141,8 @@ bool LatestRegister::is_always_newest(RunId run) const {
   const PoolView view = view_->for_run(run);
   if (is_at_rest(view) || view.history().empty() || active_run(*view.config).id() != view.run().id()) return true;
   if (view.config->retention().lacks_recent_steps()) return false;  // Each step that is read then takes much room.
-  const auto servers = static_cast<double>(std::max<size_t>(view.plan->parents.size(), 1));
+  const size_t working = view.plan->parents.size();  // It is 0 until this server has had a part in an epoch.
+  const auto servers = static_cast<double>(working > 0 ? working : view.config->members().size());
   return static_cast<double>(view.history().newest().tally().count()) <= servers * small_run_particles_per_server_;
 }
 

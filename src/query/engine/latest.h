@@ -41,7 +41,7 @@ class LatestRegister {
     std::optional<Step> latest;  // The highest that this process has been told.
     Step first_seen;             // The newest step when this process first knew of the run.
     Step newest;
-    Instant newest_seen{};
+    std::map<Step, Instant> seen_at;  // When each of the last steps became the newest here.
     bool reading = false;
     std::vector<QueryCallback<Step>> next_readers;  // A read must begin after they asked, so they wait for the next.
   };

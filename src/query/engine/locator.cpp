@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/common/quorum.h"
 #include "query/engine/step_map.h"
 #include "query/params.h"
 #include "store/wire.h"
@@ -60,13 +61,7 @@ void Locator::locate(const std::vector<StepKey>& steps, bool fresh, QueryCallbac
 void Locator::forget_maps_after_a_removal() {
   const auto before = std::exchange(config_, view_->config);
   if (!before || before == config_) return;
-  // New members are added at the end of the list.
-  const auto is_same = [](const pb::MemberEntry& a, const pb::MemberEntry& b) {
-    return a.server().name() == b.server().name();
-  };
-  if (std::ranges::mismatch(before->members(), config_->members(), is_same).in1 != before->members().end()) {
-    maps_.clear();
-  }
+  if (!keeps_all_members(*before, *config_)) maps_.clear();
 }
 
 void Locator::locate_one(const StepKey& key, bool fresh, QueryCallback<StepMapPtr> done) {

@@ -1,5 +1,7 @@
 #include "query/engine/scan.h"
 
+#include <spdlog/spdlog.h>
+
 #include <numeric>
 
 #include "query/engine/step_map.h"
@@ -22,7 +24,8 @@ class Scan : public std::enable_shared_from_this<Scan> {
         maps_(std::move(request.maps)),
         task_(std::move(request.task)),
         missing_(std::move(request.parts)),
-        deadline_(net.overlay.clock().now() + (is_bulk() ? kBulkScanTimeout : kScanTimeout)),
+        began_(net.overlay.clock().now()),
+        deadline_(began_ + (is_bulk() ? kBulkScanTimeout : kScanTimeout)),
         done_(std::move(done)) {
     for (const StepMapPtr& map : maps_) *task_.add_versions() = map->version();
   }
@@ -148,6 +151,11 @@ class Scan : public std::enable_shared_from_this<Scan> {
   }
 
   void finish(QueryOutcome<pb::PartialResult> outcome) {
+    const Duration took = net_.overlay.clock().now() - began_;
+    if (done_ && !is_bulk() && took > kScanWorthLogging) {
+      spdlog::debug("A scan of urgency {} took {:.2f} s in {} rounds, and {} holders failed it",
+                    static_cast<int>(task_.urgency()), seconds(took), rounds_, failed_.size());
+    }
     if (done_) std::exchange(done_, {})(std::move(outcome));
   }
 
@@ -163,6 +171,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
   pb::PartialResult result_;
   uint64_t expected_particles_ = 0;  // In the slices of the parts that are in the result.
 
+  const Instant began_;
   const Instant deadline_;
   int rounds_ = 0;
   std::set<ServerId> failed_;

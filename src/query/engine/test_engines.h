@@ -108,7 +108,10 @@ class TestEngines : public net::TestPool {
     Tally whole;
     for (size_t i = 0; i < records.size(); ++i) {
       whole += records[i].info.tally;
-      for (const size_t holder : {i, (i + 1) % records.size()}) hosts[holder].store.write({records[i]});
+      hosts[i].store.write({records[i]});
+      SliceRecord sent = records[i];
+      sent.from_peer = true;
+      hosts[(i + 1) % records.size()].store.write({sent});
     }
     pb::Commit commit;
     commit.set_step(sample.version().step.value);

@@ -23,6 +23,18 @@ uint64_t particles_in(const Store& store, const SliceKey& key) {
   return 0;
 }
 
+bool is_pinned_or_kept(const PoolView& view, const Version& version) {
+  const StepKey step{version.run, version.step};
+  return is_held_as(view, pb::Hold::PIN, step) || is_held_as(view, pb::Hold::KEPT, step);
+}
+
+// What a scan must clear and read again, however few particles it counts.
+double bytes_of_cells(const pb::Binning& binning) {
+  double bytes = 1 + static_cast<double>(binning.moments_size() * sizeof(ReproducibleSum));
+  for (const pb::Binning::Axis& axis : binning.axes()) bytes *= axis.bins();
+  return bytes;
+}
+
 Bytes add_up_sums(const std::vector<SharedBytes>& answers) {
   auto merged = parse<pb::PartialResult>(*append_all(answers));
   Bytes total = merge_sums(std::vector<ByteView>(merged.sums().begin(), merged.sums().end()));
@@ -51,8 +63,17 @@ struct Holder::ParsedTask {
     return {from_wire(task.versions(static_cast<int>(part.version()))), part.slice()};
   }
 
-  // All reductions share one set of cells, so they must share one queue.
-  WorkClass work_class() const { return task.has_binning() ? WorkClass::wide : class_of(task.urgency()); }
+  WorkClass work_class() const {
+    if (task.has_publish() && !task.has_binning()) return WorkClass::indexing;
+    const bool is_in_a_hurry = task.urgency() == pb::QueryTask::SMALL || task.urgency() == pb::QueryTask::WIDE;
+    const bool is_cheap = !task.has_field_at() && is_within_fixed_sample(task.selection()) &&
+                          bytes_of_cells(task.binning()) <= kMaxSmallCellBytes;
+    if (is_in_a_hurry && is_cheap) return WorkClass::small;
+    // All other reductions share one set of cells, so they must share one queue.
+    return task.has_binning() ? WorkClass::wide : class_of(task.urgency());
+  }
+  // The leader paces the publishing of steps, and to hold that back would only leave queries waiting for it.
+  bool is_metered() const { return !task.has_publish() && task.urgency() != pb::QueryTask::UNMETERED; }
   Duration patience() const { return work_class() == WorkClass::small ? kSmallPatience : kWidePatience; }
   // Other work is slow on any server, or is in no hurry, or must be done on this one.
   bool is_worth_helping() const { return (task.has_pick() || task.has_binning()) && work_class() != WorkClass::bulk; }
@@ -92,7 +113,7 @@ struct Holder::ParsedTask {
 class Holder::Job : public std::enable_shared_from_this<Job> {
  public:
   Job(Holder& holder, std::shared_ptr<const ParsedTask> task, const pb::Share& share, net::Responder responder)
-      : holder_(holder), task_(std::move(task)), responder_(std::move(responder)) {
+      : holder_(holder), task_(std::move(task)), responder_(std::move(responder)), began_(holder.clock_.now()) {
     for (const pb::Part& part : share.parts()) parts_.push_back({part, task_->key_of(part)});
   }
 
@@ -132,9 +153,10 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
   // `slice` is null if it has yet to be opened.
   void scan(size_t index, std::shared_ptr<ServedSlice> slice, bool may_build = true) {
     const PartState& state = parts_[index];
+    const bool is_small = task_->work_class() == WorkClass::small;
     const auto scanned = std::make_shared<Scanned>(Scanned{std::move(slice)});
     const auto run = [scanned, task = task_, part = state.part, key = state.key, &store = holder_.store_,
-                      cells = holder_.cells_]() -> uint64_t {
+                      cells = is_small ? holder_.small_cells_ : holder_.wide_cells_]() -> uint64_t {
       try {
         if (!scanned->slice) scanned->slice = ServedSlice::open(store, key);
         if (scanned->slice) scanned->result = share(task->scan(part, *scanned->slice, *cells));
@@ -143,14 +165,13 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
       }
       return scanned->result ? scanned->result->size() : 0;
     };
-    const bool is_small = task_->work_class() == WorkClass::small;
     const auto particles = static_cast<double>(is_small ? 0 : particles_in(holder_.store_, state.key));
     const double per_particle = task_->task.has_field_at() ? kSecondsPerParticleIndexed : kSecondsPerParticleScanned;
     const auto self = shared_from_this();
     holder_.scheduler_.submit({.work_class = task_->work_class(),
                                .user = task_->task.user(),
                                .estimated_seconds = kSecondsPerSmallPiece + particles * per_particle,
-                               .metered = task_->task.urgency() != pb::QueryTask::UNMETERED,
+                               .metered = task_->is_metered(),
                                .is_wanted = [self, index] { return self->is_wanted(index); },
                                .run = run,
                                .done = [=] { self->take_scanned(index, *scanned, may_build); }});
@@ -167,6 +188,7 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
     if (!is_wanted(index)) return;
     // A map may be older than a move of the slice. That must not be found out at the end of the queue for indexing.
     if (!may_build || particles_in(holder_.store_, key) == 0) return fail_here(index);
+    ++built_parts_;
     holder_.build(key, *task_, shared_from_this(), [this, index](std::shared_ptr<ServedSlice> built) {
       if (!is_wanted(index)) return;
       built ? scan(index, std::move(built), false) : fail_here(index);
@@ -202,6 +224,7 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
                               {.lane = Lane::query, .timeout = kBulkScanTimeout},
                               [self = shared_from_this(), index](const net::CallResult& result) {
                                 self->parts_[index].help.reset();
+                                self->helped_parts_ += result.body && self->is_wanted(index) ? 1 : 0;
                                 result.body ? self->take_result(index, result.body) : self->refuse_if_hopeless(index);
                               });
   }
@@ -217,8 +240,19 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
     if (std::any_of(parts_.begin(), parts_.end(), [](const PartState& state) { return !state.result; })) return;
     std::vector<SharedBytes> results;
     for (const PartState& state : parts_) results.push_back(state.result);
+    log_if_late();
     end();
     holder_.merge(*task_, std::move(results), responder_);
+  }
+
+  void log_if_late() const {
+    const Duration took = holder_.clock_.now() - began_;
+    if (parts_.empty() || took < 2 * task_->patience() || task_->work_class() == WorkClass::bulk) return;
+    const char* const urgency = task_->work_class() == WorkClass::small ? "small" : "wide";
+    spdlog::debug(
+        "A {} scan of {} slices of step {} took {:.2f} s here. {} were indexed first, and others helped with {}",
+        task_->task.has_publish() ? "publishing" : urgency, parts_.size(), parts_.front().key.version.step.value,
+        seconds(took), built_parts_, helped_parts_);
   }
 
   void refuse_if_hopeless(size_t index) {
@@ -235,7 +269,10 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
   Holder& holder_;
   const std::shared_ptr<const ParsedTask> task_;
   const net::Responder responder_;
+  const Instant began_;
   std::vector<PartState> parts_;
+  size_t built_parts_ = 0;
+  size_t helped_parts_ = 0;
   bool is_over_ = false;
 };
 
@@ -315,15 +352,23 @@ void Holder::build(const SliceKey& key, const ParsedTask& task, const std::share
   waiters.push_back({job, std::move(done)});
   if (waiters.size() > 1) return;
 
+  const bool is_backup = !store_.was_made_here(key.slice, key.version);
   const Build build{.key = key,
                     .physics = task.physics.at(key.version.run),
                     .user = task.task.user(),
-                    .is_metered = task.task.urgency() != pb::QueryTask::UNMETERED,
+                    .is_metered = task.is_metered() && !(is_backup && stands_in_first_time(key)),
                     .is_published = task.task.has_publish()};
-  if (!store_.was_made_here(key.slice, key.version)) net_.overlay.event("a backup rebuilt a slice for queries");
+  if (is_backup) net_.overlay.event("a backup rebuilt a slice for queries");
   if (!may_be_in_memory(key)) return index(build, {}, [] {});
   to_copy_.push_back(build);
   if (to_copy_.size() == 1) copy_next_slice();
+}
+
+// A backup is not held back while it stands in for an owner. That holds once for each slice and step, since a token
+// could otherwise have its pinned steps push one another out of the cache, and be rebuilt without end.
+bool Holder::stands_in_first_time(const SliceKey& key) {
+  std::erase_if(rebuilt_, [&](const SliceKey& other) { return !is_pinned_or_kept(*view_, other.version); });
+  return is_pinned_or_kept(*view_, key.version) && !rebuilt_.contains(key);
 }
 
 bool Holder::may_be_in_memory(const SliceKey& key) const {
@@ -375,6 +420,7 @@ void Holder::index(const Build& build, SliceCopy copy, const Task& ended) {
   };
   const auto finish = [this, key, built, ended] {
     if (*built) slices_.put(key, *built, true);
+    if (!store_.was_made_here(key.slice, key.version)) rebuilt_.insert(key);
     const std::vector<Waiter> waiting = std::move(building_.extract(key).mapped());
     for (const Waiter& waiter : waiting) waiter.done(*built);
     ended();

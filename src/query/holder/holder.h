@@ -6,6 +6,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "query/engine/common.h"
 #include "query/holder/slice_cache.h"
@@ -38,6 +39,7 @@ class Holder {
 
   // Indexes the slice once, however many jobs need it. `done` gets null if that fails.
   void build(const SliceKey& key, const ParsedTask& task, const std::shared_ptr<Job>& job, SliceCallback done);
+  bool stands_in_first_time(const SliceKey& key);
   bool may_be_in_memory(const SliceKey& key) const;
   void copy_next_slice();
   // `ended` runs when the work is done or has been dropped.
@@ -56,10 +58,13 @@ class Holder {
     SliceCallback done;
   };
   std::map<SliceKey, std::vector<Waiter>> building_;
+  std::set<SliceKey> rebuilt_;  // The slices of pinned and kept steps that this server has indexed as a backup.
   // A copy from the step's memory is large, so only the first of these has one at any time.
   std::deque<Build> to_copy_;
-  // Zeroed room for the cells of a reduction. Only wide work uses it, and that runs one piece at a time.
-  const std::shared_ptr<std::vector<uint64_t>> cells_ = std::make_shared<std::vector<uint64_t>>();
+  // Zeroed room for the cells of a reduction, in each of the two queues that have any. A queue runs one piece at a
+  // time.
+  const std::shared_ptr<std::vector<uint64_t>> small_cells_ = std::make_shared<std::vector<uint64_t>>();
+  const std::shared_ptr<std::vector<uint64_t>> wide_cells_ = std::make_shared<std::vector<uint64_t>>();
   Lifetime lifetime_;
 };
 

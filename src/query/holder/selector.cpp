@@ -64,6 +64,10 @@ void list_indices(const std::vector<uint8_t>& mask, std::vector<uint32_t>& indic
 
 }  // namespace
 
+bool is_within_fixed_sample(const pb::Selection& selection) {
+  return selection.ids().empty() && selection.has_sample() && selection.sample() <= kFixedSampleShare;
+}
+
 Selector::Selector(const pb::Selection& selection, const Grid& grid) : selection_(selection), grid_(grid) {
   const int sphere = selection.sphere_size(), box = selection.box_size();
   if ((sphere != 0 && sphere != 4) || (box != 0 && box != 6) || !(selection.sample() >= 0)) {
@@ -88,7 +92,7 @@ Selector::Overlap Selector::overlap(const GridBox& box) const {
 
 void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& visitor) const {
   const bool by_id = !selection_.ids().empty();
-  if (!by_id && is_sampled() && selection_.sample() <= kFixedSampleShare) {
+  if (is_within_fixed_sample(selection_)) {
     return scan_sample(slice.sample(), range, visitor);
   }
   const bool tests_ids = by_id || is_sampled() || selection_.has_id_range();

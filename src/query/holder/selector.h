@@ -32,6 +32,9 @@ struct BlockRange {
   size_t end = kMaxIndexedBlocks;
 };
 
+// Whether a scan for it reads only the fixed sample (slice_sample.h), which makes it cheap whatever its region.
+bool is_within_fixed_sample(const pb::Selection& selection);
+
 // Any thread.
 class Selector {
  public:

@@ -77,11 +77,19 @@ size_t Day::play() {
   operator_.found_pool();
   timeline_.run(world_.scenario.submit_after);
   size_t uncaused = pass("From the submission", options_.healthy_s, mean_speed);
+  if (options_.slow_uplinks_s > 0) slow_down_uplinks();
+  uncaused += pass("With slow uplinks", options_.slow_uplinks_s, mean_speed);
+  world_.fabric.queueing_time = {};
   if (!options_.slow_from_start) mean_speed = mix_speeds();
   uncaused += pass("With mixed speeds", options_.slowdown_s, mean_speed);
   for (Host& host : world_.hosts) send_queries(host);
   timeline_.after(plan_.between(0s, 35s), [this] { strike(); });
   return uncaused + pass("The working day", options_.day_s, mean_speed);
+}
+
+uint64_t Day::slow_link_findings() const {
+  const auto found = timeline_.counts().find("slow links found");
+  return found == timeline_.counts().end() ? 0 : found->second;
 }
 
 size_t Day::pass(const std::string& name, int span_s, double mean_speed) {
@@ -125,6 +133,30 @@ void Day::take_kick(ServerId server) {
   if (steps.empty()) return;  // The job is left over from an earlier epoch.
   Core::current()->on_job_end = [this, version = steps.front()] { timetable_.computed(version); };
   steps.pop_front();
+}
+
+// All that a lab sends to other labs passes through one queue. The control lane has priority, so its
+// packets wait only for what the router has buffered.
+void Day::slow_down_uplinks() {
+  constexpr Duration kRouterBuffer = 100ms;
+  std::map<ServerId, std::string> labs;
+  std::map<std::string, Instant> busy_until;
+  for (const Host& host : world_.hosts) {
+    labs[host.id] = host.server.lab();
+    if (busy_until.size() < options_.slow_labs) busy_until.try_emplace(host.server.lab());
+  }
+  const auto is_behind_one = [&](const auto& entry) { return busy_until.contains(entry.second); };
+  fmt::print("{:8.1f} * The uplinks of {} labs with {} servers slow to {} Mbit/s\n", seconds(now()), busy_until.size(),
+             std::ranges::count_if(labs, is_behind_one), options_.uplink_mbit_s);
+  world_.fabric.queueing_time = [this, labs, busy_until, kRouterBuffer](ServerId from, ServerId to, Lane lane,
+                                                                        const Packet& packet) mutable {
+    const auto uplink = busy_until.find(labs.at(from));
+    if (uplink == busy_until.end() || labs.at(from) == labs.at(to)) return Duration{};
+    const std::chrono::duration<double, std::micro> transfer(8 * modelled_size(lane, packet) / options_.uplink_mbit_s);
+    uplink->second = std::max(uplink->second, now()) + std::chrono::duration_cast<Duration>(transfer);
+    const Duration wait = uplink->second - now();
+    return lane == Lane::control ? std::min(wait, kRouterBuffer) : wait;
+  };
 }
 
 // Returns the mean speed.

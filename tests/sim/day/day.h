@@ -13,6 +13,9 @@ struct DayOptions {
   int healthy_s = 30;
   int slowdown_s = 60;
   int day_s = 300;
+  int slow_uplinks_s = 0;  // A stage after the healthy one, in which some labs have slow uplinks.
+  size_t slow_labs = 1;
+  double uplink_mbit_s = 100;
   bool slow_from_start = false;  // The servers have their mixed speeds before the run is submitted.
   bool old_scheduler = false;    // See Core.
   bool print_steps = false;
@@ -24,6 +27,8 @@ class Day {
 
   // Prints its figures, and returns how many epochs no fault caused. Throws Violation.
   size_t play();
+  // How often the leader has found a server's or a lab's links to be slow.
+  uint64_t slow_link_findings() const;
   Instant now() const { return world_.timeline.now(); }
 
  private:
@@ -36,6 +41,7 @@ class Day {
 
   void take_plan(Host& host, const Version& version, const Plan& plan);
   void take_kick(ServerId server);
+  void slow_down_uplinks();
   double mix_speeds();
   void send_queries(Host& host);
   void strike();

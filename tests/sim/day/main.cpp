@@ -37,6 +37,7 @@ int main(int argc, char** argv) {
   CLI::App app("Plays the working day on a simulated pool, with a model of what each step costs.");
   DayOptions options;
   std::optional<size_t> most_false_epochs;
+  std::optional<uint64_t> findings;
   bool log = false;
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", options.seed);
@@ -44,11 +45,15 @@ int main(int argc, char** argv) {
   app.add_option("--healthy", options.healthy_s, "Seconds from the submission until half the servers slow down");
   app.add_option("--slowdown", options.slowdown_s, "Seconds from then until the researchers and the faults come");
   app.add_option("--day", options.day_s, "Seconds with researchers and faults");
+  app.add_option("--slow-uplinks", options.slow_uplinks_s, "Seconds with slow uplinks, after the healthy ones");
+  app.add_option("--slow-labs", options.slow_labs, "How many labs have such an uplink");
+  app.add_option("--uplink-mbit", options.uplink_mbit_s, "Its rate, in Mbit/s")->check(CLI::PositiveNumber);
   app.add_flag("--slow-from-start", options.slow_from_start, "The servers are slow before the run is submitted");
   app.add_flag("--old-scheduler", options.old_scheduler, "Slow servers stand still for as long as before Linux 6.12");
   app.add_flag("--steps", options.print_steps, "Print a line for each step");
   app.add_flag("--log", log, "Print the servers' logs");
   app.add_option("--most-false-epochs", most_false_epochs, "Fail if more epochs than this had no fault as their cause");
+  app.add_option("--slow-link-findings", findings, "Fail unless slow links were found exactly so often");
   CLI11_PARSE(app, argc, argv);
 
   const tbb::global_control threads(tbb::global_control::max_allowed_parallelism, 1);
@@ -59,6 +64,9 @@ int main(int argc, char** argv) {
   int status = 0;
   try {
     const size_t false_epochs = day.play();
+    const uint64_t found = day.slow_link_findings();
+    fmt::print("Slow links were found {} times\n", found);
+    require(found == findings.value_or(found), "slow links were found {} times", found);
     require(false_epochs <= most_false_epochs.value_or(false_epochs), "no fault caused {} epochs", false_epochs);
   } catch (const Violation& violation) {
     fmt::print("At {:.3f} s, {}\n", driftwell::seconds(day.now()), violation.what);
