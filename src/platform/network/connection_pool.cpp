@@ -15,7 +15,9 @@ constexpr Duration kQuiet = 10s;
 constexpr Duration kStale = 2s;  // Of silence when beats are due, before another link is dialled,
 constexpr Duration kDead = 20s;  // and of any silence, before this one is closed.
 constexpr Duration kIdle = 40s;  // With nothing but beats. Peers change with the plan, and hosts limit connections.
-constexpr Duration kRecent = 1min;
+// A link that breaks this soon after a packet is dialled again. One that the other side closes as idle must not be.
+constexpr Duration kRecent = 30s;
+static_assert(kRecent + kQuiet <= kIdle);
 constexpr Duration kWantedFor = 2s;  // After a packet or a broken link, a peer is dialled for this long.
 
 constexpr Duration kKeepForUnreachable = 10s;
