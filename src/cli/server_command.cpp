@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/server_options.h"
+#include "platform/log_format.h"
 
 namespace driftwell {
 namespace {
@@ -26,7 +27,7 @@ void set_up_log(const Options& options) {
   } catch (const spdlog::spdlog_ex& error) {
     throw InputError("{}", error.what());
   }
-  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %^%l%$ %v");
+  spdlog::set_formatter(make_server_log_format());
   spdlog::set_level(spdlog::level::from_str(options.log_level));
   spdlog::flush_on(spdlog::level::debug);
 }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <chrono>
 #include <nlohmann/json.hpp>
 
 namespace driftwell {
@@ -12,6 +14,21 @@ std::string_view take_segment(std::string_view& path) {
   const std::string_view segment = path.substr(0, path.find('/'));
   path.remove_prefix(segment.size());
   return segment;
+}
+
+// A client may be able to cause a failure at will, so the log gets one line a second at most.
+void log_failure(std::string_view message) {
+  static std::atomic<int64_t> last_second = -1;
+  static std::atomic<uint64_t> unlogged = 0;
+  const int64_t second =
+      std::chrono::duration_cast<std::chrono::seconds>(std::chrono::steady_clock::now().time_since_epoch()).count();
+  if (last_second.exchange(second) == second) {
+    ++unlogged;
+    return;
+  }
+  const uint64_t others = unlogged.exchange(0);
+  spdlog::warn("a request failed: {}{}", message,
+               others == 0 ? "" : fmt::format(" (and {} others since the last such line)", others));
 }
 
 }  // namespace
@@ -73,7 +90,7 @@ HttpResponse error_response(const std::exception& error) {
   if (const auto* const http = dynamic_cast<const HttpError*>(&error))
     return error_response(http->status, error.what());
   if (dynamic_cast<const InputError*>(&error) != nullptr) return error_response(400, error.what());
-  spdlog::warn("a request failed: {}", error.what());
+  log_failure(error.what());
   return error_response(500, error.what());
 }
 

@@ -157,7 +157,11 @@ std::vector<uint64_t> missing_steps(const PoolView& view, const std::set<Step>& 
 }
 
 bool is_snapshot_name(const std::string& name) {
-  return name.starts_with(kPrefix) && name.ends_with(kSuffix) && name.find('/') == std::string::npos;
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '.' || letter == '_';
+  };
+  return name.starts_with(kPrefix) && name.ends_with(kSuffix) && name.size() <= NAME_MAX &&
+         std::ranges::all_of(name, is_plain);
 }
 
 }  // namespace
