@@ -129,13 +129,18 @@ constexpr Duration kMaxWaitToMerge = 50ms;
 
 // ---- Admission, on the server that takes a query from its client ----
 
-// How many small queries, and how many answers that pass through the disk, one server works on at a time.
+// How many small queries, and how many bulk ones, one server works on at a time.
 constexpr double kMaxSmallQueries = 32;
 constexpr double kMaxBulkQueries = 4;
 // The wide queries that one server has under way may together take this much of the CPU of each server that they reach.
 constexpr double kMaxWideSeconds = 0.5;
 // No user gets more than this share of any of those.
 constexpr double kMaxShareOfUser = 0.75;
+// A transfer is a download or a large cutout, which lasts for as long as its client reads. It holds up to this much
+// memory, which is one later scan of particles and the copy that the network made of it.
+constexpr uint64_t kBytesOfTransfer = 8 << 20;
+constexpr uint64_t kMaxTransfersOfUser = 3;
+constexpr uint64_t kMinTransfers = 2 * kMaxTransfersOfUser + 2;  // No two users together take them all.
 // A query waits this long for its turn before it is refused. The HTTP server limits how many of a token's wait.
 constexpr Duration kAdmissionTime = 10s;
 

@@ -138,3 +138,38 @@ def test_an_operators_token_is_metered_too_and_the_operator_still_gets_through(l
         for path in "/v1/status", "/v1/runs", "/v1/runs/endless/status":
             assert labs.request("a", path).status == 200
         assert labs.signed_request("a", "/v1/runs/endless/steps/0/sums").status == 200
+
+
+def test_a_token_cannot_write_to_the_log(labs):
+    for name in "0" * 50_000, "1%0Aforged%20line" + "0" * 300:
+        assert labs.request("a", f"/v1/snapshots/snapshot_{name}.hdf5", token=labs.mallory).status == 404
+    assert "forged line" not in labs.log("a").read_text()
+
+
+def test_downloads_that_nobody_reads_keep_no_other_work_out(labs):
+    labs.operate("submit", "--name", "large", "--ic", "plummer:n=4e5,seed=3", "--steps", 1, "--keep-every", 1)
+    step = "/v1/runs/large/steps/0/"
+    wait_until(lambda: labs.request("a", "/v1/runs/large/steps/1").status == 200, "the large run")
+    trudy = labs.operate("token", "trudy").stdout.strip()
+    wait_until(lambda: labs.request("a", step + "sums", token=trudy).status == 200, "the new token")
+    with contextlib.ExitStack() as connections:
+        for token in 3 * [labs.mallory, trudy]:
+            connection = connections.enter_context(socket.create_connection((labs.host("a"), HTTP_PORT), TIMEOUT_S))
+            connection.sendall(f"GET {step}download HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
+            assert connection.recv(12).endswith(b"200")
+        for question in "rotation-curve?rmax=1&count=1", "particles?ids=5&fields=potential", "particles?fields=ids":
+            assert labs.request("a", step + question, token=labs.ada).status == 200
+        assert labs.signed_request("a", step + "download").status == 200
+
+
+@pytest.mark.parametrize("field", ["potential", "ids"])
+def test_the_cutouts_of_many_tokens_stay_within_the_servers_memory(labs, field):
+    labs.operate("submit", "--name", "large", "--ic", "plummer:n=2e5,seed=3", "--steps", 1)
+    path = "/v1/runs/large/steps/1/particles?format=npy&sphere=0,0,0,1000.{n}&fields=" + field
+    tokens = [labs.operate("token", f"flooder-{number}").stdout.strip() for number in range(8)]
+    wait_until(lambda: labs.request("a", path.format(n=0), token=tokens[-1]).status == 200, "the large run")
+    before = peak_memory_bytes(labs.servers["a"])
+    with contextlib.ExitStack() as stack:
+        floods = [stack.enter_context(Flooding(Flood(path, 16), labs.host("a"), token)) for token in tokens]
+        wait_until(lambda: sum(each.statuses[200] for each in floods) >= 16, "16 answers")
+    assert peak_memory_bytes(labs.servers["a"]) - before < MEMORY_BYTES / 4

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "query/answers/engine_client.h"
-#include "query/params.h"
 
 namespace driftwell {
 
@@ -12,7 +11,7 @@ using namespace query_params;
 Admission::Ticket Admission::admit(const std::string& user, double cost, const Cancellation& cancellation) {
   constexpr auto kCheckClientEvery = 100ms;
   std::unique_lock lock(mutex_);
-  const auto claim = waiting_.insert(waiting_.end(), {user, std::min(cost, kMaxShareOfUser)});
+  const auto claim = waiting_.insert(waiting_.end(), {user, std::min(cost, share_of_user_)});
   for (Duration waited{}; waited < kAdmissionTime && !cancellation.cancelled(); waited += kCheckClientEvery) {
     if (changed_->wait_for(lock, kCheckClientEvery, [&] { return may_enter(*claim); })) break;
   }
@@ -46,7 +45,7 @@ double Admission::cost_of(const std::string& user) const {
 bool Admission::may_enter(const Claim& claim) const {
   const Claim* first = nullptr;
   for (const Claim& other : waiting_) {
-    if (cost_of(other.user) + other.cost > kMaxShareOfUser) continue;
+    if (cost_of(other.user) + other.cost > share_of_user_) continue;
     if (first == nullptr || cost_of(other.user) < cost_of(first->user)) first = &other;
   }
   double total = claim.cost;

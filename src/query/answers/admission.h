@@ -10,6 +10,7 @@
 
 #include "env/http.h"
 #include "env/threads.h"
+#include "query/params.h"
 
 namespace driftwell {
 
@@ -18,7 +19,8 @@ class Admission {
  public:
   using Ticket = std::shared_ptr<void>;  // The capacity is free again when the last copy goes.
 
-  explicit Admission(Threads& threads) : changed_(threads.make_condition()) {}
+  explicit Admission(Threads& threads, double share_of_user = query_params::kMaxShareOfUser)
+      : share_of_user_(share_of_user), changed_(threads.make_condition()) {}
 
   // Waits until `cost` fits. The user who has least under way goes first. Throws a 429 if the wait gets too long.
   Ticket admit(const std::string& user, double cost, const Cancellation& cancellation);
@@ -34,6 +36,7 @@ class Admission {
   double cost_of(const std::string& user) const;
   bool may_enter(const Claim& claim) const;
 
+  const double share_of_user_;
   std::mutex mutex_;
   const std::unique_ptr<Condition> changed_;
   std::list<Claim> waiting_;  // Oldest first.

@@ -21,12 +21,26 @@ Admission::Ticket Room::admit_wide(StepReader& reader, const pb::Selection& sele
 
 Admission::Ticket Room::admit_bulk(StepReader& reader) {
   reader.set_urgency(pb::QueryTask::BULK);
-  return bulk_.admit(reader.asker().user, 1 / kMaxBulkQueries, *reader.asker().cancellation);
+  const Asker& asker = reader.asker();
+  return (asker.holds_key ? operators_bulk_ : bulk_).admit(asker.user, 1 / kMaxBulkQueries, *asker.cancellation);
+}
+
+Admission::Ticket Room::admit_bytes(const Asker& asker, uint64_t bytes) {
+  const double cost = static_cast<double>(bytes) / static_cast<double>(memory_bytes_);
+  if (cost <= 1 / kMaxSmallQueries) return nullptr;  // Its place among the small queries covers that much.
+  return memory_.admit(asker.user, cost, *asker.cancellation);
+}
+
+Admission::Ticket Room::admit_transfer(const Asker& asker, uint64_t scratch_bytes) {
+  Admission::Ticket place;
+  if (!asker.holds_key) place = transfers_.admit(asker.user, 1 / max_transfers_, *asker.cancellation);
+  scratch_bytes_ += scratch_bytes;
+  return {this, [this, place, scratch_bytes](void*) { scratch_bytes_ -= scratch_bytes; }};
 }
 
 Room::FirstScan Room::allow_first_scan(const Asker& asker) {
   // This may well be another large one, and what its first scan brought would be wasted if it were then refused.
-  if (bulk_.is_used_by(asker.user)) return {};
+  if (bulk_.is_used_by(asker.user) || transfers_.is_used_by(asker.user)) return {};
   const bool is_full = ++full_first_scans_ <= kMaxFullFirstScans;
   Admission::Ticket ticket(this, [this](void*) { --full_first_scans_; });
   return is_full ? FirstScan{kParticlesInFirstScan, std::move(ticket)} : FirstScan{kParticlesInShortFirstScan};

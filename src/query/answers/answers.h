@@ -23,22 +23,34 @@ class Room {
       : scratch_folder_(std::move(scratch_folder)),
         disk_quota_(disk_quota),
         memory_bytes_(memory_bytes),
+        max_transfers_(
+            static_cast<double>(std::max(query_params::kMinTransfers, memory_bytes / query_params::kBytesOfTransfer))),
         small_(threads),
         wide_(threads),
-        bulk_(threads) {}
+        bulk_(threads),
+        operators_bulk_(threads),
+        memory_(threads),
+        transfers_(threads, (query_params::kMaxTransfersOfUser + 0.5) / max_transfers_) {}
 
   const std::filesystem::path& scratch_folder() const { return scratch_folder_; }
   DiskQuota* disk_quota() const { return disk_quota_; }  // May be null.
 
-  // Each waits for the query's turn, or throws a 429. Keep the ticket until the query is over. The last two also set
-  // the reader's urgency.
+  // Each waits for the query's turn, or throws a 429. Keep the ticket while the server works on the query, but never
+  // while its client reads. The wide and bulk ones also set the reader's urgency.
   //
   // A small query finds particles by their place or ID, and keeps them in memory.
   Admission::Ticket admit_small(const Asker& asker);
   // A wide one scans all that it selects, into so many cells.
   Admission::Ticket admit_wide(StepReader& reader, const pb::Selection& selection, uint64_t cells = 0);
-  // A bulk one passes through the scratch folder, or takes long.
+  // A bulk one passes through the scratch folder, or takes long. Signed requests have places of their own.
   Admission::Ticket admit_bulk(StepReader& reader);
+
+  // For the particles and the body that a cutout will have in memory. Waits or throws as those above.
+  Admission::Ticket admit_bytes(const Asker& asker, uint64_t bytes);
+  // For an answer that the server keeps at hand while its client reads, with so many bytes in the scratch folder. This
+  // is the one ticket that a slow client can hold, and only other transfers wait for it. Signed requests never wait.
+  Admission::Ticket admit_transfer(const Asker& asker, uint64_t scratch_bytes);
+  uint64_t scratch_bytes() const { return scratch_bytes_; }
 
   // How many particles the first scan of a cutout may bring, before its size is known. Keep it while they are in
   // memory.
@@ -52,10 +64,15 @@ class Room {
  private:
   const std::filesystem::path scratch_folder_;
   DiskQuota* const disk_quota_;
-  const uint64_t memory_bytes_;  // For the cells of wide queries.
+  const uint64_t memory_bytes_;  // For the cells of wide queries, and as much again for cutouts and for transfers.
+  const double max_transfers_;
   Admission small_;
   Admission wide_;
   Admission bulk_;
+  Admission operators_bulk_;
+  Admission memory_;
+  Admission transfers_;
+  std::atomic<uint64_t> scratch_bytes_ = 0;
   std::atomic<unsigned> full_first_scans_ = 0;
 };
 

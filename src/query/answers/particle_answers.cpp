@@ -19,7 +19,10 @@ constexpr size_t kMaxSmallJson = 20'000;
 constexpr uint64_t kMaxInMemory = 200'000;
 constexpr uint64_t kMaxParticles = 50'000'000;     // Keeps a .npz under 4 GiB.
 constexpr uint64_t kScratchBytesPerParticle = 65;  // In HDF5. Packed particles never take more.
-// An answer may take one part in so many of the free disk, so that all those under way cannot fill it.
+// A cutout in memory is there twice while it is sorted, with the keys that it is sorted by.
+constexpr uint64_t kMemoryBytesPerParticle = 110;
+// An answer may take one part in so many of the free disk, less what other answers have there. So all those under way
+// cannot fill it.
 constexpr uint64_t kScratchShare = static_cast<uint64_t>(query_params::kMaxBulkQueries) + 1;
 // About what the HTTP server holds of an answer that it sends as a stream.
 constexpr uint64_t kStreamBytes = 256 << 10;
@@ -98,13 +101,14 @@ struct ResultSet {
   std::vector<Force> forces;
   std::shared_ptr<OpenFile> file;
   std::vector<size_t> part_bytes;  // Of the packed parts in the file. There are none if it is the finished HDF5.
-  Admission::Ticket ticket;
+  Admission::Ticket transfer;      // For the file.
   DiskQuota::Reservation room_for_file;
 };
 
 void check_room(const Room& room, uint64_t count) {
   std::filesystem::create_directories(room.scratch_folder());
-  uint64_t bytes = std::filesystem::space(room.scratch_folder()).available / kScratchShare;
+  const uint64_t available = std::filesystem::space(room.scratch_folder()).available;
+  uint64_t bytes = (available - std::min(available, room.scratch_bytes())) / kScratchShare;
   if (room.disk_quota() != nullptr) bytes = std::min(bytes, room.disk_quota()->room(DiskQuota::Use::scratch));
   const uint64_t most = std::min(bytes / kScratchBytesPerParticle, kMaxParticles);
   if (count <= most) return;
@@ -139,7 +143,7 @@ SnapshotOptions hdf5_options(const StepReader& reader, const std::vector<Column>
   return options;
 }
 
-// Fetches the selected particles into a ResultSet.
+// Fetches the selected particles into a ResultSet. It holds the query's places until it is destroyed.
 class Fetcher {
  public:
   Fetcher(StepReader& reader, Room& room, const std::vector<Column>& fields, const std::string& format)
@@ -150,8 +154,10 @@ class Fetcher {
         (selection.has_sample() || selection.has_id_range() || !selection.cuts().empty()) && selection.ids().empty();
     result_->physics = reader_.physics();
     if (!selection.ids().empty()) reserve_answer(selection.ids_size());
-    if (selection.ids_size() > kMaxSmallIds) reader_.set_urgency(pb::QueryTask::WIDE);
-    result_->ticket = scans_all ? room_.admit_wide(reader_, selection) : room_.admit_small(reader_.asker());
+    // This is the long wait, so it comes before any particle is in memory.
+    if (has(fields_, "potential")) place_for_potentials_ = room_.admit_bulk(reader_);
+    reader_.set_urgency(selection.ids_size() > kMaxSmallIds ? pb::QueryTask::WIDE : pb::QueryTask::SMALL);
+    place_ = scans_all ? room_.admit_wide(reader_, selection) : room_.admit_small(reader_.asker());
     pb::Pick pick;
     pick.set_without_positions(!has(fields_, "coordinates") && !has(fields_, "potential"));
     pick.set_without_velocities(!has(fields_, "velocities"));
@@ -180,6 +186,10 @@ class Fetcher {
     result_->count = total;
     if (total <= kMaxInMemory) {
       reserve_answer(total);
+      if (!place_for_potentials_) {
+        memory_ = room_.admit_bytes(reader_.asker(),
+                                    total * kMemoryBytesPerParticle + encoded_bytes(fields_, format_, total));
+      }
       return result_->few.reserve(total);
     }
     if (has(fields_, "potential")) {
@@ -189,9 +199,10 @@ class Fetcher {
                       total, kMaxInMemory);
     }
     check_room(room_, total);
-    result_->ticket.reset();
+    place_.reset();
     reader_.asker().reserve_answer(kStreamBytes);
-    result_->ticket = room_.admit_bulk(reader_);
+    result_->transfer = room_.admit_transfer(reader_.asker(), total * kScratchBytesPerParticle);
+    place_ = room_.admit_bulk(reader_);
     result_->room_for_file = reserve_room(room_, total);
     if (format_ == "hdf5") {
       path_ = unused_name(room_.scratch_folder());
@@ -222,8 +233,8 @@ class Fetcher {
 
   // Steps are stored without them, and they cost every server about a force pass.
   void add_potentials() {
-    result_->ticket.reset();
-    result_->ticket = room_.admit_bulk(reader_);
+    place_.reset();
+    reader_.set_urgency(pb::QueryTask::BULK);
     result_->forces = tree_potentials(result_->physics, reader_.field_at(result_->few, pb::FieldAt::TREE_POTENTIAL));
     if (result_->forces.size() != result_->few.size()) throw DataError("some potentials are missing");
   }
@@ -233,6 +244,9 @@ class Fetcher {
   const std::vector<Column>& fields_;
   const std::string& format_;
   bool is_answer_reserved_ = false;
+  Admission::Ticket place_;
+  Admission::Ticket place_for_potentials_;
+  Admission::Ticket memory_;
   Room::FirstScan first_scan_;
   const std::shared_ptr<ResultSet> result_ = std::make_shared<ResultSet>();
   std::filesystem::path path_;
@@ -242,7 +256,7 @@ class Fetcher {
 HttpResponse as_hdf5(const StepReader& reader, const ResultSet& result_set, const std::vector<Column>& fields) {
   if (result_set.file) {
     using Held = std::pair<Admission::Ticket, DiskQuota::Reservation>;
-    return stream_file(result_set.file, kHdf5, std::make_shared<Held>(result_set.ticket, result_set.room_for_file));
+    return stream_file(result_set.file, kHdf5, std::make_shared<Held>(result_set.transfer, result_set.room_for_file));
   }
   SnapshotWriter writer(hdf5_options(reader, fields, result_set.count));
   writer.append(result_set.few, result_set.forces);
@@ -297,7 +311,8 @@ void send_frame(const BodySink& sink, ByteView frame) {
 Answerer ask_particles(Parameters& parameters) {
   return [selection = parameters.selection(), fields = read_fields(parameters),
           format = parameters.choice("format", {"hdf5", "npz", "npy", "json"})](StepReader& reader, Room& room) {
-    const auto result_set = Fetcher(reader, room, fields, format).fetch(selection);
+    Fetcher fetcher(reader, room, fields, format);
+    const auto result_set = fetcher.fetch(selection);
     if (format == "json" && result_set->few.size() > kMaxSmallJson) reader.set_urgency(pb::QueryTask::WIDE);
     HttpResponse response;
     reader.compute(result_set->few.size(), [&] {
@@ -320,19 +335,22 @@ Answerer ask_particles(Parameters& parameters) {
 Answerer ask_download(Parameters&) {
   return [](StepReader& reader, Room& room) {
     reader.asker().reserve_answer(kStreamBytes);
-    const Admission::Ticket ticket = room.admit_bulk(reader);
+    const Admission::Ticket transfer = room.admit_transfer(reader.asker(), 0);
+    const Admission::Ticket place = room.admit_bulk(reader);
+    pb::Pick pick;
+    pick.set_max_per_part(reader.share_of_first_scan({}, query_params::kParticlesInLaterScan));
     pb::StepHeader header;
     *header.mutable_run() = reader.run();
     *header.mutable_commit() = reader.commit();
     for (const uint64_t count : reader.count_types()) header.add_type_counts(count);
     return HttpResponse{.content_type = "application/octet-stream",
-                        .stream = [reader, header, ticket](const BodySink& sink) {
+                        .stream = [reader, header, pick, transfer](const BodySink& sink) {
                           send_frame(sink, header.SerializeAsString());
                           const auto send_batch = [&](std::span<const Bytes> batch) {
                             for (const Bytes& packed : batch) send_frame(sink, packed);
                           };
                           StepReader(reader).pick(
-                              {}, {}, [](uint64_t) {}, send_batch);
+                              {}, pick, [](uint64_t) {}, send_batch);
                         }};
   };
 }
