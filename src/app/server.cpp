@@ -22,6 +22,7 @@
 #include "platform/machine.h"
 #include "platform/network/tcp_network.h"
 #include "platform/posix_disk.h"
+#include "platform/strangers.h"
 #include "platform/trust/certificate_renewer.h"
 #include "platform/trust/peer_authorizer.h"
 #include "platform/trust/pool_signatures.h"
@@ -55,6 +56,10 @@ Credentials open_credentials(const ServerConfig& config) {
   return {config.credentials_dir, config.invitation, config.name, certified_hosts(config), config.certificate_lifetime};
 }
 
+uint64_t usable_memory_bytes(const ServerConfig& config) {
+  return config.memory_bytes > 0 ? config.memory_bytes : available_memory_bytes();
+}
+
 pb::Server describe(const ServerConfig& config, const Identity& identity) {
   pb::Server self;
   self.set_name(identity.name);
@@ -64,7 +69,7 @@ pb::Server describe(const ServerConfig& config, const Identity& identity) {
   self.set_address(config.address.text());
   self.set_url(config.url);
   self.set_threads(config.threads);
-  self.set_memory_bytes(config.memory_bytes > 0 ? config.memory_bytes : available_memory_bytes());
+  self.set_memory_bytes(usable_memory_bytes(config));
   if (config.memory_bytes == 0) self.set_machine_memory_bytes(physical_memory_bytes());
   self.set_disk_bytes(config.disk_bytes);
   self.set_software(config.software);
@@ -136,6 +141,7 @@ class Server {
             .advertised = config_.address.text(),
             .tls = config_.tls,
             .bytes_per_second = config_.bytes_per_second,
+            .max_strangers = room_for_strangers(usable_memory_bytes(config_), max_open_files()),
             .judge = [this](const Identity& peer) { return peer_authorizer_.judge(peer); },
             .on_refused = [this](const std::string& why) { heed_refusal(why); }};
   }
@@ -233,7 +239,7 @@ class Server {
     }
     http.authenticate = std::bind_front(&Authenticator::authenticate, &authenticator_);
     http.on_answer = std::bind_front(&Metrics::count_answer, &metrics_);
-    http.limits = HttpLimits::for_memory(config_.memory_bytes > 0 ? config_.memory_bytes : available_memory_bytes());
+    http.limits = HttpLimits::for_server(usable_memory_bytes(config_), max_open_files());
     http.run_is_computing = [this] { return workers_.is_busy(Queue::compute); };
     http.metered_cores = config_.threads * query_config().cpu_share;
     http.status_routes = {"/v1/status", "/v1/runs/{run}/status", "/v1/runs"};

@@ -100,6 +100,12 @@ void allow_many_open_files() {
   ::setrlimit(RLIMIT_NOFILE, &files);
 }
 
+size_t max_open_files() {
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  return files.rlim_cur;
+}
+
 void tune_process(unsigned threads) {
   std::signal(SIGPIPE, SIG_IGN);
   allow_many_open_files();

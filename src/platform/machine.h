@@ -17,6 +17,8 @@ uint64_t physical_memory_bytes();
 uint64_t available_memory_bytes();
 
 void allow_many_open_files();
+// How many files and sockets this process may have open at once.
+size_t max_open_files();
 
 // For a long-running server with that many compute threads. Call it before any other thread starts.
 void tune_process(unsigned threads);

@@ -1,5 +1,7 @@
 #include "platform/http/caller_limits.h"
 
+#include "platform/strangers.h"
+
 namespace driftwell {
 
 using namespace http_params;
@@ -16,15 +18,20 @@ HttpError over_shared_limit() {
 
 }  // namespace
 
-HttpLimits HttpLimits::for_memory(uint64_t memory_bytes) {
+HttpLimits HttpLimits::for_server(uint64_t memory_bytes, size_t open_files) {
+  const size_t requests = std::min(kMaxRequestsOfResearchers, open_files / kRequestShareOfFiles);
   const uint64_t buffers = memory_bytes / kBufferShareOfMemory;
-  return {.bytes_of_caller = buffers / kCallerShareOfBuffers, .bytes_of_researchers = buffers};
+  return {.idle_connections = std::min(kMaxIdleConnections, room_for_strangers(memory_bytes, open_files)),
+          .requests_of_caller = requests * kMaxRequestsOfCaller / kMaxRequestsOfResearchers,
+          .requests_of_researchers = requests,
+          .bytes_of_caller = buffers / kCallerShareOfBuffers,
+          .bytes_of_researchers = buffers};
 }
 
 CallerLimits::Reservation CallerLimits::reserve_request(const Caller& caller) {
   const std::lock_guard lock(mutex_);
   if (usage_of(caller)[kRequests] >= limits_.requests_of_caller) {
-    throw HttpError(429, "this token has {} requests in progress on this server", limits_.requests_of_caller);
+    throw HttpError(429, "this client has {} requests in progress on this server", limits_.requests_of_caller);
   }
   if (caller.role == Role::researcher && researchers_[kRequests] >= limits_.requests_of_researchers) {
     throw HttpError(429, "this server has too many requests in progress; wait, or ask another");

@@ -4,7 +4,7 @@
 //
 // Every caller has limits of its own. Researchers also share a limit for all of them together. Operators do not count
 // against that one, and so get through however many researchers' tokens are abused.
-// All methods may be called from any thread.
+// Each address that has shown no token is a caller too. All methods may be called from any thread.
 #pragma once
 
 #include <array>
@@ -19,8 +19,8 @@
 namespace driftwell {
 
 struct HttpLimits {
-  // The usual limits for a server that may use this much memory.
-  static HttpLimits for_memory(uint64_t memory_bytes);
+  // The usual limits for a server that may use this much memory, and have this many files open.
+  static HttpLimits for_server(uint64_t memory_bytes, size_t open_files);
 
   size_t idle_connections = http_params::kMaxIdleConnections;
   size_t requests_of_caller = http_params::kMaxRequestsOfCaller;

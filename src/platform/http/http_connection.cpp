@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/write.hpp>
+#include <boost/beast/core/read_size.hpp>
 #include <boost/beast/http.hpp>
 
 #include "platform/http/body_pipe.h"
@@ -27,17 +28,12 @@ const StringMap kPreflight{{"Access-Control-Allow-Methods", "GET, POST, DELETE"}
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
 bool is_malformed_request(const boost::system::error_code& error) {
-  return error.category() == make_error_code(http::error::bad_method).category() &&
-         error != http::error::end_of_stream && error != http::error::partial_message;
+  return error.category() == make_error_code(http::error::bad_method).category();
 }
 
 bool peer_has_closed(int descriptor) {
   pollfd watched{.fd = descriptor, .events = POLLRDHUP};
   return ::poll(&watched, 1, 0) > 0;
-}
-
-HttpError body_too_large(const Route& route) {
-  return {413, "the body may have at most {} bytes", route.max_body_bytes};
 }
 
 // Unset if the client's address pays, and empty if nobody does.
@@ -105,10 +101,12 @@ class SingleAnswer {
 struct HttpConnection::Exchange {
   Exchange() {
     parser.header_limit(kMaxHeaderBytes);
-    parser.body_limit(UINT64_MAX);  // The limit is set once the route is known.
+    parser.body_limit(UINT64_MAX);  // The route's limit is checked against the header.
   }
 
   http::request_parser<http::string_body> parser;
+  size_t header_bytes = 0;  // What the parser has taken of the header so far.
+  size_t header_lines = 0;
   SteadyTime started;
   HttpRequest request;  // It is moved to the handler.
   const std::shared_ptr<Cancellation> cancellation = request.cancellation;
@@ -245,13 +243,44 @@ void HttpConnection::close() {
   exchange_->request.budget = nullptr;
 }
 
+// ---- Receiving ----
+
+// Beast's own reading would run the parser outside `proceed`, where nothing catches what it throws.
+void HttpConnection::receive(void (HttpConnection::*method)(ErrorCode)) {
+  const auto room = buffer_.prepare(boost::beast::read_size_or_throw(buffer_, kSmallBodyBytes));
+  with_stream([&](auto& stream) {
+    stream.async_read_some(room, [self = shared_from_this(), next = then(method)](ErrorCode error, size_t bytes) {
+      self->buffer_.commit(bytes);
+      next(error);
+    });
+  });
+}
+
+// Beast's limit holds only for each piece of a header, so the whole is counted here.
+HttpConnection::ErrorCode HttpConnection::parse_received() {
+  Exchange& exchange = *exchange_;
+  if (buffer_.size() == 0) return {};
+  const bool is_header = !exchange.parser.is_header_done();
+  ErrorCode error;
+  const ByteView taken(static_cast<const char*>(buffer_.data().data()), exchange.parser.put(buffer_.data(), error));
+  if (is_header) {
+    exchange.header_bytes += taken.size();
+    exchange.header_lines += std::count(taken.begin(), taken.end(), '\n');
+  }
+  buffer_.consume(taken.size());
+  if (exchange.header_bytes > kMaxHeaderBytes || exchange.header_lines > kMaxHeaderLines) {
+    return http::error::header_limit;
+  }
+  return error == http::error::need_more ? ErrorCode() : error;
+}
+
 // ---- The request's header ----
 
 void HttpConnection::read_header(ErrorCode error) {
   if (error) return close();
-  with_stream([&](auto& stream) {
-    http::async_read_header(stream, buffer_, exchange_->parser, then(&HttpConnection::on_header));
-  });
+  error = parse_received();
+  if (error || exchange_->parser.is_header_done()) return on_header(error);
+  receive(&HttpConnection::read_header);
 }
 
 void HttpConnection::on_header(ErrorCode error) {
@@ -283,12 +312,16 @@ void HttpConnection::admit() {
   exchange.request.cancellation = exchange.cancellation;
   find_route();
   authenticate(exchange.route->role);
+  if (exchange.sender.caller.role == Role::anyone) exchange.sender.caller.name = address_account_;
   exchange.request.caller = exchange.sender.caller;
+  // Every limit on a body is applied before it is read, which takes its length.
+  if (exchange.parser.get().count(http::field::transfer_encoding) > 0) {
+    throw HttpError(411, "send the body with a Content-Length, and without a Transfer-Encoding");
+  }
   exchange.request_reservation = services_.limits->reserve_request(exchange.sender.caller);
   if (exchange.parser.content_length().value_or(0) > exchange.route->max_body_bytes) {
-    throw body_too_large(*exchange.route);
+    throw HttpError(413, "the body may have at most {} bytes", exchange.route->max_body_bytes);
   }
-  exchange.parser.body_limit(exchange.route->max_body_bytes);
   exchange.account =
       account_of(exchange.sender.caller, services_.config.status_routes.contains(exchange.route->pattern));
 }
@@ -347,8 +380,7 @@ void HttpConnection::take_turn(std::shared_ptr<MeteredRequest> budget) {
   Exchange& exchange = *exchange_;
   exchange.budget = std::move(budget);
   exchange.request.budget = exchange.budget;
-  const uint64_t body_bytes =
-      exchange.parser.is_done() ? 0 : exchange.parser.content_length().value_or(exchange.route->max_body_bytes);
+  const uint64_t body_bytes = exchange.parser.content_length().value_or(0);
   try {
     exchange.bytes_reservation = services_.limits->reserve_body(exchange.sender.caller, body_bytes);
   } catch (const HttpError& refusal) {
@@ -372,7 +404,7 @@ void HttpConnection::begin_body() {
   if (exchange_->parser.is_done()) return handle();
   stage_ = Stage::reading_body;
   tcp_.expires_after(kPieceTime);
-  if (exchange_->bytes_reservation) buffer_.reserve(kSmallBodyBytes);  // Beast reads as much as the buffer can take.
+  if (exchange_->bytes_reservation) buffer_.reserve(kSmallBodyBytes);  // A read takes as much as the buffer holds.
   if (!boost::beast::iequals(exchange_->parser.get()[http::field::expect], "100-continue")) return read_body({});
   with_stream([&](auto& stream) {
     asio::async_write(stream, asio::buffer(kContinue.data(), kContinue.size()), then(&HttpConnection::read_body));
@@ -382,7 +414,7 @@ void HttpConnection::begin_body() {
 void HttpConnection::read_body(ErrorCode error) {
   DW_CHECK(stage_ == Stage::reading_body);
   Exchange& exchange = *exchange_;
-  if (error == http::error::body_limit) return send(error_response(body_too_large(*exchange.route)));
+  if (!error) error = parse_received();
   if (error) return send(error_response(400, "the body did not arrive whole: " + error.message()));
   if (exchange.parser.is_done()) return handle();
 
@@ -391,8 +423,7 @@ void HttpConnection::read_body(ErrorCode error) {
     exchange.body_bytes_at_deadline = received;
     tcp_.expires_after(kPieceTime);
   }
-  with_stream(
-      [&](auto& stream) { http::async_read_some(stream, buffer_, exchange.parser, then(&HttpConnection::read_body)); });
+  receive(&HttpConnection::read_body);
 }
 
 // ---- The handler ----

@@ -46,6 +46,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   bool serves_caller() const;
   // When it last began to wait for a request.
   SteadyTime idle_since() const { return idle_since_; }
+  const std::string& address_account() const { return address_account_; }
 
  private:
   enum class Stage { idle, waiting_for_turn, reading_body, handling, sending, closing, closed };
@@ -69,6 +70,11 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void charge_for_sending(uint64_t bytes);
   // Proceeds with `method` once the payer is out of debt.
   void after_debt(void (HttpConnection::*method)(), bool closes_if_late);
+
+  // Reads what comes next into the buffer, and proceeds with `method`.
+  void receive(void (HttpConnection::*method)(ErrorCode));
+  // Gives the buffer to the parser. It is no error if the parser needs more.
+  ErrorCode parse_received();
 
   void shake_hands();
   void read_header(ErrorCode error);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "platform/http/http_connection.h"
+#include "platform/strangers.h"
 
 namespace driftwell {
 namespace {
@@ -25,15 +26,6 @@ tcp::acceptor listen_on(asio::io_context& context, const Address& address) try {
   throw Error("cannot listen on {}: {}", address.text(), error.code().message());
 }
 
-// One machine can use any address of its IPv6 network, so those share an account.
-std::string account_of(const asio::ip::address& address) {
-  constexpr size_t kNetworkBytes = 8;
-  if (address.is_v4() || address.to_v6().is_v4_mapped()) return "address " + address.to_string();
-  auto bytes = address.to_v6().to_bytes();
-  std::fill(bytes.begin() + kNetworkBytes, bytes.end(), 0);
-  return "address " + asio::ip::address_v6(bytes).to_string();
-}
-
 }  // namespace
 
 class HttpServer::Impl {
@@ -50,7 +42,7 @@ class HttpServer::Impl {
     if (!ports_.empty()) first_port_ = ports_.front().acceptor.local_endpoint().port();
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "http");
-      context_.run();
+      serve();
     });
   }
 
@@ -75,6 +67,20 @@ class HttpServer::Impl {
     asio::steady_timer pause;
   };
 
+  // A connection catches its own errors. One that escapes all the same, such as a lack of memory within Asio, has ended
+  // an operation of some connection that would then wait for ever. So all are cut, and their clients ask again.
+  void serve() {
+    while (true) {
+      try {
+        context_.run();
+        return;
+      } catch (const std::exception& error) {
+        spdlog::warn("all HTTP connections are cut after an error: {}", error.what());
+        for (const auto& connection : connections_) connection->close();
+      }
+    }
+  }
+
   void accept(Port& port) {
     port.acceptor.async_accept([this, &port](error_code error, tcp::socket socket) {
       if (!port.acceptor.is_open()) return;
@@ -89,7 +95,7 @@ class HttpServer::Impl {
 
   void open(const HttpListener& listener, tcp::socket socket) try {
     error_code gone;
-    std::string account = account_of(socket.remote_endpoint(gone).address());
+    std::string account = "address " + origin_of(socket.remote_endpoint(gone).address());
     if (gone || services_.meter.waiting(account) >= http_params::kMaxWaitingConnections) return;
     ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
     make_room();
@@ -103,20 +109,16 @@ class HttpServer::Impl {
     spdlog::warn("cannot take an HTTP connection: {}", error.what());
   }
 
-  // Cuts the connections that have been idle longest, until there is room for one more.
+  // Cuts connections that serve no caller, until there is room for one more.
   void make_room() {
     if (connections_.size() < services_.config.limits.idle_connections) return;
     forget_finished();
-    std::vector<HttpConnection*> idle;
+    std::vector<Stranger<HttpConnection>> idle;
     for (const auto& connection : connections_) {
-      if (!connection->serves_caller()) idle.push_back(connection.get());
+      if (connection->serves_caller()) continue;
+      idle.push_back({connection.get(), connection->address_account(), connection->idle_since().time_since_epoch()});
     }
-    const auto is_older = [](const auto* a, const auto* b) { return a->idle_since() < b->idle_since(); };
-    while (idle.size() >= services_.config.limits.idle_connections) {
-      const auto oldest = std::min_element(idle.begin(), idle.end(), is_older);
-      (*oldest)->close();
-      idle.erase(oldest);
-    }
+    while (idle.size() >= services_.config.limits.idle_connections) take_first_to_cut(idle).close();
   }
 
   void forget_finished() {

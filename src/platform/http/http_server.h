@@ -3,7 +3,7 @@
 //
 // Every read and write has a deadline. A body is read only after its sender has been authenticated, and each caller's
 // requests and buffered bytes are limited (caller_limits.h). When too many connections have no authenticated request in
-// progress, the one that has waited longest is cut, so strangers cannot keep anyone out.
+// progress, the address with the most of them loses its oldest, so strangers cannot keep anyone out.
 //
 // All work is charged to the token that it is for, or else to the client's address, and waits while that account is in
 // debt (meter.h). Only requests that are signed with an operator's key are not metered. Their threads have ordinary

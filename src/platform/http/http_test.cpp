@@ -7,6 +7,7 @@
 #include <boost/asio/write.hpp>
 #include <deque>
 #include <filesystem>
+#include <random>
 #include <thread>
 
 #include "platform/http/http_client.h"
@@ -83,8 +84,8 @@ class Http : public testing::Test {
     return HttpClient({.url = fmt::format("http://127.0.0.1:{}", server_.port()), .token = token});
   }
 
-  Socket send(const std::string& bytes) {
-    Socket socket(context_);
+  Socket send(const std::string& bytes, const char* from = "127.0.0.1") {
+    Socket socket(context_, {boost::asio::ip::make_address(from), 0});
     socket.connect({boost::asio::ip::address_v4::loopback(), server_.port()});
     boost::asio::write(socket, boost::asio::buffer(bytes));
     return socket;
@@ -103,6 +104,21 @@ class Http : public testing::Test {
   std::string answer_to(const std::string& bytes) {
     Socket socket = send(bytes);
     return start_of_answer(socket);
+  }
+
+  // Sends each piece by itself, ends the sending, and returns all that the server says.
+  std::string answers_to_pieces(const std::vector<std::string>& pieces) {
+    Socket socket = send("");
+    socket.set_option(boost::asio::ip::tcp::no_delay(true));
+    boost::system::error_code error;
+    for (const std::string& piece : pieces) {
+      boost::asio::write(socket, boost::asio::buffer(piece), error);
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
+    socket.shutdown(Socket::shutdown_send, error);
+    std::string answers;
+    boost::asio::read(socket, boost::asio::dynamic_buffer(answers), error);
+    return answers;
   }
 
   // Opens requests that are never answered, and returns once their handlers have all been called.
@@ -133,6 +149,11 @@ class Http : public testing::Test {
     return {
         {"POST", "/v1/echo/{word}", Role::researcher, echo, kMaxBody},
         {"GET", "/v1/stream", Role::researcher, stream},
+        {"GET", "/page", Role::anyone, tell_niceness},
+        {.method = "GET",
+         .pattern = "/wait",
+         .role = Role::anyone,
+         .async_handler = std::bind_front(&Http::wait_for_cancellation, this)},
         {"GET", "/v1/planned", Role::researcher, std::bind_front(&Http::compute_planned_answer, this)},
         {"GET", "/v1/niceness", Role::researcher, tell_niceness},
         {"GET", "/v1/costly", Role::researcher, use_up_savings},
@@ -199,6 +220,88 @@ TEST_F(Http, SilentStrangersDoNotKeepOthersOut) {
   for (int stranger = 0; stranger < 20; ++stranger) held_.push_back(send(""));
   EXPECT_EQ(client().get("/v1/stream").status, 200);
   EXPECT_EQ(waiting_, 1U);
+}
+
+TEST_F(Http, RefusesABodyOfUnknownLengthAndSurvivesItsTrailer) {
+  for (const char* start :
+       {"GET /page HTTP/1.1\r\n", "POST /v1/echo/hi HTTP/1.1\r\nAuthorization: Bearer secret\r\n"}) {
+    const std::string header = std::string(start) + "Transfer-Encoding: chunked\r\n\r\n";
+    EXPECT_THAT(answers_to_pieces({header, "0\r\nName: " + std::string(70000, 'v') + "\r\n\r\n"}),
+                StartsWith("HTTP/1.1 411"));
+    EXPECT_THAT(answers_to_pieces({header, "0\r\n", "\r", "\n"}), StartsWith("HTTP/1.1 411"));
+  }
+}
+
+TEST_F(Http, LimitsAHeaderThatComesInPieces) {
+  for (const std::string& field : {": " + std::string(10000, 'v') + "\r\na", std::string(":\r\na:\r\na:\r\na:\r\na")}) {
+    std::vector<std::string> pieces(50, field);
+    pieces.front() = "GET /page HTTP/1.1\r\na";
+    pieces.back() = ":\r\n\r\n";
+    EXPECT_THAT(answers_to_pieces(pieces), StartsWith("HTTP/1.1 431"));
+  }
+}
+
+TEST_F(Http, UnderstandsARequestThatComesByteByByte) {
+  std::vector<std::string> pieces;
+  for (const char byte :
+       std::string("POST /v1/echo/hi HTTP/1.1\r\nAuthorization: Bearer secret\r\nContent-Length: 4\r\n\r\nbody")) {
+    pieces.emplace_back(1, byte);
+  }
+  EXPECT_THAT(answers_to_pieces(pieces), testing::EndsWith("vera hi body"));
+}
+
+// A fuzzer for the whole connection. An error that escapes ends this program.
+TEST_F(Http, SurvivesGarbledRequestsInPieces) {
+  const std::vector<std::string> requests{
+      "GET /page HTTP/1.1\r\nHost: x\r\n\r\n", "HEAD /page?a=%20&b HTTP/1.0\r\nConnection: keep-alive\r\n\r\n",
+      "OPTIONS /v1/echo/hi HTTP/1.1\r\nOrigin: x\r\n\r\n",
+      "GET /page HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nName: value\r\n\r\n",
+      "POST /v1/echo/hi HTTP/1.1\r\nAuthorization: Bearer secret\r\nExpect: 100-continue\r\nContent-Length: "
+      "4\r\n\r\nbody"};
+  const std::vector<std::string> words{"\r\n",
+                                       "\r\n ",
+                                       "\n",
+                                       ":",
+                                       "%",
+                                       "%00",
+                                       std::string(1, '\0'),
+                                       "\xff",
+                                       "18446744073709551616",
+                                       "Content-Length: 7\r\n",
+                                       "Connection: upgrade\r\nUpgrade: x\r\n",
+                                       std::string(5000, ' '),
+                                       std::string(70000, 'x')};
+  std::mt19937 random(1);
+  const auto any_of = [&](const auto& choices) { return choices[random() % choices.size()]; };
+  for (int trial = 0; trial < 2000; ++trial) {
+    std::string bytes = any_of(requests);
+    bytes += any_of(requests);
+    for (unsigned changes = random() % 4; changes > 0; --changes) {
+      const size_t at = random() % bytes.size();
+      bytes.erase(at, random() % 3).insert(at, any_of(words));
+    }
+    std::vector<std::string> pieces;
+    while (!bytes.empty()) {
+      pieces.push_back(bytes.substr(0, 1 + random() % (random() % 2 == 0 ? 4 : bytes.size())));
+      bytes.erase(0, pieces.back().size());
+    }
+    answers_to_pieces(pieces);
+  }
+  EXPECT_EQ(client().get("/v1/stream").status, 200);
+}
+
+TEST_F(Http, OneAddressDoesNotUseUpTheRequestsOfOthersWithoutAToken) {
+  for (int request = 0; request < 4; ++request) held_.push_back(send("GET /wait HTTP/1.1\r\n\r\n", "127.0.0.2"));
+  wait_until([&] { return waiting_ == 4; });
+  EXPECT_THAT(answer_to("GET /page HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(Http, AFloodFromOneAddressCutsOnlyItsOwnConnections) {
+  Socket slow = send("GET /page");
+  for (int stranger = 0; stranger < 20; ++stranger) held_.push_back(send("", "127.0.0.2"));
+  EXPECT_THROW(start_of_answer(held_.front()), boost::system::system_error);
+  boost::asio::write(slow, boost::asio::buffer(std::string(" HTTP/1.1\r\n\r\n")));
+  EXPECT_THAT(start_of_answer(slow), StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(Http, SendsWhatASourceGivesOnlyIfItIsWhole) {

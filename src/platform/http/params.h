@@ -25,6 +25,8 @@ constexpr auto kThreadIdleTime = std::chrono::seconds(5);
 
 // Leaves room for a few thousand particle IDs in a URL.
 constexpr uint32_t kMaxHeaderBytes = 60 << 10;
+// A line costs about a hundred bytes of memory, however short it is. A browser sends about twenty.
+constexpr size_t kMaxHeaderLines = 100;
 // The kernel would otherwise queue up to 4 MiB for each slow client, which no limit of ours would count.
 constexpr int kMaxKernelUnsentBytes = 128 << 10;
 // Some virtual networks allow packets of 60 kB. A Linux client's receive window then often stays at two packets, and
@@ -34,12 +36,14 @@ constexpr int kMaxSegmentBytes = 16000;
 // A blocking stream may run this far ahead of its client.
 constexpr size_t kPipeBytes = 128 << 10;
 
-// Connections that have no authenticated request in progress. Each takes up to about 200 kB with TLS.
+// Connections that have no authenticated request in progress. A small server allows fewer (platform/strangers.h).
 constexpr size_t kMaxIdleConnections = 512;
 // Requests in progress. One token is enough for all the 200 researchers of a local run, and no two tokens together can
 // fill the server.
 constexpr size_t kMaxRequestsOfCaller = 256;
 constexpr size_t kMaxRequestsOfResearchers = 3 * kMaxRequestsOfCaller;
+// Researchers' requests may take one part in so many of the files that the process may have open.
+constexpr size_t kRequestShareOfFiles = 4;
 // Answers may take this part of the server's memory, and one caller's may take this part of that. So may the bodies of
 // requests. With 4 GiB that is 64 MiB for each token, which holds two of the largest pictures.
 constexpr uint64_t kBufferShareOfMemory = 16;

@@ -74,6 +74,7 @@ class ConnectionPool final : Link::Owner {
 
   void listen();
   void accept_next();
+  void make_room_for_caller();
   Link& add_link(Link::Socket socket);
   Identity identify(const Link& link, const pb::Greeting& greeting) const;
   void turn_away(Link& link, const std::string& name, const std::string& why);

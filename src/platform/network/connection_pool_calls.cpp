@@ -6,6 +6,7 @@
 
 #include "platform/network/connection_pool.h"
 #include "platform/network/wire_version.h"
+#include "platform/strangers.h"
 
 namespace driftwell {
 namespace {
@@ -22,9 +23,8 @@ constexpr Duration kWarnEvery = 15s;
 // A process that is ending closes its port last, and until then hangs up on those who call again.
 constexpr int kHangupsOfTheDying = 5;
 
-// Calls that are not welcome yet. All of a pool's servers may call at once, but a flood must not use up the
-// descriptors.
-constexpr ptrdiff_t kMaxStrangers = 2048;
+// Calls that are not welcome yet. All of a pool's servers may call at once.
+constexpr size_t kMaxStrangers = 2048;
 
 }  // namespace
 
@@ -55,15 +55,24 @@ void ConnectionPool::accept_next() {
   acceptor_.async_accept([this](const boost::system::error_code& error, Link::Socket socket) {
     accepting_ = false;
     if (error) return;  // Probably out of descriptors. The next tick tries again.
-    const auto stranger = [](const auto& entry) { return entry.first->peer == 0; };
-    if (std::count_if(links_.begin(), links_.end(), stranger) >= kMaxStrangers) {
-      const auto age = [&](const auto& entry) { return stranger(entry) ? entry.first->last_read() : Instant::max(); };
-      const auto older = [&](const auto& a, const auto& b) { return age(a) < age(b); };
-      retire(*std::min_element(links_.begin(), links_.end(), older)->first);
-    }
-    add_link(std::move(socket)).answer();
+    boost::system::error_code gone;
+    std::string origin = origin_of(socket.remote_endpoint(gone).address());
+    make_room_for_caller();
+    Link& link = add_link(std::move(socket));
+    link.origin = std::move(origin);
+    link.answer();
     accept_next();
   });
+}
+
+void ConnectionPool::make_room_for_caller() {
+  const size_t limit = std::min(kMaxStrangers, config_.max_strangers);
+  if (links_.size() < limit) return;
+  std::vector<Stranger<Link>> strangers;
+  for (const auto& [link, owned] : links_) {
+    if (link->peer == 0) strangers.push_back({link, link->origin, link->last_read()});
+  }
+  if (strangers.size() >= limit) retire(take_first_to_cut(strangers));
 }
 
 Link& ConnectionPool::add_link(Link::Socket socket) {

@@ -12,10 +12,11 @@
 namespace driftwell {
 
 struct NetworkConfig {
-  Address listen;                 // Port 0 for any free one.
-  std::string advertised;         // Where others can call back.
-  bool tls = true;                // Without it, a peer is whoever it claims to be.
-  uint64_t bytes_per_second = 0;  // The owner's limit on what is sent; 0 for none. Lane::control is never held back.
+  Address listen;                   // Port 0 for any free one.
+  std::string advertised;           // Where others can call back.
+  bool tls = true;                  // Without it, a peer is whoever it claims to be.
+  uint64_t bytes_per_second = 0;    // The owner's limit on what is sent; 0 for none. Lane::control is never held back.
+  size_t max_strangers = SIZE_MAX;  // Calls that are not welcome yet, if the server has room for only so many.
 
   // Why this peer is not welcome, or nothing. Asked on the network's thread, of open links too. May be unset.
   std::function<std::string(const Identity&)> judge;
