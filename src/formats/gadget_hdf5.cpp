@@ -1,6 +1,7 @@
 // GADGET's HDF5 layout, as GADGET-2 to 4, AREPO, GIZMO and SWIFT write it.
 #include <algorithm>
 #include <cmath>
+#include <regex>
 
 #include "formats/isolated_file.h"
 
@@ -19,23 +20,55 @@ TypeCounts read_counts(const hdf5::Handle& header, const std::string& name) {
   return counts;
 }
 
-std::optional<Units> read_units(const hdf5::Handle& file) {
-  for (const char* name : {"Header", "Parameters", "Units"}) {
-    if (!hdf5::has_child(file, name)) continue;
-    const hdf5::Handle group = hdf5::open_child(file, name);
-    const auto length = hdf5::read_attribute<double>(group, "UnitLength_in_cm");
-    const auto mass = hdf5::read_attribute<double>(group, "UnitMass_in_g");
-    const auto velocity = hdf5::read_attribute<double>(group, "UnitVelocity_in_cm_per_s");
-    if (!length.empty() && !mass.empty() && !velocity.empty()) return Units{length[0], mass[0], velocity[0]};
+// The first of these attributes that any of the usual groups has.
+std::optional<double> read_unit(const hdf5::Handle& file, std::initializer_list<const char*> attributes) {
+  for (const char* attribute : attributes) {
+    for (const char* group : {"Header", "Parameters", "Units"}) {
+      if (!hdf5::has_child(file, group)) continue;
+      const auto values = hdf5::read_attribute<double>(hdf5::open_child(file, group), attribute);
+      if (!values.empty()) return values[0];
+    }
   }
   return std::nullopt;
+}
+
+// The names are GADGET's, GIZMO's and SWIFT's, in that order. SWIFT gives a unit of time in place of a velocity.
+std::optional<Units> read_units(const hdf5::Handle& file) {
+  const auto length = read_unit(file, {"UnitLength_in_cm", "UnitLength_In_CGS", "Unit length in cgs (U_L)"});
+  const auto mass = read_unit(file, {"UnitMass_in_g", "UnitMass_In_CGS", "Unit mass in cgs (U_M)"});
+  const auto velocity = read_unit(file, {"UnitVelocity_in_cm_per_s", "UnitVelocity_In_CGS"});
+  const auto time = read_unit(file, {"UnitTime_in_s", "Unit time in cgs (U_t)"});
+  if (!length && !mass && !velocity && !time) return std::nullopt;
+  Units units;
+  units.length_cm = length.value_or(velocity && time ? *velocity * *time : units.length_cm);
+  units.mass_g = mass.value_or(units.mass_g);
+  units.velocity_cm_s = velocity.value_or(time ? units.length_cm / *time : units.velocity_cm_s);
+  return units;
+}
+
+// Particles that the header does not count would otherwise be dropped without a word.
+void require_no_particles(const hdf5::Handle& file, const std::string& name) {
+  const hdf5::Handle group = hdf5::open_child(file, name);
+  for (const char* field : {"Coordinates", "Velocities", "ParticleIDs"}) {
+    const size_t rows = hdf5::has_child(group, field) ? hdf5::Table(group, field).rows() : 0;
+    if (rows > 0) throw DataError("{}/{} has {} rows, but the header counts 0 particles", name, field, rows);
+  }
 }
 
 class GadgetHdf5 : public SnapshotFile {
  public:
   explicit GadgetHdf5(const std::filesystem::path& path) : file_(hdf5::open_file(path, false)) {
     read_header();
-    for (int type = 0; type < kTypes; ++type) open_type(type);
+    std::vector<std::string> uncounted = hdf5::child_names(file_);
+    std::erase_if(uncounted,
+                  [](const std::string& name) { return !std::regex_match(name, std::regex("PartType[0-9]+")); });
+    for (int type = 0; type < kTypes; ++type) {
+      if (header_.counts[type] == 0) continue;
+      const std::string name = fmt::format("PartType{}", type);
+      open_type(type, name);
+      std::erase(uncounted, name);
+    }
+    for (const std::string& name : uncounted) require_no_particles(file_, name);
   }
 
   void read(uint64_t first, Batch& batch) override {
@@ -80,12 +113,10 @@ class GadgetHdf5 : public SnapshotFile {
     header_.provenance = read_provenance(file_);
   }
 
-  void open_type(int type) {
-    const std::string name = fmt::format("PartType{}", type);
+  void open_type(int type, const std::string& name) {
     const uint64_t count = header_.counts[type];
     if (!hdf5::has_child(file_, name)) {
-      if (count > 0) throw DataError("the header counts {} particles of type {}, but {} is missing", count, type, name);
-      return;
+      throw DataError("the header counts {} particles of type {}, but {} is missing", count, type, name);
     }
     const hdf5::Handle group = hdf5::open_child(file_, name);
     const auto table = [&](const char* field, size_t columns) {
@@ -94,15 +125,12 @@ class GadgetHdf5 : public SnapshotFile {
       if (opened.rows() != count) {
         throw DataError("{}/{} has {} rows, but the header counts {} particles", name, field, opened.rows(), count);
       }
-      if (count > 0 && opened.columns() != columns) {
+      if (opened.columns() != columns) {
         throw DataError("{}/{} has {} columns instead of {}", name, field, opened.columns(), columns);
       }
+      if (!opened.is_stored_whole()) throw DataError("{}/{} is incomplete: values were never written", name, field);
       return opened;
     };
-    if (count == 0) {
-      if (hdf5::has_child(group, "Coordinates")) table("Coordinates", 3);
-      return;
-    }
     Tables& tables =
         tables_[type].emplace(Tables{table("Coordinates", 3), table("Velocities", 3), table("ParticleIDs", 1)});
     if (!tables.ids.holds_integers()) throw DataError("{}/ParticleIDs does not hold integers", name);
@@ -132,10 +160,16 @@ class GadgetHdf5 : public SnapshotFile {
   std::array<std::optional<Tables>, kTypes> tables_;
 };
 
+// In a process that `open_isolated` has started, this runs in place of `main`. So every program that can read a
+// snapshot, the tests included, can also be its own reader.
+[[gnu::constructor]] void read_for_parent() {
+  serve_if_isolated([](const std::filesystem::path& path) { return std::make_unique<GadgetHdf5>(path); });
+}
+
 }  // namespace
 
 std::unique_ptr<SnapshotFile> open_gadget_hdf5(const std::filesystem::path& path) {
-  return hdf5::is_file(path) ? open_isolated([&] { return std::make_unique<GadgetHdf5>(path); }) : nullptr;
+  return hdf5::is_file(path) ? open_isolated(path) : nullptr;
 }
 
 }  // namespace driftwell

@@ -1,7 +1,5 @@
 #include "formats/hdf5.h"
 
-#include <unistd.h>
-
 #include <array>
 #include <atomic>
 #include <mutex>
@@ -17,26 +15,19 @@ constexpr hsize_t kChunkRows = 1 << 14;
 constexpr size_t kMemoryFileIncrement = 1 << 20;
 constexpr hssize_t kMaxAttributeValues = 1 << 16;
 
-// Held during every use of the library. The library's own lock lets in one thread at a time anyway, but cannot be held
-// across a fork, and a child that inherits it from another thread waits for ever.
+// Held during every use of the library, whose own lock lets in one thread at a time anyway.
 class LibraryTurn {
  public:
   LibraryTurn() {
-    if (depth_++ > 0) return;
-    mutex_.lock();
     // The library's clean-up at exit crashes once a file has failed to close, as on a full disk.
     static std::once_flag once;
     std::call_once(once, H5dont_atexit);
     H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // Or it prints this thread's errors.
   }
-  LibraryTurn(const LibraryTurn&) = delete;
-  ~LibraryTurn() {
-    if (--depth_ == 0) mutex_.unlock();
-  }
 
  private:
-  static inline std::mutex mutex_;  // A recursive mutex could not be unlocked in the child.
-  static inline thread_local int depth_ = 0;
+  static inline std::recursive_mutex mutex_;
+  std::lock_guard<std::recursive_mutex> lock_{mutex_};
 };
 
 [[noreturn]] void throw_last_error() {
@@ -98,11 +89,6 @@ void Handle::close() {
   if (is_open()) checked(H5Idec_ref(std::exchange(id_, H5I_INVALID_HID)));
 }
 
-pid_t fork() {
-  const LibraryTurn turn;
-  return ::fork();
-}
-
 bool is_file(const std::filesystem::path& path) {
   const LibraryTurn turn;
   return H5Fis_hdf5(path.c_str()) > 0;
@@ -134,6 +120,17 @@ Bytes file_image(const Handle& file) {
   return image;
 }
 
+std::vector<std::string> child_names(const Handle& parent) {
+  const LibraryTurn turn;
+  const auto add = [](hid_t, const char* name, const H5L_info_t*, void* names) -> herr_t {
+    static_cast<std::vector<std::string>*>(names)->emplace_back(name);
+    return 0;
+  };
+  std::vector<std::string> names;
+  checked(H5Literate(parent.id(), H5_INDEX_NAME, H5_ITER_NATIVE, nullptr, add, &names));
+  return names;
+}
+
 bool has_child(const Handle& parent, const std::string& name) {
   const LibraryTurn turn;
   return checked(H5Lexists(parent.id(), name.c_str(), H5P_DEFAULT)) > 0;
@@ -141,7 +138,17 @@ bool has_child(const Handle& parent, const std::string& name) {
 
 Handle open_child(const Handle& parent, const std::string& name) {
   const LibraryTurn turn;
-  return Handle(H5Oopen(parent.id(), name.c_str(), H5P_DEFAULT));
+  // The library calls this before it follows an external link, also one that lies on the path of a soft link.
+  const auto refuse = [](const char*, const char*, const char*, const char*, unsigned*, hid_t, void* met) -> herr_t {
+    *static_cast<bool*>(met) = true;
+    return -1;
+  };
+  bool met_external_link = false;
+  const Handle access(H5Pcreate(H5P_LINK_ACCESS));
+  checked(H5Pset_elink_cb(access.id(), refuse, &met_external_link));
+  const hid_t child = H5Oopen(parent.id(), name.c_str(), access.id());
+  if (met_external_link) throw DataError("{} is a link to another file, and an input must hold its own values", name);
+  return Handle(child);
 }
 
 Handle create_group(const Handle& parent, const std::string& name) {
@@ -177,7 +184,16 @@ void write_scalar(const Handle& object, const std::string& name, T value) {
 
 Table::Table(const Handle& group, const std::string& name) {
   const LibraryTurn turn;
-  dataset_ = Handle(H5Dopen2(group.id(), name.c_str(), H5P_DEFAULT));
+  dataset_ = open_child(group, name);
+  // This comes first, because even asking for the shape of a virtual dataset can open its sources.
+  const Handle layout(H5Dget_create_plist(dataset_.id()));
+  if (checked(H5Pget_layout(layout.id())) == H5D_VIRTUAL) {
+    throw DataError("{} is a virtual dataset, and an input must hold its own values: give the first of its real files",
+                    name);
+  }
+  if (checked(H5Pget_external_count(layout.id())) > 0) {
+    throw DataError("{} is stored in another file, and an input must hold its own values", name);
+  }
   const Handle space(H5Dget_space(dataset_.id()));
   const int rank = checked(H5Sget_simple_extent_ndims(space.id()));
   if (rank != 1 && rank != 2) throw DataError("{} has {} dimensions", name, rank);
@@ -208,6 +224,21 @@ bool Table::holds_integers() const {
 bool Table::is_signed() const {
   const LibraryTurn turn;
   return H5Tget_sign(Handle(H5Dget_type(dataset_.id())).id()) == H5T_SGN_2;
+}
+
+bool Table::is_stored_whole() const {
+  const LibraryTurn turn;
+  const Handle layout(H5Dget_create_plist(dataset_.id()));
+  if (checked(H5Pget_layout(layout.id())) != H5D_CHUNKED) {
+    const size_t width = H5Tget_size(Handle(H5Dget_type(dataset_.id())).id());
+    return width > 0 && H5Dget_storage_size(dataset_.id()) / width >= rows_ * columns_;
+  }
+  std::array<hsize_t, 2> chunk{1, 1};
+  checked(H5Pget_chunk(layout.id(), chunk.size(), chunk.data()));
+  if (chunk[0] == 0 || chunk[1] == 0) return false;
+  hsize_t stored = 0;
+  checked(H5Dget_num_chunks(dataset_.id(), Handle(H5Dget_space(dataset_.id())).id(), &stored));
+  return stored >= (rows_ + chunk[0] - 1) / chunk[0] * ((columns_ + chunk[1] - 1) / chunk[1]);
 }
 
 std::pair<Handle, Handle> Table::select(size_t first_row, size_t values) const {

@@ -1,5 +1,9 @@
 // A thin layer over HDF5's C interface: handles that close themselves, typed reads and writes, and errors as
 // exceptions. Every failure throws DataError with the library's own reason.
+//
+// Nothing here reads any file but the one that was opened. HDF5 has three ways for a file to name another: external
+// links, external storage and virtual datasets. Each would let an input's author read the operator's files, so each is
+// refused before the other file is opened.
 #pragma once
 
 #include <hdf5.h>
@@ -37,15 +41,13 @@ class Handle {
   hid_t id_ = H5I_INVALID_HID;
 };
 
-// Forks while no other thread is in the library, so that the child can use it.
-pid_t fork();
-
 bool is_file(const std::filesystem::path& path);
 Handle open_file(const std::filesystem::path& path, bool writable);
 Handle create_file(const std::filesystem::path& path);
 Handle create_file_in_memory();
 Bytes file_image(const Handle& file);
 
+std::vector<std::string> child_names(const Handle& parent);
 bool has_child(const Handle& parent, const std::string& name);
 Handle open_child(const Handle& parent, const std::string& name);
 Handle create_group(const Handle& parent, const std::string& name);
@@ -63,7 +65,7 @@ void write_scalar(const Handle& object, const std::string& name, T value);
 // A dataset with one row for each particle. With one column it has one dimension.
 class Table {
  public:
-  // Throws unless the dataset has one or two dimensions.
+  // Throws unless the dataset has one or two dimensions, and is stored in this file.
   Table(const Handle& group, const std::string& name);
   // A table that can grow is stored in chunks, and rows that were never written read as zero.
   template <class T>
@@ -73,6 +75,8 @@ class Table {
   size_t columns() const { return columns_; }
   bool holds_integers() const;
   bool is_signed() const;
+  // False if some of its storage was never written. The library would make up those values.
+  bool is_stored_whole() const;
 
   // Converts to T. `values` is a whole number of rows.
   template <class T>

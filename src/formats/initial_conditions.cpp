@@ -272,6 +272,10 @@ InitialConditions open_initial_conditions(const std::string& ic, const PhysicsCh
   };
   if (const std::optional<std::string> encounter = read_encounter_file(ic)) return open_model(*encounter);
   std::error_code ignored;
+  if (is_model(ic) && std::filesystem::exists(ic, ignored) && !std::filesystem::is_directory(ic, ignored)) {
+    throw InputError("{0} is both a file and a built-in model: write ./{0} for the file, or {1} for the model", ic,
+                     ic.find(':') == std::string::npos ? ic + ":" : "move the file away");
+  }
   const bool meant_as_model =
       ic.find(':') != std::string::npos && ic.find('/') > ic.find(':') && !std::filesystem::exists(ic, ignored);
   return is_model(ic) || meant_as_model ? open_model(ic) : open_file(ic, choices);

@@ -1,21 +1,25 @@
 #include "formats/isolated_file.h"
 
 #include <fcntl.h>
+#include <spawn.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
-
-#include "formats/hdf5.h"
 
 namespace driftwell {
 namespace {
 
 // For opening the file or reading one batch, which take well under a second. A slow disk does not count against it.
 constexpr time_t kMaxCpuSeconds = 20;
+// The child has no output of its own, so its socket to the parent takes that place.
+constexpr int kChildSocket = STDOUT_FILENO;
+// This marks the child.
+constexpr const char* kChildVariable = "DRIFTWELL_ISOLATED_READER";
 
 struct Request {
   uint64_t first;
@@ -95,14 +99,16 @@ bool attempt(const Channel& parent, const std::function<void()>& work) {
   return failure.empty();
 }
 
-// The child's whole life. It runs no destructors, since all but the file belongs to the parent.
-[[noreturn]] void serve(const Channel& parent, const std::function<std::unique_ptr<SnapshotFile>()>& open) {
+// The child's whole life.
+[[noreturn]] void serve(const Channel& parent, const FileOpener& open) {
   const rlimit no_core{};
   ::setrlimit(RLIMIT_CORE, &no_core);
   ::dup2(::open("/dev/null", O_WRONLY), STDERR_FILENO);  // The parent has the one thing to say.
   std::unique_ptr<SnapshotFile> file;
   try {
-    if (attempt(parent, [&] { file = open(); })) parent.put(file->header());
+    std::string path;
+    parent.get_list(path);
+    if (attempt(parent, [&] { file = open(path); })) parent.put(file->header());
     for (Batch batch; file;) {
       const auto request = parent.get<Request>();
       batch.type = static_cast<uint8_t>(request.type);
@@ -124,7 +130,8 @@ class IsolatedFile : public SnapshotFile {
     ::waitpid(process_, nullptr, 0);
   }
 
-  void await_header() {
+  void open(const std::filesystem::path& path) {
+    child_.put_list(path.string());
     await_success();
     header_ = child_.get<SnapshotHeader>();
   }
@@ -146,20 +153,46 @@ class IsolatedFile : public SnapshotFile {
   Channel child_;
 };
 
+// Returns the error's number, or 0.
+int start_child(int socket, pid_t& process) {
+  std::vector<std::string> variables{fmt::format("{}=1", kChildVariable)};
+  for (const char* name : {"LD_LIBRARY_PATH", "HDF5_PLUGIN_PATH"}) {
+    if (const char* value = std::getenv(name)) variables.push_back(fmt::format("{}={}", name, value));
+  }
+  std::vector<char*> environment(variables.size() + 1);
+  std::ranges::transform(variables, environment.begin(), [](std::string& variable) { return variable.data(); });
+  std::string name = "driftwell-reader";
+  const std::array<char*, 2> arguments{name.data(), nullptr};
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, socket, kChildSocket);
+  const int error = ::posix_spawn(&process, "/proc/self/exe", &actions, nullptr, arguments.data(), environment.data());
+  ::posix_spawn_file_actions_destroy(&actions);
+  return error;
+}
+
 }  // namespace
 
-std::unique_ptr<SnapshotFile> open_isolated(const std::function<std::unique_ptr<SnapshotFile>()>& open) {
-  const auto cannot_start = [] { return Error("cannot start a process: {}", std::generic_category().message(errno)); };
+std::unique_ptr<SnapshotFile> open_isolated(const std::filesystem::path& path) {
+  const auto cannot_start = [](int error) {
+    return Error("cannot start a process: {}", std::generic_category().message(error));
+  };
   std::array<int, 2> sockets{};
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) throw cannot_start();
-  const pid_t process = hdf5::fork();
-  if (process <= 0) ::close(sockets[0]);
-  if (process == 0) serve(Channel(sockets[1]), open);
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) throw cannot_start(errno);
+  pid_t process = 0;
+  const int error = start_child(sockets[1], process);
   ::close(sockets[1]);
-  if (process < 0) throw cannot_start();
+  if (error != 0) {
+    ::close(sockets[0]);
+    throw cannot_start(error);
+  }
   auto file = std::make_unique<IsolatedFile>(process, sockets[0]);
-  file->await_header();
+  file->open(path);
   return file;
+}
+
+void serve_if_isolated(const FileOpener& open) {
+  if (std::getenv(kChildVariable) != nullptr) serve(Channel(kChildSocket), open);
 }
 
 }  // namespace driftwell

@@ -14,6 +14,8 @@ struct Provenance {
   Physics physics;
   uint64_t step = 0;
   Digest digest;  // Of all the snapshot's files.
+
+  bool operator==(const Provenance&) const = default;
 };
 
 void write_provenance(const hdf5::Handle& file, const Provenance& provenance);

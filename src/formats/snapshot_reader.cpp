@@ -71,10 +71,12 @@ SnapshotReader::SnapshotReader(const fs::path& first_file)
   for (int64_t number = 1; number < header_.files; ++number) {
     const fs::path& path = paths_.emplace_back(sibling(first_file, number, header_.files));
     const SnapshotHeader other = open_any(path)->header();
-    const char* differs = other.time != header_.time       ? "time"
-                          : other.files != header_.files   ? "number of files"
-                          : other.totals != header_.totals ? "total counts"
-                                                           : nullptr;
+    const char* differs = other.time != header_.time               ? "time"
+                          : other.files != header_.files           ? "number of files"
+                          : other.totals != header_.totals         ? "total counts"
+                          : other.units != header_.units           ? "units"
+                          : other.provenance != header_.provenance ? "digest, step or physics"
+                                                                   : nullptr;
     if (differs)
       throw InputError("{}: it is inconsistent with {}: the headers differ in their {}", path.string(), name, differs);
     for (int type = 0; type < kTypes; ++type) header_.counts[type] += other.counts[type];
