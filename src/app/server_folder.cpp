@@ -1,5 +1,6 @@
 #include "app/server_folder.h"
 
+#include "app/server.h"
 #include "cluster/node.h"
 #include "platform/posix_disk.h"
 #include "platform/trust/authority.h"
@@ -19,12 +20,24 @@ std::optional<uint64_t> pool_of_data(const std::filesystem::path& server_dir) tr
   return std::nullopt;
 }
 
+// A server makes its store before this file, which holds a number.
+bool has_foreign_pid_file(const std::filesystem::path& server_dir) {
+  std::error_code unreadable;
+  if (!std::filesystem::is_regular_file(pid_file(server_dir), unreadable)) return false;
+  if (std::filesystem::exists(store_folder(server_dir), unreadable)) return false;
+  return read_file(pid_file(server_dir)).find_first_not_of("0123456789\n") != std::string::npos;
+}
+
 }  // namespace
 
 void refuse_foreign_folder(const std::filesystem::path& server_dir, uint64_t pool) {
   if (Authority::exists(server_dir / "keys")) {
     throw InputError("{} is the folder of a whole pool or run, not of one server: choose another --dir",
                      server_dir.string());
+  }
+  if (has_foreign_pid_file(server_dir)) {
+    throw InputError("{} is not a server's file, and would be replaced: choose another --dir",
+                     pid_file(server_dir).string());
   }
   if (pool_of_data(server_dir).value_or(pool) != pool) {
     throw InputError(

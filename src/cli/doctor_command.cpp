@@ -6,6 +6,7 @@
 
 #include "app/server_folder.h"
 #include "cli/commands.h"
+#include "cli/scratch_folder.h"
 #include "cli/server_options.h"
 #include "platform/etcd/etcd_process.h"
 #include "platform/posix_disk.h"
@@ -87,8 +88,9 @@ std::string check_clock() {
 
 std::string check_disk(const ServerConfig& config) {
   if (config.invitation || Credentials::exist(config.credentials_dir)) refuse_foreign_folder(config.dir, config.pool());
-  const fs::path folder = config.dir / "doctor";
-  const std::shared_ptr<void> clean_up(nullptr, [&](void*) { fs::remove_all(folder); });
+  fs::create_directories(config.dir);
+  const ScratchFolder scratch(config.dir);
+  const fs::path& folder = scratch.path();
   PosixDisk disk(folder);
   const auto file = disk.create("trial");
   const auto time_write = [&](ByteView bytes) {

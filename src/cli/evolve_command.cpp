@@ -99,6 +99,28 @@ std::filesystem::path numbered(std::filesystem::path path, uint64_t step) {
   return path.replace_filename(fmt::format("{}_{:06}{}", path.stem().string(), step, path.extension().string()));
 }
 
+// The user has named only --out. The numbered files are usually those of the run that this one continues.
+void require_free_series(const EvolveOptions& options, uint64_t last_step) {
+  namespace fs = std::filesystem;
+  const fs::path out = options.out;
+  const std::string stem = out.stem().string() + "_";
+  std::error_code unreadable;
+  for (const auto& entry : fs::directory_iterator(fs::absolute(out).parent_path(), unreadable)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(stem)) continue;
+    char* after_step = nullptr;
+    const uint64_t step = std::strtoull(name.c_str() + stem.size(), &after_step, 10);
+    if (step > last_step || step % options.snapshot_every != 0) continue;
+    fs::path written = numbered(out, step);
+    if (options.particles_per_file > 0 && *after_step == '.') {
+      written = part_of_snapshot(written, std::strtoull(after_step + 1, nullptr, 10));
+    }
+    if (name != written.filename()) continue;
+    throw InputError("--snapshot-every would replace {}: choose another --out, or remove the earlier series",
+                     written.string());
+  }
+}
+
 void write_snapshot(SerialRun& run, const std::filesystem::path& path, const SnapshotOptions& snapshot) {
   const std::span<const Force> forces = snapshot.fields.acceleration ? run.compute_forces() : std::span<const Force>();
   SnapshotWriter writer(path, snapshot);
@@ -119,6 +141,7 @@ void evolve(const EvolveOptions& options) {
   if (writes) {
     const SnapshotWriter trial(options.out, last_snapshot);  // A bad path is refused before the work, not after it.
   }
+  if (options.snapshot_every > 0) require_free_series(options, last_step);
 
   SerialRun run(physics, load(initial));
   print_notes(initial);

@@ -60,7 +60,9 @@ int run_program(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
-    return driftwell::run_program(argc, argv);
+    const int status = driftwell::run_program(argc, argv);
+    const bool output_lost = std::fflush(stdout) != 0 || std::ferror(stdout) != 0;
+    return status == 0 && output_lost ? driftwell::fail(driftwell::kFailed, "cannot write to standard output") : status;
   } catch (const driftwell::InputError& error) {
     return driftwell::fail(driftwell::kBadInput, error.what());
   } catch (const std::exception& error) {

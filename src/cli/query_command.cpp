@@ -111,22 +111,11 @@ void query(const QueryOptions& options) {
     if (!std::cout.flush()) throw Error("cannot write the answer to stdout");
     return;
   }
-  // Under another name until it is whole.
-  const fs::path destination = destination_for(options.out);
-  const fs::path partial = fs::path(destination) += ".partial";
-  std::ofstream file(partial, std::ios::binary);
-  if (!file) throw InputError("cannot write {}", options.out.string());
-  try {
-    HttpResponse response = ask(options, file);
-    if (!file.flush()) throw Error("cannot write {}", options.out.string());
-    fs::rename(partial, destination);
-    const std::string& step = response.headers["driftwell-step"];
-    std::cerr << "wrote " << options.out.string() << (step.empty() ? "" : ", of step " + step) << " of run "
-              << response.headers["driftwell-run"] << '\n';
-  } catch (...) {
-    fs::remove(partial);
-    throw;
-  }
+  HttpResponse response;
+  write_output(options.out, [&](std::ostream& file) { response = ask(options, file); });
+  const std::string& step = response.headers["driftwell-step"];
+  std::cerr << "wrote " << options.out.string() << (step.empty() ? "" : ", of step " + step) << " of run "
+            << response.headers["driftwell-run"] << '\n';
 }
 
 }  // namespace

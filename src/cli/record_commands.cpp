@@ -5,8 +5,6 @@
 #include <tbb/info.h>
 #include <tbb/task_arena.h>
 
-#include <fstream>
-
 #include "api/client.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
@@ -67,8 +65,7 @@ void write_record(const RecordOptions& options) {
   const auto unknown = std::ranges::count_if(digests, [](const Json& entry) { return entry.at(1).is_null(); });
   if (unknown > 0) spdlog::warn("no server has the digests of {} of these steps, which are listed as null", unknown);
   if (options.out.empty()) return fmt::print("{}", record_text(record));
-  std::ofstream out(destination_for(options.out));
-  if (!(out << record_text(record) << std::flush)) throw Error("cannot write {}", options.out);
+  write_output(options.out, [&](std::ostream& out) { out << record_text(record); });
   spdlog::info("wrote the record of run {}, with {} digests, to {}", record.at("name").get<std::string>(),
                digests.size(), options.out);
 }

@@ -44,15 +44,23 @@ std::string as_argument(const toml::node& value) {
   return fmt::format("{}", fmt::join(items, ","));
 }
 
-// Each key is the name of a flag. Flags that were given win.
+// Each key is the name of a flag. Flags that were given win, also over a key that says the opposite.
 void apply_settings(const std::string& file, CLI::App& command) try {
   const toml::table settings = toml::parse_file(file);
+  const std::vector<const CLI::Option*> given =
+      std::as_const(command).get_options([](const CLI::Option* option) { return option->count() > 0; });
+  const auto was_given = [&](const CLI::Option* option) { return std::ranges::count(given, option) > 0; };
   for (const auto& entry : settings) {
     std::string flag = fmt::format("--{}", entry.first.str());
     std::replace(flag.begin(), flag.end(), '_', '-');
     CLI::Option* const option = command.get_option_no_throw(flag);
     if (!option || flag == "--help") throw InputError("there is no setting '{}'", entry.first.str());
-    if (option->count() > 0) continue;
+    if (was_given(option) || std::ranges::any_of(option->get_excludes(), was_given)) continue;
+    if (option->count() > 0) throw InputError("'{}' is set twice", entry.first.str());
+    for (const CLI::Option* opposite : option->get_excludes()) {
+      const bool both_hold = opposite->count() > 0 && opposite->as<bool>() && entry.second.value_or(true);
+      if (both_hold) throw InputError("{} contradicts {}", flag, opposite->get_name());
+    }
     if (entry.second.is_array() && option->get_items_expected_max() > 1) {  // A flag that may be repeated.
       for (const toml::node& item : *entry.second.as_array()) option->add_result(as_argument(item));
     } else {
@@ -149,7 +157,9 @@ void add_submit_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("submit", "Add a run to a live pool");
   command.add_option("settings", options->settings_file, "A TOML file whose keys are the names of these flags");
-  add_pool_option(command, options->pool);
+  // The variable is read by hand, since CLI11 would count it as a flag, and so let it win over the settings file.
+  const CLI::Option* const pool =
+      command.add_option("--pool", options->pool, "The operator's folder, or a server's URL (default: DRIFTWELL_POOL)");
   options->physics.add_to(command);
   options->run.add_to(command);
   command.add_option("--branch", options->branch, "Start from this kept step of a run, and not from --ic")
@@ -159,8 +169,9 @@ void add_submit_command(CLI::App& app) {
                  "The run to branch from (default: the default run) or to replace (default: the only one)");
   command.add_flag("--json", options->json, "Print the new run's ID and name as one line of JSON");
   command.add_option("--scratch", options->scratch, "A folder with room for the particles of a file (default: .)");
-  command.callback([options, &command] {
+  command.callback([options, &command, pool] {
     if (!options->settings_file.empty()) apply_settings(options->settings_file, command);
+    if (const char* usual = std::getenv("DRIFTWELL_POOL"); usual && pool->count() == 0) options->pool = usual;
     submit(*options);
   });
 }

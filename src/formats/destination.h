@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
+#include <ostream>
 
 #include "base/errors.h"
 
@@ -9,17 +11,30 @@ namespace driftwell {
 
 // A rename would replace a link or a device itself. So this follows links, and throws InputError for all but a regular
 // file or a free name.
-inline std::filesystem::path destination_for(const std::filesystem::path& path) {
-  namespace fs = std::filesystem;
-  std::error_code error;
-  const fs::file_status status = fs::status(path, error);
-  if (!path.has_filename() || (fs::exists(status) && !fs::is_regular_file(status))) {
-    throw InputError("cannot write {}: it is not a regular file", path.string());
-  }
-  if (!fs::is_symlink(path, error)) return path;
-  fs::path target = fs::canonical(path, error);
-  if (error) throw InputError("cannot write {}: it is a link to nothing", path.string());
-  return target;
-}
+std::filesystem::path destination_for(const std::filesystem::path& path);
+
+// A free, hidden name beside an output's final one. The file of that name is removed unless it has been published.
+// Throws DataError with the system's reason.
+class Draft {
+ public:
+  explicit Draft(const std::filesystem::path& destination);
+  Draft(const Draft&) = delete;
+  ~Draft();
+
+  const std::filesystem::path& path() const { return path_; }
+  void sync() const;
+  // Gives the file its final name.
+  void publish();
+  // Makes the new name durable.
+  void sync_folder() const;
+
+ private:
+  std::filesystem::path destination_;
+  std::filesystem::path path_;
+};
+
+// Writes an output that appears under its name only once it is whole and synced. After any failure, an earlier file of
+// that name is as it was. Throws InputError if the file cannot be created, and DiskError after that.
+void write_output(const std::filesystem::path& path, const std::function<void(std::ostream&)>& write);
 
 }  // namespace driftwell

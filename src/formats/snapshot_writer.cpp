@@ -1,9 +1,5 @@
 #include "formats/snapshot_writer.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <atomic>
 #include <optional>
 
 #include "formats/destination.h"
@@ -14,13 +10,6 @@ namespace driftwell {
 namespace {
 
 namespace fs = std::filesystem;
-
-void sync(const fs::path& path) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  const int error = descriptor >= 0 && ::fsync(descriptor) == 0 ? 0 : errno;
-  if (descriptor >= 0) ::close(descriptor);
-  if (error != 0) throw DataError("{}", std::generic_category().message(error));
-}
 
 // Each analysis tool looks for the units in a different place, so they are written in all of those places.
 void write_units(const hdf5::Handle& file, const hdf5::Handle& header, const Units& units) {
@@ -66,34 +55,11 @@ void write_header(const hdf5::Handle& file, const SnapshotHeader& contents) {
   write_provenance(file, *contents.provenance);
 }
 
-// A file under a hidden name beside its final one. Removed unless it has been published.
-class Draft {
- public:
-  explicit Draft(const fs::path& destination) : destination_(destination_for(destination)) {
-    static std::atomic<uint64_t> made = 0;
-    path_ = destination_.parent_path() /
-            fmt::format(".{}.{}-{}.partial", destination_.filename().string(), ::getpid(), made++);
-    const int descriptor = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
-    if (descriptor < 0) throw DataError("{}", std::generic_category().message(errno));
-    ::close(descriptor);
-    // That only gave a clear error. If HDF5 truncated the file, ext4 would write all of it out when it is closed.
-    ::unlink(path_.c_str());
-  }
-  Draft(const Draft&) = delete;
-  ~Draft() { ::unlink(path_.c_str()); }
-
-  const fs::path& path() const { return path_; }
-  void publish() {
-    if (::rename(path_.c_str(), destination_.c_str()) != 0)
-      throw DataError("{}", std::generic_category().message(errno));
-  }
-
- private:
-  fs::path destination_;
-  fs::path path_;
-};
-
 }  // namespace
+
+fs::path part_of_snapshot(fs::path path, uint64_t number) {
+  return path.replace_extension(fmt::format(".{}{}", number, path.extension().string()));
+}
 
 // Throws DataError.
 class SnapshotWriter::Files {
@@ -136,22 +102,19 @@ class SnapshotWriter::Files {
       file.close();
     }
     for (const auto& draft : drafts_) {
-      if (options_.durable) sync(draft->path());
+      if (options_.durable) draft->sync();
     }
     // The first file comes last, so whoever sees it finds the rest.
     for (size_t number = drafts_.size(); number-- > 0;) drafts_[number]->publish();
-    if (options_.durable) sync(fs::absolute(drafts_[0]->path()).parent_path());
+    if (options_.durable) drafts_[0]->sync_folder();
     return {};
   }
 
  private:
   void start_file() {
     if (path_) {
-      fs::path destination = *path_;
-      if (options_.particles_per_file > 0) {
-        destination.replace_extension(fmt::format(".{}{}", drafts_.size(), path_->extension().string()));
-      }
-      drafts_.push_back(std::make_unique<Draft>(destination));
+      const bool is_split = options_.particles_per_file > 0;
+      drafts_.push_back(std::make_unique<Draft>(is_split ? part_of_snapshot(*path_, drafts_.size()) : *path_));
     }
     file_ = path_ ? hdf5::create_file(drafts_.back()->path()) : hdf5::create_file_in_memory();
     counts_.emplace_back();

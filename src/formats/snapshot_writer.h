@@ -44,6 +44,9 @@ struct SnapshotOptions {
   bool durable = true;  // If false, `finish` does not wait for the disk.
 };
 
+// For "name.hdf5" and 2, this is "name.2.hdf5".
+std::filesystem::path part_of_snapshot(std::filesystem::path path, uint64_t number);
+
 // Nothing appears under its final name before `finish`, and a writer that is destroyed earlier leaves nothing behind.
 // Throws InputError if the path cannot be created, and DiskError after that.
 class SnapshotWriter {

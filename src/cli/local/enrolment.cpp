@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "app/server.h"
 #include "cli/local/recipients.h"
 #include "cli/new_run.h"
 #include "cluster/leader/holdings.h"
 #include "cluster/state/config_check.h"
+#include "env/own_files.h"
 #include "platform/trust/authority.h"
 #include "platform/trust/command_authorizer.h"
 #include "platform/trust/pool_signatures.h"
@@ -144,6 +146,17 @@ void gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata
   }
 }
 
+// Whatever else is in it stays, and then so does the folder.
+void remove_server_folder(const fs::path& dir) {
+  std::error_code ignored;
+  if (!fs::is_symlink(dir) && fs::exists(store_folder(dir), ignored)) {
+    for (const auto part : {digests_folder, etcd_clusters_folder, scratch_folder, pid_file, store_folder}) {
+      fs::remove_all(part(dir), ignored);
+    }
+  }
+  if (fs::is_directory(dir)) fs::remove(dir, ignored);
+}
+
 }  // namespace
 
 MetadataRecord found_pool(const RunFolder& folder, const std::vector<pb::Server>& members, const InitialConditions& ic,
@@ -167,11 +180,12 @@ MetadataRecord found_pool(const RunFolder& folder, const std::vector<pb::Server>
 
 MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server>& members,
                            const std::function<RunId(MetadataRecord&)>& revise) {
+  folder.require_own_servers();
   // A server that was started by hand may have outlived its run.
   std::vector<Descriptor> locks;
-  std::vector<fs::path> surplus = folder.server_dirs();
-  locks.reserve(surplus.size());
-  for (const fs::path& dir : surplus) locks.push_back(lock_folder(dir));
+  std::ranges::transform(folder.server_dirs(), std::back_inserter(locks), lock_folder);
+  // A folder with any other name, such as a backup, was not made by `run`.
+  std::vector<fs::path> surplus = entries_named(folder.server_dir(""), "server-[0-9]+");
   for (const pb::Server& member : members) std::erase(surplus, folder.server_dir(member.name()));
 
   StoppedPool pool(folder, {});
@@ -185,10 +199,7 @@ MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);
   gather_needed_steps(pool, metadata_record, recipients);
   enrol(pool, folder, members, metadata_record);
-  for (const fs::path& dir : surplus) {
-    std::error_code still_mounted;
-    if (fs::exists(store_folder(dir)) || fs::is_empty(dir)) fs::remove_all(dir, still_mounted);
-  }
+  for (const fs::path& dir : surplus) remove_server_folder(dir);
   return metadata_record;
 }
 

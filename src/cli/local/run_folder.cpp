@@ -20,24 +20,36 @@ RunFolder::RunFolder(const Path& root) {
 }
 
 std::vector<fs::path> RunFolder::contents() const {
-  return {servers_file(), token_file(), steps_file(), snapshots(), keys(), logs(), root_ / "servers"};
+  return {servers_file(), token_file(), steps_file(), snapshots(), keys(), logs(), servers()};
 }
 
 bool RunFolder::holds_run() const {
-  return fs::exists(servers_file()) || (fs::exists(root_ / "servers") && !fs::exists(founding()));
+  return fs::exists(servers_file()) || (fs::exists(servers()) && !fs::exists(founding_mark()));
 }
 
 bool RunFolder::in_use() const { return folder_is_locked(root_); }
 
 void RunFolder::begin_founding() const {
   if (holds_run()) throw InputError("{} already holds a run: leave out --ic to resume it", root_.string());
-  if (fs::exists(founding())) discard();
+  // The servers never ran in an unfinished attempt, so any logs or snapshots beside it are someone else's.
+  if (fs::exists(founding_mark())) {
+    for (const Path& path : {token_file(), keys(), servers(), founding()}) fs::remove_all(path);
+  }
+  const auto in_the_way = [](const Path& path) {
+    return InputError("{} is in the way of a new run: choose another --dir", path.string());
+  };
   for (const Path& path : contents()) {
-    if (fs::exists(path)) throw InputError("{} is in the way of a new run: choose another --dir", path.string());
+    if (fs::exists(fs::symlink_status(path))) throw in_the_way(path);
+  }
+  // An attempt may have been killed before it could mark its folder, which is then empty.
+  if (fs::is_symlink(founding()) ||
+      (fs::exists(founding()) && !(fs::is_directory(founding()) && fs::is_empty(founding())))) {
+    throw in_the_way(founding());
   }
   std::error_code error;
-  if (!fs::create_directory(founding(), error))
-    throw InputError("cannot write to {}: {}", root_.string(), error.message());
+  fs::create_directory(founding(), error);
+  if (error) throw InputError("cannot write to {}: {}", root_.string(), error.message());
+  write_secret(founding_mark(), "");
   sync_folder(root_);
 }
 
@@ -51,17 +63,26 @@ void RunFolder::discard() const {
   fs::remove_all(founding());
 }
 
-// Those inside come first, so that a copy of a run's folder never leads back to the original.
+// The paths in servers.json are not used, so that a copy of a run's folder never leads back to the original.
 std::vector<fs::path> RunFolder::server_dirs() const {
   std::vector<Path> dirs;
-  if (fs::is_directory(root_ / "servers")) {
-    for (const auto& entry : fs::directory_iterator(root_ / "servers")) dirs.push_back(entry.path());
-  } else {
-    for (const LocalServer& server : read_servers()) dirs.push_back(root_ / server.dir);
+  if (fs::is_directory(servers())) {
+    for (const auto& entry : fs::directory_iterator(servers())) dirs.push_back(entry.path());
   }
   std::erase_if(dirs, [](const Path& dir) { return !fs::is_directory(dir); });
   std::sort(dirs.begin(), dirs.end());
   return dirs;
+}
+
+void RunFolder::require_own_servers() const {
+  std::error_code missing;
+  for (const LocalServer& server : read_servers()) {
+    const Path original = server.dir.parent_path().parent_path();
+    if (!fs::equivalent(server.dir, server_dir(server.name), missing) || fs::equivalent(original, root_, missing))
+      continue;
+    throw InputError("{} leads to a server's folder of {}, which resuming would change: copy that folder, not the link",
+                     server_dir(server.name).string(), original.string());
+  }
 }
 
 std::vector<LocalServer> RunFolder::read_servers() const {

@@ -34,8 +34,8 @@ class RunFolder {
   Path invitation(const std::string& lab) const { return keys() / (lab + ".invitation"); }
   Path logs() const { return root_ / "logs"; }
   Path log_file(const std::string& server) const { return logs() / (server + ".log"); }
-  Path server_dir(const std::string& server) const { return root_ / "servers" / server; }
-  // Scratch space while a new run is founded. As long as it is there, all else is unfinished and may be discarded.
+  Path server_dir(const std::string& server) const { return servers() / server; }
+  // Scratch space while a new run is founded. As long as it is there with its mark, the run may be discarded.
   Path founding() const { return root_ / "founding"; }
 
   bool holds_run() const;
@@ -49,12 +49,16 @@ class RunFolder {
 
   // The servers' folders that exist, by name.
   std::vector<Path> server_dirs() const;
+  // Throws InputError if this is a copy of another run's folder, and shares servers' folders with it through links.
+  void require_own_servers() const;
   // Empty if there is no readable list.
   std::vector<LocalServer> read_servers() const;
   void write_servers(const std::vector<LocalServer>& servers) const;
   std::string read_token() const;
 
  private:
+  Path servers() const { return root_ / "servers"; }
+  Path founding_mark() const { return founding() / "unfinished-driftwell-run"; }
   Path servers_file() const { return root_ / "servers.json"; }
   std::vector<Path> contents() const;
 

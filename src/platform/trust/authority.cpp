@@ -37,9 +37,8 @@ void check_name(const std::string& name) {
 Authority::Authority(std::filesystem::path folder) : folder_(std::move(folder)) {
   if (exists(folder_)) return;
   const Descriptor lock = lock_folder(folder_);
-  const std::string key = make_key();
-  write_secret(folder_ / kKeyFile, key);
-  write_secret(certificate_file(), make_pool_certificate(key));
+  if (!std::filesystem::exists(folder_ / kKeyFile)) write_secret(folder_ / kKeyFile, make_key());
+  write_secret(certificate_file(), make_pool_certificate(read_file(folder_ / kKeyFile)));
 }
 
 bool Authority::exists(const std::filesystem::path& folder) {

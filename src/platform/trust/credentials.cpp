@@ -35,6 +35,13 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
       lifetime_(lifetime) {
   check_name(name_);
   const Descriptor lock = lock_folder(folder_);
+  // The pool's certificate is the first file that a server replaces here, so it marks the folder as a server's.
+  const bool is_own = exist(folder_) || (std::filesystem::exists(pool_file()) &&
+                                         read_file(pool_file()) == invitation_.pool_certificate());
+  for (const auto& file : {pool_file(), chain_file(), revocations_file(), access_file()}) {
+    if (is_own || !std::filesystem::exists(file)) continue;
+    throw InputError("{} is not of this pool, and would be replaced: choose another --credentials", file.string());
+  }
   if (!std::filesystem::exists(key_file())) write_secret(key_file(), make_key());
   key_ = read_file(key_file());
   try {

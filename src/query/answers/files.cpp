@@ -6,11 +6,15 @@
 #include <fstream>
 #include <random>
 
+#include "env/own_files.h"
+
 namespace driftwell {
 namespace {
 
 constexpr uint64_t kPieceBytes = 1 << 20;
 constexpr std::string_view kPrefix = "answer-";
+// The names that `unused_name` gives, and those of their drafts.
+constexpr const char* kUnusedNames = R"(\.?answer-[0-9a-f]{16}(\.[0-9-]+\.partial)?)";
 
 DiskError failure(const char* action) {
   return DiskError("cannot {} a query's file: {}", action, std::generic_category().message(errno));
@@ -60,9 +64,7 @@ std::filesystem::path unused_name(const std::filesystem::path& folder) {
 
 void remove_unused_names(const std::filesystem::path& folder) {
   std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(folder, ignored)) {
-    if (entry.path().filename().string().find(kPrefix) != std::string::npos) std::filesystem::remove(entry, ignored);
-  }
+  for (const auto& file : entries_named(folder, kUnusedNames)) std::filesystem::remove(file, ignored);
 }
 
 HttpResponse stream_file(std::shared_ptr<const OpenFile> file, std::string content_type, std::shared_ptr<void> keep) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "env/own_files.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -165,8 +166,8 @@ void DigestLog::remove_deleted_runs(const PoolView& view) {
   std::set<fs::path> needed;
   for (const pb::Run& run : view.config->runs()) needed.insert(DigestFile(folder_, run.id()).path());
   std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder_, ignored)) {
-    if (!needed.contains(entry.path())) fs::remove(entry.path(), ignored);
+  for (const fs::path& file : entries_named(folder_, "run-[0-9a-f]{16}")) {
+    if (!needed.contains(file)) fs::remove(file, ignored);
   }
 }
 
