@@ -102,6 +102,8 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
       ->type_name("KIND:KEY=VALUE,...")
       ->allow_extra_args(false)
       ->group("Physics");
+  command.add_flag("--new-grid", choices.new_grid, "Choose the integer grid again, for a system that has outgrown it")
+      ->group("Physics");
   command.add_flag("--gas-as-collisionless", choices.gas_as_collisionless, "Accept gas, and give it gravity alone")
       ->group("Physics");
   add_number("--unit-length", "CM", "Labels snapshots (default: the input's, or a kiloparsec)", choices.unit_length_cm);

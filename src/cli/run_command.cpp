@@ -17,6 +17,7 @@
 #include "cli/run_options.h"
 #include "platform/machine.h"
 #include "platform/trust/authority.h"
+#include "query/answers/snapshots.h"
 #include "query/records.h"
 #include "store/wire.h"
 
@@ -187,6 +188,11 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
     printing.first_energy = one->kinetic() + one->potential();
   RunWatch watch(folder, servers, *feed, log, printing);
   watch_to_the_end(watch, options);
+  const std::vector<std::string> skipped_before = skipped_snapshot_alerts(started.record.config);
+  for (const std::string& alert : watch.skipped_snapshots()) {
+    if (std::ranges::count(skipped_before, alert) == 0)
+      throw Error("not every snapshot was written: see the alerts above");
+  }
 }
 
 void run(const Options& options) {

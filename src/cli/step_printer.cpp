@@ -46,6 +46,9 @@ void StepPrinter::print(const pb::Commit& commit) {
     print_text(commit);
   }
   warn_if_coarse(commit);
+  if (const auto warning = coarse_grid_warning(commit); warning && !std::exchange(warned_of_grid_, true)) {
+    spdlog::warn("at step {}, {}", commit.step(), *warning);
+  }
   if (::isatty(STDERR_FILENO) != 0) draw_progress(commit);
 }
 

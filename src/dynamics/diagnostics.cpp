@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "dynamics/external_field.h"
+#include "dynamics/grid_choice.h"
 #include "world/prefetch.h"
 #include "world/vectorized.h"
 
@@ -35,6 +36,26 @@ double greatest_sharpness(const Physics& physics, const uint8_t* types, std::spa
   int64_t greatest = 0;  // Doubles that are not negative have the order of their bits.
   for (size_t i = 0; i < forces.size(); ++i) greatest = std::max(greatest, std::bit_cast<int64_t>(values[i]));
   return std::bit_cast<double>(greatest);
+}
+
+// It goes by the change of the velocities, so it sees what was applied. A particle on which nothing pulls is exact.
+uint64_t count_coarse_kicks(const Physics& physics, const std::array<const int64_t*, 3>& after,
+                            const Diagnostics::Velocities& before, std::span<const Force> forces) {
+  const double least = least_kick_in_units(physics);
+  const bool all_are_pulled = !physics.external.empty();
+  uint64_t count = 0;
+#pragma omp simd reduction(+ : count)
+  for (size_t i = 0; i < forces.size(); ++i) {
+    const auto squared_kick = [&](int axis) {
+      const auto kick =
+          static_cast<double>(static_cast<int64_t>(static_cast<uint64_t>(after[axis][i]) - before[axis][i]));
+      return kick * kick;
+    };
+    const auto& pull = forces[i].acceleration;
+    const bool is_pulled = all_are_pulled || std::abs(pull[0]) + std::abs(pull[1]) + std::abs(pull[2]) > 0;
+    count += is_pulled && squared_kick(0) + squared_kick(1) + squared_kick(2) < least * least ? 1 : 0;
+  }
+  return count;
 }
 
 // Adds to each particle's term of the potential energy, and returns the greatest sharpness of the external field.
@@ -95,6 +116,7 @@ Diagnostics Diagnostics::measure(const Physics& physics, const Particles& partic
       terms[kAngularMomentum + 1][i] = mass * (z * vx - x * vz);
       terms[kAngularMomentum + 2][i] = mass * (x * vy - y * vx);
     }
+    measured.coarse_kicks_ = count_coarse_kicks(physics, after, before, forces);
     return greatest_sharpness(physics, &particles.type[begin], forces);
   });
   if (!physics.external.empty()) {
@@ -113,6 +135,7 @@ Diagnostics Diagnostics::measure(const Physics& physics, const Particles& partic
 Diagnostics& Diagnostics::operator+=(const Diagnostics& other) {
   for (int k = 0; k < kQuantities; ++k) sums_[k] += other.sums_[k];
   sharpest_ = std::max(sharpest_, other.sharpest_);
+  coarse_kicks_ += other.coarse_kicks_;
   return *this;
 }
 
@@ -131,6 +154,7 @@ Conserved Diagnostics::result(const Physics& physics) const {
                                        grid.position_origin[last] * conserved.momentum[next];
   }
   conserved.advised_dt = advised_time_step(grid.position_unit, std::sqrt(sharpest_) * std::abs(units.acceleration));
+  conserved.coarse_kicks = coarse_kicks_;
   return conserved;
 }
 
@@ -138,6 +162,7 @@ Bytes Diagnostics::encode() const {
   ByteWriter out;
   for (const ReproducibleSum& sum : sums_) sum.encode(out);
   out.put(sharpest_);
+  out.put(coarse_kicks_);
   return out.take();
 }
 
@@ -146,6 +171,7 @@ Diagnostics Diagnostics::decode(ByteView bytes) {
   Diagnostics decoded;
   for (ReproducibleSum& sum : decoded.sums_) sum = ReproducibleSum::decode(in);
   decoded.sharpest_ = in.get<double>();
+  decoded.coarse_kicks_ = in.get<uint64_t>();
   if (!in.done() || !(decoded.sharpest_ >= 0)) throw DataError("the diagnostics are malformed");
   return decoded;
 }

@@ -17,6 +17,8 @@ struct Conserved {
   std::array<double, 3> angular_momentum{};  // About the origin of the user's coordinates.
   // The longest step that suits every particle, by GADGET's usual criterion. Infinite if nothing accelerates.
   double advised_dt = 0;
+  // The particles whose kick was so weak that rounding it to the velocity grid took over half of the error allowed.
+  uint64_t coarse_kicks = 0;
 };
 
 // The step that GADGET's usual criterion allows a particle with this softening and acceleration.
@@ -44,6 +46,7 @@ class Diagnostics {
 
   std::array<ReproducibleSum, kQuantities> sums_;  // In the units of the grid and of a Force.
   double sharpest_ = 0;                            // The greatest (acceleration / softening)^2.
+  uint64_t coarse_kicks_ = 0;
 };
 
 }  // namespace driftwell

@@ -172,13 +172,13 @@ ExternalField::ExternalField(const Physics& physics, const Particles& particles,
   });
 }
 
-double external_fall_speed(const Physics& physics) {
+double external_fall_speed(const Physics& physics, double closest) {
   double speed_squared = 0;
   for_each_term(physics, [&]<class Term>(const Term& term) {
     if constexpr (std::is_same_v<Term, Logarithmic>) {
       speed_squared += kLogarithmicFallOverSpeed * kLogarithmicFallOverSpeed * term.speed_squared;
     } else {
-      speed_squared -= 2 * term(0, 0, 0).potential;
+      speed_squared -= 2 * term(closest, 0, 0).potential;
     }
   });
   return std::sqrt(speed_squared);

@@ -32,6 +32,7 @@ struct ExternalField {
 };
 
 // An upper limit on the speed that a particle gains by falling into the external potentials. It is 0 if there are none.
-double external_fall_speed(const Physics& physics);
+// The fall ends at the distance `closest` from their centre.
+double external_fall_speed(const Physics& physics, double closest = 0);
 
 }  // namespace driftwell

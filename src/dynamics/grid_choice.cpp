@@ -25,10 +25,19 @@ constexpr double kTolerableUnitsInSize = 0x1p24;
 
 // Velocities.
 constexpr double kVelocityRoom = 0x1p62;
-constexpr double kUnitsInWeakestKick = 0x1p14;  // Rounding then adds 2e-5 to a force error of about 1e-3.
-constexpr uint64_t kFewParticles = 100'000;     // Below this, bytes cost nothing and single orbits matter,
-constexpr double kRefinementForFew = 0x1p16;    // so the unit is this much finer.
+constexpr double kUnitsInWeakestKick = 0x1p14;  // Rounding then adds 3e-5 to a force error of about 1e-3.
+constexpr double kUsualAccuracy = 1e-3;         // A finer one gets a finer unit, in proportion.
+// Kicks weaken as a system spreads. The unit is this much finer again, which lets it grow 1,000-fold. It costs 6 bytes
+// a packed particle, and ordinary velocities still fit in the float64 of a snapshot.
+constexpr double kRoomToSpread = 0x1p16;
+// With no more particles than this, each one is a whole percentile of the force errors.
+constexpr uint64_t kFewBodies = 100;
+// Older versions ignored the accuracy, gave only runs of under this many particles room to spread, and gave up any
+// amount of resolution for range. Their runs are repeated and verified on the grids that they had.
+constexpr uint32_t kFirstVersionWithFineKicks = 6;
+constexpr uint64_t kFewParticlesInOlderVersions = 100'000;
 constexpr double kHeadroomOverEscapeSpeed = 0x1p4;
+constexpr double kMinHeadroomOverOrdinarySpeed = 0x1p8;
 constexpr double kMinHeadroomOverKick = 0x1p12;
 constexpr double kMaxHeadroomOverKick = 0x1p40;
 
@@ -36,6 +45,11 @@ double power_of_two_above(double value) {
   int exponent = 0;
   const double mantissa = std::frexp(value, &exponent);
   return !std::isfinite(value) || value == 0 || mantissa == 0.5 ? value : std::ldexp(1.0, exponent);
+}
+
+void require_normal(double unit) {
+  if (std::isnormal(unit)) return;
+  throw InputError("the input's lengths, speeds, masses, --G and --dt are too extreme for double precision");
 }
 
 // The lengths that the choice turns on.
@@ -97,29 +111,105 @@ double choose_position_unit(const InputExtent& extent, const Scales& scales, dou
   return power_of_two_above(std::max(wanted, (scales.reach + std::max(scales.reach, travel)) / kRoom));
 }
 
-double choose_velocity_unit(const InputExtent& extent, const Scales& scales, double G, double position_unit) {
+// The unit that would resolve every kick of the first step.
+double unit_for_first_kicks(const InputExtent& extent, const Scales& scales, double G) {
   // Counting every particle at the lightest mass allows for a heavy body that feels only the light ones.
   const double light_gm = G * std::min(extent.total_mass, extent.lightest_mass * static_cast<double>(extent.count));
   const double weakest =
       std::min(scales.pull(light_gm, scales.size), scales.pull(light_gm, scales.reach + scales.size));
-  double wanted = weakest * scales.step / kUnitsInWeakestKick;
-  if (scales.external_pull > 0) {
-    const double for_external = scales.external_pull * scales.step / kUnitsInWeakestKick;
-    wanted = wanted > 0 ? std::min(wanted, for_external) : for_external;
-  }
-  if (extent.count < kFewParticles) wanted /= kRefinementForFew;
+  const double wanted = weakest * scales.step / kUnitsInWeakestKick;
+  if (!(scales.external_pull > 0)) return wanted;
+  const double for_external = scales.external_pull * scales.step / kUnitsInWeakestKick;
+  return wanted > 0 ? std::min(wanted, for_external) : for_external;
+}
 
+// The speeds that the grid should hold.
+struct SpeedRange {
+  double deepest_fall;
+  double hardest_fling;  // A step too long for a close passage flings a particle faster still.
+};
+
+SpeedRange speed_range(const InputExtent& extent, const Scales& scales, double gm, double position_unit,
+                       double fall_speed) {
   // A cold start has no speeds to go by: it can fall as deep as all the mass within one softening length.
-  const double gm = G * extent.total_mass;
   const double escape_speed = std::sqrt(2 * gm / std::max(scales.finest_softening, position_unit));
-  // A step too long for a close passage flings a particle faster still. Allow for that while ordinary kicks can bear
-  // it.
   const double ordinary_kick = scales.pull(gm, std::max(scales.size, scales.finest_softening)) * scales.step;
   const double hardest_kick = std::clamp(scales.pull(gm, scales.finest_softening) * scales.step,
                                          ordinary_kick * kMinHeadroomOverKick, ordinary_kick * kMaxHeadroomOverKick);
+  const auto range_with = [&](double kick) {
+    return 2 * (extent.top_speed + kick) + (escape_speed + fall_speed) * kHeadroomOverEscapeSpeed;
+  };
+  return {range_with(ordinary_kick * kMinHeadroomOverKick), range_with(hardest_kick)};
+}
+
+double older_velocity_unit(const InputExtent& extent, const Scales& scales, double G, double position_unit) {
+  double wanted = unit_for_first_kicks(extent, scales, G);
+  if (extent.count < kFewParticlesInOlderVersions) wanted /= kRoomToSpread;
   const double range =
-      2 * (extent.top_speed + hardest_kick) + (escape_speed + scales.fall_speed) * kHeadroomOverEscapeSpeed;
+      speed_range(extent, scales, G * extent.total_mass, position_unit, scales.fall_speed).hardest_fling;
   return power_of_two_above(range > 0 ? std::max(wanted, range / kVelocityRoom) : position_unit / scales.step);
+}
+
+double distance(const Vector& a, const Vector& b) {
+  const auto squared = [&](int axis) { return (a[axis] - b[axis]) * (a[axis] - b[axis]); };
+  return std::sqrt(squared(0) + squared(1) + squared(2));
+}
+
+// Rough sizes of the first kicks of some particles, rising. Those on which nothing pulls are left out.
+std::vector<double> estimate_kicks(const InputExtent& extent, const Scales& scales, const Physics& physics) {
+  const std::vector<InputExtent::Body>& sample = extent.sample;
+  std::vector<double> kicks;
+  for (const InputExtent::Body& body : sample) {
+    double pull = distance(external_force(physics, body.position).acceleration, {});
+    for (size_t i = 0; i < sample.size(); ++i) {
+      const double stands_for =
+          i == 0 ? 1 : static_cast<double>(extent.count - 1) / static_cast<double>(sample.size() - 1);
+      pull += scales.pull(physics.G * sample[i].mass * stands_for, distance(body.position, sample[i].position));
+    }
+    kicks.push_back(pull * scales.step);
+  }
+  if (sample.empty()) {
+    for (const double radius : {scales.size, scales.reach + scales.size}) {
+      kicks.push_back((scales.pull(physics.G * extent.total_mass, radius) + scales.external_pull) * scales.step);
+    }
+  }
+  std::erase_if(kicks, [](double kick) { return !(kick > 0); });
+  std::ranges::sort(kicks);
+  return kicks;
+}
+
+// Where 64 bits are too few, room for a rare event gives way to the resolution of every step. A particle that lacks
+// room stops the run, whereas a kick that is rounded away would give a wrong orbit.
+double choose_velocity_unit(const InputExtent& extent, const Scales& scales, const Physics& physics,
+                            double position_unit) {
+  const double gm = physics.G * extent.total_mass;
+  const SpeedRange range = speed_range(extent, scales, gm, position_unit, external_fall_speed(physics, position_unit));
+  if (!(range.deepest_fall > 0)) return power_of_two_above(position_unit / scales.step);
+  const double fineness = std::min(1.0, physics.accuracy / kUsualAccuracy);
+  const double wanted = unit_for_first_kicks(extent, scales, physics.G) * fineness / kRoomToSpread;
+  const std::vector<double> kicks = estimate_kicks(extent, scales, physics);
+  if (kicks.empty()) return power_of_two_above(std::max(wanted, range.hardest_fling / kVelocityRoom));
+
+  const auto room_for = [&](double speed, double kick_to_resolve) {
+    return std::min(speed / kVelocityRoom, kick_to_resolve * fineness / kUnitsInWeakestKick);
+  };
+  const bool each_counts = extent.count <= kFewBodies && !extent.sample.empty();
+  const double promised_kick = each_counts ? kicks.front() : kicks[kicks.size() / 2];
+  const double radius = std::max(scales.size, scales.finest_softening);
+  const double ordinary_speed = extent.top_speed + std::sqrt(2 * gm / radius) + scales.pull(gm, radius) * scales.step +
+                                external_fall_speed(physics, radius);
+  const double least_range = std::min(range.deepest_fall, ordinary_speed * kMinHeadroomOverOrdinarySpeed);
+  const double unit =
+      power_of_two_above(std::max({wanted, room_for(range.hardest_fling, kicks.front()),
+                                   room_for(range.deepest_fall, promised_kick), least_range / kVelocityRoom}));
+  if (std::isfinite(unit) && promised_kick < least_kick_in_units(physics) * unit) {
+    throw InputError(
+        "no 64-bit grid can hold speeds of {:.2g} and resolve kicks of {:.2g} to --accuracy {:g}: use a longer --dt, "
+        "or "
+        "remove the fastest or the farthest particles",
+        least_range, promised_kick, physics.accuracy);
+  }
+  return unit;
 }
 
 }  // namespace
@@ -143,12 +233,10 @@ Grid choose_grid(const InputExtent& extent, const Physics& physics) {
   scales.fall_speed = external_fall_speed(physics);
 
   grid.position_unit = choose_position_unit(extent, scales, physics.G * extent.total_mass);
-  grid.velocity_unit = choose_velocity_unit(extent, scales, physics.G, grid.position_unit);
   grid.mass_scale = extent.total_mass > 0 ? power_of_two_above(extent.total_mass) : 1;
 
-  if (!std::isnormal(grid.position_unit) || !std::isnormal(grid.velocity_unit) || !std::isnormal(grid.mass_scale)) {
-    throw InputError("the input's lengths, speeds, masses, --G and --dt are too extreme for double precision");
-  }
+  require_normal(grid.position_unit);
+  require_normal(grid.mass_scale);
   if (grid.position_unit > scales.widest_softening / kTolerableUnitsInSoftening &&
       grid.position_unit > scales.size / kTolerableUnitsInSize) {
     throw InputError(
@@ -156,6 +244,10 @@ Grid choose_grid(const InputExtent& extent, const Physics& physics) {
         "({:.0e} always fits)",
         scales.reach / scales.widest_softening, kRangeInSoftenings);
   }
+  grid.velocity_unit = physics.version < kFirstVersionWithFineKicks
+                           ? older_velocity_unit(extent, scales, physics.G, grid.position_unit)
+                           : choose_velocity_unit(extent, scales, physics, grid.position_unit);
+  require_normal(grid.velocity_unit);
   return grid;
 }
 

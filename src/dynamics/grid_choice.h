@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <optional>
+#include <vector>
 
 #include "world/physics.h"
 
@@ -18,10 +19,22 @@ struct InputExtent {
   double top_speed = 0;      // Along any one axis.
   double total_mass = 0;     // Within a factor of two.
   double lightest_mass = 0;  // Of those that have any.
+
+  struct Body {
+    Vector position;
+    double mass;
+  };
+  static constexpr size_t kSampleSize = 256;
+  // Of a file: its heaviest particle, and then about that many others that are drawn evenly. A model has none.
+  std::vector<Body> sample;
 };
 
-// Uses the softening, dt, G and external potentials of `physics`; the sign of dt makes no difference. All units are
-// powers of two. Throws InputError if no 64-bit grid can both hold and resolve the input.
+// Rounding a kick to the velocity grid errs by about half a unit. From this size on, that is under half of the error
+// allowed.
+inline double least_kick_in_units(const Physics& physics) { return 1 / physics.accuracy; }
+
+// Uses the softening, dt, G, accuracy, version and external potentials of `physics`; the sign of dt makes no
+// difference. All units are powers of two. Throws InputError if no 64-bit grid can both hold and resolve the input.
 Grid choose_grid(const InputExtent& extent, const Physics& physics);
 
 namespace detail {

@@ -62,10 +62,10 @@ struct Summary {
 
 }  // namespace
 
-std::array<double, 3> applied_acceleration(const Physics& physics, const Force& force) {
-  std::array<double, 3> acceleration = Motion(physics).rounded(force);
-  for (double& component : acceleration) component *= force_units(physics).acceleration;
-  return acceleration;
+void require_finite(const Force& force, uint64_t id) {
+  const auto is_finite = [](float value) { return std::isfinite(value); };
+  if (!std::ranges::all_of(force.acceleration, is_finite))
+    throw OffGridError("the force on particle {} is not finite", id);
 }
 
 SliceStepper::SliceStepper(const Physics& physics, Particles particles, Bytes last_kicks)
@@ -141,7 +141,9 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
       Diagnostics::Velocities before;
       for (int axis = 0; axis < 3; ++axis)
         std::copy_n(&particles_.velocity[axis][begin], end - begin, &before[axis][0]);
-      require_on_grid(motion.round_kicks(forces, begin, end, undo.kicks), particles_, kTooFast);
+      const Motion::Offender unfit = motion.round_kicks(forces, begin, end, undo.kicks);
+      if (unfit) require_finite(forces[*unfit], particles_.id[*unfit]);
+      require_on_grid(unfit, particles_, kTooFast);
       require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);
       sum.diagnostics += Diagnostics::measure(physics_, particles_, begin, end, forces, before);
       require_on_grid(motion.drift(particles_, begin, end, Direction::forward), particles_, kTooFar);

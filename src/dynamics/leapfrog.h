@@ -21,8 +21,8 @@ struct OffGridError : Error {
   using Error::Error;
 };
 
-// The acceleration that a step applies for this force, in the user's units: rounded as a kick is.
-std::array<double, 3> applied_acceleration(const Physics& physics, const Force& force);
+// Throws OffGridError, since no grid can hold such a kick.
+void require_finite(const Force& force, uint64_t id);
 
 using Speeds = std::array<uint64_t, 3>;  // In the units of the velocity grid.
 

@@ -194,15 +194,23 @@ Motion::Offender Motion::kick(Particles& particles, size_t begin, size_t end, By
   return std::max(offender, kick_by_external_field(physics_, particles, begin, end, direction));
 }
 
-std::array<double, 3> Motion::rounded(const Force& force) const {
-  // The mantissas of a kick, with no lower limit on the exponent: the velocity grid cannot resolve a far outlier's.
-  const double scale = std::isnormal(kick_scale_) ? kick_scale_ : 1;
-  std::array<double, 3> kick;
-  for (int axis = 0; axis < 3; ++axis) kick[axis] = force.acceleration[axis] * scale;
+Vector Motion::applied(const Force& force, const Vector& external) const {
+  const double unit = physics_.grid.velocity_unit / physics_.dt,
+               external_scale = physics_.dt / physics_.grid.velocity_unit;
+  Vector kick;
+  for (int axis = 0; axis < 3; ++axis) kick[axis] = force.acceleration[axis] * kick_scale_;
   const double largest = largest_size(kick[0], kick[1], kick[2]);
-  const auto exponent = static_cast<int>((wide_ ? shared_exponent<int32_t> : shared_exponent<int16_t>)(largest));
-  for (double& component : kick) component = std::ldexp(std::round(std::ldexp(component, -exponent)), exponent) / scale;
-  return kick;
+  const auto exponent =
+      static_cast<int>(std::max<int64_t>(0, (wide_ ? shared_exponent<int32_t> : shared_exponent<int16_t>)(largest)));
+  // Where the grid is finer than single precision, the external force is more useful with all its digits.
+  const bool grid_shows = largest_size(external[0], external[1], external[2]) * std::abs(external_scale) < 0x1p24;
+  Vector acceleration;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double own = std::ldexp(std::round(std::ldexp(kick[axis], -exponent)), exponent);
+    const double other = external[axis] * external_scale;
+    acceleration[axis] = (own + (grid_shows ? std::round(other) : other)) * unit;
+  }
+  return acceleration;
 }
 
 }  // namespace driftwell

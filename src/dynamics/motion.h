@@ -30,8 +30,9 @@ class Motion {
   // Applies the stored kicks, and also the kick of any external potentials, which it computes from the positions.
   Offender kick(Particles& particles, size_t begin, size_t end, ByteView kicks, Direction direction) const;
 
-  // An acceleration with the rounding of a kick's mantissas, in the units of a Force.
-  std::array<double, 3> rounded(const Force& force) const;
+  // The change of velocity over dt that `round_kicks` and `kick` make of a force and of an external acceleration. The
+  // latter and the result are in the user's units.
+  Vector applied(const Force& force, const Vector& external) const;
 
  private:
   Physics physics_;

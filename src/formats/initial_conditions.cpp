@@ -19,7 +19,7 @@ namespace {
 
 constexpr double kFinestAccuracy = 1e-5;  // Forces are summed in single precision.
 constexpr double kCoarsestAccuracy = 0.1;
-// An export keeps its grid while the softening, dt, G and the external potentials' fall speed stay within this factor.
+// An export keeps its grid while its physics stays within this factor of the GridBasis that the grid was chosen for.
 constexpr double kGridKeptWithinFactor = 16;
 
 using TypeSet = std::array<bool, kTypes>;
@@ -159,10 +159,20 @@ std::optional<Particles> put_on_grid(const Batch& batch, const Grid& grid, bool 
   return fits || restore ? std::optional(std::move(particles)) : std::nullopt;
 }
 
-bool suits_same_grid(const Physics& a, const Physics& b) {
+GridBasis basis_of(const Physics& physics) {
+  GridBasis basis{std::abs(physics.dt), physics.G, external_fall_speed(physics)};
+  std::ranges::copy(physics.softening, basis.end() - kTypes);
+  return basis;
+}
+
+// Gives `physics` the grid of `before`, and returns true, if that grid suits it.
+bool keep_grid(const Physics& before, const PhysicsChoices& choices, Physics& physics) {
   const auto near = [](double x, double y) { return x <= y * kGridKeptWithinFactor && y <= x * kGridKeptWithinFactor; };
-  return std::equal(a.softening.begin(), a.softening.end(), b.softening.begin(), near) &&
-         near(std::abs(a.dt), std::abs(b.dt)) && near(a.G, b.G) && near(external_fall_speed(a), external_fall_speed(b));
+  const GridBasis chosen_for = before.grid_basis.value_or(basis_of(before));
+  if (choices.new_grid || !std::ranges::equal(chosen_for, basis_of(physics), near)) return false;
+  physics.grid = before.grid;
+  if (chosen_for != basis_of(physics)) physics.grid_basis = chosen_for;
+  return true;
 }
 
 // Changes with any value in the batch.
@@ -228,8 +238,15 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
 
   Inspection found = inspect(reader, ic);
   const InputExtent extent = found.survey.extent();
-  const bool restore = found.unedited_export && suits_same_grid(initial.physics, *exported);
-  const Grid grid = initial.physics.grid = restore ? exported->grid : choose_grid(extent, initial.physics);
+  const bool restore = found.unedited_export && keep_grid(*exported, choices, initial.physics);
+  if (!restore) initial.physics.grid = choose_grid(extent, initial.physics);
+  const Grid grid = initial.physics.grid;
+  if (smallest_softening(initial.physics) < grid.position_unit) {
+    initial.notes.push_back(
+        fmt::format("the softening is finer than the position grid, so particles on one point get the potential of a "
+                    "distance of {:.2g}",
+                    grid.position_unit));
+  }
   if (exported && !found.unedited_export)
     spdlog::info("{} was edited after its export, and is taken as it now reads", ic);
   initial.count = extent.count;
@@ -284,9 +301,8 @@ InitialConditions open_initial_conditions(const std::string& ic, const PhysicsCh
 std::optional<InitialConditions> continue_on_grid(InitialConditions step, const PhysicsChoices& choices) {
   const Physics before = step.physics;
   step.physics = settle_physics(choices, before, softened_types(before));
-  step.physics.grid = before.grid;
   settle_units(choices, step);
-  return suits_same_grid(step.physics, before) ? std::optional(std::move(step)) : std::nullopt;
+  return keep_grid(before, choices, step.physics) ? std::optional(std::move(step)) : std::nullopt;
 }
 
 }  // namespace driftwell

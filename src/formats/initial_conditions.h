@@ -29,6 +29,7 @@ struct PhysicsChoices {
   std::optional<double> unit_mass_g;
   std::optional<double> unit_velocity_cm_s;
   bool gas_as_collisionless = false;
+  bool new_grid = false;  // Choose the grid again, even where an export's own would be kept.
 
   bool operator==(const PhysicsChoices&) const = default;
 };

@@ -8,6 +8,7 @@ namespace {
 
 constexpr const char* kGroup = "Driftwell";
 constexpr const char* kExternalAttribute = "ExternalPotentials";  // Absent if there are none.
+constexpr const char* kGridBasisAttribute = "GridBasis";
 
 // Calls `visit(name, values)` for each group of doubles in the physics.
 template <class Visit>
@@ -33,6 +34,9 @@ void write_provenance(const hdf5::Handle& file, const Provenance& provenance) {
   });
   hdf5::write_scalar<uint32_t>(group, "PlummerKernel", physics.kernel == Kernel::plummer);
   if (!physics.external.empty()) hdf5::write_attribute(group, kExternalAttribute, physics.external.encode());
+  if (const auto& basis = physics.grid_basis) {
+    hdf5::write_attribute(group, kGridBasisAttribute, std::vector(basis->begin(), basis->end()));
+  }
   hdf5::write_scalar(group, "Substeps", physics.substeps);
   hdf5::write_scalar(group, "PhysicsVersion", physics.version);
   hdf5::write_scalar(group, "Step", provenance.step);
@@ -62,6 +66,8 @@ std::optional<Provenance> read_provenance(const hdf5::Handle& file) {
   if (substeps.size() == 1) physics.substeps = substeps[0];
   const auto version = hdf5::read_attribute<uint32_t>(group, "PhysicsVersion");
   if (version.size() == 1) physics.version = version[0];
+  const auto basis = hdf5::read_attribute<double>(group, kGridBasisAttribute);
+  if (basis.size() == std::tuple_size_v<GridBasis>) std::ranges::copy(basis, physics.grid_basis.emplace().begin());
   return Provenance{physics, step[0], {.low = digest[1], .high = digest[0]}};
 }
 

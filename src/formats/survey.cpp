@@ -33,6 +33,10 @@ double typical_radius(const std::vector<Survey::Specimen>& specimens) {
   return values.empty() ? 0 : median(values);
 }
 
+bool has_lower_lot(const Survey::Specimen& a, const Survey::Specimen& b) {
+  return std::tie(a.lot, a.id) < std::tie(b.lot, b.id);
+}
+
 }  // namespace
 
 Survey::Survey() {
@@ -54,15 +58,17 @@ void Survey::add(const Batch& batch) {
       if (extent_.lightest_mass == 0 || mass < extent_.lightest_mass) extent_.lightest_mass = mass;
     }
     const uint64_t lot = checksum({reinterpret_cast<const char*>(&batch.id[i]), sizeof(uint64_t)});
-    if (lot <= highest_lot_) specimens_.push_back({lot, batch.id[i], position});
+    const Specimen specimen{lot, batch.id[i], position, batch.mass[i]};
+    if (specimen.mass > heaviest_.mass || (specimen.mass == heaviest_.mass && has_lower_lot(specimen, heaviest_)))
+      heaviest_ = specimen;
+    if (lot <= highest_lot_) specimens_.push_back(specimen);
     if (specimens_.size() == 2 * kSpecimens) keep_lowest_lots();
   }
 }
 
 void Survey::keep_lowest_lots() {
   if (specimens_.size() <= kSpecimens) return;
-  std::nth_element(specimens_.begin(), specimens_.begin() + kSpecimens - 1, specimens_.end(),
-                   [](const Specimen& a, const Specimen& b) { return std::tie(a.lot, a.id) < std::tie(b.lot, b.id); });
+  std::nth_element(specimens_.begin(), specimens_.begin() + kSpecimens - 1, specimens_.end(), has_lower_lot);
   specimens_.resize(kSpecimens);
   highest_lot_ = specimens_.back().lot;
 }
@@ -75,6 +81,12 @@ const std::vector<Survey::Specimen>& Survey::specimens() {
 InputExtent Survey::extent() {
   InputExtent extent = extent_;
   extent.size = typical_radius(specimens());
+  std::vector<Specimen> drawn(std::min(specimens_.size(), InputExtent::kSampleSize));
+  std::partial_sort_copy(specimens_.begin(), specimens_.end(), drawn.begin(), drawn.end(), has_lower_lot);
+  extent.sample.push_back({heaviest_.position, heaviest_.mass});
+  for (const Specimen& specimen : drawn) {
+    if (specimen.id != heaviest_.id) extent.sample.push_back({specimen.position, specimen.mass});
+  }
   for (uint64_t exponent = 0; exponent + 1 < kExponents; ++exponent) {
     const double middle =
         std::bit_cast<double>((2 * exponent + 1) << (kMantissaBits - 1));  // 1.5 times a power of two.

@@ -15,6 +15,7 @@ class Survey {
     uint64_t lot;  // A hash of the ID. The particles with the lowest are kept.
     uint64_t id;
     Vector position;
+    double mass;
   };
   static constexpr size_t kSpecimens = 1 << 16;
 
@@ -34,6 +35,7 @@ class Survey {
   InputExtent extent_;
   // By binary exponent, because a floating-point sum would depend on the order.
   std::array<uint64_t, kExponents> mass_counts_{};
+  Specimen heaviest_{.mass = -1};
   std::vector<Specimen> specimens_;
   uint64_t highest_lot_ = UINT64_MAX;
 };

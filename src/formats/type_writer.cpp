@@ -5,6 +5,7 @@
 #include "dynamics/external_field.h"
 #include "dynamics/grid_choice.h"
 #include "dynamics/leapfrog.h"
+#include "dynamics/motion.h"
 #include "formats/provenance.h"
 
 namespace driftwell {
@@ -48,8 +49,10 @@ void TypeWriter::add(const Particles& particles, std::span<const Force> forces, 
 
   const ExternalForce external = external_force(options_.physics, particles, index);
   if (fields.acceleration) {
-    const Vector own = applied_acceleration(options_.physics, forces[index]);
-    for (int axis = 0; axis < 3; ++axis) accelerations_.push_back(own[axis] + external.acceleration[axis]);
+    require_finite(forces[index], particles.id[index]);
+    for (const double component : Motion(options_.physics).applied(forces[index], external.acceleration)) {
+      accelerations_.push_back(component);
+    }
   }
   if (fields.potential) potentials_.push_back(forces[index].potential * potential_unit_ + external.potential);
 }

@@ -112,6 +112,18 @@ TEST(Accuracy, HoldsForEveryMemberOfAHeap) {
   }
 }
 
+TEST(Accuracy, HoldsForALargeHeapOfPointMasses) {
+  for (const double softening_in_grid_units : {1e-3, 1.0, 5.0, 50.0, 3000.0}) {
+    for (const size_t members : {3000, 5000, 9000}) {
+      SCOPED_TRACE(fmt::format("{} members, and a softening of {} units", members, softening_in_grid_units));
+      Physics physics = plain_physics();
+      physics.softening.fill(softening_in_grid_units * physics.grid.position_unit);
+      const Particles particles = World(1).halo(5000, 1, 200).halo(members, 1, 0, 60).particles;
+      EXPECT_LE(errors_of(physics, particles).quantile(0.99), 5 * physics.accuracy);
+    }
+  }
+}
+
 TEST(Accuracy, HoldsAcrossTheWholeGrid) {
   World world(5);
   world.halo(3000, 0.3, 10, -3.2e14).halo(3000, 0.3, 10, 2.3e14).add({0, 2.3e14, -3.2e14}, 0.1).add({0, -3.2e14, 0}, 0);

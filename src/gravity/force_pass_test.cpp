@@ -105,7 +105,8 @@ TEST(ForcePass, GivesTheSameBitsOnEveryInstructionSet) {
 // If this fails, a step gives other bits than it did. Then make the change a new physics version, or find the
 // compiler's mistake. Never edit an answer.
 TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
-  EXPECT_EQ(known_answers(), (std::map<uint32_t, uint64_t>{{4, 0x819177e0452edda9U}, {5, 0x60ceedf4c9578119U}}));
+  EXPECT_EQ(known_answers(), (std::map<uint32_t, uint64_t>{
+                                 {4, 0x819177e0452edda9U}, {5, 0x60ceedf4c9578119U}, {6, 0x60ceedf4c957811aU}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {

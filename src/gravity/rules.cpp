@@ -41,6 +41,11 @@ constexpr VersionConstants kVersions[] = {
      .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F},
      .opening_ratio_for_leaves = 1.2F,
      .min_share_for_small_runs = 0.15},
+    // Version 6 has the same forces on another grid: see journal/bug-gravity-rounded-away.md.
+    {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F},
+     .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F},
+     .opening_ratio_for_leaves = 1.2F,
+     .min_share_for_small_runs = 0.15},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 

@@ -64,6 +64,25 @@ Units units_of(const pb::Run& run) {
 
 bool has_diagnostics(const pb::Commit& commit) { return commit.step() > 0 && commit.momentum_size() == 3; }
 
+std::optional<std::string> coarse_grid_warning(const pb::Commit& commit) {
+  // The accuracy is promised up to the 99th percentile, so a few far escapers do not count.
+  if (commit.coarse_kicks() <= commit.tally().count() / 100) return std::nullopt;
+  return "the velocity grid is too coarse for the weak forces on over 1% of the particles, so they miss --accuracy. If "
+         "the "
+         "system has spread out, go on from a snapshot or a branch with --new-grid";
+}
+
+std::vector<std::string> coarse_grid_alerts(const pb::ClusterConfig& config, const Histories& histories) {
+  std::vector<std::string> alerts;
+  for (const pb::Run& run : config.runs()) {
+    const History& history = history_of(histories, run.id());
+    if (run.hidden() || run.has_replay() || history.empty()) continue;
+    if (const auto warning = coarse_grid_warning(history.newest()))
+      alerts.push_back(fmt::format("In the run {}, {}", run.name(), *warning));
+  }
+  return alerts;
+}
+
 Json commit_json(const pb::Commit& commit, double time) {
   Json json{{"step", commit.step()},
             {"time", time},
@@ -79,6 +98,7 @@ Json commit_json(const pb::Commit& commit, double time) {
                  {"advised_dt", commit.advised_dt()},
                  {"interval_s", commit.interval_s()}});
   }
+  if (commit.coarse_kicks() > 0) json["coarse_kicks"] = commit.coarse_kicks();
   if (commit.epoch() > 0) json["epoch"] = commit.epoch();
   if (commit.step() > 0 && commit.has_costs()) json["costs"] = costs_json(commit.costs());
   return json;

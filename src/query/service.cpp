@@ -166,7 +166,8 @@ std::vector<Route> QueryService::routes() {
   routes.push_back({"GET", "/v1/runs", Role::researcher,
                     [&parts](const HttpRequest& request) { return answer_run_list(parts.pool, request); }});
   add("GET", "/v1/status", [&parts](auto& pool, auto&) { return answer_status(pool, parts.signed_alerts()); });
-  add("GET", "/v1/history", answer_history);
+  add("GET", "/v1/history",
+      [&parts](auto& pool, auto& request) { return answer_history(pool, request, parts.signed_alerts()); });
   add("GET", "/v1/steps", answer_step_list);
   add("GET", "/v1/steps/{step}", answer_step);
   const auto add_change = [&](const char* method, const char* pattern, auto answer) {

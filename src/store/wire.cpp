@@ -45,6 +45,7 @@ pb::Physics to_wire(const Physics& physics) {
   wire.set_version(physics.version);
   wire.set_substeps(physics.substeps);
   for (const double number : physics.external.encode()) wire.add_external(number);
+  if (physics.grid_basis) wire.mutable_grid_basis()->Add(physics.grid_basis->begin(), physics.grid_basis->end());
   return wire;
 }
 
@@ -54,6 +55,7 @@ void describe(const Conserved& conserved, pb::Commit& commit) {
   commit.mutable_momentum()->Add(conserved.momentum.begin(), conserved.momentum.end());
   commit.mutable_angular_momentum()->Add(conserved.angular_momentum.begin(), conserved.angular_momentum.end());
   commit.set_advised_dt(conserved.advised_dt);
+  commit.set_coarse_kicks(conserved.coarse_kicks);
 }
 
 Physics from_wire(const pb::Physics& wire) {
@@ -75,6 +77,8 @@ Physics from_wire(const pb::Physics& wire) {
   if (wire.substeps() > kMaxSubsteps) throw DataError("a step cannot have {} substeps", wire.substeps());
   physics.substeps = std::max(wire.substeps(), 1U);
   physics.external = ExternalPotentials::decode(std::vector(wire.external().begin(), wire.external().end()));
+  if (!wire.grid_basis().empty())
+    physics.grid_basis = finite_array<std::tuple_size_v<GridBasis>>(wire.grid_basis(), "grid's basis");
   return physics;
 }
 

@@ -3,16 +3,17 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "world/external_potential.h"
 #include "world/particles.h"
 
 namespace driftwell {
 
-// The physics version rises whenever a step would give other bits. New runs get the newest. A run keeps its version,
+// The physics version rises whenever an input would give other bits. New runs get the newest. A run keeps its version,
 // and this program computes each one from the oldest to the newest with the bits that it always had.
 constexpr uint32_t kOldestPhysicsVersion = 4;
-constexpr uint32_t kPhysicsVersion = 5;
+constexpr uint32_t kPhysicsVersion = 6;
 
 // Throws InputError if this program cannot compute that version.
 void require_physics_version(uint32_t version);
@@ -43,6 +44,10 @@ struct Grid {
   bool operator==(const Grid&) const = default;
 };
 
+// The numbers of the physics that a grid is chosen for: |dt|, G, the greatest speed that the external potentials can
+// give, and each type's softening.
+using GridBasis = std::array<double, kTypes + 3>;
+
 struct Physics {
   std::array<double, kTypes> softening{};  // Plummer-equivalent, in the user's units; 0 for a type that is absent.
   double dt = 0;                           // Negative runs time backward.
@@ -54,6 +59,9 @@ struct Physics {
   uint32_t version = kPhysicsVersion;
   // A step is this many leapfrog steps of `dt`. Only whole steps are numbered, stored and committed.
   uint32_t substeps = 1;
+  // Set if the grid was chosen for other physics, and has been kept through a restart or a branch. No step depends on
+  // it.
+  std::optional<GridBasis> grid_basis;
 
   // How much later than step 0 a step is.
   double time_since_start(uint64_t step) const { return static_cast<double>(step) * substeps * dt; }

@@ -88,6 +88,8 @@ bool CommitFeed::absorb(size_t server, const pb::HistoryPage& page) {
     pending_.set_waiting(page.waiting());
     pending_.set_snapshots_pending(page.snapshots_pending());
     pending_.set_pool_has_work(page.pool_has_work());
+    *pending_.mutable_alerts() = page.alerts();
+    *pending_.mutable_skipped_snapshots() = page.skipped_snapshots();
     changed_.notify_all();
   }
   return !page.commits().empty();

@@ -34,6 +34,7 @@ void RunWatch::poll() {
   const pb::HistoryPage page = feed_.next(kPoll);
   report_commits(page);
   report_exits();
+  report_alerts(page);
   report_waiting(page);
   judge_end(page);
 }
@@ -57,6 +58,15 @@ void RunWatch::report_commits(const pb::HistoryPage& page) {
     log_.append(page.run(), commit);
     printer_.print(commit);
     progressed_ = Clock::now();
+  }
+}
+
+void RunWatch::report_alerts(const pb::HistoryPage& page) {
+  skipped_snapshots_.insert(page.skipped_snapshots().begin(), page.skipped_snapshots().end());
+  for (const std::string& alert : page.alerts()) {
+    if (!told_alerts_.insert(alert).second) continue;
+    printer_.clear_progress();
+    spdlog::warn("alert: {}", alert);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "cli/local/commit_feed.h"
 #include "cli/local/processes.h"
@@ -26,12 +27,15 @@ class RunWatch {
   // Whether no more steps are to come, of this run or of another in the pool, and their snapshots are written.
   bool finished() const { return finished_; }
   std::optional<Step> newest() const { return newest_; }
+  // Every alert about skipped snapshots that the pool has shown.
+  const std::set<std::string>& skipped_snapshots() const { return skipped_snapshots_; }
 
  private:
   using Clock = CommitFeed::Clock;
 
   void report_exits();
   void report_commits(const pb::HistoryPage& page);
+  void report_alerts(const pb::HistoryPage& page);
   void report_waiting(const pb::HistoryPage& page);
   void judge_end(const pb::HistoryPage& page);
 
@@ -46,6 +50,8 @@ class RunWatch {
   Clock::time_point running_ = Clock::now();  // When the run last looked as if it could advance.
   Clock::time_point warned_;
   std::string waiting_;
+  std::set<std::string> told_alerts_;
+  std::set<std::string> skipped_snapshots_;
   bool told_of_others_ = false;
   bool finished_ = false;
 };

@@ -204,6 +204,13 @@ class NewtonianM2L {
   Products<4> fourth_;
 };
 
+// At the centre of a narrow spline, G_3 and G_4 overflow just where the direction that multiplies them is zero. Their
+// product must be zero, and not NaN. A finite value keeps its bits.
+HWY_INLINE Floats saturated(Floats value) {
+  constexpr float kLargest = std::numeric_limits<float>::max();
+  return hn::Min(hn::Max(value, all(-kLargest)), all(kLargest));
+}
+
 // M2L of the softened kernel itself, so that a dense core costs no more than a thin halo.
 HWY_NOINLINE inline void add_softened_m2l(const Rules& rules, const Receivers& receivers, const Sources& sources,
                                           std::span<const int32_t> list, Terms& terms) {
@@ -241,8 +248,8 @@ HWY_NOINLINE inline void add_softened_m2l(const Rules& rules, const Receivers& r
         fma(m2, fma(radial.g[2], w * w * all(cell.variance / 3), extended.f[1]), second_pairs.sums[0]);
     third.add(m3 * radial.g[3], u);
     third_pair.add(m3 * radial.g[2], u);
-    fourth.add(m4 * radial.g[4], u);
-    fourth_pair.add(m4 * radial.g[3], u);
+    fourth.add(saturated(m4 * radial.g[4]), u);
+    fourth_pair.add(saturated(m4 * radial.g[3]), u);
     fourth_pairs.sums[0] = fma(m4, radial.g[2], fourth_pairs.sums[0]);
   }
   sums[0] *= all(1 / receivers.scale);

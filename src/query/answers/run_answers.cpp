@@ -135,10 +135,12 @@ Json name_of(const PoolView& view, ServerId server) {
   return found == nullptr ? Json() : Json(found->server().name());
 }
 
-std::vector<std::string> alerts_of(const pb::ClusterConfig& config, std::vector<std::string> signed_alerts) {
+std::vector<std::string> alerts_of(const PoolView& view, std::vector<std::string> signed_alerts) {
+  const pb::ClusterConfig& config = *view.config;
   std::vector<std::string> alerts = std::move(signed_alerts);
   std::ranges::move(alert_texts(config), std::back_inserter(alerts));
   std::ranges::move(skipped_snapshot_alerts(config), std::back_inserter(alerts));
+  std::ranges::move(coarse_grid_alerts(config, view.histories), std::back_inserter(alerts));
   return alerts;
 }
 
@@ -214,7 +216,7 @@ HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> sign
                {"oldest", oldest_recent_step(config, view.selected).value},
                {"kept", kept_step_numbers(config, view.run(), view.histories)},
                {"replays", describe_replays(view)},
-               {"alerts", alerts_of(config, std::move(signed_alerts))},
+               {"alerts", alerts_of(view, std::move(signed_alerts))},
                {"short_of_copies", describe(config.retention().shortfall())},
                {"servers", describe_servers(view, *reply)}});
   HttpResponse response = json_response(json);
@@ -225,7 +227,8 @@ HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> sign
   return response;
 }
 
-HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request) {
+HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request,
+                            std::vector<std::string> signed_alerts) {
   Parameters parameters(request);
   const uint64_t from = parameters.whole("from", 0, UINT64_MAX).value_or(0);
   const std::vector<double> wait = parameters.numbers("wait", "SECONDS");
@@ -254,6 +257,8 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request) 
   page.set_waiting(why_waiting(view));
   page.set_pool_has_work(pool_has_work(view));
   page.set_snapshots_pending(snapshots_pending(view));
+  for (std::string& alert : alerts_of(view, std::move(signed_alerts))) page.add_alerts(std::move(alert));
+  for (std::string& alert : skipped_snapshot_alerts(*view.config)) page.add_skipped_snapshots(std::move(alert));
   return {.content_type = "application/x-protobuf", .body = page.SerializeAsString()};
 }
 

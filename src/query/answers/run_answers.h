@@ -6,7 +6,7 @@
 namespace driftwell {
 
 HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> signed_alerts);
-HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request);
+HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request, std::vector<std::string> signed_alerts);
 HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request);
 HttpResponse answer_step(const PoolAccess& pool, const HttpRequest& request);
 HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request);
