@@ -22,25 +22,43 @@ constexpr std::chrono::seconds kProgressEvery(10);
 // Steps with one physics. A branch begins another.
 struct Stretch {
   uint64_t first_step = 0;
+  double time = 0;  // Of that step.
   std::string model;
   Physics physics;
   std::string digest_on_old_grid;  // Empty unless the grid changes here.
+
+  bool is_time_of(uint64_t step, double other) const {
+    const double since = physics.time_since_start(step - first_step);
+    // The pool counts from an earlier step, and so rounds differently.
+    return std::abs(time + since - other) <= 1e-6 * std::abs(physics.dt) + 1e-12 * (std::abs(time) + std::abs(since));
+  }
 };
 
 struct Record {
   std::string name;
+  uint64_t count = 0;
   std::vector<Stretch> stretches;
   std::map<uint64_t, std::string> digests;
 };
 
+void check_sequence(const Stretch& before, const Stretch& next) {
+  if (next.first_step < before.first_step || !before.is_time_of(next.first_step, next.time)) {
+    throw DataError("the stretch from step {} does not follow from the one before", next.first_step);
+  }
+  if (next.digest_on_old_grid.empty() && next.physics.grid != before.physics.grid) {
+    throw DataError("the grid changes at step {}, with no digest on the old grid", next.first_step);
+  }
+}
+
 Record read_record(const std::string& path) try {
   const Json json = Json::parse(read_file(path));
   if (json.at("format") != kRecordFormat) throw InputError("{} is a record of another format", path);
-  Record record{.name = json.at("name")};
+  Record record{.name = json.at("name"), .count = json.at("n")};
   for (const Json& stretch : json.at("stretches")) {
     const auto physics = from_json<pb::Physics>(stretch.at("physics").dump());
     require_physics_version(physics.version());
     record.stretches.push_back({.first_step = stretch.at("first_step"),
+                                .time = stretch.at("time"),
                                 .model = stretch.at("model").is_null() ? "" : stretch.at("model"),
                                 .physics = from_wire(physics),
                                 .digest_on_old_grid = stretch.value("digest_on_old_grid", "")});
@@ -51,6 +69,7 @@ Record read_record(const std::string& path) try {
   if (record.stretches.empty() || record.digests.empty()) throw InputError("{} lists no step", path);
   if (record.digests.begin()->first < record.stretches.front().first_step)
     throw DataError("it lists a step before its first");
+  for (size_t i = 1; i < record.stretches.size(); ++i) check_sequence(record.stretches[i - 1], record.stretches[i]);
   return record;
 } catch (const Json::exception& error) {
   throw InputError("{} is not a record from `driftwell record`: {}", path, error.what());
@@ -65,7 +84,7 @@ const Stretch& stretch_at(const Record& record, uint64_t step) {
 }
 
 // With these, an input is put on the grid that the pool chose for it.
-PhysicsChoices choices_of(const Physics& physics) {
+PhysicsChoices choices_of(const Physics& physics, bool new_grid = false) {
   return {.softening = physics.softening,
           .dt = physics.dt,
           .substeps = physics.substeps,
@@ -74,7 +93,8 @@ PhysicsChoices choices_of(const Physics& physics) {
           .accuracy = physics.accuracy,
           .version = physics.version,
           .external = physics.external,
-          .gas_as_collisionless = true};
+          .gas_as_collisionless = true,
+          .new_grid = new_grid};
 }
 
 Particles load(const InitialConditions& initial) {
@@ -86,25 +106,70 @@ Particles load(const InitialConditions& initial) {
 
 struct State {
   uint64_t step = 0;
+  size_t stretch = 0;  // The particles are on this stretch's grid.
   Particles particles;
 };
 
-State find_start(const Record& record, const std::string& given) {
-  const Stretch& first = record.stretches.front();
-  if (given.empty() && first.model.empty()) {
+// A digest covers the integers and not the grid, so the same digest on another grid is another state.
+Particles load_on_grid_of(const Stretch& stretch, const InitialConditions& initial) {
+  if (initial.physics.grid != stretch.physics.grid) {
+    throw DataError("step {} differs: it gets another grid here than in the record", stretch.first_step);
+  }
+  return load(initial);
+}
+
+// Where in this stretch the record has that state, which is on the stretch's grid. Its last step is also the first of
+// the next stretch, and is listed with that one.
+std::optional<State> find_state(const Record& record, size_t index, const std::string& digest, double time) {
+  const Stretch& stretch = record.stretches[index];
+  for (const auto& [step, listed] : record.digests) {
+    if (listed == digest && &stretch_at(record, step) == &stretch && stretch.is_time_of(step, time))
+      return State{step, index};
+  }
+  for (size_t later = index + 1; later < record.stretches.size(); ++later) {
+    const Stretch& next = record.stretches[later];
+    if (next.first_step != record.stretches[index + 1].first_step || !next.is_time_of(next.first_step, time)) break;
+    if (next.digest_on_old_grid == digest) return State{next.first_step, index};
+    if (!next.digest_on_old_grid.empty()) break;
+    const auto listed = record.digests.find(next.first_step);
+    if (listed != record.digests.end() && listed->second == digest && &stretch_at(record, next.first_step) == &next)
+      return State{next.first_step, later};
+  }
+  return std::nullopt;
+}
+
+State start_from_model(const Stretch& first) {
+  if (first.model.empty()) {
     throw InputError("this run did not start from a built-in model: give its input, or an export, with --ic");
   }
-  if (given.empty()) return {0, load(open_stored_model(first.model, choices_of(first.physics)))};
+  if (first.first_step != 0 || first.time != 0)
+    throw DataError("the record's model does not begin at step 0 and time 0");
+  return {.particles = load_on_grid_of(first, open_stored_model(first.model, choices_of(first.physics)))};
+}
 
-  // An export is restored exactly when it is opened with the physics of its own stretch.
-  for (const Stretch& stretch : record.stretches) {
-    Particles particles = load(open_initial_conditions(given, choices_of(stretch.physics)));
-    const std::string digest = tally(particles).state.hex();
-    for (const auto& [step, listed] : record.digests) {
-      if (listed == digest) return {step, std::move(particles)};
+State start_from_file(const Record& record, const std::string& file) {
+  std::optional<InputError> refusal;
+  bool was_read = false;
+  // An export is restored exactly when it is opened with the physics of its own stretch. But the run may also have
+  // begun from an export with --new-grid.
+  for (const bool new_grid : {false, true}) {
+    for (size_t index = 0; index < (new_grid ? 1 : record.stretches.size()); ++index) {
+      const Physics& physics = record.stretches[index].physics;
+      try {
+        const InitialConditions initial = open_initial_conditions(file, choices_of(physics, new_grid));
+        was_read = true;
+        if (initial.physics.grid != physics.grid) continue;
+        Particles particles = load(initial);
+        if (const auto found = find_state(record, index, tally(particles).state.hex(), initial.start_time)) {
+          return {found->step, found->stretch, std::move(particles)};
+        }
+      } catch (const InputError& error) {
+        if (!refusal) refusal = error;  // It may suit the physics of another stretch.
+      }
     }
   }
-  throw InputError("{} is none of the steps that the record lists; a record made with --every 1 lists them all", given);
+  if (!was_read) throw InputError(*refusal);
+  throw InputError("{} is none of the steps that the record lists; a record made with --every 1 lists them all", file);
 }
 
 class Verifier {
@@ -114,7 +179,7 @@ class Verifier {
 
   // Returns the number of digests that were compared.
   uint64_t go_to(uint64_t goal) {
-    if (state_.step == record_.stretches.front().first_step) change_grids_here();
+    change_grids_here();
     compare(tally(state_.particles));
     while (state_.step < goal) go_forward(goal);
     while (state_.step > goal) go_backward(goal);
@@ -134,7 +199,10 @@ class Verifier {
 
   void go_backward(uint64_t goal) {
     const Stretch& stretch = stretch_at(record_, state_.step - 1);
-    if (!(stretch.physics.grid == stretch_at(record_, state_.step).physics.grid)) {
+    const auto changes_grid_here = [&](const Stretch& next) {
+      return next.first_step == state_.step && !next.digest_on_old_grid.empty();
+    };
+    if (std::ranges::any_of(record_.stretches, changes_grid_here)) {
       throw InputError("the grid changed at step {}, which cannot be undone: check the steps before it going forward",
                        state_.step);
     }
@@ -162,18 +230,18 @@ class Verifier {
 
   // The pool changes a grid by exporting the step and reading it again, so this does the same.
   void change_grids_here() {
-    for (size_t i = 1; i < record_.stretches.size(); ++i) {
+    for (size_t i = state_.stretch + 1; i < record_.stretches.size(); ++i) {
       const Stretch& stretch = record_.stretches[i];
       if (stretch.first_step != state_.step || stretch.digest_on_old_grid.empty()) continue;
-      const std::string digest = tally(state_.particles).state.hex();
-      if (record_.digests.contains(state_.step) && digest == record_.digests.at(state_.step)) return;
-      require_equal(digest, stretch.digest_on_old_grid);
+      require_equal(tally(state_.particles).state.hex(), stretch.digest_on_old_grid);
       const ScratchFolder scratch(options_.scratch);
       const std::filesystem::path file = scratch.path() / "step.hdf5";
       SnapshotWriter writer(file, {.physics = record_.stretches[i - 1].physics, .step = {state_.step}});
       writer.append(state_.particles);
       writer.finish();
-      state_.particles = load(open_initial_conditions(file, choices_of(stretch.physics)));
+      state_.particles =
+          load_on_grid_of(stretch, open_initial_conditions(file, choices_of(stretch.physics, /*new_grid=*/true)));
+      state_.stretch = i;
     }
   }
 
@@ -210,7 +278,10 @@ std::string verify_record(const VerifyOptions& options) {
   const Record record = read_record(options.record);
   const uint64_t goal = options.to.value_or(record.digests.rbegin()->first);
   if (!record.digests.contains(goal)) throw InputError("the record lists no digest for step {}", goal);
-  State start = find_start(record, options.ic);
+  State start = options.ic.empty() ? start_from_model(record.stretches.front()) : start_from_file(record, options.ic);
+  if (start.particles.size() != record.count) {
+    throw DataError("the run has {} particles here, and {} in the record", start.particles.size(), record.count);
+  }
   const uint64_t first = start.step;
   const uint64_t compared = Verifier(record, options, std::move(start)).go_to(goal);
   return fmt::format("Run {} is verified from step {} to step {}: all {} digests agree.", record.name, first, goal,
