@@ -56,3 +56,13 @@ The review read these 86 commits in the same way. Nothing had to be restored. 37
 
 The review itself changed one test. `test_a_fast_run_never_waits_for_small_disks` refused any mention of a disk in a server's state, and failed three times on a
 crowded machine because a disk was found slow. The test is about full disks, so it now accepts that one sentence. A disk that is both slow and full is reported as full.
+
+## With physics version 6
+
+These wait for their review. [The entry on the velocity grid](bug-gravity-rounded-away.md) has the background.
+
+| Test | What it came to accept | Reason |
+|---|---|---|
+| `GridChoice.LetsAColdSystemFallToTheBottomOfItsPotential` | A velocity of 1,000 km/s may take 52 bits, not 36 | The finer unit is the fix. The old limit still holds for version 5, and the new one keeps velocities exact in a snapshot |
+| `Leapfrog.RoundsAnAccelerationOfAnySizeFinely` | It uses a velocity grid that suits each acceleration | It relied on `--forces` leaving out the grid, which was the bug. Its tolerances are the same, and a new test compares the reported kick with the applied one |
+| `test_awkward_input[outliers]` | The reported force on an outlier may be off by half a unit of the velocity grid, which must be under 2^-45 of the median kick | It passed only because `--forces` hid that rounding. All other limits are the same. The outliers' potentials are still checked in full, and so are their unrounded forces, in `Accuracy.HoldsAcrossTheWholeGrid` |

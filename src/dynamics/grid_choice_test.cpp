@@ -50,7 +50,10 @@ TEST(GridChoice, LetsAColdSystemFallToTheBottomOfItsPotential) {
   cold.top_speed = 0;
   const Grid grid = choose_grid(cold, kPhysics);
   EXPECT_TRUE(velocity_on_grid(grid, std::sqrt(2 * kPhysics.G * cold.total_mass / kSoftening)));
-  EXPECT_LT(*velocity_on_grid(grid, 1000), int64_t{1} << 36);
+  EXPECT_LT(*velocity_on_grid(grid, 1000), int64_t{1} << 52);  // So that the float64 of a snapshot holds it.
+  Physics older = kPhysics;
+  older.version = 5;
+  EXPECT_LT(*velocity_on_grid(choose_grid(cold, older), 1000), int64_t{1} << 36);
 }
 
 TEST(GridChoice, AllowsForTheKickOfACloseCallWithAStar) {

@@ -283,12 +283,29 @@ TEST(Leapfrog, RoundsAnAccelerationOfAnySizeFinely) {
       component = std::ldexp(std::uniform_real_distribution(-1.F, 1.F)(random), exponent);
     const auto [x, y, z] = force.acceleration;
     for (const auto& [accuracy, tolerance] : {std::pair(1e-3, 2.2e-4), std::pair(1e-5, 1e-8)}) {
-      const Physics physics = unit_physics(accuracy);
+      Physics physics = unit_physics(accuracy);
       const double unit = force_units(physics).acceleration;
-      const auto applied = applied_acceleration(physics, force);
+      physics.grid.velocity_unit = std::ldexp(unit * physics.dt, exponent - 45);
+      const Vector applied = Motion(physics).applied(force, {});
       EXPECT_LT(std::hypot(applied[0] / unit - x, applied[1] / unit - y, applied[2] / unit - z),
                 tolerance * std::hypot(double{x}, double{y}, double{z}));
     }
+  }
+}
+
+TEST(Leapfrog, ReportsTheKickThatItAppliesHoweverWeak) {
+  const Physics physics = unit_physics();
+  for (const double kick_in_units : {0.3, 0.7, 12.3, 900.4, 1100.4, 1e9}) {
+    Particles particles = random_particles(1, 6);
+    particles.velocity[0][0] = 0;
+    const double acceleration = kick_in_units * physics.grid.velocity_unit / physics.dt;
+    const Force force{{static_cast<float>(acceleration / force_units(physics).acceleration), 0, 0}};
+    SliceStepper stepper(physics, particles);
+    stepper.depart(Cuts({Key{}}), 0);
+    const Diagnostics diagnostics = stepper.finish({&force, 1}).diagnostics;
+    const double applied = physics.grid.velocity(stepper.particles().velocity[0][0]) / physics.dt;
+    EXPECT_DOUBLE_EQ(Motion(physics).applied(force, {})[0], applied);
+    EXPECT_EQ(Diagnostics::decode(diagnostics.encode()).result(physics).coarse_kicks, kick_in_units < 1000 ? 1 : 0);
   }
 }
 

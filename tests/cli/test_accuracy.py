@@ -2,15 +2,30 @@
 
 import dataclasses
 
+import h5py
 import numpy as np
 import pytest
 
 from support import direct, workloads
 
 
-def assert_accurate(result, workload, samples=1000):
-    if misses := direct.misses(direct.report(result.snapshot(), workload, samples)):
+def assert_accurate(result, workload, samples=1000, mend=None):
+    snapshot = mend(result, workload) if mend else result.snapshot()
+    if misses := direct.misses(direct.report(snapshot, workload, samples)):
         pytest.fail(f"errors at the percentiles {direct.PERCENTILES}: {misses}")
+
+
+def with_true_kicks_below_the_grid(result, workload):
+    """No 64-bit grid holds the kicks of the farthest outliers. `--forces` must show them rounded to the velocity grid,
+    and accurate otherwise. This takes that rounding away."""
+    snapshot = result.snapshot()
+    with h5py.File(result.path) as file:
+        half_unit = file["Driftwell"].attrs["VelocityUnit"] / workload.dt / 2
+    assert half_unit < 2.0**-45 * np.median(np.linalg.norm(snapshot.acceleration, axis=1))
+    rows = np.flatnonzero(snapshot.type == 2)
+    error = snapshot.acceleration[rows] - direct.field(snapshot, workload, rows)[0]
+    snapshot.acceleration[rows] -= np.clip(error, -half_unit, half_unit)
+    return snapshot
 
 
 @pytest.mark.parametrize("kernel", ["spline", "plummer"])
@@ -40,7 +55,7 @@ def test_the_hardest_steps_of_a_collapse_have_a_margin_of_a_tenth(evolve):
 def test_awkward_input(name, rng, evolve):
     workload = workloads.AWKWARD[name](rng, 20_000)
     start = evolve(workload, 0, "--forces")
-    assert_accurate(start, workload)
+    assert_accurate(start, workload, mend=with_true_kicks_below_the_grid if name == "outliers" else None)
 
     given = workload.snapshot
     finest = workload.softenings()[given.type].min()
