@@ -26,7 +26,8 @@ class Disk {
     virtual uint64_t append(std::span<const ByteView> parts) = 0;
     // Makes everything appended so far survive a power cut, and the file's name too.
     virtual void sync() = 0;
-    // Lets this file use the room that is set aside in case another program fills the file system.
+    // Lets this file use the room that is set aside in case another program fills the file system, and pass the
+    // owner's limit.
     virtual void allow_spare_room() {}
   };
 

@@ -44,7 +44,7 @@ class PosixDisk::File final : public Disk::Appender {
   uint64_t append(std::span<const ByteView> parts) override {
     size_t total = 0;
     for (const ByteView part : parts) total += part.size();
-    disk_.claim(padded(total));
+    disk_.claim(padded(total), may_use_spare_room_);
 
     const uint64_t start = end_;
     try {
@@ -180,11 +180,12 @@ bool PosixDisk::release_spare_room(uint64_t bytes) {
   return released && spare_bytes_ < had;
 }
 
-void PosixDisk::claim(uint64_t bytes) {
+void PosixDisk::claim(uint64_t bytes, bool may_pass_limit) {
   const uint64_t limit = limit_bytes_;
   if ((used_ += static_cast<int64_t>(bytes)) <= static_cast<int64_t>(limit) || limit == 0) return;
-  // A folder may be over a limit that its owner has lowered. The metadata log must go on even then.
-  if (bytes <= kStagingBytes) return;
+  // A folder may be over a limit that its owner has lowered. The metadata log must go on even then, whatever its size,
+  // and so must small records such as the digests.
+  if (may_pass_limit || bytes <= kStagingBytes) return;
   used_ -= static_cast<int64_t>(bytes);
   throw DiskFullError("the disk is full: {} has the {} bytes that its owner's limit leaves it", folder_.string(),
                       limit);

@@ -39,7 +39,7 @@ class PosixDisk final : public Disk {
   class File;
 
   // Counts `bytes` more against the limit.
-  void claim(uint64_t bytes);
+  void claim(uint64_t bytes, bool may_pass_limit);
   // Asks the file system how much is free. Blocks.
   void measure_free_space();
   void grow_spare_room(uint64_t bytes);

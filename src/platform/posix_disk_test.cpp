@@ -1,6 +1,7 @@
 #include "platform/posix_disk.h"
 
 #include "platform/test_bed.h"
+#include "store/journal.h"
 
 namespace driftwell {
 namespace {
@@ -44,6 +45,20 @@ TEST(PosixDisk, AFileThatWasDeletedCannotBeSynced) {
   std::filesystem::remove(scratch.folder / "disk" / "f");
   append(*file, {"lost"});
   EXPECT_THROW(file->sync(), DiskError);
+}
+
+TEST(PosixDisk, ALongMetadataLogIsWrittenInAFolderThatIsOverItsLimit) {
+  const TestBed scratch;
+  const Bytes large(6 << 20, 'x');
+  const auto folder = scratch.folder / "disk";
+  append(*PosixDisk(folder).create("slices"), {large});
+
+  PosixDisk disk(folder, 1 << 20);
+  Journal journal(disk, "log");
+  journal.rewrite(large);
+  journal.append(large);
+  EXPECT_EQ(Journal::read(disk, "log").records.size(), 2);
+  EXPECT_THROW(append(*disk.create("more slices"), {large}), DiskFullError);
 }
 
 }  // namespace

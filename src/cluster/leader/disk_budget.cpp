@@ -90,6 +90,17 @@ uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInpu
   return std::clamp<uint64_t>(budget / bytes_of_a_step(particles, copies_of(run)), 1, most);
 }
 
+double least_bytes_of_lasting_steps(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
+  const History& history = history_of(inputs.histories, run.id());
+  const std::set<Step> steps = steps_held_for(
+      retention, run.id(), {Hold::INITIAL, Hold::CHECKPOINT, Hold::KEPT, Hold::BRANCH, Hold::TRUSTED}, history.end());
+  const auto follows_another = [&](Step step) { return step != Step{} && steps.contains(step - 1); };
+  const auto changes = static_cast<double>(std::ranges::count_if(steps, follows_another));
+  const double bases = static_cast<double>(steps.size()) - changes;
+  return (bases * kMinPackedBytesPerParticle + changes * kChangeBytesPerParticle) *
+         static_cast<double>(particles_in(history) + 1) * std::max(copies_of(run), 2U);
+}
+
 std::string why_run_cannot_fit(const pb::Retention& retention, const RetentionInputs& inputs, uint64_t particles,
                                uint32_t copies) {
   if (inputs.disks.usable_bytes == 0) return "";      // No disk has been reported yet.

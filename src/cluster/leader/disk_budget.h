@@ -22,6 +22,9 @@ double sustained_step_s(const History& history);
 uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                              uint64_t particles);
 
+// What the run's lasting steps take at least. A step that follows another takes only its change.
+double least_bytes_of_lasting_steps(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run);
+
 // Why a new run could not advance even with no kept step and no reader, or nothing.
 std::string why_run_cannot_fit(const pb::Retention& retention, const RetentionInputs& inputs, uint64_t particles,
                                uint32_t copies);

@@ -76,6 +76,20 @@ void DiskPlanner::review_speeds(const std::map<ServerId, std::string>& machines)
   median_bytes_per_s_ = speeds.empty() ? 0 : *middle;
 }
 
+double DiskPlanner::excess_bytes(const std::map<ServerId, std::string>& machines) const {
+  std::multimap<double, std::string> excesses;
+  for (const auto& [server, machine] : machines) {
+    const pb::DiskReport* report = report_of(server);
+    if (!report) continue;
+    const double limit = kCrowdedShare * static_cast<double>(report->usable_bytes());
+    excesses.emplace(static_cast<double>(report->used_bytes()) - limit, machine);
+  }
+  for (const auto& [excess, machine] : excesses) {
+    if (machine != excesses.begin()->second) return excess * static_cast<double>(machines.size());
+  }
+  return 0;
+}
+
 void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t members, Instant now) {
   review_speeds(machines);
   const auto are_many = [&](size_t servers) { return 3 * servers > machines.size(); };
@@ -131,6 +145,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   outlook_.full = !can_do_without || now - *many_full_since_ < notice_;
   outlook_.tight = outlook_.crowded = true;
   outlook_.used_share = std::max(outlook_.used_share, kFullShare);
+  outlook_.excess_bytes = excess_bytes(machines);
 
   // Another program may take whatever room is freed. It must not cost the run all of its kept steps.
   constexpr double kClearlyLess = 0.98;

@@ -22,8 +22,10 @@ struct DiskOutlook {
   bool tight = false;         // Any of them is.
   bool crowded = false;       // Many of them are.
   bool full = false;          // Many of them are, so the run waits.
-  bool stuck = false;         // The run has waited in vain, so kept steps must go.
+  bool stuck = false;         // The run has waited in vain, so kept steps go if that helps.
   double fullest_share = 0;   // Of the fullest few, apart from those that other programs have filled.
+  // While the run waits: what must be freed, evenly on all disks, before two machines get new steps again.
+  double excess_bytes = 0;
 };
 
 class DiskPlanner {
@@ -35,7 +37,7 @@ class DiskPlanner {
   // Decides anew, for the servers that take part now. `machines` maps each to the machine that it runs on.
   void review(const std::map<ServerId, std::string>& machines, size_t members, Instant now);
 
-  // `stuck` is true only once for each wait, so that kept steps go a few at a time.
+  // `stuck` is true only once in each period of waiting.
   DiskOutlook take_outlook();
   const DiskOutlook& outlook() const { return outlook_; }
   // The servers that are out of room. They still vote and answer queries.
@@ -54,6 +56,7 @@ class DiskPlanner {
 
  private:
   bool refuses_writes(ServerId server) const;
+  double excess_bytes(const std::map<ServerId, std::string>& machines) const;
   void review_speeds(const std::map<ServerId, std::string>& machines);
 
   const Duration notice_;

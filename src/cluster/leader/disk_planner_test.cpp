@@ -69,5 +69,11 @@ TEST_F(DiskPlannerTest, AProgramThatTakesAllFreedRoomCostsKeptStepsOnlyOnce) {
   EXPECT_EQ(thinnings, 1);
 }
 
+TEST_F(DiskPlannerTest, TheExcessIsWhatTheSecondEmptiestMachineMustLose) {
+  for (ServerId server = 1; server <= kServers; ++server) report(server, 900 + 10 * server, 1000);
+  planner_.review(machines_, kServers, Instant(1h));
+  EXPECT_DOUBLE_EQ(planner_.outlook().excess_bytes, (920 - 750) * kMegabyte * kServers);
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -146,9 +146,14 @@ void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs,
                           wanted.stride() % range_of(hold).stride == 0;
   }
   if (holds_future_steps && std::ranges::includes(held, steps_of(wanted, end))) return;
+  // The new hold decides about the coming steps. An old one stays for the committed steps that it alone covers.
   erase_holds(retention, [&](const Hold& hold) {
-    return is_lasting(hold, run.id(), Hold::KEPT) && range_of(hold).last >= range_of(wanted).last;
+    const auto is_wanted = [&](Step step) { return range_of(wanted).contains(step); };
+    return is_lasting(hold, run.id(), Hold::KEPT) && std::ranges::all_of(steps_of(hold, history.end()), is_wanted);
   });
+  for (Hold& hold : *retention.mutable_holds()) {
+    if (is_lasting(hold, run.id(), Hold::KEPT)) hold.set_last(std::min(range_of(hold).last, history.end() - 1).value);
+  }
   *retention.add_holds() = wanted;
 }
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/leader/run_list.h"
 #include "cluster/state/floor.h"
 #include "cluster/state/storage_params.h"
 
@@ -160,6 +161,34 @@ TEST_F(HoldRestorationTest, StepsThatWereThinnedToFitTheBudgetStayAsTheyAre) {
     restore();
     ASSERT_EQ(kept(), before) << last;
   }
+}
+
+TEST_F(HoldRestorationTest, ADeletedParentKeepsTheStepsOfAnEarlierScheduleForItsBranch) {
+  commit_up_to(130);
+  const pb::Run before = config.runs(0);
+  config.mutable_runs(0)->set_keep_every(40);
+  change_holds(config, before, config.runs(0), {131});
+  commit_up_to(170);
+  pb::Run& branch = *config.add_runs();
+  branch.set_id(kRun + 1);
+  branch.set_parent(kRun);
+  branch.set_first_step(125);
+  config.mutable_runs(0)->set_hidden(true);
+  config.mutable_runs(0)->set_suspended_at(171);
+  sweep_runs(config, histories);
+  restore();
+  for (const uint64_t step : {25, 50, 75, 100}) EXPECT_TRUE(is_held(config, kRun, {step})) << step;
+}
+
+TEST_F(HoldRestorationTest, StepsThatAreKeptBeyondTheBudgetStay) {
+  commit_up_to(260);
+  for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
+    if (hold.reason() == Hold::KEPT) hold.set_first(125);  // Version 0.1 kept the newest ones.
+  }
+  config.mutable_runs(0)->set_keep_bytes(6 * (kParticles + 1) * kPackedBytesPerParticle * 2);
+  restore();
+  commit_up_to(270);
+  EXPECT_THAT(kept(), testing::IsSupersetOf({125, 150, 175, 200, 225, 250}));
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ namespace {
 using Hold = pb::Hold;
 
 constexpr double kAlmostOne = 0.999;  // Sizes are rounded, so a whole number of steps may come out a little short.
+constexpr int kMaxDropsAtOnce = 2 * kMaxKeptSteps;
 
 uint64_t milliseconds_in(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
@@ -152,6 +153,22 @@ void drop_one_kept_step(pb::Retention& retention, const RetentionInputs& inputs,
   notice.set_expires_ms(inputs.clock_ms + fine.notice_ms());
 }
 
+// Drops as few kept steps as will let a waiting run go on, and none if even all of them would not. What a drop frees is
+// an estimate, so there is no second drop until the run has shown with a commit that the first one helped.
+void make_room_for_waiting_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end) {
+  const auto has_dropped_in_vain = [&](const Hold* hold) { return hold->dropped_at_end() == end.value; };
+  if (std::ranges::any_of(holds_of(retention, run.id(), Hold::KEPT), has_dropped_in_vain)) return;
+  const double goal = least_bytes_of_lasting_steps(retention, inputs, run) - inputs.disks.excess_bytes;
+  if (inputs.disks.excess_bytes <= 0 || goal < 0) return;
+  pb::Retention draft = retention;
+  for (int i = 0; least_bytes_of_lasting_steps(draft, inputs, run) > goal; ++i) {
+    if (i == kMaxDropsAtOnce || count_kept_steps(draft, run.id(), end) <= 1) return;
+    drop_one_kept_step(draft, inputs, run, end);
+  }
+  for (Hold* hold : holds_of(draft, run.id(), Hold::KEPT)) hold->set_dropped_at_end(end.value);
+  retention = std::move(draft);
+}
+
 // An old step goes only to make room for a new one, so disks that something else fills for a while cost few steps.
 // It never goes for room that a lower rank takes.
 void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
@@ -159,25 +176,25 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
   const History& history = history_of(inputs.histories, run.id());
   const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::KEPT);
   if (holds.empty() || history.empty()) return;
-  const Step end = std::min(std::max(end_of_stored_steps(inputs, run), Step{holds[0]->reviewed_end()}), history.end());
+  const Step reviewed_end{std::ranges::max(holds, {}, &Hold::reviewed_end)->reviewed_end()};
+  const Step end = std::min(std::max(end_of_stored_steps(inputs, run), reviewed_end), history.end());
   const size_t kept = count_kept_steps(retention, run.id(), end);
-  const size_t reviewed = count_kept_steps(retention, run.id(), {holds[0]->reviewed_end()});
+  const size_t reviewed = count_kept_steps(retention, run.id(), reviewed_end);
   const DiskOutlook& disks = inputs.disks;
   const double readers_share = budget.taken_by_readers() / std::max(static_cast<double>(disks.usable_bytes), 1.0);
   const bool is_crowded = disks.used_share - readers_share > kCrowdedShare;
   size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
   allowed = std::max({allowed, reviewed, size_t{1}});
-  // Pins cannot be renewed while the disks are full, so the run first waits for them to end.
-  if (disks.stuck && wants_steps(run, history) && budget.taken(Rank::pinned) == 0) {
-    allowed = std::max<size_t>(kept * 3 / 4, 1);
-  }
 
-  constexpr int kMaxTries = 2 * kMaxKeptSteps;
-  for (int i = 0; i < kMaxTries && count_kept_steps(retention, run.id(), end) > allowed; ++i) {
+  for (int i = 0; i < kMaxDropsAtOnce && count_kept_steps(retention, run.id(), end) > allowed; ++i) {
     drop_one_kept_step(retention, inputs, run, end);
   }
   for (Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) {
     if (kept > reviewed) hold->set_reviewed_end(end.value);
+  }
+  // Pins cannot be renewed while the disks are full, so the run first waits for them to end.
+  if (disks.stuck && wants_steps(run, history) && budget.taken(Rank::pinned) == 0) {
+    make_room_for_waiting_run(retention, inputs, run, end);
   }
 }
 

@@ -47,6 +47,8 @@ class RetentionPolicyTest : public testing::Test {
     disks.usable_bytes = steps * (kParticles + 1) * kPackedBytesPerParticle * 2;
   }
 
+  static double bytes_of_steps(uint64_t steps) { return static_cast<double>(steps * bytes_of_a_step(kParticles, 2)); }
+
   // These two return whether it is granted.
   bool pin(uint64_t step, const std::string& owner) { return ask(step, 3600, owner, ""); }
   bool read(uint64_t step, const std::string& token) { return ask(step, 75, "", token); }
@@ -119,10 +121,47 @@ TEST_F(RetentionPolicyTest, FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn) {
   start(10, 100);
   commit_up_to(115);
   disks.stuck = true;
+  disks.excess_bytes = 2 * bytes_of_steps(1);
   for (const pb::Run::State state : {pb::Run::PAUSED, pb::Run::STOPPED, pb::Run::RUNNING}) {
     config.mutable_runs(0)->set_state(state);
     review_holds(*config.mutable_retention(), inputs());
     EXPECT_EQ(kept().size(), state == pb::Run::RUNNING ? 9 : 12);
+  }
+}
+
+TEST_F(RetentionPolicyTest, NoKeptStepGoesIfAllOfThemCouldNotMakeRoom) {
+  start(10, 100);
+  commit_up_to(115);
+  disks.stuck = true;
+  disks.excess_bytes = bytes_of_steps(12);
+  review_holds(*config.mutable_retention(), inputs());
+  EXPECT_EQ(kept().size(), 12);
+}
+
+TEST_F(RetentionPolicyTest, NoMoreKeptStepsGoUntilADropHasLedToACommit) {
+  start(10, 100);
+  commit_up_to(115);
+  disks.stuck = true;
+  disks.excess_bytes = bytes_of_steps(1) / 2;
+  for (int wait = 0; wait < 5; ++wait) review_holds(*config.mutable_retention(), inputs());
+  EXPECT_EQ(kept().size(), 11);
+  commit_up_to(116);
+  EXPECT_EQ(kept().size(), 10);
+}
+
+TEST_F(RetentionPolicyTest, AnUpgradeHoldsExactlyTheStepsThatTheOldVersionKept) {
+  const std::vector<uint64_t> old_steps{7, 14, 21, 28, 35, 39, 50, 60};
+  for (const uint64_t keep_every : {10, 0}) {
+    config.Clear();
+    start(keep_every, 2);
+    commit_up_to(61);
+    config.clear_retention();
+    config.mutable_legacy_kept()->Add(old_steps.begin(), old_steps.end());
+    upgrade_to_holds(config, {61});
+    disks.crowded = true;
+    disks.used_share = 0.8;
+    review_holds(*config.mutable_retention(), inputs());
+    EXPECT_EQ(kept(), old_steps);
   }
 }
 
@@ -136,6 +175,7 @@ TEST_F(RetentionPolicyTest, KeptStepsDoNotGiveWayToPins) {
   EXPECT_EQ(kept().size(), 12);
 
   disks.full = disks.stuck = true;
+  disks.excess_bytes = bytes_of_steps(1);
   commit_up_to(116);
   EXPECT_EQ(kept().size(), 12);
   EXPECT_FALSE(pin(71, "ada"));

@@ -167,7 +167,11 @@ void StoreWorker::serve_copy(const pb::ClusterConfig& config, const net::Request
 }
 
 void StoreWorker::test_disk(std::function<void(const std::exception_ptr&)> done) {
-  const size_t bytes = std::min<uint64_t>(kDiskTestBytes, context_.disk.space().reserve() / 4);
+  // A disk that is only full has not failed. Its server must come back, to vote for the command that makes room.
+  const Disk::Space space = context_.disk.space();
+  const uint64_t room = std::max<uint64_t>(space.capacity - std::min(space.capacity, space.used), Disk::kBlockBytes);
+  const size_t bytes =
+      std::min<uint64_t>({kDiskTestBytes, space.reserve() / 4, room / Disk::kBlockBytes * Disk::kBlockBytes});
   context_.attempt(
       Queue::store, [&disk = context_.disk, bytes] { write_test_file(disk, bytes); }, std::move(done));
 }

@@ -23,6 +23,33 @@ void add_kept_hold(pb::ClusterConfig& config, const pb::Run& run, uint64_t first
   kept.set_copies(copies_of(run));
 }
 
+// Version 0.1 listed the kept steps one by one, under whatever schedules the run has had. Each evenly spaced series of
+// them becomes one hold. The steps from `floor` on are all stored, so the present schedule can begin there.
+void hold_legacy_kept_steps(pb::ClusterConfig& config, const pb::Run& run, Step floor) {
+  std::set<uint64_t> steps(config.legacy_kept().begin(), config.legacy_kept().end());
+  const uint64_t end = steps.empty() ? 0 : *steps.rbegin() + 1;
+  if (const uint64_t every = run.keep_every(); every > 0) {
+    uint64_t first = (std::max(floor.value, end) + every - 1) / every * every;
+    while (first >= every && steps.erase(first - every) > 0) first -= every;
+    add_kept_hold(config, run, first);
+  }
+  while (!steps.empty()) {
+    const uint64_t first = steps.extract(steps.begin()).value();
+    const bool begins_series = !steps.empty() && first % (*steps.begin() - first) == 0;
+    const uint64_t stride = begins_series ? *steps.begin() - first : 1;
+    uint64_t last = first;
+    while (steps.erase(last + stride) > 0) last += stride;
+    pb::Hold& hold = add_open_hold(config, pb::Hold::KEPT, run.id(), first);
+    hold.set_last(last);
+    hold.set_stride(stride);
+    hold.set_copies(copies_of(run));
+  }
+  // They are on the disks already, so they need no new room.
+  for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
+    if (hold.reason() == pb::Hold::KEPT) hold.set_reviewed_end(end);
+  }
+}
+
 }  // namespace
 
 Rank rank_of(const pb::Hold& hold) {
@@ -203,7 +230,7 @@ void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
   if (run.name().empty()) run.set_name("run-1");
   config.set_runs_submitted(1);
   add_open_hold(config, pb::Hold::RECENT, run.id(), floor.value);
-  add_kept_hold(config, run, config.legacy_kept().empty() ? floor.value : config.legacy_kept(0));
+  hold_legacy_kept_steps(config, run, floor);
   pb::Retention& retention = *config.mutable_retention();
   if (config.has_legacy_checkpoint()) {
     const Step step{config.legacy_checkpoint()};

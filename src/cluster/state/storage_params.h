@@ -9,6 +9,7 @@ namespace driftwell {
 
 // A particle takes 33 to 41 bytes in a base, with its last kick.
 constexpr uint64_t kPackedBytesPerParticle = 41;
+constexpr double kMinPackedBytesPerParticle = 33;
 // An indexed base of a merger takes 33, and its description a little more.
 constexpr double kIndexedBytesPerParticle = 34;
 // A change takes 3.5 bytes in a merger. The run's own figure is used as soon as it is known.
