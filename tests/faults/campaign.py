@@ -76,6 +76,8 @@ def staged_run(out, ic, seed, *flags, physics=(), servers=7, labs=3, queries_per
             raise
         finally:
             save_commits(pool, out)
+            stage.look_for_crashes()
+        assert not stage.crashes, stage.crashes
 
 
 def main():

@@ -28,6 +28,7 @@ MINORITIES = "5: without a majority nothing advances"
 REFUSALS = "refusals are 404, 410, 429 or 503"
 PRINTED = "run prints each step once and in order"
 RECOVERS = "the pool recovers by itself"
+NO_CRASH = "no server crashes, and no sanitizer reports anything"
 
 
 def judge_answer(exchange, particles, _physics):
@@ -95,6 +96,8 @@ def check(history, ic, flags=()):
         verdicts[promise] += each
     for promise, verdict in judged:
         verdicts[promise].append(verdict)
+    for crash in history.events("crash"):
+        verdicts[NO_CRASH].append(crash["what"])
     return dict(sorted(verdicts.items()))
 
 

@@ -32,10 +32,13 @@ def copy_folder(source, target):
 
 class Machine:
     """A stopped server's folder becomes an ext4 file system in `image`. Its processes get a group ID of their own, by
-    which Links tells its sockets from the others'. `on_loss(machine)` is called whenever it has lost saved data."""
+    which Links tells its sockets from the others'. `on_loss(machine)` is called whenever it has lost saved data, and
+    `on_crash(machine, status)` whenever its server turns out to have ended by itself with another status than 0."""
 
-    def __init__(self, server, number, image, on_loss):
-        self.server, self.number, self._image, self._on_loss = server, number, image, on_loss
+    def __init__(self, server, number, image, on_loss, on_crash):
+        self.server, self.number, self._image = server, number, image
+        self._on_loss, self._on_crash = on_loss, on_crash
+        self._ended_pid = server.pid  # Of the last process whose end has been looked at.
         self.name, self.lab, self.url, self.dir = server.name, server.lab, server.url, server.dir
         self.group_id = FIRST_GROUP_ID + number
         with open(image, "wb") as file:
@@ -56,7 +59,12 @@ class Machine:
         self.server.start(group=self.group_id)
 
     def kill(self):
-        self.server.kill()
+        had_ended = not self.server.alive()
+        status = self.server.kill()
+        was_killed_here = status == -signal.SIGKILL and not had_ended
+        if self.server.pid != self._ended_pid and status != 0 and not was_killed_here:
+            self._on_crash(self, status)
+        self._ended_pid = self.server.pid
 
     def pause(self):
         self.server.signal(signal.SIGSTOP)

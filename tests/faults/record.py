@@ -221,7 +221,7 @@ class Researcher:
         return self.options.extent * self.random.uniform(0.1, 1)
 
     def ids(self, count):
-        return ",".join(str(self.random.randint(1, LOW_IDS)) for _ in range(count))
+        return ",".join(str(self.random.randint(1, self.options.max_id)) for _ in range(count))
 
     # The questions. Each gives a path, and what to keep of the answer.
 
@@ -290,6 +290,7 @@ def main():
     parser.add_argument("--rate", type=float, default=20, help="queries a second in all, at most")
     parser.add_argument("--bytes-per-s", type=float, default=36000, help="how fast the queries' record may grow")
     parser.add_argument("--extent", type=float, default=100, help="the rough radius of the system")
+    parser.add_argument("--max-id", type=int, default=LOW_IDS, help="the runs must have all IDs from 1 to this")
     parser.add_argument("--ca", help="the certificate to trust for https URLs")
     parser.add_argument("--main-run", metavar="NAME", help="watch this run, and ask about all the others too")
     parser.add_argument("--seed", type=int, default=0)

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -13,13 +14,26 @@ from pathlib import Path
 
 from faults.history import told_step, whole_lines
 from faults.machines import Links, Machine, copy_folder, shell
-from faults.record import QUESTION_SHARES, now
+from faults.record import LOW_IDS, QUESTION_SHARES, now
 from support.program import wait_until
 
 # More than can be in flight, so that going this far proves that new steps were computed.
 PROGRESS_STEPS = 8
 # A hang, not a slow recovery: the gaps are measured and reported, never asserted.
 STALL_S = 120
+# What a failed assertion, an uncaught exception or a sanitizer prints, and what `run` says of a server that crashed.
+CRASH_REPORT = re.compile(r"driftwell: internal error at |terminate called|(ERROR|WARNING|SUMMARY): \w+Sanitizer"
+                          r"|:\d+:\d+: runtime error: |was killed by signal (4|6|7|8|11)\b")
+
+
+def crash_reports(logs):
+    """The first such line of each log that has one, by the log's name."""
+    reports = {}
+    for log in logs:
+        with open(log, errors="replace") as lines:
+            if report := next(filter(CRASH_REPORT.search, lines), None):
+                reports[log.name] = report.strip()
+    return reports
 
 
 class Stage:
@@ -34,13 +48,14 @@ class Stage:
         self._events = open(out / "events.jsonl", "w", buffering=1)
         self._events_lock = threading.Lock()
         self._audits = 0
+        self.crashes = []
 
         pool.wait_for_step(2)
         for server in pool.servers:
             server.signal(signal.SIGSTOP)
         for server in pool.servers:
             server.kill()
-        self.machines = [Machine(server, number, self.scratch / f"{server.name}.img", self._note_loss)
+        self.machines = [Machine(server, number, self.scratch / f"{server.name}.img", self._note_loss, self._note_exit)
                          for number, server in enumerate(pool.servers)]
         self.leaving = []  # Machines that are being removed, and so are not in that list. They may stop at any time.
         self.links = Links(self.machines)
@@ -49,6 +64,7 @@ class Stage:
     @contextlib.contextmanager
     def clients(self, *flags):
         command = [sys.executable, Path(__file__).with_name("record.py"), "--out", self.out / "clients.jsonl", *flags,
+                   "--max-id", min(LOW_IDS, self.pool.lines[0]["n"]),
                    "--seed", self.random.randrange(1 << 30), *(machine.url for machine in self.machines)]
         environment = {**os.environ, "DRIFTWELL_TOKEN": self.pool.token}
         with subprocess.Popen(list(map(str, command)), env=environment) as clients:
@@ -66,6 +82,20 @@ class Stage:
 
     def _note_loss(self, machine):
         self.note("disk lost", name=machine.name)
+
+    def _note_exit(self, machine, status):
+        self._note_crash(f"{machine} ended by itself with status {status}")
+
+    def _note_crash(self, what):
+        self.crashes.append(what)
+        self.note("crash", what=what)
+
+    def look_for_crashes(self):
+        """Ends every server. A sanitizer may report and go on, so the logs are searched too."""
+        for machine in [*self.machines, *self.leaving]:
+            machine.kill()
+        for log, report in crash_reports(sorted(self.out.glob("*.log"))).items():
+            self._note_crash(f"{log}: {report}")
 
     def start(self, machines):
         for machine in machines:

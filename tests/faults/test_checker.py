@@ -174,6 +174,7 @@ def breaches(digests):
             [event(100, "final reading"), listing(101, digests, main=8, old=6, new=8)],
         "in the end, every promised step can be read, also if it was lost": [event(100, "final reading")],
         run_promises.TRUE_ALERTS: [status(80, digests, "main", 8, "Kept step 4 of run main is lost.")],
+        check.NO_CRASH: [event(80, "crash", what="server-1 ended by itself with status -6")],
         run_promises.SLOW_LINKS: [event(80, "fast link", slowed_bytes=0)],
         run_promises.PINS_ON_DISKS: [event(55, "disks", folder="empty")],
         run_promises.KEPT_ON_DISKS: [event(47, "disks", folder="empty")],

@@ -72,10 +72,10 @@ class Server:
                     os.sched_setaffinity(int(task.name), cores)
 
     def kill(self):
+        """Returns the exit status, as Popen gives it, if `start` ran the server. It may have ended by itself before."""
         self.signal(signal.SIGKILL)
         wait_until(lambda: not group_members(self.pid), f"{self.name} to die")
-        if self._process:
-            self._process.wait()
+        return self._process.wait() if self._process else None
 
     def wait(self):
         """For a server that `start` ran: waits for it to end, and returns its exit status."""
