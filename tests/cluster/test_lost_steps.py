@@ -110,6 +110,13 @@ def test_the_kept_and_last_steps_of_a_finished_run_come_back_for_good(start_pool
     assert wait_until(lambda: (now := runs.listed()["a"])["step"] == 35 and now, "step 35")["digest"] == digests[35]
 
 
+def test_a_recent_step_comes_back_for_a_visitor_who_stays_on_it(start_pool):
+    runs = finish_two_runs(start_pool, "--ic", IC, "--steps", 30, *POOL)
+    runs.get("a", "steps/20/sums")
+    wipe(runs.pool, holders_of_a_slice(runs.pool, 20))
+    assert runs.get("a", "steps/20/sums?sphere=0,0,0,1000")
+
+
 def test_the_first_step_of_a_file_comes_back_from_a_later_step(start_pool, tmp_path):
     file = upload(tmp_path)
     # By step 200 no slice is rebuilt from step 0 any more.

@@ -20,10 +20,10 @@ constexpr std::array<std::pair<Hold::Reason, const char*>, 7> kKindsOfStep{{{Hol
                                                                             {Hold::TRUSTED, "Trusted step"},
                                                                             {Hold::BRANCH, "Step"}}};
 
-// What one run cannot read of its lasting steps.
+// What one run cannot read of the steps that must come back.
 struct RunLoss {
   const pb::Run* run = nullptr;
-  std::map<Step, const char*> steps;  // With what an alert calls each.
+  std::map<Step, const char*> steps;  // With what an alert calls each, or null if it was never promised to last.
   bool can_be_recomputed = false;
 };
 
@@ -31,6 +31,16 @@ struct RunLoss {
 const pb::Run* waiting_branch(const pb::ClusterConfig& config, const Hold& hold) {
   const pb::Run* branch = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : nullptr;
   return branch && !branch->hidden() ? branch : nullptr;
+}
+
+// Whether the step is held for a client that wants it now. Nothing may have been promised, as when the copies of a pin
+// were lost before it could be confirmed. But such a hold can last or be renewed, so the step must come back.
+bool is_wanted_by_a_client(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
+  if (is_deleted(run) && !is_in_use(config, run, step)) return false;
+  return std::ranges::any_of(config.retention().holds(), [&](const Hold& hold) {
+    const bool is_on_it = hold.reason() == Hold::PIN && hold.run() == run.id() && hold.first() == step.value;
+    return is_on_it && (is_clients_pin(hold) || !hold.charged_to().empty());
+  });
 }
 
 // What an alert calls the step, or null if nobody was promised that it would last.
@@ -55,7 +65,8 @@ std::vector<RunLoss> find_losses(const RetentionInputs& inputs) {
     RunLoss loss{&run};
     const std::set<RunStep>& unreadable = *inputs.unreadable;
     for (auto at = unreadable.lower_bound({run.id(), {}}); at != unreadable.end() && at->first == run.id(); ++at) {
-      if (const char* kind = kind_of(inputs, run, at->second)) loss.steps[at->second] = kind;
+      const char* kind = kind_of(inputs, run, at->second);
+      if (kind || is_wanted_by_a_client(inputs.config, run, at->second)) loss.steps[at->second] = kind;
     }
     if (loss.steps.empty()) continue;
     loss.can_be_recomputed = can_be_recomputed(inputs, run);
@@ -183,6 +194,7 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
   for (RunLoss loss : losses) {
     const RunId id = loss.run->id();
     if (loss.can_be_recomputed) report.losses.set_since_ms(since_ms);
+    std::erase_if(loss.steps, [](const auto& entry) { return entry.second == nullptr; });
     const Step newest = newest_or_first(*loss.run, history_of(inputs.histories, id));
     if (loss.steps.contains(newest) && !why_hopeless(config, loss, newest).empty()) report.losses.add_blocked_runs(id);
     for (const auto& entry : loss.steps) {

@@ -20,7 +20,7 @@ struct LossReport {
   std::vector<RunId> failed_branches;   // Those that have just been given up.
 };
 
-// Those of `inputs.unreadable` that were meant to last.
+// Those of `inputs.unreadable` that were meant to last, or that are held for a client.
 std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs);
 
 // Begins replays for those steps, and fails the branches that can never start.

@@ -214,6 +214,25 @@ TEST_F(ReplayListTest, OneReplayRestoresAStretchOfLostStepsAndThenEnds) {
   EXPECT_EQ(find_restoring_replay(config, kFirst, {9000})->replay().from_step(), 10'000);
 }
 
+TEST_F(ReplayListTest, AStepThatIsLostBeforeItsPinIsConfirmedIsRestored) {
+  pb::Hold& pin = *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, {24}, 2);
+  pin.set_owner("ada");
+  pin.set_asked_ms(clock_ms);
+  unreadable->insert({kFirst, {24}});
+  take_inventory();
+  EXPECT_TRUE(is_being_restored(config, kFirst, {24}));
+}
+
+TEST_F(ReplayListTest, ALostStepIsRestoredForAVisitorButNotForItsOwnSake) {
+  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, {20}, 2);
+  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::UNPINNED, kFirst, {22}, 2);
+  (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, {24}, 2)).set_charged_to("ada");
+  *unreadable = {{kFirst, {20}}, {kFirst, {22}}, {kFirst, {24}}};
+  take_inventory();
+  ASSERT_TRUE(is_being_restored(config, kFirst, {24}));
+  EXPECT_THAT(find_restoring_replay(config, kFirst, {24})->replay().lost_steps(), testing::ElementsAre(24));
+}
+
 TEST_F(ReplayListTest, ALostStepGetsTwoThirdsOfThePoolAndTheRunGoesOn) {
   keep({5000});
   *unreadable = {{kFirst, {5000}}};
