@@ -10,8 +10,14 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/errors.h"
 
 namespace driftwell {
+
+// The device could not give these bytes. Either they have rotted, or the whole disk fails.
+struct UnreadableError : DiskError {
+  using DiskError::DiskError;
+};
 
 class Disk {
  public:
@@ -35,7 +41,7 @@ class Disk {
 
   // Replaces any file of that name.
   virtual std::unique_ptr<Appender> create(const std::string& name) = 0;
-  // Fewer bytes if the file ends first, and none if it is missing.
+  // Fewer bytes if the file ends first, and none if it is missing. A bad sector gives an UnreadableError.
   virtual Bytes read(const std::string& name, uint64_t offset, size_t size) = 0;
   virtual std::optional<uint64_t> size(const std::string& name) = 0;
   virtual std::vector<std::string> list() = 0;

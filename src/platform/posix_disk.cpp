@@ -20,6 +20,12 @@ constexpr const char* kSpareFile = "spare-room";
   throw DiskError("cannot {} {}: {}", action, path.string(), std::strerror(errno));
 }
 
+// A bad sector gives EIO, or one of the others where the file system or the device keeps checksums.
+[[noreturn]] void fail_to_read(const std::filesystem::path& path) {
+  if (errno != EIO && errno != EBADMSG && errno != EUCLEAN && errno != EILSEQ && errno != ENODATA) fail("read", path);
+  throw UnreadableError("cannot read {}: {}", path.string(), std::strerror(errno));
+}
+
 // This thread's buffer, aligned as O_DIRECT demands.
 char* staging() {
   struct alignas(Disk::kBlockBytes) Buffer {
@@ -202,7 +208,7 @@ Bytes PosixDisk::read(const std::string& name, uint64_t offset, size_t size) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file && errno == ENOENT) return {};
   struct stat status {};
-  if (!file || ::fstat(file.get(), &status) != 0) fail("open", path);
+  if (!file || ::fstat(file.get(), &status) != 0) fail_to_read(path);
   const auto length = static_cast<uint64_t>(status.st_size);
   if (offset >= length) return {};
   size = std::min<uint64_t>(size, length - offset);
@@ -223,7 +229,7 @@ Bytes PosixDisk::read(const std::string& name, uint64_t offset, size_t size) {
     } else if (errno == EINVAL && std::exchange(direct, false)) {
       ::fcntl(file.get(), F_SETFL, 0);
     } else if (errno != EINTR) {
-      fail("read", path);
+      fail_to_read(path);
     }
   }
   return bytes;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <functional>
 
 namespace driftwell {
 namespace {
@@ -20,7 +21,63 @@ constexpr uint64_t kMaxBodyBytes = uint64_t{1} << 48;
 
 uint64_t checksum_of(ByteView prefix_and_head) { return checksum(prefix_and_head.substr(sizeof(Prefix::checksum))); }
 
+// Tries the ends of a few files, those of the same kind as `failed` if there are others.
+bool can_read_elsewhere(Disk& disk, const std::string& failed) {
+  constexpr size_t kMaxFilesTried = 8;
+  std::vector<std::string> names = disk.list();
+  // The other files hold no frames, and may take no reading of the device.
+  std::erase_if(names, [](const std::string& name) { return name.find('.') == std::string::npos; });
+  const std::string stem = failed.substr(0, failed.find('.'));
+  const auto is_alike = [&](const std::string& name) { return name.starts_with(stem); };
+  if (std::ranges::count_if(names, is_alike) > 1) std::erase_if(names, std::not_fn(is_alike));
+  for (size_t i = 0; i < names.size(); i += names.size() / kMaxFilesTried + 1) {
+    const uint64_t size = disk.size(names[i]).value_or(0);
+    for (const uint64_t offset : {uint64_t{0}, size - std::min<uint64_t>(size, 1)}) {
+      try {
+        if (!disk.read(names[i], offset, 1).empty()) return true;
+      } catch (const UnreadableError&) {
+        continue;
+      }
+    }
+  }
+  return false;
+}
+
+std::optional<Frame> read_head(Disk& disk, const std::string& name, uint64_t offset, bool* has_rot) {
+  const auto read = [&](size_t size) {
+    std::optional<Bytes> bytes = read_unless_rotten(disk, name, offset, size);
+    if (!bytes && has_rot != nullptr) *has_rot = true;
+    return std::move(bytes).value_or(Bytes());
+  };
+  Bytes front = read(Disk::kBlockBytes);
+  if (front.size() < sizeof(Prefix)) return std::nullopt;
+  const auto prefix = ByteReader(front).get<Prefix>();
+  if (prefix.magic != kMagic || prefix.body_size > kMaxBodyBytes) return std::nullopt;
+
+  const uint64_t size = sizeof prefix + prefix.head_size;
+  if (size > front.size()) {
+    if (offset + size > disk.size(name).value_or(0)) return std::nullopt;
+    front = read(size);
+    if (front.size() < size) return std::nullopt;
+  }
+  front.resize(size);
+  if (checksum_of(front) != prefix.checksum) return std::nullopt;
+  return Frame{offset, front.substr(sizeof prefix), offset + size, prefix.body_size};
+}
+
 }  // namespace
+
+std::optional<Bytes> read_unless_rotten(Disk& disk, const std::string& name, uint64_t offset, size_t size) {
+  // The disk must work both before and after the second try, or it may only have been away for a moment.
+  for (int tries = 0; tries < 2; ++tries) {
+    try {
+      return disk.read(name, offset, size);
+    } catch (const UnreadableError&) {
+      if (!can_read_elsewhere(disk, name)) throw;
+    }
+  }
+  return std::nullopt;
+}
 
 Frame append_frame(Disk::Appender& file, Bytes head, std::span<const ByteView> body) {
   DW_CHECK(head.size() <= UINT32_MAX);
@@ -39,27 +96,14 @@ Frame append_frame(Disk::Appender& file, Bytes head, std::span<const ByteView> b
 }
 
 std::optional<Frame> read_frame(Disk& disk, const std::string& name, uint64_t offset) {
-  Bytes front = disk.read(name, offset, Disk::kBlockBytes);
-  if (front.size() < sizeof(Prefix)) return std::nullopt;
-  const auto prefix = ByteReader(front).get<Prefix>();
-  if (prefix.magic != kMagic || prefix.body_size > kMaxBodyBytes) return std::nullopt;
-
-  const uint64_t size = sizeof prefix + prefix.head_size;
-  if (size > front.size()) {
-    if (offset + size > disk.size(name).value_or(0)) return std::nullopt;
-    front = disk.read(name, offset, size);
-    if (front.size() < size) return std::nullopt;
-  }
-  front.resize(size);
-  if (checksum_of(front) != prefix.checksum) return std::nullopt;
-  return Frame{offset, front.substr(sizeof prefix), offset + size, prefix.body_size};
+  return read_head(disk, name, offset, nullptr);
 }
 
-std::vector<Frame> read_frames(Disk& disk, const std::string& name) {
+std::vector<Frame> read_frames(Disk& disk, const std::string& name, bool* has_rot) {
   std::vector<Frame> frames;
   const uint64_t size = disk.size(name).value_or(0);
   for (uint64_t offset = 0; offset < size;) {
-    auto frame = read_frame(disk, name, offset);
+    auto frame = read_head(disk, name, offset, has_rot);
     offset = frame ? frame->end() : offset + Disk::kBlockBytes;
     if (frame) frames.push_back(std::move(*frame));
   }

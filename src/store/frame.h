@@ -21,12 +21,16 @@ struct Frame {
   uint64_t end() const { return Disk::padded(body_offset + body_size); }
 };
 
+// Like Disk::read, but gives nothing if those bytes have rotted, which is damage like any other. They have if they
+// cannot be read again although other bytes can. Throws DiskError if the whole disk fails, as it may return unharmed.
+std::optional<Bytes> read_unless_rotten(Disk& disk, const std::string& name, uint64_t offset, size_t size);
+
 // Does not sync.
 Frame append_frame(Disk::Appender& file, Bytes head, std::span<const ByteView> body = {});
 // Nothing if no sound head is there. The body is neither read nor checked.
 std::optional<Frame> read_frame(Disk& disk, const std::string& name, uint64_t offset);
-// Every frame with a sound head, those after a damaged one included.
-std::vector<Frame> read_frames(Disk& disk, const std::string& name);
+// Every frame with a sound head, those after a damaged one included. Sets `has_rot` if a block could not be read.
+std::vector<Frame> read_frames(Disk& disk, const std::string& name, bool* has_rot = nullptr);
 
 std::string numbered_name(const std::string& stem, uint64_t number);
 // The numbers of the files with this stem, rising.

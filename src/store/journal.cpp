@@ -10,7 +10,7 @@ Journal::Contents Journal::read(Disk& disk, const std::string& name) {
   const std::vector<uint64_t> numbers = file_numbers(disk, name);
   for (auto number = numbers.rbegin(); number != numbers.rend() && contents.records.empty(); ++number) {
     uint64_t expected = 0;
-    for (Frame& frame : read_frames(disk, numbered_name(name, *number))) {
+    for (Frame& frame : read_frames(disk, numbered_name(name, *number), &contents.damaged)) {
       // A record is appended only once the one before is synced, so a gap is no torn append.
       if (frame.offset != expected) {
         contents.damaged = true;

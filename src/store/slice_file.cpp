@@ -94,8 +94,9 @@ std::vector<StoredRecord> read_slice_file(Disk& disk, uint64_t number) {
 }
 
 std::optional<Bytes> read_payload(Disk& disk, const Location& location) {
-  Bytes payload = disk.read(slice_file_name(location.file), location.offset, location.size);
-  if (payload.size() != location.size || checksum(payload) != location.checksum) return std::nullopt;
+  std::optional<Bytes> payload =
+      read_unless_rotten(disk, slice_file_name(location.file), location.offset, location.size);
+  if (!payload || payload->size() != location.size || checksum(*payload) != location.checksum) return std::nullopt;
   return payload;
 }
 

@@ -9,6 +9,7 @@
 #include "store/compaction_schedule.h"
 #include "store/delta_chain.h"
 #include "store/floor_keeper.h"
+#include "store/frame.h"
 #include "store/indexed_slice.h"
 #include "store/slice_file.h"
 
@@ -349,9 +350,13 @@ std::optional<Bytes> Store::read_base(SliceId slice, const Version& version, uin
   std::unique_lock lock(impl_->mutex);
   const Catalog::Entry* entry = impl_->catalog.find(slice, version);
   if (entry == nullptr || !entry->base || offset > entry->base->size) return std::nullopt;
-  const Location base = *entry->base;
+  const StoredRecord record{entry->info, std::nullopt, *entry->base};
   lock.unlock();
-  return impl_->disk.read(slice_file_name(base.file), base.offset + offset, std::min(size, base.size - offset));
+  const Location& base = record.location;
+  std::optional<Bytes> bytes = read_unless_rotten(impl_->disk, slice_file_name(base.file), base.offset + offset,
+                                                  std::min(size, base.size - offset));
+  if (!bytes) impl_->mark_corrupt(record);
+  return bytes;
 }
 
 bool Retention::holds(RunId run, Step step) const {

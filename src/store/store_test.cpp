@@ -8,6 +8,7 @@
 #include "env/memory_disk.h"
 #include "store/base_record.h"
 #include "store/indexed_slice.h"
+#include "store/journal.h"
 #include "store/sample_run.h"
 
 namespace driftwell {
@@ -323,6 +324,76 @@ TEST(Store, APowerCutAtAnyOperationLosesNothingRetained) {
     }
     ASSERT_EQ(load_all(store, run.physics()), 0) << "seed " << seed;
   }
+}
+
+// Fails the reads that touch one block, or all reads.
+class WornDisk : public MemoryDisk {
+ public:
+  Bytes read(const std::string& name, uint64_t offset, size_t size) override {
+    const bool is_hit = name == bad_file && offset < bad_offset + kBlockBytes && bad_offset < offset + size;
+    if (is_hit || is_away) throw UnreadableError("cannot read {}", name);
+    return MemoryDisk::read(name, offset, size);
+  }
+
+  std::string bad_file;
+  uint64_t bad_offset = 0;
+  bool is_away = false;
+};
+
+TEST(Store, AnUnreadableBlockIsDamageToItsOwnRecords) {
+  SampleRun run(3, 3000, 4);
+  WornDisk disk;
+  {
+    Store store(disk, kSmall);
+    for (const SliceRecord& base : run.bases()) store.write({base});
+    for (int step = 0; step < 3; ++step) store.write(run.step());
+  }
+  uint64_t losses = 0;
+  for (const std::string& name : disk.list()) {
+    for (uint64_t offset = 0; offset < disk.size(name); offset += Disk::kBlockBytes) {
+      disk.bad_file.clear();
+      Store scrubbed(disk, kSmall);
+      Store loaded(disk, kSmall);
+      disk.bad_file = name;
+      disk.bad_offset = offset;
+      Store restarted(disk, kSmall);
+      load_all(restarted, run.physics());
+      load_all(loaded, run.physics());
+      scrubbed.scrub(SIZE_MAX);
+      losses += scrubbed.losses();
+      EXPECT_EQ(load_all(scrubbed, run.physics()), 0);
+      for (const Store* store : {&scrubbed, &loaded, &restarted}) {
+        EXPECT_GE(store->slices(store->versions(kRun).at(0)).size(), 2) << name << " at " << offset;
+      }
+    }
+  }
+  EXPECT_GT(losses, 10);
+}
+
+TEST(Store, ADiskThatReadsNothingForAWhileLosesNothing) {
+  const SampleRun run(3, 90, 4);
+  WornDisk disk;
+  Store store(disk, kSmall);
+  store.write(run.bases());
+  disk.is_away = true;
+  EXPECT_THROW(store.scrub(SIZE_MAX), DiskError);
+  EXPECT_THROW(store.load(run.physics(), 0, run.version()), DiskError);
+  EXPECT_THROW(Store(disk, kSmall), DiskError);
+  disk.is_away = false;
+  EXPECT_EQ(store.losses(), 0);
+  EXPECT_EQ(store.slices(run.version()).size(), 3);
+}
+
+TEST(Store, AnUnreadableBlockOfTheJournalIsNotTakenForATornAppend) {
+  WornDisk disk;
+  Journal journal(disk, "votes");
+  journal.rewrite("a");
+  journal.append("b");
+  disk.bad_file = disk.list().at(0);
+  disk.bad_offset = Disk::kBlockBytes;
+  const Journal::Contents contents = Journal::read(disk, "votes");
+  EXPECT_EQ(contents.records, std::vector<Bytes>{"a"});
+  EXPECT_TRUE(contents.damaged);
 }
 
 TEST(Store, DamageIsFoundAndNeverServed) {
