@@ -309,11 +309,13 @@ bool Store::was_made_here(SliceId slice, const Version& version) const {
   return entry != nullptr && entry->made_here;
 }
 
-std::vector<Version> Store::versions(RunId run) const {
+std::vector<Version> Store::versions(RunId run, Step first, Step last) const {
   const std::lock_guard lock(impl_->mutex);
+  const auto& all = impl_->catalog.versions();
   std::vector<Version> versions;
-  for (const auto& [version, slices] : impl_->catalog.versions()) {
-    if (version.run == run) versions.push_back(version);
+  for (auto at = all.lower_bound({run, first, {}}); at != all.end() && at->first.run == run && at->first.step <= last;
+       ++at) {
+    versions.push_back(at->first);
   }
   return versions;
 }

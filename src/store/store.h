@@ -131,7 +131,8 @@ class Store {
   bool has_base(SliceId slice, const Version& version) const;
   // Whether this process made one of the slice's records in that version, as its owner does.
   bool was_made_here(SliceId slice, const Version& version) const;
-  std::vector<Version> versions(RunId run) const;  // Rising.
+  // Those of the run's steps from `first` to `last`, rising.
+  std::vector<Version> versions(RunId run, Step first = {}, Step last = {UINT64_MAX}) const;
   std::vector<SliceInfo> slices(const Version& version) const;
 
   // Blocks. Rebuilds a slice and checks it against its digest. If `start` is an ancestor it is rolled forward, which

@@ -77,8 +77,7 @@ void StoppedPool::check_not_rolled_back(const MetadataRecord& metadata_record, c
 std::vector<HeldVersion> StoppedPool::versions(RunId run, Step step) const {
   std::map<Version, std::map<SliceId, SliceInfo>, std::greater<>> found;
   for (const auto& folder : folders_) {
-    for (const Version& version : folder->store.versions(run)) {
-      if (version.step != step) continue;
+    for (const Version& version : folder->store.versions(run, step, step)) {
       for (const SliceInfo& info : folder->store.slices(version)) found[version].emplace(info.slice, info);
     }
   }
