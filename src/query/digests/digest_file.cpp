@@ -1,5 +1,8 @@
 #include "query/digests/digest_file.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <fstream>
@@ -22,6 +25,14 @@ uint64_t check_of(RunId run, Step step, const Digest& digest) {
 }
 
 std::streamoff offset_of(Step step) { return static_cast<std::streamoff>(step.value * sizeof(Entry)); }
+
+bool sync(const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return false;
+  const bool is_synced = ::fsync(descriptor) == 0;
+  ::close(descriptor);
+  return is_synced;
+}
 
 }  // namespace
 
@@ -52,8 +63,10 @@ bool DigestFile::write(Step first, const Digests& digests) const {
     const Entry entry{*digest, check_of(run_, first + i, *digest)};
     out.write(reinterpret_cast<const char*>(&entry), sizeof entry);
   }
-  return static_cast<bool>(out.flush());
+  return out.flush() && sync(path_);
 }
+
+bool DigestFile::sync_name() const { return sync(path_.parent_path()) && sync(path_.parent_path() / ".."); }
 
 void DigestFile::cut_off_at(Step end) const {
   std::error_code error;

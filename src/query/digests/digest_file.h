@@ -1,5 +1,5 @@
 // The digests of one run's steps, on one server's disk. Step s lies at the offset 24 s: its digest, and a checksum of
-// that with the run and the step. What was never written, or was damaged, reads as unknown, so the file needs no sync.
+// that with the run and the step. What was never written, or was damaged, reads as unknown.
 #pragma once
 
 #include <filesystem>
@@ -21,8 +21,10 @@ class DigestFile {
 
   const std::filesystem::path& path() const { return path_; }
   Digests read(Step first, size_t count) const;
-  // Writes those that are known, and returns whether that succeeded.
+  // Writes those that are known durably, and returns whether that succeeded.
   bool write(Step first, const Digests& digests) const;
+  // Makes the names of the file and its folder durable too, and returns whether that succeeded.
+  bool sync_name() const;
   // Forgets the digests from that step on.
   void cut_off_at(Step end) const;
 

@@ -136,9 +136,9 @@ void DigestLog::write_new_commits(const PoolView& view, const pb::Run& run, Prog
   if (history.end() <= progress.written_end) return;
   const size_t count = std::min<uint64_t>(history.end().value - progress.written_end.value, kMaxDigestsAtOnce);
   const Step first = history.end() - count;
-  if (DigestFile(folder_, run.id()).write(first, stored_digests({}, history, run.id(), first, count))) {
-    progress.written_end = history.end();
-  }
+  const DigestFile file(folder_, run.id());
+  if (!file.write(first, stored_digests({}, history, run.id(), first, count))) return;
+  if (progress.written_end > Step{} || file.sync_name()) progress.written_end = history.end();
 }
 
 void DigestLog::fill_gaps(const PoolView& view, const pb::Run& run, Progress& progress) {
