@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import json
 import shutil
 import signal
 
@@ -17,14 +18,14 @@ POOL = ("--servers", 7, "--labs", 7, "--stay")
 PHYSICS = ("--softening", 0.05, "--dt", 0.01, "--G", 1)
 
 
-def holders_of(pool, step):
+def holders_of(pool, step, run=None):
     """For each slice of the step, the servers that hold it. Step 0 means that of an upload, whose epoch is 0."""
     holders = collections.defaultdict(set)
     for server in pool.servers:
         with contextlib.suppress(FileNotFoundError):  # A live store deletes files.
             disk = Disk(server.dir)
             for name in {*disk.bases, *disk.changes}:
-                if name.step == step and (step > 0 or name.epoch == 0):
+                if name.step == step and (step > 0 or name.epoch == 0) and run in (None, name.run):
                     holders[name].add(server)
     return list(holders.values())
 
@@ -135,6 +136,35 @@ def test_a_branch_from_a_lost_step_starts_though_the_holders_stay_away(start_poo
     runs.operate("submit", "--branch", 20, "--run", "a", "--name", "c", "--steps", 25, "--replace")
     assert runs.wait_for("c")["digest"] == reference(IC, 35)[25]
     assert "cannot be read" in alert and "lost" not in alert
+
+
+def test_a_branch_on_another_grid_gets_its_first_step_back_from_its_parent(start_pool, tmp_path):
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 20, "--keep-every", 10, *POOL))
+    runs.wait_for("a")
+    runs.export(tmp_path / "10.hdf5", "--run", "a", "--step", 10)
+    runs.operate("submit", "--ic", "plummer:n=20000", "--name", "ahead")
+    physics = ("--softening", 0.0005)
+    done = runs.operate("submit", "--branch", 10, "--run", "a", "--name", "c", "--steps", 15, "--json", *physics,
+                        "--scratch", tmp_path)
+    assert "another grid" in done.stderr
+    wipe(runs.pool, min(holders_of(runs.pool, 10, int(json.loads(done.stdout)["id"], 16)), key=len))
+    runs.operate("stop", "--run", "ahead")
+    assert runs.wait_for("c")["digest"] == evolve_digests(tmp_path / "10.hdf5", 5, *physics)[5]
+    wait_until_whole(runs.pool)
+
+
+def test_an_upload_is_confirmed_only_with_three_copies(start_pool, tmp_path):
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--servers", 3, "--labs", 3, "--stay"))
+    submit = ("submit", "--ic", upload(tmp_path), *PHYSICS, "--name", "b", "--json")
+    absent = runs.pool.servers[2]
+    absent.kill()
+    refused = runs.operate(*submit, check=False)
+    assert refused.returncode != 0 and "fewer than 3 machines" in refused.stderr
+    absent.start()
+    wait_until(lambda: runs.pool.status(absent), "the server to return")
+    run = int(json.loads(runs.operate(*submit).stdout)["id"], 16)
+    kill_at_once(runs.pool.servers)
+    assert min(map(len, holders_of(runs.pool, 0, run))) == 3
 
 
 def test_scheduled_snapshots_go_on_past_lost_steps(start_pool):

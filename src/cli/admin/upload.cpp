@@ -9,6 +9,7 @@
 #include "api/client.h"
 #include "balance/plan.h"
 #include "cli/new_run.h"
+#include "cluster/state/holds.h"
 #include "platform/posix_disk.h"
 
 namespace driftwell {
@@ -23,6 +24,10 @@ class Uploader {
     for (const pb::MemberEntry& member : config.members()) {
       if (member.state() != pb::MemberEntry::LEAVING) targets_.push_back({member.server()});
     }
+    // The particles of a file cannot be made again, so they get a checkpoint's copies, if the pool has the machines.
+    std::set<std::string> machines;
+    for (const Target& target : targets_) machines.insert(target.server.machine());
+    copies_ = std::max(copies_, std::min<size_t>(kCheckpointCopies, machines.size()));
     std::stable_sort(targets_.begin(), targets_.end(),
                      [](const Target& a, const Target& b) { return a.server.lab() < b.server.lab(); });
   }
@@ -45,7 +50,11 @@ class Uploader {
     while (machines.size() < copies_) {
       Target& best = *std::min_element(targets_.begin(), targets_.end(),
                                        [&](const Target& a, const Target& b) { return rank(a) < rank(b); });
-      if (unfit(best)) throw Error("fewer than {} machines of the pool can store the particles", copies_);
+      if (unfit(best))
+        throw Error(
+            "fewer than {} machines of the pool can store the particles now; bring absent servers back, or make room "
+            "on their disks",
+            copies_);
       if (!give(best, body)) continue;
       machines.insert(best.server.machine());
       labs.insert(best.server.lab());

@@ -184,7 +184,9 @@ void check_digests(pb::ClusterConfig& config, const Histories& histories, pb::Ru
   const pb::Run& holder = *find_run(config, run.replay().restores());
   for (const uint64_t step : run.replay().lost_steps()) {
     // A step without a tally is no longer held, and will not be stored.
-    const pb::Tally* expected = tally_of(holder, history_of(histories, holder.id()), {step});
+    const pb::Tally* expected = restores_across_grids(run, holder, {step})
+                                    ? &holder.parent_tally()
+                                    : tally_of(holder, history_of(histories, holder.id()), {step});
     if (expected && run.state() != pb::Run::FAILED) check_digest(config, histories, run, {step}, *expected);
   }
 }

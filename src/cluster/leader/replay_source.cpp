@@ -47,10 +47,9 @@ uint64_t steps_from_nearest(const StoredSteps& sources, Step step) {
   return steps_between(nearest(sources, step)->first, step);
 }
 
-// The run that first computed the particles with which this branch began, or null.
+// The run that first computed the particles with which this branch began, perhaps on another grid, or null.
 const pb::Run* origin_of_first_step(const pb::ClusterConfig& config, const pb::Run& run) {
-  // A branch on another grid has rounded its particles anew.
-  const pb::Run* parent = run.has_parent_tally() ? nullptr : find_run(config, run.parent());
+  const pb::Run* parent = find_run(config, run.parent());
   if (!parent) return nullptr;
   const pb::Run& origin = run_with_step(config, *parent, {run.first_step()});
   return origin.first_step() <= run.first_step() ? &origin : nullptr;

@@ -1,6 +1,8 @@
 #include "cluster/server/store_worker.h"
 
+#include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
+#include "dynamics/grid_change.h"
 #include "store/base_record.h"
 #include "store/indexed_slice.h"
 #include "store/wire.h"
@@ -154,7 +156,11 @@ void StoreWorker::take_orders(const pb::ClusterConfig& config, const pb::RepairO
     } else if (order.has_fetch()) {
       fetches.push_back(order);
     } else if (order.has_check() || order.has_branch_run()) {
-      orders_.push_back({order, from_wire(run->physics()), epoch});
+      LocalOrder& local = orders_.emplace_back(LocalOrder{order, from_wire(run->physics()), epoch});
+      const pb::Run* branch = find_run(config, order.branch_run());
+      if (branch && restores_across_grids(*run, *branch, {order.branch_step()})) {
+        local.new_grid = from_wire(branch->physics()).grid;
+      }
     }
   }
   copy_fetcher_.take_orders(epoch, std::move(fetches));
@@ -252,6 +258,11 @@ void StoreWorker::carry_out(const LocalOrder& local) {
     slice.info.version = version_of_copy(version, order.branch_run(), {order.branch_step()});
     slice.info.copied_in = local.epoch;
     if (store.holds(slice.info.slice, slice.info.version)) return;
+    if (local.new_grid) {
+      change_grid(slice.particles, local.physics.grid, *local.new_grid);
+      slice.info.tally = tally(slice.particles);
+      slice.info.box = bounds(slice.particles);
+    }
     store.write({{slice.info, std::nullopt, share(pack(slice.particles))}});
   };
   background_job(job, [this, is_check = local.order.has_check()](const std::exception_ptr& failure) {

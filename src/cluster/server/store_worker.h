@@ -52,6 +52,7 @@ class StoreWorker {
     pb::RepairOrders::Order order;
     Physics physics;
     Epoch epoch;
+    std::optional<Grid> new_grid;  // Of the branch, if the particles must be rounded to it.
   };
 
   void write();

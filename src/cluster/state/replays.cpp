@@ -35,6 +35,11 @@ bool is_being_restored(const pb::ClusterConfig& config, RunId holder, Step step)
   return replay != nullptr && replay->replay().stage() != pb::Replay::FAILED;
 }
 
+bool restores_across_grids(const pb::Run& replay, const pb::Run& holder, Step step) {
+  return holder.has_parent_tally() && step.value == holder.first_step() && replay.replay().restores() == holder.id() &&
+         replay.replay().run() != holder.id();
+}
+
 const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step) {
   const auto found = std::ranges::find_if(config.runs(), [&](const pb::Run& other) {
     return other.has_replay() && !is_restoring(other) && other.replay().run() == run && other.last_step() == step.value;

@@ -16,6 +16,8 @@ inline bool is_restoring(const pb::Run& run) { return run.replay().restores() !=
 const pb::Run* find_restoring_replay(const pb::ClusterConfig& config, RunId holder, Step step);
 // Whether there is such a replay, and it has not failed.
 bool is_being_restored(const pb::ClusterConfig& config, RunId holder, Step step);
+// Whether the replay recomputes that step on the grid of the holder's parent, so that it must be rounded anew.
+bool restores_across_grids(const pb::Run& replay, const pb::Run& holder, Step step);
 
 inline uint64_t steps_between(Step a, Step b) { return std::max(a, b).value - std::min(a, b).value; }
 // The number that a step of the original run has in the replay.
