@@ -69,8 +69,8 @@ pb::Server describe(const ServerConfig& config, const Identity& identity) {
   self.set_address(config.address.text());
   self.set_url(config.url);
   self.set_threads(config.threads);
-  self.set_memory_bytes(usable_memory_bytes(config));
-  if (config.memory_bytes == 0) self.set_machine_memory_bytes(physical_memory_bytes());
+  self.set_memory_bytes(memory_for_particles(usable_memory_bytes(config)));
+  if (config.memory_bytes == 0) self.set_machine_memory_bytes(memory_for_particles(physical_memory_bytes()));
   self.set_disk_bytes(config.disk_bytes);
   self.set_software(config.software);
   return self;

@@ -29,8 +29,9 @@ inline constexpr double kLoanOverhead = 0.035;
 inline constexpr double kLeaderWorkPerServer = 1.0 / 800;  // About a millisecond, for reports and planning.
 inline constexpr double kMaxLeaderShare = 0.75;            // Of the leader's own time.
 
-// Bytes for each particle. With all of 2 million particles arriving in every step, servers peaked at 1.1 GB.
-inline constexpr double kMemoryBytesOwned = 200;
+// Bytes for each particle. Servers with 1.5 to 3 million peaked at 230 to 260 for each, beside what an idle one takes.
+// With all of 2 million particles arriving in every step, they peaked at 1.1 GB.
+inline constexpr double kMemoryBytesOwned = 260;
 inline constexpr double kMemoryBytesArrived = 300;  // In addition.
 inline constexpr double kDiskBytesOwned = 800;      // Bases, logs and kept steps, for each copy.
 // As owner and backup together, with the steps that readers stay on. So the fastest servers back up little.

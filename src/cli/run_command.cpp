@@ -5,6 +5,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "balance/params.h"
 #include "cli/admin/pool_folder.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
@@ -91,6 +92,17 @@ void check_copies(const pb::Run& run, size_t servers) {
     throw InputError("{} servers cannot hold {} copies: lower --copies", servers, run.copies());
 }
 
+// The servers pose as separate machines, so the pool cannot tell that they share this one's memory.
+void check_memory(uint64_t particles, size_t servers) {
+  constexpr double kMiB = 1 << 20;
+  const auto needed = static_cast<double>(particles) * balance::kMemoryBytesOwned;
+  const auto offered = static_cast<double>(servers * memory_for_particles(available_memory_bytes() / servers));
+  if (needed <= offered) return;
+  throw InputError(
+      "{} particles need at least {:.0f} MiB of memory, and {} servers on this machine have {:.0f} MiB for particles",
+      particles, needed / kMiB, servers, offered / kMiB);
+}
+
 Started found(const RunFolder& folder, const LocalPool& pool, const InitialConditions& ic, const pb::Run& settings) {
   folder.begin_founding();
   try {
@@ -114,6 +126,7 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const RunO
   options.apply(run);
   change_holds(metadata_record.config, before, run, std::max(history.end(), Step{run.first_step()}));
   check_copies(run, servers);
+  if (!history.empty()) check_memory(history.newest().tally().count(), servers);
   if (options.steps && !history.empty() && *options.steps < history.newest().step()) {
     throw InputError("--steps {} is in the past: step {} is committed", *options.steps, history.newest().step());
   }
@@ -202,6 +215,7 @@ void run(const Options& options) {
   if (options.listen) proxy.emplace(Address::parse(*options.listen));
   std::optional<InitialConditions> ic;
   if (is_new) ic = options.physics.resolve();
+  if (ic) check_memory(ic->count, shape.servers);
 
   const Descriptor lock = lock_folder(folder.root());
   catch_signals();

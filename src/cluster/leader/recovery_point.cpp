@@ -4,15 +4,13 @@
 
 #include <cmath>
 
+#include "balance/params.h"
 #include "cluster/state/storage_params.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
-
-// Half of the usual peak. Between this and what the balancer allows for, its limits are overstepped.
-constexpr double kMinBytesOwned = 120;
 
 // Setting up a model takes a while, so it is the last resort.
 uint64_t count_of(const pb::Run& run, const History& history) {
@@ -29,10 +27,11 @@ std::string lack_of_memory(const pb::Run& run, const History& history, const Par
     bytes += static_cast<double>(entry.second);
   }
   const uint64_t count = count_of(run, history);
-  const double needed = kMinBytesOwned * static_cast<double>(count);
+  const double needed = balance::kMemoryBytesOwned * static_cast<double>(count);
   if (needed <= bytes) return {};
-  return fmt::format("{} particles need at least {:.0f} MiB of memory, and the servers that are here have {:.0f} MiB",
-                     count, needed / kMiB, bytes / kMiB);
+  return fmt::format(
+      "{} particles need at least {:.0f} MiB of memory, and the servers that are here have {:.0f} MiB for particles",
+      count, needed / kMiB, bytes / kMiB);
 }
 
 // The absent holders of the slices that nobody present has, or if the plan does not tell, everyone who is absent.

@@ -1,0 +1,13 @@
+# A run was accepted that took twice the owners' `--memory`
+
+**How it showed.** Three servers with `--memory 400MB` ran nine million particles, and each peaked at about 800 MB with no alert.
+
+**The cause.** The pool waited only below 120 bytes a particle, and the balancer counted 200. A server really takes about 60 MB, and 230 to 260 bytes for each particle.
+Nothing was left for its clients, and `driftwell run` checked nothing.
+
+**The fix.** A server offers to runs three quarters of what its limit leaves after 64 MB. The balancer and the leader use one figure, 260 bytes a particle. A run that does not
+fit in what those present offer waits, and the status says why. That holds after a loss of servers too. `driftwell run` refuses by the same rule, with the machine's memory shared among its servers.
+
+**The tests.** `test_a_run_that_would_take_half_as_much_again_as_the_servers_allow_waits` and `test_a_local_run_that_cannot_fit_in_this_machine_is_refused`.
+
+**The cost.** A server with 1 GiB takes 2.9 million particles, where it took 5.4 million, or 8.9 million if the pool was short. A pool that was running beyond its limits waits after the upgrade, until they are raised.
