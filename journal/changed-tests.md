@@ -56,3 +56,12 @@ The review read these 86 commits in the same way. Nothing had to be restored. 37
 
 The review itself changed one test. `test_a_fast_run_never_waits_for_small_disks` refused any mention of a disk in a server's state, and failed three times on a
 crowded machine because a disk was found slow. The test is about full disks, so it now accepts that one sentence. A disk that is both slow and full is reported as full.
+
+## The memory that a particle takes
+
+[The figure rose from 200 to 260 bytes](bug-run-exceeds-memory.md), and a server keeps some memory for itself. Three tests give their servers room for a certain number of particles, and their inputs follow the new figure.
+No limit on a result has changed.
+
+- `Balancer.RespectsLimitsOnMemoryAndDisk` still gives one server room for 500,000 particles.
+- `test_collapse.py` still gives each server room for 70,000, and the message that it expects names the new amount.
+- The simulator's tight pools have 130 bytes a particle on each server, in place of 80. Any two servers must have room for the run, and 130 is the least that gives them that.

@@ -280,7 +280,7 @@ TEST(Balancer, ADrainingServerIsSoonFree) {
 
 TEST(Balancer, RespectsLimitsOnMemoryAndDisk) {
   PoolModel pool({.servers = 9, .labs = 3});
-  pool.servers()[2].traits.memory_bytes = 200 * 500'000;
+  pool.servers()[2].traits.memory_bytes = 260 * 500'000;
   pool.servers()[4].traits.disk_bytes = 800 * 1'500'000ULL;
   run(pool, 30);
   EXPECT_LE(pool.owned(id_of(pool, 2)), 500'000);

@@ -11,7 +11,8 @@ COUNT = 200_000
 IC = "collapse:n=2e5,seed=3"
 NAMES = "abcdef"
 FREE_FALL = 0.0479
-ROOM = 70_000  # Particles for which each server of the consortium has memory, at 200 bytes each.
+ROOM = 70_000  # Particles for which each server of the consortium has memory, at 260 bytes each.
+MEMORY = 64_000_000 + 260 * ROOM * 4 // 3  # With what the process takes, and the quarter that is left to clients.
 
 
 @pytest.fixture
@@ -19,7 +20,7 @@ def labs(tmp_path):
     with Consortium(tmp_path, NAMES[:3]) as consortium:
         for name in NAMES:
             founds = ["--found"] if name == NAMES[0] else []
-            consortium.start(name, consortium.invite(f"lab-{name}"), "--memory", 200 * ROOM, *founds)
+            consortium.start(name, consortium.invite(f"lab-{name}"), "--memory", MEMORY, *founds)
         consortium.wait_for_members(*NAMES)
         yield consortium
 
@@ -37,7 +38,18 @@ def test_no_server_is_swamped_even_if_nothing_warns_of_it(labs, reference):
 
 def test_a_run_that_cannot_fit_waits_and_says_why(labs):
     labs.operate("submit", "--ic", "collapse:n=1e7")
-    wait_until(lambda: "need at least 1144 MiB of memory" in json.dumps(labs.status()), "the reason")
+    wait_until(lambda: "need at least 2480 MiB of memory" in json.dumps(labs.status()), "the reason")
+
+
+def test_a_run_that_would_take_half_as_much_again_as_the_servers_allow_waits(labs):
+    labs.operate("submit", "--ic", f"plummer:n={len(NAMES) * ROOM * 3 // 2}", "--steps", 1)
+    wait_until(lambda: "of memory" in json.dumps(status := labs.status()) or status.get("step") == 1, "a verdict")
+    assert "of memory" in labs.status()["waiting"]
+
+
+def test_a_local_run_that_cannot_fit_in_this_machine_is_refused(driftwell, tmp_path):
+    done = driftwell("run", "--dir", tmp_path / "run", "--ic", "plummer:n=4e9", check=False)
+    assert done.returncode == 2 and "MiB of memory" in done.stderr
 
 
 def test_shares_stay_bounded_through_the_densest_moment(start_pool, reference):

@@ -95,7 +95,7 @@ void Scenario::choose_hardships(Chance& chance) {
   branches = chance.among({0, 0, 1, 3});
   if (job.run.id() % 5 == 0) {
     // Any two servers have room for the run, but only just, so that steps are given up and previewed.
-    constexpr uint64_t kTightBytes = 80;
+    constexpr uint64_t kTightBytes = 130;
     size_t count = job.initial.size();
     for (const Job& later : later_jobs) count = std::max(count, later.initial.size());
     for (pb::Server& server : servers) server.set_memory_bytes(kTightBytes * count);
