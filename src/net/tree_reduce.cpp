@@ -50,6 +50,7 @@ class TreeReduce::Reduction : public std::enable_shared_from_this<Reduction> {
   }
 
   void start(bool answers_too, std::span<const Node> nodes) {
+    if (options_.adds_up) owner_.gatherings_[gathering_ = ++owner_.last_gathering_] = weak_from_this();
     while (!nodes.empty()) {
       const size_t size = std::min(size_t{nodes[0].descendants()} + 1, nodes.size());
       call_branch(nodes.first(size));
@@ -65,18 +66,37 @@ class TreeReduce::Reduction : public std::enable_shared_from_this<Reduction> {
   // Frees all that the reduction holds. Its callback will not run.
   void end() {
     stage_ = Stage::ended;
+    owner_.gatherings_.erase(gathering_);
+    for (const auto& [relay, branch] : branches_) dismiss(branch);
     branches_.clear();
     answers_.clear();
     done_ = {};
     task_.cancellation->cancel();
   }
 
+  void queue_for_turn(ServerId relay, uint64_t bytes, const Responder& responder) {
+    const auto branch = branches_.find(relay);
+    if (branch == branches_.end()) return responder.refuse("its answer is not awaited");
+    branch->second.announced_bytes = std::min<uint64_t>(bytes, kRoomBytes);
+    branch->second.turn = responder;
+    give_turns();
+  }
+
  private:
-  enum class Stage { gathering, merging, ended };
+  static constexpr size_t kRoomBytes = 2 * kMaxUnmergedBytes;
+
+  enum class Stage { gathering, finishing, ended };
   struct Branch {
     std::vector<ServerId> servers;  // The relay, then those beneath it.
     bool suspected = false;
     Handle call;
+    size_t announced_bytes = 0;
+    std::optional<Responder> turn;  // While its answer waits for room here.
+  };
+  // Answers that the service is merging.
+  struct Merge {
+    std::vector<ServerId> servers;
+    size_t bytes = 0;
   };
 
   void call_branch(std::span<const Node> nodes) {
@@ -88,6 +108,7 @@ class TreeReduce::Reduction : public std::enable_shared_from_this<Reduction> {
     request.set_max_silence_ms(to_ms(options_.call.max_silence));
     request.set_max_silence_unconnected_ms(to_ms(options_.call.max_silence_unconnected));
     request.set_wait_for_suspects(options_.wait_for_suspects);
+    request.set_gathering(gathering_);
 
     CallOptions call = options_.call;
     call.timeout = task_.deadline - clock_.now();
@@ -120,7 +141,12 @@ class TreeReduce::Reduction : public std::enable_shared_from_this<Reduction> {
     advance();
   }
 
+  static void dismiss(const Branch& branch) {
+    if (branch.turn) branch.turn->refuse("its answer is no longer awaited");
+  }
+
   void give_up(const Branch& branch) {
+    dismiss(branch);
     if (branch.servers.size() > 1) owner_.overlay_.event("relay of a tree failed");
     result_.failed.push_back(branch.servers[0]);
     result_.unasked.insert(result_.unasked.end(), branch.servers.begin() + 1, branch.servers.end());
@@ -165,24 +191,56 @@ class TreeReduce::Reduction : public std::enable_shared_from_this<Reduction> {
     return !branch.suspected && !is_known_silent;
   }
 
-  void advance() {
-    if (stage_ != Stage::gathering) return;
+  size_t unmerged_bytes() const {
+    size_t bytes = 0;
+    for (const SharedBytes& answer : answers_) bytes += answer->size();
+    return bytes;
+  }
+
+  // An answer of any size may come if nothing else is on its way or being merged.
+  void give_turns() {
+    size_t busy = merge_ ? merge_->bytes : 0;
+    for (const auto& [relay, branch] : branches_) busy += branch.turn ? 0 : branch.announced_bytes;
+    for (auto& [relay, branch] : branches_) {
+      if (!branch.turn || (busy > 0 && busy + unmerged_bytes() + branch.announced_bytes > kRoomBytes)) continue;
+      busy += branch.announced_bytes;
+      std::exchange(branch.turn, std::nullopt)->respond(share(Bytes()));
+    }
+  }
+
+  void stop_gathering_if_due() {
     const auto awaited = [&](const auto& entry) { return is_awaited(entry.first, entry.second); };
     const bool is_complete = !own_answer_due_ && std::none_of(branches_.begin(), branches_.end(), awaited);
     if (!is_complete && clock_.now() < task_.deadline) return;
-
-    stage_ = Stage::merging;
+    stage_ = Stage::finishing;
     if (own_answer_due_) result_.failed.push_back(owner_.overlay_.self());
     for (auto& [relay, branch] : std::exchange(branches_, {})) give_up(branch);
-    if (answers_.size() <= 1) return take_merged(answers_.empty() ? nullptr : answers_[0]);
-    invoke([&](Responder responder) { service_.merge(task_, std::exchange(answers_, {}), std::move(responder)); },
-           &Reduction::take_merged);
+  }
+
+  void advance() {
+    if (stage_ == Stage::gathering) stop_gathering_if_due();
+    if (stage_ == Stage::ended) return;
+    const bool is_merge_due = stage_ == Stage::finishing || (options_.adds_up && unmerged_bytes() > kMaxUnmergedBytes);
+    if (is_merge_due && !merge_ && answers_.size() > 1) {
+      merge_ = {std::exchange(answered_, {}), unmerged_bytes()};
+      invoke([&](Responder responder) { service_.merge(task_, std::exchange(answers_, {}), std::move(responder)); },
+             &Reduction::take_merged);
+    }
+    if (stage_ == Stage::finishing && !merge_) return finish();
+    give_turns();
   }
 
   void take_merged(SharedBytes bytes) {
-    if (stage_ != Stage::merging) return;
-    if (!bytes) result_.failed.insert(result_.failed.end(), answered_.begin(), answered_.end());
-    result_.answer = std::move(bytes);
+    if (stage_ == Stage::ended || !merge_) return;
+    std::vector<ServerId>& verdict = bytes ? answered_ : result_.failed;
+    verdict.insert(verdict.end(), merge_->servers.begin(), merge_->servers.end());
+    if (bytes) answers_.push_back(std::move(bytes));
+    merge_.reset();
+    advance();
+  }
+
+  void finish() {
+    if (!answers_.empty()) result_.answer = answers_[0];
     const auto done = std::move(done_);
     end();
     done(std::move(result_));
@@ -201,8 +259,14 @@ class TreeReduce::Reduction : public std::enable_shared_from_this<Reduction> {
   std::map<ServerId, Branch> branches_;
   std::vector<SharedBytes> answers_;
   std::vector<ServerId> answered_;  // The servers for which `answers_` stand.
+  std::optional<Merge> merge_;
+  uint64_t gathering_ = 0;
   TreeResult result_;
 };
+
+TreeReduce::TreeReduce(Overlay& overlay, Rpc& rpc) : overlay_(overlay), rpc_(rpc) {
+  rpc_.serve(pb::METHOD_TREE_TURN, std::bind_front(&TreeReduce::take_turn_request, this));
+}
 
 void TreeReduce::serve(pb::Method method, TreeService service) {
   services_[method] = std::move(service);
@@ -249,14 +313,48 @@ void TreeReduce::take_request(pb::Method method, const Request& request, const R
       .call = {.lane = request.lane,
                .max_silence = std::chrono::milliseconds(tree.max_silence_ms()),
                .max_silence_unconnected = std::chrono::milliseconds(tree.max_silence_unconnected_ms())},
-      .wait_for_suspects = tree.wait_for_suspects()};
+      .wait_for_suspects = tree.wait_for_suspects(),
+      .adds_up = tree.gathering() != 0};
+  Request above = request;
+  above.body = nullptr;
   const auto reduction =
       std::make_shared<Reduction>(*this, method, std::move(task), options,
-                                  [responder](const TreeResult& result) { responder.respond(encode(result)); });
+                                  [this, above, gathering = tree.gathering(), responder](const TreeResult& result) {
+                                    respond_in_turn(above, gathering, responder, encode(result));
+                                  });
   reduction->start(true, std::vector<Node>(tree.nodes().begin() + 1, tree.nodes().end()));
   request.cancellation->on_cancel([weak = std::weak_ptr(reduction)] {
     if (const auto running = weak.lock()) running->end();
   });
+}
+
+void TreeReduce::take_turn_request(const Request& request, const Responder& responder) {
+  pb::TreeTurn turn;
+  if (!turn.ParseFromString(*request.body) || !gatherings_.contains(turn.gathering()))
+    throw DataError("no such answers are being gathered");
+  if (const auto reduction = gatherings_.at(turn.gathering()).lock())
+    reduction->queue_for_turn(request.from, turn.bytes(), responder);
+}
+
+// The answer is sent however the call for its turn ends, so a failure of that call costs memory and never an answer.
+void TreeReduce::respond_in_turn(const Request& request, uint64_t gathering, const Responder& responder,
+                                 SharedBytes response) {
+  if (gathering == 0 || response->size() <= kMaxUnannouncedBytes) return responder.respond(std::move(response));
+  pb::TreeTurn turn;
+  turn.set_gathering(gathering);
+  turn.set_bytes(response->size());
+  const CallOptions options{.timeout = request.deadline - overlay_.clock().now(),
+                            .max_silence = kResponseKeptFor,
+                            .max_silence_unconnected = kResponseKeptFor};
+  const auto waiting = std::make_shared<SharedBytes>(std::move(response));
+  request.cancellation->on_cancel([weak = std::weak_ptr(waiting)] {
+    if (const auto unwanted = weak.lock()) unwanted->reset();
+  });
+  rpc_.call(request.from, pb::METHOD_TREE_TURN, share(turn.SerializeAsString()), options,
+            [responder, waiting](const CallResult&) {
+              if (*waiting) responder.respond(*waiting);
+            })
+      .detach();
 }
 
 }  // namespace driftwell::net

@@ -36,6 +36,9 @@ struct TreeOptions {
   CallOptions call;  // For each call in the tree. The timeout is that of the whole reduction.
   // If false, suspected targets are asked, but count only if they answer before all the others have.
   bool wait_for_suspects = true;
+  // Whether a merge is about as large as one of its answers. Large answers then come a few at a time and are merged as
+  // they come, so what a server holds does not depend on how many servers are asked.
+  bool adds_up = false;
 };
 
 struct TreeResult {
@@ -47,7 +50,7 @@ struct TreeResult {
 // Used on the loop.
 class TreeReduce {
  public:
-  TreeReduce(Overlay& overlay, Rpc& rpc) : overlay_(overlay), rpc_(rpc) {}
+  TreeReduce(Overlay& overlay, Rpc& rpc);
 
   // Every server that may be a target must serve the method, and so must the origin.
   void serve(pb::Method method, TreeService service);
@@ -59,10 +62,14 @@ class TreeReduce {
   class Reduction;
 
   void take_request(pb::Method method, const Request& request, const Responder& responder);
+  void take_turn_request(const Request& request, const Responder& responder);
+  void respond_in_turn(const Request& request, uint64_t gathering, const Responder& responder, SharedBytes response);
 
   Overlay& overlay_;
   Rpc& rpc_;
   std::map<pb::Method, TreeService> services_;
+  std::map<uint64_t, std::weak_ptr<Reduction>> gatherings_;  // The reductions under way whose answers add up.
+  uint64_t last_gathering_ = 0;
 };
 
 }  // namespace driftwell::net

@@ -96,6 +96,32 @@ TEST_F(TreeTest, ReturnsWhatItHasByTheDeadline) {
   EXPECT_EQ(reduce({.call = {.timeout = 2s}}, 2s), targets_.size() - 3);
 }
 
+// Each server's answer is a large block that begins with a count, and a merge adds up the counts.
+TEST_F(TreeTest, AServerHoldsFewLargeAnswersAtOnceHoweverManyAreAsked) {
+  static constexpr size_t kAnswerBytes = 2 << 20;
+  const auto block_of = [](uint32_t count) {
+    ByteWriter writer;
+    writer.put(count);
+    return share(writer.take() + Bytes(kAnswerBytes, 0));
+  };
+  size_t most_bytes = 0;
+  for (ServerId server = 1; server <= pool_.size(); ++server) {
+    const auto answer = [block_of](const TreeTask&, const Responder& responder) { responder.respond(block_of(1)); };
+    const auto merge = [&, server](const TreeTask&, const std::vector<SharedBytes>& parts, const Responder& responder) {
+      uint32_t count = 0;
+      for (const SharedBytes& part : parts) count += ByteReader(*part).get<uint32_t>();
+      most_bytes = std::max(most_bytes, parts.size() * kAnswerBytes);
+      pool_[server].overlay.clock().after(50ms, [=] { responder.respond(block_of(count)); });
+    };
+    pool_[server].tree.serve(pb::METHOD_TEST, {answer, merge});
+  }
+  const Handle handle = start({.adds_up = true});
+  pool_.run(5s);
+  ASSERT_TRUE(result_);
+  EXPECT_EQ(ByteReader(*result_->answer).get<uint32_t>(), targets_.size());
+  EXPECT_LE(most_bytes, 2 * kMaxUnmergedBytes + 2 * kAnswerBytes);
+}
+
 TEST_F(TreeTest, CancelsAllTheWayDown) {
   for (auto& [server, target] : targets_) target.task = "hang";
   Handle handle = start({});

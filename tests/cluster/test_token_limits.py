@@ -162,14 +162,25 @@ def test_downloads_that_nobody_reads_keep_no_other_work_out(labs):
         assert labs.signed_request("a", step + "download").status == 200
 
 
-@pytest.mark.parametrize("field", ["potential", "ids"])
-def test_the_cutouts_of_many_tokens_stay_within_the_servers_memory(labs, field):
+def test_the_cutouts_of_many_tokens_stay_within_the_servers_memory(labs):
     labs.operate("submit", "--name", "large", "--ic", "plummer:n=2e5,seed=3", "--steps", 1)
-    path = "/v1/runs/large/steps/1/particles?format=npy&sphere=0,0,0,1000.{n}&fields=" + field
-    tokens = [labs.operate("token", f"flooder-{number}").stdout.strip() for number in range(8)]
+    path = "/v1/runs/large/steps/1/particles?sphere=0,0,0,1000.{n}&fields=potential"
+    tokens = [labs.operate("token", f"flooder-{number}").stdout.strip() for number in range(24)]
     wait_until(lambda: labs.request("a", path.format(n=0), token=tokens[-1]).status == 200, "the large run")
     before = peak_memory_bytes(labs.servers["a"])
     with contextlib.ExitStack() as stack:
         floods = [stack.enter_context(Flooding(Flood(path, 16), labs.host("a"), token)) for token in tokens]
-        wait_until(lambda: sum(each.statuses[200] for each in floods) >= 16, "16 answers")
-    assert peak_memory_bytes(labs.servers["a"]) - before < MEMORY_BYTES / 4
+        wait_until(lambda: sum(each.statuses[200] for each in floods) >= 24, "24 answers")
+    assert peak_memory_bytes(labs.servers["a"]) - before < MEMORY_BYTES / 8
+
+
+def test_a_histogram_with_many_moments_stays_within_the_servers_memory(labs):
+    labs.operate("submit", "--name", "large", "--ic", "plummer:n=1.2e6,seed=3", "--steps", 1)
+    wait_until(lambda: labs.request("a", "/v1/runs/large/steps/1/sums").status == 200, "the large run")
+    for server in labs.servers.values():
+        Path(f"/proc/{server.pid}/clear_refs").write_text("5")  # Forgets the peak so far.
+    before = max(map(peak_memory_bytes, labs.servers.values()))
+    path = ("/v1/runs/large/steps/1/histogram?x=vx&xrange=-400,400&xbins=147&y=vy&yrange=-400,400&ybins=147"
+            "&mean=vz,vr,vphi,r,z,lz&format=npz")
+    assert labs.request("a", path).status == 200
+    assert max(map(peak_memory_bytes, labs.servers.values())) - before < 14 * 14e6  # Each of the 24 slices gives 14 MB.

@@ -19,10 +19,12 @@ Admission::Ticket Room::admit_wide(StepReader& reader, const pb::Selection& sele
   return wide_.admit(reader.asker().user, cost, *reader.asker().cancellation);
 }
 
-Admission::Ticket Room::admit_bulk(StepReader& reader) {
+Admission::Ticket Room::admit_bulk(StepReader& reader, uint64_t memory_bytes) {
+  const double cost =
+      std::max(1 / kMaxBulkQueries, static_cast<double>(memory_bytes) / static_cast<double>(memory_bytes_));
   reader.set_urgency(pb::QueryTask::BULK);
   const Asker& asker = reader.asker();
-  return (asker.holds_key ? operators_bulk_ : bulk_).admit(asker.user, 1 / kMaxBulkQueries, *asker.cancellation);
+  return (asker.holds_key ? operators_bulk_ : bulk_).admit(asker.user, cost, *asker.cancellation);
 }
 
 Admission::Ticket Room::admit_bytes(const Asker& asker, uint64_t bytes) {

@@ -43,7 +43,7 @@ class Room {
   // A wide one scans all that it selects, into so many cells.
   Admission::Ticket admit_wide(StepReader& reader, const pb::Selection& selection, uint64_t cells = 0);
   // A bulk one passes through the scratch folder, or takes long. Signed requests have places of their own.
-  Admission::Ticket admit_bulk(StepReader& reader);
+  Admission::Ticket admit_bulk(StepReader& reader, uint64_t memory_bytes = 0);
 
   // For the particles and the body that a cutout will have in memory. Waits or throws as those above.
   Admission::Ticket admit_bytes(const Asker& asker, uint64_t bytes);

@@ -21,6 +21,8 @@ constexpr uint64_t kMaxParticles = 50'000'000;     // Keeps a .npz under 4 GiB.
 constexpr uint64_t kScratchBytesPerParticle = 65;  // In HDF5. Packed particles never take more.
 // A cutout in memory is there twice while it is sorted, with the keys that it is sorted by.
 constexpr uint64_t kMemoryBytesPerParticle = 110;
+// For its potential it is also in the question, which is copied for the servers that are asked, and in their sums.
+constexpr uint64_t kMemoryBytesPerPotential = 300;
 // An answer may take one part in so many of the free disk, less what other answers have there. So all those under way
 // cannot fill it.
 constexpr uint64_t kScratchShare = static_cast<uint64_t>(query_params::kMaxBulkQueries) + 1;
@@ -155,7 +157,11 @@ class Fetcher {
     result_->physics = reader_.physics();
     if (!selection.ids().empty()) reserve_answer(selection.ids_size());
     // This is the long wait, so it comes before any particle is in memory.
-    if (has(fields_, "potential")) place_for_potentials_ = room_.admit_bulk(reader_);
+    if (has(fields_, "potential")) {
+      const uint64_t most = selection.ids().empty() ? kMaxInMemory : selection.ids_size();
+      place_for_potentials_ =
+          room_.admit_bulk(reader_, std::min(most, reader_.commit().tally().count()) * kMemoryBytesPerPotential);
+    }
     reader_.set_urgency(selection.ids_size() > kMaxSmallIds ? pb::QueryTask::WIDE : pb::QueryTask::SMALL);
     place_ = scans_all ? room_.admit_wide(reader_, selection) : room_.admit_small(reader_.asker());
     pb::Pick pick;

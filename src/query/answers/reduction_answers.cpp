@@ -176,8 +176,10 @@ Answerer ask_histogram(Parameters& parameters) {
   if (!means.empty() && (format == "png" || format == "npy")) throw HttpError(400, "mean needs format=npz or json");
 
   return [=, selection = parameters.selection()](StepReader& reader, Room& room) {
-    const Admission::Ticket ticket =
-        room.admit_wide(reader, selection, shape.size() == 2 ? (1 + means.weight_of_cell()) * shape[0] * shape[1] : 0);
+    // Any slice may reach any cell of a histogram, so several whole sets of sums are on their way at once.
+    constexpr uint64_t kSetsOfSums = 4;
+    const Admission::Ticket ticket = room.admit_wide(
+        reader, selection, shape.size() == 2 ? (1 + kSetsOfSums * means.weight_of_cell()) * shape[0] * shape[1] : 0);
     const Cells cells(reader, selection, binning);
     if (format == "png") {
       const auto mass_at = [&](size_t pixel) { return cells.mass(pixel % shape[0] * shape[1] + pixel / shape[0]); };

@@ -87,7 +87,8 @@ class Scan : public std::enable_shared_from_this<Scan> {
     const net::TreeOptions options{.call = {.lane = is_bulk() ? Lane::background : Lane::query,
                                             .timeout = deadline_ - net_.overlay.clock().now(),
                                             .max_silence = net::kDefaultMaxSilence * patience,
-                                            .max_silence_unconnected = kMaxSilenceOfDoubtful * patience}};
+                                            .max_silence_unconnected = kMaxSilenceOfDoubtful * patience},
+                                   .adds_up = task_.has_binning() || task_.has_field_at()};
     reduction_ = net_.tree.run(pb::METHOD_SCAN, task_.SerializeAsString(), targets, options,
                                [self = shared_from_this()](const net::TreeResult& result) { self->take(result); });
   }

@@ -23,6 +23,7 @@ class BinLayout {
 
   size_t cells() const { return cells_; }
   size_t words() const { return cells_ * stride_; }
+  size_t moments() const { return cells_ * moments_; }
   Sums empty_sums() const;
 
   uint64_t count(const Sums& sums, size_t cell) const { return sums.words[cell * stride_]; }

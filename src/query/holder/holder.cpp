@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "net/params.h"
 #include "query/holder/binner.h"
 #include "query/holder/fields.h"
 #include "query/holder/picker.h"
@@ -24,7 +25,10 @@ uint64_t particles_in(const Store& store, const SliceKey& key) {
 }
 
 Bytes add_up_sums(const std::vector<SharedBytes>& answers) {
-  auto merged = parse<pb::PartialResult>(*append_all(answers));
+  pb::PartialResult merged;
+  for (const SharedBytes& answer : answers) {
+    if (!merged.MergeFromString(*answer)) throw DataError("a holder's answer cannot be read");
+  }
   Bytes total = merge_sums(std::vector<ByteView>(merged.sums().begin(), merged.sums().end()));
   merged.clear_sums();
   merged.add_sums(std::move(total));
@@ -56,6 +60,14 @@ struct Holder::ParsedTask {
   Duration patience() const { return work_class() == WorkClass::small ? kSmallPatience : kWidePatience; }
   // Other work is slow on any server, or is in no hurry, or must be done on this one.
   bool is_worth_helping() const { return (task.has_pick() || task.has_binning()) && work_class() != WorkClass::bulk; }
+
+  // Whether each slice can give a large result, however few particles it has.
+  bool has_large_results() const {
+    if (task.has_field_at()) return task.field_at().targets().size() > net::kMaxUnannouncedBytes;
+    if (!task.has_binning()) return false;
+    const BinLayout layout(task.binning(), physics.begin()->second.grid);
+    return layout.moments() * sizeof(ReproducibleSum) > net::kMaxUnannouncedBytes;
+  }
 
   // Blocks, and throws as ServedSlice does.
   Bytes scan(const pb::Part& part, const ServedSlice& slice, std::vector<uint64_t>& cells) const {
@@ -214,9 +226,10 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
   }
 
   void answer_if_complete() {
-    if (std::any_of(parts_.begin(), parts_.end(), [](const PartState& state) { return !state.result; })) return;
+    if (is_over_ || std::any_of(parts_.begin(), parts_.end(), [](const PartState& state) { return !state.result; }))
+      return;
     std::vector<SharedBytes> results;
-    for (const PartState& state : parts_) results.push_back(state.result);
+    for (PartState& state : parts_) results.push_back(std::move(state.result));
     end();
     holder_.merge(*task_, std::move(results), responder_);
   }
@@ -237,6 +250,55 @@ class Holder::Job : public std::enable_shared_from_this<Job> {
   const net::Responder responder_;
   std::vector<PartState> parts_;
   bool is_over_ = false;
+};
+
+// A share whose parts give large sums. It scans them one after another, and adds each to the total before the next.
+class Holder::RunningSum : public std::enable_shared_from_this<RunningSum> {
+ public:
+  RunningSum(Holder& holder, std::shared_ptr<const ParsedTask> task, pb::Share share,
+             std::shared_ptr<net::Cancellation> cancellation, net::Responder responder)
+      : holder_(holder),
+        task_(std::move(task)),
+        left_(std::move(share)),
+        cancellation_(cancellation),
+        responder_(std::move(responder)) {}
+
+  void scan_next() {
+    const auto cancellation = cancellation_.lock();
+    if (!cancellation || cancellation->cancelled()) return;
+    if (left_.parts().empty()) return responder_.respond(std::move(total_));
+    pb::Share one;
+    one.mutable_parts()->AddAllocated(left_.mutable_parts()->ReleaseLast());
+    std::make_shared<Job>(holder_, task_, one, then(&RunningSum::add))->start(*cancellation);
+  }
+
+ private:
+  net::Responder then(void (RunningSum::*next)(SharedBytes)) {
+    const auto post = [self = shared_from_this(), &clock = holder_.clock_, alive = holder_.lifetime_.token(),
+                       next](SharedBytes sums) {
+      clock.after({}, [self, alive, next, sums = std::move(sums)] {
+        if (!alive.expired()) (*self.*next)(sums);
+      });
+    };
+    return {post, responder_.refuse};
+  }
+
+  void add(SharedBytes sums) {
+    if (!total_) return take_total(std::move(sums));
+    holder_.merge(*task_, {std::move(total_), std::move(sums)}, then(&RunningSum::take_total));
+  }
+
+  void take_total(SharedBytes total) {
+    total_ = std::move(total);
+    scan_next();
+  }
+
+  Holder& holder_;
+  const std::shared_ptr<const ParsedTask> task_;
+  pb::Share left_;
+  const std::weak_ptr<net::Cancellation> cancellation_;  // It keeps the present job alive, and so this.
+  const net::Responder responder_;
+  SharedBytes total_;
 };
 
 Holder::Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, const ViewPtr& view, uint64_t memory_bytes,
@@ -260,7 +322,11 @@ Holder::Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, cons
 
 void Holder::take_share(const net::TreeTask& request, const net::Responder& responder) {
   const auto task = std::make_shared<const ParsedTask>(request.question, *view_);
-  std::make_shared<Job>(*this, task, parse<pb::Share>(request.task), responder)->start(*request.cancellation);
+  auto share = parse<pb::Share>(request.task);
+  if (share.parts_size() > 1 && task->has_large_results()) {
+    return std::make_shared<RunningSum>(*this, task, std::move(share), request.cancellation, responder)->scan_next();
+  }
+  std::make_shared<Job>(*this, task, share, responder)->start(*request.cancellation);
 }
 
 // When all servers are late, helping one another would only add to their work.
@@ -285,7 +351,7 @@ void Holder::take_help_request(const net::Request& request, const net::Responder
 }
 
 // Sums are added up before they are sent on, since that costs less than the bytes that it saves. A server that is busy
-// leaves it to the next.
+// leaves it to the next, unless the sums are large.
 void Holder::merge(const ParsedTask& task, std::vector<SharedBytes> answers, const net::Responder& responder) {
   size_t bytes = 0;
   for (const SharedBytes& answer : answers) bytes += answer->size();
@@ -293,7 +359,8 @@ void Holder::merge(const ParsedTask& task, std::vector<SharedBytes> answers, con
   const WorkClass work_class = bytes < kSmallMergeBytes ? WorkClass::small : WorkClass::wide;
   const bool must_wait =
       scheduler_.delay(work_class) > kMaxWaitToMerge || !scheduler_.may_start(work_class, task.task.user());
-  if (answers.size() < 2 || !has_sums || must_wait) return responder.respond(append_all(answers));
+  const bool is_left_to_next = must_wait && bytes <= net::kMaxUnmergedBytes / 2;
+  if (answers.size() < 2 || !has_sums || is_left_to_next) return responder.respond(append_all(answers));
 
   const auto run = [answers = std::move(answers), responder]() -> uint64_t {
     try {

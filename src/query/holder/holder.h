@@ -23,6 +23,7 @@ class Holder {
  private:
   struct ParsedTask;
   class Job;
+  class RunningSum;
   struct Build {
     SliceKey key;
     Physics physics;
