@@ -221,7 +221,7 @@ void Member::serve_peers() {
     auto command = parse<pb::Request>(*request.body);
     command.mutable_from()->set_server(request.from);
     if (!command.command().has_status()) note_sender("The command " + describe(command.command()), request.path);
-    leader_->take(command, responder);
+    leader_->take(command, responder, *request.cancellation);
   });
 }
 

@@ -42,6 +42,8 @@ class Disk {
   virtual void remove(const std::string& name) = 0;
 
   virtual uint64_t bytes_written() const = 0;
+  // A number that names the oldest transfer or sync that the device has yet to finish, or 0. Does not block.
+  virtual uint64_t oldest_operation() const { return 0; }
 
   struct Space {
     uint64_t used = 0;

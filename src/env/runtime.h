@@ -39,6 +39,14 @@ enum class Queue {
 };
 constexpr size_t kQueues = 9;
 
+// What a queue is doing. The two numbers mean something only by whether they change.
+struct QueueActivity {
+  bool has_job = false;
+  uint64_t ended_jobs = 0;
+  uint64_t effort =
+      0;  // It changes while a thread of the queue runs or waits for a core, but not while all are blocked.
+};
+
 class Executor {
  public:
   virtual ~Executor() = default;
@@ -47,6 +55,8 @@ class Executor {
   virtual void submit(Queue queue, Task job, Task done) = 0;
   // Whether the queue has a job that is running or waiting.
   virtual bool is_busy(Queue queue) const = 0;
+  // On the loop.
+  virtual QueueActivity activity(Queue) { return {}; }
   // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
   // that time the machine let this process run: 1 if it had at least one whole core.
   virtual void cpu_probe(Duration span, std::function<void(double share)> done) = 0;

@@ -24,6 +24,10 @@ foreach(situation IN ITEMS deleted-ancestors holders-left-out lost-upload pin-wi
                            replay-from-a-lost-step replay-in-absence revoked-during-a-replay room-again suddenly-full)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
 endforeach()
+# The operator's commands get through, and no one server holds up the pool.
+foreach(situation IN ITEMS drain-during-removals forced-removal repeated-removal)
+  add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
+endforeach()
 add_test(NAME simulator_slow_servers COMMAND driftwell_day --servers 60 --slow-from-start --old-scheduler --healthy 30
                                              --slowdown 0 --day 0 --most-false-epochs 0)
 add_test(NAME simulator_hostile COMMAND driftwell_sim --seeds 1..200 --jobs 1 --hostile)

@@ -32,14 +32,16 @@ class Operator {
   RunRecord& add_branch(const RunRecord& parent, uint64_t step);
   void submit(RunRecord& run);
   void delete_unless_last(RunRecord& run);
+  void remove(Host& host);
+  // Asks once. `on_done` runs if the pool confirms the command.
+  void ask(
+      const pb::Command& command, Task on_done = [] {});
 
  private:
   using OnReply = std::function<void(const pb::Reply&)>;
 
   std::vector<SliceRecord> slices_of(const Job& job);
   void ask_and_listen(const pb::Command& command, OnReply on_reply);
-  void ask(
-      const pb::Command& command, Task on_done = [] {});
 
   // The runs that the pool has accepted, and that nobody has asked to delete or replace.
   std::vector<RunRecord*> live_runs();
@@ -55,7 +57,6 @@ class Operator {
   void pin();
   void unpin();
   void add_server();
-  void remove(Host& host);
   void retire_removed();
   void ask_removal(const Host& host);
   bool is_removing() const;

@@ -117,6 +117,53 @@ class Stage : Actors {
     world.timeline.run(10s);
   }
 
+  // Two of four servers are being removed, and each is also asked to drain, which the pool must refuse.
+  void refuse_drains_during_removals() {
+    advance(run_, 12);
+    world.fabric.background_is_slow_until = world.timeline.now() + 20s;
+    const std::vector<Host*> leavers = followers(2);
+    for (Host* host : leavers) {
+      admin.remove(*host);
+      admin.ask(removal_of(*host), [this, host] {
+        require(!referee.is_member(*host), "the removal of {} is confirmed, but it is a member", host->name());
+      });
+    }
+    world.timeline.run(1s);
+    pb::Command drain;
+    drain.set_drain(leavers[0]->name());
+    admin.ask(drain);
+    world.timeline.run(20s);
+  }
+
+  // The order for a slow removal is repeated far more often than the leader has places for commands.
+  void repeat_slow_removal() {
+    advance(run_, 12);
+    world.fabric.background_is_slow_until = world.timeline.now() + 60s;
+    Host& leaver = *followers(1).front();
+    admin.remove(leaver);
+    for (int i = 0; i < 400; ++i) {
+      admin.ask(removal_of(leaver));
+      world.timeline.run(10ms);
+    }
+    admin.leave_note();
+    require(world.timeline.run(5s, [&] { return admin.confirmed_notes() > 0; }), "a removal crowds out a command");
+    require(referee.is_member(leaver), "the removal was not slow");
+  }
+
+  // Both holders of a slice are gone, and one is removed by force. That must not wait for the long recomputation.
+  void force_removal_during_recomputation() {
+    for (int i = 0; i < 3; ++i) advance(run_, 20);
+    pb::Command removal = removal_of(*crash_holders_of_a_live_slice().front());
+    removal.set_force(true);
+    await("recompute", [&] { return has_alert("being recomputed"); });
+    const auto is_done = std::make_shared<bool>();
+    await("remove the server", [&] {
+      if (!*is_done) admin.ask(removal, [is_done] { *is_done = true; });
+      return *is_done;
+    });
+    require(has_alert("being recomputed"), "a forced removal waits for a recomputation");
+  }
+
   // A server is paused and cut off while a step that it knows to be gone is replayed. When it wakes, it must not say
   // that the step is gone.
   void replay_step_in_absence() {
@@ -171,6 +218,27 @@ class Stage : Actors {
     return holders;
   }
 
+  static pb::Command removal_of(const Host& host) {
+    pb::Command command;
+    command.set_remove(host.name());
+    return command;
+  }
+
+  std::vector<Host*> crash_holders_of_a_live_slice() {
+    const std::vector<Host*> holders = holders_of_a_slice(run_.end() - 1);
+    for (Host* host : holders) host->crash();
+    return holders;
+  }
+
+  std::vector<Host*> followers(size_t count) {
+    await("have a leader", [&] { return world.hosts.front().view()->leader != 0; });
+    std::vector<Host*> found;
+    for (Host& host : world.hosts) {
+      if (found.size() < count && host.up() && host.id != world.hosts.front().view()->leader) found.push_back(&host);
+    }
+    return found;
+  }
+
   bool has_alert(std::string_view words) const {
     const auto says_them = [&](const pb::Alert& alert) { return alert.text().find(words) != std::string::npos; };
     return std::ranges::any_of(referee.config().alerts(), says_them);
@@ -195,6 +263,14 @@ void keep_all_steps_as_recent(Scenario& scenario) {
   scenario.timing.retention = 1h;
 }
 
+// Any lost step must then be recomputed from the first.
+void keep_no_checkpoint(Scenario& scenario) {
+  keep_only_recent_steps(scenario);
+  scenario.timing.retention = 3s;
+  scenario.timing.checkpoint_every_steps = 2000;
+  scenario.job_time = 150ms;
+}
+
 void upload_one_step(Scenario& scenario) {
   pb::Run& run = scenario.job.run;
   run.clear_model();
@@ -208,6 +284,10 @@ const std::map<std::string, Situation>& situations() {
       {"replay-from-a-lost-step", {&Stage::lose_source_of_replay, keep_only_recent_steps}},
       {"lost-upload", {&Stage::lose_upload, upload_one_step}},
       {"pin-with-one-copy", {&Stage::pin_step_with_one_copy, keep_all_steps_as_recent}},
+      {"drain-during-removals",
+       {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
+      {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
+      {"forced-removal", {&Stage::force_removal_during_recomputation, keep_no_checkpoint}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},

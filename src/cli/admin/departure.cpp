@@ -28,6 +28,7 @@ void send_away(RemotePool& pool, const pb::Command& order) {
       if (status.at("leader").is_null()) throw;
       spdlog::info("waiting until the steps that {} stores are copied or have expired; {} bytes are left to copy",
                    server, status.at("short_of_copies").at("bytes").get<uint64_t>());
+      if (const std::string why = status.value("waiting", ""); !why.empty()) spdlog::info("the run waits: {}", why);
     }
   }
 }

@@ -35,7 +35,7 @@ class Leader {
   void take(const net::Path& path, const pb::JoinRequest& join_request);
   void take(const net::Path& path, const pb::FailureReport& failure_report);
   void take(const net::Path& path, pb::Delays delays);
-  void take(const pb::Request& request, const net::Responder& responder);
+  void take(const pb::Request& request, const net::Responder& responder, net::Cancellation& cancellation);
   void take(pb::Report report);
   // A dispute about some forces, or the verdict on it.
   void take(const net::Path& path, pb::Audit audit);
@@ -134,6 +134,7 @@ class Leader {
   pb::Reply pardon_all();
 
   // leader_commands.cpp.
+  bool has_place_for(const pb::Command& command) const;
   bool authorize(const pb::Request& request);
   bool awaits_new_epoch(const pb::Command& command);
   void carry_out(const pb::Request& request, bool has_fresh_disk_reports = false);
@@ -146,6 +147,7 @@ class Leader {
   void refuse_departure(ServerId server, const std::string& why);
   void confirm(const pb::Request& request);
   void respond(const pb::Request& request, pb::Reply reply);
+  void forget_request(uint64_t id);
   void issue_read_barrier();
   bool has_time_for_status();
   pb::Reply status() const;

@@ -24,6 +24,12 @@ constexpr size_t kMaxReadBarriers = 4096;  // An honest server waits for one at 
 constexpr std::chrono::milliseconds kReadBarrierEvery(250);
 constexpr size_t kMaxConfigBytes = 4 << 20;
 
+bool is_departure(const pb::Command& command) { return command.has_drain() || command.has_remove(); }
+
+const std::string& name_to_depart(const pb::Command& order) {
+  return order.has_remove() ? order.remove() : order.drain();
+}
+
 void describe_work(const Planned& planned, std::map<ServerId, pb::ServerStatus>& servers) {
   const auto count_of = [&](SliceId id) { return planned.counts.contains(id) ? planned.counts.at(id) : 0; };
   double total = 0;
@@ -50,7 +56,7 @@ void describe_work(const Planned& planned, std::map<ServerId, pb::ServerStatus>&
 
 }  // namespace
 
-void Leader::take(const pb::Request& request, const net::Responder& responder) {
+void Leader::take(const pb::Request& request, const net::Responder& responder, net::Cancellation& cancellation) {
   const bool is_running = stage_ == Stage::running;
   if (request.command().has_status()) {
     const bool can_answer = is_running && leader_epoch_->replicator->committed_plan() && has_time_for_status();
@@ -61,9 +67,21 @@ void Leader::take(const pb::Request& request, const net::Responder& responder) {
     read_barriers_[request.id()] = responder;
     return issue_read_barrier();
   }
-  if (requests_.size() >= kMaxRequests) return responder.refuse("it has too many commands to carry out");
+  if (!has_place_for(request.command())) return responder.refuse("it has too many commands to carry out");
   responders_[request.id()] = responder;
   if (requests_.try_emplace(request.id(), request).second && is_running) carry_out(request);
+  // The order stands in `departing_`, so the request is kept only for as long as somebody waits for its answer.
+  if (is_departure(request.command()))
+    cancellation.on_cancel(lifetime_.guard([this, id = request.id()] { forget_request(id); }));
+}
+
+// Other commands end with the next append. Departures can take hours, so they have places of their own.
+bool Leader::has_place_for(const pb::Command& command) const {
+  const auto is_alike = [&](const auto& entry) {
+    return is_departure(entry.second.command()) == is_departure(command);
+  };
+  const size_t places = kMaxRequests + (is_departure(command) ? config().members().size() : 0);
+  return std::cmp_less(std::ranges::count_if(requests_, is_alike), places);
 }
 
 // One append serves all who are waiting. Only a majority can commit it, so a leader that has been replaced without
@@ -148,22 +166,27 @@ void Leader::carry_out(const pb::Request& request, bool has_fresh_disk_reports) 
       carry_out(request, true);
     });
   }
-  if (request.command().has_drain() || request.command().has_remove()) return;  // `confirm` answers these.
+  if (is_departure(request.command())) return;  // `confirm` answers these.
   leader_epoch_->replicator->when_committed([this, request, reply] { respond(request, reply); });
 }
 
 void Leader::refuse_departure(ServerId server, const std::string& why) {
   departing_.erase(server);
   for (const auto& [id, request] : std::map(requests_)) {
-    if (request.command().has_remove() && server_id(request.command().remove()) == server)
+    if (is_departure(request.command()) && server_id(name_to_depart(request.command())) == server)
       respond(request, refuse(why));
   }
 }
 
+// Answers a request for a departure once that is over. A removal has succeeded only if the server is no member any
+// more.
 void Leader::confirm(const pb::Request& request) {
   const pb::Command& command = request.command();
-  const std::string& name = command.has_drain() ? command.drain() : command.remove();
+  const std::string& name = name_to_depart(command);
   if (departing_.contains(server_id(name))) return;
+  if (command.has_remove() && find_member(*parts_.metadata.config(), server_id(name))) {
+    return respond(request, refuse(fmt::format("the removal of {} was called off; give the command again", name)));
+  }
   pb::Reply reply;
   if (const auto gone = dismissed_.find(server_id(name)); gone != dismissed_.end() && !gone->second.given_up.empty()) {
     reply.set_message(fmt::format("the copies of {} are given up, although {}", name, gone->second.given_up));
@@ -172,8 +195,13 @@ void Leader::confirm(const pb::Request& request) {
 }
 
 void Leader::respond(const pb::Request& request, pb::Reply reply) {
-  const uint64_t id = request.id();
-  if (const auto responder = responders_.extract(id)) responder.mapped().respond(share(reply.SerializeAsString()));
+  const auto responder = responders_.find(request.id());
+  if (responder != responders_.end()) responder->second.respond(share(reply.SerializeAsString()));
+  forget_request(request.id());
+}
+
+void Leader::forget_request(uint64_t id) {
+  responders_.erase(id);
   verdicts_.erase(id);
   requests_.erase(id);
 }
@@ -300,7 +328,7 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
 pb::Reply Leader::send_away(const pb::Command& order) {
   const bool for_good = order.has_remove();
   const bool force = for_good && order.force();
-  const std::string& name = for_good ? order.remove() : order.drain();
+  const std::string& name = name_to_depart(order);
   const ServerId id = server_id(name);
   const auto depart = [&] {
     Departure& departure = departing_[id];
@@ -329,8 +357,11 @@ pb::Reply Leader::send_away(const pb::Command& order) {
   auto& members = *then.mutable_members();
   members.erase(std::remove_if(members.begin(), members.end(), goes_earlier), members.end());
   if (!are_enough(then, staying, {id})) {
-    departing_.erase(id);  // It may have been granted in an epoch that had more servers.
-    return refuse(fmt::format("without {} the pool would lack a majority, or a second machine", name));
+    const std::string why = fmt::format("without {} the pool would lack a majority, or a second machine", name);
+    // The same order may have been granted in an epoch that had more servers. A refused drain leaves a removal alone.
+    const auto granted = departing_.find(id);
+    if (granted != departing_.end() && granted->second.for_good == for_good) refuse_departure(id, why);
+    return refuse(why);
   }
   departing_[id].incarnation = present->second.incarnation();
   depart();

@@ -340,10 +340,9 @@ void Leader::dismiss_departed() {
     const ServerId id = entry.first;
     const Departure& departure = entry.second;
     if (participant(id) || plan->parents.contains(id) || !departure.copied) return false;
-    // While the newest step is being recomputed, an absent server may have one of its two copies. A failed run
-    // recomputes nothing, so a forced removal does not wait for it.
+    // While the newest step is being recomputed, an absent server may have one of its two copies.
     const bool is_recomputing = leader_epoch.coordinator && leader_epoch.coordinator->replaying();
-    if (departure.for_good && is_recomputing && (!departure.force || steps_under_way())) return false;
+    if (departure.for_good && is_recomputing && !departure.force) return false;
     if (departure.for_good && find_member(*parts_.metadata.config(), id)) {
       leader_epoch.replicator->strike(departure.order);
       return false;

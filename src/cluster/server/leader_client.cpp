@@ -3,12 +3,11 @@
 namespace driftwell {
 namespace {
 
-// In units of the suspicion timeout. A status is soon stale, a change should outlast an election, and a departure takes
-// steps.
+// In units of the suspicion timeout. A status is soon stale, and a change should outlast an election. A departure may
+// take longer, but its order stands, and whoever gave it asks again.
 int time_allowed(const pb::Command& command) {
   if (command.has_status()) return 1;
-  if (command.has_read_barrier()) return 4;
-  return command.has_drain() || command.has_remove() ? 128 : 16;
+  return command.has_read_barrier() ? 4 : 16;
 }
 
 }  // namespace
