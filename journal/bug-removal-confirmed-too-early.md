@@ -8,6 +8,9 @@
 **The fix.** A removal is confirmed only if the membership lacks the server. A refused drain leaves a removal alone. When a departure is called off, every request that
 waits for it is refused.
 
+The simulator's seed 295 then showed a second case. A leader that was being removed stepped down at once, and the next one took it for absent. So it was switched off while it
+was still the source of a copy. A departing leader now steps down only when nothing depends on what it stores.
+
 **The test.** `driftwell_sim --staged drain-during-removals`.
 
-**The cost.** None.
+**The cost.** The removal of a leader always waits for its recent steps to expire, like that of any other server.

@@ -334,7 +334,7 @@ void Leader::dismiss_departed() {
   const Plan* plan = leader_epoch.replicator->committed_plan();
   // Its copies are not needed once a step has been stored without it.
   if (!in_epoch() || !plan || (leader_epoch.coordinator && !leader_epoch.replicator->committed_version())) return;
-  if (departing_.contains(context_.self)) return hand_over();
+  if (departing_.contains(context_.self) && departing_.at(context_.self).copied) return hand_over();
 
   std::erase_if(departing_, [&](const auto& entry) {
     const ServerId id = entry.first;
@@ -357,7 +357,8 @@ void Leader::dismiss_departed() {
   }
 }
 
-// A departing leader gives its slices away like any server. Then it lets the steps under way settle, and steps down.
+// A departing leader gives its slices away like any server, and waits for the copies of what it stores, since the next
+// leader may take it for absent. Then it lets the steps under way settle, and steps down.
 void Leader::hand_over() {
   LeaderEpoch& leader_epoch = *leader_epoch_;
   if (StepCoordinator* coordinator = leader_epoch.coordinator.get()) {
