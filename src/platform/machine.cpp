@@ -13,7 +13,6 @@
 #include <fstream>
 #include <memory>
 
-#include "platform/address.h"
 #include "platform/trust/certificates.h"
 
 namespace driftwell {
@@ -38,10 +37,11 @@ void put_heap_on_huge_pages(size_t bytes) {
 
 }  // namespace
 
-// Hashed, because the machine's ID is meant to stay private.
+// Hashed, because these IDs are meant to stay private.
 std::string machine_identity() {
   constexpr size_t kHashBytes = 8;
-  return to_hex(sha256(first_line("/etc/machine-id") + host_name()).substr(0, kHashBytes));
+  const std::string boot = first_line("/proc/sys/kernel/random/boot_id");
+  return to_hex(sha256(boot.empty() ? first_line("/etc/machine-id") : boot).substr(0, kHashBytes));
 }
 
 unsigned available_cores() {

@@ -6,7 +6,8 @@
 
 namespace driftwell {
 
-// The same for all servers on this machine. The host name goes into it, as cloned disks share their machine ID.
+// The same for all servers that run on one kernel, in whatever containers. It comes from the kernel's boot ID, since
+// containers have their own host names and cloned disks share their machine ID. So it changes when the machine reboots.
 std::string machine_identity();
 
 // The cores that this process may use.

@@ -288,7 +288,7 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
     const pb::MemberEntry* member = find_member(parts_.replicator.config(), id);
     const pb::Server& server = member ? member->server() : status.server();
     inventory[id] = {server.lab(),
-                     server.machine(),
+                     status.server().machine(),  // Its entry may be from before a reboot.
                      leaving_.contains(id),
                      parts_.disks.used_share(id),
                      !parts_.disks.full_servers().contains(id) && parts_.disks.used_share(id) <= kCrowdedShare,
