@@ -60,16 +60,18 @@ MetadataRecord first_metadata_record(const pb::Server& self, const Credentials& 
 
 }  // namespace
 
-void found_once(const pb::Server& self, const std::vector<pb::Server>& seeds, const Credentials& credentials,
+bool found_once(const pb::Server& self, const std::vector<pb::Server>& seeds, const Credentials& credentials,
                 NetworkConfig network, Disk& disk) {
-  if (std::filesystem::exists(credentials.founded_file())) return;
-  if (read_metadata_record(disk) || pool_exists(seeds, credentials, std::move(network))) {
+  if (std::filesystem::exists(credentials.founded_file())) return false;
+  const bool exists = read_metadata_record(disk) || pool_exists(seeds, credentials, std::move(network));
+  if (exists) {
     spdlog::warn("the pool exists already, so this server joins it in spite of --found");
   } else {
     write_metadata_record(disk, first_metadata_record(self, credentials));
     spdlog::info("founded the pool");
   }
   write_secret(credentials.founded_file(), "");
+  return !exists;
 }
 
 }  // namespace driftwell

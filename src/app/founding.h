@@ -10,7 +10,8 @@ namespace driftwell {
 
 // Blocks for a few seconds at most, while it asks the seeds over a network of its own. If they are all out of reach, a
 // second pool may be founded after all. It gets another Cluster configuration.founding, so the two ignore each other.
-void found_once(const pb::Server& self, const std::vector<pb::Server>& seeds, const Credentials& credentials,
+// Returns whether it has founded the pool.
+bool found_once(const pb::Server& self, const std::vector<pb::Server>& seeds, const Credentials& credentials,
                 NetworkConfig network, Disk& disk);
 
 }  // namespace driftwell

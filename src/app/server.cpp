@@ -89,12 +89,12 @@ std::vector<pb::Server> other_seeds(const ServerConfig& config, const Credential
 }
 
 // Before the server itself listens, or a seed's answer might go to it.
-void found(const ServerConfig& config) {
+bool found(const ServerConfig& config) {
   const Descriptor lock = lock_folder(config.dir);
   const Credentials credentials = open_credentials(config);
   PosixDisk disk(store_folder(config.dir));
-  found_once(describe(config, credentials.identity()), other_seeds(config, credentials), credentials,
-             {.listen = config.bind, .advertised = config.address.text(), .tls = config.tls}, disk);
+  return found_once(describe(config, credentials.identity()), other_seeds(config, credentials), credentials,
+                    {.listen = config.bind, .advertised = config.address.text(), .tls = config.tls}, disk);
 }
 
 // Crash-only: it is never taken apart, since all that matters is on the disk at every moment.
@@ -118,8 +118,9 @@ class Server {
             [this](pb::Command command, auto done) { node_->command(std::move(command), std::move(done)); },
             query_config()) {}
 
-  void run() {
-    node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_, signatures_}, node_options());
+  void run(bool has_just_founded) {
+    node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_, signatures_},
+                  node_options(has_just_founded));
     observe(node_->view());
     credentials_.save_access();  // What the disk says is revoked must be in force before etcd starts.
     pass_on_records_later();
@@ -170,12 +171,15 @@ class Server {
     return query;
   }
 
-  NodeOptions node_options() {
+  NodeOptions node_options(bool has_just_founded) {
     NodeOptions node{.self = describe(config_, credentials_.identity()),
                      .pool = credentials_.pool(),
                      .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
     node.seeds = other_seeds(config_, credentials_);
-    node.seen_config = certificate_renewer_.seen_config();
+    node.has_just_founded = has_just_founded;
+    const CertificateRenewer::Seen seen = certificate_renewer_.seen_config();
+    node.seen_config = seen.version;
+    node.seen_founding = seen.founding;
     node.admit = [this](const pb::Server& server, const pb::ClusterConfig& config) {
       return peer_authorizer_.admit(server, config);
     };
@@ -346,11 +350,11 @@ void serve(const ServerConfig& config) {
   tune_process(config.threads);
   refuse_foreign_folder(config.dir, config.pool());
   prepare_grpc();
-  if (config.found) found(config);
+  const bool has_just_founded = config.found && found(config);
   Server server(config);
   // From here on, unwinding would pull things from under the other threads.
   try {
-    server.run();
+    server.run(has_just_founded);
   } catch (const std::exception& error) {
     spdlog::critical("stopping: {}", error.what());
   }

@@ -4,6 +4,7 @@
 
 #include "cluster/common/log_text.h"
 #include "cluster/leader/holdings.h"
+#include "cluster/state/cold_starts.h"
 #include "cluster/state/config_check.h"
 #include "store/wire.h"
 
@@ -23,6 +24,13 @@ Polls::Reply after_cpu_probe(Context& context, Polls::Reply reply) {
 
 void require_sender(bool is_allowed) {
   if (!is_allowed) throw DataError("its sender may not send it");
+}
+
+pb::Reply reply_of(pb::Reply::Outcome outcome, const std::string& message) {
+  pb::Reply reply;
+  reply.set_outcome(outcome);
+  reply.set_message(message);
+  return reply;
 }
 
 // A server whose epoch has ended finds that out within this many suspicion timeouts.
@@ -70,8 +78,11 @@ void Member::become_follower() {
 // `inherited` is set if the last leader has asked this server to take over.
 void Member::become_candidate(const std::optional<pb::Relief>& inherited) {
   DW_CHECK(role_ == Role::follower && disk_.is_fit());
-  Campaign::Options options{
-      .successor = inherited.has_value(), .trust_disks = operator_trusts_disks_, .blocked_reason = blocked_reason_};
+  Campaign::Options options{.successor = inherited.has_value(), .blocked_reason = blocked_reason_};
+  if (trust_) {
+    options.trust = trust_->order;
+    options.above = trust_->above;
+  }
   if (inherited) options.suspected.insert(inherited->servers().begin(), inherited->servers().end());
   if (finder_.leader_hint() != context_.self) options.suspected.insert(finder_.leader_hint());
   const auto& last_working = publisher_.draft().plan->parents;
@@ -116,7 +127,7 @@ void Member::take_defeat(Campaign::Outcome lost) {
   if (lost.blocked_reason.why != blocked_reason_.why) spdlog::warn("The run waits: {}", lost.blocked_reason.why);
   blocked_reason_ = std::move(lost.blocked_reason);
   // If the majority has gone, those who make it up again were not vouched for.
-  operator_trusts_disks_ &= blocked_reason_.awaits_operator;
+  end_trust(pb::Reply::REFUSED, "the run still waits: " + blocked_reason_.why);
 }
 
 void Member::check_invariants() const {
@@ -140,6 +151,9 @@ void Member::tick() {
   if (was_paused) spdlog::warn("This server stood still for {:.1f} s", seconds(interval));
 
   leader_client_.tick(leader());
+  if (trust_ && now > trust_->until && !campaign_ && !leader_) {
+    end_trust(pb::Reply::UNAVAILABLE, "this server could not win an election");
+  }
   if (role_ != Role::dismissed) {
     step_pace_.observe(metadata_.history(), now);
     link_watch_.observe(context_.net.overlay, context_.suspicion_timeout);
@@ -149,6 +163,7 @@ void Member::tick() {
     if (session_) session_->tick(was_paused);
     if (leader_) leader_->tick(was_paused);
     report_dead_voters();
+    call_roll();
     seek_leader();
   }
   if (publisher_.is_due()) publish();
@@ -176,8 +191,7 @@ void Member::seek_leader() {
     if (blocked_reason_.why.empty()) blocked_reason_.why = "this server has lost the leader";
   }
   if (finder_.is_due()) ask_to_join();
-  const bool may_stand = role_ == Role::follower && disk_.is_fit() && find_member(*metadata_.config(), context_.self);
-  if (may_stand && election_timer_.is_due(now)) become_candidate(std::nullopt);
+  if (role_ == Role::follower && may_stand() && election_timer_.is_due(now)) become_candidate(std::nullopt);
 }
 
 // Each enquiry may cost two handshakes. That matters most in a large pool that is starting.
@@ -193,6 +207,21 @@ void Member::report_dead_voters() {
     report.set_voter_died(seat.id);
     session_->complain(std::move(report));
   }
+}
+
+// Absent members may have been restored together, and lead a pool of their own. They would never ask for this one.
+void Member::call_roll() {
+  if (!leader_ || !in_open_epoch() || !session_->confirmed() || context_.now() < next_roll_call_) return;
+  next_roll_call_ = context_.now() + election::kTimeoutsPerRollCall * context_.suspicion_timeout;
+  std::vector<ServerId> absent;
+  for (const pb::MemberEntry& member : metadata_.config()->members()) {
+    const ServerId id = id_of(member.server());
+    if (absent.size() < election::kCalledMembers && !session_->plan()->parents.contains(id)) absent.push_back(id);
+  }
+  if (absent.empty()) return;
+  pb::Datagram datagram;
+  *datagram.mutable_roll_call() = join_request().node_status();
+  context_.notify(absent[roll_calls_++ % absent.size()], datagram, Lane::control, {.dial = true});
 }
 
 // ---- Messages ----
@@ -246,12 +275,14 @@ void Member::take_channel_frame(const net::Arrival& arrival) {
 
 void Member::take_datagram(const net::Path& path, pb::Datagram datagram) {
   const ServerId from = path.origin;
-  if (!datagram.has_join_request() && !is_known_peer(from)) {
+  if (!datagram.has_join_request() && !datagram.has_roll_call() && !is_known_peer(from)) {
     return context_.event("packet from a server that is not enrolled");
   }
   switch (datagram.kind_case()) {
     case pb::Datagram::kJoinRequest:
       return take_join_request(path, datagram.join_request());
+    case pb::Datagram::kRollCall:
+      return void(heed_if_forgotten(from, datagram.roll_call()));
     case pb::Datagram::kRedirect:
       return take_redirect(path, datagram.redirect());
     case pb::Datagram::kLeadershipTransfer:
@@ -281,6 +312,7 @@ void Member::take_join_request(const net::Path& path, const pb::JoinRequest& req
   const ServerId from = path.origin;
   require_sender(from == id_of(request.node_status().server()));
   polls_.sight(request.node_status());
+  if (heed_if_forgotten(from, request.node_status())) return;
   if (leader_) return leader_->take(path, request);
   if (leader() != 0) redirect(from);
 }
@@ -367,9 +399,7 @@ void Member::take_audit(const net::Path& path, pb::Audit audit) {
 }
 
 void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
-  if (command.has_trust_disks()) {
-    return context_.clock.after({}, [reply = trust_disks(), done = std::move(done)] { done(reply); });
-  }
+  if (command.has_trust_disks()) return trust_disks(command, std::move(done));
   asked_to_leave_ |= command.has_drain() && command.drain() == context_.options.self.name();
   leader_client_.submit(std::move(command), leader(), std::move(done));
 }
@@ -381,19 +411,82 @@ void Member::copy_slice(SliceId slice, const Version& version, std::function<voi
       [copy, done = std::move(done)](const std::exception_ptr&) { done(std::move(*copy)); });
 }
 
-// The operator's word counts only while the pool waits for it. Given early, it would cover servers that start later.
-pb::Reply Member::trust_disks() {
-  pb::Reply reply;
-  if (leader() == 0 && blocked_reason_.awaits_operator) {
+// ---- Old disks ----
+
+// The command is confirmed only once the pool has gone on.
+void Member::trust_disks(const pb::Command& command, std::function<void(pb::Reply)> done) {
+  if (!trust_) {
+    if (const pb::Reply reply = accept_trust(command); !trust_) {
+      return context_.clock.after({}, [reply, done = std::move(done)] { done(reply); });
+    }
     spdlog::warn("The operator vouches for the disks of the servers that are here");
-    operator_trusts_disks_ = true;
-    election_timer_.stand_at_once();
-    return reply;
+    become_follower();
+    become_candidate(std::nullopt);
   }
-  reply.set_outcome(pb::Reply::REFUSED);
-  reply.set_message(leader() != 0 ? "the pool has a leader, and needs nobody's word"
-                                  : "that is not what the run waits for: " + blocked_reason_.why);
-  return reply;
+  trust_->waiting.push_back(std::move(done));
+}
+
+// Sets `trust_`, or returns why not. The operator's word counts only while the pool waits for it. Given early, it would
+// cover servers that start later.
+pb::Reply Member::accept_trust(const pb::Command& command) {
+  if (leader() != 0 || leader_) return reply_of(pb::Reply::REFUSED, "the pool has a leader, and needs nobody's word");
+  if (!may_stand()) {
+    return reply_of(pb::Reply::UNAVAILABLE, "this server cannot lead, as its disk is empty or fails: ask another");
+  }
+  if (!blocked_reason_.awaits_operator) {
+    return reply_of(pb::Reply::REFUSED, "that is not what the run waits for: " + blocked_reason_.why);
+  }
+  pb::TrustOrder order;
+  *order.mutable_order() = command.signed_request();
+  if (const auto& authorize = context_.options.authorize) {
+    const CommandVerdict verdict = authorize(command, context_.self, *metadata_.config());
+    if (verdict.outcome != pb::Reply::DONE) return reply_of(verdict.outcome, verdict.why);
+    order.mutable_order()->set_signer_record(verdict.signer_record);
+  }
+  try {
+    order.set_signed_at(context_.signatures.read_order(order.order()).signed_at);
+  } catch (const Error& error) {
+    return reply_of(pb::Reply::REFUSED, error.what());
+  }
+  const Epoch skipped{metadata_.promised().value + (election::kEpochsSkippedOnTrust << kEpochRandomBits)};
+  trust_ = Trust{std::move(order), skipped, context_.now() + election::kTrustTimeouts * context_.suspicion_timeout};
+  return {};
+}
+
+void Member::end_trust(pb::Reply::Outcome outcome, const std::string& message) {
+  if (!trust_) return;
+  context_.clock.after({}, [reply = reply_of(outcome, message), waiting = std::move(trust_->waiting)] {
+    for (const auto& done : waiting) done(reply);
+  });
+  trust_.reset();
+}
+
+// Only a server that the pool would take in is believed, and a revocation ends that.
+bool Member::is_forgotten(const pb::NodeStatus& status) const {
+  const pb::ClusterConfig& config = *metadata_.config();
+  return is_forgotten_by(config, status) && refusal(context_, config, status).empty();
+}
+
+// Ends this server's part in a fork, and tells the other members. Its promises then count only under a configuration
+// that lists the forgotten server, or at the operator's word.
+bool Member::heed_if_forgotten(ServerId from, const pb::NodeStatus& status) {
+  if (!is_forgotten(status)) return false;
+  if (!forgotten_ || !is_forgotten(*forgotten_)) {
+    forgotten_ = status;
+    blocked_reason_ = {doubt_about(*metadata_.config(), node_status()), {status.server().name()}};
+    spdlog::error("This server stops committing, because {}", blocked_reason_.why);
+    context_.event("fork found");
+    become_follower();
+    if (session_) session_->close();
+  }
+  finder_.redirected(id_of(status.server()), contact_of(status));
+  if (from != id_of(status.server())) return true;
+  pb::Datagram datagram;
+  *datagram.mutable_roll_call() = status;
+  for (const pb::MemberEntry& member : metadata_.config()->members()) {
+    if (id_of(member.server()) != context_.self) context_.notify(id_of(member.server()), datagram);
+  }
+  return true;
 }
 
 // ---- Polls ----
@@ -475,10 +568,11 @@ bool Member::cast_vote(const pb::Poll::Question& question, const Polls::Asking& 
   return true;
 }
 
-// A candidate that has heard from this server is as good as this one. Those far back defer to every candidate.
+// A candidate that has heard from this server is as good as this one, unless this one has the operator's word. Those
+// far back defer to every candidate.
 void Member::defer_to_candidate(const pb::Poll::Question& question, bool vouched) {
   const bool is_far_back = turn().is_far_back();
-  if (!vouched && !is_far_back) return;
+  if (trust_ || (!vouched && !is_far_back)) return;
   context_.set_suspicion_timeout_ms(std::max(context_.suspicion_timeout_ms(), question.suspicion_timeout_ms()));
   if (is_far_back) finder_.postpone_enquiries(2 * context_.suspicion_timeout);
   election_timer_.candidate_heard(context_.now(), turn());
@@ -519,7 +613,7 @@ void Member::accepted() {
 
 void Member::committed(const pb::Append& append) {
   log_is_current_ = true;
-  operator_trusts_disks_ = false;
+  end_trust(pb::Reply::DONE);
   metadata_.mark_committed();
   publisher_.take_commit(append.number(), {append.history_end()});
   const pb::ClusterConfig& config = *metadata_.config();
@@ -560,6 +654,10 @@ void Member::disk_failed(const std::exception_ptr& failure) {
 
 // ---- State ----
 
+bool Member::may_stand() const {
+  return role_ != Role::dismissed && disk_.is_fit() && find_member(*metadata_.config(), context_.self);
+}
+
 ServerId Member::leader() const {
   if (!session_ || session_->closed()) return 0;
   if (session_->open()) return session_->leader();
@@ -588,8 +686,15 @@ pb::NodeStatus Member::node_status() const {
   for (const ServerId peer : link_watch_.stalled_links()) status.add_stalled_links(peer);
   status.set_force_speed(static_cast<float>(context_.straggler_detector.force_speed()));
   status.set_cpu_share(static_cast<float>(context_.cpu_share));
+  describe_committed(metadata_.committed_config(), status);
+  if (forgotten_ && is_forgotten(*forgotten_)) status.set_forgotten_member(forgotten_->server().name());
+  if (log_is_current_) return status;
   status.set_seen_config_epoch(context_.options.seen_config.first);
   status.set_seen_config_revision(context_.options.seen_config.second);
+  status.set_seen_founding(context_.options.seen_founding);
+  for (const pb::Server& seed : context_.options.seeds) {
+    if (!is_listed_or_removed(*metadata_.config(), seed.name())) status.add_unlisted_seeds(seed.name());
+  }
   return status;
 }
 

@@ -40,6 +40,14 @@ class Member {
     bool vouched = false;  // The round began after this process did.
   };
 
+  // The operator's word on the disks, from when it is given until the pool has a leader or the word has lapsed.
+  struct Trust {
+    pb::TrustOrder order;
+    Epoch above;
+    Instant until{};
+    std::vector<std::function<void(pb::Reply)>> waiting;
+  };
+
   // Roles. Only these functions change `role_`.
   void become_follower();
   void become_candidate(const std::optional<pb::Relief>& inherited);
@@ -53,6 +61,7 @@ class Member {
   void seek_leader();
   void ask_to_join();
   void report_dead_voters();
+  void call_roll();
 
   // Messages.
   void serve_peers();
@@ -67,7 +76,13 @@ class Member {
   void take_decommission(const pb::Decommission& order);
   void take_audit(const net::Path& path, pb::Audit audit);
   void redirect(ServerId to);
-  pb::Reply trust_disks();
+
+  // Old disks.
+  void trust_disks(const pb::Command& command, std::function<void(pb::Reply)> done);
+  pb::Reply accept_trust(const pb::Command& command);
+  void end_trust(pb::Reply::Outcome outcome, const std::string& message = "");
+  bool is_forgotten(const pb::NodeStatus& status) const;
+  bool heed_if_forgotten(ServerId from, const pb::NodeStatus& status);
 
   // Polls.
   void answer(const pb::Poll::Question& question, const Polls::Asking& asking, Polls::Reply reply);
@@ -83,6 +98,7 @@ class Member {
   void disk_failed(const std::exception_ptr& failure);
 
   // State.
+  bool may_stand() const;
   bool in_open_epoch() const { return session_ && session_->open(); }
   // The leader that this server believes to be alive, or 0.
   ServerId leader() const;
@@ -118,8 +134,12 @@ class Member {
   Epoch last_transfer_;                           // A transfer comes in several copies, and only the first counts.
   std::optional<Instant> leaderless_since_;
   BlockedReason blocked_reason_{"this server is looking for the pool's leader"};
-  bool log_is_current_ = false;  // A leader has brought its metadata log up to date since it started.
-  bool operator_trusts_disks_ = false;
+  // A leader has brought its metadata log up to date since it started.
+  bool log_is_current_ = context_.options.has_just_founded;
+  std::optional<Trust> trust_;
+  std::optional<pb::NodeStatus> forgotten_;  // The last server that has shown this one's membership to be old.
+  Instant next_roll_call_{};
+  size_t roll_calls_ = 0;
   bool asked_to_leave_ = false;
   bool has_declined_to_leave_ = false;
   std::vector<EtcdCluster> seats_;

@@ -49,12 +49,16 @@ struct CommandVerdict {
 
 struct NodeOptions {
   pb::Server self;
-  uint64_t pool = 0;              // Its ID. A configuration of another pool is never taken.
-  uint64_t seed = 0;              // Must differ at every start.
-  std::vector<pb::Server> seeds;  // Whom to ask for the leader when the disk is empty: names and addresses.
+  uint64_t pool = 0;  // Its ID. A configuration of another pool is never taken.
+  uint64_t seed = 0;  // Must differ at every start.
+  // Whom to ask for the leader when the disk is empty: names and addresses. A restarted membership that lacks one of
+  // them may be an old one, and does not lead without the operator's word.
+  std::vector<pb::Server> seeds;
+  bool has_just_founded = false;  // This process wrote the pool's first metadata record, so its disk cannot be old.
   // A cluster configuration that this server is known to have seen, from a note kept apart from its disk. An old disk
   // brings an old membership with it, perhaps so small that the server would be a majority by itself.
   ConfigVersion seen_config;
+  uint64_t seen_founding = 0;  // Of that configuration, or 0 if the note does not say.
   Timing timing;
   double reach_margin = kReachMargin;
   // The balancer counts each particle this many times. That lets a simulation of a large pool do with few particles.

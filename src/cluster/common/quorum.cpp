@@ -1,5 +1,7 @@
 #include "cluster/common/quorum.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -41,28 +43,50 @@ bool is_majority(const pb::ClusterConfig& config, const std::set<ServerId>& serv
 }
 
 bool knows_everything(const pb::ClusterConfig& config, const Participants& present) {
-  for (const auto& [id, node_status] : present) {
-    if (config_version(config) < ConfigVersion(node_status.seen_config_epoch(), node_status.seen_config_revision()))
-      return false;
-  }
+  const auto is_sound = [&](ServerId id) {
+    const auto found = present.find(id);
+    if (found == present.end()) return false;
+    const pb::NodeStatus& status = found->second;
+    return status.informed() && status.caught_up() && doubt_about(config, status).empty();
+  };
   return before_and_after(config, [&](const std::vector<ServerId>& members) {
-    size_t answered = 0;
-    size_t informed = 0;
-    size_t most_doubted = 0;
-    std::map<std::string, size_t> doubted_by_lab;
-    for (const ServerId id : members) {
-      const auto found = present.find(id);
-      if (found == present.end()) continue;
-      const pb::NodeStatus& node_status = found->second;
-      ++answered;
-      if (!node_status.informed()) continue;
-      ++informed;
-      if (!node_status.caught_up()) most_doubted = std::max(most_doubted, ++doubted_by_lab[node_status.server().lab()]);
-    }
+    const size_t sound = std::ranges::count_if(members, is_sound);
     const size_t majority = members.size() / 2 + 1;
-    // With everyone here there is nobody left to wait for.
-    return answered == members.size() || informed - most_doubted + majority > members.size();
+    return sound + majority > members.size();
   });
+}
+
+bool is_everyone(const pb::ClusterConfig& config, const Participants& present) {
+  return std::ranges::all_of(config.members(), [&](const pb::MemberEntry& member) {
+    const auto found = present.find(id_of(member.server()));
+    return found != present.end() && doubt_about(config, found->second).empty();
+  });
+}
+
+std::string doubt_about(const pb::ClusterConfig& config, const pb::NodeStatus& status) {
+  const std::string& name = status.server().name();
+  if (!status.forgotten_member().empty() && !is_listed_or_removed(config, status.forgotten_member())) {
+    return fmt::format("the pool has forked: these servers went on from old disks, which do not list the member {:.64}",
+                       status.forgotten_member());
+  }
+  for (const std::string& seed : status.unlisted_seeds()) {
+    if (!is_listed_or_removed(config, seed)) {
+      return fmt::format("the seed {:.64} is no member, so this membership may be an old one", seed);
+    }
+  }
+  const bool is_of_this_pool = status.seen_founding() == 0 || status.seen_founding() == config.founding();
+  const ConfigVersion seen(status.seen_config_epoch(), status.seen_config_revision());
+  if (is_of_this_pool && seen > config_version(config)) {
+    return fmt::format("{} has seen a later membership than any of these disks holds", name);
+  }
+  if (status.disks_trusted_at() > config.disks_trusted().signed_at()) {
+    return fmt::format("{} knows of a later `trust-disks` than this server", name);
+  }
+  return "";
+}
+
+bool is_listed_or_removed(const pb::ClusterConfig& config, const std::string& name) {
+  return find_member(config, server_id(name)) || config.removals().contains(name);
 }
 
 }  // namespace driftwell

@@ -16,10 +16,18 @@ pb::MemberEntry* find_member(pb::ClusterConfig& config, ServerId server);
 
 bool is_majority(const pb::ClusterConfig& config, const std::set<ServerId>& servers);
 
-// Whether these servers must know of everything that a majority ever stored, even if all the disks of one lab have
-// been replaced by old copies. A server that has caught up is above that suspicion. They do not if one of them has seen
-// a later cluster configuration.
+// Whether those of these servers that have caught up since they started overlap every majority. They then know all that
+// was ever committed. Any other server proves nothing, in whatever lab, since its disk or its whole machine may be old.
 bool knows_everything(const pb::ClusterConfig& config, const Participants& present);
+
+// Whether there is nobody left to wait for: every member is here, and none doubts the membership.
+bool is_everyone(const pb::ClusterConfig& config, const Participants& present);
+
+// Why the server believes that `config` is out of date, in words, or nothing.
+std::string doubt_about(const pb::ClusterConfig& config, const pb::NodeStatus& status);
+
+// Whether the pool has ever had a server of this name, as far as `config` tells.
+bool is_listed_or_removed(const pb::ClusterConfig& config, const std::string& name);
 
 template <class Value>
 std::set<ServerId> ids_of(const std::map<ServerId, Value>& servers) {

@@ -33,7 +33,6 @@ class ElectionTimer {
   void candidate_heard(Instant now, const Turn& turn);
   void campaign_lost(Instant now, const Turn& turn, Duration pause);
   void retire(Instant now, Duration suspicion_timeout);
-  void stand_at_once() { due_ = latest_ = {}; }
 
  private:
   Instant due_{};

@@ -34,6 +34,14 @@ constexpr int kTimeoutsBeforeAskingAnyone = 16;
 // hostile member would need 2,000 years to use them up. An honest pool opens a few epochs a second at the very most.
 constexpr double kEpochBurst = 1 << 20;
 constexpr double kEpochsPerSecond = 16;
+// `trust-disks` skips this many epochs, so that servers which were absent follow the pool at once. Safety does not rest
+// on the number: the signed order bars their configuration, whatever its epoch (state/config_check.h).
+constexpr uint64_t kEpochsSkippedOnTrust = 1 << 14;
+// The operator's word lapses if the server has not begun to act on it within this long.
+constexpr int kTrustTimeouts = 8;
+// A leader calls one absent member this often. It takes turns among the oldest few, who are in every old membership.
+constexpr int kTimeoutsPerRollCall = 2;
+constexpr size_t kCalledMembers = 3;
 // A server with an empty disk does not know how old its pool is.
 constexpr uint64_t kMaxFirstEpoch = uint64_t{1} << 32;
 

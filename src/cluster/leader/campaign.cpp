@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/alert_text.h"
 #include "cluster/leader/holdings.h"
 #include "cluster/leader/physics_support.h"
 #include "cluster/state/config_check.h"
@@ -19,6 +20,32 @@ Epoch epoch_after(Epoch epoch, uint64_t random) {
 bool names_a_leader(const pb::Answers& answers) {
   const auto follows_another = [](const pb::NodeStatus& node_status) { return node_status.has_leader(); };
   return std::any_of(answers.servers().begin(), answers.servers().end(), follows_another);
+}
+
+// Why a majority is not enough, and what the operator would vouch for.
+std::string why_in_doubt(const pb::ClusterConfig& config, const Participants& present,
+                         const std::vector<std::string>& absent) {
+  std::string doubt;
+  std::vector<std::string> emptied;
+  for (const auto& [id, status] : present) {
+    if (!find_member(config, id)) continue;
+    if (doubt.empty()) doubt = doubt_about(config, status);
+    if (!status.informed()) emptied.push_back(status.server().name());
+  }
+  std::vector<std::string> reasons;
+  if (!doubt.empty()) reasons.push_back(doubt);
+  if (!absent.empty()) {
+    reasons.push_back(fmt::format("{} of {} servers are back, too few to rule out that old disks hide a commit",
+                                  config.members().size() - absent.size(), config.members().size()));
+  }
+  return fmt::format(
+      "{}; wait for {}, or vouch for the disks with `driftwell trust-disks`{}", fmt::join(reasons, ", and "),
+      absent.empty() ? "the rest of the pool" : list_some(absent),
+      emptied.empty()
+          ? ""
+          : fmt::format(
+                ", which gives up whatever only the absent servers know, since the disk of {} is empty or damaged",
+                list_some(emptied)));
 }
 
 }  // namespace
@@ -124,7 +151,19 @@ bool Campaign::learn(pb::Answers& answers) {
 bool Campaign::has_quorum(const Participants& present) const {
   const pb::ClusterConfig& config = *metadata_.config();
   return present.contains(context_.self) && is_majority(config, ids_of(present)) &&
-         (campaign_options_.trust_disks || knows_everything(config, present));
+         (knows_everything(config, present) || is_everyone(config, present) || campaign_options_.trust);
+}
+
+// One server may promise and then lose its disk, before another restarts and promises. Those two promises never held at
+// the same time. So a quorum that needs a restarted server counts only if the same processes have promised twice.
+bool Campaign::promises_stand_together(const Participants& present) {
+  std::set<ServerId> caught_up;
+  Participants repeated;
+  for (const auto& [id, node_status] : present) {
+    if (node_status.caught_up()) caught_up.insert(id);
+    if (!promises_.emplace(epoch_, id, node_status.incarnation()).second) repeated[id] = node_status;
+  }
+  return is_majority(*metadata_.config(), caught_up) || has_quorum(repeated);
 }
 
 bool Campaign::has_newest_step(const Participants& present) const {
@@ -199,12 +238,29 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
     return again ? ask(kind) : lose(answers, present);
   }
   const bool missed_some = !answers.unasked().empty() && polls_left_ > kMaxPolls / 2;
-  if (kind == pb::Poll::PRE_VOTE || learned || outbid || missed_some) return ask(pb::Poll::PREPARE);
+  const bool is_settled = kind == pb::Poll::PREPARE && promises_stand_together(present);
+  if (!is_settled || learned || outbid || missed_some) return ask(pb::Poll::PREPARE);
   if (!has_newest_step(present) && (!std::exchange(deep_, true) || question.fast())) {
     fast_ = false;
     return ask(kind);
   }
-  finish({.won = true, .epoch = epoch_, .present = std::move(present)});
+  win(std::move(present));
+}
+
+void Campaign::win(Participants present) {
+  const pb::ClusterConfig& config = *metadata_.config();
+  Outcome outcome{.won = true, .epoch = epoch_, .present = std::move(present)};
+  if (!knows_everything(config, outcome.present)) {
+    pb::ColdStart& start = outcome.cold_start.emplace();
+    start.set_epoch(epoch_.value);
+    start.set_known_epoch(config.epoch());
+    start.set_known_revision(config.revision());
+    if (campaign_options_.trust && !is_everyone(config, outcome.present)) {
+      start.set_is_trusted(true);
+      outcome.trust = *campaign_options_.trust;
+    }
+  }
+  finish(std::move(outcome));
 }
 
 void Campaign::lose(const pb::Answers& answers, const Participants& present) {
@@ -222,10 +278,7 @@ void Campaign::lose(const pb::Answers& answers, const Participants& present) {
   const size_t here = config.members().size() - outcome.blocked_reason.servers.size();
   if (is_majority(config, ids_of(present))) {
     context_.event("waited for servers after an outage");
-    outcome.blocked_reason.why = fmt::format(
-        "{} of {} servers are back, too few to rule out that old disks hide a commit; wait for more, or vouch "
-        "for the disks with `driftwell trust-disks`",
-        here, config.members().size());
+    outcome.blocked_reason.why = why_in_doubt(config, present, outcome.blocked_reason.servers);
     outcome.blocked_reason.awaits_operator = true;
   } else {
     context_.event("no majority");

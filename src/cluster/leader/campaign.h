@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <set>
+#include <tuple>
 
 #include "cluster/common/quorum.h"
 #include "cluster/server/metadata_log.h"
@@ -24,11 +25,11 @@ class Campaign {
  public:
   struct Options {
     bool incumbent = false;
-    bool successor = false;  // The leader has asked it to take over, so it needs no pre-vote.
-    bool trust_disks = false;
-    bool cpu_probes = false;       // The first prepare round has every server measure its speed.
-    Epoch above;                   // The latest that anyone is known to have promised.
-    std::set<ServerId> newcomers;  // Not enrolled yet, but sighted.
+    bool successor = false;               // The leader has asked it to take over, so it needs no pre-vote.
+    std::optional<pb::TrustOrder> trust;  // The operator's word that any majority will do.
+    bool cpu_probes = false;              // The first prepare round has every server measure its speed.
+    Epoch above;                          // The latest that anyone is known to have promised.
+    std::set<ServerId> newcomers;         // Not enrolled yet, but sighted.
     std::set<ServerId> suspected;
     BlockedReason blocked_reason;
     // Sees who has answered each prepare round, and may end the campaign by returning true. May be unset.
@@ -38,6 +39,8 @@ class Campaign {
     bool won = false;
     Epoch epoch;
     Participants present;
+    std::optional<pb::ColdStart> cold_start;
+    pb::TrustOrder trust;  // Set if the cold start rests on it.
     // If it was lost:
     BlockedReason blocked_reason;
     bool yielded = false;  // Another has been asked to lead.
@@ -58,7 +61,9 @@ class Campaign {
                               const Participants& willing);
   bool learn(pb::Answers& answers);
   bool has_quorum(const Participants& present) const;
+  bool promises_stand_together(const Participants& present);
   bool has_newest_step(const Participants& present) const;
+  void win(Participants present);
   void lose(const pb::Answers& answers, const Participants& present);
   void finish(Outcome outcome);
 
@@ -68,6 +73,7 @@ class Campaign {
   Options campaign_options_;
   std::function<void(Outcome)> done_;
   Epoch epoch_;
+  std::set<std::tuple<Epoch, ServerId, uint64_t>> promises_;  // Of earlier rounds, with the incarnation that gave each.
   bool deep_ = false;
   bool fast_ = true;
   int most_answers_ = 0;

@@ -6,6 +6,7 @@
 #include "cluster/leader/alert_text.h"
 #include "cluster/leader/hold_restoration.h"
 #include "cluster/leader/replay_list.h"
+#include "cluster/state/cold_starts.h"
 #include "cluster/state/config_size.h"
 
 namespace driftwell {
@@ -38,6 +39,7 @@ Config signed_part(const Config& old, Signatures& signatures) {
   config.set_runs_submitted(old.runs_submitted());
   *config.mutable_deletions() = old.deletions();
   *config.mutable_removals() = old.removals();
+  if (old.has_disks_trusted()) *config.mutable_disks_trusted() = old.disks_trusted();
   if (old.has_reenrolment()) *config.mutable_reenrolment() = old.reenrolment();
   for (const auto& note : old.notes()) {
     if (signatures.read_note(note.first, note.second)) config.mutable_notes()->insert(note);
@@ -173,8 +175,9 @@ void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>
   }
 }
 
-// The leader replaces an etcd cluster that does not work, and forgets signatures when they expire.
+// The leader replaces an etcd cluster that does not work, and forgets old cold starts and expired signatures.
 void copy_what_mends_itself(const Config& old, Config& config) {
+  for (const pb::ColdStart& start : old.cold_starts()) add_cold_start(config, start);
   if (old.has_etcd_cluster() && old.etcd_cluster().ByteSizeLong() <= kMaxEtcdClusterBytes) {
     *config.mutable_etcd_cluster() = old.etcd_cluster();
   }

@@ -5,6 +5,7 @@
 #include "cluster/common/log_text.h"
 #include "cluster/leader/config_rebuild.h"
 #include "cluster/leader/run_list.h"
+#include "cluster/state/cold_starts.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -76,6 +77,8 @@ void Leader::open(Campaign::Outcome won) {
   review_disks(won.present);
   auto leader_epoch = std::make_unique<LeaderEpoch>();
   leader_epoch->answered = ids_of(won.present);
+  leader_epoch->cold_start = won.cold_start;
+  leader_epoch->trust = won.trust;
   leader_epoch->participants = choose_worker_set(std::move(won.present), leader_epoch->recovery_point);
   adopt_finished_steps(leader_epoch->recovery_point, active_run(config()), parts_.metadata.history(),
                        parts_.metadata.finished_steps(), leader_epoch->participants);
@@ -148,6 +151,8 @@ void Leader::announce(Planned planned) {
                                        epoch_, has_start ? std::optional(start.step) : std::nullopt);
   leader_epoch.replicator->set_alert("recomputing", recovery_point.replays ? recovery_point.blocked_reason.why : "",
                                      start.run);
+  record_cold_start();
+  for (const auto& entry : leader_epoch.participants) note_missing_changes(entry.second);
   note_newcomers();
   if (recovery_point.steps) {
     leader_epoch.coordinator = std::make_unique<StepCoordinator>(
@@ -162,6 +167,15 @@ void Leader::announce(Planned planned) {
     rebuild_config();
   }
   for (const auto& entry : std::map(requests_)) carry_out(entry.second);
+}
+
+void Leader::record_cold_start() {
+  if (!leader_epoch_->cold_start) return;
+  context_.event("cold start");
+  pb::ClusterConfig& draft = leader_epoch_->replicator->amend();
+  add_cold_start(draft, *leader_epoch_->cold_start);
+  const pb::TrustOrder& trust = leader_epoch_->trust;
+  if (trust.signed_at() > draft.disks_trusted().signed_at()) *draft.mutable_disks_trusted() = trust;
 }
 
 void Leader::reopen(const std::string& why, const std::set<ServerId>& suspected) {

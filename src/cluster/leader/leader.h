@@ -62,6 +62,8 @@ class Leader {
     std::set<ServerId> seen;      // Everyone who has had a part in this epoch.
     // Those who have left the set of participants, with the last step that needs them. Its tree still counts on them.
     std::map<ServerId, std::pair<pb::NodeStatus, Step>> released;
+    std::optional<pb::ColdStart> cold_start;
+    pb::TrustOrder trust;
     RecoveryPoint recovery_point;
     std::unique_ptr<LogReplicator> replicator;
     std::unique_ptr<EtcdCommitter> committer;
@@ -87,6 +89,7 @@ class Leader {
   void open(Campaign::Outcome won);
   Participants choose_worker_set(Participants present, RecoveryPoint& recovery_point);
   void announce(Planned planned);
+  void record_cold_start();
   void reopen(const std::string& why, const std::set<ServerId>& suspected = {});
   bool transfer_leadership(const pb::Relief& relief, const Participants& participants, Epoch epoch);
   bool yield_if_slow(const Participants& participants, Epoch epoch);
@@ -119,6 +122,7 @@ class Leader {
   bool can_spare_all(const Participants& participants, const std::set<ServerId>& servers) const;
   void cancel_unwanted_drain(ServerId server);
   void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);
+  void note_missing_changes(const pb::NodeStatus& node_status);
   void welcome();
   void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
   void note_newcomers();

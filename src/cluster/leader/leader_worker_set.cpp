@@ -10,6 +10,7 @@
 #include "cluster/leader/leader.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/server/store_worker.h"
+#include "cluster/state/cold_starts.h"
 
 namespace driftwell {
 namespace {
@@ -186,6 +187,7 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
     if (gone->second.incarnation == node_status.incarnation()) return dismiss(from, gone->second);  // It has not heard.
     dismissed_.erase(gone);
   }
+  if (stage_ == Stage::running) note_missing_changes(node_status);
   if (Epoch{node_status.promised()} >= parts_.metadata.epoch_ceiling()) return climb_toward(path, node_status);
   highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
   health_.take_join_request(node_status, [this](ServerId id) { return leader_epoch_ && participant(id); });
@@ -251,6 +253,17 @@ void Leader::climb_toward(const net::Path& path, const pb::NodeStatus& node_stat
   if (parts_.metadata.epoch_ceiling().value - epoch_.value < kHalfBurst * 3 / 2) return;
   highest_promise_ = std::max(highest_promise_, Epoch{epoch_.value + kHalfBurst});
   reopen(fmt::format("the far later epoch {:x} was promised by {}", node_status.promised(), describe(config(), path)));
+}
+
+// The alert outlasts the server's return, since the changes do not come back with it.
+void Leader::note_missing_changes(const pb::NodeStatus& node_status) {
+  if (!has_changes_missing_from(config(), node_status)) return;
+  const std::string& name = node_status.server().name();
+  const std::string text = fmt::format(
+      "{0} has returned with commits that the pool lacks, as the two went on apart after an outage. Check the runs, "
+      "commands and pins of that time. If {0} stays out, keep its folder: it may hold their only copy",
+      name);
+  if (leader_epoch_->replicator->set_alert("missing changes " + name, text)) context_.event("missing changes found");
 }
 
 // Takes servers into the running epoch, with a prepare round of their own. The next plan gives them a place.

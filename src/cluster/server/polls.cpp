@@ -52,17 +52,20 @@ pb::Answers Polls::merge_all(const std::vector<SharedBytes>& parts) {
   return merged;
 }
 
+// A promise never counts without what came with it. The rest of each answer still tells who leads, and in which epoch.
 void Polls::drop_forged_config(pb::Answers& answers) {
   const std::string why = metadata_.objection_to(answers.config());
+  if (why.empty() && Epoch{answers.config().epoch()} < metadata_.epoch_ceiling()) return;
   if (!why.empty()) {
     // Each server's own answer comes before those that it passes on.
     const ServerId sender = answers.servers().empty() ? 0 : id_of(answers.servers(0).server());
     spdlog::warn("Refused the cluster configuration in the answer of {} to a poll: {}",
                  name_and_lab(*metadata_.config(), sender), why);
     context_.event("configuration refused");
-    answers.clear_commits();
   }
-  if (!why.empty() || Epoch{answers.config().epoch()} >= metadata_.epoch_ceiling()) answers.clear_config();
+  answers.clear_config();
+  answers.clear_commits();
+  for (pb::NodeStatus& server : *answers.mutable_servers()) server.set_willing(false);
 }
 
 Polls::Polls(Context& context, MetadataLog& metadata, Responder responder)

@@ -127,6 +127,16 @@ class Rules {
     require(next.is_checked() || allows_unsigned_, "it claims to come from a version without signatures");
   }
 
+  // A server that was absent at `trust-disks` may have a later epoch, but must not undo what was committed since.
+  void check_trust(const Config& next) const {
+    const pb::TrustOrder& trust = next.disks_trusted();
+    require(trust.signed_at() >= old_.disks_trusted().signed_at(), "it is from before the last `trust-disks`");
+    if (are_equal(trust, old_.disks_trusted())) return;
+    const Order order = signatures_.read_order(trust.order());
+    require(order.command.has_trust_disks() && order.signed_at == trust.signed_at(),
+            "no operator has vouched for the disks");
+  }
+
   void check_records(const Records& records) const {
     for (const auto& [key, old] : old_records_) {
       const pb::AccessRecord* record = find_in(records, key);
@@ -454,6 +464,7 @@ std::string check_config(const Config& committed, const Config& next, Signatures
     const Rules rules(binding_part(committed, next, signatures), signatures);
     const Records records = records_in(next, signatures);
     rules.check_identity(next);
+    rules.check_trust(next);
     rules.check_records(records);
     rules.check_unsigned_revocations(next);
     rules.check_runs(next);

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "cluster/common/quorum.h"
 #include "platform/files.h"
 
 namespace driftwell {
@@ -35,7 +36,10 @@ std::vector<Seed> choose_seeds(const pb::ClusterConfig& config, const std::strin
 }  // namespace
 
 CertificateRenewer::CertificateRenewer(Clock& clock, Credentials& credentials)
-    : clock_(clock), credentials_(credentials), next_seeds_(clock.now()) {
+    : clock_(clock),
+      credentials_(credentials),
+      awaited_seeds_(credentials.invitation().seeds().begin(), credentials.invitation().seeds().end()),
+      next_seeds_(clock.now()) {
   schedule_renewal();
 }
 
@@ -52,19 +56,20 @@ void CertificateRenewer::update(const PoolView& view) {
     in_background([this] { credentials_.save_access(); });
   }
   if (!view.caught_up) return;
+  if (std::exchange(config_, view.config) != view.config) note_membership(*config_);
   if (clock_.now() >= next_seeds_) {
-    const std::vector<Seed> seeds = choose_seeds(*view.config, credentials_.identity().name);
+    std::vector<Seed> seeds = choose_seeds(*view.config, credentials_.identity().name);
     if (!seeds.empty()) {
       next_seeds_ = clock_.now() + kSeedsEvery;
+      seeds.insert(seeds.end(), awaited_seeds_.begin(), awaited_seeds_.end());
       in_background([this, seeds] { credentials_.remember_seeds(seeds); });
     }
   }
-  if (std::exchange(config_, view.config) != view.config) note_membership(*config_);
 }
 
-ConfigVersion CertificateRenewer::seen_config() const {
-  ConfigVersion seen;
-  std::ifstream(credentials_.config_version_file()) >> seen.first >> seen.second;
+CertificateRenewer::Seen CertificateRenewer::seen_config() const {
+  Seen seen;
+  std::ifstream(credentials_.config_version_file()) >> seen.version.first >> seen.version.second >> seen.founding;
   return seen;
 }
 
@@ -72,8 +77,9 @@ void CertificateRenewer::note_membership(const pb::ClusterConfig& config) {
   std::vector<std::string> members;
   for (const pb::MemberEntry& member : config.members()) members.push_back(member.server().name());
   if (std::exchange(members_, members) == members) return;
-  in_background([this, seen = config_version(config)] {
-    write_secret(credentials_.config_version_file(), fmt::format("{} {}\n", seen.first, seen.second));
+  std::erase_if(awaited_seeds_, [&](const Seed& seed) { return is_listed_or_removed(config, seed.name()); });
+  in_background([this, note = fmt::format("{} {} {}\n", config.epoch(), config.revision(), config.founding())] {
+    write_secret(credentials_.config_version_file(), note);
   });
 }
 

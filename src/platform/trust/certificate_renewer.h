@@ -14,7 +14,11 @@ class CertificateRenewer {
  public:
   CertificateRenewer(Clock& clock, Credentials& credentials);
 
-  ConfigVersion seen_config() const;
+  struct Seen {
+    ConfigVersion version;
+    uint64_t founding = 0;  // Older versions did not note it.
+  };
+  Seen seen_config() const;
 
   // Cheap unless the cluster configuration has changed.
   void update(const PoolView& view);
@@ -29,6 +33,8 @@ class CertificateRenewer {
   std::shared_ptr<const pb::ClusterConfig> config_;
   uint64_t access_version_ = 0;       // As last saved.
   std::vector<std::string> members_;  // As of the configuration version last noted.
+  // The seeds that it has not seen enrolled. They stay seeds, since they tell a restored machine that others may exist.
+  std::vector<Seed> awaited_seeds_;
   Instant next_seeds_;
   JobThread thread_{"renewer"};
 };

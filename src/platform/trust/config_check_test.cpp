@@ -169,6 +169,29 @@ TEST_F(ConfigCheckTest, ARunIsAsItWasSubmittedEvenToAServerWithAnEmptyDisk) {
   EXPECT_NE(check_change([](Config& next) { next.set_founding(8); }), "");
 }
 
+TEST_F(ConfigCheckTest, NothingFromBeforeTrustDisksReplacesWhatCameAfterIt) {
+  const auto trusted = [&](pb::Command command) {
+    Config config = config_;
+    pb::TrustOrder& trust = *config.mutable_disks_trusted();
+    *trust.mutable_order() = sign(command);
+    trust.set_signed_at(signatures_.read_order(trust.order()).signed_at);
+    return config;
+  };
+  pb::Command command;
+  command.set_trust_disks(true);
+  const Config first = trusted(command), second = trusted(command);
+  EXPECT_EQ(check(config_, first), "");
+  EXPECT_EQ(check(first, second), "");
+  EXPECT_THAT(check(first, config_), HasSubstr("trust-disks"));
+  EXPECT_THAT(check(second, first), HasSubstr("trust-disks"));
+
+  Config postdated = second;
+  postdated.mutable_disks_trusted()->set_signed_at(INT64_MAX);
+  EXPECT_NE(check(first, postdated), "");
+  command.set_pardon_all(true);
+  EXPECT_NE(check(first, trusted(command)), "");
+}
+
 TEST_F(ConfigCheckTest, ARunGoesOnlyByItsOwnDeletion) {
   EXPECT_THAT(check_change([](Config& next) { next.clear_runs(); }), HasSubstr("no operator has deleted"));
   EXPECT_THAT(check_change([](Config& next) { next.mutable_runs(0)->set_hidden(true); }), HasSubstr("deleted"));
