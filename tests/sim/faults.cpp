@@ -48,11 +48,25 @@ Faults::Faults(World& world, Referee& referee) : world_(world), chance_(world.ti
 }
 
 void Faults::strike() {
-  for (const Host& host : world_.hosts) backups_[host.id].push_back(host.disk.durable());
+  back_up();
   const Kind kind = chance_.among(kinds_);
   if (!(this->*kind.strike)()) return;
   world_.timeline.count("fault", fmt::format("(fault) {}", kind.name));
   referee_.note_fault();
+}
+
+size_t Faults::back_up() {
+  for (const Host& host : world_.hosts) backups_[host.id].push_back({host.disk.durable(), host.notes});
+  return backups_.begin()->second.size() - 1;
+}
+
+void Faults::restore(Host& host, size_t backup, bool whole_machine) {
+  host.cut_power();
+  world_.timeline.trace("{}: gets backup {} as its {}", host.name(), backup, whole_machine ? "machine" : "disk");
+  host.disk = backups_.at(host.id)[backup].disk;
+  if (!whole_machine) return;
+  host.notes = backups_.at(host.id)[backup].notes;
+  world_.timeline.count("fault", "(fault) a whole machine restored");
 }
 
 void Faults::heal() {
@@ -105,7 +119,7 @@ bool Faults::empty_two_disks() {
 }
 
 bool Faults::empty_disks_if_covered(const Group& group) {
-  if (!referee_.may_damage(ids_of(group), false)) return false;
+  if (!is_covered(group, false)) return false;
   give_empty_disks(group);
   return true;
 }
@@ -156,6 +170,14 @@ Faults::Group Faults::lab_of(const Host& host) const {
 }
 
 Faults::Group Faults::victims() { return chance_.happens(0.3) ? lab_of(victim()) : Group{&victim()}; }
+
+Faults::Group Faults::victims_in_any_labs() {
+  Group group = victims();
+  for (Host* host : chance_.happens(0.5) ? wanted() : Group{}) {
+    if (std::ranges::count(group, host) == 0 && chance_.happens(0.25)) group.push_back(host);
+  }
+  return group;
+}
 
 Fabric::Cut Faults::cut_off(const Group& group) const {
   Fabric::Cut cut{ids_of(group), {}};
@@ -319,9 +341,35 @@ void Faults::free_disks() {
   }
 }
 
-bool Faults::damage(const Group& group, bool in_secret) {
-  if (!world_.scenario.reckless && !referee_.may_damage(ids_of(group), in_secret)) return false;
+// Nobody can tell if all members and seeds of an old membership are as old. So once whole machines are restored, one of
+// the seeds must stay sound, and must have seen the present members.
+bool Faults::is_covered(const Group& group, bool whole_machines) {
+  if (!referee_.may_damage(ids_of(group))) return false;
+  has_restored_machines_ &= !referee_.all_repaired();
+  if (!whole_machines && !has_restored_machines_) return true;
+  HostSet damaged = referee_.damaged();
+  damaged.merge(ids_of(group));
+  const auto is_witness = [&](const Host& seed) {
+    const auto has_seen = [&](const pb::MemberEntry& member) {
+      return std::ranges::count(seed.notes.seen_members, member.server().name()) > 0;
+    };
+    return !damaged.contains(seed.id) && referee_.is_member(seed) &&
+           std::ranges::all_of(referee_.config().members(), has_seen);
+  };
+  return std::any_of(world_.hosts.begin(), world_.hosts.begin() + world_.scenario.members, is_witness);
+}
+
+bool Faults::damage(const Group& group, bool in_secret, bool whole_machines) {
+  if (!is_covered(group, whole_machines)) {
+    if (!world_.scenario.reckless) return false;
+    referee_.waive_promises();
+  }
+  has_restored_machines_ |= whole_machines;
   referee_.note_damage(ids_of(group), in_secret);
+  const auto is_elsewhere = [&](const Host* host) { return host->server.lab() != group[0]->server.lab(); };
+  if (in_secret && std::ranges::any_of(group, is_elsewhere)) {
+    world_.timeline.count("fault", "(fault) old disks in several labs");
+  }
   return true;
 }
 
@@ -340,13 +388,17 @@ bool Faults::corrupt_disk() {
 }
 
 bool Faults::replace_disks(const Group& group, bool with_old) {
-  if (!damage(group, with_old)) return false;
+  const bool whole_machines = with_old && chance_.happens(0.4);
+  if (!damage(group, with_old, whole_machines)) return false;
   const size_t backup = chance_.below(backups_.begin()->second.size());
   for (Host* host : group) {
-    host->cut_power();
-    world_.timeline.trace("{}: gets {} disk", host->name(),
-                          with_old ? fmt::format("backup {} as its", backup) : "an empty");
-    host->disk = with_old ? backups_.at(host->id)[backup] : MemoryDisk();
+    if (with_old) {
+      restore(*host, backup, whole_machines);
+    } else {
+      host->cut_power();
+      world_.timeline.trace("{}: gets an empty disk", host->name());
+      host->disk = MemoryDisk();
+    }
     restart_later(*host);
   }
   return true;
@@ -354,7 +406,7 @@ bool Faults::replace_disks(const Group& group, bool with_old) {
 
 bool Faults::empty_disks() { return replace_disks(victims(), false); }
 
-bool Faults::old_disks() { return replace_disks(victims(), true); }
+bool Faults::old_disks() { return replace_disks(victims_in_any_labs(), true); }
 
 bool Faults::destroy_both_holders() {
   const std::shared_ptr<const PoolView> view = victim().view();
@@ -366,8 +418,8 @@ bool Faults::destroy_both_holders() {
 }
 
 bool Faults::outage() {
-  if (chance_.happens(0.7) && replace_disks(lab_of(victim()), true)) {
-    world_.timeline.count("fault", "(fault) whole-pool outage with a lab's disks old");
+  if (chance_.happens(0.7) && replace_disks(victims_in_any_labs(), true)) {
+    world_.timeline.count("fault", "(fault) whole-pool outage with old disks");
   }
   for (Host* host : wanted()) {
     host->cut_power();
@@ -377,20 +429,21 @@ bool Faults::outage() {
 }
 
 // The worst case for old disks. Some servers miss a few steps, then everything stops, and the first to come back are
-// those and a lab whose disks have forgotten the same steps.
+// those and others whose disks have forgotten the same steps.
 bool Faults::ambush() {
-  const Group forgetful = lab_of(victim());
+  const Group forgetful = chance_.happens(0.5) ? lab_of(victim()) : victims_in_any_labs();
   Group absent = wanted();
   std::erase_if(absent, [&](const Host* host) { return ids_of(forgetful).contains(host->id) || chance_.happens(0.3); });
   absent.resize(std::min(absent.size(), (wanted().size() - 1) / 2));
   for (Host* host : absent) host->crash();
 
   later(chance_.between(1s, 3s), [this, forgetful, absent, backup = backups_.begin()->second.size() - 1] {
-    const bool old = damage(forgetful, true);
+    const bool whole_machines = chance_.happens(0.4);
+    const bool old = damage(forgetful, true, whole_machines);
     for (Host* host : wanted()) {
       host->cut_power();
       const bool forgets = old && ids_of(forgetful).contains(host->id);
-      if (forgets) host->disk = backups_.at(host->id)[backup];
+      if (forgets) restore(*host, backup, whole_machines);
       later(forgets || ids_of(absent).contains(host->id) ? 10ms : 3s, [host] { host->restart(); });
     }
   });

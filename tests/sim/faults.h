@@ -27,12 +27,21 @@ class Faults {
   bool empty_disks_if_covered(const std::vector<Host*>& group);
   void fill_all_disks_to(double share);
   void isolate(Host& host);
+  // Backs up every machine, and returns the number of that backup.
+  size_t back_up();
+  // Cuts the host's power, and puts its old disk back. A whole machine brings its old credentials too.
+  void restore(Host& host, size_t backup, bool whole_machine);
 
  private:
   using Group = std::vector<Host*>;
   struct Kind {
     const char* name;
     bool (Faults::*strike)();  // Returns whether it could.
+  };
+
+  struct Backup {
+    MemoryDisk disk;
+    Host::Notes notes;
   };
 
   bool crash();
@@ -61,7 +70,9 @@ class Faults {
   Group victims();
   Fabric::Cut cut_off(const Group& group) const;
   void cut_both_ways(const Fabric::Cut& cut, Duration length);
-  bool damage(const Group& group, bool in_secret);
+  Group victims_in_any_labs();
+  bool is_covered(const Group& group, bool whole_machines);
+  bool damage(const Group& group, bool in_secret, bool whole_machines = false);
   bool replace_disks(const Group& group, bool with_old);
   Duration spell() { return chance_.skewed(20ms, 10s); }
   // Runs `task` later, unless everything has been healed by then.
@@ -72,7 +83,8 @@ class Faults {
   Chance& chance_;
   Referee& referee_;
   std::vector<Kind> kinds_;
-  std::map<ServerId, std::vector<MemoryDisk>> backups_;
+  std::map<ServerId, std::vector<Backup>> backups_;
+  bool has_restored_machines_ = false;
   HostSet due_for_restart_;
   bool healed_ = false;
 };

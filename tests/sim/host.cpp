@@ -85,9 +85,14 @@ NodeOptions Host::config() {
     const pb::Server& pioneer = world_.scenario.servers[i];
     if (pioneer.lab() == server.lab() && pioneer.name() != name()) config.seeds.push_back(pioneer);
   }
-  for (const pb::Server& other : world_.scenario.servers) {
-    if (other.name() != name() && config.seeds.size() < kMaxSeeds) config.seeds.push_back(other);
+  // Its invitation names the first members, and it remembers the later ones.
+  for (size_t i = 0; i < world_.scenario.servers.size() && config.seeds.size() < kMaxSeeds; ++i) {
+    const pb::Server& other = world_.scenario.servers[i];
+    const bool is_known = i < world_.scenario.members || std::ranges::count(notes.seen_members, other.name()) > 0;
+    if (is_known && other.name() != name()) config.seeds.push_back(other);
   }
+  config.has_just_founded =
+      world_.scenario.founding == Scenario::Founding::one_by_one && this == &world_.hosts.front() && starts_ == 1;
   config.on_view = [this](const std::shared_ptr<const PoolView>& view) {
     if (view->caught_up) note_membership(*view->config);
     world_.on_view(*this, *view);
@@ -104,7 +109,7 @@ NodeOptions Host::config() {
   config.reach_margin = world_.scenario.reach_margin;
   config.particle_weight = world_.scenario.particle_weight;
   if (world_.on_plan) config.on_plan = std::bind_front(world_.on_plan, std::ref(*this));
-  config.seen_config = seen_config_;
+  config.seen_config = notes.seen_config;
   config.on_event = [this, &timeline](const char* event) {
     timeline.count(name(), event);
     world_.on_event(*this, event);
@@ -122,7 +127,7 @@ void Host::note_membership(const pb::ClusterConfig& config) {
   if (std::exchange(noted_config_, config_version(config)) == config_version(config)) return;
   std::vector<std::string> members;
   for (const pb::MemberEntry& member : config.members()) members.push_back(member.server().name());
-  if (std::exchange(seen_members_, members) != members) seen_config_ = config_version(config);
+  if (std::exchange(notes.seen_members, members) != members) notes.seen_config = config_version(config);
 }
 
 void Host::start() {

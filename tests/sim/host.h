@@ -81,9 +81,17 @@ class Host {
   // Also calls off a power cut that has not come yet.
   void set_disk_health(MemoryDisk::Health health);
 
+  // What a server keeps with its credentials, apart from its disk: the last cluster configuration in which it saw the
+  // members change.
+  struct Notes {
+    ConfigVersion seen_config;
+    std::vector<std::string> seen_members;
+  };
+
   const pb::Server server;
   const ServerId id;
   MemoryDisk disk;
+  Notes notes;
   std::unique_ptr<Core> core;  // May be null. Set it before the host starts.
   bool wanted = false;         // Its owner starts it again whenever it stops.
   bool removed = false;        // It is no longer a member, so its disk counts for nothing.
@@ -114,10 +122,6 @@ class Host {
   std::unique_ptr<Process> process_;
   uint64_t starts_ = 0;
   bool fuse_lit_ = false;
-  // Kept with a server's credentials, apart from its disk: the last cluster configuration in which it saw the members
-  // change.
-  ConfigVersion seen_config_;
-  std::vector<std::string> seen_members_;
   ConfigVersion noted_config_;
 };
 

@@ -90,6 +90,7 @@ void Operator::ask(const pb::Command& command, Task on_done) {
 
 void Operator::meddle() {
   Host& host = world_.hosts[chance_.below(world_.hosts.size())];
+  if (world_.scenario.job.run.id() % 4 == 1) vouch_for_sound_disks();
   pb::Command command;
   switch (chance_.below(16)) {
     case 0:
@@ -348,6 +349,39 @@ void Operator::add_server() {
   spare.start();
 }
 
+void Operator::trust_disks(Host& host, OnReply on_reply) {
+  pb::Command command;
+  command.set_trust_disks(true);
+  host.command(signed_by_operator(command, world_.timeline),
+               [this, on_reply = std::move(on_reply), token = referee_.forbid_damage()](const pb::Reply& reply) {
+                 if (reply.outcome() == pb::Reply::DONE)
+                   world_.timeline.count("operator", "(operator) trusts the disks");
+                 on_reply(reply);
+               });
+}
+
+// This word is true, so every promise must hold after it.
+void Operator::vouch_for_sound_disks() {
+  if (!referee_.all_repaired()) return;
+  for (Host& host : world_.hosts) {
+    if (host.responsive() && host.view()->waiting.find("trust-disks") != std::string::npos)
+      trust_disks(host, [](auto&) {});
+  }
+}
+
+// A pool that restarts before all of its seeds have joined cannot tell that from having been restored. That is the only
+// wait which needs the operator once everything has healed.
+void Operator::vouch_for_a_young_pool() {
+  const auto seeds_end = world_.hosts.begin() + world_.scenario.members;
+  const auto has_not_joined = [&](const Host& seed) { return !referee_.is_member(seed) && !seed.removed; };
+  if (std::none_of(world_.hosts.begin(), seeds_end, has_not_joined)) return;
+  for (Host& host : world_.hosts) {
+    const auto view = host.view();
+    if (!view || view->waiting.find("the seed") == std::string::npos || !view->waiting_for.empty()) continue;
+    if (view->config->members_size() >= referee_.config().members_size()) return trust_disks(host, [](auto&) {});
+  }
+}
+
 bool Operator::is_removing() const {
   return std::ranges::any_of(removed_, [](const Host* host) { return host->wanted; });
 }
@@ -398,6 +432,7 @@ void Operator::retire_removed() {
 std::string Operator::outstanding() {
   is_meddling_ = false;
   std::string what;
+  vouch_for_a_young_pool();
   retire_removed();
   for (Host* host : removed_) {
     if (!host->wanted && referee_.is_member(*host)) {

@@ -36,6 +36,7 @@ class Operator {
   // Asks once. `on_done` runs if the pool confirms the command.
   void ask(
       const pb::Command& command, Task on_done = [] {});
+  void trust_disks(Host& host, std::function<void(const pb::Reply&)> on_reply);
 
  private:
   using OnReply = std::function<void(const pb::Reply&)>;
@@ -57,6 +58,8 @@ class Operator {
   void pin();
   void unpin();
   void add_server();
+  void vouch_for_sound_disks();
+  void vouch_for_a_young_pool();
   void retire_removed();
   void ask_removal(const Host& host);
   bool is_removing() const;

@@ -42,9 +42,23 @@ BUGS = {
     ],
     "no-majority-rule": [
         ("cluster/common/quorum.cpp", "return 2 * present > members.size();", "return present > 0;"),
-        ("cluster/common/quorum.cpp", "return answered == members.size() ||", "return answered > 0 ||"),
+        ("cluster/common/quorum.cpp", "return sound + majority > members.size();", "return sound + majority > 0;"),
     ],
-    "no-catch-up-rule": [("cluster/common/quorum.cpp", "if (!node_status.caught_up())", "if (false)")],
+    "no-catch-up-rule": [("cluster/common/quorum.cpp", " && status.caught_up()", "")],
+    "only-one-lab-doubted": [
+        ("cluster/common/quorum.cpp", " && status.caught_up()",
+         " && (status.caught_up() || status.server().lab() != present.begin()->second.server().lab())"),
+    ],
+    "unlisted-seeds-ignored": [("cluster/common/quorum.cpp", "if (!is_listed_or_removed(config, seed))", "if (seed.empty())")],
+    "promise-without-its-commits": [("cluster/server/polls.cpp", "server.set_willing(false);", "server.clear_slices();")],
+    "trust-disks-undone": [
+        ("cluster/state/config_check.cpp", "    rules.check_trust(next);", ""),
+        ("cluster/common/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
+    ],
+    "fork-goes-on": [("cluster/common/quorum.cpp", "if (!status.forgotten_member().empty() &&", "if (false &&")],
+    "missing-commits-without-an-alert": [
+        ("cluster/leader/leader_worker_set.cpp", "if (!has_changes_missing_from(config(), node_status))", "if (true)"),
+    ],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
     ],
@@ -166,6 +180,12 @@ BUGS = {
 # Storms meet these too seldom, so the simulator is told to stage them.
 FLAGS = {
     "plan-for-an-earlier-incarnation": "--drill",
+    "only-one-lab-doubted": "--staged old-disks-in-two-labs",
+    "unlisted-seeds-ignored": "--staged restored-founders",
+    "promise-without-its-commits": "--staged trusted-empty-disk",
+    "trust-disks-undone": "--staged trusted-empty-disk",
+    "missing-commits-without-an-alert": "--staged trusted-empty-disk",
+    "fork-goes-on": "--staged restored-membership",
     "pin-confirmed-before-its-copies": "--staged pin-with-one-copy",
     "pins-not-repaired": "--staged pin-with-one-copy",
     "absent-servers-called-empty": "--staged holders-left-out",

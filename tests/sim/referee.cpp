@@ -267,7 +267,8 @@ std::set<std::string> Referee::machines_of(const HostSet& servers) const {
   return machines;
 }
 
-bool Referee::may_damage(const HostSet& servers, bool in_secret) {
+bool Referee::may_damage(const HostSet& servers) {
+  if (!vouching_.expired()) return false;
   if (shown() == 0 || std::ranges::any_of(leaving_, [&](const Host* host) { return is_member(*host); })) return false;
   HostSet all = damaged();
   all.insert(servers.begin(), servers.end());
@@ -276,13 +277,6 @@ bool Referee::may_damage(const HostSet& servers, bool in_secret) {
   for (const HostSet& members : memberships(*config_)) {
     if (2 * overlap(all, members) > members.size()) return false;
   }
-  std::set<std::string> labs, labs_in_secret;
-  for (const Host& host : world_.hosts) {
-    if (all.contains(host.id)) labs.insert(host.server.lab());
-    const bool was_in_secret = damaged_.contains(host.id) && damaged_.at(host.id).in_secret;
-    if (was_in_secret || (in_secret && servers.contains(host.id))) labs_in_secret.insert(host.server.lab());
-  }
-  if (!labs_in_secret.empty() && labs.size() > 1) return false;
 
   const std::unique_ptr<Autopsy> rest = disks_without(all);
   return std::ranges::all_of(runs_,
@@ -306,10 +300,15 @@ bool Referee::can_go_on(RunRecord& run, Autopsy& rest, bool one_machine) {
   return std::ranges::all_of(needed, [&](Step step) { return rest.copies(run, step.value) > 0; });
 }
 
+std::shared_ptr<void> Referee::forbid_damage() {
+  std::shared_ptr<void> token = vouching_.expired() ? std::make_shared<bool>() : vouching_.lock();
+  vouching_ = token;
+  return token;
+}
+
 void Referee::note_damage(const HostSet& servers, bool in_secret) {
-  promises_apply_ = promises_apply_ && may_damage(servers, in_secret);
-  for (const ServerId id : servers)
-    damaged_[id] = {shown(), in_secret || (damaged_.contains(id) && damaged_.at(id).in_secret)};
+  promises_apply_ = promises_apply_ && may_damage(servers);
+  for (const ServerId id : servers) damaged_[id] = {shown()};
   if (inspect_disks_) storage_.note_damage(disks_without(damaged()), in_secret);
   ever_damaged_ = true;
 }

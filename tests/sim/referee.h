@@ -24,12 +24,19 @@ class Referee {
   bool is_member(const Host& host) const;
   bool is_majority(const HostSet& servers) const;
 
-  // Whether the promises would still hold if these disks lost data. `in_secret`: their servers could not tell.
-  bool may_damage(const HostSet& servers, bool in_secret);
+  // Whether the promises would still hold if these disks lost data, in whatever labs they are.
+  bool may_damage(const HostSet& servers);
+  // `in_secret`: their servers could not tell.
   void note_damage(const HostSet& servers, bool in_secret);
+  HostSet damaged() const;
+  // No disk may be damaged while the result lives, so that the operator's word on the disks stays true.
+  std::shared_ptr<void> forbid_damage();
   bool all_repaired() const { return damaged_.empty(); }
   // False once more was damaged than the promises cover. No server may show a wrong step even then.
   bool promises_apply() const { return promises_apply_; }
+
+  // For a staged situation in which no server can know of some commits. The situation then has checks of its own.
+  void waive_promises() { promises_apply_ = false; }
 
   // From now on it only follows the run, so that the operator knows what to ask for.
   void stop_judging();
@@ -56,7 +63,6 @@ class Referee {
   };
   struct Damage {
     uint64_t shown;
-    bool in_secret;
     bool restarted = false;
   };
 
@@ -72,7 +78,6 @@ class Referee {
   std::unique_ptr<Autopsy> disks_without(HostSet servers) const;
   void forget_repaired();
   std::set<std::string> machines_of(const HostSet& servers) const;
-  HostSet damaged() const;
 
   World& world_;
   bool inspect_disks_;
@@ -83,6 +88,7 @@ class Referee {
   std::map<ServerId, Seen> seen_;
   std::map<ServerId, Damage> damaged_;
   std::vector<const Host*> leaving_;
+  std::weak_ptr<void> vouching_;
   uint64_t last_epoch_ = 0;
   int close_looks_ = 0;
   bool ever_damaged_ = false;

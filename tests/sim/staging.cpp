@@ -2,6 +2,7 @@
 
 #include "balance/balancer.h"
 #include "cluster/state/replays.h"
+#include "dynamics/model.h"
 #include "store/wire.h"
 
 namespace driftwell::sim {
@@ -194,7 +195,210 @@ class Stage : Actors {
     world.timeline.run(5s);
   }
 
+  // Three of five servers go on alone. After an outage two of them return on old disks, with the two that were absent.
+  // These four must wait for the only disk that knows the newest commits.
+  void restore_disks_in_two_labs() {
+    advance(run_, 15);
+    await("have a checkpoint", [&] { return referee.unrepaired().empty(); });
+    const size_t backup = faults.back_up();
+    for (const size_t absent : {3, 4}) {
+      world.hosts[absent].crash();
+      advance(run_, 2 * kStepsInFlight);
+    }
+    const HostSet restored{world.hosts[0].id, world.hosts[1].id};
+    await("copy its checkpoint", [&] { return referee.may_damage(restored); });
+    referee.note_damage(restored, true);
+    for (Host& host : world.hosts) host.cut_power();
+    const bool whole_machines = world.timeline.chance.happens(0.5);
+    for (const size_t i : {0, 1}) faults.restore(world.hosts[i], backup, whole_machines);
+    for (const size_t i : {0, 1, 3, 4}) world.hosts[i].start();
+    require_waiting(hosts({0, 1, 3, 4}), "wait for s2");
+  }
+
+  // The pool's first machines, one or two, are restored whole to the time when they were its only members.
+  void restore_founders() {
+    const std::vector<Host*> founders = world.scenario.pioneers == 1 ? hosts({0}) : hosts({0, 1});
+    await("enrol its founders", [&] { return founders.back()->notes.seen_members.size() == founders.size(); });
+    world.timeline.run(1s);
+    const size_t backup = faults.back_up();
+    await("enrol the others", [&] { return referee.config().members_size() == 5; });
+    advance(run_, 15);
+    await("copy its checkpoint", [&] { return referee.may_damage(ids_of(founders)); });
+    referee.note_damage(ids_of(founders), true);
+    const bool is_cut_off = world.timeline.chance.happens(0.7);
+    if (is_cut_off) cut_off(founders);
+    for (Host* host : founders) faults.restore(*host, backup, true);
+    for (Host* host : founders) host->start();
+    if (is_cut_off) require_waiting(founders, "is no member");
+  }
+
+  // All three members and seeds of an old membership are restored whole, and cut off together. They cannot tell, and go
+  // on as a second pool. The first contact must end that, whether the others are a majority or not.
+  void restore_a_whole_membership() {
+    const std::vector<Host*> old = hosts({0, 1, 2});
+    advance(run_, 15);
+    const size_t backup = faults.back_up();
+    for (Host& host : world.hosts) {
+      host.wanted = true;
+      host.start();
+    }
+    await("enrol the others",
+          [&] { return all_show([&](auto& view) { return is_enrolled(view, world.hosts.size()); }); });
+    leave_note_for_all();
+    referee.waive_promises();
+    referee.note_damage(ids_of(old), true);
+    cut_off(old);
+    for (Host* host : old) faults.restore(*host, backup, true);
+    for (Host* host : old) host->start();
+    await("fork", [&] { return old[0]->view()->caught_up; });
+    world.timeline.run(world.timeline.chance.between(1s, 30s));
+
+    world.fabric.mend_all();
+    require(world.timeline.run(20s, [&] { return world.timeline.counts().contains("fork found"); }),
+            "the fork goes on");
+    world.timeline.run(5s);
+    const auto forked_version = [&] {
+      ConfigVersion newest;
+      for (const Host* host : old) {
+        if (is_enrolled(*host->view(), old.size())) newest = std::max(newest, config_version(*host->view()->config));
+      }
+      return newest;
+    };
+    const ConfigVersion last = forked_version();
+    world.timeline.run(20s);
+    require(forked_version() <= last, "the restored servers go on committing after the first contact");
+    const bool can_go_on = world.hosts.size() > 2 * old.size();
+    await("mend the fork, or say that it waits", [&] {
+      if (all_show([&](auto& view) { return admin.has_notes(*view.config) && has_alert_in(view, kLacks); }))
+        return true;
+      return !can_go_on && old[0]->view()->waiting.find("forked") != std::string::npos;
+    });
+  }
+
+  // The operator vouches for two of three servers, one of them on an empty disk, and so gives up what the third alone
+  // knows. When the third returns, it must undo nothing, however late its epoch is.
+  void trust_an_empty_disk() {
+    Chance& chance = world.timeline.chance;
+    Host &returning = world.hosts[0], &emptied = world.hosts[1], &behind = world.hosts[2];
+    advance(run_, 8);
+    behind.crash();
+    advance(run_, 8);
+    const bool loses_an_order = chance.happens(0.5);
+    if (loses_an_order) await("take an order", [&] { return revoke(); });
+    referee.waive_promises();
+    referee.note_damage({emptied.id}, false);
+    for (Host& host : world.hosts) host.cut_power();
+    if (chance.happens(0.5)) {
+      MetadataRecord record = *read_metadata_record(returning.disk);
+      record.config.set_epoch(record.config.epoch() + (uint64_t{1} << (kEpochRandomBits + 16)));
+      write_metadata_record(returning.disk, record);
+    }
+    emptied.disk = MemoryDisk();
+    emptied.start();
+    behind.start();
+    require_waiting({&emptied, &behind}, "the disk of s1 is empty");
+    require(trust_disks(emptied) != pb::Reply::DONE, "a server with an empty disk confirms `trust-disks`");
+    require(trust_disks(behind) == pb::Reply::DONE, "`trust-disks` is not confirmed");
+    require(behind.view()->caught_up, "`trust-disks` is confirmed, but the pool has not gone on");
+    await("take a note", [&] {
+      admin.leave_note();
+      return admin.confirmed_notes() > 0;
+    });
+    world.timeline.run(5s);
+
+    returning.start();
+    uint64_t shown = 0;
+    const auto check = [&] {
+      const auto view = behind.view(), its_view = returning.view();
+      admin.check_notes(*view->config);
+      const uint64_t end = history_of(view->histories, run_.id()).end().value;
+      require(end >= std::exchange(shown, end), "{} goes back to {} steps", behind.name(), end);
+      require(its_view->leader != returning.id || its_view->caught_up || !loses_an_order,
+              "{} is elected by servers whose commits it refuses", returning.name());
+      return false;
+    };
+    for (int hiccup = 0; hiccup < 8; ++hiccup) {
+      Host& paused = hiccup % 2 == 0 ? emptied : behind;
+      world.timeline.run(4s, check);
+      paused.pause();
+      world.timeline.run(4s, check);
+      paused.resume();
+    }
+    await("say that it lacks commits", [&] { return has_alert_in(*behind.view(), kLacks); });
+    await("go on", [&] { return history_of(behind.view()->histories, run_.id()).end().value > shown; });
+    if (!loses_an_order) await("take the server back", [&] { return returning.view()->caught_up; });
+    check();
+  }
+
  private:
+  static constexpr std::string_view kLacks = "commits that the pool lacks";
+
+  std::vector<Host*> hosts(std::initializer_list<size_t> numbers) {
+    std::vector<Host*> group;
+    for (const size_t number : numbers) group.push_back(&world.hosts[number]);
+    return group;
+  }
+
+  static HostSet ids_of(const std::vector<Host*>& group) {
+    HostSet ids;
+    for (const Host* host : group) ids.insert(host->id);
+    return ids;
+  }
+
+  void cut_off(const std::vector<Host*>& group) {
+    const HostSet inside = ids_of(group);
+    HostSet outside;
+    for (const Host& host : world.hosts) {
+      if (!inside.contains(host.id)) outside.insert(host.id);
+    }
+    world.fabric.cut({inside, outside});
+    world.fabric.cut({outside, inside});
+  }
+
+  // None of them may answer for the pool, and one must say why.
+  void require_waiting(const std::vector<Host*>& group, std::string_view words) {
+    world.timeline.run(30s);
+    for (const Host* host : group) require(!host->view()->caught_up, "{} goes on from old disks", host->name());
+    const auto says_them = [&](const Host* host) { return host->view()->waiting.find(words) != std::string::npos; };
+    require(std::ranges::any_of(group, says_them), "nobody says \"{}\", but: {}", words, group[0]->view()->waiting);
+  }
+
+  bool all_show(const std::function<bool(const PoolView&)>& holds) const {
+    return std::ranges::all_of(world.hosts, [&](auto& host) { return host.view()->caught_up && holds(*host.view()); });
+  }
+
+  static bool is_enrolled(const PoolView& view, size_t members) {
+    return std::cmp_equal(view.config->members_size(), members);
+  }
+
+  void leave_note_for_all() {
+    await("take a note", [&] {
+      if (admin.confirmed_notes() == 0) admin.leave_note();
+      return admin.confirmed_notes() > 0 && all_show([&](auto& view) { return admin.has_notes(*view.config); });
+    });
+    world.timeline.run(2s);
+  }
+
+  bool revoke() {
+    const auto is_done = std::make_shared<bool>();
+    admin.revoke_stranger([is_done] { *is_done = true; });
+    const bool was_done = world.timeline.run(10s, [&] { return *is_done; });
+    world.timeline.run(2s);
+    return was_done;
+  }
+
+  pb::Reply::Outcome trust_disks(Host& host) {
+    const auto outcome = std::make_shared<std::optional<pb::Reply::Outcome>>();
+    admin.trust_disks(host, [outcome](const pb::Reply& reply) { *outcome = reply.outcome(); });
+    require(world.timeline.run(30s, [&] { return outcome->has_value(); }), "`trust-disks` gets no answer");
+    return outcome->value_or(pb::Reply::UNAVAILABLE);
+  }
+
+  static bool has_alert_in(const PoolView& view, std::string_view words) {
+    const auto says_them = [&](const pb::Alert& alert) { return alert.text().find(words) != std::string::npos; };
+    return std::ranges::any_of(view.config->alerts(), says_them);
+  }
+
   void await(const char* what, const std::function<bool()>& is_done) {
     for (const Instant end = world.timeline.now() + 150s; !is_done(); world.timeline.run(200ms)) {
       require(world.timeline.now() < end, "the pool does not {}", what);
@@ -278,8 +482,44 @@ void upload_one_step(Scenario& scenario) {
   run.set_last_step(0);
 }
 
+// Each server has a lab of its own. The run is made from a model, so that it can be recomputed whatever is lost.
+void set_up_labs(Scenario& scenario, size_t members, size_t spares) {
+  scenario.members = members;
+  scenario.servers.resize(members + spares);
+  for (size_t i = 0; i < scenario.servers.size(); ++i) {
+    pb::Server& server = scenario.servers[i];
+    server.set_name(fmt::format("s{}", i));
+    server.set_lab(fmt::format("lab{}", i));
+    server.set_machine(server.name());
+    server.set_address(server.name() + ":7400");
+    server.set_threads(1);
+  }
+  auto& [run, physics, initial] = scenario.job;
+  const auto model = Model::parse(fmt::format("collapse:n=40,seed={}", run.id() % 1000));
+  physics = model->physics();
+  initial = {};
+  for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, initial);
+  run.clear_initial();
+  run.set_model(model->name());
+  *run.mutable_physics() = to_wire(physics);
+}
+
+void found_one_by_one(Scenario& scenario) {
+  set_up_labs(scenario, 5, 0);
+  scenario.founding = Scenario::Founding::one_by_one;
+  scenario.pioneers = 1 + scenario.job.run.id() / 2 % 2;
+  scenario.submit_after = 12s;
+}
+
 const std::map<std::string, Situation>& situations() {
   static const std::map<std::string, Situation> kSituations{
+      {"old-disks-in-two-labs",
+       {&Stage::restore_disks_in_two_labs, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
+      {"restored-founders", {&Stage::restore_founders, found_one_by_one}},
+      {"restored-membership",
+       {&Stage::restore_a_whole_membership,
+        [](Scenario& scenario) { set_up_labs(scenario, 3, scenario.job.run.id() / 2 % 2 == 0 ? 2 : 4); }}},
+      {"trusted-empty-disk", {&Stage::trust_an_empty_disk, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
       {"holders-left-out", {&Stage::leave_out_holders}},
       {"replay-from-a-lost-step", {&Stage::lose_source_of_replay, keep_only_recent_steps}},
       {"lost-upload", {&Stage::lose_upload, upload_one_step}},
