@@ -66,3 +66,11 @@ These wait for their review. [The entry on the velocity grid](bug-gravity-rounde
 | `GridChoice.LetsAColdSystemFallToTheBottomOfItsPotential` | A velocity of 1,000 km/s may take 52 bits, not 36 | The finer unit is the fix. The old limit still holds for version 5, and the new one keeps velocities exact in a snapshot |
 | `Leapfrog.RoundsAnAccelerationOfAnySizeFinely` | It uses a velocity grid that suits each acceleration | It relied on `--forces` leaving out the grid, which was the bug. Its tolerances are the same, and a new test compares the reported kick with the applied one |
 | `test_awkward_input[outliers]` | The reported force on an outlier may be off by half a unit of the velocity grid, which must be under 2^-45 of the median kick | It passed only because `--forces` hid that rounding. All other limits are the same. The outliers' potentials are still checked in full, and so are their unrounded forces, in `Accuracy.HoldsAcrossTheWholeGrid` |
+## The memory that a particle takes
+
+[The figure rose from 200 to 260 bytes](bug-run-exceeds-memory.md), and a server keeps some memory for itself. Three tests give their servers room for a certain number of particles, and their inputs follow the new figure.
+No limit on a result has changed.
+
+- `Balancer.RespectsLimitsOnMemoryAndDisk` still gives one server room for 500,000 particles.
+- `test_collapse.py` still gives each server room for 70,000, and the message that it expects names the new amount.
+- The simulator's tight pools have 130 bytes a particle on each server, in place of 80. Any two servers must have room for the run, and 130 is the least that gives them that.

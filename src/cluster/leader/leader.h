@@ -35,7 +35,7 @@ class Leader {
   void take(const net::Path& path, const pb::JoinRequest& join_request);
   void take(const net::Path& path, const pb::FailureReport& failure_report);
   void take(const net::Path& path, pb::Delays delays);
-  void take(const pb::Request& request, const net::Responder& responder);
+  void take(const pb::Request& request, const net::Responder& responder, net::Cancellation& cancellation);
   void take(pb::Report report);
   // A dispute about some forces, or the verdict on it.
   void take(const net::Path& path, pb::Audit audit);
@@ -62,6 +62,8 @@ class Leader {
     std::set<ServerId> seen;      // Everyone who has had a part in this epoch.
     // Those who have left the set of participants, with the last step that needs them. Its tree still counts on them.
     std::map<ServerId, std::pair<pb::NodeStatus, Step>> released;
+    std::optional<pb::ColdStart> cold_start;
+    pb::TrustOrder trust;
     RecoveryPoint recovery_point;
     std::unique_ptr<LogReplicator> replicator;
     std::unique_ptr<EtcdCommitter> committer;
@@ -87,6 +89,7 @@ class Leader {
   void open(Campaign::Outcome won);
   Participants choose_worker_set(Participants present, RecoveryPoint& recovery_point);
   void announce(Planned planned);
+  void record_cold_start();
   void reopen(const std::string& why, const std::set<ServerId>& suspected = {});
   bool transfer_leadership(const pb::Relief& relief, const Participants& participants, Epoch epoch);
   bool yield_if_slow(const Participants& participants, Epoch epoch);
@@ -119,6 +122,7 @@ class Leader {
   bool can_spare_all(const Participants& participants, const std::set<ServerId>& servers) const;
   void cancel_unwanted_drain(ServerId server);
   void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);
+  void note_missing_changes(const pb::NodeStatus& node_status);
   void welcome();
   void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
   void note_newcomers();
@@ -134,6 +138,7 @@ class Leader {
   pb::Reply pardon_all();
 
   // leader_commands.cpp.
+  bool has_place_for(const pb::Command& command) const;
   bool authorize(const pb::Request& request);
   bool awaits_new_epoch(const pb::Command& command);
   void carry_out(const pb::Request& request, bool has_fresh_disk_reports = false);
@@ -146,6 +151,7 @@ class Leader {
   void refuse_departure(ServerId server, const std::string& why);
   void confirm(const pb::Request& request);
   void respond(const pb::Request& request, pb::Reply reply);
+  void forget_request(uint64_t id);
   void issue_read_barrier();
   bool has_time_for_status();
   pb::Reply status() const;
