@@ -37,7 +37,7 @@ constexpr uint64_t kFewBodies = 100;
 constexpr uint32_t kFirstVersionWithFineKicks = 6;
 constexpr uint64_t kFewParticlesInOlderVersions = 100'000;
 constexpr double kHeadroomOverEscapeSpeed = 0x1p4;
-constexpr double kMinHeadroomOverOrdinarySpeed = 0x1p8;
+constexpr double kMinHeadroomOverOrdinaryFall = 0x1p8;
 constexpr double kMinHeadroomOverKick = 0x1p12;
 constexpr double kMaxHeadroomOverKick = 0x1p40;
 
@@ -196,9 +196,10 @@ double choose_velocity_unit(const InputExtent& extent, const Scales& scales, con
   const bool each_counts = extent.count <= kFewBodies && !extent.sample.empty();
   const double promised_kick = each_counts ? kicks.front() : kicks[kicks.size() / 2];
   const double radius = std::max(scales.size, scales.finest_softening);
-  const double ordinary_speed = extent.top_speed + std::sqrt(2 * gm / radius) + scales.pull(gm, radius) * scales.step +
-                                external_fall_speed(physics, radius);
-  const double least_range = std::min(range.deepest_fall, ordinary_speed * kMinHeadroomOverOrdinarySpeed);
+  const double ordinary_fall =
+      std::sqrt(2 * gm / radius) + scales.pull(gm, radius) * scales.step + external_fall_speed(physics, radius);
+  const double least_range =
+      std::min(range.deepest_fall, 2 * extent.top_speed + ordinary_fall * kMinHeadroomOverOrdinaryFall);
   const double unit =
       power_of_two_above(std::max({wanted, room_for(range.hardest_fling, kicks.front()),
                                    room_for(range.deepest_fall, promised_kick), least_range / kVelocityRoom}));
