@@ -74,3 +74,4 @@ No limit on a result has changed.
 - `Balancer.RespectsLimitsOnMemoryAndDisk` still gives one server room for 500,000 particles.
 - `test_collapse.py` still gives each server room for 70,000, and the message that it expects names the new amount.
 - The simulator's tight pools have 130 bytes a particle on each server, in place of 80. Any two servers must have room for the run, and 130 is the least that gives them that.
+| `test_a_particle_that_would_leave_the_grid_stops_the_run` | Its input runs under version 5, and under version 6 with a larger G | With G = 1 every kick of that input was rounded away beside its fast particle, so version 6 refuses it. The assertions are the same |

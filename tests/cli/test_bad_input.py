@@ -173,9 +173,10 @@ def test_damaged_attributes_never_crash(snapshot, attempt, tmp_path):
         assert done.returncode == 0 or (done.returncode, done.stderr.count("\n")) == (2, 1), f"{offset}: {done.stderr}"
 
 
-def test_a_particle_that_would_leave_the_grid_stops_the_run(snapshot, attempt, tmp_path):
+@pytest.mark.parametrize("physics", [{"--physics-version": 5}, {"--G": 43007.1}])
+def test_a_particle_that_would_leave_the_grid_stops_the_run(physics, snapshot, attempt, tmp_path):
     snapshot.velocity[41, 0] = 1e12 / 5e-4
-    done = attempt(write_hdf5(tmp_path / "in", snapshot), {"--steps": 1000})
+    done = attempt(write_hdf5(tmp_path / "in", snapshot), {"--steps": 1000, **physics})
     last_step = len(done.stdout.splitlines()) - 1
     assert done.returncode == 1 and last_step >= 5, "1e14 softening lengths are five steps away"
     assert f"stopped at step {last_step}" in done.stderr and "42" in done.stderr and "grid" in done.stderr
