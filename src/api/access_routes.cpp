@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "platform/proto_json.h"
+#include "query/answers/parameters.h"
 
 namespace driftwell {
 namespace {
@@ -34,9 +35,12 @@ HttpResponse take_record(Credentials& credentials, const HttpRequest& request) t
 
 }  // namespace
 
-std::vector<Route> access_routes(const Node& node, Credentials& credentials) {
+std::vector<Route> access_routes(const Node& node, Credentials& credentials, QueryService& queries) {
   return {{"GET", kAccessPath, Role::administrator,
-           [&node, &credentials](const HttpRequest&) { return report(node, credentials.access()); }},
+           [&node, &credentials, &queries](const HttpRequest& request) {
+             if (Parameters(request).whole("current", 0, 1) == 1U) queries.require_current();
+             return report(node, credentials.access());
+           }},
           {"POST", kAccessPath, Role::key_holder,
            [&credentials](const HttpRequest& request) { return take_record(credentials, request); }, kMaxRecordBytes}};
 }

@@ -6,13 +6,15 @@
 #include "cluster/node.h"
 #include "env/http.h"
 #include "platform/trust/credentials.h"
+#include "query/service.h"
 
 namespace driftwell {
 
 // GET gives a pb::AccessReport as JSON. POST takes a serialized pb::SignedRecord, which is in force and on this
-// server's disk when the answer comes.
+// server's disk when the answer comes. The report has this server's own records, which lack none that has been
+// committed only if `?current=1` asks for that.
 constexpr const char* kAccessPath = "/v1/admin/access";
 
-std::vector<Route> access_routes(const Node& node, Credentials& credentials);
+std::vector<Route> access_routes(const Node& node, Credentials& credentials, QueryService& queries);
 
 }  // namespace driftwell

@@ -7,6 +7,7 @@
 
 #include "platform/proto_json.h"
 #include "query/answers/parameters.h"
+#include "query/watch.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -35,9 +36,10 @@ HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
   return done(reply.message());
 }
 
-HttpResponse show_config(const Node& node) {
+HttpResponse show_config(const Clock& clock, const Node& node, QueryService& queries, const HttpRequest& request) {
+  if (Parameters(request).whole("current", 0, 1) == 1U) queries.require_current();
   const auto view = node.view();
-  if (!view->caught_up) throw HttpError(503, "this server has not caught up with the pool");
+  if (!view->is_in_touch(clock.now())) throw out_of_touch(*view);
   pb::ClusterConfig config = *view->config;
   for (auto& note : *config.mutable_notes()) note.second.clear();
   return {.body = to_json(config)};
@@ -83,12 +85,14 @@ Bytes encode_upload(const SliceRecord& base) {
   return writer.take();
 }
 
-std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store) {
-  return {{"POST", kCommandPath, Role::key_holder,
-           [&clock, &node](const HttpRequest& request) { return run_command(clock, node, request); }, kMaxCommandBytes},
-          {"GET", kConfigPath, Role::administrator, [&node](const HttpRequest&) { return show_config(node); }},
-          {"POST", kSlicePath, Role::key_holder,
-           [&node, &store](const HttpRequest& request) { return take_slice(node, store, request); }, kMaxUploadBytes}};
+std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QueryService& queries) {
+  return {
+      {"POST", kCommandPath, Role::key_holder,
+       [&clock, &node](const HttpRequest& request) { return run_command(clock, node, request); }, kMaxCommandBytes},
+      {"GET", kConfigPath, Role::administrator,
+       [&clock, &node, &queries](const HttpRequest& request) { return show_config(clock, node, queries, request); }},
+      {"POST", kSlicePath, Role::key_holder,
+       [&node, &store](const HttpRequest& request) { return take_slice(node, store, request); }, kMaxUploadBytes}};
 }
 
 }  // namespace driftwell

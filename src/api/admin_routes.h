@@ -7,10 +7,12 @@
 #include "cluster/node.h"
 #include "env/http.h"
 #include "platform/trust/command_authorizer.h"
+#include "query/service.h"
 
 namespace driftwell {
 
-// GET the pb::Cluster configuration as JSON, with the keys of its notes but not their values.
+// GET the pb::Cluster configuration as JSON, with the keys of its notes but not their values. It is this server's last
+// known one, unless `?current=1` asks for all that has been committed.
 constexpr const char* kConfigPath = "/v1/admin/config";
 // POST one slice of the first step of an announced run, as made by `encode_upload`. It is durable when the answer
 // comes.
@@ -19,6 +21,6 @@ constexpr const char* kSlicePath = "/v1/admin/slices";
 constexpr size_t kMaxUploadBytes = 512 << 20;
 Bytes encode_upload(const SliceRecord& base);
 
-std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store);
+std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QueryService& queries);
 
 }  // namespace driftwell

@@ -1,17 +1,27 @@
 // Decides who has sent an HTTP request, from its bearer token or its signature. Used on the HTTP server's thread.
+//
+// A server that is cut off misses new tokens and revocations. So it accepts no token once kViewLasts has passed without
+// a leader, and calls no unknown token wrong once kSureOfTokensFor has. The commands that issue and revoke tokens wait
+// for that long if they cannot tell every server, so what they have confirmed holds on all.
 #pragma once
 
 #include <set>
 
+#include "cluster/view.h"
 #include "platform/http/http_server.h"
 #include "platform/trust/access_list.h"
 
 namespace driftwell {
 
+constexpr std::chrono::seconds kSureOfTokensFor(4);
+// It shows no step on a server that is out of touch, and must still say that the server is.
+constexpr const char* kMetricsPath = "/metrics";
+
 class Authenticator {
  public:
-  // `caught_up` says whether this server has the pool's newest records. Until it has, an unknown token is a 503.
-  Authenticator(const AccessList& access, std::function<bool()> caught_up);
+  using ViewSource = std::function<std::shared_ptr<const PoolView>()>;
+
+  Authenticator(const AccessList& access, const Clock& clock, ViewSource view);
 
   // Throws HttpError. A signature is accepted only once, so that another server cannot repeat what it was sent.
   Authenticated authenticate(const RequestHead& head);
@@ -19,9 +29,11 @@ class Authenticator {
  private:
   Authenticated by_token(const RequestHead& head) const;
   Authenticated by_signature(const RequestHead& head);
+  bool is_in_touch() const { return view_()->is_in_touch(clock_.now()); }
 
   const AccessList& access_;
-  const std::function<bool()> caught_up_;
+  const Clock& clock_;
+  const ViewSource view_;
   std::set<std::pair<WallTime, uint64_t>> used_signatures_;  // The expiry and nonce of each, until it expires.
 };
 

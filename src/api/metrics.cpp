@@ -58,6 +58,7 @@ void describe_pool(Sheet& sheet, const PoolView& view, Instant now, uint64_t sig
   sheet.gauge("driftwell_waiting", "Whether the run cannot advance.", !view.waiting.empty());
   if (!view.caught_up) return;
   sheet.gauge("driftwell_leader_silence_seconds", "Since a leader was last heard.", seconds(now - view.last_heard));
+  if (!view.is_in_touch(now)) return;
   const pb::Shortfall& shortfall = config.retention().shortfall();
   sheet.gauge("driftwell_steps_short_of_copies", "Held steps that have too few copies.", shortfall.steps());
   sheet.gauge("driftwell_bytes_short_of_copies", "About how much repair has left to copy.", shortfall.bytes());

@@ -223,9 +223,9 @@ class Server {
   }
 
   std::vector<Route> routes() {
-    std::vector<Route> routes = admin_routes(loop_, *node_, store_);
-    routes.push_back({"GET", "/metrics", Role::researcher, [this](const HttpRequest&) { return scrape(); }});
-    for (Route& route : access_routes(*node_, credentials_)) routes.push_back(std::move(route));
+    std::vector<Route> routes = admin_routes(loop_, *node_, store_, queries_);
+    routes.push_back({"GET", kMetricsPath, Role::researcher, [this](const HttpRequest&) { return scrape(); }});
+    for (Route& route : access_routes(*node_, credentials_, queries_)) routes.push_back(std::move(route));
     for (Route& route : force_evidence_routes(*node_, store_, owner_log_)) routes.push_back(std::move(route));
     for (Route& route : queries_.routes()) routes.push_back(std::move(route));
     return routes;
@@ -309,7 +309,7 @@ class Server {
   CertificateRenewer certificate_renewer_;
   PeerAuthorizer peer_authorizer_{credentials_.access()};
   PoolSignatures signatures_{credentials_.invitation(), credentials_.access()};
-  Authenticator authenticator_{credentials_.access(), [this] { return node_->view()->caught_up; }};
+  Authenticator authenticator_{credentials_.access(), loop_, [this] { return node_->view(); }};
   Metrics metrics_;
   OwnerLog owner_log_;
   PosixDisk disk_;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "api/access_routes.h"
+#include "api/authenticator.h"
 #include "cli/admin/access_editor.h"
 #include "cli/admin/aftermath.h"
 #include "cli/admin/departure.h"
@@ -22,6 +23,8 @@ namespace {
 using Member = AccessEditor::Member;
 
 constexpr auto kTimeToRemove = std::chrono::seconds(30);
+// A server that has been cut off together with its parent in the tree hears from that parent for a moment longer.
+constexpr auto kTimeToNoticeCut = std::chrono::seconds(3);
 
 struct Options {
   std::string pool;
@@ -36,8 +39,7 @@ struct Options {
 
 // The list is only printed, so the signatures need no check, and an operator's token is enough to read it.
 void list_tokens(RemotePool& pool) {
-  pool.config();  // Finds a server that has caught up.
-  const auto report = from_json<pb::AccessReport>(pool.request("GET", kAccessPath).body);
+  const auto report = from_json<pb::AccessReport>(pool.request("GET", std::string(kAccessPath) + "?current=1").body);
   for (const Bytes& signed_record : report.records()) {
     const auto record = parse<pb::AccessRecord>(parse<pb::SignedRecord>(signed_record).record());
     if (record.kind() == pb::AccessRecord::TOKEN && !record.revoked()) fmt::print("{}\n", record.name());
@@ -58,10 +60,21 @@ std::string make_operator_key(const Options& options, const std::string& pool_ce
   return public_half_of_key(key.key());
 }
 
+// For a record that the pool has committed. A server that cannot be told of it may be cut off. It then goes by its old
+// records for `old_records_last` at most (api/authenticator.h), which is waited for.
+void tell_all_or_wait(AccessEditor& editor, const pb::Command::Note& note, std::chrono::seconds old_records_last) {
+  const auto safe_from = std::chrono::steady_clock::now() + old_records_last + kTimeToNoticeCut;
+  const size_t untold = editor.members().size() - editor.deliver(note, editor.members()).size();
+  if (untold == 0) return;
+  spdlog::info("{} servers could not be told, so this waits {} s, until none of them can go by its old records", untold,
+               (old_records_last + kTimeToNoticeCut).count());
+  std::this_thread::sleep_until(safe_from);
+}
+
 void issue_token(RemotePool& pool, const Options& options) {
   check_name(options.name);
-  pool.config();  // Finds a server that has caught up.
   AccessEditor editor(pool);
+  editor.catch_up();
   const auto earlier = editor.access().find(pb::AccessRecord::TOKEN, options.name);
   if (earlier && !earlier->revoked()) throw InputError("{} has a token: revoke it first", options.name);
 
@@ -70,7 +83,9 @@ void issue_token(RemotePool& pool, const Options& options) {
     token.record.set_operator_public_key(make_operator_key(options, pool.key().pool_certificate()));
   }
   if (!options.out.empty()) write_secret(destination_for(options.out), token.secret + "\n");
-  editor.commit(editor.sign(token.record));
+  const pb::Command::Note note = editor.sign(token.record);
+  editor.commit(note);
+  tell_all_or_wait(editor, note, kSureOfTokensFor);
   if (options.out.empty()) fmt::print("{}\n", token.secret);
 }
 
@@ -82,6 +97,7 @@ pb::Command::Note announce(RemotePool& pool, AccessEditor& editor, pb::AccessRec
   record.set_kind(kind);
   record.set_name(options.name);
   record.set_revoked(!options.undo);
+  if (const auto earlier = editor.access().find(kind, options.name)) record.set_token_sha256(earlier->token_sha256());
   pb::Command::Note note = editor.sign(record);
   const std::vector<std::string> reached = editor.deliver(note, servers);
   pool.also_try(reached);
@@ -97,13 +113,17 @@ pb::Command::Note announce(RemotePool& pool, AccessEditor& editor, pb::AccessRec
 void revoke_token(RemotePool& pool, const Options& options) {
   if (options.undo) throw InputError("a revoked token is gone: issue a new one");
   AccessEditor editor(pool);
-  if (!editor.access().find(pb::AccessRecord::TOKEN, options.name)) {
-    throw InputError("there is no token named {}", options.name);
-  }
-  announce(pool, editor, pb::AccessRecord::TOKEN, options, editor.members());
+  // The first server may have been away when the token was issued.
+  const auto is_known = [&] { return editor.access().find(pb::AccessRecord::TOKEN, options.name).has_value(); };
+  if (!is_known()) editor.ask_every_member();
+  if (!is_known()) editor.catch_up();
+  if (!is_known()) throw InputError("there is no token named {}", options.name);
+  const pb::Command::Note note = announce(pool, editor, pb::AccessRecord::TOKEN, options, editor.members());
   pb::Command release_pins;
   release_pins.mutable_unpin()->set_owner(options.name);
   pool.command(release_pins);
+  editor.catch_up();  // The first list of members may have been old.
+  tell_all_or_wait(editor, note, kViewLasts);
 }
 
 // The server is shut out, so its copies are out of reach whether or not it is removed. `send_away` says which steps

@@ -39,18 +39,12 @@ bool ask_local_servers(const RunFolder& folder, const pb::OperatorKey& key,
 
 }  // namespace
 
-void catch_up_or_warn(const HttpClient& client) {
-  if (client.get("/v1/runs?current=1").status != 503) return;
-  spdlog::warn(
-      "this server is out of touch with the pool, so the run that it knows by this name may have been replaced");
-}
-
 void read_pool(const std::string& from, const std::function<void(const HttpClient&)>& live,
-               const std::function<void(const RunFolder&)>& stopped) {
+               const std::function<void(const RunFolder&)>& stopped, Knowledge needed) {
   if (is_url(from)) return ask(RemotePool(from).client(), live);
   if (PoolFolder::was_founded(from)) {
     RemotePool pool(from);
-    pool.request("GET", "/v1/status");  // Finds a server that answers.
+    pool.request("GET", needed == Knowledge::current ? "/v1/runs?current=1" : "/v1/status");  // Finds such a server.
     return ask(pool.client(), live);
   }
   const RunFolder folder(from);

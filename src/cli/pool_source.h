@@ -9,13 +9,12 @@
 
 namespace driftwell {
 
+// What a server must know to be chosen from the operator's folder. One that has just been cut off still gives a status.
+enum class Knowledge { current, last_known };
+
 // Calls `live` with the URL, or with each of a live folder's servers until one answers. Calls `stopped` if there is a
 // folder and none does. A refusal that another server would repeat is an InputError.
 void read_pool(const std::string& from, const std::function<void(const HttpClient&)>& live,
-               const std::function<void(const RunFolder&)>& stopped);
-
-// Has the server learn of all confirmed changes to the list of runs. One that cannot may still be the only source of
-// a step, so that is only a warning.
-void catch_up_or_warn(const HttpClient& client);
+               const std::function<void(const RunFolder&)>& stopped, Knowledge needed = Knowledge::current);
 
 }  // namespace driftwell

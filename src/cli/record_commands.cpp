@@ -28,7 +28,6 @@ struct RecordOptions {
 };
 
 Json fetch_record(const HttpClient& client, const RecordOptions& options) {
-  catch_up_or_warn(client);
   StringMap parameters{{"from", std::to_string(options.steps.from)}, {"to", std::to_string(options.steps.to)}};
   if (options.steps.every) parameters["every"] = std::to_string(*options.steps.every);
   return Json::parse(request_patiently(client, "GET", http_target(run_path(options.run) + "/record", parameters)).body);

@@ -1,6 +1,7 @@
 // `driftwell runs` and `driftwell delete`: list a pool's runs, and delete one.
 #include <spdlog/spdlog.h>
 
+#include "api/client.h"
 #include "cli/admin/remote_pool.h"
 #include "cli/commands.h"
 #include "cli/local/stopped_pool.h"
@@ -48,7 +49,10 @@ void print_runs(const Json& runs) {
 void list_runs(const Options& options) {
   Json list;
   read_pool(
-      options.pool, [&](const HttpClient& client) { list = Json::parse(expect_success(client.get("/v1/runs")).body); },
+      options.pool,
+      [&](const HttpClient& client) {
+        list = Json::parse(request_patiently(client, "GET", "/v1/runs?current=1").body);
+      },
       [&](const RunFolder& folder) {
         const MetadataRecord record = StoppedPool(folder, {.read_only = true}).metadata_record();
         list = run_list_json(record.config, record.histories);

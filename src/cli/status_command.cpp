@@ -131,7 +131,7 @@ void show_status(const Options& options) {
       [&](const HttpClient& client) {
         status = Json::parse(expect_success(client.get(run_path(options.run) + "/status")).body);
       },
-      [&](const RunFolder& folder) { status = status_of_folders(folder, options.run); });
+      [&](const RunFolder& folder) { status = status_of_folders(folder, options.run); }, Knowledge::last_known);
   if (options.json) return fmt::print("{}\n", status.dump());
   print_run(status);
   print_servers(status);

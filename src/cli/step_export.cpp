@@ -4,7 +4,6 @@
 
 #include "api/client.h"
 #include "cli/local/stopped_pool.h"
-#include "cli/pool_source.h"
 #include "cli/scratch_folder.h"
 #include "formats/snapshot_writer.h"
 #include "query/records.h"
@@ -75,7 +74,7 @@ const pb::Commit& choose_commit(const ExportOptions& options, const StoppedPool&
 pb::Commit export_live(const ExportOptions& options, const HttpClient& client) {
   std::optional<Export> out;
   pb::Commit commit;
-  catch_up_or_warn(client);
+  if (options.step) request_patiently(client, "GET", "/v1/runs?current=1");  // The name may have passed to a new run.
   download_step(
       client, options.run, options.step ? std::optional(Step{*options.step}) : std::nullopt,
       [&](const pb::StepHeader& header) {

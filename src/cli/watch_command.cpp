@@ -131,7 +131,7 @@ class Watcher {
   }
 
   void check_newest_step(std::mt19937_64& random, bool is_retry) {
-    const pb::ClusterConfig config = pool_.config();
+    const pb::ClusterConfig config = pool_.last_known_config();
     PoolServers servers = servers_of(pool_, config);
     const RunStep newest = newest_step(servers);
     if (newest.run == 0 || newest == last_checked_) return spdlog::info("the pool has computed no new step");
@@ -206,7 +206,7 @@ class Watcher {
     const auto earlier = editor.access().find(pb::AccessRecord::ALERT, name);
     if (earlier && !earlier->revoked()) return;
 
-    const pb::ClusterConfig config = pool_.config();
+    const pb::ClusterConfig config = pool_.last_known_config();
     const pb::Run* run = find_run(config, step.run);
     if (run == nullptr) return;
     const Step trusted = trusted_step(servers, config, *run, server);

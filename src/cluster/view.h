@@ -17,6 +17,10 @@
 
 namespace driftwell {
 
+// A server that has not heard from a leader for this long answers nothing about the pool. Until then its status and its
+// histories may show the last step that it knows, which carries dashboards through an election or a short cut.
+constexpr std::chrono::seconds kViewLasts(20);
+
 // A snapshot that never changes. It knows all the pool's runs, and its methods are about the selected one.
 struct PoolView {
   // At `time` this server was in touch with the leader, and knew no newer step of the active run than `newest`.
@@ -44,6 +48,10 @@ struct PoolView {
   std::shared_ptr<const Plan> plan;      // The newest known, of the active run. Never null, but may be empty.
   std::string waiting;                   // Why the active run cannot advance, in words; empty if it can.
   std::vector<std::string> waiting_for;  // The servers whose return would help.
+
+  bool has_heard_within(Duration time, Instant now) const { return caught_up && now - last_heard <= time; }
+  // Whether this server may answer for the pool at all.
+  bool is_in_touch(Instant now) const { return has_heard_within(kViewLasts, now); }
 
   // Its ID is 0 if the pool has no such run.
   const pb::Run& run() const;

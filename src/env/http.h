@@ -1,6 +1,7 @@
 // Requests, responses and routes, free of sockets. platform/http/http_server.h serves them.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <map>
 #include <memory>
@@ -75,6 +76,10 @@ struct HttpRequest {
   Caller caller;
   std::shared_ptr<Cancellation> cancellation = std::make_shared<Cancellation>();
   std::shared_ptr<RequestBudget> budget = std::make_shared<RequestBudget>();
+  // How long ago the request reached this machine. That includes any time for which the process has hung since.
+  std::function<std::chrono::nanoseconds()> age = [] { return std::chrono::nanoseconds(0); };
+  // Looks whether the client still waits, which `cancellation` learns only a moment later. It blocks briefly.
+  std::function<bool()> is_awaited = [] { return true; };
 };
 
 // Blocks while the client is behind, and throws if it has gone.

@@ -9,6 +9,17 @@ namespace {
 constexpr std::string_view kApiRoot = "/v1";
 constexpr std::string_view kRunPrefix = "/runs/{run}";
 
+// Throws a 503 unless the view is as fresh as the answer needs. A run's name is among the things that may have changed.
+void require_fresh_view(const PoolAccess& pool, Freshness freshness, const HttpRequest& request) {
+  pool.watch.trusted_view();
+  const auto step = request.captures.find("step");
+  if (freshness == Freshness::current || (step != request.captures.end() && step->second == "newest")) {
+    pool.commands.require_current();
+  } else if (freshness == Freshness::following) {
+    pool.commands.require_following();
+  }
+}
+
 // Returns a view with the request's run selected. Without a prefix, that is the default run or none.
 ViewPtr select_run(const ViewWatch& watch, const HttpRequest& request) {
   ViewPtr view = watch.trusted_view();
@@ -66,9 +77,11 @@ bool is_about_run(const std::string& path) {
 
 }  // namespace
 
-void add_run_route(std::vector<Route>& routes, const PoolAccess& pool, Route route, RunHandler handler) {
+void add_run_route(std::vector<Route>& routes, const PoolAccess& pool, Route route, Freshness freshness,
+                   RunHandler handler) {
   DW_CHECK(route.pattern.starts_with(kApiRoot));
-  route.handler = [&pool, handler = std::move(handler)](const HttpRequest& request) {
+  route.handler = [&pool, freshness, handler = std::move(handler)](const HttpRequest& request) {
+    require_fresh_view(pool, freshness, request);
     return answer_about_run(pool, handler, request);
   };
   routes.push_back(route);

@@ -19,8 +19,16 @@ constexpr const char* kReplayHeader = "Driftwell-Replay";
 // Its first argument names the request's run.
 using RunHandler = std::function<HttpResponse(const PoolAccess&, const HttpRequest&)>;
 
+// How well a server must know the pool to answer. If it does not, the answer is a 503.
+enum class Freshness {
+  last_known,  // It has heard from a leader within kViewLasts. The answer may be that old.
+  following,   // It hears from a leader now. This is enough for what never changes, such as the particles of a step.
+  current,     // It has all that was committed when the request arrived. The step `newest` always needs this.
+};
+
 // `route.pattern` is the form without the prefix. `pool` must outlive the routes.
-void add_run_route(std::vector<Route>& routes, const PoolAccess& pool, Route route, RunHandler handler);
+void add_run_route(std::vector<Route>& routes, const PoolAccess& pool, Route route, Freshness freshness,
+                   RunHandler handler);
 
 // The source of the API's description lists only the forms without the prefix. This adds the others, and the headers.
 Bytes describe_run_routes(ByteView openapi);

@@ -155,19 +155,24 @@ void QueryService::update(std::shared_ptr<const PoolView> view) {
   parts_->snapshots.notice(*view);
 }
 
+void QueryService::require_current() { parts_->commands.require_current(); }
+
 void QueryService::stop() { parts_->watch.stop(); }
 
 std::vector<Route> QueryService::routes() {
   Parts& parts = *parts_;
   std::vector<Route> routes = embedded_routes();
-  const auto add = [&](const char* method, const char* pattern, auto answer) {
-    add_run_route(routes, parts.pool, {method, pattern, Role::researcher}, answer);
+  const auto add = [&](const char* method, const char* pattern, auto answer,
+                       Freshness freshness = Freshness::following) {
+    add_run_route(routes, parts.pool, {method, pattern, Role::researcher}, freshness, answer);
   };
   routes.push_back({"GET", "/v1/runs", Role::researcher,
                     [&parts](const HttpRequest& request) { return answer_run_list(parts.pool, request); }});
-  add("GET", "/v1/status", [&parts](auto& pool, auto&) { return answer_status(pool, parts.signed_alerts()); });
-  add("GET", "/v1/history", answer_history);
-  add("GET", "/v1/steps", answer_step_list);
+  add(
+      "GET", "/v1/status", [&parts](auto& pool, auto&) { return answer_status(pool, parts.signed_alerts()); },
+      Freshness::last_known);
+  add("GET", "/v1/history", answer_history, Freshness::last_known);
+  add("GET", "/v1/steps", answer_step_list, Freshness::current);
   add("GET", "/v1/steps/{step}", answer_step);
   const auto add_change = [&](const char* method, const char* pattern, auto answer) {
     add(method, pattern, [answer](const PoolAccess& pool, const HttpRequest& request) {
@@ -180,18 +185,22 @@ std::vector<Route> QueryService::routes() {
   add_change("POST", "/v1/steps/{step}/replay",
              [&parts](auto& pool, auto& request) { return answer_replay_request(pool, parts.digests, request); });
   add("GET", "/v1/steps/{step}/replay", answer_replay_progress);
-  add("GET", "/v1/record", [&parts](auto& pool, auto& request) { return answer_record(pool, parts.digests, request); });
+  add(
+      "GET", "/v1/record", [&parts](auto& pool, auto& request) { return answer_record(pool, parts.digests, request); },
+      Freshness::current);
   add("GET", "/v1/steps/{step}/download",
       [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_download, Scope::server, request); });
-  add("GET", "/v1/snapshots",
-      [&parts](auto& pool, auto& request) { return parts.snapshots.answer_list(pool.view(), request); });
+  add(
+      "GET", "/v1/snapshots",
+      [&parts](auto& pool, auto& request) { return parts.snapshots.answer_list(pool.view(), request); },
+      Freshness::current);
   add("GET", "/v1/snapshots/{name}",
       [&parts](auto& pool, auto& request) { return parts.snapshots.answer_file(pool.view(), request); });
 
   // Every GET that selects particles is also a POST, whose body is a list of IDs.
   const auto add_selecting = [&](const std::string& pattern, Role role, const auto& handler) {
-    add_run_route(routes, parts.pool, {"GET", pattern, role}, handler);
-    add_run_route(routes, parts.pool, {"POST", pattern, role, nullptr, kMaxIdBytes}, handler);
+    add_run_route(routes, parts.pool, {"GET", pattern, role}, Freshness::following, handler);
+    add_run_route(routes, parts.pool, {"POST", pattern, role, nullptr, kMaxIdBytes}, Freshness::following, handler);
   };
   const auto add_question = [&](const std::string& name, Question question, Scope scope = Scope::pool,
                                 Role role = Role::researcher) {

@@ -50,6 +50,10 @@ class QueryService {
   // The API under /v1, and the web page.
   std::vector<Route> routes();
 
+  // Blocks until this server knows all that the pool had committed when the call began, or throws a 503. Not on the
+  // loop.
+  void require_current();
+
   // Makes every handler return soon, so that the HTTP server can stop.
   void stop();
 

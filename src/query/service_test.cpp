@@ -52,14 +52,22 @@ class QueryServiceTest : public testing::Test {
 
   // Brings the server's view up to date.
   void show() {
-    service.update(std::make_shared<PoolView>(PoolView{.self = self,
-                                                       .config = std::make_shared<pb::ClusterConfig>(config),
-                                                       .caught_up = true,
-                                                       .histories = {{SampleRun::kRun, history}},
-                                                       .last_append = {1, appends},
-                                                       .selected = SampleRun::kRun,
-                                                       .leader = self,
-                                                       .plan = std::make_shared<Plan>()}));
+    shown = {.self = self,
+             .config = std::make_shared<pb::ClusterConfig>(config),
+             .config_received = config_received,
+             .caught_up = true,
+             .histories = {{SampleRun::kRun, history}},
+             .last_append = {1, appends},
+             .selected = SampleRun::kRun,
+             .leader = self,
+             .plan = std::make_shared<Plan>()};
+    hear_leader();
+  }
+
+  // A heartbeat, which brings no news.
+  void hear_leader() {
+    shown.last_heard = pool.now();
+    service.update(std::make_shared<PoolView>(shown));
   }
 
   void act_as_leader(const pb::Command& command, const std::function<void(pb::Reply)>& done) {
@@ -67,6 +75,7 @@ class QueryServiceTest : public testing::Test {
     if (command.has_pin() && !is_held(config, command.run(), {command.pin().step()})) {
       reply.set_outcome(pb::Reply::REFUSED);
     }
+    if (command.has_unpin()) releases.push_back(command);
     if (!command.has_read_barrier()) return done(reply);
     if (link == Link::leader_is_silent) return;
     reply.set_epoch(1);
@@ -76,17 +85,19 @@ class QueryServiceTest : public testing::Test {
   }
 
   // The answer's status is 0 until it has come.
-  std::shared_ptr<HttpResponse> ask(const std::string& path) {
+  std::shared_ptr<HttpResponse> ask(const std::string& path, HttpRequest request = {.method = "GET"}) {
     auto response = std::make_shared<HttpResponse>(HttpResponse{.status = 0});
-    const auto route =
-        std::ranges::find_if(routes, [&](const Route& each) { return match_path(each.pattern, path).has_value(); });
-    const HttpRequest request{.method = "GET", .path = path, .captures = *match_path(route->pattern, path)};
+    const auto route = std::ranges::find_if(routes, [&](const Route& each) {
+      return each.method == request.method && match_path(each.pattern, path).has_value();
+    });
+    request.path = path;
+    request.captures = *match_path(route->pattern, path);
     threads.start([=] { *response = respond(*route, request); });
     return response;
   }
 
-  HttpResponse get(const std::string& path) {
-    const std::shared_ptr<HttpResponse> response = ask(path);
+  HttpResponse get(const std::string& path, const HttpRequest& request = {.method = "GET"}) {
+    const std::shared_ptr<HttpResponse> response = ask(path, request);
     while (response->status == 0) pool.run(10ms);
     return *response;
   }
@@ -99,8 +110,11 @@ class QueryServiceTest : public testing::Test {
   SampleRun sample;
   pb::ClusterConfig config;
   History history;
+  PoolView shown;
   uint64_t appends = 0;
   Link link = Link::good;
+  Instant config_received{};
+  std::vector<pb::Command> releases;
 
   net::TestPool pool{{}};
   const ServerId self = pool.add("lab", server_id("only"));
@@ -136,6 +150,7 @@ TEST_F(QueryServiceTest, AServerWithAnOldViewGivesNoFinalRefusal) {
     link = broken;
     for (const char* path : paths) EXPECT_EQ(get(path).status, 503) << path;
   }
+  hear_leader();
   const HttpResponse unsure = get("/v1/steps/4");
   EXPECT_THAT(unsure.body, HasSubstr("cannot be sure that step 4 has not been committed"));
   EXPECT_EQ(unsure.headers.at("Driftwell-Run"), "first");
@@ -176,6 +191,111 @@ TEST_F(QueryServiceTest, LatestAndNewestAreNeverGone) {
   hold_only(1);
   show();
   for (const char* path : {"/v1/steps/latest", "/v1/steps/newest/sums"}) EXPECT_EQ(get(path).status, 503) << path;
+}
+
+TEST_F(QueryServiceTest, WhatOnlyThePoolCanKnowNeverComesFromAnOldView) {
+  commit(sample.step());
+  link = Link::leader_is_silent;
+  for (const char* path :
+       {"/v1/steps/newest", "/v1/steps/newest/download", "/v1/record", "/v1/steps", "/v1/snapshots"}) {
+    hear_leader();  // The cut has only just begun.
+    EXPECT_EQ(get(path).status, 503) << path;
+  }
+  link = Link::good;
+  EXPECT_EQ(get("/v1/steps/newest").headers.at("Driftwell-Step"), "1");
+}
+
+TEST_F(QueryServiceTest, ACutOffServerShowsItsLastStepForAShortTimeAndThenNothing) {
+  link = Link::leader_is_silent;
+  shown.leader = 0;
+  shown.waiting = "there is no majority";
+  shown.waiting_for = {"north", "south"};
+  hear_leader();
+  pool.run(10s);
+  const auto answering = [&] {
+    std::set<std::string> patterns;
+    for (const Route& route : routes) {
+      if (route.role == Role::anyone || route.pattern == "/v1/openapi.json") continue;
+      const std::string path = fmt::format(fmt::runtime(route.pattern), fmt::arg("run", "first"), fmt::arg("step", 0),
+                                           fmt::arg("name", "snapshot_000000.0.hdf5"));
+      const HttpResponse response = get(path, {.method = route.method});
+      if (response.status != 503) patterns.insert(route.pattern);
+    }
+    return patterns;
+  };
+  EXPECT_THAT(answering(), testing::UnorderedElementsAre("/v1/status", "/v1/history", "/v1/runs/{run}/status",
+                                                         "/v1/runs/{run}/history"));
+  // A long poll that began in time must not outlast the limit either.
+  EXPECT_EQ(get("/v1/history", {.method = "GET", .parameters = {{"from", "1"}, {"wait", "15"}}}).status, 503);
+  EXPECT_THAT(answering(), testing::IsEmpty());
+  EXPECT_THAT(get("/v1/status").body, HasSubstr("there is no majority (it waits for north, south)"));
+}
+
+TEST_F(QueryServiceTest, TracksDenyNoKeptStep) {
+  // The run is large enough for `latest` to stay behind.
+  commit(sample.step());
+  config.mutable_retention()->set_lacks_recent_steps(true);
+  config.mutable_retention()->add_holds()->CopyFrom(hold_on_step(pb::Hold::KEPT, SampleRun::kRun, {2}, 2));
+  show();
+  ASSERT_EQ(get("/v1/steps/latest").headers.at("Driftwell-Step"), "1");
+  commit(sample.step());
+  commit(sample.step());
+  show();
+  const auto tracks = [&](StringMap range) {
+    range["ids"] = std::to_string(sample.particles(0).id[0]);
+    const HttpResponse response = get("/v1/tracks", {.method = "GET", .parameters = range});
+    return response.status == 200 ? response.headers.at("Driftwell-Step") : std::to_string(response.status);
+  };
+  EXPECT_EQ(tracks({}), "1");
+  EXPECT_EQ(tracks({{"from", "2"}}), "2");
+  EXPECT_EQ(tracks({{"from", "1"}, {"to", "2"}}), "2");
+  EXPECT_EQ(tracks({{"from", "3"}}), "400");
+  EXPECT_EQ(tracks({{"from", "4"}}), "404");
+}
+
+class ReleaseTest : public QueryServiceTest {
+ protected:
+  // The pool's clock runs with the test's.
+  uint64_t pin() {
+    pool.run(1s);
+    const uint64_t now_ms = std::chrono::duration_cast<std::chrono::milliseconds>(pool.now()).count();
+    hold = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {0}, 2);
+    hold.set_owner("ada");
+    hold.set_asked_ms(now_ms);
+    config.mutable_retention()->set_clock_ms(now_ms);
+    config_received = pool.now();
+    show();
+    pool.run(10ms);
+    return now_ms;
+  }
+  int release() { return get("/v1/steps/0/pin", request).status; }
+
+  pb::Hold& hold = *config.mutable_retention()->add_holds();
+  HttpRequest request{.method = "DELETE", .caller = {"ada"}};
+};
+
+TEST_F(ReleaseTest, ItEndsOnlyThePinThatItFound) {
+  const uint64_t asked_ms = pin();
+  ASSERT_EQ(release(), 200);
+  ASSERT_EQ(releases.size(), 1U);
+  EXPECT_EQ(releases[0].unpin().asked_until_ms(), asked_ms);
+  EXPECT_FALSE(is_late_release(config, releases[0]));
+  pin();  // While the command is on its way to the leader.
+  EXPECT_TRUE(is_late_release(config, releases[0]));
+}
+
+TEST_F(ReleaseTest, OneThatArrivedBeforeThePinEndsNothing) {
+  request.age = [this, arrived = pool.now()] { return pool.now() - arrived; };
+  pin();
+  EXPECT_EQ(release(), 503);
+  EXPECT_TRUE(releases.empty());
+}
+
+TEST_F(ReleaseTest, OneWhoseSenderHasGoneEndsNothing) {
+  pin();
+  request.is_awaited = [] { return false; };
+  EXPECT_NE(release(), 200);
+  EXPECT_TRUE(releases.empty());
 }
 
 class LargeAnswerTest : public QueryServiceTest {

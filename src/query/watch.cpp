@@ -1,8 +1,8 @@
 #include "query/watch.h"
 
-#include <algorithm>
+#include <fmt/ranges.h>
 
-#include "env/http.h"
+#include <algorithm>
 
 namespace driftwell {
 namespace {
@@ -36,10 +36,7 @@ ViewPtr ViewWatch::view() const {
 
 ViewPtr ViewWatch::trusted_view() const {
   ViewPtr newest = view();
-  if (!newest->caught_up) {
-    throw HttpError(503, "this server has not heard from a majority of the pool since it started{}{}",
-                    newest->waiting.empty() ? "" : ": ", newest->waiting);
-  }
+  if (!newest->is_in_touch(now())) throw out_of_touch(*newest);
   return newest;
 }
 
@@ -74,6 +71,17 @@ void ViewWatch::throw_if_stopped() const {
 bool ViewWatch::stopped() const {
   const std::lock_guard lock(mutex_);
   return stopped_;
+}
+
+HttpError out_of_touch(const PoolView& view) {
+  std::string why = view.caught_up ? "this server is out of touch with the pool"
+                                   : "this server has not heard from a majority of the pool since it started";
+  if (!view.waiting.empty()) why += ": " + view.waiting;
+  const auto is_named = [&](const std::string& server) { return view.waiting.find(server) != std::string::npos; };
+  if (!std::ranges::all_of(view.waiting_for, is_named)) {
+    why += fmt::format(" (it waits for {})", fmt::join(view.waiting_for, ", "));
+  }
+  return {503, "{}", why};
 }
 
 bool has_shown(const PoolView& view, Step step) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "env/http.h"
 #include "env/threads.h"
 #include "query/engine/common.h"
 
@@ -48,6 +49,9 @@ class ViewWatch {
   ViewPtr view_;
   bool stopped_ = false;
 };
+
+// The 503 of a server that cannot answer for the pool. It says what the server waits for.
+HttpError out_of_touch(const PoolView& view);
 
 bool has_shown(const PoolView& view, Step step);
 

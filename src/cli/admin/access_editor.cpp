@@ -19,7 +19,25 @@ AccessEditor::AccessEditor(RemotePool& pool) : pool_(pool), access_(pool.key().p
     throw InputError(
         "only the pool's own key can change tokens and revocations, or sign an alert: name the pool's folder");
   }
-  const auto report = from_json<pb::AccessReport>(pool.request("GET", kAccessPath).body);
+  take(pool.request("GET", kAccessPath));
+}
+
+void AccessEditor::catch_up() { take(pool_.request("GET", std::string(kAccessPath) + "?current=1")); }
+
+void AccessEditor::ask_every_member() {
+  in_parallel(members_.size(), [&](size_t i) {
+    try {
+      const HttpClient client = pool_.client(members_[i].url()).with_timeout(kTimeForAServer);
+      const auto report = from_json<pb::AccessReport>(expect_success(client.get(kAccessPath)).body);
+      for (const Bytes& record : report.records()) access_.add(record);
+    } catch (const Error& error) {
+      spdlog::debug("{}: {}", members_[i].name(), error.what());
+    }
+  });
+}
+
+void AccessEditor::take(const HttpResponse& response) {
+  const auto report = from_json<pb::AccessReport>(response.body);
   for (const Bytes& record : report.records()) access_.add(record);
   members_.assign(report.members().begin(), report.members().end());
 }

@@ -16,6 +16,11 @@ class AccessEditor {
   const AccessList& access() const { return access_; }
   const std::vector<Member>& members() const { return members_; }
 
+  // Learns every record and member that the pool has committed. That needs a leader.
+  void catch_up();
+  // Learns the records of each member that answers. That needs none.
+  void ask_every_member();
+
   // The note for a record that replaces any earlier one of its name.
   pb::Command::Note sign(pb::AccessRecord record) const;
   // Returns once a majority has stored the note, and it will reach every server.
@@ -26,6 +31,7 @@ class AccessEditor {
   void publish_alert(const std::string& name, const std::string& text);
 
  private:
+  void take(const HttpResponse& response);
   bool deliver_to(const Member& server, const Bytes& record) const;
 
   RemotePool& pool_;

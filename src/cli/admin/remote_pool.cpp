@@ -143,6 +143,12 @@ void RemotePool::expect_run(RunId run, uint64_t particles) {
   command(announcement);
 }
 
-pb::ClusterConfig RemotePool::config() { return from_json<pb::ClusterConfig>(request("GET", kConfigPath).body); }
+pb::ClusterConfig RemotePool::config() {
+  return from_json<pb::ClusterConfig>(request("GET", std::string(kConfigPath) + "?current=1").body);
+}
+
+pb::ClusterConfig RemotePool::last_known_config() {
+  return from_json<pb::ClusterConfig>(request("GET", kConfigPath).body);
+}
 
 }  // namespace driftwell

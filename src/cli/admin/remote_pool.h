@@ -49,8 +49,11 @@ class RemotePool {
   std::string command(const pb::Command& command);
   // From now on the servers take and keep the first step of this run.
   void expect_run(RunId run, uint64_t particles);
+  // These two have every change that was confirmed before the call.
   pb::ClusterConfig config();
   RunList runs();
+  // This one needs nothing of the leader.
+  pb::ClusterConfig last_known_config();
 
  private:
   HttpClientConfig config_for(const std::string& url) const;

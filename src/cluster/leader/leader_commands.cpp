@@ -229,6 +229,7 @@ pb::Reply Leader::amend(const pb::Command& command) {
     case pb::Command::kSetLastStep:
       return amend_run(command);
     case pb::Command::kUnpin:
+      if (is_late_release(config(), command)) return refuse("the step has been pinned again since");
       remove_pins(retention, inputs, command.run(), command.unpin());
       replicator.set_retention(std::move(retention));
       if (waits_for_replay(config(), command)) stop_waiting_for_replay(replicator.amend(), command);

@@ -250,6 +250,7 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
   if (replay.restores() != 0) return begin_restoring(amend(), inputs, *route, replay.restores());
   Replay& state = *begin_replay(amend(), inputs, *route, unused_run_id(config, inputs.clock_ms)).mutable_replay();
   *state.mutable_expected() = replay.expected();
+  state.set_asked_ms(replay.asked_ms());
   state.mutable_waiting()->swap(*replay.mutable_waiting());
 }
 
@@ -390,9 +391,11 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
 
   const pb::Run* earlier = find_replay(config, run->id(), step);
   if (earlier && earlier->replay().stage() == Replay::COMPUTING) {
-    auto& waiting = *find_run(config, earlier->id())->mutable_replay()->mutable_waiting();
+    Replay& replay = *find_run(config, earlier->id())->mutable_replay();
+    auto& waiting = *replay.mutable_waiting();
     if (waiting.size() >= kMaxWaitingForAReplay) return refuse("too many wait for that step already");
     waiting[pin.owner()] = std::max(waiting[pin.owner()], pin.seconds());
+    if (!is_pools_own) replay.set_asked_ms(inputs.clock_ms);
     return accept();
   }
   if (find_run(config, request.id())) return accept();
@@ -409,6 +412,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   Replay& replay = *begin_replay(config, inputs, *route, id).mutable_replay();
   *replay.mutable_expected() = request.expected();
   (*replay.mutable_waiting())[pin.owner()] = pin.seconds();
+  replay.set_asked_ms(inputs.clock_ms);
   return accept();
 }
 

@@ -218,4 +218,21 @@ void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
   config.clear_legacy_pins();
 }
 
+std::optional<uint64_t> pin_asked_ms(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner) {
+  for (const pb::Hold& hold : config.retention().holds()) {
+    const bool is_owners = hold.reason() == pb::Hold::PIN && hold.owner() == owner;
+    if (is_owners && hold.run() == run && Step{hold.first()} == step) return hold.asked_ms();
+  }
+  for (const pb::Run& replay : config.runs()) {
+    if (replay.id() == run && replay.replay().waiting().contains(owner)) return replay.replay().asked_ms();
+  }
+  return std::nullopt;
+}
+
+bool is_late_release(const pb::ClusterConfig& config, const pb::Command& command) {
+  const pb::Command::Unpin& unpin = command.unpin();
+  return unpin.has_asked_until_ms() &&
+         pin_asked_ms(config, command.run(), {unpin.step()}, unpin.owner()) > unpin.asked_until_ms();
+}
+
 }  // namespace driftwell

@@ -36,6 +36,17 @@ bool peer_has_closed(int descriptor) {
   return ::poll(&watched, 1, 0) > 0;
 }
 
+// The kernel takes data in even while the process hangs. It counts in ticks of up to 10 ms, and this errs on the late
+// side.
+SteadyClock::time_point last_arrival(int descriptor) {
+  constexpr uint32_t kTickMs = 10;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  const SteadyClock::time_point now = SteadyClock::now();
+  ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return now - std::chrono::milliseconds(std::max(info.tcpi_last_data_recv, kTickMs) - kTickMs);
+}
+
 // Unset if the client's address pays, and empty if nobody does.
 std::optional<std::string> account_of(const Caller& caller, bool asks_for_status) {
   if (caller.role == Role::anyone) return std::nullopt;
@@ -231,6 +242,21 @@ void HttpConnection::check() {
   if (peer_has_closed(tcp_.socket().native_handle())) exchange_->cancellation->cancel();
 }
 
+// The future becomes ready when the posted work is destroyed, whether or not it has run.
+void HttpConnection::describe_client(HttpRequest& request) {
+  request.age = [arrived = last_arrival(tcp_.socket().native_handle())] { return SteadyClock::now() - arrived; };
+  request.is_awaited = [weak = weak_from_this(), inbox = services_.inbox, cancellation = exchange_->cancellation] {
+    auto checked = std::make_shared<std::promise<void>>();
+    const std::future<void> done = checked->get_future();
+    inbox->post([weak, checked = std::move(checked)] {
+      if (const auto self = weak.lock()) self->check();
+    });
+    while (!cancellation->cancelled() && done.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
+    }
+    return !cancellation->cancelled();
+  };
+}
+
 // Operations under way still point into the exchange, so it stays until the connection is destroyed.
 void HttpConnection::close() {
   stage_ = Stage::closed;
@@ -310,6 +336,7 @@ void HttpConnection::admit() {
   exchange.request = parse_target(std::string(exchange.parser.get().target()));
   exchange.request.method = std::string(exchange.parser.get().method_string());
   exchange.request.cancellation = exchange.cancellation;
+  describe_client(exchange.request);
   find_route();
   authenticate(exchange.route->role);
   if (exchange.sender.caller.role == Role::anyone) exchange.sender.caller.name = address_account_;

@@ -80,6 +80,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void read_header(ErrorCode error);
   void on_header(ErrorCode error);
   void admit();
+  void describe_client(HttpRequest& request);
   void find_route();
   void authenticate(Role needed);
 

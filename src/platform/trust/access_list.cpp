@@ -167,15 +167,25 @@ Bytes AccessList::find_signed(pb::AccessRecord::Kind kind, const std::string& na
   return entry == entries_.end() ? Bytes() : entry->second.signed_record;
 }
 
-std::optional<pb::AccessRecord> AccessList::find_token(std::string_view secret) const {
+std::optional<pb::AccessRecord> AccessList::record_of_secret(std::string_view secret) const {
   std::optional<pb::AccessRecord> record =
       find(pb::AccessRecord::TOKEN, std::string(secret.substr(0, secret.rfind('.'))));
   const Bytes hash = sha256(secret);
-  if (!record || record->revoked() || record->token_sha256().size() != hash.size() ||
+  if (!record || record->token_sha256().size() != hash.size() ||
       CRYPTO_memcmp(record->token_sha256().data(), hash.data(), hash.size()) != 0) {
     return std::nullopt;
   }
   return record;
+}
+
+std::optional<pb::AccessRecord> AccessList::find_token(std::string_view secret) const {
+  const std::optional<pb::AccessRecord> record = record_of_secret(secret);
+  return record && !record->revoked() ? record : std::nullopt;
+}
+
+bool AccessList::is_revoked_token(std::string_view secret) const {
+  const std::optional<pb::AccessRecord> record = record_of_secret(secret);
+  return record && record->revoked();
 }
 
 bool AccessList::is_revoked(pb::AccessRecord::Kind kind, const std::string& name) const {

@@ -70,6 +70,8 @@ class AccessList {
   Bytes find_signed(pb::AccessRecord::Kind kind, const std::string& name) const;
   // The record of a token that is in force.
   std::optional<pb::AccessRecord> find_token(std::string_view secret) const;
+  // Whether a revocation names this very secret. No later record can bring it back.
+  bool is_revoked_token(std::string_view secret) const;
   bool is_revoked(pb::AccessRecord::Kind kind, const std::string& name) const;
   // The texts of the operator's alerts that are in force.
   std::vector<std::string> alerts() const;
@@ -77,6 +79,8 @@ class AccessList {
   std::vector<std::string> names(pb::AccessRecord::Kind kind, bool revoked) const;
 
  private:
+  std::optional<pb::AccessRecord> record_of_secret(std::string_view secret) const;
+
   struct Entry {
     pb::AccessRecord record;
     Bytes signed_record;

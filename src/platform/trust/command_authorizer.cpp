@@ -48,6 +48,13 @@ void check_tokens_of_pin(const AccessList& access, const pb::Command::Pin& pin) 
   }
 }
 
+// It follows a token's revocation. If it comes late, the name may belong to a new token, with new pins.
+void check_release_of_all_pins(const AccessList& access, const pb::Command& command) {
+  if (!command.has_unpin() || command.unpin().has_step()) return;
+  const std::optional<pb::AccessRecord> token = access.find(pb::AccessRecord::TOKEN, command.unpin().owner());
+  if (token && !token->revoked()) throw DataError("the token whose pins it would release is in force");
+}
+
 VerifiedRequest check_signature(const AccessList& access, pb::Command command, std::optional<WallTime> now) {
   const pb::Command::SignedRequest original = command.signed_request();
   command.clear_signed_request();
@@ -100,6 +107,7 @@ CommandVerdict authorize_command(const AccessList& access, ServerId leader, cons
     return {};
   }
   const VerifiedRequest request = check_signature(access, command, now);
+  check_release_of_all_pins(access, command);
   // Repeating a record changes nothing, so its signature need not take room in the configuration.
   CommandVerdict verdict = is_access_change(command) ? CommandVerdict{} : use_once(request, config, now);
   verdict.signer_record = access.find_signed(pb::AccessRecord::TOKEN, request.signer);

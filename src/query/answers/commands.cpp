@@ -8,9 +8,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReplyTime = 3s;
-constexpr Duration kStatusTime = 700ms;  // Better the local view than a long wait.
-constexpr Duration kAppendArrives = 1s;  // Far longer than it takes, unless this server is left out.
-constexpr Duration kPromised = 35s;      // 30 s, and some for the answer to arrive.
+constexpr Duration kStatusTime = 700ms;        // Better the local view than a long wait.
+constexpr Duration kAppendArrives = 1s;        // Far longer than it takes, unless this server is left out.
+constexpr Duration kTimeToElect = 4s;          // From a leader's last word to the next one's first, as a rule.
+constexpr Duration kLeaderIsHeardWithin = 1s;  // Several heartbeats.
+constexpr Duration kPromised = 35s;            // 30 s, and some for the answer to arrive.
 // A pin waits for a majority's disks, and for seconds while the pool recovers from a failure. So it is asked for before
 // it is needed. A visitor thinks for about 10 s between queries, and seldom for longer than a renewal is early. A
 // step's first pin comes later, since most recent steps that are asked about once are never asked about again.
@@ -77,6 +79,18 @@ bool Commands::catch_up() {
   return has_append(*watch_.wait(kAppendArrives, has_append));
 }
 
+void Commands::require_current() {
+  // The pool may be electing a leader, which is worth a short wait.
+  const Duration patience = watch_.view()->last_heard + kTimeToElect - watch_.now();
+  if (patience > Duration{}) watch_.wait(patience, [](const PoolView& view) { return view.leader != 0; });
+  if (!catch_up()) throw out_of_touch(*watch_.view());
+}
+
+void Commands::require_following() {
+  const ViewPtr view = watch_.view();
+  if (view->leader == 0 || !view->has_heard_within(kLeaderIsHeardWithin, watch_.now())) require_current();
+}
+
 RunId Commands::new_run_id() {
   const std::lock_guard lock(mutex_);
   return std::uniform_int_distribution<RunId>(1)(random_);
@@ -126,12 +140,15 @@ void Commands::pin_briefly(const StepKey& step, std::chrono::seconds duration, c
   until = std::max<Instant>(until, asked + duration);
 }
 
-void Commands::unpin(const StepKey& step, const std::string& owner) {
+void Commands::unpin(const StepKey& step, const std::string& owner, uint64_t asked_ms) {
   pb::Command command;
   command.set_run(step.run);
   command.mutable_unpin()->set_step(step.step.value);
   command.mutable_unpin()->set_owner(owner);
-  if (send(command).outcome() != pb::Reply::DONE) throw HttpError(503, "the pool has no leader to release the pin");
+  command.mutable_unpin()->set_asked_until_ms(asked_ms);
+  const pb::Reply reply = send(command);
+  if (reply.outcome() == pb::Reply::REFUSED) throw HttpError(503, "the pin was not released: {}", reply.message());
+  if (reply.outcome() != pb::Reply::DONE) throw HttpError(503, "the pool has no leader to release the pin");
 }
 
 Duration Commands::available_for(const StepKey& step) const {

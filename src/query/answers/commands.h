@@ -28,6 +28,11 @@ class Commands {
   // Waits until this server's view has all that the pool had committed when the call began. Returns false if that
   // cannot be made sure in good time.
   bool catch_up();
+  // The same, but throws a 503.
+  void require_current();
+  // As `require_current`, but costs nothing on a server that has just heard from a leader, and so is told of each
+  // change.
+  void require_following();
   // A random ID for a run that a command is to add.
   RunId new_run_id();
 
@@ -46,8 +51,9 @@ class Commands {
 
   // Returns once the pin that the leader has granted with this reply has all of its copies, or throws a 503.
   void await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply) const;
-  // Ends this owner's pin, if it has one. Throws a 503 if there is no leader to ask.
-  void unpin(const StepKey& step, const std::string& owner);
+  // Ends the pin that this owner asked for at that time of the pool's clock. Throws a 503 if there is no leader to ask,
+  // or if the owner has asked again since.
+  void unpin(const StepKey& step, const std::string& owner, uint64_t asked_ms);
   // Asks for a brief pin, and does not wait for it. Any thread.
   void pin_in_background(const StepKey& step, const std::string& user = "");
 

@@ -186,6 +186,14 @@ HttpResponse history_as_json(const PoolView& view, const std::vector<const pb::C
   return {.body = std::move(body)};
 }
 
+// Whether a time of the pool's clock came before an instant of this server's. A view's reading of the pool's clock was
+// taken before the view was received, so this errs toward no.
+bool is_surely_before(uint64_t pool_ms, Instant instant, const PoolView& view) {
+  const auto after_reading_ms = static_cast<int64_t>(pool_ms - view.config->retention().clock_ms());
+  const int64_t elapsed_ms = std::chrono::floor<std::chrono::milliseconds>(instant - view.config_received).count();
+  return after_reading_ms <= elapsed_ms;
+}
+
 HttpResponse about_step(Json json, const StepReader& reader) {
   json.update(commit_json(reader.run(), reader.commit()));
   HttpResponse response = json_response(json);
@@ -240,7 +248,8 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request) 
     return has_shown(now.for_step(Step{from}), Step{from}) || has_changed(before, now);
   };
   if (longest > 0s && !has_news(*pool.watch.view())) request.budget->end_turn();
-  const PoolView view = pool.watch.wait(std::chrono::duration_cast<Duration>(longest), has_news)->for_run(pool.run);
+  pool.watch.wait(std::chrono::duration_cast<Duration>(longest), has_news);
+  const PoolView view = pool.view();
   std::vector<const pb::Commit*> commits = commits_since(*view.config, view.run(), view.histories, Step{from});
   if (points) commits = thin_out(commits, *points);
   commits.resize(std::min<size_t>(commits.size(), kCommitsAPage));
@@ -311,15 +320,29 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   return about_step({{"pinned_s", duration.count()}}, reader);
 }
 
+// The request may have waited in a server that hung, while its sender gave up, released the pin elsewhere and pinned
+// the step again. So it ends only pins that were asked for before it arrived, and none once its sender has gone.
 HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   Parameters(request).finish();
   const Step step = parse_step(request.captures.at("step"));
+  const Instant now = pool.watch.now();
+  const Instant arrived = now - std::chrono::duration_cast<Duration>(request.age());
+  const PoolView before = pool.view();
+  pool.commands.require_current();
   const PoolView view = pool.view();
   if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet");
-  const RunId run = view.for_step(step).selected;
-  pool.commands.unpin({run, step}, request.caller.name);
-  if (const pb::Run* replay = find_replay(*view.config, run, step))
-    pool.commands.unpin({replay->id(), step}, request.caller.name);
+  if (!request.is_awaited()) throw ClientGone();
+
+  std::vector<RunId> runs{view.for_step(step).selected};
+  if (const pb::Run* replay = find_replay(*view.config, runs.front(), step)) runs.push_back(replay->id());
+  for (const RunId run : runs) {
+    const std::optional<uint64_t> asked_ms = pin_asked_ms(*view.config, run, step, request.caller.name);
+    if (!asked_ms) continue;
+    if (!is_surely_before(*asked_ms, arrived, before) && !is_surely_before(*asked_ms, arrived, view)) {
+      throw HttpError(503, "the pin was not released: the step may have been pinned again since this request arrived");
+    }
+    pool.commands.unpin({run, step}, request.caller.name, *asked_ms);
+  }
   return json_response({{"step", step.value}, {"pinned_s", 0}});
 }
 
@@ -327,9 +350,7 @@ HttpResponse answer_run_list(const PoolAccess& pool, const HttpRequest& request)
   Parameters parameters(request);
   const bool must_be_current = parameters.whole("current", 0, 1).value_or(0) == 1;
   parameters.finish();
-  if (must_be_current && !pool.commands.catch_up()) {
-    throw HttpError(503, "this server is out of touch with the pool, so its list of runs may be out of date");
-  }
+  must_be_current ? pool.commands.require_current() : pool.commands.require_following();
   const PoolView view = pool.view();
   return json_response(run_list_json(*view.config, view.histories));
 }

@@ -41,9 +41,7 @@ Step resolve(const PoolAccess& pool, const pb::Run& run, const std::string& name
   if (name != "latest" && name != "newest") return parse_step(name);
   const ViewPtr view = require_committed(pool, run.id(), Step{run.first_step()});
   if (name == "latest") return pool.engine.latest(run.id(), cancellation);
-  const Step known = newest_or_first(run, history_of(view->histories, run.id()));
-  const auto status = pool.commands.status(Duration(0));
-  return status->run() == run.id() ? std::max(known, Step{status->step()}) : known;
+  return newest_or_first(run, history_of(view->histories, run.id()));  // The route has made the view current.
 }
 
 PoolView view_of_existing_run(const PoolAccess& pool, RunId run) {

@@ -27,16 +27,20 @@ std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view, c
   std::vector<uint64_t> steps = parameters.wholes("steps", 0, UINT64_MAX);
   const uint64_t first = parameters.whole("from", 0, UINT64_MAX).value_or(0);
   const uint64_t last = parameters.whole("to", 0, UINT64_MAX).value_or(UINT64_MAX);
-  if (steps.empty() && !view.history().empty()) {
+  if (first > last) throw HttpError(400, "from must not be greater than to");
+  if (steps.empty()) {
+    const Step lowest{std::max(first, view.run().first_step())};
+    if (!has_shown(view, lowest)) throw HttpError(404, "step {} has not been committed yet", lowest.value);
     steps = kept_step_numbers(*view.config, view.run(), view.histories);
+    // A track ends with the latest step, unless the range asks for later ones.
     const uint64_t end = latest().value;
-    std::erase_if(steps, [&](uint64_t step) { return step > end; });
+    if (first <= end && last == UINT64_MAX) std::erase_if(steps, [&](uint64_t step) { return step > end; });
     steps.push_back(end);
   }
   std::erase_if(steps, [&](uint64_t step) { return step < first || step > last; });
   std::sort(steps.begin(), steps.end());
   steps.erase(std::unique(steps.begin(), steps.end()), steps.end());
-  if (steps.empty()) throw HttpError(404, "no kept step is in that range; /v1/steps lists them");
+  if (steps.empty()) throw HttpError(400, "from and to leave no step; /v1/steps lists the kept ones");
   return steps;
 }
 
@@ -152,7 +156,7 @@ Answerer ask_force_check(Parameters& parameters) {
     next.set_urgency(urgency);
     const Particles before =
         draw_sample(reader, selection, count.value_or(selection.ids().empty() ? 1000 : kMaxProbes));
-    if (before.empty()) throw HttpError(404, "no particle is selected");
+    if (before.empty()) throw HttpError(400, "no particle is selected");
     const Particles after = next.pick_all(by_ids(before));
     if (after.id != before.id) throw VersionChanged();
     return table_response(

@@ -110,7 +110,8 @@ void DigestLog::keep_up() {
   while (!watch_.stopped()) {
     try {
       watch_.sleep(kWriteEvery);
-      const ViewPtr view = watch_.trusted_view();
+      const ViewPtr view = watch_.view();
+      if (!view->caught_up) continue;
       remove_deleted_runs(*view);
       for (const pb::Run& run : view->config->runs()) {
         if (!run.has_replay()) write_new_commits(*view, run, progress_[run.id()]);

@@ -1,0 +1,116 @@
+"""A server that hangs, or is cut off, neither acts nor answers by what it knew before."""
+
+import http.client
+import json
+import signal
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from support.consortium import Consortium
+from support.pool import ask
+from support.program import driftwell, wait_until
+from support.stored_steps import get_json, pool_of, wait_for_step
+
+IC = "plummer:n=300,seed=1"
+
+
+@pytest.fixture
+def labs(tmp_path):
+    """Three servers. The operator cannot reach c, which is not a seed and names a URL at which nobody listens."""
+    with Consortium(tmp_path, "ab") as labs:
+        for name, flags in ("a", ["--found"]), ("b", []), ("c", ["--url", f"http://{labs.host('c')}:9"]):
+            labs.start(name, labs.invite(name), *flags)
+        labs.wait_for_members(*"abc")
+        labs.operate("submit", "--ic", IC, "--name", "x", "--steps", 4, "--keep-every", 2, "--copies", 3)
+        wait_for_step(labs, 4)
+        yield labs
+
+
+def hang(labs, name):
+    labs.servers[name].signal(signal.SIGSTOP)
+    asked = next(other for other in labs.servers if other != name)
+
+    def is_left_out():
+        answer = labs.request(asked, "/v1/status")
+        states = {server["name"]: server["state"] for server in json.loads(answer.body).get("servers", [])}
+        return states.get(name) == "down"
+
+    wait_until(is_left_out, f"{name} to be left out")
+
+
+def wake_alone(labs, name):
+    for other, server in labs.servers.items():
+        if other != name:
+            server.signal(signal.SIGSTOP)
+    labs.servers[name].signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("hangs_up", [True, False])
+def test_a_late_release_ends_no_newer_pin(labs, hangs_up):
+    path = "/v1/steps/2/pin"
+
+    def insist(method):
+        wait_until(lambda: ask(labs.servers["a"].url + path, labs.token, None, 30, method).status == 200, method)
+
+    insist("POST")
+    labs.servers["c"].signal(signal.SIGSTOP)
+    late = http.client.HTTPConnection(urllib.parse.urlsplit(labs.servers["c"].url).netloc, timeout=60)
+    late.request("DELETE", path, headers={"Authorization": f"Bearer {labs.token}"})
+    if hangs_up:
+        late.close()
+    insist("DELETE")
+    insist("POST")
+    labs.servers["c"].signal(signal.SIGCONT)
+    if not hangs_up:
+        assert late.getresponse().status == 503
+    labs.wait_for_members(*"abc")
+    # A command of c's own, which reaches the leader after any that c had left to send.
+    wait_until(lambda: labs.request("c", "/v1/steps/4/pin", b"").status == 200, "c to pin another step")
+    assert [entry["step"] for entry in get_json(labs, "/v1/steps")["kept"] if entry["pinned"]] == [2, 4]
+
+
+def test_what_the_commands_confirm_holds_on_a_server_that_they_cannot_reach(labs):
+    old = labs.operate("token", "mallory").stdout.strip()
+    wait_until(lambda: labs.request("c", "/v1/status", token=old).status == 200, "c to know the token")
+    hang(labs, "c")
+    labs.operate("revoke", "token", "mallory")
+    new = labs.operate("token", "ada").stdout.strip()
+    wake_alone(labs, "c")
+
+    assert labs.request("c", "/v1/status", token=new).status == 503
+    for route in "status", "history", "record", "runs", "steps", "steps/2/particles", "steps/4/download", "snapshots":
+        assert labs.request("c", f"/v1/{route}", token=old).status in (401, 503), route
+    assert b"driftwell_step " not in labs.request("c", "/metrics", token=old).body
+    wait_until(lambda: b"majority" in labs.request("c", "/v1/status").body, "c to say what it waits for")
+
+
+def test_a_token_is_revoked_although_the_first_server_never_knew_it(tmp_path):
+    with pool_of(tmp_path, "abc") as labs, ThreadPoolExecutor() as threads:
+        a, b, c = labs.servers.values()
+        a.kill()
+        token = labs.operate("token", "ada").stdout.strip()
+        b.signal(signal.SIGSTOP), c.signal(signal.SIGSTOP)
+        a.start()
+        wait_until(lambda: labs.request_succeeds("a", "/"), "a to listen")
+        revocation = threads.submit(labs.operate, "revoke", "token", "ada")
+        wait([revocation], timeout=2)  # Time for the command to ask a.
+        b.signal(signal.SIGCONT), c.signal(signal.SIGCONT)
+        revocation.result()
+        assert [labs.request(name, "/v1/status", token=token).status for name in "abc"] == [401] * 3
+
+
+def test_no_command_passes_an_old_view_off_as_the_pools(labs):
+    wait_until(lambda: labs.request("c", "/v1/runs/x/steps/4").status == 200, "c to know the run")
+    hang(labs, "c")
+    labs.operate("submit", "--ic", "plummer:n=500,seed=2", "--name", "x", "--replace", "--steps", 6)
+    wait_for_step(labs, 6)
+    wake_alone(labs, "c")
+    for route in "record", "steps", "steps/newest", "steps/newest/download":
+        assert labs.request("c", f"/v1/runs/x/{route}").status == 503, route
+
+    for server in labs.servers.values():
+        server.signal(signal.SIGCONT)
+    record = driftwell("record", "--from", labs.servers["c"].url, "--run", "x", env={"DRIFTWELL_TOKEN": labs.token})
+    assert json.loads(record.stdout)["n"] == 500
