@@ -189,7 +189,7 @@ std::vector<Route> QueryService::routes() {
       "GET", "/v1/record", [&parts](auto& pool, auto& request) { return answer_record(pool, parts.digests, request); },
       Freshness::current);
   add("GET", "/v1/steps/{step}/download",
-      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_download, Scope::server, request); });
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_download, Scope::request, request); });
   add(
       "GET", "/v1/snapshots",
       [&parts](auto& pool, auto& request) { return parts.snapshots.answer_list(pool.view(), request); },

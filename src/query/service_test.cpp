@@ -253,6 +253,25 @@ TEST_F(QueryServiceTest, TracksDenyNoKeptStep) {
   EXPECT_EQ(tracks({{"from", "4"}}), "404");
 }
 
+TEST_F(QueryServiceTest, AHangUpCutsNoOtherDownload) {
+  const HttpRequest impatient{.method = "GET", .caller = {"impatient"}};
+  const auto first = ask("/v1/steps/0/download", impatient);
+  const HttpResponse second = get("/v1/steps/0/download", {.method = "GET", .caller = {"ada"}});
+  ASSERT_EQ(second.status, 200);
+  impatient.cancellation->cancel();
+  std::optional<bool> is_whole;
+  threads.start([&] {
+    try {
+      second.stream([](ByteView) {});
+      is_whole = true;
+    } catch (const HttpError&) {
+      is_whole = false;
+    }
+  });
+  while (!is_whole) pool.run(10ms);
+  EXPECT_TRUE(*is_whole);
+}
+
 class ReleaseTest : public QueryServiceTest {
  protected:
   // The pool's clock runs with the test's.

@@ -63,3 +63,94 @@ def test_an_awkward_world(start_pool, tmp_path, name):
     np.testing.assert_allclose(arrays(pool, "sums")["mass"], world.mass.sum(), rtol=1e-14)
     assert np.linalg.norm(arrays(pool, "centres")["centres"][0] - centre) < 5
     assert np.array(Image.open(io.BytesIO(fetch(pool, "steps/0/projection").body))).max() == 255
+
+
+@pytest.fixture
+def step_zero(start_pool, tmp_path):
+    """step_zero(particles) gives a pool that holds them, and an export of that step."""
+    def start(particles, softening=0.01, name="run"):
+        ic = particles if not isinstance(particles, Snapshot) else write_hdf5(tmp_path / f"{name}.hdf5", particles)
+        pool = start_pool("--ic", ic, "--softening", softening, "--dt", 1e-4, "--G", 1, "--steps", 0, "--stay", name=name)
+        pool.wait_for_step(0)
+        driftwell("export", "--from", pool.dir, "--out", tmp_path / f"{name}-0.hdf5")
+        return pool, read_hdf5(tmp_path / f"{name}-0.hdf5")
+    return start
+
+
+def test_a_run_that_began_from_a_sample_is_sampled_like_any_other(step_zero, tmp_path):
+    first, _ = step_zero(Snapshot.of(np.random.default_rng(2).normal(size=(200_000, 3))), name="first")
+    (tmp_path / "fifth.hdf5").write_bytes(fetch(first, "steps/0/particles", sample=0.2).body)
+    first.kill()
+    pool, world = step_zero(tmp_path / "fifth.hdf5")
+    for share in 0.01, 0.2, 0.5:
+        assert arrays(pool, "sums", sample=share)["count"] == pytest.approx(share * len(world), rel=0.2)
+    rough = arrays(pool, "projection", centre=[0, 0, 0], width=20, pixels=10, exact="false")
+    assert rough["sample"] == 1 / 64 and 4 * rough["density"].sum() == pytest.approx(world.mass.sum(), rel=0.2)
+    some = world[::7]
+    listed = fetch(pool, "steps/0/particles", body=" ".join(map(str, some.id)).encode())
+    assert_same(read_hdf5(io.BytesIO(listed.body)), some)
+
+
+def test_dispersions_of_light_and_cold_particles(step_zero):
+    chance = np.random.default_rng(1)
+    world = Snapshot.of(chance.normal(size=(2000, 3)) * 50, chance.normal(size=(2000, 3)) * 100, 100 / 2000)
+    streams = {0: (1e-10, 0.5), 2: (1e-11, 0.5), 3: (1e-21, 0.5), 4: (1e-3, 1e-5)}  # The mass, and the dispersion.
+    for kind, (mass, dispersion) in streams.items():
+        world += Snapshot.of(chance.normal(size=(1000, 3)) * 0.1 + [0, 0, 1000],
+                             chance.normal(size=(1000, 3)) * [0, 0, dispersion] + [0, 0, 220],
+                             mass * chance.uniform(1, 2, 1000), kind)
+    pool, world = step_zero(world)
+    for kind in streams:
+        stream = world[world.type == kind]
+        outward = (stream.position * stream.velocity).sum(axis=1) / np.linalg.norm(stream.position, axis=1)
+        answers = [
+            (arrays(pool, "projection", types=kind, centre=[0, 0, 0], width=10, pixels=1, mean="vz"), "dispersion_vz"),
+            (arrays(pool, "histogram", types=kind, x="x", xrange=[-5, 2995], xbins=300, y="y", yrange=[-5, 2995],
+                    ybins=300, mean="vz"), "dispersion_vz"),
+            (arrays(pool, "profile", types=kind, rmax=2000, bins=1, kinematics="true"), "radial_dispersion")]
+        for answer, name in answers:
+            values = outward if name == "radial_dispersion" else stream.velocity[:, 2]
+            offsets = values - np.average(values, weights=stream.mass)
+            expected = np.average(offsets**2, weights=stream.mass) ** 0.5
+            assert answer[name].flat[0] == pytest.approx(expected, rel=1e-4), (kind, name)
+
+
+def test_particles_on_the_edges_of_bins(step_zero):
+    lattice = np.stack(np.meshgrid(np.arange(100), np.arange(5), np.arange(4)), -1).reshape(-1, 3)
+    pool, world = step_zero(Snapshot.of(lattice))
+    x, radius = world.position[:, 0], np.linalg.norm(world.position, axis=1)
+
+    def counts(values, edges):
+        return np.histogram(values[values < edges[-1]], edges)[0]
+
+    for low, high, bins in (0, 100, 100), (0, 98, 2), (-5, 45, 50), (0, 11, 15), (0, 47, 47), (0, 7, 343):
+        answer, edges = arrays(pool, "histogram", x="x", xrange=[low, high], xbins=bins), np.linspace(low, high, bins + 1)
+        np.testing.assert_array_equal(answer["x_edges"], edges)
+        np.testing.assert_array_equal(answer["count"], counts(x, edges))
+    for edges in [1, 2, 4, 8, 16, 32, 64], [1, 10, 100], [1, 3, 9, 27, 81]:
+        answer = arrays(pool, "profile", rmin=1, rmax=edges[-1], bins=len(edges) - 1)
+        np.testing.assert_array_equal(answer["edges"], edges)
+        np.testing.assert_array_equal(answer["count"], counts(radius, edges))
+    picture = arrays(pool, "projection", centre=[49, 0, 0], width=98, pixels=2, weight="count")
+    np.testing.assert_allclose(picture["density"].sum(axis=0) * 49**2, counts(x, [0, 49, 98]))
+
+
+def test_potentials_beside_a_point_mass(step_zero):
+    cluster = Snapshot.of(np.random.default_rng(1).normal(size=(1000, 3)), mass=1e-3)
+    pool, world = step_zero(cluster + Snapshot.of([[0, 0, 0]], mass=0.01, type=5), "1e-3," * 5 + "1e-20")
+    distance = np.linalg.norm(world.position[:, None] - world.position, axis=2) + np.diag(np.full(len(world), np.inf))
+    np.testing.assert_allclose(arrays(pool, "particles", fields="potential")["potential"],
+                               -(world.mass / distance).sum(axis=1), rtol=1e-2)
+
+
+def test_a_picture_that_aims_itself_keeps_the_frame_of_its_cuts_and_means(step_zero):
+    pool, world = step_zero(Snapshot.of(np.random.default_rng(1).normal(size=(5000, 3)) + [3, 0, 0]))
+    x, y, z = world.position.T
+    for name, values, frame in ("z", z, {}), ("R", np.hypot(x, y), {}), ("z", x, {"pole": [1, 0, 0]}):
+        question = dict(cut=f"{name}:1:2", **frame)
+        first = arrays(pool, "projection", pixels=16, **question)
+        again = arrays(pool, "projection", pixels=16, centre=first["centre"], width=first["width"], **question)
+        np.testing.assert_array_equal(first["density"], again["density"])
+        whole = arrays(pool, "projection", pixels=1, width=100, mean=name, **question)
+        assert whole[f"mean_{name}"].item() == pytest.approx(values[(values >= 1) & (values < 2)].mean())
+    assert arrays(pool, "projection", pixels=16, cut="z:1:2")["centre"][0] == pytest.approx(3, abs=0.3)

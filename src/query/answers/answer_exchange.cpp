@@ -58,6 +58,7 @@ AnswerExchange::AnswerExchange(net::Rpc& rpc, const ViewWatch& watch, EngineClie
 
 HttpResponse AnswerExchange::get(const std::string& key, Scope scope, Cancellation& cancellation,
                                  const std::function<HttpResponse()>& make) {
+  if (scope == Scope::request) return make();
   for (bool is_own = false;;) {
     try {
       return lend(answers_.get(key, kAnswersLast, [&] {

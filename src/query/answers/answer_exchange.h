@@ -20,7 +20,9 @@ namespace driftwell {
 // Make it before the loop runs. Its methods may be called from any thread but the loop.
 class AnswerExchange {
  public:
-  enum class Scope { server, pool };
+  // Who may share an answer. One that is gathered while it is sent lives on its own request's connection and token, so
+  // it must have Scope::request.
+  enum class Scope { request, server, pool };
 
   AnswerExchange(net::Rpc& rpc, const ViewWatch& watch, EngineClient& engine, uint64_t memory_bytes);
 

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "dynamics/portable_math.h"
-
 namespace driftwell {
 namespace {
 
@@ -24,18 +22,6 @@ pb::Binning::Axis make_axis(pb::Quantity quantity, uint64_t bins, double low, do
   return axis;
 }
 
-std::vector<double> edges_of(const pb::Binning::Axis& axis) {
-  std::vector<double> edges{axis.low()};
-  for (size_t bin = 1; bin < axis.bins(); ++bin) {
-    const double share = static_cast<double>(bin) / axis.bins();
-    edges.push_back(axis.logarithmic()
-                        ? portable::exp(std::lerp(portable::log(axis.low()), portable::log(axis.high()), share))
-                        : std::lerp(axis.low(), axis.high(), share));
-  }
-  edges.push_back(axis.high());
-  return edges;
-}
-
 size_t Cells::occupied() const {
   const size_t stride = layout_.words() / layout_.cells();
   size_t cells = 0;
@@ -47,6 +33,13 @@ void add_moment(pb::Binning& binning, pb::Quantity first, pb::Quantity second) {
   pb::Binning::Moment& moment = *binning.add_moments();
   moment.set_first(first);
   moment.set_second(second);
+}
+
+void add_mean_and_dispersion(pb::Binning& binning, pb::Quantity quantity) {
+  add_moment(binning, quantity);
+  add_moment(binning, quantity, quantity);
+  binning.set_mass_words(2);
+  binning.set_for_dispersions(true);
 }
 
 void confine(pb::Selection& selection, const pb::Binning& binning, const std::array<double, 3>& reach) {

@@ -14,9 +14,10 @@ constexpr uint64_t kMaxBins = 2048;  // Along one axis.
 
 // Throws a 400 if the range is senseless.
 pb::Binning::Axis make_axis(pb::Quantity quantity, uint64_t bins, double low, double high, bool logarithmic = false);
-std::vector<double> edges_of(const pb::Binning::Axis& axis);
 
 void add_moment(pb::Binning& binning, pb::Quantity first, pb::Quantity second = pb::QUANTITY_ONE);
+// Adds the moments of the quantity and of its square, and asks for the precision that their difference needs.
+void add_mean_and_dispersion(pb::Binning& binning, pb::Quantity quantity);
 
 // Gives the selection a box a little beyond `reach` from the binning's centre, so that far slices are left alone.
 void confine(pb::Selection& selection, const pb::Binning& binning, const std::array<double, 3>& reach);
@@ -40,6 +41,8 @@ class Cells {
   double moment(size_t cell, size_t which) const { return layout_.moment(sums_, cell, which); }
   // The moment over the mass. It is NaN in a cell with no mass.
   double mean(size_t cell, size_t which) const { return mass(cell) > 0 ? moment(cell, which) / mass(cell) : NAN; }
+  // For the two moments from `which` on that `add_mean_and_dispersion` has added.
+  double dispersion(size_t cell, size_t which) const { return layout_.dispersion(sums_, cell, which); }
   // How many cells have a count or a mass.
   size_t occupied() const;
   std::vector<uint64_t> counts() const {

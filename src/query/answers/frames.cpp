@@ -117,9 +117,7 @@ Means::Means(Parameters& parameters, uint64_t cells, pb::Binning& binning)
   if (names_.size() > kMaxMeans) throw HttpError(400, "mean: give at most {} quantities", kMaxMeans);
   for (const std::string& name : names_) {
     if (std::ranges::count(names_, name) > 1) throw HttpError(400, "mean: '{:.40}' is given twice", name);
-    const pb::Quantity quantity = quantity_named("mean", name);
-    add_moment(binning, quantity);
-    add_moment(binning, quantity, quantity);
+    add_mean_and_dispersion(binning, quantity_named("mean", name));
   }
   if (cells * binning.moments_size() > kMaxMomentsInAllCells) {
     throw HttpError(413,
@@ -138,10 +136,7 @@ void Means::append(const Cells& cells, const std::vector<uint64_t>& shape, std::
   for (size_t k = 0; k < names_.size(); ++k) {
     const size_t moment = first_moment_ + 2 * k;
     const auto mean = [&](size_t cell) { return cells.mean(cell, moment); };
-    const auto dispersion = [&](size_t cell) {
-      const double variance = cells.mean(cell, moment + 1) - mean(cell) * mean(cell);
-      return std::sqrt(variance < 0 ? 0 : variance);
-    };
+    const auto dispersion = [&](size_t cell) { return cells.dispersion(cell, moment); };
     arrays.push_back(make_array("mean_" + names_[k], cells.each(mean), shape));
     arrays.push_back(make_array("dispersion_" + names_[k], cells.each(dispersion), shape));
   }

@@ -17,8 +17,9 @@ namespace {
 constexpr int kMaxSmallIds = 10'000;
 constexpr size_t kMaxSmallJson = 20'000;
 constexpr uint64_t kMaxInMemory = 200'000;
-constexpr uint64_t kMaxParticles = 50'000'000;     // Keeps a .npz under 4 GiB.
-constexpr uint64_t kScratchBytesPerParticle = 65;  // In HDF5. Packed particles never take more.
+static_assert(kMaxInMemory <= kMaxMomentsInAllCells);  // Each potential is a moment.
+constexpr uint64_t kMaxParticles = 50'000'000;         // Keeps a .npz under 4 GiB.
+constexpr uint64_t kScratchBytesPerParticle = 65;      // In HDF5. Packed particles never take more.
 // A cutout in memory is there twice while it is sorted, with the keys that it is sorted by.
 constexpr uint64_t kMemoryBytesPerParticle = 110;
 // An answer may take one part in so many of the free disk, less what other answers have there. So all those under way
@@ -235,7 +236,7 @@ class Fetcher {
   void add_potentials() {
     place_.reset();
     reader_.set_urgency(pb::QueryTask::BULK);
-    result_->forces = tree_potentials(result_->physics, reader_.field_at(result_->few, pb::FieldAt::TREE_POTENTIAL));
+    result_->forces = tree_potentials(reader_.field_at(result_->few, pb::FieldAt::TREE_POTENTIAL));
     if (result_->forces.size() != result_->few.size()) throw DataError("some potentials are missing");
   }
 

@@ -83,14 +83,32 @@ double quantile(std::vector<double> values, double share) {
   return *place;
 }
 
+// Whether the quantity changes when the frame's origin moves along one of the run's axes.
+bool depends_on_origin(pb::Quantity quantity, const ReferenceFrame& frame, size_t axis) {
+  const bool is_velocity = quantity >= pb::QUANTITY_VX && quantity <= pb::QUANTITY_VZ;
+  if (is_velocity || quantity == pb::QUANTITY_SPEED || quantity == pb::QUANTITY_VLOS) return false;
+  return quantity > pb::QUANTITY_Z || frame.axes[quantity - pb::QUANTITY_X][axis] != 0;
+}
+
+// A picture's centre is also the origin of its cuts and means, which is 0,0,0 unless it is given. So a picture that
+// aims itself must not move its centre in a way that would change them.
+bool may_aim_along(size_t axis, const pb::Binning& binning, const pb::Selection& selection) {
+  const ReferenceFrame frame = ReferenceFrame::of(binning);
+  const auto depends = [&](pb::Quantity quantity) { return depends_on_origin(quantity, frame, axis); };
+  return std::ranges::none_of(selection.cuts(), depends, &pb::Selection::Cut::quantity) &&
+         std::ranges::none_of(binning.moments(), depends, &pb::Binning::Moment::first);
+}
+
 // Aims at the bulk of the particles, which a bounding box would not: one escaper makes that useless.
-void aim(Camera& camera, const ReferenceFrame& frame, StepReader& reader, const pb::Selection& selection) {
+void aim(Camera& camera, const pb::Binning& binning, StepReader& reader, const pb::Selection& selection) {
+  const ReferenceFrame frame = ReferenceFrame::of(binning);
   const std::vector<double> sample =
       coordinates_of(reader.physics().grid, draw_sample(reader, selection, kFramingSample, positions_only()));
   std::vector<double> values(sample.size() / 3);
   for (size_t axis = camera.centre.size(); axis < 3; ++axis) {
     for (size_t i = 0; i < values.size(); ++i) values[i] = sample[3 * i + axis];
-    camera.centre.push_back((quantile(values, 1 - kFramedShare) + quantile(values, kFramedShare)) / 2);
+    const double middle = (quantile(values, 1 - kFramedShare) + quantile(values, kFramedShare)) / 2;
+    camera.centre.push_back(may_aim_along(axis, binning, selection) ? middle : 0);
   }
   if (camera.width) return;
   const Vector right = frame.to_run_axes(camera.right), up = frame.to_run_axes(camera.up);
@@ -173,10 +191,10 @@ Answerer ask_projection(Parameters& parameters) {
   pb::Binning unplaced = read_frame(parameters);  // It gets its centre and axes once the camera is aimed.
   unplaced.mutable_orientation()->mutable_toward_observer()->Assign(asked.toward_observer.begin(),
                                                                     asked.toward_observer.end());
+  unplaced.set_count(by_count);
+  unplaced.set_mass_words(by_count ? 0 : 1);
   const Means means(parameters, asked.columns * asked.rows, unplaced);
   if (!means.empty() && (format == "png" || format == "npy")) throw HttpError(400, "mean needs format=npz or json");
-  unplaced.set_count(by_count);
-  unplaced.set_mass_words(by_count && means.empty() ? 0 : 1);
   pb::Selection selection = parameters.selection();
   check_side_is_clear(parameters, unplaced, selection);
   if (!selection.cuts().empty()) *selection.mutable_orientation() = unplaced.orientation();
@@ -186,7 +204,7 @@ Answerer ask_projection(Parameters& parameters) {
         room.admit_wide(reader, selection, means.weight_of_cell() * asked.columns * asked.rows);
     const ReferenceFrame frame = ReferenceFrame::of(unplaced);
     Camera camera = asked;
-    if (camera.centre.empty() || !camera.width) aim(camera, frame, reader, selection);
+    if (camera.centre.empty() || !camera.width) aim(camera, unplaced, reader, selection);
     pb::Binning binning = unplaced;
     set_screen(binning, camera);
     const Exposure exposure =

@@ -34,9 +34,7 @@ void add_velocity_profiles(const Cells& cells, std::vector<Array>& arrays) {
   const auto mean = [&](size_t cell, size_t which) { return cells.moment(cell, which) / cells.mass(cell); };
   const auto root = [](double square) { return std::sqrt(square < 0 ? 0 : square); };
   arrays.push_back(make_array("radial_velocity", cells.each([&](size_t cell) { return mean(cell, 0); })));
-  arrays.push_back(make_array("radial_dispersion", cells.each([&](size_t cell) {
-    return root(mean(cell, 1) - mean(cell, 0) * mean(cell, 0));
-  })));
+  arrays.push_back(make_array("radial_dispersion", cells.each([&](size_t cell) { return cells.dispersion(cell, 0); })));
   arrays.push_back(
       make_array("tangential_speed", cells.each([&](size_t cell) { return root(mean(cell, 2) - mean(cell, 1)); })));
 }
@@ -124,8 +122,7 @@ Answerer ask_profile(Parameters& parameters) {
   const bool kinematics = parameters.choice("kinematics", {"false", "true"}) == "true";
   if (kinematics && rings) throw HttpError(400, "kinematics is for shells; for rings, ask for mean=vR,vphi,vz");
   if (kinematics) {
-    add_moment(binning, pb::QUANTITY_VR);
-    add_moment(binning, pb::QUANTITY_VR, pb::QUANTITY_VR);
+    add_mean_and_dispersion(binning, pb::QUANTITY_VR);
     add_moment(binning, pb::QUANTITY_SPEED, pb::QUANTITY_SPEED);
   }
   const Means means(parameters, bins, binning);

@@ -25,6 +25,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
         deadline_(net.overlay.clock().now() + (is_bulk() ? kBulkScanTimeout : kScanTimeout)),
         done_(std::move(done)) {
     for (const StepMapPtr& map : maps_) *task_.add_versions() = map->version();
+    if (!maps_.empty()) task_.mutable_selection()->set_sample_salt(maps_.front()->tally().identity());
   }
 
   void advance() {

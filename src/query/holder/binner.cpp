@@ -31,7 +31,7 @@ bool is_sound(const pb::Binning::Axis& axis) {
 void narrow_cells(int32_t* cell, const int32_t* bin, size_t size, int32_t bins) {
 #pragma omp simd
   for (size_t i = 0; i < size; ++i) {
-    const int32_t narrowed = cell[i] * bins + (bin[i] < bins ? bin[i] : bins - 1);
+    const int32_t narrowed = cell[i] * bins + bin[i];
     cell[i] = (cell[i] | bin[i]) >= 0 ? narrowed : kOutside;
   }
 }
@@ -58,32 +58,66 @@ uint16_t count_equal(const uint8_t* keys, size_t size, uint8_t wanted) {
   return count;
 }
 
-// Narrows each cell down to a bin along one more axis, on which bins are even in `stretch` of the value.
+// Narrows each cell down to a bin along one more axis, on which bins are even in `stretch` of the value. That gives an
+// estimate, which rounding can put on the wrong side of an edge.
 template <class Stretch>
-void place_along(const pb::Binning::Axis& axis, const Stretch& stretch, std::span<const double> values, int32_t* cell) {
-  const double low = axis.low(), high = axis.high(), start = stretch(low);
-  const auto bins = static_cast<int32_t>(axis.bins());
+void place_along(std::span<const double> edges, const Stretch& stretch, std::span<const double> values, int32_t* cell) {
+  const double low = edges.front(), high = edges.back(), start = stretch(low);
+  const auto bins = static_cast<int32_t>(edges.size() - 1);
   const double scale = bins / (stretch(high) - start);
   std::array<int32_t, kSelectionBlock> found;
-  vectorized([=, bin = found.data(), value = values.data(), size = values.size()] {
+  vectorized([=, edge = edges.data(), bin = found.data(), value = values.data(), size = values.size()] {
 #pragma omp simd
     for (size_t i = 0; i < size; ++i) {
-      const double place = (stretch(value[i]) - start) * scale;
-      bin[i] = static_cast<int32_t>((value[i] >= low) & (value[i] < high) ? place : kOutside);
+      const bool is_inside = (value[i] >= low) & (value[i] < high);
+      const double place = (stretch(is_inside ? value[i] : low) - start) * scale;
+      bin[i] = static_cast<int32_t>(is_inside ? place : kOutside);
+    }
+    for (size_t i = 0; i < size; ++i) {
+      if (bin[i] < 0) continue;
+      bin[i] = std::min(bin[i], bins - 1);
+      while (value[i] < edge[bin[i]]) --bin[i];
+      while (value[i] >= edge[bin[i] + 1]) ++bin[i];
     }
     narrow_cells(cell, bin, size, bins);
   });
 }
 
-void place_along(const pb::Binning::Axis& axis, std::span<const double> values, int32_t* cell) {
+void place_along(const pb::Binning::Axis& axis, std::span<const double> edges, std::span<const double> values,
+                 int32_t* cell) {
   const auto logarithm = [](double value) { return portable::log(value); };
-  axis.logarithmic() ? place_along(axis, logarithm, values, cell) : place_along(axis, std::identity(), values, cell);
+  axis.logarithmic() ? place_along(edges, logarithm, values, cell) : place_along(edges, std::identity(), values, cell);
+}
+
+// The edge between 1 and 100 should be 10, and not what the rounding of a logarithm leaves of it.
+double without_rounding_error(double edge) {
+  constexpr double kRoundingError = 2e-14;
+  const double round = std::strtod(fmt::format("{:.9g}", edge).c_str(), nullptr);
+  return std::abs(round - edge) <= kRoundingError * edge ? round : edge;
 }
 
 // A mass, in units of the first word, as a whole number for each word.
 int64_t coarse_part(double scaled_mass) { return static_cast<int64_t>(scaled_mass); }
 int64_t fine_part(double scaled_mass) {
   return static_cast<int64_t>((scaled_mass - static_cast<double>(coarse_part(scaled_mass))) * kFineSteps);
+}
+
+// What the two words make of a mass. The quantum is a power of two, so this only drops low bits.
+double as_counted(double mass, double quantum) {
+  return std::trunc(mass / quantum * kFineSteps) / kFineSteps * quantum;
+}
+
+// What a * b * c loses by rounding.
+double error_of_product(double a, double b, double c) {
+  const double ab = a * b;
+  return std::fma(ab, c, -(ab * c)) + std::fma(a, b, -ab) * c;
+}
+
+// Two doubles that add up to the sum far more nearly than one can.
+std::array<double, 2> in_two_parts(ReproducibleSum sum) {
+  const double value = sum.value(), negative = -value;
+  sum += ReproducibleSum::of({&negative, 1});
+  return {value, sum.value()};
 }
 
 }  // namespace
@@ -94,6 +128,22 @@ pb::Binning::Axis type_axis() {
   axis.set_bins(kTypes);
   axis.set_high(kTypes);
   return axis;
+}
+
+std::vector<double> edges_of(const pb::Binning::Axis& axis) {
+  std::vector<double> edges{axis.low()};
+  const double bins = axis.bins();
+  for (uint32_t bin = 1; bin < axis.bins(); ++bin) {
+    double edge = bin * ((axis.high() - axis.low()) / bins) + axis.low();
+    if (axis.logarithmic()) {
+      const double logarithm = std::lerp(portable::log(axis.low()), portable::log(axis.high()), bin / bins);
+      const double root = portable::exp(logarithm / 2);  // The whole may be beyond the range of portable::exp.
+      edge = without_rounding_error(root * root);
+    }
+    edges.push_back(std::clamp(edge, edges.back(), axis.high()));
+  }
+  edges.push_back(axis.high());
+  return edges;
 }
 
 BinLayout::BinLayout(const pb::Binning& binning, const Grid& grid)
@@ -123,6 +173,28 @@ double BinLayout::mass(const Sums& sums, size_t cell) const {
   return (static_cast<double>(words[0]) + fine) * mass_quantum_;
 }
 
+// The sum of m (v - c)^2, about the rounded mean c, is that of m v^2 - 2 c m v + c^2 m. Those three nearly cancel in a
+// cold stream, so they are added in twice the precision of a double.
+double BinLayout::dispersion(const Sums& sums, size_t cell, size_t which) const {
+  DW_CHECK(mass_words_ == 2);
+  const double total = mass(sums, cell);
+  if (!(total > 0)) return NAN;
+  const double centre = moment(sums, cell, which) / total;
+  std::vector<double> terms;
+  const auto add_product = [&](double a, double b, double c) {
+    terms.insert(terms.end(), {a * b * c, error_of_product(a, b, c)});
+  };
+  for (const double part : in_two_parts(sums.moments[cell * moments_ + which + 1])) terms.push_back(part);
+  for (const double part : in_two_parts(sums.moments[cell * moments_ + which])) add_product(part, centre, -2);
+  constexpr uint64_t kLowHalf = UINT32_MAX;  // A word has more bits than a double.
+  const uint64_t* words = &sums.words[cell * stride_ + count_words_];
+  for (const uint64_t half : {kLowHalf, ~kLowHalf}) {
+    add_product(static_cast<double>(words[0] & half) * mass_quantum_, centre, centre);
+    add_product(static_cast<double>(words[1] & half) / kFineSteps * mass_quantum_, centre, centre);
+  }
+  return std::sqrt(std::max(ReproducibleSum::of(terms).value(), 0.0) / total);
+}
+
 Binner::Binner(const pb::Binning& binning, const Grid& grid, std::vector<uint64_t>& words)
     : binning_(binning),
       grid_(grid),
@@ -130,7 +202,10 @@ Binner::Binner(const pb::Binning& binning, const Grid& grid, std::vector<uint64_
       words_(words),
       moments_(layout_.cells() * layout_.moments_),
       columns_(ReferenceFrame::of(binning), grid) {
-  for (const auto& axis : binning.axes()) needs_velocities_ |= is_velocity_dependent(axis.quantity());
+  for (const auto& axis : binning.axes()) {
+    edges_.push_back(edges_of(axis));
+    needs_velocities_ |= is_velocity_dependent(axis.quantity());
+  }
   for (const auto& moment : binning.moments()) {
     needs_velocities_ |= is_velocity_dependent(moment.first()) || is_velocity_dependent(moment.second());
   }
@@ -211,7 +286,8 @@ bool Binner::take_block(uint8_t, const IndexedBlock& block, uint32_t whole_types
   bool is_summed = whole_types != 0 && block.lists_species() && binning_.moments().empty();
   // For each type, the cells of the least and of the greatest values that its particles can have.
   std::array<int32_t, 2 * kTypes> cells{};
-  for (const auto& axis : binning_.axes()) {
+  for (int index = 0; index < binning_.axes_size(); ++index) {
+    const pb::Binning::Axis& axis = binning_.axes(index);
     const std::optional<Interval> within = values_within(axis, block.box);
     if (within && (within->high < axis.low() || within->low >= axis.high())) return true;
     is_summed &= within || axis.quantity() == pb::QUANTITY_TYPE;
@@ -221,7 +297,7 @@ bool Binner::take_block(uint8_t, const IndexedBlock& block, uint32_t whole_types
       values[2 * type] = within ? within->low - kMargin * std::abs(within->low) : type;
       values[2 * type + 1] = within ? within->high + kMargin * std::abs(within->high) : type;
     }
-    place_along(axis, values, cells.data());
+    place_along(axis, edges_[index], values, cells.data());
   }
   const auto is_selected = [&](const IndexedBlock::Species& species) {
     return species.count > 0 && (whole_types >> species.type & 1) != 0;
@@ -250,7 +326,7 @@ bool Binner::take_block(uint8_t, const IndexedBlock& block, uint32_t whole_types
 void Binner::take(uint8_t, const Particles& particles, IndexSpan indices) {
   columns_.load(particles, indices);
   std::fill_n(cell_.begin(), indices.size(), 0);
-  for (const auto& axis : binning_.axes()) place(axis);
+  for (int index = 0; index < binning_.axes_size(); ++index) place(binning_.axes(index), edges_[index]);
 
   const auto [first, last] = vectorized([cell = cell_.data(), size = indices.size()] {
     uint32_t least = UINT32_MAX;  // Unsigned, so that the particles outside count as the greatest.
@@ -273,14 +349,15 @@ void Binner::take(uint8_t, const Particles& particles, IndexSpan indices) {
   if (!binning_.moments().empty()) add_moments(first, last + 1);
 }
 
-void Binner::place(const pb::Binning::Axis& axis) {
-  if (axis.direction_size() != 3) return place_along(axis, {columns_[axis.quantity()], columns_.size()}, cell_.data());
+void Binner::place(const pb::Binning::Axis& axis, std::span<const double> edges) {
+  if (axis.direction_size() != 3)
+    return place_along(axis, edges, {columns_[axis.quantity()], columns_.size()}, cell_.data());
   Column projected;
   fill_column(
       projected.data(), columns_.size(),
       [x = columns_[pb::QUANTITY_X], y = columns_[pb::QUANTITY_Y], z = columns_[pb::QUANTITY_Z], a = axis.direction(0),
        b = axis.direction(1), c = axis.direction(2)](size_t i) { return a * x[i] + b * y[i] + c * z[i]; });
-  place_along(axis, std::span(projected).first(columns_.size()), cell_.data());
+  place_along(axis, edges, std::span(projected).first(columns_.size()), cell_.data());
 }
 
 // Gives the index of each particle's counter. Returns false if the particles have too many different masses.
@@ -384,13 +461,13 @@ void Binner::add_moments(int32_t first_cell, int32_t end_cell) {
   run_ends.push_back(order_.size());
 
   Column masses, unsorted, terms;
-  const double* const mass = columns_.masses(masses);
-  for (int which = 0; which < binning_.moments_size(); ++which) {
-    const pb::Binning::Moment& moment = binning_.moments(which);
-    fill_column(is_sorted ? terms.data() : unsorted.data(), columns_.size(),
-                [mass, first = columns_[moment.first()], second = columns_[moment.second()]](size_t i) {
-                  return mass[i] * first[i] * second[i];
-                });
+  const double* mass = columns_.masses(masses);
+  if (binning_.for_dispersions()) {
+    for (size_t i = 0; i < columns_.size(); ++i) masses[i] = as_counted(mass[i], layout_.mass_quantum_);
+    mass = masses.data();
+  }
+  const auto add_terms = [&](int which, const auto& term) {
+    fill_column(is_sorted ? terms.data() : unsorted.data(), columns_.size(), term);
     for (size_t k = 0; k < order_.size() && !is_sorted; ++k) terms[k] = unsorted[order_[k]];
     uint32_t begin = 0;
     for (const uint32_t end : run_ends) {
@@ -398,6 +475,13 @@ void Binner::add_moments(int32_t first_cell, int32_t end_cell) {
       moments_[cell * layout_.moments_ + which] += ReproducibleSum::of({terms.data() + begin, end - begin});
       begin = end;
     }
+  };
+  for (int which = 0; which < binning_.moments_size(); ++which) {
+    const double* const first = columns_[binning_.moments(which).first()];
+    const double* const second = columns_[binning_.moments(which).second()];
+    add_terms(which, [=](size_t i) { return mass[i] * first[i] * second[i]; });
+    if (!binning_.for_dispersions()) continue;
+    add_terms(which, [=](size_t i) { return error_of_product(mass[i], first[i], second[i]); });
   }
 }
 

@@ -15,6 +15,10 @@ constexpr size_t kMaxCells = 2048 * 2048;
 // A bin for each type.
 pb::Binning::Axis type_axis();
 
+// One more than the bins. They define the bins: each holds its low edge and not its high one. Those of a linear axis
+// are NumPy's `linspace`, to the bit.
+std::vector<double> edges_of(const pb::Binning::Axis& axis);
+
 // Where each cell's sums are.
 class BinLayout {
  public:
@@ -30,6 +34,8 @@ class BinLayout {
   double moment(const Sums& sums, size_t cell, size_t which) const {
     return sums.moments[cell * moments_ + which].value();
   }
+  // Of a quantity whose moment is `which`, and whose square's is the next. The binning must be `for_dispersions`.
+  double dispersion(const Sums& sums, size_t cell, size_t which) const;
 
  private:
   friend class Binner;
@@ -78,7 +84,7 @@ class Binner final : public ScanVisitor {
   bool find_counters(uint8_t* which);
   bool count_by_mass(int32_t first_cell, int32_t end_cell);
   std::optional<Interval> values_within(const pb::Binning::Axis& axis, const GridBox& box) const;
-  void place(const pb::Binning::Axis& axis);
+  void place(const pb::Binning::Axis& axis, std::span<const double> edges);
   template <size_t kCountWords, size_t kMassWords>
   void add_words();
   void sort_by_cell(int32_t first_cell, int32_t end_cell);
@@ -87,6 +93,7 @@ class Binner final : public ScanVisitor {
   const pb::Binning& binning_;
   const Grid& grid_;
   const BinLayout layout_;
+  std::vector<std::vector<double>> edges_;  // Of each axis.
   bool needs_velocities_ = false;
   std::vector<double> counted_masses_;
   std::vector<CellCounter> counters_;  // One for each of those.

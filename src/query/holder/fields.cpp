@@ -10,20 +10,11 @@
 namespace driftwell {
 namespace {
 
-constexpr int kPotentialBits = 62;
-
 Particles at_mid_step(const Physics& physics, Particles particles) {
   if (Motion(physics).drift(particles, 0, particles.size(), Direction::forward)) {
     throw DataError("a particle leaves the grid in the next step");
   }
   return particles;
-}
-
-// In the units of a Force. No potential is deeper than that of all the mass within the least softening length.
-double potential_quantum(const Physics& physics) {
-  double least = INFINITY;
-  for (const double softening : physics.softening) least = softening > 0 ? std::min(least, softening) : least;
-  return -std::ldexp(physics.G * physics.grid.mass_scale / least / force_units(physics).potential, -kPotentialBits);
 }
 
 Sums direct_sums(const Physics& physics, Particles slice, const Particles& targets) {
@@ -68,9 +59,11 @@ Sums tree_potential_sums(const Physics& physics, Particles slice, const Particle
     slice.mass.back() = 0;
   }
   const std::vector<Force> forces = compute_forces(physics, slice);
-  const double quantum = potential_quantum(physics);
   Sums sums;
-  for (const uint64_t id : targets.id) sums.words.push_back(std::llround(forces[places[id]].potential / quantum));
+  for (const uint64_t id : targets.id) {
+    const double potential = forces[places[id]].potential;
+    sums.moments.push_back(ReproducibleSum::of({&potential, 1}));
+  }
   return sums;
 }
 
@@ -83,12 +76,9 @@ Sums field_of_slice(const Physics& physics, Particles slice, const pb::FieldAt& 
   return direct_sums(physics, std::move(slice), targets);
 }
 
-std::vector<Force> tree_potentials(const Physics& physics, const Sums& sums) {
-  const double quantum = potential_quantum(physics);
-  std::vector<Force> forces(sums.words.size());
-  for (size_t i = 0; i < forces.size(); ++i) {
-    forces[i].potential = static_cast<float>(static_cast<double>(static_cast<int64_t>(sums.words[i])) * quantum);
-  }
+std::vector<Force> tree_potentials(const Sums& sums) {
+  std::vector<Force> forces(sums.moments.size());
+  for (size_t i = 0; i < forces.size(); ++i) forces[i].potential = static_cast<float>(sums.moments[i].value());
   return forces;
 }
 

@@ -12,11 +12,11 @@ constexpr size_t kFieldTerms = 4;
 
 // DIRECT_AT_MID_STEP sums at the positions of half a step later, where the next step's forces are found.
 // DIRECT_ACCELERATION has three moments for each target. Every pair enters them as a term of its own, so their total
-// does not depend on the slices. TREE_POTENTIAL uses the run's own method and accuracy, and takes one word for each
-// target. Throws DataError.
+// does not depend on the slices. TREE_POTENTIAL uses the run's own method and accuracy, and has one moment for each
+// target, in the units of a Force. Throws DataError.
 Sums field_of_slice(const Physics& physics, Particles slice, const pb::FieldAt& task);
 
-// Reads the words of tree potentials. The accelerations are left at zero.
-std::vector<Force> tree_potentials(const Physics& physics, const Sums& sums);
+// Reads the sums of tree potentials. The accelerations are left at zero.
+std::vector<Force> tree_potentials(const Sums& sums);
 
 }  // namespace driftwell

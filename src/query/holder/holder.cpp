@@ -76,7 +76,7 @@ struct Holder::ParsedTask {
       result.add_sums(field_of_slice(its_physics, slice.read_all(), task.field_at()).encode());
     } else if (task.has_publish()) {
       slice.id_index();
-      slice.sample();
+      slice.sample(task.selection().sample_salt());
     } else {
       throw DataError("the task is of a kind that this version does not know");
     }

@@ -45,7 +45,7 @@ class IdIndex {
   std::vector<Bucket> buckets_;
 };
 
-// Spreads IDs evenly, whatever pattern they have (the finaliser of SplitMix64). Subsamples depend on it.
+// Spreads IDs evenly, whatever pattern they have (the finaliser of SplitMix64).
 constexpr uint64_t scatter_id(uint64_t id) {
   id += 0x9e3779b97f4a7c15;
   id = (id ^ id >> 30) * 0xbf58476d1ce4e5b9;

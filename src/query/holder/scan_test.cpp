@@ -129,5 +129,38 @@ TEST_F(ScanTest, SumsFromTheDirectoryHaveTheSameBitsAsSumsOverParticles) {
   }
 }
 
+// A signed overflow here shows only under the sanitizer for undefined behaviour.
+TEST_F(ScanTest, ALogarithmicAxisLeavesNegativeValuesOut) {
+  pb::Binning binning;
+  binning.set_count(true);
+  pb::Binning::Axis& axis = *binning.add_axes();
+  axis.set_quantity(pb::QUANTITY_X);
+  axis.set_bins(1);
+  axis.set_logarithmic(true);
+  axis.set_low(1e-100);
+  axis.set_high(1e100);
+  binning.mutable_centre()->Resize(3, position(0, 0));
+  std::vector<uint64_t> words;
+  Binner binner(binning, grid, words);
+  const pb::Selection all;
+  Selector(all, grid).scan(*slice, {}, binner);
+  Sums sums;
+  sums.add(binner.encode_sums());
+  const auto is_beyond = [&](int64_t x) { return x > particles.position[0][0]; };
+  EXPECT_EQ(sums.words.at(0), static_cast<uint64_t>(std::ranges::count_if(particles.position[0], is_beyond)));
+}
+
+// Where the IDs crowd into one part of the table, each search passes through many buckets and meets their fingerprints.
+TEST(IdIndex, TheIdsOfASampleAreSpreadOverTheTable) {
+  std::vector<uint64_t> present, absent;
+  for (uint64_t id = 0; absent.size() < 20'000; ++id) {
+    if (scatter_id(id) < hash_limit_of(0.1)) (present.size() < 50'000 ? present : absent).push_back(id);
+  }
+  IdIndex index(present.size());
+  index.add(present, 0);
+  EXPECT_GE(index.find(present).size(), present.size());
+  EXPECT_LT(index.find(absent).size(), absent.size() / 1000);
+}
+
 }  // namespace
 }  // namespace driftwell

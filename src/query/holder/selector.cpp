@@ -89,7 +89,7 @@ Selector::Overlap Selector::overlap(const GridBox& box) const {
 void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& visitor) const {
   const bool by_id = !selection_.ids().empty();
   if (!by_id && is_sampled() && selection_.sample() <= kFixedSampleShare) {
-    return scan_sample(slice.sample(), range, visitor);
+    return scan_sample(*slice.sample(selection_.sample_salt()), range, visitor);
   }
   const bool tests_ids = by_id || is_sampled() || selection_.has_id_range();
   const bool has_cuts = !selection_.cuts().empty();
@@ -233,7 +233,9 @@ void Selector::test_ids(const Particles& particles, Mask& mask) const {
   }
   if (!is_sampled()) return;
   const auto limit = hash_limit_of(selection_.sample());
-  keep_if(mask, [limit, id = particles.id.data()](size_t i) { return scatter_id(id[i]) < limit; });
+  keep_if(mask, [limit, salt = selection_.sample_salt(), id = particles.id.data()](size_t i) {
+    return sample_hash(id[i], salt) < limit;
+  });
 }
 
 void Selector::test_positions(const Particles& particles, Overlap overlap, Mask& mask) const {

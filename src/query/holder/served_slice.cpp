@@ -144,10 +144,12 @@ const IdIndex& ServedSlice::id_index() const {
   return *id_index_;
 }
 
-const SliceSample& ServedSlice::sample() const {
+// Honest servers all give the same salt. Another must not spoil the sample for them.
+std::shared_ptr<const SliceSample> ServedSlice::sample(uint64_t salt) const {
   const std::lock_guard lock(sample_mutex_);
-  if (!sample_) sample_bytes_ = sample_.emplace(SliceSample::draw(*this)).bytes();
-  return *sample_;
+  if (!sample_ || sample_->salt != salt) sample_ = std::make_shared<SliceSample>(SliceSample::draw(*this, salt));
+  sample_bytes_ = sample_->bytes();
+  return sample_;
 }
 
 void ServedSlice::release_blocks() {

@@ -57,7 +57,7 @@ class ServedSlice {
   // Blocks the first time, to read the slice's IDs.
   const IdIndex& id_index() const;
   // Blocks the first time, to read the whole slice.
-  const SliceSample& sample() const;
+  std::shared_ptr<const SliceSample> sample(uint64_t salt) const;
 
   uint64_t block_bytes() const { return block_bytes_; }
   uint64_t index_bytes() const { return blocks_.size() * sizeof(IndexedBlock) + id_index_bytes_ + sample_bytes_; }
@@ -84,7 +84,7 @@ class ServedSlice {
   mutable std::atomic<uint64_t> id_index_bytes_ = 0;
 
   mutable std::mutex sample_mutex_;
-  mutable std::optional<SliceSample> sample_;
+  mutable std::shared_ptr<const SliceSample> sample_;
   mutable std::atomic<uint64_t> sample_bytes_ = 0;
 };
 

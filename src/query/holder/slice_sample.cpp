@@ -8,22 +8,22 @@
 namespace driftwell {
 namespace {
 
-void mark_sampled(std::span<const uint64_t> ids, uint8_t* marks) {
+void mark_sampled(std::span<const uint64_t> ids, uint64_t salt, uint8_t* marks) {
   const uint64_t limit = hash_limit_of(kFixedSampleShare);
 #pragma omp simd
-  for (size_t i = 0; i < ids.size(); ++i) marks[i] = scatter_id(ids[i]) < limit ? 1 : 0;
+  for (size_t i = 0; i < ids.size(); ++i) marks[i] = sample_hash(ids[i], salt) < limit ? 1 : 0;
 }
 
 }  // namespace
 
-SliceSample SliceSample::draw(const ServedSlice& slice) {
+SliceSample SliceSample::draw(const ServedSlice& slice, uint64_t salt) {
   std::vector<uint8_t> numbers(slice.blocks().size());
   std::iota(numbers.begin(), numbers.end(), 0);
   std::vector<std::vector<ServedSlice::PackedGroup>> packed;
   for (const ColumnGroup group : kColumnGroups) packed.push_back(slice.read(group, numbers, false));
 
   constexpr double kSpareRoom = 1.1;
-  SliceSample sample;
+  SliceSample sample{.salt = salt};
   sample.particles.reserve(static_cast<size_t>(kSpareRoom * kFixedSampleShare * static_cast<double>(slice.count())));
   Particles members;
   std::vector<uint8_t> is_sampled;
@@ -33,7 +33,7 @@ SliceSample SliceSample::draw(const ServedSlice& slice) {
       unpack_group(packed[group][number].bytes, kColumnGroups[group], members);
     }
     is_sampled.resize(members.size());
-    vectorized([&] { mark_sampled(members.id, is_sampled.data()); });
+    vectorized([&] { mark_sampled(members.id, salt, is_sampled.data()); });
     const auto end = is_sampled.end();
     for (auto next = is_sampled.begin(); (next = std::find(next, end, 1)) != end; ++next) {
       sample.particles.push_back(members.get(next - is_sampled.begin()));

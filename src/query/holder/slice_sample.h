@@ -6,6 +6,7 @@
 #include <cmath>
 #include <vector>
 
+#include "query/holder/id_index.h"
 #include "world/particles.h"
 
 namespace driftwell {
@@ -16,15 +17,20 @@ class ServedSlice;
 // summaries.
 constexpr double kFixedSampleShare = 1.0 / 64;
 
-// A particle is in a sample of that share, which is below 1, if scatter_id of its ID is below this.
+// The salt differs between sets of particles, but not between the steps of a run or its branches. Without it, a run
+// that began from a sample would have only the IDs that every sample prefers.
+constexpr uint64_t sample_hash(uint64_t id, uint64_t salt) { return scatter_id(id ^ salt); }
+
+// A particle is in a sample of that share, which is below 1, if its sample_hash is below this.
 inline uint64_t hash_limit_of(double share) { return static_cast<uint64_t>(std::ldexp(share, 64)); }
 
 struct SliceSample {
   // Reads all of the slice. Blocks, and throws as ServedSlice does.
-  static SliceSample draw(const ServedSlice& slice);
+  static SliceSample draw(const ServedSlice& slice, uint64_t salt);
 
   size_t bytes() const;
 
+  uint64_t salt = 0;
   Particles particles;          // Block by block,
   std::vector<uint8_t> blocks;  // with the number of each one's block.
 };
