@@ -62,11 +62,12 @@ export function showHistory(commits) {
   plot(find('#pace-chart'), steps, {faint: pace(1), bold: pace(PACE_WINDOW)}, brief);
 }
 
-let recentCosts = [];
+let recentCosts = [], costedRunId;
 
-export function showPhases({step, costs}) {
-  if (!costs) recentCosts = [];
-  else if (step !== recentCosts.at(-1)?.step) recentCosts = [...recentCosts, {step, ...costs}].slice(-PHASE_WINDOW);
+export function showPhases({run, step, costs}) {
+  if (!costs || run?.id !== costedRunId) recentCosts = [];
+  costedRunId = run?.id;
+  if (costs && step !== recentCosts.at(-1)?.step) recentCosts = [...recentCosts, {step, ...costs}].slice(-PHASE_WINDOW);
 
   const phases = [...new Set([...Object.keys(PHASES), ...Object.keys(costs?.seconds ?? {})])].map((phase) => {
     const [name, background] = PHASES[phase] ?? [phase.replaceAll('_', ' '), OTHER_PHASE_COLOUR];

@@ -16,7 +16,7 @@ const OFFLINE_AFTER_FAILURES = 5;
 
 const api = new Api(), sky = new Sky(api), pool = new PoolPanel();
 const chooser = new RunChooser(() => wake());
-let status = null, wake = () => {};
+let status = null, commits = [], plotted = '', wake = () => {};
 
 function askForToken(complaint) {
   const door = find('#door');
@@ -25,12 +25,20 @@ function askForToken(complaint) {
   return new Promise((resolve) => door.addEventListener('close', resolve, {once: true}));
 }
 
+// `what` names the run and the step for which the commits were fetched.
+function plot(fetched, what) {
+  commits = fetched.filter((commit) => 'energy' in commit);  // A branch's first step may have none.
+  plotted = what;
+  showHistory(commits);
+}
+
 function show(news) {
   api.learn(news.servers.map((server) => server.url));
   // A server that is cut off goes on answering, from the past. Another may know better.
   const isBehind = news.run && news.run.id === status?.run?.id && news.step < status.step;
   if (isBehind || (news.waiting && news.run?.stage !== 'queued')) api.moveOn();
   if (isBehind && !news.waiting) return;
+  if (news.run?.id !== status?.run?.id) plot([], '');
   status = isBehind ? {...news, step: status.step} : news;
   showSummary(status);
   showPhases(status);
@@ -67,7 +75,6 @@ async function followRuns() {
 }
 
 async function followHistory() {
-  let commits = [], plotted = '';
   new ResizeObserver(() => showHistory(commits)).observe(find('.pair'));
   for (;;) {
     const wanted = status?.run ? `${status.run.id} ${status.step}` : plotted;
@@ -76,10 +83,10 @@ async function followHistory() {
       continue;
     }
     try {
-      ({commits} = await api.about(status.run.id).json('history', {from: 1, points: HISTORY_POINTS}));
-      commits = commits.filter((commit) => 'energy' in commit);  // A branch's first step may have none.
-      showHistory(commits);
-      plotted = wanted;
+      const {id} = status.run;
+      const history = await api.about(id).json('history', {from: 1, points: HISTORY_POINTS});
+      if (id !== status.run?.id) continue;
+      plot(history.commits, wanted);
     } catch (error) {
       if (!(error instanceof ApiError)) reportError(error);
     }

@@ -43,6 +43,7 @@ export class Sky {
       this.#run = shownRun;
       this.#api = this.#pool.about(shownRun?.id);
       for (const part of ['#moment b', '#moment span']) find(part).textContent = '';
+      for (const key of ['#ruler', '#colours']) find(key).hidden = true;
       this.#photographer = new Photographer(this.#api);
       this.#camera.centre = this.#shown = null;
       find('#types').replaceChildren();
@@ -89,7 +90,7 @@ export class Sky {
   // One picture at a time. Unless someone is waiting for the next, it rests for as long as the last one took.
   async #keepUp() {
     for (;;) {
-      const started = performance.now();
+      const started = performance.now(), run = this.#run;
       this.#dirty = false;
       let restMs = LIVE_REST_MS;
       try {
@@ -98,7 +99,7 @@ export class Sky {
       } catch (error) {
         if (!(error instanceof ApiError)) reportError(error);
         const shown = this.#shown ? `step ${whole(this.#shown.step)} · ` : '';
-        find('#moment span').textContent = `${shown}no new picture: ${error.message}`;
+        if (run === this.#run) find('#moment span').textContent = `${shown}no new picture: ${error.message}`;
         await sleep(FAILURE_REST_MS);
       }
       if (!this.#dirty) await Promise.race([sleep(restMs), new Promise((resolve) => (this.#wake = resolve))]);

@@ -11,7 +11,7 @@ import numpy as np
 import requests
 from tqdm.auto import tqdm
 
-from .errors import DriftwellError, StepGone, Unavailable, error_for
+from .errors import DriftwellError, Unavailable, error_for
 
 CONNECT_TIMEOUT_S = 3
 # The silence after which a server counts as hung. It doubles each time, in case it is the query that is slow.
@@ -26,6 +26,10 @@ class _TryAgain(Exception):
     def __init__(self, why, retry_after_s=0):
         super().__init__(why)
         self.retry_after_s = retry_after_s
+
+
+class BeingRecomputed(Exception):
+    """The step cannot be read until the pool has recomputed it."""
 
 
 def _is_loopback(url):
@@ -82,8 +86,9 @@ class Servers:
             new = list(usable.difference(self._urls))
             self._urls += random.sample(new, len(new))  # So that a dead server's clients spread out.
 
-    def fetch(self, file, path, parameters=None, method="GET", body=None, server=None):
-        """Leaves a whole answer in `file`, rewound, and returns its headers. With `server`, asks that one alone."""
+    def fetch(self, file, path, parameters=None, method="GET", body=None, server=None, waits_for_step=True):
+        """Leaves a whole answer in `file`, rewound, and returns its headers. With `server`, asks that one alone. A step
+        that is being recomputed is waited for, unless `waits_for_step` is false, which raises BeingRecomputed."""
         query = {name: _as_text(value) for name, value in (parameters or {}).items() if value is not None}
         deadline = time.monotonic() + self._patience_s
         silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0
@@ -91,6 +96,10 @@ class Servers:
             url, asked_pause_s = server or self.url, 0
             try:
                 return self._attempt(file, method, url + path, query, body, silence_s)
+            except BeingRecomputed as refusal:
+                if not waits_for_step:
+                    raise
+                why = str(refusal)
             except _TryAgain as refusal:
                 why, asked_pause_s = str(refusal), refusal.retry_after_s
             except requests.ReadTimeout:
@@ -141,7 +150,7 @@ class Servers:
                                      stream=True, timeout=(CONNECT_TIMEOUT_S, silence_s)) as response:
             self._has_answered = True
             if "Driftwell-Replay" in response.headers:
-                raise StepGone(_complaint(response))
+                raise BeingRecomputed(_complaint(response))
             if response.status_code == 429 or response.status_code >= 500:
                 retry_after = response.headers.get("Retry-After", "")
                 raise _TryAgain(_complaint(response), int(retry_after) if retry_after.isdigit() else 0)
@@ -151,7 +160,11 @@ class Servers:
             return response.headers
 
     def _download(self, response, file):
-        promised = int(response.headers["Content-Length"]) if "Content-Length" in response.headers else None
+        length = response.headers.get("Content-Length", "")
+        promised = int(length) if length.isdigit() else None
+        # A server always gives one or the other, but http.client takes a header that was cut off for a whole one.
+        if promised is None and not response.raw.chunked:
+            raise _TryAgain("the answer was cut off")
         file.seek(0)
         file.truncate()
         with self.progress_bar(total=promised, unit="B", unit_scale=True,
@@ -175,9 +188,10 @@ class RunRoutes:
     def url(self):
         return self.pool.url
 
-    def fetch(self, file, route, *request):
+    def fetch(self, file, route, *request, **options):
         run = self.id or self.name
-        headers = self.pool.fetch(file, f"/v1/runs/{quote(run, safe='')}/{route}" if run else f"/v1/{route}", *request)
+        path = f"/v1/runs/{quote(run, safe='')}/{route}" if run else f"/v1/{route}"
+        headers = self.pool.fetch(file, path, *request, **options)
         if self.id is None and "Driftwell-Run-Id" in headers:
             self.name, self.id = headers["Driftwell-Run"], headers["Driftwell-Run-Id"]
         return headers

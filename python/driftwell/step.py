@@ -5,6 +5,7 @@ import copy
 import io
 import json
 import os
+import secrets
 import shutil
 import tempfile
 import threading
@@ -16,6 +17,7 @@ import numpy as np
 
 from .answers import Answer, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
+from .servers import BeingRecomputed
 from .units import AXES, NUMBER
 
 # A pin is short and renewed: a script that dies holds the pool's disks for a minute.
@@ -46,10 +48,13 @@ def cut_list(cuts):
 @contextlib.contextmanager
 def whole_file(path):
     """Opens a file that gets its name only once it is written in full."""
-    partial = Path(f"{path}.part")
+    partial = Path(f"{path}.{secrets.token_hex(4)}.part")
+    file = open(partial, "x+b")  # It never takes the place of a file that exists.
     try:
-        with open(partial, "w+b") as file:
+        with file:
             yield file
+            file.flush()
+            os.fsync(file.fileno())
         os.replace(partial, path)
     finally:
         partial.unlink(missing_ok=True)
@@ -246,14 +251,15 @@ class Step:
         if isinstance(parameters.get("cut"), dict):
             parameters["cut"] = cut_list(parameters["cut"])
 
-        def ask(step):
+        def ask(step, **options):
             return self._servers.fetch(file, f"steps/{step}{query}", parameters, method if body is None else "POST",
-                                       body)
+                                       body, **options)
 
         highest = self._highest
         try:
-            headers = ask(self.step)
-        except StepGone:
+            # A replay is followed with a progress bar, for however long it takes.
+            headers = ask(self.step, waits_for_step=not self._may_replay)
+        except (StepGone, BeingRecomputed):
             if not self._may_replay:
                 raise
             self._replay()

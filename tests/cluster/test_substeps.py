@@ -1,5 +1,8 @@
 """Step S of a run with K substeps is step S * K of a run without, in one process and on a pool."""
 
+import re
+from pathlib import Path
+
 import pytest
 
 from support.consortium import Consortium
@@ -52,3 +55,11 @@ def test_submit(driftwell, tmp_path):
         labs.operate("submit", "--ic", IC, "--substeps", 5, "--steps", 3)
         status = wait_until(lambda: (status := labs.status()).get("step") == 3 and status, "the last step")
         assert (status["time"], status["digest"]) == (expected[15]["time"], expected[15]["digest"])
+
+
+def test_the_guides_formula_gives_the_time_of_a_step(start_pool):
+    pool = start_pool("--ic", "plummer:n=100", "--substeps", 2, "--steps", 3, "--stay")
+    status = wait_until(lambda: (now := pool.status() or {}).get("step") == 3 and now, "the last step")
+    guide = (Path(__file__).parents[2] / "docs/api.md").read_text()
+    formula = re.search(r"a step's time is (.*?)\. ", guide)[1].replace("`", "").replace("×", "*")
+    assert eval(formula, {**status["run"], "step": 3}) == pytest.approx(status["time"])

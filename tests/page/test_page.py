@@ -143,3 +143,31 @@ def test_a_menu_chooses_among_the_runs(start_pool, page, driftwell):
     wait_until(lambda: page.each(".chart .bold", "e.points.length") == [6, 6], "the parent's charts")
     driftwell("delete", "parent", "--pool", pool.dir)
     wait_until(lambda: pictured_step(page) == 3, "the branch again")
+
+
+def test_nothing_of_one_run_stays_under_the_name_of_another(start_pool, page, driftwell):
+    pool = start_pool("--ic", "merger:n=2000", "--name", "first", "--steps", 6, "--stay")
+    pool.wait_for_step(6)
+    is_busy = False
+
+    def respond(target):
+        if is_busy and ("/history" in target or "/steps/" in target):
+            return json_answer({"error": "send fewer requests"}, 429)
+        return pool.request(target)
+
+    def figures():
+        return page.text("#energy-now"), page.each(".chart .bold", "e.points.length"), page.text("#ruler, #colours")
+
+    with stand_in(respond) as url:
+        page.driver.get(f"{url}/#token={pool.token}")
+        wait_until(lambda: all(figures()), "the first run's figures")
+        is_busy = True
+        driftwell("submit", "--pool", pool.dir, "--name", "second", "--ic", "plummer:n=500", "--steps", 4)
+        page.wait_for("#title", "second")
+        assert not any(figures())
+        is_busy = False
+        wait_until(lambda: figures()[1] == [4, 4], "the second run's charts")
+        for name in "first", "second":
+            driftwell("delete", name, "--pool", pool.dir)
+        page.wait_for("#notice", "no run")
+        assert not any(figures())

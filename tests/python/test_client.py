@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import socket
 import subprocess
 import sys
 import threading
@@ -78,6 +79,43 @@ def test_a_cut_off_answer_never_passes_for_a_whole_one(framing, body, tmp_path):
     with scripted(cut, patience_s=0) as (run, _), pytest.raises(driftwell.Unavailable):
         run.save(tmp_path / "file")
     assert {file.name: file.read_bytes() for file in tmp_path.iterdir()} == {"file": b"whole"}
+
+
+@pytest.mark.parametrize("framing, body", [(b"Content-Length: 15", b"a whole answer."),
+                                           (b"Transfer-Encoding: chunked", b"5\r\nwhole\r\n0\r\n\r\n")])
+def test_an_answer_may_be_cut_at_any_byte(framing, body, tmp_path):
+    whole = b"HTTP/1.1 200 OK\r\nDriftwell-Step: 12\r\n" + framing + b"\r\n\r\n" + body
+
+    def serve():
+        for cut in range(len(whole) - 4):  # Nothing that matters follows the last chunk's 0.
+            with listener.accept()[0] as connection:
+                connection.recv(65536)
+                connection.sendall(whole[:cut])
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        pool = servers.Servers([f"http://127.0.0.1:{listener.getsockname()[1]}"], "token", None, 0, False)
+        for _ in range(len(whole) - 4):
+            with pytest.raises(driftwell.Unavailable):
+                step.Step(servers.RunRoutes(pool), 12).save(tmp_path / "file")
+    assert not list(tmp_path.iterdir())
+
+
+def test_saving_touches_no_other_file(tmp_path):
+    (tmp_path / "file.part").write_text("mine")
+    with scripted(record(1)) as (run, _):
+        run.save(tmp_path / "file")
+    assert (tmp_path / "file.part").read_text() == "mine"
+
+
+def test_a_step_that_is_being_restored_is_waited_for():
+    restoring = refusal(503, Driftwell_Replay="computing")
+    with scripted(restoring, record(5), record(5), restoring, record(5), restoring, record(5)) as (run, asked):
+        assert run.record()["step"] == 5
+        with run.pin() as pinned:
+            assert pinned.record()["step"] == 5
+        assert run.at(5, replay=False).record()["step"] == 5
+    assert len(asked) == 7
 
 
 def test_a_hung_server_is_left_for_another(monkeypatch):
