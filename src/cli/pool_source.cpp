@@ -31,7 +31,7 @@ bool ask_local_servers(const RunFolder& folder, const pb::OperatorKey& key,
     } catch (const ConnectionError& error) {
       spdlog::debug("{}: {}", server.name, error.what());
     } catch (const HttpError& error) {
-      spdlog::debug("{}: {}", server.name, error.what());
+      spdlog::info("{}: {}", server.name, error.what());
     }
   }
   return false;

@@ -220,7 +220,8 @@ void Member::serve_peers() {
     if (!leader_) return responder.refuse("it does not lead");
     auto command = parse<pb::Request>(*request.body);
     command.mutable_from()->set_server(request.from);
-    if (!command.command().has_status()) note_sender("The command " + describe(command.command()), request.path);
+    const bool only_reads = command.command().has_status() || command.command().has_read_barrier();
+    if (!only_reads) note_sender("The command " + describe(command.command()), request.path);
     leader_->take(command, responder);
   });
 }
