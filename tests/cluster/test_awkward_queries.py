@@ -94,7 +94,7 @@ def test_a_run_that_began_from_a_sample_is_sampled_like_any_other(step_zero, tmp
 def test_dispersions_of_light_and_cold_particles(step_zero):
     chance = np.random.default_rng(1)
     world = Snapshot.of(chance.normal(size=(2000, 3)) * 50, chance.normal(size=(2000, 3)) * 100, 100 / 2000)
-    streams = {0: (1e-10, 0.5), 2: (1e-11, 0.5), 3: (1e-21, 0.5), 4: (1e-3, 1e-5)}  # The mass, and the dispersion.
+    streams = {5: (1e-10, 0.5), 2: (1e-11, 0.5), 3: (1e-21, 0.5), 4: (1e-3, 1e-5)}  # The mass, and the dispersion.
     for kind, (mass, dispersion) in streams.items():
         world += Snapshot.of(chance.normal(size=(1000, 3)) * 0.1 + [0, 0, 1000],
                              chance.normal(size=(1000, 3)) * [0, 0, dispersion] + [0, 0, 220],
