@@ -37,6 +37,8 @@ constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does
 constexpr Duration kLongestHandover = 2min;
 constexpr Duration kLeaderless = 5s;  // After this long with no leader, a server stops hoping for one's word.
 constexpr Duration kPassOnRecordsWithin = 20s;
+// A packed particle takes about a tenth of the memory that computing it does, so any honest packet fits in this.
+constexpr uint64_t kPacketShareOfMemory = 4;
 constexpr uint64_t kQueryShareOfLimit = 8, kQueryShareOfMachine = 4;  // One part in so many of the memory.
 constexpr uint64_t kMaxQueryMemoryBytes = 1 << 30;
 
@@ -142,6 +144,7 @@ class Server {
             .tls = config_.tls,
             .bytes_per_second = config_.bytes_per_second,
             .max_strangers = room_for_strangers(usable_memory_bytes(config_), max_open_files()),
+            .max_unfinished_bytes = usable_memory_bytes(config_) / kPacketShareOfMemory,
             .judge = [this](const Identity& peer) { return peer_authorizer_.judge(peer); },
             .on_refused = [this](const std::string& why) { heed_refusal(why); }};
   }

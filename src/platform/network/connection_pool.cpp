@@ -75,6 +75,7 @@ void ConnectionPool::tick() {
   allowance_bytes_ = std::min(allowance_bytes_ + rate * seconds(elapsed), rate * seconds(2 * kTick));
 
   for (auto next = links_.begin(); next != links_.end();) tend(*(next++)->second);
+  limit_unfinished_packets();
   if (now >= next_review_) {
     next_review_ = now + kBeat;
     for (auto next = links_.begin(); next != links_.end();) review(*(next++)->second);
@@ -136,6 +137,21 @@ void ConnectionPool::review(Link& link) {
   if (const std::string why = config_.judge(*link.identity); !why.empty()) {
     spdlog::warn("cut off {}: {}", link.identity->name, why);
     retire(link);
+  }
+}
+
+// A lab can open any number of links, so the limit is on all of them together. Its smallest packets go on.
+void ConnectionPool::limit_unfinished_packets() {
+  std::multimap<size_t, Link*> by_size;
+  for (const auto& [link, owned] : links_) {
+    if (link->identity && link->unfinished_bytes() > 0) by_size.emplace(link->unfinished_bytes(), link);
+  }
+  std::map<std::string, size_t> bytes_of_lab;
+  for (const auto& [bytes, link] : by_size) {
+    if ((bytes_of_lab[link->identity->lab] += bytes) <= config_.max_unfinished_bytes) continue;
+    spdlog::warn("cut off {}: the unfinished packets of the lab {} take more than {} bytes", link->identity->name,
+                 link->identity->lab, config_.max_unfinished_bytes);
+    retire(*link);
   }
 }
 

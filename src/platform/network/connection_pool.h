@@ -87,6 +87,7 @@ class ConnectionPool final : Link::Owner {
   void pump(Peer& peer);
   void tend(Link& link);
   void review(Link& link);
+  void limit_unfinished_packets();
   void tend(Peer& peer);
   void keep_dialling(Peer& peer);
   Link* dial(Peer& peer);

@@ -140,6 +140,12 @@ void Inbox::begin_piece() {
   if (piece_.bytes > partial.missing()) throw DataError("a piece is longer than its packet");
 }
 
+size_t Inbox::unfinished_bytes() const {
+  size_t bytes = 0;
+  for (const Partial& partial : lanes_) bytes += partial.head.size() + partial.body.size();
+  return bytes;
+}
+
 void Inbox::feed(ByteView bytes, const Deliver& deliver) {
   while (!bytes.empty()) {
     if (header_.size() < sizeof(PieceHeader)) {

@@ -78,6 +78,8 @@ class Inbox {
 
   // Takes the frames' bytes, split anywhere. Throws DataError on nonsense, and is of no use after that.
   void feed(ByteView bytes, const Deliver& deliver);
+  // What has come of the packets that are not whole yet.
+  size_t unfinished_bytes() const;
 
  private:
   struct Partial {

@@ -48,6 +48,8 @@ class Link : public std::enable_shared_from_this<Link> {
   // What the other side proved in the TLS handshake. Throws DataError.
   Identity certified() const { return session_->peer(); }
 
+  size_t unfinished_bytes() const { return inbox_.unfinished_bytes(); }
+
   bool writable() const { return !writing_ && !closed_; }
   void greet(const pb::Greeting& greeting);
   // Needs a writable link. Returns the bytes sent, TLS's own included.

@@ -17,6 +17,7 @@ struct NetworkConfig {
   bool tls = true;                  // Without it, a peer is whoever it claims to be.
   uint64_t bytes_per_second = 0;    // The owner's limit on what is sent; 0 for none. Lane::control is never held back.
   size_t max_strangers = SIZE_MAX;  // Calls that are not welcome yet, if the server has room for only so many.
+  size_t max_unfinished_bytes = SIZE_MAX;  // Of the packets that one lab has begun to send, over all of its links.
 
   // Why this peer is not welcome, or nothing. Asked on the network's thread, of open links too. May be unset.
   std::function<std::string(const Identity&)> judge;

@@ -133,6 +133,14 @@ TEST_P(NetworkTest, CutsAnOpenLinkOnceThePeerIsUnwelcome) {
   EXPECT_THAT(a.refusal, testing::HasSubstr("lab is revoked"));
 }
 
+TEST_P(NetworkTest, CutsALinkWhoseUnfinishedPacketOutgrowsItsLabsRoom) {
+  Station a = start("a", {.bytes_per_second = 5 << 20});
+  Station b = start("b", {.max_unfinished_bytes = 1 << 20});
+  a.call(b, Lane::store, {"large", share(random_bytes(10 << 20))});
+  ASSERT_TRUE(run_until(loop_, [&] { return !b.received.empty() || a.network->bytes_sent() > (12 << 20); }));
+  EXPECT_TRUE(b.received.empty());
+}
+
 TEST_P(NetworkTest, DeliversNothingFromAnotherPool) {
   const TestBed other;
   Station stranger(loop_, other.enrol("a"), {.tls = GetParam()});
