@@ -21,6 +21,7 @@ test:
 	@tools/install-packages.sh optional || echo "Going on without them. The tests that need them will be skipped."
 	cmake --preset release --log-level=WARNING
 	cmake --build build --parallel $(JOBS)
+	tools/build-previous.sh $(JOBS)
 	@tools/test.sh build $(JOBS) format names tidy unit system
 
 # The unit tests under the address and the thread sanitizer, and the simulator under the first.

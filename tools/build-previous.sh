@@ -1,0 +1,18 @@
+#!/bin/bash
+# Usage: build-previous.sh JOBS
+# Builds the previous release from the history as build/previous/build/bin/driftwell, for the tests of upgrades.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+previous=951aeee
+folder=build/previous
+[ ! -x $folder/build/bin/driftwell ] || exit 0
+if ! git cat-file -e $previous 2>/dev/null; then
+  echo "This copy lacks the project's history, so the tests that upgrade a live pool will be skipped."
+  exit 0
+fi
+mkdir -p $folder
+git archive $previous | tar -x -C $folder
+cd $folder
+cmake --preset release --log-level=WARNING
+cmake --build build --parallel "$1" --target driftwell
