@@ -37,6 +37,8 @@ constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does
 constexpr Duration kLongestHandover = 2min;
 constexpr Duration kLeaderless = 5s;  // After this long with no leader, a server stops hoping for one's word.
 constexpr Duration kPassOnRecordsWithin = 20s;
+// A packed particle takes about a tenth of the memory that computing it does, so any honest packet fits in this.
+constexpr uint64_t kPacketShareOfMemory = 4;
 constexpr uint64_t kQueryShareOfLimit = 8, kQueryShareOfMachine = 4;  // One part in so many of the memory.
 constexpr uint64_t kMaxQueryMemoryBytes = 1 << 30;
 
@@ -69,8 +71,8 @@ pb::Server describe(const ServerConfig& config, const Identity& identity) {
   self.set_address(config.address.text());
   self.set_url(config.url);
   self.set_threads(config.threads);
-  self.set_memory_bytes(usable_memory_bytes(config));
-  if (config.memory_bytes == 0) self.set_machine_memory_bytes(physical_memory_bytes());
+  self.set_memory_bytes(memory_for_particles(usable_memory_bytes(config)));
+  if (config.memory_bytes == 0) self.set_machine_memory_bytes(memory_for_particles(physical_memory_bytes()));
   self.set_disk_bytes(config.disk_bytes);
   self.set_software(config.software);
   return self;
@@ -89,12 +91,12 @@ std::vector<pb::Server> other_seeds(const ServerConfig& config, const Credential
 }
 
 // Before the server itself listens, or a seed's answer might go to it.
-void found(const ServerConfig& config) {
+bool found(const ServerConfig& config) {
   const Descriptor lock = lock_folder(config.dir);
   const Credentials credentials = open_credentials(config);
   PosixDisk disk(store_folder(config.dir));
-  found_once(describe(config, credentials.identity()), other_seeds(config, credentials), credentials,
-             {.listen = config.bind, .advertised = config.address.text(), .tls = config.tls}, disk);
+  return found_once(describe(config, credentials.identity()), other_seeds(config, credentials), credentials,
+                    {.listen = config.bind, .advertised = config.address.text(), .tls = config.tls}, disk);
 }
 
 // Crash-only: it is never taken apart, since all that matters is on the disk at every moment.
@@ -118,8 +120,9 @@ class Server {
             [this](pb::Command command, auto done) { node_->command(std::move(command), std::move(done)); },
             query_config()) {}
 
-  void run() {
-    node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_, signatures_}, node_options());
+  void run(bool has_just_founded) {
+    node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_, signatures_},
+                  node_options(has_just_founded));
     observe(node_->view());
     credentials_.save_access();  // What the disk says is revoked must be in force before etcd starts.
     pass_on_records_later();
@@ -142,6 +145,7 @@ class Server {
             .tls = config_.tls,
             .bytes_per_second = config_.bytes_per_second,
             .max_strangers = room_for_strangers(usable_memory_bytes(config_), max_open_files()),
+            .max_unfinished_bytes = usable_memory_bytes(config_) / kPacketShareOfMemory,
             .judge = [this](const Identity& peer) { return peer_authorizer_.judge(peer); },
             .on_refused = [this](const std::string& why) { heed_refusal(why); }};
   }
@@ -170,12 +174,15 @@ class Server {
     return query;
   }
 
-  NodeOptions node_options() {
+  NodeOptions node_options(bool has_just_founded) {
     NodeOptions node{.self = describe(config_, credentials_.identity()),
                      .pool = credentials_.pool(),
                      .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
     node.seeds = other_seeds(config_, credentials_);
-    node.seen_config = certificate_renewer_.seen_config();
+    node.has_just_founded = has_just_founded;
+    const CertificateRenewer::Seen seen = certificate_renewer_.seen_config();
+    node.seen_config = seen.version;
+    node.seen_founding = seen.founding;
     node.admit = [this](const pb::Server& server, const pb::ClusterConfig& config) {
       return peer_authorizer_.admit(server, config);
     };
@@ -346,11 +353,11 @@ void serve(const ServerConfig& config) {
   tune_process(config.threads);
   refuse_foreign_folder(config.dir, config.pool());
   prepare_grpc();
-  if (config.found) found(config);
+  const bool has_just_founded = config.found && found(config);
   Server server(config);
   // From here on, unwinding would pull things from under the other threads.
   try {
-    server.run();
+    server.run(has_just_founded);
   } catch (const std::exception& error) {
     spdlog::critical("stopping: {}", error.what());
   }

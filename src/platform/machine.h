@@ -6,7 +6,8 @@
 
 namespace driftwell {
 
-// The same for all servers on this machine. The host name goes into it, as cloned disks share their machine ID.
+// The same for all servers that run on one kernel, in whatever containers. It comes from the kernel's boot ID, since
+// containers have their own host names and cloned disks share their machine ID. So it changes when the machine reboots.
 std::string machine_identity();
 
 // The cores that this process may use.
@@ -15,6 +16,8 @@ unsigned available_cores();
 uint64_t physical_memory_bytes();
 // The machine's memory, or less if a control group of this process has a limit.
 uint64_t available_memory_bytes();
+// What a server that may use this much memory offers to runs. The rest is for the process itself and for its clients.
+uint64_t memory_for_particles(uint64_t memory_bytes);
 
 void allow_many_open_files();
 // How many files and sockets this process may have open at once.

@@ -20,6 +20,12 @@ constexpr const char* kSpareFile = "spare-room";
   throw DiskError("cannot {} {}: {}", action, path.string(), std::strerror(errno));
 }
 
+// A bad sector gives EIO, or one of the others where the file system or the device keeps checksums.
+[[noreturn]] void fail_to_read(const std::filesystem::path& path) {
+  if (errno != EIO && errno != EBADMSG && errno != EUCLEAN && errno != EILSEQ && errno != ENODATA) fail("read", path);
+  throw UnreadableError("cannot read {}: {}", path.string(), std::strerror(errno));
+}
+
 // This thread's buffer, aligned as O_DIRECT demands.
 char* staging() {
   struct alignas(Disk::kBlockBytes) Buffer {
@@ -44,7 +50,7 @@ class PosixDisk::File final : public Disk::Appender {
   uint64_t append(std::span<const ByteView> parts) override {
     size_t total = 0;
     for (const ByteView part : parts) total += part.size();
-    disk_.claim(padded(total));
+    disk_.claim(padded(total), may_use_spare_room_);
 
     const uint64_t start = end_;
     try {
@@ -180,11 +186,12 @@ bool PosixDisk::release_spare_room(uint64_t bytes) {
   return released && spare_bytes_ < had;
 }
 
-void PosixDisk::claim(uint64_t bytes) {
+void PosixDisk::claim(uint64_t bytes, bool may_pass_limit) {
   const uint64_t limit = limit_bytes_;
   if ((used_ += static_cast<int64_t>(bytes)) <= static_cast<int64_t>(limit) || limit == 0) return;
-  // A folder may be over a limit that its owner has lowered. The metadata log must go on even then.
-  if (bytes <= kStagingBytes) return;
+  // A folder may be over a limit that its owner has lowered. The metadata log must go on even then, whatever its size,
+  // and so must small records such as the digests.
+  if (may_pass_limit || bytes <= kStagingBytes) return;
   used_ -= static_cast<int64_t>(bytes);
   throw DiskFullError("the disk is full: {} has the {} bytes that its owner's limit leaves it", folder_.string(),
                       limit);
@@ -201,7 +208,7 @@ Bytes PosixDisk::read(const std::string& name, uint64_t offset, size_t size) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file && errno == ENOENT) return {};
   struct stat status {};
-  if (!file || ::fstat(file.get(), &status) != 0) fail("open", path);
+  if (!file || ::fstat(file.get(), &status) != 0) fail_to_read(path);
   const auto length = static_cast<uint64_t>(status.st_size);
   if (offset >= length) return {};
   size = std::min<uint64_t>(size, length - offset);
@@ -222,7 +229,7 @@ Bytes PosixDisk::read(const std::string& name, uint64_t offset, size_t size) {
     } else if (errno == EINVAL && std::exchange(direct, false)) {
       ::fcntl(file.get(), F_SETFL, 0);
     } else if (errno != EINTR) {
-      fail("read", path);
+      fail_to_read(path);
     }
   }
   return bytes;

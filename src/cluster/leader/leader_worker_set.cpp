@@ -10,6 +10,7 @@
 #include "cluster/leader/leader.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/server/store_worker.h"
+#include "cluster/state/cold_starts.h"
 
 namespace driftwell {
 namespace {
@@ -186,6 +187,7 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
     if (gone->second.incarnation == node_status.incarnation()) return dismiss(from, gone->second);  // It has not heard.
     dismissed_.erase(gone);
   }
+  if (stage_ == Stage::running) note_missing_changes(node_status);
   if (Epoch{node_status.promised()} >= parts_.metadata.epoch_ceiling()) return climb_toward(path, node_status);
   highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
   health_.take_join_request(node_status, [this](ServerId id) { return leader_epoch_ && participant(id); });
@@ -251,6 +253,17 @@ void Leader::climb_toward(const net::Path& path, const pb::NodeStatus& node_stat
   if (parts_.metadata.epoch_ceiling().value - epoch_.value < kHalfBurst * 3 / 2) return;
   highest_promise_ = std::max(highest_promise_, Epoch{epoch_.value + kHalfBurst});
   reopen(fmt::format("the far later epoch {:x} was promised by {}", node_status.promised(), describe(config(), path)));
+}
+
+// The alert outlasts the server's return, since the changes do not come back with it.
+void Leader::note_missing_changes(const pb::NodeStatus& node_status) {
+  if (!has_changes_missing_from(config(), node_status)) return;
+  const std::string& name = node_status.server().name();
+  const std::string text = fmt::format(
+      "{0} has returned with commits that the pool lacks, as the two went on apart after an outage. Check the runs, "
+      "commands and pins of that time. If {0} stays out, keep its folder: it may hold their only copy",
+      name);
+  if (leader_epoch_->replicator->set_alert("missing changes " + name, text)) context_.event("missing changes found");
 }
 
 // Takes servers into the running epoch, with a prepare round of their own. The next plan gives them a place.
@@ -334,16 +347,15 @@ void Leader::dismiss_departed() {
   const Plan* plan = leader_epoch.replicator->committed_plan();
   // Its copies are not needed once a step has been stored without it.
   if (!in_epoch() || !plan || (leader_epoch.coordinator && !leader_epoch.replicator->committed_version())) return;
-  if (departing_.contains(context_.self)) return hand_over();
+  if (departing_.contains(context_.self) && departing_.at(context_.self).copied) return hand_over();
 
   std::erase_if(departing_, [&](const auto& entry) {
     const ServerId id = entry.first;
     const Departure& departure = entry.second;
     if (participant(id) || plan->parents.contains(id) || !departure.copied) return false;
-    // While the newest step is being recomputed, an absent server may have one of its two copies. A failed run
-    // recomputes nothing, so a forced removal does not wait for it.
+    // While the newest step is being recomputed, an absent server may have one of its two copies.
     const bool is_recomputing = leader_epoch.coordinator && leader_epoch.coordinator->replaying();
-    if (departure.for_good && is_recomputing && (!departure.force || steps_under_way())) return false;
+    if (departure.for_good && is_recomputing && !departure.force) return false;
     if (departure.for_good && find_member(*parts_.metadata.config(), id)) {
       leader_epoch.replicator->strike(departure.order);
       return false;
@@ -358,7 +370,8 @@ void Leader::dismiss_departed() {
   }
 }
 
-// A departing leader gives its slices away like any server. Then it lets the steps under way settle, and steps down.
+// A departing leader gives its slices away like any server, and waits for the copies of what it stores, since the next
+// leader may take it for absent. Then it lets the steps under way settle, and steps down.
 void Leader::hand_over() {
   LeaderEpoch& leader_epoch = *leader_epoch_;
   if (StepCoordinator* coordinator = leader_epoch.coordinator.get()) {
