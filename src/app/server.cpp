@@ -37,6 +37,8 @@ constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does
 constexpr Duration kLongestHandover = 2min;
 constexpr Duration kLeaderless = 5s;  // After this long with no leader, a server stops hoping for one's word.
 constexpr Duration kPassOnRecordsWithin = 20s;
+// A packed particle takes about a tenth of the memory that computing it does, so any honest packet fits in this.
+constexpr uint64_t kPacketShareOfMemory = 4;
 constexpr uint64_t kQueryShareOfLimit = 8, kQueryShareOfMachine = 4;  // One part in so many of the memory.
 constexpr uint64_t kMaxQueryMemoryBytes = 1 << 30;
 
@@ -143,6 +145,7 @@ class Server {
             .tls = config_.tls,
             .bytes_per_second = config_.bytes_per_second,
             .max_strangers = room_for_strangers(usable_memory_bytes(config_), max_open_files()),
+            .max_unfinished_bytes = usable_memory_bytes(config_) / kPacketShareOfMemory,
             .judge = [this](const Identity& peer) { return peer_authorizer_.judge(peer); },
             .on_refused = [this](const std::string& why) { heed_refusal(why); }};
   }
@@ -227,9 +230,9 @@ class Server {
   }
 
   std::vector<Route> routes() {
-    std::vector<Route> routes = admin_routes(loop_, *node_, store_);
-    routes.push_back({"GET", "/metrics", Role::researcher, [this](const HttpRequest&) { return scrape(); }});
-    for (Route& route : access_routes(*node_, credentials_)) routes.push_back(std::move(route));
+    std::vector<Route> routes = admin_routes(loop_, *node_, store_, queries_);
+    routes.push_back({"GET", kMetricsPath, Role::researcher, [this](const HttpRequest&) { return scrape(); }});
+    for (Route& route : access_routes(*node_, credentials_, queries_)) routes.push_back(std::move(route));
     for (Route& route : force_evidence_routes(*node_, store_, owner_log_)) routes.push_back(std::move(route));
     for (Route& route : queries_.routes()) routes.push_back(std::move(route));
     return routes;
@@ -313,7 +316,7 @@ class Server {
   CertificateRenewer certificate_renewer_;
   PeerAuthorizer peer_authorizer_{credentials_.access()};
   PoolSignatures signatures_{credentials_.invitation(), credentials_.access()};
-  Authenticator authenticator_{credentials_.access(), [this] { return node_->view()->caught_up; }};
+  Authenticator authenticator_{credentials_.access(), loop_, [this] { return node_->view(); }};
   Metrics metrics_;
   OwnerLog owner_log_;
   PosixDisk disk_;
