@@ -90,7 +90,6 @@ void Operator::ask(const pb::Command& command, Task on_done) {
 
 void Operator::meddle() {
   Host& host = world_.hosts[chance_.below(world_.hosts.size())];
-  if (world_.scenario.job.run.id() % 4 == 1) vouch_for_sound_disks();
   pb::Command command;
   switch (chance_.below(16)) {
     case 0:
@@ -360,7 +359,6 @@ void Operator::trust_disks(Host& host, OnReply on_reply) {
                });
 }
 
-// This word is true, so every promise must hold after it.
 void Operator::vouch_for_sound_disks() {
   if (!referee_.all_repaired()) return;
   for (Host& host : world_.hosts) {

@@ -15,6 +15,8 @@ class Operator {
   void found_pool();
   // One command, or one new server.
   void meddle();
+  // Gives `trust-disks` to the servers that ask for it, if no disk is damaged. Every promise must hold after that.
+  void vouch_for_sound_disks();
   // What the pool has yet to do of all that was asked of it, in words, or nothing. Asks again where it has not.
   std::string outstanding();
   // Asks for whatever it takes to have this run advance and the others paused. With no run, all are paused.
@@ -58,7 +60,6 @@ class Operator {
   void pin();
   void unpin();
   void add_server();
-  void vouch_for_sound_disks();
   void vouch_for_a_young_pool();
   void retire_removed();
   void ask_removal(const Host& host);

@@ -132,7 +132,12 @@ class Simulation {
       const bool meddles = chance.happens(meddling);
       meddles ? operator_.meddle() : faults_.strike();
       const bool hurries = chance.happens(meddles ? 0.6 : 0.25);
-      timeline().run(hurries ? chance.skewed(0ms, 300ms) : chance.between(0ms, scenario.lull));
+      const Instant next =
+          timeline().now() + (hurries ? chance.skewed(0ms, 300ms) : chance.between(0ms, scenario.lull));
+      while (timeline().now() < next) {
+        timeline().run(std::min<Duration>(next - timeline().now(), 500ms));
+        if (scenario.job.run.id() % 4 == 1) operator_.vouch_for_sound_disks();
+      }
     }
   }
 
