@@ -4,12 +4,13 @@ import contextlib
 import json
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
 
 from support.consortium import Consortium
-from support.program import wait_until
+from support.program import TIMEOUT_S, wait_until
 from support.stored_steps import pool_of
 
 IC = "plummer:n=300,seed=1"
@@ -43,8 +44,8 @@ def wait_for_words(labs, name, words):
     wait_until(says_them, f"{name} to say '{words}'")
 
 
-def wait_for_alert(labs, name):
-    wait_until(lambda: any(LACKS in alert for alert in status_of(labs, name).get("alerts", [])), "the alert")
+def wait_for_alert(labs, name, timeout_s=TIMEOUT_S):
+    wait_until(lambda: any(LACKS in alert for alert in status_of(labs, name).get("alerts", [])), "the alert", timeout_s)
 
 
 def send(labs, names, number):
@@ -102,7 +103,7 @@ def test_old_disks_in_two_labs_wait_for_the_one_sound_disk(tmp_path):
 
 
 @contextlib.contextmanager
-def restored_founders(folder, seeds, founders):
+def restored_founders(folder, seeds, founders, *invitation_flags):
     """A pool of five at step 20. Its founders are down, and restored to the time when they were its only members."""
     with Consortium(folder, list(seeds)) as labs:
         north = labs.invite("north")
@@ -111,7 +112,7 @@ def restored_founders(folder, seeds, founders):
         labs.wait_for_members(*founders)
         with backup_of(labs, founders, whole_machines=True):
             for name in "abcde"[len(founders):]:
-                labs.start(name, labs.invite(name))
+                labs.start(name, labs.invite(name, *invitation_flags))
             labs.wait_for_members(*"abcde")
             labs.operate("submit", "--ic", IC, "--steps", 20)
             wait_for_step(labs, "abcde", 20)
@@ -137,6 +138,18 @@ def test_a_fork_that_nobody_could_tell_ends_with_an_alert_at_the_first_contact(t
         send(labs, "cde", signal.SIGCONT)
         wait_for_alert(labs, "c")
         wait_for_step(labs, "abcde", 20)
+
+
+@pytest.mark.xfail(strict=True, reason="the restored servers refuse the links of servers that they do not list, once their invitations have expired")
+def test_such_a_fork_also_ends_when_the_invitations_of_the_others_have_expired(tmp_path):
+    with restored_founders(tmp_path, "ab", "ab", "--expires", "10s") as labs:
+        time.sleep(10)
+        send(labs, "cde", signal.SIGSTOP)
+        start(labs, "ab")
+        wait_until(lambda: labs.request_succeeds("a", "/v1/admin/config"), "the restored servers to lead")
+        time.sleep(3)  # Links that were opened before they led are judged again.
+        send(labs, "cde", signal.SIGCONT)
+        wait_for_alert(labs, "c", 15)
 
 
 def test_what_is_confirmed_after_trust_disks_stays_when_an_absent_server_returns(tmp_path):
