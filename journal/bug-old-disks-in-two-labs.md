@@ -12,4 +12,13 @@ names the servers that it waits for. A note beside the credentials would have sh
 in any labs. The planted bug `only-one-lab-doubted` is the old rule.
 
 **The cost.** Availability. Once half of the members or more have restarted together, the pool needs all of them, or `trust-disks`. Before, it needed three of three,
-four of five, or 315 of 600 in 40 equal labs.
+four of five, or 315 of 600 in 40 equal labs. So one machine that does not survive a power cut of the whole pool now means a wait for the operator.
+
+Five servers on one machine were killed together, and timed from their start until they answered for the pool again:
+
+| Servers that return | Before | Now |
+|---|---|---|
+| All five, in five tries | 0.4 to 0.5 s | 0.4 s |
+| Four, in one try | 0.4 s | They wait. `trust-disks` then took 0.5 s |
+
+Such a quorum is also asked twice, so that no promise counts which a restart has undone meanwhile. That costs one round trip, and no test stages it.

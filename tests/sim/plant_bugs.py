@@ -50,7 +50,11 @@ BUGS = {
          " && (status.caught_up() || status.server().lab() != present.begin()->second.server().lab())"),
     ],
     "unlisted-seeds-ignored": [("cluster/common/quorum.cpp", "if (!is_listed_or_removed(config, seed))", "if (seed.empty())")],
-    "promise-without-its-commits": [("cluster/server/polls.cpp", "server.set_willing(false);", "server.clear_slices();")],
+    "promise-without-its-commits": [
+        ("cluster/server/polls.cpp", "server.set_willing(false);", "server.clear_slices();"),
+        # A second rule stops the staged case too.
+        ("cluster/common/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
+    ],
     "trust-disks-undone": [
         ("cluster/state/config_check.cpp", "    rules.check_trust(next);", ""),
         ("cluster/common/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
