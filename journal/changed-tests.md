@@ -65,3 +65,13 @@ No limit on a result has changed.
 - `Balancer.RespectsLimitsOnMemoryAndDisk` still gives one server room for 500,000 particles.
 - `test_collapse.py` still gives each server room for 70,000, and the message that it expects names the new amount.
 - The simulator's tight pools have 130 bytes a particle on each server, in place of 80. Any two servers must have room for the run, and 130 is the least that gives them that.
+
+## Old disks in any labs
+
+| Change | What the test came to accept | Reason |
+|---|---|---|
+| The simulator's servers no longer have the spare servers as seeds, until they have seen them enrolled | Nothing more | A membership that lacks a seed now waits. Real servers know only their invitation's seeds and the members that they have seen |
+| The simulated operator gives `trust-disks` after the storm, if a seed has never joined | A pool that restarts while it is being set up may wait for the operator | That is the new rule. Every other wait must still end by itself |
+| No disk is damaged while a `trust-disks` is under way. Whole machines are restored only while a seed is sound | Nothing more. Both faults are new | The operator's word must be true, and nobody can tell if all seeds are old |
+| `restored-membership` and `trusted-empty-disk` waive the referee's check that nothing goes back | In these two new situations, commits that no present server knows may be lost | Each has checks of its own for what must hold afterwards. Digests are still checked |
+| The planted bugs `no-majority-rule`, `no-catch-up-rule` and `pins-ignored` edit other lines | Nothing more | The lines that they edited are gone |

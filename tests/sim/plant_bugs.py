@@ -74,7 +74,10 @@ BUGS = {
         ("cluster/member.cpp", "void Member::accepted() {",
          "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(0, metadata_.history().end()); publish(); }"),
     ],
-    "pins-ignored": [("cluster/state/holds.cpp", "holds()) retention.runs[", "holds()) if (hold.reason() != pb::Hold::PIN) retention.runs[")],
+    "pins-ignored": [
+        ("cluster/state/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
+         "if (hold.reason() == pb::Hold::PIN) continue; Retention::OfRun& run = retention.runs[hold.run()];"),
+    ],
     "kept-steps-not-repaired": [
         ("cluster/leader/storage_manager.cpp", "} else if (hold.copies() > 0) {",
          "} else if (hold.copies() > 0 && hold.reason() != Hold::KEPT) {"),
