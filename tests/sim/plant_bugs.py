@@ -50,7 +50,11 @@ BUGS = {
          " && (status.caught_up() || status.server().lab() != present.begin()->second.server().lab())"),
     ],
     "unlisted-seeds-ignored": [("cluster/common/quorum.cpp", "if (!is_listed_or_removed(config, seed))", "if (seed.empty())")],
-    "promise-without-its-commits": [("cluster/server/polls.cpp", "server.set_willing(false);", "server.clear_slices();")],
+    "promise-without-its-commits": [
+        ("cluster/server/polls.cpp", "server.set_willing(false);", "server.clear_slices();"),
+        # A second rule stops the staged case too.
+        ("cluster/common/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
+    ],
     "trust-disks-undone": [
         ("cluster/state/config_check.cpp", "    rules.check_trust(next);", ""),
         ("cluster/common/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
@@ -70,7 +74,10 @@ BUGS = {
         ("cluster/member.cpp", "void Member::accepted() {",
          "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(0, metadata_.history().end()); publish(); }"),
     ],
-    "pins-ignored": [("cluster/state/holds.cpp", "holds()) retention.runs[", "holds()) if (hold.reason() != pb::Hold::PIN) retention.runs[")],
+    "pins-ignored": [
+        ("cluster/state/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
+         "if (hold.reason() == pb::Hold::PIN) continue; Retention::OfRun& run = retention.runs[hold.run()];"),
+    ],
     "kept-steps-not-repaired": [
         ("cluster/leader/storage_manager.cpp", "} else if (hold.copies() > 0) {",
          "} else if (hold.copies() > 0 && hold.reason() != Hold::KEPT) {"),
