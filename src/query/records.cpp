@@ -48,6 +48,15 @@ Json parent_json(const pb::ClusterConfig& config, const pb::Run& run) {
           {"digest", from_wire(run.has_parent_tally() ? run.parent_tally() : run.initial()).state.hex()}};
 }
 
+Json doubt_json(const pb::Run& run) {
+  if (!run.has_doubt()) return nullptr;
+  return {{"first_step", run.doubt().first_step()},
+          {"last_step", run.doubt().last_step()},
+          {"why", fmt::format("Steps {} to {} are in doubt, because a server that failed an audit may have worked on "
+                              "them. So is every later step.",
+                              run.doubt().first_step(), run.doubt().last_step())}};
+}
+
 }  // namespace
 
 double time_of(const pb::Run& run, Step step) {
@@ -104,6 +113,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
       {"state", state_text(run)},
       {"stage", stage_text(config, run, history_of(histories, run.id()))},
       {"failure", run.failure()},
+      {"in_doubt", doubt_json(run)},
       {"parent", parent_json(config, run)},
       {"replaces", replaced && !replaced->hidden() ? Json(run_id_text(replaced->id())) : Json()},
       {"first_step", run.first_step()},

@@ -1,7 +1,9 @@
 """A server that computes wrong forces is caught, named and put out of work, at the default share of recomputation."""
 
+import json
 import os
 import re
+import time
 
 from support.consortium import Consortium
 from support.program import FAULTY_BINARY, evolve_digests, wait_until
@@ -135,3 +137,45 @@ def test_at_most_a_fifth_of_the_pool_is_barred_and_one_command_lifts_every_bar_a
         assert "Pardoned d." in withdrawn and "are in doubt" in withdrawn and "e has failed an audit" in withdrawn
         labs.wait_for_members(*"abcde")
         wait_until(lambda: labs.status().get("alerts") == [], "the alerts to go", 10)
+
+
+def restart_with_flipped_bits(server):
+    server.kill()
+    server.start(executable=FAULTY_BINARY, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
+
+
+def require_standstill(labs, words):
+    """Returns the step at which the run waits with these words."""
+    wait_until(lambda: words in status_of(labs)["waiting"], "the run to wait")
+    step = status_of(labs)["step"]
+    time.sleep(3)
+    assert status_of(labs)["step"] == step
+    return step
+
+
+def test_the_run_waits_for_a_faulty_server_that_cannot_be_barred_and_the_record_names_the_doubt(tmp_path, driftwell):
+    with pool_of(tmp_path, "abcde") as labs:
+        labs.operate("submit", "--ic", IC)
+        labs.advance()
+        assert "in_doubt" not in json.loads(driftwell("record", "--from", labs.pool).stdout)
+        restart_with_flipped_bits(labs.servers["d"])
+        wait_until(lambda: labs.states().get("d") == "barred", "the first to be barred")
+        restart_with_flipped_bits(labs.servers["e"])
+        last = require_standstill(labs, "e has failed an audit")
+        record = driftwell("record", "--from", labs.pool)
+        doubt = json.loads(record.stdout)["in_doubt"]
+        assert doubt["first_step"] == 1 and doubt["last_step"] >= last and "in doubt" in record.stderr
+        driftwell("export", "--from", labs.pool, "--step", last, "--out", tmp_path / "last.hdf5")
+
+        # None of the steps that were under way may be taken up when the run goes on without that server.
+        labs.operate("resume", "--steps", last + 10)
+        labs.servers.pop("e").kill()
+        assert wait_for_step(labs, last + 10)["digest"] == evolve_digests(tmp_path / "last.hdf5", 10)[10]
+
+
+def test_the_run_waits_when_two_servers_disagree_and_no_third_can_decide(tmp_path):
+    with pool_of(tmp_path, "ab") as labs:
+        labs.operate("submit", "--ic", IC)
+        labs.advance()
+        restart_with_flipped_bits(labs.servers["b"])
+        require_standstill(labs, "no third server can decide")

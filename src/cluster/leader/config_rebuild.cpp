@@ -70,7 +70,14 @@ std::vector<std::string> copy_members(const Config& old, Config& config) {
   std::vector<std::string> barred;
   for (pb::MemberEntry& member : *config.mutable_members()) {
     member.set_barred(are_false ? "" : shortened(member.barred()));
-    if (!member.barred().empty()) barred.push_back(member.server().name());
+    member.set_failed_audit(shortened(member.failed_audit()));
+    if (!member.barred().empty() || !member.failed_audit().empty()) barred.push_back(member.server().name());
+  }
+  // The limit on bars is there for the hostile members that have now been revoked, so the run need not wait any more.
+  if (std::cmp_greater_equal(2 * barred.size(), config.members_size())) return barred;
+  for (pb::MemberEntry& member : *config.mutable_members()) {
+    if (member.barred().empty()) member.set_barred(member.failed_audit());
+    member.clear_failed_audit();
   }
   return barred;
 }

@@ -47,7 +47,8 @@ Participants Leader::choose_worker_set(Participants present, RecoveryPoint& reco
     if (!unwanted || !can_spare(present, id)) continue;
     auto spared = present.extract(id);
     RecoveryPoint without = recovery_point_for(present);
-    if (without.steps == recovery_point.steps && start_of(without) == start_of(recovery_point)) {
+    const bool is_as_good = without.steps == recovery_point.steps && start_of(without) == start_of(recovery_point);
+    if (is_as_good || (without.steps && !recovery_point.steps)) {
       recovery_point = std::move(without);
     } else {
       present.insert(std::move(spared));
@@ -161,6 +162,7 @@ void Leader::announce(Planned planned) {
     spdlog::warn("No honest leader can have made this cluster configuration, so it is rebuilt");
     rebuild_config();
   }
+  for (const auto& [server, conviction] : std::map(convictions_)) convict(server, conviction);
   for (const auto& entry : std::map(requests_)) carry_out(entry.second);
 }
 

@@ -83,6 +83,13 @@ class Leader {
     std::string given_up;  // Why it was still needed, if it was forced to go.
   };
 
+  // An audit has shown that a server computes wrongly.
+  struct Conviction {
+    std::string why;
+    bool is_proven = false;  // Otherwise it is one of two servers that disagree.
+    Step last_begun;         // It cannot have worked on a later step.
+  };
+
   // leader.cpp: epochs.
   void open(Campaign::Outcome won);
   Participants choose_worker_set(Participants present, RecoveryPoint& recovery_point);
@@ -130,7 +137,9 @@ class Leader {
 
   // leader_audits.cpp.
   void take_dispute(const net::Path& path, pb::Audit audit);
+  void convict(ServerId server, const Conviction& conviction);
   bool bar(ServerId server, const std::string& why);
+  void pardon(pb::MemberEntry& member);
   pb::Reply pardon_all();
 
   // leader_commands.cpp.
@@ -183,6 +192,7 @@ class Leader {
   std::map<std::pair<std::string, uint64_t>, bool> has_reopened_for_;  // Each revocation, by its key and serial number.
   // The third server to which each dispute was sent, by its subject, its auditor, its step and its sample's signature.
   std::map<std::tuple<ServerId, ServerId, uint64_t, Bytes>, ServerId> appeals_;
+  std::map<ServerId, Conviction> convictions_;  // Until they are committed.
   Lifetime lifetime_;
 };
 

@@ -286,7 +286,7 @@ pb::Reply Leader::amend(const pb::Command& command) {
       if (!find_member(config(), server_id(command.pardon()))) {
         return refuse(fmt::format("no server is named {}", command.pardon()));
       }
-      find_member(replicator.amend(), server_id(command.pardon()))->clear_barred();
+      pardon(*find_member(replicator.amend(), server_id(command.pardon())));
       return accept();
     case pb::Command::kPardonAll:
       return pardon_all();
@@ -384,6 +384,7 @@ pb::Reply Leader::status() const {
     if (const pb::DiskReport* disk = disks_.report_of(id)) *status.mutable_disk() = *disk;
     if (disks_.is_slow(id)) status.set_why("its disk is slow, so it stores less");
     if (disks_.full_servers().contains(id)) status.set_why("its disk is full");
+    if (!member.failed_audit().empty()) status.set_why("it has failed an audit: " + member.failed_audit());
     if (!leader_epoch_->participants.contains(id)) {
       status.set_state(pending_joins_.contains(id) ? pb::ServerStatus::CATCHING_UP : pb::ServerStatus::DOWN);
       if (!health_.eligibility().may_work(id)) status.set_why(health_.eligibility().explain(id, context_.now()));

@@ -258,8 +258,10 @@ void Leader::welcome() {
   LeaderEpoch& leader_epoch = *leader_epoch_;
   std::erase_if(pending_joins_, [&](ServerId id) { return leader_epoch.participants.contains(id) || !may_join(id); });
   if (leader_epoch.welcoming || pending_joins_.empty() || !stepping()) return;
-  for (const ServerId id : pending_joins_)
+  for (const ServerId id : pending_joins_) {
     leader_epoch.winding_down |= leader_epoch.seen.contains(id);  // Its links are used up.
+    leader_epoch.winding_down |= has_failed_audit(config(), id);
+  }
   if (leader_epoch.winding_down) return;
 
   leader_epoch.welcoming = true;

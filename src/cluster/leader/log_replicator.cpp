@@ -89,6 +89,7 @@ void LogReplicator::enrol_participant(ServerId server) {
 }
 
 void LogReplicator::record(StoredStep step) {
+  if (refuses_steps_) return;
   std::ranges::move(step.commits, std::back_inserter(commits_));
   tree_step_ = step.version.step;
   tree_plan_ = std::move(step.plan);

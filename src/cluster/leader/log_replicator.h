@@ -44,6 +44,8 @@ class LogReplicator {
   void strike(const pb::Command& order);
 
   void record(StoredStep step);
+  // From now on `record` does nothing. Amendments are still committed.
+  void refuse_further_steps() { refuses_steps_ = true; }
   void acked(uint64_t number);
 
   // The newest version that is on all of its holders, which the next append will name.
@@ -81,6 +83,7 @@ class LogReplicator {
   bool amended_ = true;
   bool retention_changed_ = false;
   bool due_ = false;
+  bool refuses_steps_ = false;
   std::map<ServerId, pb::Command> striking_;
   std::vector<Task> waiters_;
   std::vector<pb::Commit> commits_;

@@ -87,12 +87,26 @@ std::map<ServerId, uint64_t> usable_memory(const Participants& servers) {
   return usable;
 }
 
+bool has_failed_audit(const pb::ClusterConfig& config, ServerId server) {
+  const pb::MemberEntry* member = find_member(config, server);
+  return member != nullptr && !member->failed_audit().empty();
+}
+
 RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const History& history,
                                     const Participants& present, const Plan& previous, Duration waited,
                                     Duration longest_wait) {
   RecoveryPoint recovery_point;
   const pb::Run& run = active_run(config);
   if (run.id() == 0) return recovery_point;
+
+  for (const pb::MemberEntry& member : config.members()) {
+    if (member.failed_audit().empty() || !present.contains(id_of(member.server()))) continue;
+    recovery_point.blocked_reason.why = fmt::format(
+        "{0} has failed an audit and cannot be barred: {1}. Stop it, remove it, or mend it and give `driftwell pardon "
+        "{0}`",
+        member.server().name(), member.failed_audit());
+    return recovery_point;
+  }
 
   const Step newest = newest_or_first(run, history);
   std::set<std::string> machines;
@@ -164,6 +178,7 @@ RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const Histo
 void adopt_finished_steps(RecoveryPoint& recovery_point, const pb::Run& run, History history,
                           const std::vector<pb::Commit>& finished, const Participants& present) {
   if (finished.empty() || !recovery_point.steps || recovery_point.replays || !recovery_point.found) return;
+  if (run.has_doubt() && finished.front().step() <= run.doubt().last_step()) return;
   for (const pb::Commit& commit : finished) history.add(commit);
   std::map<Step, WholeVersion> whole = whole_versions(run, history, present, Holders::with_room);
   const auto is_on_two_machines = [&](const FoundSlice& slice) {

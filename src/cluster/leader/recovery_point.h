@@ -19,6 +19,9 @@ struct RecoveryPoint {
 // the other servers there, in proportion to their threads.
 std::map<ServerId, uint64_t> usable_memory(const Participants& servers);
 
+// Whether the server has failed an audit and could not be barred. No step is computed while such a server is present.
+bool has_failed_audit(const pb::ClusterConfig& config, ServerId server);
+
 // `previous` is the last plan known. The holders of lost slices get as long to return as recomputing would take, but at
 // most `longest_wait`, of which `waited` has passed.
 RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const History& history,
@@ -27,7 +30,8 @@ RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const Histo
 
 // Moves a recovery point that is at the newest commit forward, over the `finished` steps that follow it. A step is
 // committed only when it is on two machines. So each one that is passed over must be on two already, and the last needs
-// only one, since an epoch begins by making the missing copies of the step from which it starts.
+// only one, since an epoch begins by making the missing copies of the step from which it starts. A step that was
+// under way when a server failed an audit is never adopted.
 void adopt_finished_steps(RecoveryPoint& recovery_point, const pb::Run& run, History history,
                           const std::vector<pb::Commit>& finished, const Participants& present);
 

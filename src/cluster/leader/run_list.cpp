@@ -123,6 +123,12 @@ uint64_t particles_of(const pb::Run& run) {
   return run.model().empty() ? run.initial().count() : Model::parse(run.model())->count();
 }
 
+void add_doubt(pb::Run& run, Step first, Step last) {
+  if (run.has_doubt()) first = std::min(first, Step{run.doubt().first_step()});
+  run.mutable_doubt()->set_first_step(first.value);
+  run.mutable_doubt()->set_last_step(std::max(last.value, run.doubt().last_step()));
+}
+
 void hide(pb::ClusterConfig& config, pb::Run& run) {
   run.set_hidden(true);
   run.clear_replaces();
@@ -268,6 +274,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   run.clear_hidden();
   run.clear_replay();
   run.clear_joined_after();
+  run.clear_doubt();
   *run.mutable_submission() = command.signed_request();
   run.clear_state_order();
   run.clear_last_step_order();
@@ -276,6 +283,9 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   if (const pb::Run* parent = find_run(config, run.parent())) {
     run.set_parent_name(parent->name());
     *run.mutable_joined_after() = parent->joined_after();
+    if (parent->has_doubt() && parent->doubt().first_step() <= run.first_step()) {
+      add_doubt(run, {parent->doubt().first_step()}, {std::min(parent->doubt().last_step(), run.first_step())});
+    }
     const Step step{run.first_step()};
     const pb::Run& source = run_storing(config, run_with_step(config, *parent, step), step);
     if (is_copied) {
@@ -404,20 +414,23 @@ void note_removal(pb::ClusterConfig& config, ServerId server) {
 std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& histories, const pb::MemberEntry& faulty,
                                    Step last_begun) {
   const std::string& name = faulty.server().name();
+  const std::string verdict =
+      faulty.barred().empty()
+          ? fmt::format("{} has failed an audit, and cannot be barred: {}.", name, faulty.failed_audit())
+          : fmt::format("{} is put out of work: {}, as two other servers agree.", name, faulty.barred());
   std::vector<pb::Alert> alerts;
   for (const pb::Run* run : visible_runs(config)) {
     const auto joined = run->joined_after().find(server_id(name));
     const Step first_doubtful{joined == run->joined_after().end() ? 1 : joined->second + 1};
     const Step last = run->has_suspended_at() ? newest_or_first(*run, history_of(histories, run->id())) : last_begun;
     if (last < first_doubtful) continue;
+    add_doubt(*find_run(config, run->id()), first_doubtful, last);
 
     pb::Alert& alert = alerts.emplace_back();
     alert.set_key(fmt::format("doubt {} {:x} {}", name, run->id(), last_begun.value));
     alert.set_run(run->id());
-    std::string text = fmt::format(
-        "{} is put out of work: {}, as two other servers agree. Steps {} to {} are in doubt in run {}, and so is every "
-        "later one.",
-        name, faulty.barred(), first_doubtful.value, last.value, run->name());
+    std::string text = fmt::format("{} Steps {} to {} are in doubt in run {}, and so is every later one.", verdict,
+                                   first_doubtful.value, last.value, run->name());
     const pb::Run& source = run_with_step(config, *run, first_doubtful - 1);
     std::set<Step> sound = lasting_steps(config, source.id(), first_doubtful);
     if (is_held(config, source.id(), first_doubtful - 1)) sound.insert(first_doubtful - 1);

@@ -37,8 +37,8 @@ void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId r
 // Notes that a server which is not a member is about to get work, or that a member is being removed.
 void note_newcomer(pb::ClusterConfig& config, const Histories& histories, ServerId server);
 void note_removal(pb::ClusterConfig& config, ServerId server);
-// A server was caught computing wrongly. For each run that it may have worked on, this holds the last stored step that
-// it cannot have spoiled, and returns an alert.
+// A server was caught computing wrongly. For each run that it may have worked on, this notes the steps in doubt,
+// holds the last stored step before them, and returns an alert.
 std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& histories, const pb::MemberEntry& faulty,
                                    Step last_begun);
 

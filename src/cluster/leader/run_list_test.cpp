@@ -121,5 +121,22 @@ TEST_F(RunListTest, ANameCannotPassForAnId) {
   EXPECT_THAT(submit(2, 0, 0, 0, run_id_text(1)).message(), HasSubstr("ID"));
 }
 
+TEST_F(RunListTest, ABranchIsInDoubtOnlyIfItLeavesItsParentAtADoubtfulStep) {
+  submit(1);
+  advance(1, 15);
+  note_newcomer(config, histories, server_id("faulty"));
+  advance(1, 40);
+  pb::MemberEntry faulty;
+  faulty.mutable_server()->set_name("faulty");
+  doubt_steps(config, histories, faulty, {});
+  EXPECT_EQ(find_run(config, 1)->doubt().first_step(), 16);
+  EXPECT_EQ(find_run(config, 1)->doubt().last_step(), 40);
+
+  submit(2, 1, 10);
+  submit(3, 1, 20);
+  EXPECT_FALSE(find_run(config, 2)->has_doubt());
+  EXPECT_EQ(find_run(config, 3)->doubt().first_step(), 16);
+}
+
 }  // namespace
 }  // namespace driftwell
