@@ -56,3 +56,6 @@ The review read these 86 commits in the same way. Nothing had to be restored. 37
 
 The review itself changed one test. `test_a_fast_run_never_waits_for_small_disks` refused any mention of a disk in a server's state, and failed three times on a
 crowded machine because a disk was found slow. The test is about full disks, so it now accepts that one sentence. A disk that is both slow and full is reported as full.
+
+`test_at_most_a_fifth_of_the_pool_is_barred_and_one_command_lifts_every_bar_and_alert` required 200 more steps while a server that had failed an audit was neither barred nor
+pardoned. That was [the bug](bug-known-wrong-forces-go-on.md). It now requires that the run waits until the pardon, and the 200 steps after it.

@@ -132,10 +132,11 @@ def test_at_most_a_fifth_of_the_pool_is_barred_and_one_command_lifts_every_bar_a
         for name in "de":
             restart(name)
             wait_until(lambda name=name: labs.request_succeeds(name, "/v1/admin/config"), "it to be taken in")
-        labs.advance(200)  # The last faulty samples are checked meanwhile.
+        wait_until(lambda: "e has failed an audit" in labs.status().get("waiting", ""), "the run to wait for a pardon")
         withdrawn = labs.operate("pardon", "--all").stdout
         assert "Pardoned d." in withdrawn and "are in doubt" in withdrawn and "e has failed an audit" in withdrawn
         labs.wait_for_members(*"abcde")
+        labs.advance(200)
         wait_until(lambda: labs.status().get("alerts") == [], "the alerts to go", 10)
 
 
