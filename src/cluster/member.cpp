@@ -95,8 +95,8 @@ void Member::become_leader(Campaign::Outcome won, const std::optional<pb::Relief
   role_ = Role::leader;
   campaign_.reset();
   leader_ = std::make_unique<Leader>(
-      Leader::Parts{context_, metadata_, polls_, retention_window_, step_pace_, session_, resign}, std::move(won),
-      publisher_.draft().plan, inherited);
+      Leader::Parts{context_, metadata_, polls_, retention_window_, step_pace_, commit_watch_, session_, resign},
+      std::move(won), publisher_.draft().plan, inherited);
 }
 
 void Member::become_dismissed(const pb::Decommission& order) {
@@ -144,8 +144,8 @@ void Member::tick() {
     step_pace_.observe(metadata_.history(), now);
     link_watch_.observe(context_.net.overlay, context_.suspicion_timeout);
     metadata_.tick(was_paused);
-    store_worker_.tick(was_paused);
-    disk_.tick();
+    store_worker_.tick();
+    watch_progress(was_paused ? Duration{} : interval);
     if (session_) session_->tick(was_paused);
     if (leader_) leader_->tick(was_paused);
     report_dead_voters();
@@ -153,6 +153,15 @@ void Member::tick() {
   }
   if (publisher_.is_due()) publish();
   check_invariants();
+}
+
+void Member::watch_progress(Duration elapsed) {
+  progress_watch_.tick(elapsed);
+  const std::string& why = progress_watch_.why_stuck();
+  disk_.tick(!why.empty());
+  if (why.empty() || !disk_.is_fit()) return;
+  context_.event("work made no progress");
+  give_up_work(why);
 }
 
 void Member::seek_leader() {
@@ -521,6 +530,7 @@ void Member::committed(const pb::Append& append) {
   log_is_current_ = true;
   operator_trusts_disks_ = false;
   metadata_.mark_committed();
+  progress_watch_.rejoined();
   publisher_.take_commit(append.number(), {append.history_end()});
   const pb::ClusterConfig& config = *metadata_.config();
   const RunId active = active_run(config).id();
@@ -551,7 +561,16 @@ void Member::store_worker_failed(const std::exception_ptr& failure) {
 
 void Member::disk_failed(const std::exception_ptr& failure) {
   if (!disk_.is_fit() || role_ == Role::dismissed) return;
-  disk_.fail(failure);
+  context_.event("disk failed");
+  try {
+    std::rethrow_exception(failure);
+  } catch (const Error& error) {
+    give_up_work(fmt::format("its disk fails: {}", error.what()));
+  }
+}
+
+void Member::give_up_work(std::string why) {
+  disk_.fail(std::move(why));
   become_follower();
   store_worker_.abandon();
   if (session_) session_->close();
@@ -585,6 +604,7 @@ pb::NodeStatus Member::node_status() const {
   status.set_informed(metadata_.informed());
   status.set_caught_up(log_is_current_);
   status.set_unfit(disk_.why_unfit());
+  status.set_could_not_commit(commit_watch_.has_lately_given_up(context_.now()));
   for (const ServerId peer : link_watch_.stalled_links()) status.add_stalled_links(peer);
   status.set_force_speed(static_cast<float>(context_.straggler_detector.force_speed()));
   status.set_cpu_share(static_cast<float>(context_.cpu_share));

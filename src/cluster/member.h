@@ -12,6 +12,7 @@
 #include "cluster/server/disk_fitness.h"
 #include "cluster/server/leader_client.h"
 #include "cluster/server/leader_finder.h"
+#include "cluster/server/progress_watch.h"
 #include "cluster/server/view_publisher.h"
 
 namespace driftwell {
@@ -50,6 +51,7 @@ class Member {
 
   // Time.
   void tick();
+  void watch_progress(Duration elapsed);
   void seek_leader();
   void ask_to_join();
   void report_dead_voters();
@@ -81,6 +83,7 @@ class Member {
   void refused();
   void store_worker_failed(const std::exception_ptr& failure);
   void disk_failed(const std::exception_ptr& failure);
+  void give_up_work(std::string why);
 
   // State.
   bool in_open_epoch() const { return session_ && session_->open(); }
@@ -96,6 +99,8 @@ class Member {
   MetadataLog metadata_;
   StoreWorker store_worker_;
   DiskFitness disk_{context_, store_worker_};
+  ProgressWatch progress_watch_{context_, metadata_};
+  CommitWatch commit_watch_;
   LocalDomain local_domain_;
   Polls polls_;
   LeaderClient leader_client_{context_};

@@ -13,6 +13,7 @@
 #include <list>
 
 #include "platform/machine.h"
+#include "platform/thread_activity.h"
 
 namespace driftwell {
 namespace asio = boost::asio;
@@ -142,7 +143,10 @@ class ThreadWorkers::ComputePool final : tbb::task_scheduler_observer {
 ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads)
     : clock_(clock), pool_(std::make_unique<ComputePool>(threads)) {
   const auto start = [this](Queue queue, const char* name, int niceness) {
-    threads_[static_cast<size_t>(queue)] = std::make_unique<JobThread>(name, niceness);
+    const auto index = static_cast<size_t>(queue);
+    activities_[index] = std::make_unique<ThreadActivity>();
+    threads_[index] = std::make_unique<JobThread>(name, niceness);
+    threads_[index]->submit([this, index] { activities_[index]->watch_this_thread(); });
   };
   start(Queue::compute, "compute", kComputeNiceness);
   start(Queue::plan, "plan", 0);
@@ -163,9 +167,16 @@ void ThreadWorkers::submit(Queue queue, Task job, Task done) {
   ++unfinished_[index];
   threads_[index]->submit([this, index, job = std::move(job), done = std::move(done)]() mutable {
     if (job) std::exchange(job, nullptr)();
+    ++ended_[index];
     --unfinished_[index];
     if (done) clock_.after(Duration::zero(), std::move(done));
   });
+}
+
+QueueActivity ThreadWorkers::activity(Queue queue) {
+  const auto index = static_cast<size_t>(queue);
+  if (!is_busy(queue)) return {};
+  return {.has_job = true, .ended_jobs = ended_[index], .effort = activities_[index]->effort()};
 }
 
 Duration ThreadWorkers::process_cpu_time() const {

@@ -13,6 +13,8 @@
 
 namespace driftwell {
 
+class ThreadActivity;
+
 class EventLoop final : public Clock {
  public:
   EventLoop();
@@ -65,6 +67,7 @@ class ThreadWorkers final : public Executor {
 
   void submit(Queue queue, Task job, Task done) override;
   bool is_busy(Queue queue) const override { return unfinished_[static_cast<size_t>(queue)] > 0; }
+  QueueActivity activity(Queue queue) override;
   void cpu_probe(Duration span, std::function<void(double)> done) override;
   Duration process_cpu_time() const override;
 
@@ -74,6 +77,8 @@ class ThreadWorkers final : public Executor {
   Clock& clock_;
   std::unique_ptr<ComputePool> pool_;
   std::array<std::atomic<size_t>, kQueues> unfinished_{};
+  std::array<std::atomic<uint64_t>, kQueues> ended_{};
+  std::array<std::unique_ptr<ThreadActivity>, kQueues> activities_;
   std::array<std::unique_ptr<JobThread>, kQueues> threads_;
 };
 

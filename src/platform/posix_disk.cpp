@@ -31,6 +31,27 @@ char* staging() {
 
 }  // namespace
 
+template <class Call>
+auto PosixDisk::operate(Call call) {
+  std::unique_lock lock(operations_mutex_);
+  const auto listed = operations_.insert(++last_operation_).first;
+  lock.unlock();
+  const auto result = call();
+  const int error = errno;
+  lock.lock();
+  operations_.erase(listed);
+  lock.unlock();
+  errno = error;
+  return result;
+}
+
+uint64_t PosixDisk::oldest_operation() const {
+  // A thread of low priority may hold the lock, and the loop must not wait for it.
+  const std::unique_lock lock(operations_mutex_, std::try_to_lock);
+  if (lock) oldest_operation_ = operations_.empty() ? 0 : *operations_.begin();
+  return oldest_operation_;
+}
+
 class PosixDisk::File final : public Disk::Appender {
  public:
   File(PosixDisk& disk, const std::string& name)
@@ -57,7 +78,7 @@ class PosixDisk::File final : public Disk::Appender {
   }
 
   void sync() override {
-    if (::fdatasync(file_.get()) != 0) fail("sync", path_);
+    if (disk_.operate([&] { return ::fdatasync(file_.get()); }) != 0) fail("sync", path_);
     struct stat status {};
     if (::fstat(file_.get(), &status) == 0 && status.st_nlink == 0) throw DiskError("{} was deleted", path_.string());
     if (!named_ && ::fsync(disk_.directory_.get()) != 0) fail("sync", disk_.folder_);
@@ -87,8 +108,9 @@ class PosixDisk::File final : public Disk::Appender {
     // A program that keeps the file system full may take the released room first, so each try releases more.
     uint64_t to_release = blocks.size();
     for (size_t done = 0; done < blocks.size();) {
-      const ssize_t count =
-          ::pwrite(file_.get(), blocks.data() + done, blocks.size() - done, static_cast<off_t>(end_ + done));
+      const ssize_t count = disk_.operate([&] {
+        return ::pwrite(file_.get(), blocks.data() + done, blocks.size() - done, static_cast<off_t>(end_ + done));
+      });
       if (count >= 0) {
         done += count;
       } else if (errno == EINVAL && std::exchange(direct_, false)) {
@@ -215,7 +237,7 @@ Bytes PosixDisk::read(const std::string& name, uint64_t offset, size_t size) {
     const uint64_t at = offset + bytes.size();
     const size_t lead = at % kBlockBytes;
     const size_t wanted = std::min(kStagingBytes, padded(lead + size - bytes.size()));
-    const ssize_t count = ::pread(file.get(), buffer, wanted, static_cast<off_t>(at - lead));
+    const ssize_t count = operate([&] { return ::pread(file.get(), buffer, wanted, static_cast<off_t>(at - lead)); });
     if (count >= 0) {
       if (static_cast<size_t>(count) <= lead) break;
       bytes.append(buffer + lead, std::min(count - lead, size - bytes.size()));

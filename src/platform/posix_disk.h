@@ -5,6 +5,7 @@
 #include <atomic>
 #include <filesystem>
 #include <mutex>
+#include <set>
 
 #include "env/disk.h"
 #include "platform/files.h"
@@ -24,6 +25,7 @@ class PosixDisk final : public Disk {
   std::vector<std::string> list() override;
   void remove(const std::string& name) override;
   uint64_t bytes_written() const override { return written_; }
+  uint64_t oldest_operation() const override;
   Space space() const override;
 
   // From now on a spare file occupies some room in the file system. It gives way to small writes that find no room, so
@@ -38,6 +40,9 @@ class PosixDisk final : public Disk {
  private:
   class File;
 
+  // Makes a system call that waits for the device, and lists it meanwhile. Leaves `errno` as the call has set it.
+  template <class Call>
+  auto operate(Call call);
   // Counts `bytes` more against the limit.
   void claim(uint64_t bytes);
   // Asks the file system how much is free. Blocks.
@@ -55,6 +60,10 @@ class PosixDisk final : public Disk {
   std::atomic<bool> wants_spare_room_ = false;
   std::mutex spare_mutex_;  // Held while the spare file's size changes.
   std::atomic<uint64_t> spare_bytes_ = 0;
+  mutable std::mutex operations_mutex_;  // Guards the two below.
+  std::set<uint64_t> operations_;        // Those under way.
+  uint64_t last_operation_ = 0;
+  mutable std::atomic<uint64_t> oldest_operation_ = 0;  // When it was last looked up.
 };
 
 }  // namespace driftwell

@@ -19,6 +19,7 @@ void EtcdClusters::Seat::sit(const std::vector<EtcdCluster>& etcd_clusters) {
     if (etcd_clusters_.strict) check_seat(etcd_cluster);
     shared.seats[self_] = this;
     sitting_.insert(etcd_cluster.id);
+    if (etcd_clusters_.cannot_start.contains(self_)) leave(etcd_cluster.id);
   }
 }
 
@@ -66,6 +67,7 @@ bool EtcdClusters::in_touch(const Register& shared, ServerId one, ServerId other
     const auto seat = shared.seats.find(voter);
     return seat != shared.seats.end() && seat->second && !seat->second->runtime_.paused();
   };
+  if (one != other && (shut_out.contains(one) || shut_out.contains(other))) return false;
   return is_awake(one) && is_awake(other) && fabric_.passes(one, other) && fabric_.passes(other, one);
 }
 

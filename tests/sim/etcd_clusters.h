@@ -47,7 +47,9 @@ class EtcdClusters {
     if (registers_.contains(etcd_cluster)) store(etcd_cluster, epoch);
   }
 
-  bool strict = true;  // Whether a server that takes a seat it should not is a violation.
+  std::set<ServerId> cannot_start;  // Their voters exit at once, as when another program has their ports.
+  std::set<ServerId> shut_out;      // Their voters run, but reach no other, as with a wrong date.
+  bool strict = true;               // Whether a server that takes a seat it should not is a violation.
 
  private:
   struct Register {

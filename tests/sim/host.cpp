@@ -209,6 +209,10 @@ void Host::slow_down(Queue queue, int factor) {
   if (up()) process_->runtime.slow_down(queue, factor);
 }
 
+void Host::set_hang(Queue queue, Runtime::Hang hang) {
+  if (up()) process_->runtime.set_hang(queue, hang);
+}
+
 void Host::kill_voters() {
   if (up()) process_->seat.kill_voters();
 }

@@ -75,6 +75,7 @@ class Host {
   void pause();
   void resume();
   void slow_down(Queue queue, int factor);
+  void set_hang(Queue queue, Runtime::Hang hang);
   void kill_voters();
   void command(const pb::Command& command, std::function<void(pb::Reply)> done);
 

@@ -33,6 +33,20 @@ void Runtime::submit(Queue queue, Task job, Task done) {
   if (queues_[index].size() == 1) start_next(index);
 }
 
+// The time of a write is spent waiting for the disk, and that of any other job on the CPU.
+QueueActivity Runtime::activity(Queue queue) {
+  const auto index = static_cast<size_t>(queue);
+  const bool works =
+      is_held_[index] ? hangs_[index] == Hang::spinning : queue != Queue::store && queue != Queue::metadata;
+  return {is_busy(queue), ended_jobs_[index], works ? static_cast<uint64_t>(now().count()) : 0};
+}
+
+void Runtime::set_hang(Queue queue, Hang hang) {
+  const auto index = static_cast<size_t>(queue);
+  hangs_[index] = hang;
+  if (std::exchange(is_held_[index], false)) start_next(index);
+}
+
 void Runtime::cpu_probe(Duration span, std::function<void(double)> done) {
   after(span, [this, done = std::move(done)] {
     done(core_ ? core_->speed : 1.0 / slowness_[static_cast<size_t>(Queue::compute)]);
@@ -53,7 +67,10 @@ Duration Runtime::duration_of(size_t queue) {
 
 // A job has its whole effect at one moment of its time, so that the loop can run both before and after that.
 void Runtime::start_next(size_t queue) {
+  is_held_[queue] = hangs_[queue] != Hang::none;
+  if (is_held_[queue]) return;
   const auto finish = [this, queue] {
+    ++ended_jobs_[queue];
     after({}, std::move(queues_[queue].front().done));
     queues_[queue].pop_front();
     if (!queues_[queue].empty()) start_next(queue);

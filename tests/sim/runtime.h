@@ -20,6 +20,7 @@ class Runtime final : public Clock, public Executor {
   void after(Duration delay, Task task) override;
   void submit(Queue queue, Task job, Task done) override;
   bool is_busy(Queue queue) const override { return !queues_[static_cast<size_t>(queue)].empty(); }
+  QueueActivity activity(Queue queue) override;
   void cpu_probe(Duration span, std::function<void(double)> done) override;
   Duration process_cpu_time() const override { return core_ ? core_->cpu_time() : cpu_time_; }
 
@@ -30,6 +31,9 @@ class Runtime final : public Clock, public Executor {
   void halt();
   // Makes one queue's jobs, from now on, take this many times longer.
   void slow_down(Queue queue, int factor) { slowness_[static_cast<size_t>(queue)] = factor; }
+  // A queue that hangs begins no more jobs. Its thread either sleeps, or goes round in a loop.
+  enum class Hang { none, blocked, spinning };
+  void set_hang(Queue queue, Hang hang);
 
  private:
   struct Job {
@@ -51,6 +55,9 @@ class Runtime final : public Clock, public Executor {
   double rate_;
   std::array<std::deque<Job>, kQueues> queues_;  // The front of each is running.
   std::array<int, kQueues> slowness_;
+  std::array<Hang, kQueues> hangs_{};
+  std::array<bool, kQueues> is_held_{};  // The front job has met a hang, and has not begun.
+  std::array<uint64_t, kQueues> ended_jobs_{};
 };
 
 }  // namespace driftwell::sim

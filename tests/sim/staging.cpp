@@ -1,6 +1,7 @@
 #include "tests/sim/staging.h"
 
 #include "balance/balancer.h"
+#include "cluster/leader/etcd_committer.h"
 #include "cluster/state/replays.h"
 #include "store/wire.h"
 
@@ -164,6 +165,78 @@ class Stage : Actors {
     require(has_alert("being recomputed"), "a forced removal waits for a recomputation");
   }
 
+  // One queue of the leader or of a follower hangs, and that does not heal while the others must go on.
+  void hang_for_good() {
+    Chance& chance = world.timeline.chance;
+    advance(run_, 5);
+    const Queue queue = chance.among({Queue::compute, Queue::plan, Queue::store, Queue::metadata, Queue::background});
+    Host& host = queue == Queue::plan || chance.happens(0.3) ? leader() : holder_of_a_live_slice();
+    const bool spins = queue != Queue::background && chance.happens(0.25);
+    host.set_hang(queue, spins ? Runtime::Hang::spinning : Runtime::Hang::blocked);
+    require_left_out(host, "thread", spins ? 130s : 15s);
+    const uint64_t shown = referee.shown();
+    advance(run_, 40);
+    require(referee.longest_gap(shown) < 10s, "a server that still hangs holds up the pool again");
+    host.set_hang(queue, Runtime::Hang::none);
+  }
+
+  // A disk hangs for ever longer. Each hang must cost the pool as little as the first.
+  void hang_again_and_again() {
+    advance(run_, 5);
+    Host& host = holder_of_a_live_slice();
+    for (const Duration length : {30s, 60s, 90s}) {
+      const Instant end = world.timeline.now() + length;
+      for (const Queue queue : {Queue::store, Queue::metadata}) host.set_hang(queue, Runtime::Hang::blocked);
+      require_left_out(host, "thread", 15s);
+      world.timeline.run(std::max(end - world.timeline.now(), Duration{}));
+      for (const Queue queue : {Queue::store, Queue::metadata}) host.set_hang(queue, Runtime::Hang::none);
+      await("take the server back", [&] { return leader().view()->plan->parents.contains(host.id); });
+      advance(run_, 5);
+    }
+  }
+
+  // On every server each write is blocked for longer than is tolerated at first. The run must go on all the same.
+  void block_all_writes_for_long() {
+    advance(run_, 5);
+    const uint64_t end = run_.end() + 2 * kStepsInFlight;
+    for (int writes = 0; run_.end() < end; ++writes) {
+      require(writes < 100, "the pool does not go on with writes that are merely long");
+      for (Host& host : world.hosts) host.set_hang(Queue::store, Runtime::Hang::blocked);
+      world.timeline.run(20s);
+      for (Host& host : world.hosts) host.set_hang(Queue::store, Runtime::Hang::none);
+      world.timeline.run(100ms);
+    }
+  }
+
+  // The leader's etcd cannot start, or reaches no other, and that does not heal while the others must go on.
+  void break_leaders_etcd() {
+    advance(run_, 5);
+    Host& host = leader();
+    std::set<ServerId>& broken =
+        world.timeline.chance.happens(0.5) ? world.etcd_clusters.cannot_start : world.etcd_clusters.shut_out;
+    broken.insert(host.id);
+    host.kill_voters();
+    require_left_out(host, "etcd", 30s);
+    advance(run_, 20);
+    require(!is_voter(referee.config().etcd_cluster(), host.id), "{} keeps its seat in etcd", host.name());
+    broken.clear();
+  }
+
+  // A storm in which queues hang too, each for as long as the storm lasts or until its server restarts.
+  void hang_in_a_storm() {
+    Chance& chance = world.timeline.chance;
+    advance(run_, 3);
+    for (const Instant end = world.timeline.now() + 40s; world.timeline.now() < end;) {
+      Host& host = world.hosts[chance.below(world.scenario.members)];
+      const auto hang = chance.among({Runtime::Hang::blocked, Runtime::Hang::spinning});
+      chance.happens(0.4) ? host.set_hang(static_cast<Queue>(chance.below(kQueues)), hang) : faults.strike();
+      world.timeline.run(chance.between(0s, 6s));
+    }
+    for (Host& host : world.hosts) {
+      for (size_t queue = 0; queue < kQueues; ++queue) host.set_hang(static_cast<Queue>(queue), Runtime::Hang::none);
+    }
+  }
+
   // A server is paused and cut off while a step that it knows to be gone is replayed. When it wakes, it must not say
   // that the step is gone.
   void replay_step_in_absence() {
@@ -216,6 +289,32 @@ class Stage : Actors {
       if (ids.contains(host.id)) holders.push_back(&host);
     }
     return holders;
+  }
+
+  Host& leader() {
+    const auto leads = [](const Host& host) { return host.up() && host.view()->leader == host.id; };
+    await("have a leader", [&] { return std::ranges::any_of(world.hosts, leads); });
+    return *std::ranges::find_if(world.hosts, leads);
+  }
+
+  Host& holder_of_a_live_slice() { return *holders_of_a_slice(run_.end() - 1).front(); }
+
+  // The leader's status must come to name the server with these words, and the run must not stand still for longer.
+  void require_left_out(const Host& host, std::string_view words, Duration longest_gap) {
+    const uint64_t shown = referee.shown();
+    const auto is_named = std::make_shared<bool>();
+    pb::Command status;
+    status.set_status(true);
+    await("name the server that holds it up", [&] {
+      leader().command(status, [is_named, words, name = host.name()](const pb::Reply& reply) {
+        for (const pb::ServerStatus& server : reply.servers())
+          *is_named |= server.name() == name && server.why().find(words) != std::string::npos;
+      });
+      return *is_named;
+    });
+    advance(run_, 2 * kStepsInFlight);
+    require(referee.longest_gap(shown) < longest_gap, "{} holds up the pool for {:.0f} s", host.name(),
+            seconds(referee.longest_gap(shown)));
   }
 
   static pb::Command removal_of(const Host& host) {
@@ -271,6 +370,11 @@ void keep_no_checkpoint(Scenario& scenario) {
   scenario.job_time = 150ms;
 }
 
+void keep_true_time(Scenario& scenario) {
+  scenario.steady_clocks = true;
+  scenario.timing.retention = 8s;
+}
+
 void upload_one_step(Scenario& scenario) {
   pb::Run& run = scenario.job.run;
   run.clear_model();
@@ -288,6 +392,11 @@ const std::map<std::string, Situation>& situations() {
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
       {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
       {"forced-removal", {&Stage::force_removal_during_recomputation, keep_no_checkpoint}},
+      {"hung-queue", {&Stage::hang_for_good, keep_true_time}},
+      {"hangs-again", {&Stage::hang_again_and_again, keep_true_time}},
+      {"long-writes", {&Stage::block_all_writes_for_long}},
+      {"leader-without-etcd", {&Stage::break_leaders_etcd, keep_true_time}},
+      {"hangs-in-a-storm", {&Stage::hang_in_a_storm}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},

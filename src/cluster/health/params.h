@@ -64,6 +64,19 @@ constexpr Duration kMinTermAfterTransfers = 15s;
 constexpr unsigned kFreeTransfers = 2;
 constexpr Duration kQuickTransferWithin = 30s;
 
+// ---- Work that makes no progress (server/progress_watch.h and commit_watch.h) ----
+
+// In units of Timing::suspicion: how long a job may be blocked, or the disk may take for one operation. That is 7 s.
+constexpr int kLongestWaitUnits = 8;
+// Likewise, how long a job may take while its thread is at work. The longest of a full-size server take a few seconds.
+constexpr int kLongestJobUnits = 128;
+// A limit stays this many times above the recent delays that ended in time, up to twice its usual length.
+constexpr int kMarginOverDelays = 8;
+// A raised limit is kept for this many times the usual one.
+constexpr int kRaisedLimitLasts = 16;
+// How long a stored step may wait for etcd. That gives three etcd clusters in turn their time to form.
+constexpr int kLongestCommitTimeouts = 20;
+
 // ---- Coming back ----
 
 // From its second strike on, a party rests for 2^strikes times Timing::suspicion, up to this many.

@@ -62,6 +62,10 @@ bool EtcdCommitter::has_lost_own_voter() const {
          dead_voters_.contains({config.next_etcd_cluster().id(), context_.self});
 }
 
+bool EtcdCommitter::own_etcd_fails() const {
+  return failed_foundings_ > 1 && dead_voters_.contains({replicator_.config().next_etcd_cluster().id(), context_.self});
+}
+
 void EtcdCommitter::tick() {
   if (context_.now() >= next_review_) keep_etcd_cluster();
   try_next_etcd_cluster();
@@ -216,6 +220,7 @@ void EtcdCommitter::write() {
           return;  // The next tick tries again.
         }
         failing_since_.reset();
+        has_succeeded_ = true;
         for (size_t i = 0; i < count; ++i, queue_.pop_front()) replicator_.record(std::move(queue_.front()));
         write();
       }));

@@ -30,6 +30,12 @@ class EtcdCommitter {
   void voter_died(ServerId server, uint64_t etcd_cluster);
   // Whether this server's own etcd has died, in the present etcd cluster or in the next.
   bool has_lost_own_voter() const;
+  // Whether it has died in the next, and that is not the first in a row that has failed to form.
+  bool own_etcd_fails() const;
+  // Whether a stored step waits for etcd.
+  bool is_waiting() const { return !queue_.empty(); }
+  // Whether etcd has taken a step since the last call.
+  bool take_success() { return std::exchange(has_succeeded_, false); }
   void tick();
 
  private:
@@ -51,6 +57,7 @@ class EtcdCommitter {
   std::deque<StoredStep> queue_;
   pb::Register last_written_;
   bool writing_ = false;
+  bool has_succeeded_ = false;
   std::optional<Instant> failing_since_;
   std::set<std::pair<uint64_t, ServerId>> dead_voters_;
   std::map<ServerId, int> failures_;  // Of etcd clusters in which the server had a seat.

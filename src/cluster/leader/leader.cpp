@@ -10,7 +10,8 @@
 namespace driftwell {
 namespace {
 
-// The last resort against a hang that no heartbeat shows. It doubles each time, so a step that is merely long ends.
+// The last resort against an epoch in which every server is sound, but waits for another. It doubles each time until a
+// step is stored, so a step that is merely long ends.
 constexpr Duration kFirstStallLimit = std::chrono::minutes(5);
 
 }  // namespace
@@ -402,6 +403,14 @@ void Leader::review_stragglers() {
   reopen(fmt::format("{} turned very slow", slow.size() == 1 && first ? first->server().name() : "some servers"));
 }
 
+bool Leader::cannot_commit() {
+  EtcdCommitter& committer = *leader_epoch_->committer;
+  if (committer.take_success()) parts_.commit_watch.committed();
+  if (!committer.is_waiting()) return false;
+  parts_.commit_watch.waited(context_.options.timing.tick);
+  return parts_.commit_watch.is_overdue(context_.suspicion_timeout, committer.own_etcd_fails());
+}
+
 void Leader::overflow(ServerId server, uint64_t count) {
   context_.event("step given up for lack of memory");
   context_.executor.submit(
@@ -423,6 +432,12 @@ void Leader::tick(bool was_paused) {
     context_.event("leader with a full disk stepped down");
     return resign({}, true);
   }
+  if (cannot_commit()) {
+    spdlog::warn("This server cannot get its steps into etcd, so it lets another lead");
+    context_.event("leader that could not commit stepped down");
+    parts_.commit_watch.gave_up(context_.now());
+    return resign({}, true);
+  }
   if (leader_epoch_->coordinator) leader_epoch_->coordinator->wait_for_room(disks_.outlook().full);
   leader_epoch_->storage->tick(steps_under_way());
   review_departures();
@@ -440,6 +455,10 @@ void Leader::tick(bool was_paused) {
     leader_epoch_->replicator->set_alert("recomputing", "");
   }
   if (was_paused) leader_epoch_->opened = context_.now();
+  if (const auto& committed = leader_epoch_->replicator->committed_version(); committed && committed->epoch == epoch_) {
+    const std::chrono::duration<double> few_steps(kRunAheadSteps * parts_.metadata.history().typical_step_s());
+    if (few_steps < stall_limit_ / 2) stall_limit_ = std::max(kFirstStallLimit, stall_limit_ / 2);
+  }
   const Instant progress = std::max(coordinator->last_progress(), leader_epoch_->opened);
   if (!coordinator->quiet() && coordinator->wants_more_steps() &&
       context_.now() - progress > stall_limit_ * coordinator->substeps()) {

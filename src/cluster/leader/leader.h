@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cluster/common/stragglers.h"
+#include "cluster/health/commit_watch.h"
 #include "cluster/health/health_monitor.h"
 #include "cluster/health/step_pace.h"
 #include "cluster/leader/campaign.h"
@@ -24,6 +25,7 @@ class Leader {
     Polls& polls;
     RetentionWindow& retention_window;
     const StepPace& step_pace;
+    CommitWatch& commit_watch;
     const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
     // The leader is destroyed after this, but not at once. `retires`: it must let others lead for a while.
     std::function<void(Campaign::Outcome lost, bool retires)> resign;
@@ -105,6 +107,7 @@ class Leader {
   void review_runs();
   void review_disks(const Participants& participants);
   void review_stragglers();
+  bool cannot_commit();
   void overflow(ServerId server, uint64_t count);
   bool in_epoch() const { return stage_ == Stage::planning || stage_ == Stage::running; }
   bool stepping() const;
@@ -116,6 +119,7 @@ class Leader {
   bool shunned(ServerId server) const;
   bool may_join(ServerId server) const;
   void review_own_speed();
+  bool could_not_commit(ServerId server) const;
   bool unfit_to_vote(ServerId server) const;
   const pb::NodeStatus* participant(ServerId server) const;
   WorkerSet worker_set() const;

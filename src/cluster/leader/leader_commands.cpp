@@ -382,6 +382,9 @@ pb::Reply Leader::status() const {
     status.set_voter(is_voter(config().etcd_cluster(), id));
     status.set_why(member.barred());
     if (const pb::DiskReport* disk = disks_.report_of(id)) *status.mutable_disk() = *disk;
+    if (could_not_commit(id)) {
+      status.set_why("it gave up the lead, as its etcd took no step; check it with `driftwell doctor`, and its clock");
+    }
     if (disks_.is_slow(id)) status.set_why("its disk is slow, so it stores less");
     if (disks_.full_servers().contains(id)) status.set_why("its disk is full");
     if (!member.failed_audit().empty()) status.set_why("it has failed an audit: " + member.failed_audit());

@@ -49,9 +49,14 @@ std::set<ServerId> Leader::barred_servers() const {
 
 bool Leader::shunned(ServerId server) const { return departing_.contains(server) || barred_servers().contains(server); }
 
+bool Leader::could_not_commit(ServerId server) const {
+  const pb::NodeStatus* node_status = participant(server);
+  return server != context_.self && node_status != nullptr && node_status->could_not_commit();
+}
+
 // Voters are the first to stand for election, and every round of a step waits for the leader.
 bool Leader::unfit_to_vote(ServerId server) const {
-  return shunned(server) ||
+  return shunned(server) || could_not_commit(server) ||
          (leader_epoch_->coordinator && leader_epoch_->coordinator->latest().very_slow.contains(server));
 }
 

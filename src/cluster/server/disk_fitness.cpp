@@ -12,27 +12,22 @@ constexpr int kFailuresRemembered = 4 * kLongestRest;
 
 }  // namespace
 
-void DiskFitness::fail(const std::exception_ptr& failure) {
+void DiskFitness::fail(std::string why) {
   DW_CHECK(is_fit());
-  try {
-    std::rethrow_exception(failure);
-  } catch (const Error& error) {
-    why_unfit_ = fmt::format("its disk fails: {}", error.what());
-  }
+  why_unfit_ = std::move(why);
   spdlog::error("This server gives up its work, as {}", why_unfit_);
-  context_.event("disk failed");
   const Duration unit = context_.options.timing.suspicion;
   if (context_.now() - next_test_ > kFailuresRemembered * unit) rest_ = {};
   rest_ = std::clamp(2 * rest_, kFirstRest * unit, kLongestRest * unit);
   next_test_ = context_.now() + rest_;
 }
 
-void DiskFitness::tick() {
-  if (is_fit() || context_.now() < next_test_) return;
+void DiskFitness::tick(bool is_stuck) {
+  if (is_fit() || is_stuck || context_.now() < next_test_) return;
   next_test_ = context_.now() + kFirstRest * context_.options.timing.suspicion;
   store_worker_.test_disk([this](const std::exception_ptr& failure) {
     if (failure || is_fit()) return;
-    spdlog::info("The disk works again");
+    spdlog::info("This server can work again");
     context_.event("disk recovered");
     why_unfit_.clear();
   });

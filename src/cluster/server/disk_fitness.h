@@ -1,4 +1,5 @@
-// Whether this server's disk lets it work. After a failure the disk rests, twice as long each time, and is then tested.
+// Whether this server can work. After its disk has failed, or its work has hung, it rests, twice as long each time. It
+// returns once nothing hangs any more and its disk has passed a test.
 #pragma once
 
 #include <string>
@@ -15,9 +16,9 @@ class DiskFitness {
   bool is_fit() const { return why_unfit_.empty(); }
   const std::string& why_unfit() const { return why_unfit_; }
 
-  // The disk must be fit.
-  void fail(const std::exception_ptr& failure);
-  void tick();
+  // The server must be fit.
+  void fail(std::string why);
+  void tick(bool is_stuck);
 
  private:
   Context& context_;

@@ -251,12 +251,15 @@ void MetadataLog::mark_complete() {
 
 void MetadataLog::save(Task done) {
   waiters_.push_back(std::move(done));
-  if (!watch_.writing()) write();
+  if (!writing_since_) write();
 }
 
 void MetadataLog::tick(bool was_paused) {
-  if (was_paused) watch_.forgive();
-  if (const std::exception_ptr failure = watch_.failure()) on_disk_error_(failure);
+  if (was_paused && writing_since_) writing_since_ = context_.now();  // The disk is not to blame.
+}
+
+Duration MetadataLog::sync_time() const {
+  return std::max(recent_write_time_, context_.now() - writing_since_.value_or(context_.now()));
 }
 
 void MetadataLog::write() {
@@ -283,12 +286,15 @@ void MetadataLog::write() {
     } else {
       for (const Task& waiter : waiters) waiter();
     }
-    watch_.end();
+    constexpr int kRecentWrites = 8;
+    recent_write_time_ -= recent_write_time_ / kRecentWrites;
+    recent_write_time_ = sync_time();
+    writing_since_.reset();
     if (!waiters_.empty()) write();
   };
   unsaved_.Clear();
   changed_ = must_rewrite_ = false;
-  watch_.begin();
+  writing_since_ = context_.now();
   context_.attempt(Queue::metadata, std::move(job), std::move(done));
 }
 

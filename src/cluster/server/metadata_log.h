@@ -7,8 +7,8 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/common/context.h"
 #include "cluster/election/epoch_limiter.h"
-#include "cluster/server/disk_watch.h"
 #include "cluster/server/finished_steps.h"
 #include "store/journal.h"
 
@@ -64,7 +64,7 @@ class MetadataLog {
   // Runs `done` once everything so far is durable, or never if the disk fails.
   void save(Task done);
   // How long a write takes at present.
-  Duration sync_time() const { return watch_.write_time(); }
+  Duration sync_time() const;
   void tick(bool was_paused);
 
   struct State {
@@ -92,7 +92,8 @@ class MetadataLog {
   bool committed_is_unsaved_ = false;
   bool floor_is_unsaved_ = false;
   Instant floor_clock_read_ = context_.now();
-  DiskWatch watch_{context_};
+  std::optional<Instant> writing_since_;
+  Duration recent_write_time_{};  // The longest of the last few.
   Instant config_received_;
   uint64_t commits_since_thinning_ = 0;
   std::vector<Task> waiters_;

@@ -58,7 +58,7 @@ StoreWorker::StoreWorker(Context& context, Handlers handlers)
 void StoreWorker::store(SliceRecord record) {
   waiting_.push_back(std::move(record));
   // Records that come in one turn of the loop share a sync.
-  if (waiting_.size() == 1 || !watch_.writing()) context_.clock.after({}, [this] { write(); });
+  if (waiting_.size() == 1 || !is_writing_) context_.clock.after({}, [this] { write(); });
 }
 
 void StoreWorker::abandon() {
@@ -70,7 +70,7 @@ void StoreWorker::abandon() {
 }
 
 void StoreWorker::write() {
-  if (watch_.writing()) return;
+  if (is_writing_) return;
   // When a slice changes hands, the new owner's record can overtake the old one's.
   std::vector<SliceRecord> batch;
   std::erase_if(waiting_, [&](const SliceRecord& record) {
@@ -81,7 +81,7 @@ void StoreWorker::write() {
   if (batch.empty()) return;
   uint64_t bytes = 0;
   for (const SliceRecord& record : batch) bytes += record.payload->size();
-  watch_.begin();
+  is_writing_ = true;
   context_.attempt(
       Queue::store,
       [this, batch = std::move(batch), epoch = epoch_->token()] {
@@ -93,7 +93,7 @@ void StoreWorker::write() {
         }
       },
       [this, bytes, began = context_.now(), epoch = epoch_->token()](const std::exception_ptr& failure) {
-        watch_.end();
+        is_writing_ = false;
         if (!failure) speed_.add(bytes, context_.now() - began, context_.now());
         const bool is_full = is_error<DiskFullError>(failure);
         if (is_full) note_refusal();
@@ -179,22 +179,20 @@ void StoreWorker::test_speed() {
                  });
 }
 
-void StoreWorker::tick(bool was_paused) {
+void StoreWorker::tick() {
   if (const uint64_t losses = context_.store.losses(); losses != losses_) {
     losses_ = losses;
     context_.event("damaged copy found");
     handlers_.failed(std::make_exception_ptr(DataError("a stored copy is damaged")));
   }
   has_garbage_ |= context_.store.must_lower_floor();
-  if (was_paused) watch_.forgive();
-  if (const std::exception_ptr failure = watch_.failure()) handlers_.failed(failure);
   copy_source_.tick();
   next_background_job();
 }
 
 void StoreWorker::next_background_job() {
   if (in_background_job_) return;
-  const bool may_load_disk = !speed_.is_slow() || !watch_.writing();
+  const bool may_load_disk = !speed_.is_slow() || !is_writing_;
   if (!copies_.empty() && may_load_disk) {
     background_job([this, copy = copies_.front().first] { context_.store.write({copy}); }, copies_.front().second);
     copies_.pop_front();

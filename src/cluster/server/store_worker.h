@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/server/disk_watch.h"
+#include "cluster/common/context.h"
 #include "cluster/server/slice_copies.h"
 #include "cluster/server/write_speed.h"
 
@@ -43,7 +43,7 @@ class StoreWorker {
 
   pb::DiskReport disk_report() const;
 
-  void tick(bool was_paused);
+  void tick();
 
  private:
   using OnFailure = std::function<void(const std::exception_ptr&)>;  // Is given null after a success.
@@ -65,7 +65,7 @@ class StoreWorker {
   Handlers handlers_;
   std::vector<SliceRecord> waiting_;
   std::optional<Lifetime> epoch_{std::in_place};
-  DiskWatch watch_{context_};
+  bool is_writing_ = false;
 
   WriteSpeed speed_;
   Duration refusal_rest_{};

@@ -1,0 +1,131 @@
+"""A server that answers heartbeats while one of its threads, its disk or its etcd hangs is named and left out."""
+
+import contextlib
+import ctypes
+import json
+import os
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support.consortium import ETCD_PORTS
+from support.pool import group_members
+from support.program import wait_until
+from support.stored_steps import pool_of, status_of
+
+IC = "merger:n=20000,seed=1"
+PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_DETACH, WAIT_FOR_ANY_THREAD = 0x4206, 0x4207, 17, 0x40000000
+
+# While the file $HANG_FLAG exists, no read of a file of the store returns.
+HANGING_READS = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+static ssize_t hanging_read(int fd, void* data, size_t size, off_t at) {
+  char link[64], path[4096] = {0};
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/store/"))
+    while (access(getenv("HANG_FLAG"), F_OK) == 0) usleep(20000);
+  return ((ssize_t (*)(int, void*, size_t, off_t))dlsym(RTLD_NEXT, "pread64"))(fd, data, size, at);
+}
+ssize_t pread(int fd, void* data, size_t size, off_t at) { return hanging_read(fd, data, size, at); }
+ssize_t pread64(int fd, void* data, size_t size, off_t at) { return hanging_read(fd, data, size, at); }
+"""
+
+
+@contextlib.contextmanager
+def stopped_thread(server, name):
+    def ptrace(request):
+        return ctypes.CDLL(None).ptrace(ctypes.c_long(request), ctypes.c_long(thread), None, None) == 0
+
+    # Threads inherit the name of the one that has started them, and have higher numbers.
+    tasks = Path(f"/proc/{server.pid}/task").iterdir()
+    thread = min(int(task.name) for task in tasks if (task / "comm").read_text().strip() == name)
+    if not ptrace(PTRACE_SEIZE):
+        pytest.skip("this user may not trace its own processes")
+    assert ptrace(PTRACE_INTERRUPT)
+    os.waitpid(thread, WAIT_FOR_ANY_THREAD)
+    try:
+        yield
+    finally:
+        ptrace(PTRACE_DETACH)
+
+
+def status_from(labs, name):
+    with contextlib.suppress(OSError):
+        if (answer := labs.request(name, "/v1/status")).status == 200:
+            return json.loads(answer.body)
+    return {}
+
+
+def require_progress_and_a_reason(labs, name, words):
+    def is_named():
+        statuses = [status_from(labs, other) for other in labs.servers if other != name]
+        return any(server["name"] == name and words in server["why"] for status in statuses for server in status.get("servers", []))
+
+    wait_until(is_named, f"the status to name {name}")
+    other = min(set(labs.servers) - {name})
+    goal = wait_until(lambda: status_from(labs, other), "a status")["step"] + 10
+    wait_until(lambda: status_from(labs, other).get("step", 0) >= goal, f"the run to go on without {name}")
+
+
+def test_a_server_with_a_hung_thread_is_left_out_until_the_thread_wakes(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        labs.operate("submit", "--ic", IC)
+        labs.advance()
+        leader = status_of(labs)["leader"]
+        for name, thread in (max(set(labs.servers) - {leader}), "compute"), (leader, "plan"):
+            with stopped_thread(labs.servers[name], thread):
+                require_progress_and_a_reason(labs, name, "thread has been blocked")
+            wait_until(lambda name=name: labs.states().get(name) == "working", f"{name} to work again")
+
+
+def test_a_server_whose_reads_hang_is_left_out_until_they_return(tmp_path):
+    library, flag = tmp_path / "hang.so", tmp_path / "reads-hang"
+    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", library, "-ldl"], input=HANGING_READS, text=True, check=True)
+    with pool_of(tmp_path, "abcde") as labs:
+        labs.servers["e"].kill()
+        labs.servers["e"].start(env={**os.environ, "LD_PRELOAD": str(library), "HANG_FLAG": str(flag),
+                                     "ASAN_OPTIONS": "verify_asan_link_order=0"})
+        labs.wait_for_members(*"abcde")
+        labs.operate("submit", "--ic", IC)
+        labs.advance()
+        flag.touch()
+        require_progress_and_a_reason(labs, "e", "its disk fails")
+        flag.unlink()
+        wait_until(lambda: labs.states().get("e") == "working", "e to work again")
+
+
+def try_to_listen(host, port):
+    with contextlib.suppress(OSError):
+        return socket.create_server((host, port))
+    return None
+
+
+def test_a_leader_whose_etcd_cannot_start_lets_another_lead(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs, contextlib.ExitStack() as taken:
+        labs.operate("submit", "--ic", IC)
+        labs.advance()
+        leader = status_of(labs)["leader"]
+        listeners = {}
+
+        def take_ports():
+            for port in set(ETCD_PORTS) - set(listeners):
+                if listener := try_to_listen(labs.host(leader), port):
+                    listeners[port] = taken.enter_context(listener)
+            if len(listeners) == len(ETCD_PORTS):
+                return True
+            for pid, program in group_members(labs.servers[leader].pid).items():
+                with contextlib.suppress(ProcessLookupError):
+                    if program == "etcd":
+                        os.kill(pid, signal.SIGKILL)
+            return False
+
+        wait_until(take_ports, "etcd's ports to be free")
+        require_progress_and_a_reason(labs, leader, "etcd")
