@@ -165,6 +165,49 @@ class Stage : Actors {
     require(has_alert("being recomputed"), "a forced removal waits for a recomputation");
   }
 
+  // A run is paused while its newest step is being recomputed from its first. Another must get the pool at once.
+  void pause_during_recomputation() {
+    for (int i = 0; i < 3; ++i) advance(run_, 20);
+    RunRecord& other = admin.add_branch(run_, 0);
+    admin.submit(other);
+    await("copy the branch's first step",
+          [&] { return find_run(referee.config(), other.id()) && !is_being_branched(referee.config(), other.id()); });
+
+    crash_holders_of_a_live_slice();
+    await("recompute", [&] { return has_alert("being recomputed"); });
+    admin.focus_on(&other);
+    require(world.timeline.run(10s, [&] { return active_run(referee.config()).id() == other.id(); }),
+            "a paused run keeps the pool while it is recomputed");
+  }
+
+  // The newest step is lost with many kept steps before it. The recomputation must start from the newest that is whole.
+  void lose_many_kept_steps() {
+    for (int i = 0; i < 2; ++i) advance(run_, 15);
+    await("pause", [&] {
+      admin.focus_on(nullptr);
+      return active_run(referee.config()).state() == pb::Run::PAUSED;
+    });
+    // While one holder is away, repair gives other servers its copies of the steps so far.
+    Host& absent = holder_of_a_live_slice();
+    absent.crash();
+    world.timeline.run(20s);
+    absent.start();
+    const uint64_t whole = run_.end() - 1;
+    for (int i = 0; i < 2; ++i) advance(run_, 15);
+    crash_holders_of_a_live_slice();
+
+    uint64_t start = run_.end();
+    while (start > 0 && !is_whole_on_running_servers(--start)) continue;
+    await("recompute",
+          [&, end = run_.end()] { return has_alert("being recomputed") || run_.end() > end + kStepsInFlight; });
+    for (uint64_t step = 0; step < std::min(start, whole); ++step) {
+      for (const pb::Alert& alert : referee.config().alerts()) {
+        require(!alert.text().ends_with(fmt::format("recomputed from step {}", step)),
+                "the run is recomputed from step {}, though step {} is whole", step, start);
+      }
+    }
+  }
+
   // One queue of the leader or of a follower hangs, and that does not heal while the others must go on.
   void hang_for_good() {
     Chance& chance = world.timeline.chance;
@@ -297,6 +340,25 @@ class Stage : Actors {
     return *std::ranges::find_if(world.hosts, leads);
   }
 
+  bool is_whole_on_running_servers(uint64_t step) const {
+    for (const Host& host : world.hosts) {
+      for (const Version& version : host.up() ? host.store()->versions(run_.id()) : std::vector<Version>()) {
+        if (version.step == Step{step} && particles_on_running_servers(version) == run_.job.initial.size()) return true;
+      }
+    }
+    return false;
+  }
+
+  uint64_t particles_on_running_servers(const Version& version) const {
+    std::set<SliceId> seen;
+    uint64_t count = 0;
+    for (const Host& host : world.hosts) {
+      for (const SliceInfo& info : host.up() ? host.store()->slices(version) : std::vector<SliceInfo>())
+        count += seen.insert(info.slice).second ? info.tally.count : 0;
+    }
+    return count;
+  }
+
   Host& holder_of_a_live_slice() { return *holders_of_a_slice(run_.end() - 1).front(); }
 
   // The leader's status must come to name the server with these words, and the run must not stand still for longer.
@@ -370,6 +432,12 @@ void keep_no_checkpoint(Scenario& scenario) {
   scenario.job_time = 150ms;
 }
 
+void keep_every_step(Scenario& scenario) {
+  keep_no_checkpoint(scenario);
+  scenario.job.run.set_keep_every(1);
+  scenario.job_time = 30ms;
+}
+
 void keep_true_time(Scenario& scenario) {
   scenario.steady_clocks = true;
   scenario.timing.retention = 8s;
@@ -397,6 +465,8 @@ const std::map<std::string, Situation>& situations() {
       {"long-writes", {&Stage::block_all_writes_for_long}},
       {"leader-without-etcd", {&Stage::break_leaders_etcd, keep_true_time}},
       {"hangs-in-a-storm", {&Stage::hang_in_a_storm}},
+      {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint}},
+      {"many-kept-steps-lost", {&Stage::lose_many_kept_steps, keep_every_step}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},

@@ -99,9 +99,7 @@ void Campaign::ask(pb::Poll::Kind kind) {
     question.add_steps(newest_or_first(run, metadata_.history()).value);
     for (const pb::Commit& finished : metadata_.finished_steps()) question.add_steps(finished.step());
     question.set_deep(deep_);
-    for (const Step step : deep_ ? fallback_steps(*metadata_.config(), run, metadata_.history()) : std::set<Step>()) {
-      question.add_steps(step.value);
-    }
+    for (const Step step : deep_ ? fallback_page().steps : std::set<Step>()) question.add_steps(step.value);
   }
 
   question.set_fast(std::exchange(fast_, true));
@@ -133,6 +131,19 @@ bool Campaign::has_newest_step(const Participants& present) const {
   if (run.id() == 0 || (history.empty() && !run.model().empty())) return true;
   const auto whole = newest_whole_version(run, history, present);
   return whole && whole->version.step + 1 >= history.end();
+}
+
+FallbackPage Campaign::fallback_page() const {
+  return fallback_steps(*metadata_.config(), active_run(*metadata_.config()), metadata_.history(), page_start_);
+}
+
+// Returns false if no later page can have a newer whole step than these answers.
+bool Campaign::turn_page(const Participants& present) {
+  const std::optional<Step> next = fallback_page().next_newest;
+  const auto whole = newest_whole_version(active_run(*metadata_.config()), metadata_.history(), present);
+  if (!next || (whole && whole->version.step >= *next)) return false;
+  page_start_ = *next;
+  return true;
 }
 
 // Those beneath a silent relay were not asked, and are probably well unless most of the pool is silent too.
@@ -202,6 +213,10 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   if (kind == pb::Poll::PRE_VOTE || learned || outbid || missed_some) return ask(pb::Poll::PREPARE);
   if (!has_newest_step(present) && (!std::exchange(deep_, true) || question.fast())) {
     fast_ = false;
+    return ask(kind);
+  }
+  if (question.deep() && turn_page(present)) {
+    ++polls_left_;  // This poll has not failed.
     return ask(kind);
   }
   finish({.won = true, .epoch = epoch_, .present = std::move(present)});

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/common/quorum.h"
+#include "cluster/leader/holdings.h"
 #include "cluster/server/metadata_log.h"
 #include "cluster/server/polls.h"
 
@@ -59,6 +60,8 @@ class Campaign {
   bool learn(pb::Answers& answers);
   bool has_quorum(const Participants& present) const;
   bool has_newest_step(const Participants& present) const;
+  FallbackPage fallback_page() const;
+  bool turn_page(const Participants& present);
   void lose(const pb::Answers& answers, const Participants& present);
   void finish(Outcome outcome);
 
@@ -71,6 +74,7 @@ class Campaign {
   bool deep_ = false;
   bool fast_ = true;
   int most_answers_ = 0;
+  Step page_start_{UINT64_MAX};  // The newest of the older steps that a deep poll asks about.
   int polls_left_;
   Lifetime lifetime_;
 };

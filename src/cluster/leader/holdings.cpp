@@ -40,13 +40,22 @@ std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const Histo
   return std::move(whole.rbegin()->second);
 }
 
-std::set<Step> fallback_steps(const pb::ClusterConfig& config, const pb::Run& run, const History& history) {
-  constexpr size_t kMaxKeptSteps = 8;  // Each adds every server's slices to the answers.
-  std::set<Step> steps = lasting_steps(config, run.id(), history.end());
-  while (steps.size() > kMaxKeptSteps) steps.erase(steps.begin());
-  steps.merge(steps_held_for(config, run.id(), {pb::Hold::CHECKPOINT}, history.end()));
-  steps.insert({run.first_step()});
-  return steps;
+FallbackPage fallback_steps(const pb::ClusterConfig& config, const pb::Run& run, const History& history, Step newest) {
+  constexpr size_t kServerStepsAPage = 4800;  // Eight steps in a pool of 600.
+  const size_t page_size = std::max<size_t>(kServerStepsAPage / std::max(config.members_size(), 1), 1);
+  std::set<Step> held = lasting_steps(config, run.id(), history.end());
+  // Recent steps mostly share their holders with the newest, so only one page of them is worth asking about.
+  const Step oldest_recent = oldest_recent_step(config, run.id());
+  for (Step step = history.end(); step > oldest_recent && history.end().value - step.value < page_size; step = step - 1)
+    held.insert(step - 1);
+
+  FallbackPage page;
+  auto next = std::make_reverse_iterator(held.upper_bound(newest));
+  for (; next != held.rend() && page.steps.size() < page_size; ++next) page.steps.insert(*next);
+  if (next != held.rend()) page.next_newest = *next;
+  page.steps.merge(steps_held_for(config, run.id(), {pb::Hold::CHECKPOINT}, history.end()));
+  page.steps.insert({run.first_step()});
+  return page;
 }
 
 void list_slices(const Store& store, const pb::Poll::Question& question, pb::NodeStatus& node_status) {

@@ -29,8 +29,13 @@ std::map<Step, WholeVersion> whole_versions(const pb::Run& run, const History& h
 std::optional<WholeVersion> newest_whole_version(const pb::Run& run, const History& history,
                                                  const Participants& servers, Holders holders = Holders::all);
 
-// The older steps from which the newest could be recomputed.
-std::set<Step> fallback_steps(const pb::ClusterConfig& config, const pb::Run& run, const History& history);
+// The older steps from which the newest could be recomputed. Each adds every server's slices to the answers of a poll,
+// so a large pool asks about them a page at a time, the newest first.
+struct FallbackPage {
+  std::set<Step> steps;             // The checkpoints and the first step are on every page.
+  std::optional<Step> next_newest;  // The newest step that is left for later pages.
+};
+FallbackPage fallback_steps(const pb::ClusterConfig& config, const pb::Run& run, const History& history, Step newest);
 
 // What this server holds of the steps that a poll asks about.
 void list_slices(const Store& store, const pb::Poll::Question& question, pb::NodeStatus& node_status);

@@ -368,7 +368,9 @@ void Leader::review_runs() {
   StepCoordinator* coordinator = leader_epoch_->coordinator.get();
   const pb::Run& active = active_run(config());
   if (active.id() != replicator.opening_run()) return;
-  if (coordinator && coordinator->replaying() && coordinator->wants_more_steps()) return;
+  // A turn would throw away what has been recomputed so far. That is worth it only if the run is not to go on.
+  const bool is_recomputing = coordinator && coordinator->replaying() && coordinator->wants_more_steps();
+  if (is_recomputing && wants_steps(active, parts_.metadata.history())) return;
   const Duration waited = context_.now() - leader_epoch_->opened;
   const bool blocked =
       !coordinator && !leader_epoch_->recovery_point.replays_after && waited > context_.options.timing.wait_for_holders;

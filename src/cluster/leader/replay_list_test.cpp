@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/leader/disk_budget.h"
+#include "cluster/leader/holdings.h"
 #include "cluster/leader/lost_steps.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/replays.h"
@@ -212,6 +213,19 @@ TEST_F(ReplayListTest, OneReplayRestoresAStretchOfLostStepsAndThenEnds) {
   take_inventory({{{kFirst, {8}}, 2}});
   EXPECT_FALSE(replay.has_replay());
   EXPECT_EQ(find_restoring_replay(config, kFirst, {9000})->replay().from_step(), 10'000);
+}
+
+TEST_F(ReplayListTest, ALargePoolAsksAboutEveryKeptStepInSmallPages) {
+  for (int i = 0; i < 600; ++i) config.add_members();
+  for (uint64_t step = 100; step < 10'000; step += 100) keep({step});
+  std::set<Step> asked;
+  for (std::optional<Step> next = Step{UINT64_MAX}; next;) {
+    FallbackPage page = fallback_steps(config, *find_run(config, kFirst), histories[kFirst], *next);
+    EXPECT_LE(page.steps.size(), 10);
+    asked.merge(page.steps);
+    next = page.next_newest;
+  }
+  for (uint64_t step = 0; step < 10'000; step += 100) EXPECT_TRUE(asked.contains({step}));
 }
 
 TEST_F(ReplayListTest, ALostStepGetsTwoThirdsOfThePoolAndTheRunGoesOn) {
