@@ -95,6 +95,21 @@ void restore_some(const Amend& amend, const RetentionInputs& inputs, const RunLo
   }
 }
 
+// A replay stores its steps only when it has reached the last, and it may have begun before anything waited for this
+// one. The step then gets a replay of its own, if that is done sooner.
+void restore_apart(const Amend& amend, const RetentionInputs& inputs, const pb::Run& holder, Step step) {
+  const pb::Run* replay = find_restoring_replay(inputs.config, holder.id(), step);
+  if (!replay || replay->replay().stage() != pb::Replay::COMPUTING || replay->replay().lost_steps_size() == 1) return;
+  if (!may_begin_restoring(inputs.config, kMaxRestoringReplays) || is_recovering(inputs, holder)) return;
+  const std::optional<ReplayRoute> route = route_to_lost_steps(inputs, holder, {step}, Sources::lasting);
+  const uint64_t left = steps_left(*replay, inputs.histories);
+  if (!route || route->length() >= left) return;
+  const double saved_share = 1 - static_cast<double>(route->length()) / static_cast<double>(left);
+  if (saved_share * seconds_left(*replay, inputs.histories) < seconds(kTimeToBeginAReplay)) return;
+  forget_lost_step(amend(), replay->id(), step);
+  begin_restoring(amend(), inputs, *route, holder.id());
+}
+
 // Why the step will not come back unless a disk does, or nothing.
 std::string why_hopeless(const pb::ClusterConfig& config, const RunLoss& loss, Step step) {
   const pb::Run* replay = find_restoring_replay(config, loss.run->id(), step);
@@ -167,6 +182,9 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
   const bool has_waited = waited >= kWaitsBeforeRestoring * inputs.timing.wait_for_holders;
   if (!inputs.disks.full) {
     for (const RunLoss& loss : losses) {
+      for (const auto& entry : loss.steps) {
+        if (is_awaited(inputs, *loss.run, entry.first)) restore_apart(amend, inputs, *loss.run, entry.first);
+      }
       restore_some(amend, inputs, loss, kMaxRestoringReplays,
                    [&](Step step) { return is_awaited(inputs, *loss.run, step); });
     }

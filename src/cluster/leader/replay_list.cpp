@@ -220,15 +220,6 @@ bool is_still_to_restore(const RetentionInputs& inputs, const pb::Run& run, Step
   return (found == copies.end() || found->second < 2) && !is_unreadable(inputs, run.id(), step_in_replay(run, step));
 }
 
-void forget_lost_step(pb::ClusterConfig& config, RunId id, Step step) {
-  pb::Run& run = *find_run(config, id);
-  auto& steps = *run.mutable_replay()->mutable_lost_steps();
-  steps.erase(std::ranges::find(steps, step.value));
-  erase_holds(*config.mutable_retention(), [&](const Hold& hold) {
-    return hold.run() == id && hold.reason() == Hold::RESTORING && Step{hold.first()} == step_in_replay(run, step);
-  });
-}
-
 // The replay gets a new ID, since its commits and slices so far would be wrong for another start.
 void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::Run& run) {
   const pb::ClusterConfig& config = inputs.config;
@@ -371,6 +362,15 @@ void begin_restoring(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     *config.mutable_retention()->add_holds() =
         hold_on_step(Hold::RESTORING, replay.id(), step_in_replay(replay, step), copies_of(replay));
   }
+}
+
+void forget_lost_step(pb::ClusterConfig& config, RunId id, Step step) {
+  pb::Run& run = *find_run(config, id);
+  auto& steps = *run.mutable_replay()->mutable_lost_steps();
+  steps.erase(std::ranges::find(steps, step.value));
+  erase_holds(*config.mutable_retention(), [&](const Hold& hold) {
+    return hold.run() == id && hold.reason() == Hold::RESTORING && Step{hold.first()} == step_in_replay(run, step);
+  });
 }
 
 pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command) {

@@ -247,6 +247,60 @@ TEST_F(ReplayListTest, ClientsShortReplaysCannotHoldBackALostStep) {
   EXPECT_EQ(find_restoring_replay(config, kFirst, {9900})->replay().stage(), pb::Replay::FINISHED);
 }
 
+TEST_F(ReplayListTest, ALongRestorationCannotHoldBackAClientsReplay) {
+  keep({5000});
+  *unreadable = {{kFirst, {5000}}};
+  take_inventory();
+  ask(9995);
+  pass_seconds(45);
+  EXPECT_TRUE(is_ready(9995));
+}
+
+TEST_F(ReplayListTest, ARunThatIsResumedBrieflyAdvancesEachTime) {
+  pb::Run& run = *find_run(config, kSecond);
+  for (uint64_t i = 0; i < 4; ++i) {
+    run.set_state(pb::Run::PAUSED);
+    ask(9990 - i, fmt::format("client {}", i));
+    pass_seconds(1);
+    run.set_state(pb::Run::RUNNING);
+    const int before = steps[kSecond];
+    pass_seconds(5);
+    EXPECT_GT(steps[kSecond], before);
+  }
+}
+
+TEST_F(ReplayListTest, RunsThatKeepTakingOverAdvanceAndLeaveALostStepItsShare) {
+  keep({5000});
+  *unreadable = {{kFirst, {5000}}};
+  take_inventory();
+  branch_from(10'000);
+  for (int i = 0; i < 90; ++i) {
+    const RunId chosen = i % 2 == 0 ? kBranch : kSecond;
+    for (const RunId id : {kSecond, kBranch})
+      find_run(config, id)->set_state(id == chosen ? pb::Run::RUNNING : pb::Run::PAUSED);
+    const int before = steps[chosen];
+    pass_seconds(10);
+    EXPECT_GT(steps[chosen], before);
+  }
+  EXPECT_NEAR(steps[kSecond] + steps[kBranch], 300, 45);
+}
+
+TEST_F(ReplayListTest, AResumedRunDoesNotWaitForAWholeStretchOfLostSteps) {
+  pb::Run& run = *find_run(config, kFirst);
+  run.clear_last_step();
+  run.set_state(pb::Run::PAUSED);
+  keep({9949, 9950, 9960, 9970, 9980, 9988, 9990});
+  for (const uint64_t step : {9950, 9960, 9970, 9980, 9988, 9990, 10'000}) unreadable->insert({kFirst, {step}});
+  take_inventory();
+  ASSERT_EQ(find_restoring_replay(config, kFirst, {10'000})->replay().from_step(), 9949);
+
+  unreadable->erase({kFirst, {9988}});
+  run.set_state(pb::Run::RUNNING);
+  take_inventory({{{kFirst, {9988}}, 2}});
+  EXPECT_EQ(find_restoring_replay(config, kFirst, {10'000})->replay().from_step(), 9988);
+  EXPECT_EQ(find_restoring_replay(config, kFirst, {9950})->replay().from_step(), 9949);
+}
+
 TEST_F(ReplayListTest, AStepWithAnotherDigestIsNotRestored) {
   keep({6});
   unreadable->insert({kFirst, {6}});

@@ -202,13 +202,14 @@ RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& hist
   return next != queue.end() ? *next : queue.empty() ? 0 : queue.front();
 }
 
-// The one that can finish soonest, or 0. A blocked one comes last. Those that restore lost steps come first, since a
-// stream of short replays for clients could otherwise hold them back for ever.
+// The one that can finish soonest, or 0. A blocked one comes last. Those that restore lost steps and those of clients
+// have the turns alternately, since either kind could otherwise hold back the other for ever.
 RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked) {
   std::optional<std::tuple<bool, bool, double, uint64_t, RunId>> best;
   for (const pb::Run& run : config.runs()) {
     if (!run.has_replay() || !can_work(config, histories, run)) continue;
-    const std::tuple rank(run.id() == blocked, !is_restoring(run), seconds_left(run, histories),
+    const bool has_had_its_turn = is_restoring(run) == config.turn().last_replay_restored();
+    const std::tuple rank(run.id() == blocked, has_had_its_turn, seconds_left(run, histories),
                           steps_left(run, histories), run.id());
     if (!best || rank < *best) best = rank;
   }
@@ -367,7 +368,13 @@ RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bo
   // A turn lasts for at least one step, however long it takes to change from one run to another.
   const bool can_go_on = can_work(config, histories, active) && !blocked;
   const bool has_stepped = history_of(histories, active.id()).end().value > turn.history_end();
-  const uint64_t length_ms = active.has_replay() ? kLongestReplayTurnMs : turn.owed_ms();
+  // Only the run that a replay has interrupted waits for its whole turn. Any other has not had its own turn yet, and
+  // may be paused again before it gets one.
+  const bool is_overtaken = ordinary != 0 && (turn.is_spare_time() || ordinary != turn.interrupted());
+  // Lost steps keep most of their share while clients' replays have turns between theirs.
+  const bool delays_restoring = replay != 0 && !is_restoring(active) && is_restoring(*find_run(config, replay));
+  const uint64_t replays_length_ms = is_overtaken ? 0 : kLongestReplayTurnMs / (delays_restoring ? 3 : 1);
+  const uint64_t length_ms = active.has_replay() ? replays_length_ms : turn.owed_ms();
   if (can_go_on && (!has_stepped || age_ms(turn, clock_ms) < length_ms)) return active.id();
   if (ordinary == 0 || replay == 0) return ordinary != 0 ? ordinary : replay;
   const bool replay_had_the_pool = active.has_replay() || turn.interrupted() != 0;
@@ -380,7 +387,10 @@ void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId i
   pb::Turn turn;
   turn.set_began_ms(clock_ms);
   if (next) turn.set_history_end(newest_or_first(*next, history_of(histories, id)).value + 1);
+  turn.set_last_replay_restored(config.turn().last_replay_restored());
   if (next && next->has_replay()) {
+    turn.set_last_replay_restored(is_restoring(*next));
+    turn.set_is_spare_time(choose_ordinary_run(config, histories, 0, false) == 0);
     turn.set_interrupted(last.hidden() ? config.turn().interrupted() : last.id());
   } else if (last.has_replay() || config.turn().interrupted() != 0) {
     // The limit is for a replay that had the pool to itself, because no other run had work.
