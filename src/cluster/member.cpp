@@ -314,6 +314,10 @@ void Member::take_redirect(const net::Path& path, const pb::Redirect& redirect) 
     session_->close();
   }
   finder_.redirected(from, redirect.leader());
+  // The leader judges by its own timeout whether this server asks often enough. No plan brings that to one left out.
+  if (from == named && redirect.suspicion_timeout_ms() != 0 && role_ == Role::follower) {
+    context_.set_suspicion_timeout_ms(redirect.suspicion_timeout_ms());
+  }
   if (redirect.on_probation()) {
     context_.net.overlay.test_links_for(health::kProbationTimeouts * context_.suspicion_timeout);
   }

@@ -3,6 +3,7 @@
 #include "balance/balancer.h"
 #include "cluster/leader/etcd_committer.h"
 #include "cluster/state/replays.h"
+#include "proto/cluster.pb.h"
 #include "store/wire.h"
 
 namespace driftwell::sim {
@@ -206,6 +207,31 @@ class Stage : Actors {
                 "the run is recomputed from step {}, though step {} is whole", step, start);
       }
     }
+  }
+
+  // A forwarder raises one server's suspicion timeout to the most, and that server then falls silent until it is put on
+  // probation. It must return although it is slow to ask.
+  void put_patient_server_on_probation() {
+    advance(run_, 5);
+    Host& host = *followers(1).front();
+    const auto earlier_tap = world.fabric.tap;
+    world.fabric.tap = [&host, earlier_tap](ServerId from, ServerId to, Lane lane, Packet& packet) {
+      if (earlier_tap) earlier_tap(from, to, lane, packet);
+      const auto frame = parse<pb::Frame>(packet.head);
+      if (to != host.id || !packet.body || !frame.has_channel() || !frame.channel().head().empty()) return;
+      auto message = parse<pb::Message>(*packet.body);
+      if (!message.has_step_plan() || frame.destination() != 0) return;
+      message.mutable_step_plan()->set_suspicion_timeout_ms(UINT32_MAX);
+      packet.body = share(message.SerializeAsString());
+    };
+    for (int silences = 0; silences < 2; ++silences) {
+      advance(run_, 3);
+      host.pause();
+      world.timeline.run(5s);
+      host.resume();
+      await("take the server back", [&] { return leader().view()->plan->parents.contains(host.id); });
+    }
+    world.fabric.tap = earlier_tap;
   }
 
   // One queue of the leader or of a follower hangs, and that does not heal while the others must go on.
@@ -467,6 +493,7 @@ const std::map<std::string, Situation>& situations() {
       {"hangs-in-a-storm", {&Stage::hang_in_a_storm}},
       {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint}},
       {"many-kept-steps-lost", {&Stage::lose_many_kept_steps, keep_every_step}},
+      {"probation-with-a-long-timeout", {&Stage::put_patient_server_on_probation}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},

@@ -92,10 +92,9 @@ void Eligibility::asks_to_return(ServerId server, size_t stalled_links, Instant 
   for (auto& [party, entry] : entries_) {
     if ((entry.state != State::relieved && entry.state != State::probation) || !entry.servers.contains(server))
       continue;
-    const bool starts = entry.state == State::relieved || now - entry.heard > probation;
-    const bool fails =
-        stalled_links >= health::kStallsToFailProbation && now - entry.struck < health::kLongestProbation;
-    if (starts || fails) entry.until = std::max(entry.until, now + probation);
+    const bool seems_unsound = stalled_links >= health::kStallsToFailProbation || now - entry.heard > probation;
+    const bool fails = seems_unsound && now - entry.struck < health::kLongestProbation;
+    if (entry.state == State::relieved || fails) entry.until = std::max(entry.until, now + probation);
     entry.state = now < entry.until ? State::probation : State::eligible;
     entry.heard = now;
   }

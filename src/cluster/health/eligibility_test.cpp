@@ -77,6 +77,14 @@ TEST_F(EligibilityTest, ALabStaysOutWhileItsLinksStallAndTheLivingDoNotWaitForTh
   EXPECT_TRUE(table_.may_work(2));
 }
 
+TEST_F(EligibilityTest, AProbationEndsAlthoughTheServerAsksSeldom) {
+  strike_lab();
+  for (const Instant end = now_ + health::kLongestProbation + 10s; now_ < end; now_ += 5s) {
+    table_.asks_to_return(1, 0, now_, kTimeout);
+  }
+  EXPECT_TRUE(table_.may_work(1));
+}
+
 TEST_F(EligibilityTest, AProbationBeginsOnlyOnceTheLabIsHeard) {
   strike_lab();
   table_.forget_old_strikes(now_ += 200s);

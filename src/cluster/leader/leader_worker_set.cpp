@@ -198,6 +198,7 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
   pb::Datagram datagram;
   *datagram.mutable_redirect()->mutable_leader() = context_.contact();
   datagram.mutable_redirect()->set_epoch(epoch_.value);
+  datagram.mutable_redirect()->set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
   const Eligibility::Entry* obstacle = health_.eligibility().obstacle(from);
   datagram.mutable_redirect()->set_on_probation(obstacle && obstacle->state == Eligibility::State::probation);
   if (!node_status.unfit().empty() && stage_ == Stage::running && leader_epoch_->replicator->idle()) {
