@@ -464,7 +464,14 @@ void keep_every_step(Scenario& scenario) {
   scenario.job_time = 30ms;
 }
 
+void keep_no_checkpoint_of_short_steps(Scenario& scenario) {
+  keep_no_checkpoint(scenario);
+  scenario.job_time = 60ms;
+}
+
+// For situations that time the gaps between steps.
 void keep_true_time(Scenario& scenario) {
+  scenario.job_time = 30ms;
   scenario.steady_clocks = true;
   scenario.timing.retention = 8s;
 }
@@ -491,7 +498,7 @@ const std::map<std::string, Situation>& situations() {
       {"long-writes", {&Stage::block_all_writes_for_long}},
       {"leader-without-etcd", {&Stage::break_leaders_etcd, keep_true_time}},
       {"hangs-in-a-storm", {&Stage::hang_in_a_storm}},
-      {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint}},
+      {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint_of_short_steps}},
       {"many-kept-steps-lost", {&Stage::lose_many_kept_steps, keep_every_step}},
       {"probation-with-a-long-timeout", {&Stage::put_patient_server_on_probation}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},

@@ -123,7 +123,7 @@ void check_resumable(const StoppedPool& pool, const MetadataRecord& metadata_rec
   const pb::ClusterConfig& config = metadata_record.config;
   if (history.empty()) return;
   const pb::Commit& newest = history.newest();
-  std::set<Step> sources = fallback_steps(config, run, history);
+  std::set<Step> sources = fallback_steps(config, run, history, history.end()).steps;
   sources.insert({newest.step()});
   const auto is_stored = [&](Step step) { return is_whole(pool, metadata_record, run.id(), step); };
   if (!run.model().empty() || std::ranges::any_of(sources, is_stored)) return;

@@ -251,9 +251,9 @@ TEST_F(ReplayListTest, ALongRestorationCannotHoldBackAClientsReplay) {
   keep({5000});
   *unreadable = {{kFirst, {5000}}};
   take_inventory();
-  ask(9995);
+  ask(9997);
   pass_seconds(45);
-  EXPECT_TRUE(is_ready(9995));
+  EXPECT_TRUE(is_ready(9997));
 }
 
 TEST_F(ReplayListTest, ARunThatIsResumedBrieflyAdvancesEachTime) {
