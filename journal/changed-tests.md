@@ -59,3 +59,11 @@ crowded machine because a disk was found slow. The test is about full disks, so 
 
 `test_at_most_a_fifth_of_the_pool_is_barred_and_one_command_lifts_every_bar_and_alert` required 200 more steps while a server that had failed an audit was neither barred nor
 pardoned. That was [the bug](bug-known-wrong-forces-go-on.md). It now requires that the run waits until the pardon, and the 200 steps after it.
+## The memory that a particle takes
+
+[The figure rose from 200 to 260 bytes](bug-run-exceeds-memory.md), and a server keeps some memory for itself. Three tests give their servers room for a certain number of particles, and their inputs follow the new figure.
+No limit on a result has changed.
+
+- `Balancer.RespectsLimitsOnMemoryAndDisk` still gives one server room for 500,000 particles.
+- `test_collapse.py` still gives each server room for 70,000, and the message that it expects names the new amount.
+- The simulator's tight pools have 130 bytes a particle on each server, in place of 80. Any two servers must have room for the run, and 130 is the least that gives them that.

@@ -13,7 +13,6 @@
 #include <fstream>
 #include <memory>
 
-#include "platform/address.h"
 #include "platform/trust/certificates.h"
 
 namespace driftwell {
@@ -38,10 +37,11 @@ void put_heap_on_huge_pages(size_t bytes) {
 
 }  // namespace
 
-// Hashed, because the machine's ID is meant to stay private.
+// Hashed, because these IDs are meant to stay private.
 std::string machine_identity() {
   constexpr size_t kHashBytes = 8;
-  return to_hex(sha256(first_line("/etc/machine-id") + host_name()).substr(0, kHashBytes));
+  const std::string boot = first_line("/proc/sys/kernel/random/boot_id");
+  return to_hex(sha256(boot.empty() ? first_line("/etc/machine-id") : boot).substr(0, kHashBytes));
 }
 
 unsigned available_cores() {
@@ -91,6 +91,13 @@ void ask_for_short_time_slices() {
   attributes.flags = kNotInherited;
   attributes.slice_ns = kShortestSliceNs;
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+uint64_t memory_for_particles(uint64_t memory_bytes) {
+  constexpr uint64_t kBytesOfProcess = 64'000'000;  // Servers with few particles peaked at 40 to 60 MB.
+  constexpr uint64_t kShareOfClients = 4;
+  const uint64_t left = memory_bytes - std::min(memory_bytes, kBytesOfProcess);
+  return std::max<uint64_t>(1, left - left / kShareOfClients);  // To the leader, 0 means that it is not known.
 }
 
 void allow_many_open_files() {

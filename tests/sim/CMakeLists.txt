@@ -30,6 +30,9 @@ foreach(situation IN ITEMS drain-during-removals forced-removal hangs-again hang
                            probation-with-a-long-timeout repeated-removal)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
 endforeach()
+foreach(situation IN ITEMS old-disks-in-two-labs restored-founders restored-membership trusted-empty-disk)
+  add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..20 --jobs 1)
+endforeach()
 add_test(NAME simulator_slow_servers COMMAND driftwell_day --servers 60 --slow-from-start --old-scheduler --healthy 30
                                              --slowdown 0 --day 0 --most-false-epochs 0)
 add_test(NAME simulator_hostile COMMAND driftwell_sim --seeds 1..200 --jobs 1 --hostile)
