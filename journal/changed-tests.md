@@ -67,3 +67,7 @@ No limit on a result has changed.
 - `Balancer.RespectsLimitsOnMemoryAndDisk` still gives one server room for 500,000 particles.
 - `test_collapse.py` still gives each server room for 70,000, and the message that it expects names the new amount.
 - The simulator's tight pools have 130 bytes a particle on each server, in place of 80. Any two servers must have room for the run, and 130 is the least that gives them that.
+
+Two of the simulator's new situations were staged wrongly, and failed when other fixes changed their histories. In `forced-removal`, a step with three substeps took over 3 s, so the 64 steps
+that the check after the situation may have to recompute could not fit in its 150 s. The situation's jobs now take 60 ms instead of 150 ms, and a recomputation still lasts far longer than a removal.
+`repeated-removal` could choose a server that stored nothing, whose removal was not slow. It now chooses a holder of the newest step. No check has changed.

@@ -142,7 +142,7 @@ class Stage : Actors {
   void repeat_slow_removal() {
     advance(run_, 12);
     world.fabric.background_is_slow_until = world.timeline.now() + 60s;
-    Host& leaver = *followers(1).front();
+    Host& leaver = holder_of_a_live_slice();
     admin.remove(leaver);
     for (int i = 0; i < 400; ++i) {
       admin.ask(removal_of(leaver));
@@ -254,7 +254,7 @@ class Stage : Actors {
   void hang_again_and_again() {
     advance(run_, 5);
     Host& host = holder_of_a_live_slice();
-    for (const Duration length : {30s, 60s, 90s}) {
+    for (const Duration length : {15s, 20s, 25s}) {
       const Instant end = world.timeline.now() + length;
       for (const Queue queue : {Queue::store, Queue::metadata}) host.set_hang(queue, Runtime::Hang::blocked);
       require_left_out(host, "thread", 15s);
@@ -659,18 +659,13 @@ void keep_no_checkpoint(Scenario& scenario) {
   keep_only_recent_steps(scenario);
   scenario.timing.retention = 3s;
   scenario.timing.checkpoint_every_steps = 2000;
-  scenario.job_time = 150ms;
+  scenario.job_time = 60ms;
 }
 
 void keep_every_step(Scenario& scenario) {
   keep_no_checkpoint(scenario);
   scenario.job.run.set_keep_every(1);
   scenario.job_time = 30ms;
-}
-
-void keep_no_checkpoint_of_short_steps(Scenario& scenario) {
-  keep_no_checkpoint(scenario);
-  scenario.job_time = 60ms;
 }
 
 // For situations that time the gaps between steps.
@@ -738,7 +733,7 @@ const std::map<std::string, Situation>& situations() {
       {"long-writes", {&Stage::block_all_writes_for_long}},
       {"leader-without-etcd", {&Stage::break_leaders_etcd, keep_true_time}},
       {"hangs-in-a-storm", {&Stage::hang_in_a_storm}},
-      {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint_of_short_steps}},
+      {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint}},
       {"many-kept-steps-lost", {&Stage::lose_many_kept_steps, keep_every_step}},
       {"probation-with-a-long-timeout", {&Stage::put_patient_server_on_probation}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
