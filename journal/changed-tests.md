@@ -66,6 +66,8 @@ These wait for their review. [The entry on the velocity grid](bug-gravity-rounde
 | `GridChoice.LetsAColdSystemFallToTheBottomOfItsPotential` | A velocity of 1,000 km/s may take 52 bits, not 36 | The finer unit is the fix. The old limit still holds for version 5, and the new one keeps velocities exact in a snapshot |
 | `Leapfrog.RoundsAnAccelerationOfAnySizeFinely` | It uses a velocity grid that suits each acceleration | It relied on `--forces` leaving out the grid, which was the bug. Its tolerances are the same, and a new test compares the reported kick with the applied one |
 | `test_awkward_input[outliers]` | The reported force on an outlier may be off by half a unit of the velocity grid, which must be under 2^-45 of the median kick | It passed only because `--forces` hid that rounding. All other limits are the same. The outliers' potentials are still checked in full, and so are their unrounded forces, in `Accuracy.HoldsAcrossTheWholeGrid` |
+`test_at_most_a_fifth_of_the_pool_is_barred_and_one_command_lifts_every_bar_and_alert` required 200 more steps while a server that had failed an audit was neither barred nor
+pardoned. That was [the bug](bug-known-wrong-forces-go-on.md). It now requires that the run waits until the pardon, and the 200 steps after it.
 ## The memory that a particle takes
 
 [The figure rose from 200 to 260 bytes](bug-run-exceeds-memory.md), and a server keeps some memory for itself. Three tests give their servers room for a certain number of particles, and their inputs follow the new figure.
@@ -85,3 +87,7 @@ No limit on a result has changed.
 | No disk is damaged while a `trust-disks` is under way. Whole machines are restored only while a seed is sound | Nothing more. Both faults are new | The operator's word must be true, and nobody can tell if all seeds are old |
 | `restored-membership` and `trusted-empty-disk` waive the referee's check that nothing goes back | In these two new situations, commits that no present server knows may be lost | Each has checks of its own for what must hold afterwards. Digests are still checked |
 | The planted bugs `no-majority-rule`, `no-catch-up-rule` and `pins-ignored` edit other lines | Nothing more | The lines that they edited are gone |
+
+Two of the simulator's new situations were staged wrongly, and failed when other fixes changed their histories. In `forced-removal`, a step with three substeps took over 3 s, so the 64 steps
+that the check after the situation may have to recompute could not fit in its 150 s. The situation's jobs now take 60 ms instead of 150 ms, and a recomputation still lasts far longer than a removal.
+`repeated-removal` could choose a server that stored nothing, whose removal was not slow. It now chooses a holder of the newest step. No check has changed.

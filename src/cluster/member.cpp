@@ -106,8 +106,8 @@ void Member::become_leader(Campaign::Outcome won, const std::optional<pb::Relief
   role_ = Role::leader;
   campaign_.reset();
   leader_ = std::make_unique<Leader>(
-      Leader::Parts{context_, metadata_, polls_, retention_window_, step_pace_, session_, resign}, std::move(won),
-      publisher_.draft().plan, inherited);
+      Leader::Parts{context_, metadata_, polls_, retention_window_, step_pace_, commit_watch_, session_, resign},
+      std::move(won), publisher_.draft().plan, inherited);
 }
 
 void Member::become_dismissed(const pb::Decommission& order) {
@@ -158,8 +158,8 @@ void Member::tick() {
     step_pace_.observe(metadata_.history(), now);
     link_watch_.observe(context_.net.overlay, context_.suspicion_timeout);
     metadata_.tick(was_paused);
-    store_worker_.tick(was_paused);
-    disk_.tick();
+    store_worker_.tick();
+    watch_progress(was_paused ? Duration{} : interval);
     if (session_) session_->tick(was_paused);
     if (leader_) leader_->tick(was_paused);
     report_dead_voters();
@@ -168,6 +168,15 @@ void Member::tick() {
   }
   if (publisher_.is_due()) publish();
   check_invariants();
+}
+
+void Member::watch_progress(Duration elapsed) {
+  progress_watch_.tick(elapsed);
+  const std::string& why = progress_watch_.why_stuck();
+  disk_.tick(!why.empty());
+  if (why.empty() || !disk_.is_fit()) return;
+  context_.event("work made no progress");
+  give_up_work(why);
 }
 
 void Member::seek_leader() {
@@ -338,6 +347,10 @@ void Member::take_redirect(const net::Path& path, const pb::Redirect& redirect) 
     session_->close();
   }
   finder_.redirected(from, redirect.leader());
+  // The leader judges by its own timeout whether this server asks often enough. No plan brings that to one left out.
+  if (from == named && redirect.suspicion_timeout_ms() != 0 && role_ == Role::follower) {
+    context_.set_suspicion_timeout_ms(redirect.suspicion_timeout_ms());
+  }
   if (redirect.on_probation()) {
     context_.net.overlay.test_links_for(health::kProbationTimeouts * context_.suspicion_timeout);
   }
@@ -616,6 +629,7 @@ void Member::committed(const pb::Append& append) {
   log_is_current_ = true;
   end_trust(pb::Reply::DONE);
   metadata_.mark_committed();
+  progress_watch_.rejoined();
   publisher_.take_commit(append.number(), {append.history_end()});
   const pb::ClusterConfig& config = *metadata_.config();
   const RunId active = active_run(config).id();
@@ -646,7 +660,16 @@ void Member::store_worker_failed(const std::exception_ptr& failure) {
 
 void Member::disk_failed(const std::exception_ptr& failure) {
   if (!disk_.is_fit() || role_ == Role::dismissed) return;
-  disk_.fail(failure);
+  context_.event("disk failed");
+  try {
+    std::rethrow_exception(failure);
+  } catch (const Error& error) {
+    give_up_work(fmt::format("its disk fails: {}", error.what()));
+  }
+}
+
+void Member::give_up_work(std::string why) {
+  disk_.fail(std::move(why));
   become_follower();
   store_worker_.abandon();
   if (session_) session_->close();
@@ -684,6 +707,7 @@ pb::NodeStatus Member::node_status() const {
   status.set_informed(metadata_.informed());
   status.set_caught_up(log_is_current_);
   status.set_unfit(disk_.why_unfit());
+  status.set_could_not_commit(commit_watch_.has_lately_given_up(context_.now()));
   for (const ServerId peer : link_watch_.stalled_links()) status.add_stalled_links(peer);
   status.set_force_speed(static_cast<float>(context_.straggler_detector.force_speed()));
   status.set_cpu_share(static_cast<float>(context_.cpu_share));

@@ -1,8 +1,10 @@
 #include "tests/sim/staging.h"
 
 #include "balance/balancer.h"
+#include "cluster/leader/etcd_committer.h"
 #include "cluster/state/replays.h"
 #include "dynamics/model.h"
+#include "proto/cluster.pb.h"
 #include "store/wire.h"
 
 namespace driftwell::sim {
@@ -140,7 +142,7 @@ class Stage : Actors {
   void repeat_slow_removal() {
     advance(run_, 12);
     world.fabric.background_is_slow_until = world.timeline.now() + 60s;
-    Host& leaver = *followers(1).front();
+    Host& leaver = holder_of_a_live_slice();
     admin.remove(leaver);
     for (int i = 0; i < 400; ++i) {
       admin.ask(removal_of(leaver));
@@ -163,6 +165,146 @@ class Stage : Actors {
       return *is_done;
     });
     require(has_alert("being recomputed"), "a forced removal waits for a recomputation");
+  }
+
+  // A run is paused while its newest step is being recomputed from its first. Another must get the pool at once.
+  void pause_during_recomputation() {
+    for (int i = 0; i < 3; ++i) advance(run_, 20);
+    RunRecord& other = admin.add_branch(run_, 0);
+    admin.submit(other);
+    await("copy the branch's first step",
+          [&] { return find_run(referee.config(), other.id()) && !is_being_branched(referee.config(), other.id()); });
+
+    crash_holders_of_a_live_slice();
+    await("recompute", [&] { return has_alert("being recomputed"); });
+    admin.focus_on(&other);
+    require(world.timeline.run(10s, [&] { return active_run(referee.config()).id() == other.id(); }),
+            "a paused run keeps the pool while it is recomputed");
+  }
+
+  // The newest step is lost with many kept steps before it. The recomputation must start from the newest that is whole.
+  void lose_many_kept_steps() {
+    for (int i = 0; i < 2; ++i) advance(run_, 15);
+    await("pause", [&] {
+      admin.focus_on(nullptr);
+      return active_run(referee.config()).state() == pb::Run::PAUSED;
+    });
+    // While one holder is away, repair gives other servers its copies of the steps so far.
+    Host& absent = holder_of_a_live_slice();
+    absent.crash();
+    world.timeline.run(20s);
+    absent.start();
+    const uint64_t whole = run_.end() - 1;
+    for (int i = 0; i < 2; ++i) advance(run_, 15);
+    crash_holders_of_a_live_slice();
+
+    uint64_t start = run_.end();
+    while (start > 0 && !is_whole_on_running_servers(--start)) continue;
+    await("recompute",
+          [&, end = run_.end()] { return has_alert("being recomputed") || run_.end() > end + kStepsInFlight; });
+    for (uint64_t step = 0; step < std::min(start, whole); ++step) {
+      for (const pb::Alert& alert : referee.config().alerts()) {
+        require(!alert.text().ends_with(fmt::format("recomputed from step {}", step)),
+                "the run is recomputed from step {}, though step {} is whole", step, start);
+      }
+    }
+  }
+
+  // A forwarder raises one server's suspicion timeout to the most, and that server then falls silent until it is put on
+  // probation. It must return although it is slow to ask.
+  void put_patient_server_on_probation() {
+    advance(run_, 5);
+    Host& host = *followers(1).front();
+    const auto earlier_tap = world.fabric.tap;
+    world.fabric.tap = [&host, earlier_tap](ServerId from, ServerId to, Lane lane, Packet& packet) {
+      if (earlier_tap) earlier_tap(from, to, lane, packet);
+      const auto frame = parse<pb::Frame>(packet.head);
+      if (to != host.id || !packet.body || !frame.has_channel() || !frame.channel().head().empty()) return;
+      auto message = parse<pb::Message>(*packet.body);
+      if (!message.has_step_plan() || frame.destination() != 0) return;
+      message.mutable_step_plan()->set_suspicion_timeout_ms(UINT32_MAX);
+      packet.body = share(message.SerializeAsString());
+    };
+    for (int silences = 0; silences < 2; ++silences) {
+      advance(run_, 3);
+      host.pause();
+      world.timeline.run(5s);
+      host.resume();
+      await("take the server back", [&] { return leader().view()->plan->parents.contains(host.id); });
+    }
+    world.fabric.tap = earlier_tap;
+  }
+
+  // One queue of the leader or of a follower hangs, and that does not heal while the others must go on.
+  void hang_for_good() {
+    Chance& chance = world.timeline.chance;
+    advance(run_, 5);
+    const Queue queue = chance.among({Queue::compute, Queue::plan, Queue::store, Queue::metadata, Queue::background});
+    Host& host = queue == Queue::plan || chance.happens(0.3) ? leader() : holder_of_a_live_slice();
+    const bool spins = queue != Queue::background && chance.happens(0.25);
+    host.set_hang(queue, spins ? Runtime::Hang::spinning : Runtime::Hang::blocked);
+    require_left_out(host, "thread", spins ? 130s : 15s);
+    const uint64_t shown = referee.shown();
+    advance(run_, 40);
+    require(referee.longest_gap(shown) < 10s, "a server that still hangs holds up the pool again");
+    host.set_hang(queue, Runtime::Hang::none);
+  }
+
+  // A disk hangs for ever longer. Each hang must cost the pool as little as the first.
+  void hang_again_and_again() {
+    advance(run_, 5);
+    Host& host = holder_of_a_live_slice();
+    for (const Duration length : {15s, 20s, 25s}) {
+      const Instant end = world.timeline.now() + length;
+      for (const Queue queue : {Queue::store, Queue::metadata}) host.set_hang(queue, Runtime::Hang::blocked);
+      require_left_out(host, "thread", 15s);
+      world.timeline.run(std::max(end - world.timeline.now(), Duration{}));
+      for (const Queue queue : {Queue::store, Queue::metadata}) host.set_hang(queue, Runtime::Hang::none);
+      await("take the server back", [&] { return leader().view()->plan->parents.contains(host.id); });
+      advance(run_, 5);
+    }
+  }
+
+  // On every server each write is blocked for longer than is tolerated at first. The run must go on all the same.
+  void block_all_writes_for_long() {
+    advance(run_, 5);
+    const uint64_t end = run_.end() + 2 * kStepsInFlight;
+    for (int writes = 0; run_.end() < end; ++writes) {
+      require(writes < 100, "the pool does not go on with writes that are merely long");
+      for (Host& host : world.hosts) host.set_hang(Queue::store, Runtime::Hang::blocked);
+      world.timeline.run(20s);
+      for (Host& host : world.hosts) host.set_hang(Queue::store, Runtime::Hang::none);
+      world.timeline.run(100ms);
+    }
+  }
+
+  // The leader's etcd cannot start, or reaches no other, and that does not heal while the others must go on.
+  void break_leaders_etcd() {
+    advance(run_, 5);
+    Host& host = leader();
+    std::set<ServerId>& broken =
+        world.timeline.chance.happens(0.5) ? world.etcd_clusters.cannot_start : world.etcd_clusters.shut_out;
+    broken.insert(host.id);
+    host.kill_voters();
+    require_left_out(host, "etcd", 30s);
+    advance(run_, 20);
+    require(!is_voter(referee.config().etcd_cluster(), host.id), "{} keeps its seat in etcd", host.name());
+    broken.clear();
+  }
+
+  // A storm in which queues hang too, each for as long as the storm lasts or until its server restarts.
+  void hang_in_a_storm() {
+    Chance& chance = world.timeline.chance;
+    advance(run_, 3);
+    for (const Instant end = world.timeline.now() + 40s; world.timeline.now() < end;) {
+      Host& host = world.hosts[chance.below(world.scenario.members)];
+      const auto hang = chance.among({Runtime::Hang::blocked, Runtime::Hang::spinning});
+      chance.happens(0.4) ? host.set_hang(static_cast<Queue>(chance.below(kQueues)), hang) : faults.strike();
+      world.timeline.run(chance.between(0s, 6s));
+    }
+    for (Host& host : world.hosts) {
+      for (size_t queue = 0; queue < kQueues; ++queue) host.set_hang(static_cast<Queue>(queue), Runtime::Hang::none);
+    }
   }
 
   // A server is paused and cut off while a step that it knows to be gone is replayed. When it wakes, it must not say
@@ -422,6 +564,51 @@ class Stage : Actors {
     return holders;
   }
 
+  Host& leader() {
+    const auto leads = [](const Host& host) { return host.up() && host.view()->leader == host.id; };
+    await("have a leader", [&] { return std::ranges::any_of(world.hosts, leads); });
+    return *std::ranges::find_if(world.hosts, leads);
+  }
+
+  bool is_whole_on_running_servers(uint64_t step) const {
+    for (const Host& host : world.hosts) {
+      for (const Version& version : host.up() ? host.store()->versions(run_.id()) : std::vector<Version>()) {
+        if (version.step == Step{step} && particles_on_running_servers(version) == run_.job.initial.size()) return true;
+      }
+    }
+    return false;
+  }
+
+  uint64_t particles_on_running_servers(const Version& version) const {
+    std::set<SliceId> seen;
+    uint64_t count = 0;
+    for (const Host& host : world.hosts) {
+      for (const SliceInfo& info : host.up() ? host.store()->slices(version) : std::vector<SliceInfo>())
+        count += seen.insert(info.slice).second ? info.tally.count : 0;
+    }
+    return count;
+  }
+
+  Host& holder_of_a_live_slice() { return *holders_of_a_slice(run_.end() - 1).front(); }
+
+  // The leader's status must come to name the server with these words, and the run must not stand still for longer.
+  void require_left_out(const Host& host, std::string_view words, Duration longest_gap) {
+    const uint64_t shown = referee.shown();
+    const auto is_named = std::make_shared<bool>();
+    pb::Command status;
+    status.set_status(true);
+    await("name the server that holds it up", [&] {
+      leader().command(status, [is_named, words, name = host.name()](const pb::Reply& reply) {
+        for (const pb::ServerStatus& server : reply.servers())
+          *is_named |= server.name() == name && server.why().find(words) != std::string::npos;
+      });
+      return *is_named;
+    });
+    advance(run_, 2 * kStepsInFlight);
+    require(referee.longest_gap(shown) < longest_gap, "{} holds up the pool for {:.0f} s", host.name(),
+            seconds(referee.longest_gap(shown)));
+  }
+
   static pb::Command removal_of(const Host& host) {
     pb::Command command;
     command.set_remove(host.name());
@@ -472,7 +659,20 @@ void keep_no_checkpoint(Scenario& scenario) {
   keep_only_recent_steps(scenario);
   scenario.timing.retention = 3s;
   scenario.timing.checkpoint_every_steps = 2000;
-  scenario.job_time = 150ms;
+  scenario.job_time = 60ms;
+}
+
+void keep_every_step(Scenario& scenario) {
+  keep_no_checkpoint(scenario);
+  scenario.job.run.set_keep_every(1);
+  scenario.job_time = 30ms;
+}
+
+// For situations that time the gaps between steps.
+void keep_true_time(Scenario& scenario) {
+  scenario.job_time = 30ms;
+  scenario.steady_clocks = true;
+  scenario.timing.retention = 8s;
 }
 
 void upload_one_step(Scenario& scenario) {
@@ -528,6 +728,14 @@ const std::map<std::string, Situation>& situations() {
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
       {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
       {"forced-removal", {&Stage::force_removal_during_recomputation, keep_no_checkpoint}},
+      {"hung-queue", {&Stage::hang_for_good, keep_true_time}},
+      {"hangs-again", {&Stage::hang_again_and_again, keep_true_time}},
+      {"long-writes", {&Stage::block_all_writes_for_long}},
+      {"leader-without-etcd", {&Stage::break_leaders_etcd, keep_true_time}},
+      {"hangs-in-a-storm", {&Stage::hang_in_a_storm}},
+      {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint}},
+      {"many-kept-steps-lost", {&Stage::lose_many_kept_steps, keep_every_step}},
+      {"probation-with-a-long-timeout", {&Stage::put_patient_server_on_probation}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},

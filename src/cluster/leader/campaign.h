@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "cluster/common/quorum.h"
+#include "cluster/leader/holdings.h"
 #include "cluster/server/metadata_log.h"
 #include "cluster/server/polls.h"
 
@@ -63,6 +64,8 @@ class Campaign {
   bool has_quorum(const Participants& present) const;
   bool promises_stand_together(const Participants& present);
   bool has_newest_step(const Participants& present) const;
+  FallbackPage fallback_page() const;
+  bool turn_page(const Participants& present);
   void win(Participants present);
   void lose(const pb::Answers& answers, const Participants& present);
   void finish(Outcome outcome);
@@ -77,6 +80,7 @@ class Campaign {
   bool deep_ = false;
   bool fast_ = true;
   int most_answers_ = 0;
+  Step page_start_{UINT64_MAX};  // The newest of the older steps that a deep poll asks about.
   int polls_left_;
   Lifetime lifetime_;
 };

@@ -11,7 +11,8 @@
 namespace driftwell {
 namespace {
 
-// The last resort against a hang that no heartbeat shows. It doubles each time, so a step that is merely long ends.
+// The last resort against an epoch in which every server is sound, but waits for another. It doubles each time until a
+// step is stored, so a step that is merely long ends.
 constexpr Duration kFirstStallLimit = std::chrono::minutes(5);
 
 }  // namespace
@@ -48,7 +49,8 @@ Participants Leader::choose_worker_set(Participants present, RecoveryPoint& reco
     if (!unwanted || !can_spare(present, id)) continue;
     auto spared = present.extract(id);
     RecoveryPoint without = recovery_point_for(present);
-    if (without.steps == recovery_point.steps && start_of(without) == start_of(recovery_point)) {
+    const bool is_as_good = without.steps == recovery_point.steps && start_of(without) == start_of(recovery_point);
+    if (is_as_good || (without.steps && !recovery_point.steps)) {
       recovery_point = std::move(without);
     } else {
       present.insert(std::move(spared));
@@ -166,6 +168,7 @@ void Leader::announce(Planned planned) {
     spdlog::warn("No honest leader can have made this cluster configuration, so it is rebuilt");
     rebuild_config();
   }
+  for (const auto& [server, conviction] : std::map(convictions_)) convict(server, conviction);
   for (const auto& entry : std::map(requests_)) carry_out(entry.second);
 }
 
@@ -379,7 +382,9 @@ void Leader::review_runs() {
   StepCoordinator* coordinator = leader_epoch_->coordinator.get();
   const pb::Run& active = active_run(config());
   if (active.id() != replicator.opening_run()) return;
-  if (coordinator && coordinator->replaying() && coordinator->wants_more_steps()) return;
+  // A turn would throw away what has been recomputed so far. That is worth it only if the run is not to go on.
+  const bool is_recomputing = coordinator && coordinator->replaying() && coordinator->wants_more_steps();
+  if (is_recomputing && wants_steps(active, parts_.metadata.history())) return;
   const Duration waited = context_.now() - leader_epoch_->opened;
   const bool blocked =
       !coordinator && !leader_epoch_->recovery_point.replays_after && waited > context_.options.timing.wait_for_holders;
@@ -414,6 +419,14 @@ void Leader::review_stragglers() {
   reopen(fmt::format("{} turned very slow", slow.size() == 1 && first ? first->server().name() : "some servers"));
 }
 
+bool Leader::cannot_commit() {
+  EtcdCommitter& committer = *leader_epoch_->committer;
+  if (committer.take_success()) parts_.commit_watch.committed();
+  if (!committer.is_waiting()) return false;
+  parts_.commit_watch.waited(context_.options.timing.tick);
+  return parts_.commit_watch.is_overdue(context_.suspicion_timeout, committer.own_etcd_fails());
+}
+
 void Leader::overflow(ServerId server, uint64_t count) {
   context_.event("step given up for lack of memory");
   context_.executor.submit(
@@ -435,6 +448,12 @@ void Leader::tick(bool was_paused) {
     context_.event("leader with a full disk stepped down");
     return resign({}, true);
   }
+  if (cannot_commit()) {
+    spdlog::warn("This server cannot get its steps into etcd, so it lets another lead");
+    context_.event("leader that could not commit stepped down");
+    parts_.commit_watch.gave_up(context_.now());
+    return resign({}, true);
+  }
   if (leader_epoch_->coordinator) leader_epoch_->coordinator->wait_for_room(disks_.outlook().full);
   leader_epoch_->storage->tick(steps_under_way());
   review_departures();
@@ -452,6 +471,10 @@ void Leader::tick(bool was_paused) {
     leader_epoch_->replicator->set_alert("recomputing", "");
   }
   if (was_paused) leader_epoch_->opened = context_.now();
+  if (const auto& committed = leader_epoch_->replicator->committed_version(); committed && committed->epoch == epoch_) {
+    const std::chrono::duration<double> few_steps(kRunAheadSteps * parts_.metadata.history().typical_step_s());
+    if (few_steps < stall_limit_ / 2) stall_limit_ = std::max(kFirstStallLimit, stall_limit_ / 2);
+  }
   const Instant progress = std::max(coordinator->last_progress(), leader_epoch_->opened);
   if (!coordinator->quiet() && coordinator->wants_more_steps() &&
       context_.now() - progress > stall_limit_ * coordinator->substeps()) {

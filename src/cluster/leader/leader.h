@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cluster/common/stragglers.h"
+#include "cluster/health/commit_watch.h"
 #include "cluster/health/health_monitor.h"
 #include "cluster/health/step_pace.h"
 #include "cluster/leader/campaign.h"
@@ -24,6 +25,7 @@ class Leader {
     Polls& polls;
     RetentionWindow& retention_window;
     const StepPace& step_pace;
+    CommitWatch& commit_watch;
     const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
     // The leader is destroyed after this, but not at once. `retires`: it must let others lead for a while.
     std::function<void(Campaign::Outcome lost, bool retires)> resign;
@@ -85,6 +87,13 @@ class Leader {
     std::string given_up;  // Why it was still needed, if it was forced to go.
   };
 
+  // An audit has shown that a server computes wrongly.
+  struct Conviction {
+    std::string why;
+    bool is_proven = false;  // Otherwise it is one of two servers that disagree.
+    Step last_begun;         // It cannot have worked on a later step.
+  };
+
   // leader.cpp: epochs.
   void open(Campaign::Outcome won);
   Participants choose_worker_set(Participants present, RecoveryPoint& recovery_point);
@@ -101,6 +110,7 @@ class Leader {
   void review_runs();
   void review_disks(const Participants& participants);
   void review_stragglers();
+  bool cannot_commit();
   void overflow(ServerId server, uint64_t count);
   bool in_epoch() const { return stage_ == Stage::planning || stage_ == Stage::running; }
   bool stepping() const;
@@ -112,6 +122,7 @@ class Leader {
   bool shunned(ServerId server) const;
   bool may_join(ServerId server) const;
   void review_own_speed();
+  bool could_not_commit(ServerId server) const;
   bool unfit_to_vote(ServerId server) const;
   const pb::NodeStatus* participant(ServerId server) const;
   WorkerSet worker_set() const;
@@ -134,7 +145,9 @@ class Leader {
 
   // leader_audits.cpp.
   void take_dispute(const net::Path& path, pb::Audit audit);
+  void convict(ServerId server, const Conviction& conviction);
   bool bar(ServerId server, const std::string& why);
+  void pardon(pb::MemberEntry& member);
   pb::Reply pardon_all();
 
   // leader_commands.cpp.
@@ -187,6 +200,7 @@ class Leader {
   std::map<std::pair<std::string, uint64_t>, bool> has_reopened_for_;  // Each revocation, by its key and serial number.
   // The third server to which each dispute was sent, by its subject, its auditor, its step and its sample's signature.
   std::map<std::tuple<ServerId, ServerId, uint64_t, Bytes>, ServerId> appeals_;
+  std::map<ServerId, Conviction> convictions_;  // Until they are committed.
   Lifetime lifetime_;
 };
 

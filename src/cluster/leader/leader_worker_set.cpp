@@ -50,9 +50,14 @@ std::set<ServerId> Leader::barred_servers() const {
 
 bool Leader::shunned(ServerId server) const { return departing_.contains(server) || barred_servers().contains(server); }
 
+bool Leader::could_not_commit(ServerId server) const {
+  const pb::NodeStatus* node_status = participant(server);
+  return server != context_.self && node_status != nullptr && node_status->could_not_commit();
+}
+
 // Voters are the first to stand for election, and every round of a step waits for the leader.
 bool Leader::unfit_to_vote(ServerId server) const {
-  return shunned(server) ||
+  return shunned(server) || could_not_commit(server) ||
          (leader_epoch_->coordinator && leader_epoch_->coordinator->latest().very_slow.contains(server));
 }
 
@@ -195,6 +200,7 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
   pb::Datagram datagram;
   *datagram.mutable_redirect()->mutable_leader() = context_.contact();
   datagram.mutable_redirect()->set_epoch(epoch_.value);
+  datagram.mutable_redirect()->set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
   const Eligibility::Entry* obstacle = health_.eligibility().obstacle(from);
   datagram.mutable_redirect()->set_on_probation(obstacle && obstacle->state == Eligibility::State::probation);
   if (!node_status.unfit().empty() && stage_ == Stage::running && leader_epoch_->replicator->idle()) {
@@ -271,8 +277,10 @@ void Leader::welcome() {
   LeaderEpoch& leader_epoch = *leader_epoch_;
   std::erase_if(pending_joins_, [&](ServerId id) { return leader_epoch.participants.contains(id) || !may_join(id); });
   if (leader_epoch.welcoming || pending_joins_.empty() || !stepping()) return;
-  for (const ServerId id : pending_joins_)
+  for (const ServerId id : pending_joins_) {
     leader_epoch.winding_down |= leader_epoch.seen.contains(id);  // Its links are used up.
+    leader_epoch.winding_down |= has_failed_audit(config(), id);
+  }
   if (leader_epoch.winding_down) return;
 
   leader_epoch.welcoming = true;

@@ -123,6 +123,12 @@ uint64_t particles_of(const pb::Run& run) {
   return run.model().empty() ? run.initial().count() : Model::parse(run.model())->count();
 }
 
+void add_doubt(pb::Run& run, Step first, Step last) {
+  if (run.has_doubt()) first = std::min(first, Step{run.doubt().first_step()});
+  run.mutable_doubt()->set_first_step(first.value);
+  run.mutable_doubt()->set_last_step(std::max(last.value, run.doubt().last_step()));
+}
+
 void hide(pb::ClusterConfig& config, pb::Run& run) {
   run.set_hidden(true);
   run.clear_replaces();
@@ -196,13 +202,14 @@ RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& hist
   return next != queue.end() ? *next : queue.empty() ? 0 : queue.front();
 }
 
-// The one that can finish soonest, or 0. A blocked one comes last. Those that restore lost steps come first, since a
-// stream of short replays for clients could otherwise hold them back for ever.
+// The one that can finish soonest, or 0. A blocked one comes last. Those that restore lost steps and those of clients
+// have the turns alternately, since either kind could otherwise hold back the other for ever.
 RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked) {
   std::optional<std::tuple<bool, bool, double, uint64_t, RunId>> best;
   for (const pb::Run& run : config.runs()) {
     if (!run.has_replay() || !can_work(config, histories, run)) continue;
-    const std::tuple rank(run.id() == blocked, !is_restoring(run), seconds_left(run, histories),
+    const bool has_had_its_turn = is_restoring(run) == config.turn().last_replay_restored();
+    const std::tuple rank(run.id() == blocked, has_had_its_turn, seconds_left(run, histories),
                           steps_left(run, histories), run.id());
     if (!best || rank < *best) best = rank;
   }
@@ -268,6 +275,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   run.clear_hidden();
   run.clear_replay();
   run.clear_joined_after();
+  run.clear_doubt();
   *run.mutable_submission() = command.signed_request();
   run.clear_state_order();
   run.clear_last_step_order();
@@ -276,6 +284,9 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   if (const pb::Run* parent = find_run(config, run.parent())) {
     run.set_parent_name(parent->name());
     *run.mutable_joined_after() = parent->joined_after();
+    if (parent->has_doubt() && parent->doubt().first_step() <= run.first_step()) {
+      add_doubt(run, {parent->doubt().first_step()}, {std::min(parent->doubt().last_step(), run.first_step())});
+    }
     const Step step{run.first_step()};
     const pb::Run& source = run_storing(config, run_with_step(config, *parent, step), step);
     if (is_copied) {
@@ -357,7 +368,13 @@ RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bo
   // A turn lasts for at least one step, however long it takes to change from one run to another.
   const bool can_go_on = can_work(config, histories, active) && !blocked;
   const bool has_stepped = history_of(histories, active.id()).end().value > turn.history_end();
-  const uint64_t length_ms = active.has_replay() ? kLongestReplayTurnMs : turn.owed_ms();
+  // Only the run that a replay has interrupted waits for its whole turn. Any other has not had its own turn yet, and
+  // may be paused again before it gets one.
+  const bool is_overtaken = ordinary != 0 && (turn.is_spare_time() || ordinary != turn.interrupted());
+  // Lost steps keep most of their share while clients' replays have turns between theirs.
+  const bool delays_restoring = replay != 0 && !is_restoring(active) && is_restoring(*find_run(config, replay));
+  const uint64_t replays_length_ms = is_overtaken ? 0 : kLongestReplayTurnMs / (delays_restoring ? 3 : 1);
+  const uint64_t length_ms = active.has_replay() ? replays_length_ms : turn.owed_ms();
   if (can_go_on && (!has_stepped || age_ms(turn, clock_ms) < length_ms)) return active.id();
   if (ordinary == 0 || replay == 0) return ordinary != 0 ? ordinary : replay;
   const bool replay_had_the_pool = active.has_replay() || turn.interrupted() != 0;
@@ -370,7 +387,10 @@ void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId i
   pb::Turn turn;
   turn.set_began_ms(clock_ms);
   if (next) turn.set_history_end(newest_or_first(*next, history_of(histories, id)).value + 1);
+  turn.set_last_replay_restored(config.turn().last_replay_restored());
   if (next && next->has_replay()) {
+    turn.set_last_replay_restored(is_restoring(*next));
+    turn.set_is_spare_time(choose_ordinary_run(config, histories, 0, false) == 0);
     turn.set_interrupted(last.hidden() ? config.turn().interrupted() : last.id());
   } else if (last.has_replay() || config.turn().interrupted() != 0) {
     // The limit is for a replay that had the pool to itself, because no other run had work.
@@ -404,20 +424,23 @@ void note_removal(pb::ClusterConfig& config, ServerId server) {
 std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& histories, const pb::MemberEntry& faulty,
                                    Step last_begun) {
   const std::string& name = faulty.server().name();
+  const std::string verdict =
+      faulty.barred().empty()
+          ? fmt::format("{} has failed an audit, and cannot be barred: {}.", name, faulty.failed_audit())
+          : fmt::format("{} is put out of work: {}, as two other servers agree.", name, faulty.barred());
   std::vector<pb::Alert> alerts;
   for (const pb::Run* run : visible_runs(config)) {
     const auto joined = run->joined_after().find(server_id(name));
     const Step first_doubtful{joined == run->joined_after().end() ? 1 : joined->second + 1};
     const Step last = run->has_suspended_at() ? newest_or_first(*run, history_of(histories, run->id())) : last_begun;
     if (last < first_doubtful) continue;
+    add_doubt(*find_run(config, run->id()), first_doubtful, last);
 
     pb::Alert& alert = alerts.emplace_back();
     alert.set_key(fmt::format("doubt {} {:x} {}", name, run->id(), last_begun.value));
     alert.set_run(run->id());
-    std::string text = fmt::format(
-        "{} is put out of work: {}, as two other servers agree. Steps {} to {} are in doubt in run {}, and so is every "
-        "later one.",
-        name, faulty.barred(), first_doubtful.value, last.value, run->name());
+    std::string text = fmt::format("{} Steps {} to {} are in doubt in run {}, and so is every later one.", verdict,
+                                   first_doubtful.value, last.value, run->name());
     const pb::Run& source = run_with_step(config, *run, first_doubtful - 1);
     std::set<Step> sound = lasting_steps(config, source.id(), first_doubtful);
     if (is_held(config, source.id(), first_doubtful - 1)) sound.insert(first_doubtful - 1);
