@@ -22,7 +22,7 @@ test:
 	cmake --preset release --log-level=WARNING
 	cmake --build build --parallel $(JOBS)
 	tools/build-previous.sh $(JOBS)
-	@tools/test.sh build $(JOBS) format names tidy unit system
+	@tools/test.sh build $(JOBS) format names tidy unit system issues
 
 # The unit tests under the address and the thread sanitizer, and the simulator under the first.
 sanitize: sanitize-address sanitize-thread

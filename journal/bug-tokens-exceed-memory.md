@@ -10,5 +10,5 @@ out of one budget for all tokens, as soon as they have been counted.
 
 **The test.** `test_the_cutouts_of_many_tokens_stay_within_the_servers_memory`.
 
-**The cost.** Fewer large cutouts are put together at once on a small server: about five of 200,000 particles with `--memory 1GiB`, or two with potentials.
+**The cost.** Fewer large cutouts are put together at once on a small server: about five of 200,000 particles with `--memory 1GiB`, or one with potentials.
 The first case now peaks at 371 MB, with [the running sums](bug-histogram-overflows-memory.md).

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Usage: test.sh BUILD_FOLDER JOBS STAGE...
-# Runs those stages (format, names, tidy, unit, system, races), all of them even if one fails, and ends with a summary.
+# Runs those stages (format, names, tidy, unit, system, issues, races), all of them even if one fails, and ends with a summary.
 # shellcheck disable=SC2317 # The stages are called by name.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
@@ -51,7 +51,13 @@ stage_races() {
 
 stage_system() {
   # Most of these tests run a pool of several servers, each with its etcd.
-  DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest --numprocesses $(((jobs + 2) / 3))
+  DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest --numprocesses $(((jobs + 2) / 3)) \
+    --ignore tests/known_issues
+}
+
+# These are expected to fail. They run last, so that they do not crowd the others.
+stage_issues() {
+  DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest --numprocesses $(((jobs + 2) / 3)) tests/known_issues
 }
 
 summary=
@@ -63,4 +69,9 @@ for stage in "$@"; do
   summary+=$(printf '%-8s %s in %d s' "$stage" "$verdict" $((SECONDS - started)))$'\n'
 done
 printf '\n== summary\n%s' "$summary"
+if [[ " $* " == *" system "* ]] && [ "$(id -u)" != 0 ]; then
+  echo "Without root, the tests that need it were skipped: those with power cuts, partitions or file systems of their own,"
+  echo "among them all fault campaigns. They are in these files, and 'sudo make test' runs them:"
+  grep -rl --include 'test_*.py' -e 'geteuid() != 0' -e UNSHARE tests | sort | sed 's/^/  /'
+fi
 exit $failed

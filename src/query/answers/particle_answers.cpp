@@ -23,7 +23,7 @@ constexpr uint64_t kScratchBytesPerParticle = 65;      // In HDF5. Packed partic
 // A cutout in memory is there twice while it is sorted, with the keys that it is sorted by.
 constexpr uint64_t kMemoryBytesPerParticle = 110;
 // For its potential it is also in the question, which is copied for the servers that are asked, and in their sums.
-constexpr uint64_t kMemoryBytesPerPotential = 300;
+constexpr uint64_t kMemoryBytesPerPotential = 600;
 // An answer may take one part in so many of the free disk, less what other answers have there. So all those under way
 // cannot fill it.
 constexpr uint64_t kScratchShare = static_cast<uint64_t>(query_params::kMaxBulkQueries) + 1;
