@@ -429,15 +429,17 @@ bool Store::collect_garbage() {
   return true;
 }
 
-void Store::scrub(size_t bytes) {
-  for (uint64_t checked = 0; checked < bytes;) {
+uint64_t Store::scrub(size_t bytes) {
+  uint64_t checked = 0;
+  while (checked < bytes) {
     const std::vector<StoredRecord> records = impl_->next_to_scrub();
-    if (records.empty()) return;
+    if (records.empty()) break;
     for (const StoredRecord& record : records) {
       if (!is_intact(impl_->disk, record.location)) impl_->mark_corrupt(record);
       checked += Disk::kBlockBytes + Disk::padded(record.location.size);
     }
   }
+  return checked;
 }
 
 uint64_t Store::losses() const {

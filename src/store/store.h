@@ -151,7 +151,8 @@ class Store {
   // A step of the floor is dropped only from a short disk. Returns false if the floor forbids it.
   bool drop(SliceId slice, const Version& version);
   // Blocks. Checks about `bytes` more of what is stored, going round and round. Damaged copies are no longer listed.
-  void scrub(size_t bytes);
+  // Returns how many bytes it checked, which is fewer only at the end of a round.
+  uint64_t scrub(size_t bytes);
   // How many times a listed copy has turned out to be damaged or missing.
   uint64_t losses() const;
 

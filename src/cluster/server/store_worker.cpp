@@ -14,7 +14,9 @@ using namespace std::chrono_literals;
 
 // A server's 3 GB are read once in about ten minutes, which is how long a checkpoint lasts.
 constexpr Duration kScrubEvery = 1s;
-constexpr size_t kScrubBytes = 4 << 20;
+constexpr uint64_t kScrubBytes = 4 << 20;
+// Small records cost a seek each, so the scrub works in pieces, between which other work has its turn.
+constexpr uint64_t kScrubPieceBytes = 128 << 10;
 // A disk that had no room for a step says so for this many suspicion timeouts, and twice as long if it happens again.
 constexpr int kFirstRefusal = 4;
 constexpr int kLongestRefusal = 64;
@@ -203,6 +205,11 @@ void StoreWorker::tick() {
 void StoreWorker::next_background_job() {
   if (in_background_job_) return;
   const bool may_load_disk = !speed_.is_slow() || !is_writing_;
+  // Deleting gets at least every second turn. Nothing that is slow or plentiful can then let the disk fill, and the
+  // garbage of a busy run cannot hold up the other work.
+  const bool is_garbages_turn = has_garbage_ && !collected_last_;
+  collected_last_ = false;
+  if (is_garbages_turn) return collect_garbage();
   if (!copies_.empty() && may_load_disk) {
     background_job([this, copy = copies_.front().first] { context_.store.write({copy}); }, copies_.front().second);
     copies_.pop_front();
@@ -210,17 +217,33 @@ void StoreWorker::next_background_job() {
     carry_out(orders_.front());
     orders_.pop_front();
   } else if (context_.now() >= next_scrub_ && may_load_disk) {
-    next_scrub_ = context_.now() + kScrubEvery;
-    background_job([this] { context_.store.scrub(kScrubBytes); });
+    scrub();
   } else if (has_garbage_) {
-    has_garbage_ = false;
-    const auto more = std::make_shared<bool>();
-    background_job([this, more] { *more = context_.store.collect_garbage(); },
-                   [this, more](const std::exception_ptr&) { has_garbage_ |= *more; });
+    collect_garbage();
   } else if (speed_.needs_test(context_.now()) &&
              context_.disk.space().used + kDiskTestBytes < context_.disk.space().usable()) {
     test_speed();
   }
+}
+
+void StoreWorker::collect_garbage() {
+  has_garbage_ = false;
+  collected_last_ = true;
+  const auto more = std::make_shared<bool>();
+  background_job([this, more] { *more = context_.store.collect_garbage(); },
+                 [this, more](const std::exception_ptr&) { has_garbage_ |= *more; });
+}
+
+void StoreWorker::scrub() {
+  const auto checked = std::make_shared<uint64_t>();
+  background_job([this, checked] { *checked = context_.store.scrub(kScrubPieceBytes); },
+                 [this, checked](const std::exception_ptr&) {
+                   scrubbed_bytes_ += *checked;
+                   const bool round_has_ended = *checked < kScrubPieceBytes;
+                   if (!round_has_ended && scrubbed_bytes_ < kScrubBytes) return;
+                   scrubbed_bytes_ = 0;
+                   next_scrub_ = context_.now() + kScrubEvery;
+                 });
 }
 
 void StoreWorker::background_job(Task job, OnFailure done) {

@@ -57,6 +57,8 @@ class StoreWorker {
 
   void write();
   void next_background_job();
+  void collect_garbage();
+  void scrub();
   void background_job(Task job, OnFailure done = {});
   void note_refusal();
   void test_speed();
@@ -73,6 +75,7 @@ class StoreWorker {
   Instant refusing_until_{};
 
   bool has_garbage_ = false;
+  bool collected_last_ = false;  // The last background job was to collect garbage.
   bool in_background_job_ = false;
   std::deque<LocalOrder> orders_;
   std::set<RunId> retained_runs_;                         // Those that the store was last told of.
@@ -80,6 +83,7 @@ class StoreWorker {
   CopySource copy_source_;
   CopyFetcher copy_fetcher_;
   Instant next_scrub_{};
+  uint64_t scrubbed_bytes_ = 0;  // Since the scrub last rested.
   uint64_t losses_ = 0;
 };
 
