@@ -10,6 +10,9 @@ constexpr uint64_t kPackedParticleBytes = 40;  // Roughly.
 constexpr uint64_t kMaxTurnovers = 4;
 // A log of this many changes takes about twice the room of a base.
 constexpr uint64_t kChangesWorthABase = 20;
+// On a very tight disk a slice may take this much for each particle, which is one and a half bases. The room that
+// `submit` demands for a run depends on it (kMinStepsOfRoomToAdvance).
+constexpr uint64_t kMaxTightBytesPerParticle = 60;
 
 // The first, and as many more as can share its file.
 std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {
@@ -41,9 +44,11 @@ std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Re
     uint64_t max_depth = UINT64_MAX;
     if (version == retention.committed) max_depth = compaction_steps_ * 3 / 2 - 1;  // It missed its owner's base.
     bool spares_backups = false;
+    bool must_be_small = false;
     if (version.step == Step{} || !is_held(version.step - 1)) {
       // The log before it is stored for its sake alone. If the next step is held too, the hold will soon move on.
-      if (room == DiskRoom::very_tight) max_depth = std::min(max_depth, kChangesWorthABase);
+      must_be_small = room == DiskRoom::very_tight;
+      if (must_be_small) max_depth = std::min(max_depth, kChangesWorthABase);
       if (!is_held(version.step + 1)) max_depth = 0;
       spares_backups = version != retention.committed && retention.is_only_served(version.run, version.step);
     }
@@ -55,7 +60,9 @@ std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Re
         const uint64_t limit = kMaxServedLogBytesPerParticle * entry.info.tally.count;
         if (room == DiskRoom::ample || catalog.bytes_freed_by_a_base(entry, retention) <= limit) continue;
       }
-      if (catalog.depth(entry) > max_depth) due.push_back(entry.info);
+      const uint64_t most_bytes = kMaxTightBytesPerParticle * entry.info.tally.count + Disk::kBlockBytes;
+      const bool is_too_large = must_be_small && catalog.bytes_freed_by_a_base(entry, retention) > most_bytes;
+      if (is_too_large || catalog.depth(entry) > max_depth) due.push_back(entry.info);
     }
     if (!due.empty()) return one_file_of(std::move(due));
   }

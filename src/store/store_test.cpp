@@ -115,6 +115,18 @@ TEST_F(ServedStepsTest, ABackupThatIsShortOfRoomCompactsOnlyALongLog) {
   EXPECT_FALSE(store.has_base(1, version(30)));
 }
 
+TEST(Store, AVeryTightDiskCompactsTheShortLogOfARunThatWaits) {
+  SampleRun run(1, 20'000, 1);
+  MemoryDisk disk;
+  Store store(disk, {.log_bytes = 1});
+  store.write(run.bases());
+  const uint64_t base_bytes = disk.space().used;
+  for (int step = 0; step < 20; ++step) store.write(run.step());
+  disk.set_capacity(disk.space().used * 7 / 4);  // A quarter of so small a disk is its reserve.
+  collect_all_garbage(store, run, 0);
+  EXPECT_LT(disk.space().used, base_bytes * 3 / 2);
+}
+
 TEST_F(StoreTest, RebuildsSlicesAfterARestart) {
   advance(5);
   MemoryDisk after_cut = disk.durable();

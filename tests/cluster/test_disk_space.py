@@ -3,7 +3,7 @@
 import itertools
 import re
 
-from support.program import wait_until
+from support.program import driftwell, wait_until
 from support.stored_steps import alerts_with, exported_digest, get_json, pool_of, scheduled_steps, status_of, wait_for_step
 
 MEGABYTE = 10**6
@@ -40,6 +40,20 @@ def test_a_fast_run_never_waits_for_small_disks(tmp_path, reference):
         # This bound is not about speed. A pool that waits for steps to expire stands still for tens of seconds.
         assert max(commit["interval_s"] for commit in commits[2:]) < 10
         assert exported_digest(labs.pool, steps) == reference(ic, steps, "--accuracy", 0.01)[steps]
+
+
+def test_the_largest_run_that_is_accepted_reaches_its_end(tmp_path):
+    """The run comes from a file, so its first step has three copies."""
+    steps, file = 60, tmp_path / "ic.hdf5"
+    with pool_of(tmp_path, "abc", "--disk", 50 * MEGABYTE) as labs:
+        driftwell("evolve", "--ic", "merger:n=400000", "--steps", 0, "--out", file)
+        refused = labs.operate("submit", "--ic", file, "--steps", steps, "--scratch", tmp_path, check=False)
+        needed, room = map(int, re.search(r"at least (\d+) MB of disk space, and the pool has (\d+) MB", refused.stderr).groups())
+        file.unlink()
+        driftwell("evolve", "--ic", f"merger:n={400000 * room // needed}", "--accuracy", 0.01, "--steps", 1, "--out", file)
+        labs.operate("submit", "--ic", file, "--steps", steps, "--scratch", tmp_path)
+        for step in range(10, steps + 1, 10):
+            wait_until(lambda: (status_of(labs)["step"] or 0) >= step, f"step {step}")
 
 
 def test_with_most_disks_full_an_alert_names_them_and_commands_still_work(tmp_path, reference):

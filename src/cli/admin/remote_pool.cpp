@@ -8,6 +8,7 @@
 
 #include "api/admin_routes.h"
 #include "cli/admin/pool_folder.h"
+#include "cluster/state/storage_params.h"
 #include "platform/files.h"
 #include "platform/proto_json.h"
 #include "platform/trust/signed_request.h"
@@ -136,11 +137,17 @@ std::string RemotePool::command(const pb::Command& command) {
 
 RunList RemotePool::runs() { return RunList(Json::parse(request("GET", "/v1/runs?current=1").body)); }
 
-void RemotePool::expect_run(RunId run, uint64_t particles) {
+void RemotePool::expect_run(const pb::Run& run, uint64_t particles) {
+  const auto now = std::chrono::steady_clock::now();
+  if (run.id() == expected_run_ && now < announced_ + kRenewUploadEvery) return;
   pb::Command announcement;
   announcement.set_particles(particles);
-  announcement.set_expect_run(run);
+  announcement.set_expect_run(run.id());
+  *announcement.mutable_expected_settings() = run;
+  announcement.set_renews_upload(run.id() == expected_run_);
   command(announcement);
+  expected_run_ = run.id();
+  announced_ = now;
 }
 
 pb::ClusterConfig RemotePool::config() {

@@ -48,7 +48,8 @@ class RemotePool {
   // Returns what the leader says, once a majority has stored the change.
   std::string command(const pb::Command& command);
   // From now on the servers take and keep the first step of this run.
-  void expect_run(RunId run, uint64_t particles);
+  // Call it often during the upload, or the pool deletes that. Most of those calls send nothing.
+  void expect_run(const pb::Run& run, uint64_t particles);
   // These two have every change that was confirmed before the call.
   pb::ClusterConfig config();
   RunList runs();
@@ -63,6 +64,8 @@ class RemotePool {
   std::vector<ServerUrl> given_;  // What the user or the pool's folder named, as opposed to a member.
   std::optional<pb::OperatorKey> key_;
   std::string token_;  // Empty if there is a key.
+  RunId expected_run_ = 0;
+  std::chrono::steady_clock::time_point announced_;
 };
 
 }  // namespace driftwell

@@ -87,16 +87,15 @@ class Uploader {
 }  // namespace
 
 Tally upload(RemotePool& pool, const InitialConditions& ic, const pb::Run& run, const std::filesystem::path& scratch) {
-  pool.expect_run(run.id(), ic.count);
+  const auto announce = [&] { pool.expect_run(run, ic.count); };
+  announce();
   Uploader uploader(pool, run.copies());
   const size_t slices = std::max<size_t>(kSlicesPerServer * uploader.servers(), ic.count / kMaxInSlice + 1);
   PosixDisk disk(scratch);
-  return slice_initial_conditions(
-      ic, run.id(), slices, disk, [] {},
-      [&](SliceRecord base) {
-        base.info.version.step = {run.first_step()};
-        uploader.place(base, slices);
-      });
+  return slice_initial_conditions(ic, run.id(), slices, disk, announce, [&](SliceRecord base) {
+    base.info.version.step = {run.first_step()};
+    uploader.place(base, slices);
+  });
 }
 
 }  // namespace driftwell

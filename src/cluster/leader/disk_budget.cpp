@@ -14,24 +14,70 @@ using Hold = pb::Hold;
 
 uint64_t particles_in(const History& history) { return history.empty() ? 0 : history.newest().tally().count(); }
 
-// What the holds of the two highest ranks take now, apart from those of one run. A kept step counts once it is
-// reviewed.
-uint64_t lasting_bytes(const pb::Retention& retention, const Histories& histories, RunId except = 0) {
-  uint64_t bytes = 0;
-  for (const Hold& hold : retention.holds()) {
-    const History& history = history_of(histories, hold.run());
-    if (hold.run() == except || hold.has_expires_ms() || history.empty()) continue;
-    const uint64_t steps =
-        hold.reason() == Hold::KEPT ? steps_of(hold, std::min(history.end(), Step{hold.reviewed_end()})).size() : 1;
-    bytes += steps * bytes_of_a_step(particles_in(history), hold.copies());
-  }
-  return bytes;
-}
-
 // Whether the run advances, or will when it has its turn or is resumed.
 bool may_advance(const pb::Run& run, const History& history) {
   if (run.state() != pb::Run::PAUSED) return wants_steps(run, history);
   return !is_deleted(run) && (!run.has_last_step() || history.end().value <= run.last_step());
+}
+
+// Whether the run is long enough to need a checkpoint, however fast its steps are.
+bool is_long(const pb::Run& run, const Timing& timing) {
+  return !run.has_last_step() || run.last_step() >= run.first_step() + timing.checkpoint_every_steps;
+}
+
+bool has_checkpoint(const pb::Retention& retention, RunId run) {
+  return std::ranges::any_of(retention.holds(),
+                             [&](const Hold& hold) { return hold.run() == run && hold.reason() == Hold::CHECKPOINT; });
+}
+
+double bytes_of(uint64_t particles, uint32_t copies) { return static_cast<double>(bytes_of_a_step(particles, copies)); }
+
+double bytes_of_a_checkpoint(const pb::Run& run, uint64_t particles) {
+  return bytes_of(particles, std::max(copies_of(run), kCheckpointCopies));
+}
+
+// What the newest step needs beyond its bases, if the run is to advance at all.
+double least_log_bytes(const pb::Run& run, uint64_t particles) {
+  return (kMinStepsOfRoomToAdvance - 1) * bytes_of(particles, copies_of(run));
+}
+
+// All that the runs and the uploads take, or are sure to take. Every decision about room starts from this one count.
+struct Claims {
+  // First, newest and kept steps and checkpoints, also of the runs that have not begun.
+  double lasting = 0;
+  double least_logs = 0;  // Of the largest run that may advance. Only one does at a time.
+  double uploads = 0;
+};
+
+// Leaves out one run, or its upload. A kept step counts once it is reviewed.
+Claims count_claims(const pb::Retention& retention, const RetentionInputs& inputs, RunId except = 0) {
+  std::map<RunId, uint64_t> announced;
+  for (const Hold& hold : retention.holds()) {
+    if (hold.reason() == Hold::INITIAL) announced[hold.run()] = hold.particles();
+  }
+  const auto particles_of = [&](RunId run) {
+    const History& history = history_of(inputs.histories, run);
+    return history.empty() ? announced[run] : particles_in(history);
+  };
+
+  Claims claims;
+  for (const Hold& hold : retention.holds()) {
+    if (hold.run() == except) continue;
+    if (hold.reason() == Hold::UPLOAD) claims.uploads += bytes_of(hold.particles(), kCheckpointCopies);
+    const pb::Run* run = hold.has_expires_ms() ? nullptr : find_run(inputs.config, hold.run());
+    if (!run || particles_of(run->id()) == 0) continue;
+    const Step end = std::min(history_of(inputs.histories, run->id()).end(), Step{hold.reviewed_end()});
+    const auto steps = static_cast<double>(hold.reason() == Hold::KEPT ? steps_of(hold, end).size() : 1);
+    claims.lasting += steps * bytes_of(particles_of(run->id()), std::max(hold.copies(), copies_of(*run)));
+  }
+  for (const pb::Run& run : inputs.config.runs()) {
+    if (run.id() == except || !may_advance(run, history_of(inputs.histories, run.id()))) continue;
+    claims.least_logs = std::max(claims.least_logs, least_log_bytes(run, particles_of(run.id())));
+    if (!run.has_replay() && is_long(run, inputs.timing) && !has_checkpoint(retention, run.id())) {
+      claims.lasting += bytes_of_a_checkpoint(run, particles_of(run.id()));
+    }
+  }
+  return claims;
 }
 
 // What a step adds to the logs. It is the median of the last few, since some steps also write bases.
@@ -81,10 +127,9 @@ double sustained_step_s(const History& history) {
 uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                              uint64_t particles) {
   // The run also needs room for its first step, and for one checkpoint.
-  const uint64_t taken =
-      2 * bytes_of_a_step(particles, kCheckpointCopies) + lasting_bytes(retention, inputs.histories, run.id());
-  const auto room = static_cast<uint64_t>(kLastingShare * static_cast<double>(inputs.disks.usable_bytes));
-  uint64_t budget = room - std::min(room, taken);
+  const double taken = 2 * bytes_of(particles, kCheckpointCopies) + count_claims(retention, inputs, run.id()).lasting;
+  const double room = kLastingShare * static_cast<double>(inputs.disks.usable_bytes);
+  auto budget = static_cast<uint64_t>(std::max(room - taken, 0.0));
   if (run.keep_bytes() > 0) budget = std::min(budget, run.keep_bytes());
   const uint64_t most = std::min(kMaxKeptSteps, kMaxServerStepsKept / std::max(inputs.config.members_size(), 1));
   return std::clamp<uint64_t>(budget / bytes_of_a_step(particles, copies_of(run)), 1, most);
@@ -101,19 +146,24 @@ double least_bytes_of_lasting_steps(const pb::Retention& retention, const Retent
          static_cast<double>(particles_in(history) + 1) * std::max(copies_of(run), 2U);
 }
 
-std::string why_run_cannot_fit(const pb::Retention& retention, const RetentionInputs& inputs, uint64_t particles,
-                               uint32_t copies) {
-  if (inputs.disks.usable_bytes == 0) return "";      // No disk has been reported yet.
-  const double steps = 1 + kMinStepsOfRoomToAdvance;  // Its first step stays too.
-  const double needed = steps * static_cast<double>(bytes_of_a_step(particles, copies));
-  const double all = kFullShare * static_cast<double>(inputs.disks.usable_bytes);
-  const double left = std::max(all - static_cast<double>(lasting_bytes(retention, inputs.histories)), 0.0);
-  if (needed <= left) return "";
-  return fmt::format(
-      "the run needs at least {:.0f} MB of disk space, and the pool has {:.0f} MB for it; add servers, raise their "
-      "--disk, or "
-      "delete a run",
-      std::ceil(needed / 1e6), std::floor(left / 1e6));
+RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                        uint64_t particles) {
+  const Claims others = count_claims(retention, inputs, run.id());
+  RoomForRun room{.needed = bytes_of(particles, copies_of_first_step(run)), .uploads = others.uploads};
+  room.left = kFullShare * static_cast<double>(inputs.disks.usable_bytes) - others.lasting - others.least_logs;
+  if (run.has_last_step() && run.last_step() <= run.first_step()) return room;
+
+  const double step = bytes_of(particles, copies_of(run));
+  room.needed += step + least_log_bytes(run, particles);
+  room.left += std::min(others.least_logs, least_log_bytes(run, particles));
+  if (is_long(run, inputs.timing)) room.needed += bytes_of_a_checkpoint(run, particles);
+  if (run.keep_every() > 0) {
+    const uint64_t asked_for =
+        ((run.has_last_step() ? run.last_step() : UINT64_MAX) - run.first_step()) / run.keep_every();
+    room.kept =
+        step * static_cast<double>(std::min(asked_for, kept_steps_that_fit(retention, inputs, run, particles) - 1));
+  }
+  return room;
 }
 
 DiskBudget::DiskBudget(const pb::Retention& retention, const RetentionInputs& inputs)
@@ -161,8 +211,8 @@ double DiskBudget::steps_within(const pb::Run& run, Duration time) const {
 
 DiskBudget::Forecast DiskBudget::forecast(Rank rank) const {
   const auto usable = static_cast<double>(inputs_.disks.usable_bytes);
-  const auto lasting_now = static_cast<double>(lasting_bytes(retention_, inputs_.histories));
-  double lasting = lasting_now;
+  const Claims claims = count_claims(retention_, inputs_);
+  double lasting = claims.lasting;
   double to_advance = 0;  // Only one run advances at a time.
   Forecast forecast;
   for (const pb::Run& run : inputs_.config.runs()) {
@@ -189,8 +239,8 @@ DiskBudget::Forecast DiskBudget::forecast(Rank rank) const {
     }
     lasting = INFINITY;
   }
-  lasting = std::max(lasting_now, std::min(lasting, kLastingShare * usable));
-  forecast.room = kFullShare * usable - lasting - to_advance;
+  lasting = std::max(claims.lasting, std::min(lasting, kLastingShare * usable));
+  forecast.room = kFullShare * usable - lasting - std::max(to_advance, claims.least_logs) - claims.uploads;
   return forecast;
 }
 
@@ -216,11 +266,16 @@ double DiskBudget::room(Rank rank, RunId run) const {
   const double step = step_bytes(rank, run);
   const double counted_twice = rank == Rank::served ? logs_shared_with_served_steps() : 0;
   const double for_readers = std::min(forecast_for(rank).room + counted_twice, measured_room(rank));
-  if (rank == Rank::pinned) return inputs_.disks.crowded ? 0 : std::max(for_readers - kMinServedSteps * step, step);
+  if (rank == Rank::pinned) {
+    const auto reserved = static_cast<double>(retention_.for_refused_run().bytes());
+    return inputs_.disks.crowded ? 0 : std::max(std::max(for_readers - kMinServedSteps * step, step) - reserved, 0.0);
+  }
   const pb::Run& active = active_run(inputs_.config);
   const bool run_waits = inputs_.disks.full && wants_steps(active, history_of(inputs_.histories, active.id()));
   return run_waits ? 0 : std::max(for_readers - taken_by_pins_ - recent_bytes_, kMinServedSteps * step);
 }
+
+double DiskBudget::taken_by_uploads() const { return count_claims(retention_, inputs_).uploads; }
 
 bool DiskBudget::is_overdrawn(RunId run) const {
   const double slack = kMinServedSteps * step_bytes(run);

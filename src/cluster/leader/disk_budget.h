@@ -25,9 +25,15 @@ uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInpu
 // What the run's lasting steps take at least. A step that follows another takes only its change.
 double least_bytes_of_lasting_steps(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run);
 
-// Why a new run could not advance even with no kept step and no reader, or nothing.
-std::string why_run_cannot_fit(const pb::Retention& retention, const RetentionInputs& inputs, uint64_t particles,
-                               uint32_t copies);
+// The sizes that decide whether a new run can go on to its end.
+struct RoomForRun {
+  double needed = 0;   // For its first step, its newest with a short log, and in a long run a checkpoint.
+  double kept = 0;     // For the other steps that it will keep.
+  double left = 0;     // What the other runs leave, with those that wait for their turn.
+  double uploads = 0;  // The part of that which other uploads take.
+};
+RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                        uint64_t particles);
 
 // It keeps the references, and makes its forecasts once, when it is created. Sizes are bytes on all disks together.
 class DiskBudget {
@@ -43,6 +49,7 @@ class DiskBudget {
   // What they take, beyond the steps that a higher rank is sure to keep. With a test, only those that pass it count.
   double taken(Rank rank, const HoldTest& test = {}) const;
   double taken_by_readers() const { return taken_by_pins_ + taken_by_served_steps_ + recent_bytes_; }
+  double taken_by_uploads() const;
   // Whether pins and served steps together take more than is planned for them, by more than a few steps of `run`.
   bool is_overdrawn(RunId run) const;
 

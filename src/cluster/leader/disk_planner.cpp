@@ -1,6 +1,7 @@
 #include "cluster/leader/disk_planner.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "cluster/state/storage_params.h"
@@ -93,12 +94,24 @@ double DiskPlanner::excess_bytes(const std::map<ServerId, std::string>& machines
 void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t members, Instant now) {
   review_speeds(machines);
   const auto are_many = [&](size_t servers) { return 3 * servers > machines.size(); };
-  const std::set<ServerId> was_full = std::exchange(full_, {});
-  std::set<std::string> machines_with_room;
+  // A server that was full rests until it is no longer crowded, unless the run cannot do without it.
+  std::set<ServerId> was_full = std::exchange(full_, {});
+  const auto is_full = [&](ServerId server) {
+    return refuses_writes(server) || used_share(server) > (was_full.contains(server) ? kCrowdedShare : kFullShare);
+  };
+  const auto have_two_machines_room = [&] {
+    std::set<std::string> with_room;
+    for (const auto& [server, machine] : machines) {
+      if (!is_full(server)) with_room.insert(machine);
+    }
+    return with_room.size() >= 2;
+  };
+  if (!have_two_machines_room()) was_full.clear();
   std::vector<double> shares;
   std::vector<double> own_shares;
   size_t beyond_full = 0;
   double usable_bytes = 0;
+  std::map<std::string, double> usable_of_machine;
   size_t reported = 0;
   outlook_.tight = false;
   for (const auto& [server, machine] : machines) {
@@ -108,15 +121,20 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
     beyond_full += share > kFullShare || refuses_writes(server);
     if (const pb::DiskReport* report = report_of(server)) {
       usable_bytes += static_cast<double>(report->usable_bytes());
+      usable_of_machine[machine] += static_cast<double>(report->usable_bytes());
       ++reported;
     }
-    if (refuses_writes(server) || share > (was_full.contains(server) ? kCrowdedShare : kFullShare)) {
+    if (is_full(server)) {
       full_.insert(server);
     } else {
-      machines_with_room.insert(machine);
       // A few disks that others are filling do not cost the whole pool its recent steps. They hand over their work.
       outlook_.tight |= !has_shrunk(server) && (share > kTightShare || lacks_headroom(report_of(server)));
     }
+  }
+  // Every slice needs a second machine, so no machine can store more than all the others together.
+  if (usable_of_machine.size() >= 2) {
+    const double largest = std::ranges::max(usable_of_machine | std::views::values);
+    usable_bytes = std::min(usable_bytes, 2 * std::max(usable_bytes - largest, 1.0));
   }
   // The disks of absent members, and those that have not been reported yet, are probably like the others.
   const double scale =
@@ -133,9 +151,8 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
 
   // A few full servers hand their work to the others. Many would only fill the others too, so the run first waits for
   // the recent steps to expire, and after that goes on with whoever has room.
-  const bool can_do_without = machines_with_room.size() >= 2;
+  const bool can_do_without = have_two_machines_room();
   if (!are_many(beyond_full) && (can_do_without || beyond_full == 0)) {
-    if (!can_do_without) full_.clear();
     many_full_since_.reset();
     outlook_.full = false;
     return;

@@ -75,5 +75,20 @@ TEST_F(DiskPlannerTest, TheExcessIsWhatTheSecondEmptiestMachineMustLose) {
   EXPECT_DOUBLE_EQ(planner_.outlook().excess_bytes, (920 - 750) * kMegabyte * kServers);
 }
 
+TEST_F(DiskPlannerTest, OneLargeDiskCountsOnlyAsFarAsTheOthersCanHoldSecondCopies) {
+  report(1, 100, 100'000);
+  planner_.review(machines_, kServers, Instant(1h));
+  EXPECT_EQ(planner_.outlook().usable_bytes, 1000 * kMegabyte * 2 * (kServers - 1));
+}
+
+TEST_F(DiskPlannerTest, ServersThatAreNoLongerFullGetStepsIfNoOthersCan) {
+  for (ServerId server = 1; server <= kServers; ++server) report(server, 900, 1000);
+  planner_.review(machines_, kServers, Instant(1h));
+  for (ServerId server = 2; server <= kServers; ++server) report(server, 800, 1000);
+  planner_.review(machines_, kServers, Instant(1h + 1s));
+  EXPECT_FALSE(planner_.outlook().full);
+  EXPECT_EQ(planner_.full_servers(), std::set<ServerId>{1});
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -77,7 +77,7 @@ void drop_repeated_holds(pb::Retention& retention) {
 
 // None for a hold that may last for ever.
 std::optional<Duration> longest_term(const Hold& hold) {
-  if (hold.reason() == Hold::UPLOAD) return kLongestUpload;
+  if (hold.reason() == Hold::UPLOAD) return kLongestSilenceOfAnUpload;
   if (hold.reason() == Hold::TRUSTED && hold.has_expires_ms()) return kOlderCheckpointsStay;
   const bool expires = hold.reason() == Hold::PIN || hold.reason() == Hold::UNPINNED || hold.has_expires_ms();
   // Older versions allowed pins of a day.

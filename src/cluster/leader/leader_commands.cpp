@@ -264,13 +264,12 @@ pb::Reply Leader::amend(const pb::Command& command) {
       return accept();
     case pb::Command::kReplay:
       return request_replay(replicator.amend(), inputs, command);
-    case pb::Command::kExpectRun:
-      if (std::string why = why_run_cannot_fit(retention, inputs, command.particles(), 0); !why.empty()) {
-        return refuse(why);
-      }
-      if (!find_run(config(), command.expect_run())) expect_upload(retention, inputs, command.expect_run());
+    case pb::Command::kExpectRun: {
+      if (find_run(config(), command.expect_run())) return accept();
+      const std::string why = expect_upload(retention, inputs, command);
       replicator.set_retention(std::move(retention));
-      return accept();
+      return why.empty() ? accept() : refuse(why);
+    }
     case pb::Command::kSubmit: {
       const std::string lack = lack_of_version(leader_epoch_->participants, command.submit().run().physics().version());
       return lack.empty() ? submit_run(replicator.amend(), inputs, command) : refuse(lack);

@@ -32,6 +32,8 @@ auto holds_of(Retention& retention, RunId run, Hold::Reason reason) {
   return found;
 }
 
+bool is_upload(const Hold& hold) { return hold.reason() == Hold::UPLOAD; }
+
 bool covers(const pb::Retention& retention, RunId run, Step step) {
   return std::ranges::any_of(retention.holds(), [&](const Hold& hold) {
     return hold.run() == run && is_readable(hold) && range_of(hold).contains(step);
@@ -155,7 +157,8 @@ void drop_one_kept_step(pb::Retention& retention, const RetentionInputs& inputs,
 
 // Drops as few kept steps as will let a waiting run go on, and none if even all of them would not. What a drop frees is
 // an estimate, so there is no second drop until the run has shown with a commit that the first one helped.
-void make_room_for_waiting_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end) {
+void drop_kept_steps_for_room(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
+  const Step end = end_of_stored_steps(inputs, run);
   const auto has_dropped_in_vain = [&](const Hold* hold) { return hold->dropped_at_end() == end.value; };
   if (std::ranges::any_of(holds_of(retention, run.id(), Hold::KEPT), has_dropped_in_vain)) return;
   const double goal = least_bytes_of_lasting_steps(retention, inputs, run) - inputs.disks.excess_bytes;
@@ -181,8 +184,9 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
   const size_t kept = count_kept_steps(retention, run.id(), end);
   const size_t reviewed = count_kept_steps(retention, run.id(), reviewed_end);
   const DiskOutlook& disks = inputs.disks;
-  const double readers_share = budget.taken_by_readers() / std::max(static_cast<double>(disks.usable_bytes), 1.0);
-  const bool is_crowded = disks.used_share - readers_share > kCrowdedShare;
+  const double passing = budget.taken_by_readers() + budget.taken_by_uploads();
+  const double passing_share = passing / std::max(static_cast<double>(disks.usable_bytes), 1.0);
+  const bool is_crowded = disks.used_share - passing_share > kCrowdedShare;
   size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
   allowed = std::max({allowed, reviewed, size_t{1}});
 
@@ -192,10 +196,14 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
   for (Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) {
     if (kept > reviewed) hold->set_reviewed_end(end.value);
   }
-  // Pins cannot be renewed while the disks are full, so the run first waits for them to end.
-  if (disks.stuck && wants_steps(run, history) && budget.taken(Rank::pinned) == 0) {
-    make_room_for_waiting_run(retention, inputs, run, end);
-  }
+}
+
+// Uploads go first, since nothing has been promised about them. Pins cannot be renewed while the disks are full, so the
+// run then waits for them to end. Kept steps go last.
+void make_room_for_waiting_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                               const DiskBudget& budget) {
+  if (std::ranges::any_of(retention.holds(), is_upload)) return erase_holds(retention, is_upload);
+  if (budget.taken(Rank::pinned) == 0) drop_kept_steps_for_room(retention, inputs, run);
 }
 
 // What the pool's own pins, which are for `latest`, may take however much visitors have taken.
@@ -272,6 +280,23 @@ std::string check_room_for_pin(const pb::Retention& retention, const RetentionIn
              : "";
 }
 
+// Pins are never taken back. But they must not keep a run out for ever, so its room is closed to their renewal.
+std::string refuse_for_pins(pb::Retention& retention, const RetentionInputs& inputs, double needed, double pinned) {
+  uint64_t last_expiry = inputs.clock_ms;
+  for (const Hold& hold : retention.holds()) {
+    if (is_clients_pin(hold)) last_expiry = std::max(last_expiry, hold.expires_ms() + hold.notice_ms());
+  }
+  pb::Retention::Reservation& reservation = *retention.mutable_for_refused_run();
+  reservation.set_bytes(std::max(reservation.bytes(), static_cast<uint64_t>(needed)));
+  reservation.set_expires_ms(last_expiry + milliseconds_in(kTimeToSubmitAgain));
+  return fmt::format(
+      "the run needs {:.0f} MB of disk space, and does not fit beside the {:.0f} MB that researchers have pinned; the "
+      "pins that are in its way can no longer be renewed, and end within {} min; submit it again then, or delete the "
+      "pinned run",
+      std::ceil(needed / 1e6), std::ceil(pinned / 1e6),
+      std::chrono::ceil<std::chrono::minutes>(std::chrono::milliseconds(last_expiry - inputs.clock_ms)).count());
+}
+
 }  // namespace
 
 Step end_of_stored_steps(const RetentionInputs& inputs, const pb::Run& run) {
@@ -290,6 +315,7 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
   for (Hold& hold : *retention.mutable_holds()) {
     if (hold.reason() == Hold::INITIAL) hold.set_notice_ms(milliseconds_in(inputs.timing.retention));
   }
+  if (retention.for_refused_run().expires_ms() <= inputs.clock_ms) retention.clear_for_refused_run();
   retention.clear_lacks_recent_steps();
   retention.clear_spare_served_steps();
   const DiskBudget budget(retention, inputs);
@@ -301,6 +327,9 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     review_recovery(retention, inputs, run);
     review_checkpoints(retention, inputs, run);
     review_kept_steps(retention, inputs, run, budget);
+    if (inputs.disks.stuck && wants_steps(run, history_of(inputs.histories, run.id()))) {
+      make_room_for_waiting_run(retention, inputs, run, budget);
+    }
     note_room_for_latest(retention, inputs, run.id());
   }
 }
@@ -378,15 +407,47 @@ void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId 
   });
 }
 
-void expect_upload(pb::Retention& retention, const RetentionInputs& inputs, RunId run) {
-  const auto is_upload = [](const Hold& hold) { return hold.reason() == Hold::UPLOAD; };
-  erase_holds(retention, [&](const Hold& hold) { return is_upload(hold) && hold.run() == run; });
-  auto surplus = std::ranges::count_if(retention.holds(), is_upload) + 1 - kMaxUploads;
-  erase_holds(retention, [&](const Hold& hold) { return is_upload(hold) && surplus-- > 0; });
-  Hold& hold = *retention.add_holds();
-  hold.set_reason(Hold::UPLOAD);
-  hold.set_run(run);
-  hold.set_expires_ms(expiry_after(kLongestUpload, inputs));
+std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles) {
+  if (inputs.disks.usable_bytes == 0) return "";  // No disk has been reported yet.
+  const RoomForRun room = room_for_run(retention, inputs, run, particles);
+  if (room.needed > room.left) {
+    return fmt::format(
+        "the run needs at least {:.0f} MB of disk space, and the pool has {:.0f} MB for it; add servers, raise their "
+        "--disk, or delete a run",
+        std::ceil(room.needed / 1e6), std::floor(std::max(room.left, 0.0) / 1e6));
+  }
+  const double pinned = DiskBudget(retention, inputs).taken(Rank::pinned);
+  const double spare = room.left - room.needed - room.kept - pinned;
+  if (pinned > 0 && spare < 0) return refuse_for_pins(retention, inputs, room.needed + room.kept, pinned);
+
+  // The uploads whose clients have been silent for longest go first.
+  while (room_for_run(retention, inputs, run, particles).uploads > std::max(spare, 0.0)) {
+    const auto silent_since = [&](const Hold& hold) {
+      return is_upload(hold) && hold.run() != run.id() ? hold.expires_ms() : UINT64_MAX;
+    };
+    retention.mutable_holds()->erase(std::ranges::min_element(retention.holds(), {}, silent_since));
+  }
+  return "";
+}
+
+std::string expect_upload(pb::Retention& retention, const RetentionInputs& inputs, const pb::Command& announcement) {
+  pb::Run run = announcement.expected_settings();
+  run.set_id(announcement.expect_run());
+  if (holds_of(retention, run.id(), Hold::UPLOAD).empty()) {
+    // A new hold would pass the slices that are left for the whole step.
+    if (announcement.renews_upload()) {
+      return "the pool has deleted this upload, since it had stalled or another run needed its room; submit again";
+    }
+    if (std::string why = admit_run(retention, inputs, run, announcement.particles()); !why.empty()) return why;
+    auto surplus = std::ranges::count_if(retention.holds(), is_upload) + 1 - kMaxUploads;
+    erase_holds(retention, [&](const Hold& hold) { return is_upload(hold) && surplus-- > 0; });
+    Hold& hold = *retention.add_holds();
+    hold.set_reason(Hold::UPLOAD);
+    hold.set_run(run.id());
+    hold.set_particles(announcement.particles());
+  }
+  holds_of(retention, run.id(), Hold::UPLOAD).front()->set_expires_ms(expiry_after(kLongestSilenceOfAnUpload, inputs));
+  return "";
 }
 
 std::string describe_thinning(const pb::Retention& retention, const pb::Run& run) {

@@ -41,8 +41,11 @@ pb::Reply reply_to_pin(pb::Retention& retention, const RetentionInputs& inputs, 
                        const pb::Command::Pin& pin);
 // Their steps stay for Timing::retention more, since a server may have promised them to other clients.
 void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin);
-// Has the servers keep the first step of a run that is about to be uploaded.
-void expect_upload(pb::Retention& retention, const RetentionInputs& inputs, RunId run);
+// Returns why the disks cannot take this run to its end, or nothing. It ends other uploads if the run needs their room.
+// If only pins are in the way, it keeps them from being renewed, so even a refusal may change `retention`.
+std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles);
+// Has the servers keep the first step of a run that is being uploaded. Returns why they will not, or nothing.
+std::string expect_upload(pb::Retention& retention, const RetentionInputs& inputs, const pb::Command& announcement);
 
 // What the operator must know if some of the run's k-th steps were dropped, or else nothing.
 std::string describe_thinning(const pb::Retention& retention, const pb::Run& run);

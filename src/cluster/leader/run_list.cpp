@@ -261,9 +261,9 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     return std::ranges::any_of(runs, [&](const pb::Run* other) { return other->name() == name && other != old; });
   };
   if (is_taken(run.name())) return refuse(fmt::format("the pool has a run named {} already", run.name()));
-  if (std::string why = why_run_cannot_fit(config.retention(), inputs, particles_of(run), run.copies()); !why.empty()) {
-    return refuse(why);
-  }
+  pb::Retention& retention = *config.mutable_retention();
+  if (std::string why = admit_run(retention, inputs, run, particles_of(run)); !why.empty()) return refuse(why);
+  retention.clear_for_refused_run();
   config.set_runs_submitted(config.runs_submitted() + 1);
   for (uint64_t number = config.runs_submitted(); run.name().empty(); ++number) {
     if (const std::string name = fmt::format("run-{}", number); !find_run(config, name)) run.set_name(name);
@@ -279,7 +279,6 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   *run.mutable_submission() = command.signed_request();
   run.clear_state_order();
   run.clear_last_step_order();
-  pb::Retention& retention = *config.mutable_retention();
   erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id(); });
   if (const pb::Run* parent = find_run(config, run.parent())) {
     run.set_parent_name(parent->name());
@@ -294,7 +293,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
       hold.set_branch(run.id());
     }
   }
-  add_first_holds(config, run);
+  add_first_holds(config, run, particles_of(run));
 
   std::string message = fmt::format("Run {} is added.", run.name());
   const uint64_t fit = kept_steps_that_fit(retention, inputs, run, particles_of(run));

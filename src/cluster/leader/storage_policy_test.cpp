@@ -221,6 +221,90 @@ TEST_F(RetentionPolicyTest, PinsOnAnIdlePoolLeaveRoomForTheNextRun) {
   EXPECT_LE(granted, (kFullShare - kLastingShare) * 50 - kStepsOfRoomToAdvance);
 }
 
+TEST_F(RetentionPolicyTest, ARunThatPinsWouldStallIsRefusedAndThePinsRunOut) {
+  start(0, 0);
+  config.mutable_runs(0)->set_last_step(40);
+  set_room_for_steps(100);
+  commit_up_to(40);
+  for (uint64_t step = 1; step <= 20; ++step) ASSERT_TRUE(pin(step, "ada"));
+  pb::Run large;
+  large.set_id(kRun + 1);
+  const auto admit = [&] { return admit_run(*config.mutable_retention(), inputs(), large, 14 * kParticles); };
+  EXPECT_THAT(admit(), testing::HasSubstr("end within 62 min"));
+  review_holds(*config.mutable_retention(), inputs());
+  for (uint64_t step = 1; step <= 20; ++step) EXPECT_FALSE(pin(step, "ada"));
+  erase_holds(*config.mutable_retention(), is_clients_pin);
+  EXPECT_EQ(admit(), "");
+}
+
+class AdmissionTest : public RetentionPolicyTest {
+ protected:
+  static pb::Run from_a_file(RunId id, std::optional<uint64_t> last_step) {
+    pb::Run run;
+    run.set_id(id);
+    run.set_suspended_at(0);
+    if (last_step) run.set_last_step(*last_step);
+    return run;
+  }
+  bool admits(const pb::Run& run) { return admit_run(*config.mutable_retention(), inputs(), run, kParticles).empty(); }
+  bool announce(RunId id, bool renews = false) {
+    pb::Command command;
+    command.set_expect_run(id);
+    command.set_particles(kParticles);
+    command.set_renews_upload(renews);
+    *command.mutable_expected_settings() = from_a_file(id, 10);
+    return expect_upload(*config.mutable_retention(), inputs(), command).empty();
+  }
+  void set_room_for_copies(double copies) {
+    disks.usable_bytes = static_cast<uint64_t>(copies * bytes_of_steps(1) / 2 / kFullShare);
+  }
+};
+
+TEST_F(AdmissionTest, ALongRunNeedsRoomForThreeCopiesOfItsFirstStepAndOfACheckpoint) {
+  set_room_for_copies(9.5);
+  EXPECT_TRUE(admits(from_a_file(1, 10)));
+  EXPECT_FALSE(admits(from_a_file(1, std::nullopt)));
+  set_room_for_copies(10.5);
+  EXPECT_TRUE(admits(from_a_file(1, std::nullopt)));
+}
+
+TEST_F(AdmissionTest, ARunThatWaitsForItsTurnCounts) {
+  set_room_for_copies(11.5);
+  add_first_holds(config, *config.add_runs() = from_a_file(1, 10), kParticles);
+  EXPECT_FALSE(admits(from_a_file(2, 10)));
+  set_room_for_copies(12.5);
+  EXPECT_TRUE(admits(from_a_file(2, 10)));
+}
+
+TEST_F(AdmissionTest, TheUploadThatHasBeenSilentLongestGivesWayToANewRun) {
+  set_room_for_copies(10.5);
+  for (const RunId id : {1, 2, 3}) EXPECT_TRUE(announce(id));
+  EXPECT_FALSE(announce(1, true));
+  EXPECT_TRUE(announce(2, true));
+  EXPECT_TRUE(announce(3, true));
+}
+
+TEST_F(AdmissionTest, AnUploadLastsOnlyWhileItIsRenewed) {
+  start(0, 0);
+  ASSERT_TRUE(announce(1) && announce(2));
+  for (uint64_t minute = 1; minute <= 20; ++minute) {
+    commit_up_to(60 * minute);
+    ASSERT_TRUE(announce(1, true));
+  }
+  EXPECT_FALSE(announce(2, true));
+}
+
+TEST_F(AdmissionTest, ARunThatWaitsForRoomEndsUploadsBeforeItDropsKeptSteps) {
+  start(10, 100);
+  commit_up_to(115);
+  ASSERT_TRUE(announce(1));
+  disks.stuck = true;
+  disks.excess_bytes = bytes_of_steps(1);
+  review_holds(*config.mutable_retention(), inputs());
+  EXPECT_EQ(kept().size(), 12);
+  EXPECT_FALSE(announce(1, true));
+}
+
 TEST_F(RetentionPolicyTest, VisitorsGiveWayToLatestAndTogetherTheyStayWithinTheirRoom) {
   start(0, 0);
   set_room_for_steps(40);

@@ -200,10 +200,14 @@ Retention store_retention(const pb::ClusterConfig& config, const Version& commit
   return retention;
 }
 
-void add_first_holds(pb::ClusterConfig& config, const pb::Run& run) {
-  // A model can make its first step again. Particles that came from elsewhere cannot be replaced.
-  const uint32_t copies = std::max(copies_of(run), run.model().empty() ? kCheckpointCopies : 0);
-  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::INITIAL, run.id(), {run.first_step()}, copies);
+uint32_t copies_of_first_step(const pb::Run& run) {
+  return std::max(copies_of(run), run.model().empty() ? kCheckpointCopies : 0);
+}
+
+void add_first_holds(pb::ClusterConfig& config, const pb::Run& run, uint64_t particles) {
+  pb::Hold& first = *config.mutable_retention()->add_holds() =
+      hold_on_step(pb::Hold::INITIAL, run.id(), {run.first_step()}, copies_of_first_step(run));
+  first.set_particles(particles);
   add_open_hold(config, pb::Hold::RECENT, run.id(), run.first_step());
   add_kept_hold(config, run, run.first_step());
 }

@@ -79,8 +79,11 @@ inline Version version_of_copy(const Version& source, RunId run, Step step) {
 // The holds as a store needs them. Throws DataError if a run's physics is senseless.
 Retention store_retention(const pb::ClusterConfig& config, const Version& committed);
 
+// A model can make its first step again. Particles that came from elsewhere cannot be replaced, and get a third copy.
+uint32_t copies_of_first_step(const pb::Run& run);
 // Adds the holds with which every run starts: its first step, its recent steps, and every k-th.
-void add_first_holds(pb::ClusterConfig& config, const pb::Run& run);
+// With `particles`, they count against the disks before the run has begun.
+void add_first_holds(pb::ClusterConfig& config, const pb::Run& run, uint64_t particles = 0);
 // Makes the holds follow a change of the run's settings. Steps before `next` that are kept stay kept.
 void change_holds(pb::ClusterConfig& config, const pb::Run& before, const pb::Run& run, Step next);
 // Turns what version 0.1 kept into holds. `floor` is its oldest recent step. Does nothing to a newer configuration.

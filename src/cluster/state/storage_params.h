@@ -18,8 +18,9 @@ constexpr double kChangeBytesPerParticle = 3.5;
 // ---- Room, as a number of whole steps. journal/ranks-on-disk.md has the trials. ----
 // An advancing run's newest step is a base and a log of up to 96 changes.
 constexpr double kStepsOfRoomToAdvance = 1 + 96 * kChangeBytesPerParticle / kPackedBytesPerParticle;
-// A store that is short of space writes a new base after 20 changes, and must hold the old one meanwhile.
-constexpr double kMinStepsOfRoomToAdvance = 3;
+// A store that is short of space keeps the newest step within one and a half bases. The rest is for the steps under
+// way, and for the slice that is being compacted.
+constexpr double kMinStepsOfRoomToAdvance = 2;
 // Readers always get this much, so that `latest` can move on while one token stays on an earlier step.
 constexpr double kMinServedSteps = 3;
 // In a large run `latest` moves on about this often, and each of its steps is pinned for about 80 s. So this many are
@@ -79,8 +80,12 @@ constexpr std::chrono::seconds kLongestWaitForCopies(20);
 constexpr std::chrono::seconds kTimeToPin(1);
 // If others took the room that the thinning of kept steps had freed, no more are dropped for their sake for this long.
 constexpr std::chrono::seconds kRestAfterVainThinning = std::chrono::hours(1);
-// An upload that was given up is deleted after this long, or when so many later ones have been announced.
-constexpr std::chrono::seconds kLongestUpload = std::chrono::hours(24);
+// If pins alone make `submit` refuse a run, its room stays free for this long after they have ended.
+constexpr std::chrono::seconds kTimeToSubmitAgain = std::chrono::minutes(15);
+// An upload is deleted when its client has been silent for this long, in which the largest slice reaches three servers
+// at 5 Mbit/s. It also goes when a run needs its room, or when so many later ones have been announced.
+constexpr std::chrono::seconds kLongestSilenceOfAnUpload = std::chrono::minutes(15);
+constexpr std::chrono::seconds kRenewUploadEvery = std::chrono::minutes(1);
 constexpr int kMaxUploads = 4;
 
 // ---- Replays (journal/replaying-a-step.md). ----

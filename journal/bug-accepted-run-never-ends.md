@@ -1,0 +1,11 @@
+# A run that `submit` accepted stood still for good
+
+**How it showed.** Three servers with `--disk 500MB` accepted a file of 3.3 million particles. The run stopped at step 44 with full disks, although nothing was kept or pinned.
+
+**The cause.** A store left up to 20 changes in a log even on a very tight disk, and the log of a waiting run never got longer. `submit` counted two copies of the first step where a file gets three, no checkpoint, and nothing for the runs that waited for their turn. It also added up disks of any sizes, though each slice needs two machines. Lastly, servers that had fallen below 85% got no steps before 75%, even if no others could take them.
+
+**The fix.** On a very tight disk the newest step is compacted once it takes one and a half bases. One function, `count_claims`, now counts what all runs and uploads take or are sure to take. `submit`, the number of kept steps and the room for readers start from it. A server below 85% gets steps again if the run cannot do without it.
+
+**The test.** `Store.AVeryTightDiskCompactsTheShortLogOfARunThatWaits`, `AdmissionTest`, two tests of `DiskPlannerTest`, and `test_the_largest_run_that_is_accepted_reaches_its_end`.
+
+**What it cost.** A very tight disk writes a base about every seventh step instead of every twentieth. A run of 2,000 steps or more needs room for 9 or 10 copies of a step instead of 8, and a shorter one for 6 or 7. A run that waits for its turn lowers the number of steps that the active one can keep.
