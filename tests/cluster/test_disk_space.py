@@ -83,6 +83,24 @@ def test_with_most_disks_full_an_alert_names_them_and_commands_still_work(tmp_pa
         assert wait_for_step(labs, 3, "next")["digest"] == digests[3]
 
 
+def test_checkpoints_go_on_while_one_disk_of_three_is_full(tmp_path):
+    limit = 20 * MEGABYTE
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", "plummer:n=60000,seed=4", "--name", "large", "--keep-every", 1, "--balance", "fixed")
+        wait_until(lambda: stored_bytes(labs.servers["c"]) > 3 * limit, "the disk to hold more than the new limit")
+        labs.operate("stop")
+        labs.servers["c"].kill()
+        labs.servers["c"].start("--disk", limit)
+        wait_until(lambda: alerts_with(labs, "full"), "an alert about the full disk")
+        labs.operate("submit", "--ic", "plummer:n=16", "--name", "small")
+
+        def checkpoints():
+            return [entry["step"] for entry in get_json(labs, "/v1/runs/small/steps")["kept"] if entry["step"] > 0]
+
+        first = wait_until(checkpoints, "a checkpoint")[0]
+        wait_until(lambda: first not in checkpoints(), "the next checkpoint to take its place")
+
+
 def test_kept_steps_that_outgrow_the_disks_are_thinned_evenly_with_an_alert(tmp_path, reference):
     ic, steps, every = "plummer:n=20000,seed=5", 200, 2
     with pool_of(tmp_path, "abcd", "--disk", "200MB") as labs:

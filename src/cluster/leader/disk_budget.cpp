@@ -146,6 +146,13 @@ double least_bytes_of_lasting_steps(const pb::Retention& retention, const Retent
          static_cast<double>(particles_in(history) + 1) * std::max(copies_of(run), 2U);
 }
 
+bool has_room_for_checkpoint(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
+  if (is_long(run, inputs.timing) || has_checkpoint(retention, run.id())) return true;
+  const uint64_t particles = particles_in(history_of(inputs.histories, run.id()));
+  const double free = (kFullShare - inputs.disks.used_share) * static_cast<double>(inputs.disks.usable_bytes);
+  return bytes_of_a_checkpoint(run, particles) + least_log_bytes(run, particles) <= free;
+}
+
 RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                         uint64_t particles) {
   const Claims others = count_claims(retention, inputs, run.id());

@@ -25,6 +25,10 @@ uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInpu
 // What the run's lasting steps take at least. A step that follows another takes only its change.
 double least_bytes_of_lasting_steps(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run);
 
+// A checkpoint takes the place of the last, and the first of a long run was counted when the run was submitted. Only
+// the first of a short run needs room that is free now.
+bool has_room_for_checkpoint(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run);
+
 // The sizes that decide whether a new run can go on to its end.
 struct RoomForRun {
   double needed = 0;   // For its first step, its newest with a short log, and in a long run a checkpoint.

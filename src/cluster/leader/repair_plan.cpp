@@ -75,6 +75,7 @@ class RepairPlanner {
     if (safest) {
       for (const auto& [id, slice] : *safest) complete &= review(slice, wanted, true);
       plan_.copies[step] = copies_of(*safest);
+      if (!plan_.being_copied.contains(step) && !being_checked_.contains(step)) plan_.settled.insert(step);
       for (const RunStep& branch : wanted.branches) order_branch(*safest, branch);
     } else {
       const bool is_credible =
@@ -204,6 +205,7 @@ class RepairPlanner {
       if ((too_few || is_copied) && inventory_.at(holder).leaving) plan_.still_needed.emplace(holder, step);
     }
     const bool is_checked = !wanted.needs_checked_copies || order_checks(urgency, slice);
+    if (!is_checked) being_checked_.insert(step);
 
     if (too_few) {
       plan_.short_of_copies.insert(step);
@@ -253,6 +255,7 @@ class RepairPlanner {
   const std::map<Version, StoredVersion> versions_;
   Spread available_;
   std::vector<Order> orders_;
+  std::set<RunStep> being_checked_;
   RepairPlan plan_;
 };
 

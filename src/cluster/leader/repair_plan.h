@@ -48,6 +48,7 @@ struct RepairPlan {
   // For each whole step, on how many staying machines its scarcest slice is.
   std::map<RunStep, size_t> copies;
   std::set<RunStep> complete;         // They have all the copies that this pool can give them.
+  std::set<RunStep> settled;          // They are whole, and no copy or check is left that a disk has room for.
   std::set<RunStep> short_of_copies;  // Some slice is on too few staying machines, or on none.
   std::set<RunStep> being_copied;     // Some of the orders are for copies of them.
   // Leaving servers, with the steps of which they hold a slice that has too few copies elsewhere, or is being copied.

@@ -106,7 +106,8 @@ void review_recovery(pb::Retention& retention, const RetentionInputs& inputs, co
   hold.clear_last();
 }
 
-// A new checkpoint is begun when the last is old. The last goes only when the new one has all of its copies.
+// A new checkpoint is begun when the last is old. The last goes only when the new one has all the copies that
+// the disks have room for.
 void review_checkpoints(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
   uint64_t last_complete = run.first_step();
   bool under_way = false;
@@ -119,8 +120,8 @@ void review_checkpoints(pb::Retention& retention, const RetentionInputs& inputs,
   });
 
   const History& history = history_of(inputs.histories, run.id());
-  if (under_way || history.empty() || inputs.recovery_step < Step{history.newest().step()} || inputs.disks.crowded)
-    return;
+  if (under_way || history.empty() || inputs.recovery_step < Step{history.newest().step()}) return;
+  if (!has_room_for_checkpoint(retention, inputs, run)) return;
   const std::vector<const pb::Commit*> since = history.since({last_complete + 1});
   double work_s = 0;
   for (const pb::Commit* commit : since) work_s += commit->interval_s();

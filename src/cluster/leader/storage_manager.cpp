@@ -338,6 +338,12 @@ void StorageManager::note_finished_copies(const RepairPlan& plan) {
   retention.mutable_shortfall()->set_bytes(plan.shortfall.bytes());
   for (Hold& hold : *retention.mutable_holds()) {
     const RunStep step{hold.run(), {hold.first()}};
+    // A checkpoint does not wait for room, or the run would get no later one. Repair adds the copy when there is some.
+    if (hold.reason() == Hold::CHECKPOINT && !hold.complete() && plan.settled.contains(step) &&
+        !plan.complete.contains(step) && plan.copies.at(step) >= 2) {
+      hold.set_complete(true);
+      parts_.context.event("checkpoint completed");
+    }
     if (!plan.complete.contains(step)) continue;
     if (awaits_confirmation(hold) && plan.copies.at(step) >= 2) hold.set_copies_seen_ms(inventory_began_ms_);
     if (!is_checkpoint(hold) || hold.complete()) continue;

@@ -104,6 +104,21 @@ TEST_F(RetentionPolicyTest, DisksThatAreCrowdedForAWhileCostOneKeptStepForEachNe
   EXPECT_EQ(kept().size(), 10);
 }
 
+TEST_F(RetentionPolicyTest, ARunGetsCheckpointsOnCrowdedDisks) {
+  start(0, 0);
+  disks.tight = disks.crowded = true;
+  disks.used_share = 0.8;
+  commit_up_to(700);
+  EXPECT_THAT(steps_held_for(config, kRun, {pb::Hold::CHECKPOINT}, {701}), ElementsAre(Step{600}));
+}
+
+TEST_F(RetentionPolicyTest, TheHistoryIsBoundedEvenIfNoCheckpointIsEverCompleted) {
+  start(0, 0);
+  commit_up_to(12'000);
+  histories[kRun].thin(config, kRun);
+  EXPECT_LT(histories[kRun].since({}).size(), 5200);
+}
+
 TEST_F(RetentionPolicyTest, TightDisksShrinkTheWindowOnlyAfterItsPromisesHaveRunOut) {
   start(0, 0);
   commit_up_to(100);
@@ -444,6 +459,19 @@ TEST_F(RepairPlanTest, ACheckpointIsNotCompleteWhileACopyIsUnchecked) {
       plan_repairs({{{kRun, {10}}, {.copies = 3, .count = 1, .needs_checked_copies = true}}}, inventory);
   EXPECT_THAT(plan.complete, testing::IsEmpty());
   EXPECT_TRUE(plan.orders.at(2).orders(0).check());
+}
+
+TEST_F(RepairPlanTest, ACheckpointIsSettledOnceNoDiskHasRoomForItsThirdCopy) {
+  store(10, 0, {1, 2});
+  const auto is_settled = [&] {
+    const WantedStep checkpoint{.copies = 3, .count = 1, .needs_checked_copies = true};
+    return !plan_repairs({{{kRun, {10}}, checkpoint}}, inventory).settled.empty();
+  };
+  EXPECT_FALSE(is_settled());
+  inventory[3].has_room = inventory[4].has_room = false;
+  EXPECT_TRUE(is_settled());
+  inventory[2].holdings[0].set_has_base(0, false);
+  EXPECT_FALSE(is_settled());
 }
 
 TEST_F(RepairPlanTest, AHolderThatStatesAnotherDigestIsNoCopyAndGetsNone) {

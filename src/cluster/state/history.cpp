@@ -109,8 +109,7 @@ void History::thin(const pb::ClusterConfig& config, RunId run, const std::set<St
   if (empty()) return;
   const uint64_t first = chunks_.front()->front()->step();
   const uint64_t last = end().value;
-  const uint64_t whole_from =
-      std::min(last - std::min(last, kRecentSteps), newest_checkpoint(config, run).value_or(Step{}).value);
+  const uint64_t whole_from = last - std::min(last, kRecentSteps);
   const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
   const uint64_t keep_every = find_run(config, run) ? find_run(config, run)->keep_every() : 0;
   // This depends on the step's own place in the run and not on the run's length, which a hostile leader can invent.

@@ -31,7 +31,7 @@ class History {
   // commits before `fixed_end` are never replaced.
   // It also ignores a later step with other particles than the first.
   void add(pb::Commit commit, Step fixed_end = {});
-  // Bounds the size. Keeps the commits of the steps that the configuration holds, and all from the last checkpoint on.
+  // Bounds the size. Keeps the commits of the steps that the configuration holds, and the last few thousand.
   // It also keeps those that a floor may need (floor.h): of the kept steps, and of `checkpoints`.
   void thin(const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints = {});
 
