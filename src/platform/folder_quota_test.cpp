@@ -39,6 +39,15 @@ TEST_F(FolderQuotaTest, EveryOtherFileLowersTheCapacityOfTheStore) {
   EXPECT_EQ(capacity_in_mebibytes(), (kLimit - PosixDisk::kSpareBytes) / kMebibyte - 3);
 }
 
+TEST_F(FolderQuotaTest, EtcdCountsBeforeItHasGrown) {
+  FolderQuota quota({dir_, dir_ / "snapshots", kLimit, 10 * kMebibyte}, disk_);
+  const uint64_t planned = (kLimit - PosixDisk::kSpareBytes) / kMebibyte - 10;
+  EXPECT_EQ(capacity_in_mebibytes(), planned);
+  write("etcd/1/wal", 3 * kMebibyte);
+  quota.measure();
+  EXPECT_EQ(capacity_in_mebibytes(), planned);
+}
+
 TEST_F(FolderQuotaTest, EtcdTakesNothingFromASmallLimit) {
   write("etcd/1/wal", 3 * kMebibyte);
   const FolderQuota quota({dir_, dir_ / "snapshots", 20 * kMebibyte}, disk_);

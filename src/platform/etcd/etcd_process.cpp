@@ -1,8 +1,11 @@
 #include "platform/etcd/etcd_process.h"
 
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -62,14 +65,27 @@ std::vector<std::string> etcd_arguments(const EtcdConfig& config, const EtcdClus
   return arguments;
 }
 
+// etcd has no flag for the size of its log files. But it leaves them sparse on a file system that cannot allocate room
+// ahead, so this makes every file system answer like one of those. It lasts for this process and what it executes.
+void refuse_fallocate() {
+  sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EOPNOTSUPP),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog filter{std::size(rules), rules};
+  if (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0) ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter);
+}
+
 // vfork, because fork would copy the page tables of a server's gigabytes, and posix_spawn cannot tie the child's life
 // to its parent's.
-[[gnu::noinline]] pid_t spawn(char* const* arguments, char* const* environment, int directory) {
+[[gnu::noinline]] pid_t spawn(char* const* arguments, char* const* environment, int directory,
+                              bool may_set_room_aside) {
   const pid_t parent = ::getpid();
   const pid_t child = ::vfork();
   if (child != 0) return child;
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent && ::fchdir(directory) == 0) {
     ::close_range(STDERR_FILENO + 1, ~0U, 0);
+    if (!may_set_room_aside) refuse_fallocate();
     ::execve(arguments[0], arguments, environment);
   }
   ::_exit(EXIT_FAILURE);
@@ -119,7 +135,7 @@ EtcdProcess::EtcdProcess(const EtcdConfig& config, const EtcdCluster& etcd_clust
   std::vector<std::string> arguments = etcd_arguments(config, etcd_cluster);
   // Nothing is inherited: etcd would obey any ETCD_* variable, and any proxy.
   std::vector<std::string> environment = {"GOMAXPROCS=1"};
-  pid_ = spawn(pointers(arguments).data(), pointers(environment).data(), directory_.get());
+  pid_ = spawn(pointers(arguments).data(), pointers(environment).data(), directory_.get(), config.may_set_room_aside);
   if (pid_ < 0) throw Error("cannot start etcd: {}", std::strerror(errno));
 }
 

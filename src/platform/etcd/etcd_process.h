@@ -18,6 +18,8 @@ struct EtcdConfig {
   std::string bind_host = "127.0.0.1";       // A number.
   uint16_t first_port = 0;                   // The server's own, as bound.
   const Credentials* credentials = nullptr;  // Without them there is no TLS.
+  // Whether etcd may set 128 MB aside for its log when it starts, which protects it from a file system that fills up.
+  bool may_set_room_aside = true;
 };
 
 // The etcd beside this program, or else on the PATH. Throws Error if there is none.
