@@ -274,6 +274,20 @@ TEST(Latest, ALargeRunMovesOnInTimeToAStepThatIsStoredForReading) {
   EXPECT_EQ(sums(pool, 2, *steps.rbegin()), sums(unasked, 0, *steps.rbegin()));
 }
 
+TEST(Latest, CountsTheTimeInWhichTheRunStoodStill) {
+  TestEngines pool(3, kParticles, {.small_run_particles_per_server = 0});
+  ASSERT_EQ(pool.latest(1), 0);
+  pool.run(20s);
+  pool.show(0, 3);
+  pool.step();
+  pool.show(0, 3);
+  pool.cut_off({0});  // The leader cannot publish a step, as during the turn of a replay.
+  pool.run(20s);
+  pool.step();
+  pool.show(0, 3);
+  EXPECT_EQ(pool.latest(1), 2);
+}
+
 TEST(Latest, KeepsItsPromiseWhileThereIsRoomForOneMoreStep) {
   TestEngines pool(3, kParticles, {.small_run_particles_per_server = 0});
   pool.config->mutable_retention()->set_spare_served_steps(1);

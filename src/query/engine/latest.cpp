@@ -27,9 +27,12 @@ void LatestRegister::notice_view() {
   const Instant now = net_.overlay.clock().now();
   for (const pb::Run& run : view_->config->runs()) {
     const Step newest = newest_or_first(run, history_of(view_->histories, run.id()));
-    const RunState first_state{.first_seen = newest, .newest = newest};
+    const RunState first_state{.first_seen = newest, .newest = newest, .overdue_before = newest};
     RunState& state = runs_.try_emplace(run.id(), first_state).first->second;
-    if (std::exchange(state.newest, newest) != newest) state.newest_seen = now;
+    if (std::exchange(state.newest, newest) != newest) state.sightings.emplace_back(newest, now);
+    for (; !state.sightings.empty() && now - state.sightings.front().second >= kMaxLag; state.sightings.pop_front()) {
+      state.overdue_before = state.sightings.front().first;
+    }
     // Only a step that a hostile member named, and that was never committed, can be taken back here.
     if (state.latest && !may_be_committed(run.id(), *state.latest)) state.latest = newest;
   }
@@ -83,12 +86,9 @@ Duration LatestRegister::lag_left(RunId run) const {
   const RunState& state = found->second;
   const Step known = state.latest.value_or(state.newest);
   if (known >= state.newest) return kMaxLag;
-  double left_s = seconds(kMaxLag - (net_.overlay.clock().now() - state.newest_seen));
-  for (Step step = state.newest; step > known + 1 && left_s > 0; step = step - 1) {
-    const pb::Commit* commit = history_of(view_->histories, run).find(step);
-    left_s = commit == nullptr ? 0 : left_s - commit->interval_s();
-  }
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(std::max(left_s, 0.0)));
+  const auto first_later = std::ranges::find_if(state.sightings, [&](const auto& seen) { return seen.first > known; });
+  if (known < state.overdue_before || first_later == state.sightings.end()) return {};
+  return std::max<Duration>(kMaxLag - (net_.overlay.clock().now() - first_later->second), {});
 }
 
 void LatestRegister::propose(Attempt attempt, QueryCallback<Step> done) {

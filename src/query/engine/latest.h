@@ -11,6 +11,8 @@
 // holds up no honest read, since a majority has logged a step before any server shows it.
 #pragma once
 
+#include <deque>
+
 #include "query/engine/common.h"
 #include "query/params.h"
 
@@ -41,7 +43,9 @@ class LatestRegister {
     std::optional<Step> latest;  // The highest that this process has been told.
     Step first_seen;             // The newest step when this process first knew of the run.
     Step newest;
-    Instant newest_seen{};
+    // When this server first saw each of the steps of the last kMaxLag, by its own clock.
+    std::deque<std::pair<Step, Instant>> sightings;
+    Step overdue_before;  // Earlier steps were superseded longer ago than that, or before this process knew the run.
     bool reading = false;
     std::vector<QueryCallback<Step>> next_readers;  // A read must begin after they asked, so they wait for the next.
   };
