@@ -201,6 +201,11 @@ double DiskBudget::step_bytes(Rank rank, RunId id) const {
   return particles * kIndexedBytesPerParticle + (copies - 1) * on_a_backup;
 }
 
+double DiskBudget::least_for_latest(RunId run) const {
+  const double step = step_bytes(Rank::served, run);
+  return std::clamp(for_served_steps_.utmost_room - taken_by_pins_, kMinServedSteps * step, kMinStepsForLatest * step);
+}
+
 double DiskBudget::reserved_for_latest(RunId id) const {
   const pb::Run& active = active_run(inputs_.config);
   if (!wants_steps(active, history_of(inputs_.histories, active.id()))) return 0;
@@ -247,7 +252,8 @@ DiskBudget::Forecast DiskBudget::forecast(Rank rank) const {
     lasting = INFINITY;
   }
   lasting = std::max(claims.lasting, std::min(lasting, kLastingShare * usable));
-  forecast.room = kFullShare * usable - lasting - std::max(to_advance, claims.least_logs) - claims.uploads;
+  forecast.utmost_room = kFullShare * usable - lasting - claims.least_logs - claims.uploads;
+  forecast.room = forecast.utmost_room - std::max(to_advance - claims.least_logs, 0.0);
   return forecast;
 }
 
@@ -279,7 +285,7 @@ double DiskBudget::room(Rank rank, RunId run) const {
   }
   const pb::Run& active = active_run(inputs_.config);
   const bool run_waits = inputs_.disks.full && wants_steps(active, history_of(inputs_.histories, active.id()));
-  return run_waits ? 0 : std::max(for_readers - taken_by_pins_ - recent_bytes_, kMinServedSteps * step);
+  return run_waits ? 0 : std::max(for_readers - taken_by_pins_ - recent_bytes_, least_for_latest(run));
 }
 
 double DiskBudget::taken_by_uploads() const { return count_claims(retention_, inputs_).uploads; }

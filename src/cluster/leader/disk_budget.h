@@ -62,6 +62,8 @@ class DiskBudget {
   // Whether every kept step that is thinned out can stay for Timing::retention more, with the same effect.
   bool has_room_for_notice(RunId run) const;
 
+  // The room for served steps that `latest` gets however full the disks are, and whatever visitors have taken.
+  double least_for_latest(RunId run) const;
   // The part of the room for served steps that visitors do not get, since the coming latest steps will need it.
   double reserved_for_latest(RunId run) const;
 
@@ -73,6 +75,7 @@ class DiskBudget {
   // What the higher ranks will do while a promise of some rank lasts.
   struct Forecast {
     double room = 0;                        // What they leave.
+    double utmost_room = 0;                 // The same, if the stores keep the run's logs as short as they can.
     std::map<RunId, double> dropped_steps;  // How many kept steps of each run are thinned out meanwhile.
   };
 

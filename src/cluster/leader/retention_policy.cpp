@@ -209,7 +209,7 @@ void make_room_for_waiting_run(pb::Retention& retention, const RetentionInputs& 
 
 // What the pool's own pins, which are for `latest`, may take however much visitors have taken.
 double allowance_for_latest(const DiskBudget& budget, RunId run) {
-  const double least = std::min(budget.room(Rank::served, run), kMinServedSteps * budget.step_bytes(Rank::served, run));
+  const double least = std::min(budget.room(Rank::served, run), budget.least_for_latest(run));
   return std::max(budget.reserved_for_latest(run), least);
 }
 

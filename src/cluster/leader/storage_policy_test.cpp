@@ -341,6 +341,16 @@ TEST_F(RetentionPolicyTest, VisitorsGiveWayToLatestAndTogetherTheyStayWithinThei
   EXPECT_TRUE(visited.contains(900 - 5 * 12)) << "the oldest steps must be the ones that go";
 }
 
+TEST_F(RetentionPolicyTest, LatestKeepsItsPaceOnDisksWithRoomForElevenSteps) {
+  start(0, 0);
+  set_room_for_steps(13);
+  for (uint64_t now = 11; now <= 900; now += 11 + now % 2) {
+    commit_up_to(now);
+    EXPECT_FALSE(config.retention().has_spare_served_steps());
+    ASSERT_TRUE(ask(now, kShortestPinForLatest.count(), "", "")) << "`latest` could not move on to step " << now;
+  }
+}
+
 TEST_F(RetentionPolicyTest, VisitorsGetNoMoreStepsOnceTheFullestDisksHaveNoRoom) {
   start(0, 0);
   set_room_for_steps(1000);

@@ -27,6 +27,10 @@ constexpr double kMinServedSteps = 3;
 // held for `latest` alone, and visitors get only the room that is left.
 constexpr std::chrono::seconds kLatestMovesEvery(12);
 constexpr double kStepsForLatest = 8;
+// On disks that have no room for the recent steps, a step of `latest` is pinned only for the 15 s in which it is named
+// and the 35 s that are then owed. So `latest` keeps its pace with this many, which it gets if the run can do without.
+constexpr std::chrono::seconds kShortestPinForLatest(51);
+constexpr double kMinStepsForLatest = 5;
 
 // ---- Shares of a server's usable disk space. ----
 // Kept steps, checkpoints and first steps are planned to take at most this much.

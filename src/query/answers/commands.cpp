@@ -36,6 +36,15 @@ pb::Command pin_command(const StepKey& step, std::chrono::seconds duration, cons
   return command;
 }
 
+// The pool's own pins are for `latest`. On small disks it can keep its pace only if they end as soon as they may.
+bool must_be_short(const PoolView& view, const std::string& user) {
+  return user.empty() && view.config->retention().lacks_recent_steps();
+}
+
+std::chrono::seconds brief_term(const PoolView& view, const std::string& user) {
+  return must_be_short(view, user) ? kShortestPinForLatest : kBriefPin;
+}
+
 }  // namespace
 
 Commands::Commands(Clock& clock, const ViewWatch& watch, CommandSender sender, uint64_t seed)
@@ -165,6 +174,7 @@ void Commands::keep_askable(const StepKey& step, const std::string& user) {
   const Duration left = available_for(step);
   if (left >= kPromised) {
     const ViewPtr view = watch_.view();
+    if (must_be_short(*view, user)) return;
     const Duration early_by = is_held_as(*view, pb::Hold::PIN, step) ? kRenewEarlyBy : kPinEarlyBy;
     if (left < kPromised + early_by && !is_held_as(*view, pb::Hold::KEPT, step)) pin_in_background(step, user);
     return;
@@ -172,7 +182,7 @@ void Commands::keep_askable(const StepKey& step, const std::string& user) {
   replies_.sweep(kPromised);
   // One command serves all of this user's queries that need it now.
   replies_.get(fmt::format("pin {} {} {}", step.run, step.step.value, user), Duration(0), [&] {
-    pin_briefly(step, kBriefPin, user);
+    pin_briefly(step, brief_term(*watch_.view(), user), user);
     return pb::Reply();
   });
 }
@@ -181,7 +191,7 @@ void Commands::pin_in_background(const StepKey& step, const std::string& user) {
   const std::lock_guard lock(mutex_);
   if (!being_pinned_.insert(step).second) return;
   clock_.after({}, [this, step, user] {
-    sender_(pin_command(step, kBriefPin, user), [this, step](const pb::Reply&) {
+    sender_(pin_command(step, brief_term(*watch_.view(), user), user), [this, step](const pb::Reply&) {
       const std::lock_guard held(mutex_);
       being_pinned_.erase(step);
     });

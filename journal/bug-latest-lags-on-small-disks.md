@@ -1,0 +1,11 @@
+# `latest` lagged by a minute on small disks
+
+**How it showed.** With 300,000 particles on four servers with `--disk 100MB`, one reader and no fault, `latest` stood still for 54 s at a time.
+
+**The cause.** Only three steps were guaranteed to readers, and each step of `latest` was pinned for about 80 s.
+
+**The fix.** Where the recent steps do not fit, a step of `latest` is pinned only for as long as it is owed, and is not renewed early. Five steps are then enough. `latest` gets them whenever they fit beside the run with its shortest logs. This is not the whole fix: `submit` still accepts runs that leave room for fewer, and `latest` lags in those.
+
+**The test.** `RetentionPolicyTest.LatestKeepsItsPaceOnDisksWithRoomForElevenSteps`.
+
+**What it cost.** On such disks the stores compact more often, and a visitor who returns to a step is more likely to wait for a pin.
