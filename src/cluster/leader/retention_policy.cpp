@@ -327,7 +327,8 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     if (!is_active) continue;
     review_recovery(retention, inputs, run);
     review_checkpoints(retention, inputs, run);
-    review_kept_steps(retention, inputs, run, budget);
+    // A deleted run makes no new step, and its branches may share the old ones.
+    if (!is_deleted(run)) review_kept_steps(retention, inputs, run, budget);
     if (inputs.disks.stuck && wants_steps(run, history_of(inputs.histories, run.id()))) {
       make_room_for_waiting_run(retention, inputs, run, budget);
     }

@@ -144,6 +144,14 @@ TEST_F(RetentionPolicyTest, FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn) {
   }
 }
 
+TEST_F(RetentionPolicyTest, ADeletedRunIsNotThinned) {
+  start(10, 6);
+  commit_up_to(59);
+  config.mutable_runs(0)->set_hidden(true);
+  commit_up_to(60);  // It was under way.
+  EXPECT_THAT(kept(), testing::IsSupersetOf({0, 10, 20, 30, 40, 50}));
+}
+
 TEST_F(RetentionPolicyTest, NoKeptStepGoesIfAllOfThemCouldNotMakeRoom) {
   start(10, 100);
   commit_up_to(115);
