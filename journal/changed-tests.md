@@ -91,3 +91,5 @@ No limit on a result has changed.
 Two of the simulator's new situations were staged wrongly, and failed when other fixes changed their histories. In `forced-removal`, a step with three substeps took over 3 s, so the 64 steps
 that the check after the situation may have to recompute could not fit in its 150 s. The situation's jobs now take 60 ms instead of 150 ms, and a recomputation still lasts far longer than a removal.
 `repeated-removal` could choose a server that stored nothing, whose removal was not slow. It now chooses a holder of the newest step. No check has changed.
+`RetentionPolicyTest.PinsGetOnlyTheRoomThatKeptStepsWillNotNeed` expects exactly 7 pins instead of 8, since the plan now counts the checkpoint that a long run will get.
+`FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn` and `KeptStepsDoNotGiveWayToPins` now say how much room is missing, which is a new input of the policy. They expect the same as before.

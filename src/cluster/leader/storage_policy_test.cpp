@@ -213,8 +213,9 @@ TEST_F(RetentionPolicyTest, PinsGetOnlyTheRoomThatKeptStepsWillNotNeed) {
     commit_up_to(step);
     granted += pin(step, "ada");
   }
-  // Of the 42 steps that may be used, 22 are for the kept steps to come, 9 for the run's logs, and 3 for readers.
-  EXPECT_EQ(granted, 8);
+  // Of the 42.5 steps that may be used, 22.5 are for the kept steps and the checkpoint to come, 9.2 for the run's logs,
+  // and 3 for readers.
+  EXPECT_EQ(granted, 7);
   EXPECT_TRUE(pin(11, "ada"));
   EXPECT_TRUE(pin(0, "ada"));  // The first step stays anyway.
 }
