@@ -6,6 +6,8 @@
 
 **The fix.** Where the recent steps do not fit, a step of `latest` is pinned only for as long as it is owed, and is not renewed early. Five steps are then enough. `latest` gets them whenever they fit beside the run with its shortest logs. This is not the whole fix: `submit` still accepts runs that leave room for fewer, and `latest` lags in those.
 
+The further steps fill the fastest servers first. In one trial two of four reached 85% while the others were half empty, so the run waited and `latest` was refused. The run now waits only if the pool as a whole is crowded, or if no two machines have room. While it waits, `latest` moves to the newest step, which costs nothing.
+
 **The test.** `RetentionPolicyTest.LatestKeepsItsPaceOnDisksWithRoomForElevenSteps`.
 
 **What it cost.** On such disks the stores compact more often, and a visitor who returns to a step is more likely to wait for a pin.

@@ -111,6 +111,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   std::vector<double> own_shares;
   size_t beyond_full = 0;
   double usable_bytes = 0;
+  double used_bytes = 0;
   std::map<std::string, double> usable_of_machine;
   size_t reported = 0;
   outlook_.tight = false;
@@ -122,6 +123,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
     if (const pb::DiskReport* report = report_of(server)) {
       usable_bytes += static_cast<double>(report->usable_bytes());
       usable_of_machine[machine] += static_cast<double>(report->usable_bytes());
+      used_bytes += static_cast<double>(std::min(report->used_bytes(), report->usable_bytes()));
       ++reported;
     }
     if (is_full(server)) {
@@ -131,6 +133,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
       outlook_.tight |= !has_shrunk(server) && (share > kTightShare || lacks_headroom(report_of(server)));
     }
   }
+  const bool is_pool_crowded = used_bytes > kCrowdedShare * usable_bytes;
   // Every slice needs a second machine, so no machine can store more than all the others together.
   if (usable_of_machine.size() >= 2) {
     const double largest = std::ranges::max(usable_of_machine | std::views::values);
@@ -149,8 +152,9 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   outlook_.crowded = outlook_.used_share > kCrowdedShare;
   outlook_.tight |= outlook_.crowded;
 
-  // A few full servers hand their work to the others. Many would only fill the others too, so the run first waits for
-  // the recent steps to expire, and after that goes on with whoever has room.
+  // Full servers hand their work to the others. If they are many, and the pool as a whole is crowded, that would only
+  // fill the others too. The run then first waits for the recent steps to expire, and after that goes on with whoever
+  // has room.
   const bool can_do_without = have_two_machines_room();
   if (!are_many(beyond_full) && (can_do_without || beyond_full == 0)) {
     many_full_since_.reset();
@@ -159,7 +163,7 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   }
   if (!many_full_since_) next_stuck_ = now + 2 * notice_;
   many_full_since_ = many_full_since_.value_or(now);
-  outlook_.full = !can_do_without || now - *many_full_since_ < notice_;
+  outlook_.full = !can_do_without || (is_pool_crowded && now - *many_full_since_ < notice_);
   outlook_.tight = outlook_.crowded = true;
   outlook_.used_share = std::max(outlook_.used_share, kFullShare);
   outlook_.excess_bytes = excess_bytes(machines);

@@ -90,5 +90,12 @@ TEST_F(DiskPlannerTest, ServersThatAreNoLongerFullGetStepsIfNoOthersCan) {
   EXPECT_EQ(planner_.full_servers(), std::set<ServerId>{1});
 }
 
+TEST_F(DiskPlannerTest, TheRunDoesNotWaitForFullServersWhileTheOthersHaveAmpleRoom) {
+  for (ServerId server = 1; server <= 3; ++server) report(server, 900, 1000);
+  planner_.review(machines_, kServers, Instant(1h));
+  EXPECT_FALSE(planner_.outlook().full);
+  EXPECT_TRUE(planner_.is_relieved(1));
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -218,6 +218,7 @@ bool is_pin_for_latest(const Hold& hold) {
 }
 
 void note_room_for_latest(pb::Retention& retention, const RetentionInputs& inputs, RunId run) {
+  if (inputs.disks.full) return;  // The run stands still, so `latest` can move to its newest step at no cost.
   const DiskBudget budget(retention, inputs);
   const double spare = std::max(budget.room(Rank::served, run) - budget.taken(Rank::served),
                                 allowance_for_latest(budget, run) - budget.taken(Rank::served, is_pin_for_latest));

@@ -360,6 +360,14 @@ TEST_F(RetentionPolicyTest, LatestKeepsItsPaceOnDisksWithRoomForElevenSteps) {
   }
 }
 
+TEST_F(RetentionPolicyTest, LatestMovesToTheNewestStepOfARunThatWaitsForRoom) {
+  start(0, 0);
+  disks.tight = disks.crowded = disks.full = true;
+  commit_up_to(100);
+  EXPECT_FALSE(config.retention().has_spare_served_steps());
+  EXPECT_TRUE(read(100, ""));
+}
+
 TEST_F(RetentionPolicyTest, VisitorsGetNoMoreStepsOnceTheFullestDisksHaveNoRoom) {
   start(0, 0);
   set_room_for_steps(1000);
