@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import time
 
 from support.program import driftwell, wait_until
 from support.stored_steps import alerts_with, exported_digest, get_json, pool_of, scheduled_steps, status_of, wait_for_step
@@ -44,15 +45,15 @@ def test_a_fast_run_never_waits_for_small_disks(tmp_path, reference):
 
 def test_the_largest_run_that_is_accepted_reaches_its_end(tmp_path):
     """The run comes from a file, so its first step has three copies."""
-    steps, file = 60, tmp_path / "ic.hdf5"
-    with pool_of(tmp_path, "abc", "--disk", 50 * MEGABYTE) as labs:
+    steps, file = 350, tmp_path / "ic.hdf5"
+    with pool_of(tmp_path, "abc", "--disk", 44 * MEGABYTE) as labs:
         driftwell("evolve", "--ic", "merger:n=400000", "--steps", 0, "--out", file)
         refused = labs.operate("submit", "--ic", file, "--steps", steps, "--scratch", tmp_path, check=False)
         needed, room = map(int, re.search(r"at least (\d+) MB of disk space, and the pool has (\d+) MB", refused.stderr).groups())
         file.unlink()
         driftwell("evolve", "--ic", f"merger:n={400000 * room // needed}", "--accuracy", 0.01, "--steps", 1, "--out", file)
         labs.operate("submit", "--ic", file, "--steps", steps, "--scratch", tmp_path)
-        for step in range(10, steps + 1, 10):
+        for step in range(25, steps + 1, 25):
             wait_until(lambda: (status_of(labs)["step"] or 0) >= step, f"step {step}")
 
 
@@ -84,13 +85,14 @@ def test_with_most_disks_full_an_alert_names_them_and_commands_still_work(tmp_pa
 
 
 def test_checkpoints_go_on_while_one_disk_of_three_is_full(tmp_path):
-    limit = 20 * MEGABYTE
     with pool_of(tmp_path, "abc") as labs:
         labs.operate("submit", "--ic", "plummer:n=60000,seed=4", "--name", "large", "--keep-every", 1, "--balance", "fixed")
-        wait_until(lambda: stored_bytes(labs.servers["c"]) > 3 * limit, "the disk to hold more than the new limit")
+        wait_until(lambda: stored_bytes(labs.servers["c"]) > 80 * MEGABYTE, "the disk to fill")
         labs.operate("stop")
+        time.sleep(3)
         labs.servers["c"].kill()
-        labs.servers["c"].start("--disk", limit)
+        reserve = 17 * MEGABYTE
+        labs.servers["c"].start("--disk", int(stored_bytes(labs.servers["c"]) / 0.9) + reserve)
         wait_until(lambda: alerts_with(labs, "full"), "an alert about the full disk")
         labs.operate("submit", "--ic", "plummer:n=16", "--name", "small")
 
