@@ -52,7 +52,7 @@ class StoreWorkerTest : public testing::Test {
     Retention retention{.committed = run.version()};
     retention.runs[SampleRun::kRun] = {run.physics(), {{Step{0}, Step{0}}, {run.version().step, run.version().step}}};
     worker.retain(retention);
-    worker.tick(false);
+    worker.tick();
     pool.run(1s);
   }
 
