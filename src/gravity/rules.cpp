@@ -15,10 +15,11 @@ struct ReferenceCriteria {
   double angle;
   float graininess;
   float octupole_share;
+  float cancellation = 0;
 
   Criteria scaled(double accuracy_ratio, double crowding, double angle_factor) const {
     return {static_cast<float>(tolerance * accuracy_ratio * crowding), static_cast<float>(angle * angle_factor),
-            graininess, octupole_share};
+            graininess, octupole_share, cancellation};
   }
 };
 
@@ -41,9 +42,9 @@ constexpr VersionConstants kVersions[] = {
      .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F},
      .opening_ratio_for_leaves = 1.2F,
      .min_share_for_small_runs = 0.15},
-    // Version 6 has the same forces on another grid: see journal/bug-gravity-rounded-away.md.
-    {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F},
-     .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F},
+    // Version 6: see journal/bug-forces-that-cancel.md. It also has a finer grid (dynamics/grid_choice.cpp).
+    {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
+     .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
      .opening_ratio_for_leaves = 1.2F,
      .min_share_for_small_runs = 0.15},
 };
@@ -100,6 +101,11 @@ Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   const auto share = static_cast<float>(std::clamp(smallness, min_share_for_small_runs, 1.0));
   rules.upper.tolerance *= share;
   rules.lower.tolerance *= share;
+  // The margin of a small run already allows for pulls that cancel.
+  const auto lost_margin =
+      static_cast<float>(std::clamp((smallness - min_share_for_small_runs) / (1 - min_share_for_small_runs), 0.0, 1.0));
+  rules.upper.cancellation *= lost_margin;
+  rules.lower.cancellation *= lost_margin;
   rules.compact = root.radius < 0x1p49F * kGridStep;
   if (mixed && !plummer) rules.wide_kernel_mass = kShareInWideKernel * root.mass;
   return rules;

@@ -46,6 +46,9 @@ struct Criteria {
   // is divided by 1 + graininess * own field / whole field.
   float graininess;
   float octupole_share;  // Of the tolerance, for the source's missing octupole.
+  // Where pulls cancel, the errors of many sources add up beside a small field, so this times the sum of the pulls over
+  // the field is added to that divisor.
+  float cancellation;
 };
 
 struct Rules {

@@ -111,6 +111,17 @@ def test_far_outliers_draw_the_warning_only_if_they_are_over_a_hundredth(rng, ev
     assert WARNING not in evolve(workload, 1).stderr
 
 
+def test_pulls_that_cancel(rng, evolve):
+    """A zoom region within a thousand times its mass of heavy particles, and a thick shell."""
+    fine, coarse = (on_spheres(rng, 10 * np.cbrt(volumes)) for volumes in (rng.random(200_000), rng.uniform(1, 1000, 50_000)))
+    zoom = Snapshot.of(fine, 0, 1 / len(fine)) + Snapshot.of(coarse, 0, 999 / len(coarse), 2)
+    shell = Snapshot.of(on_spheres(rng, 20 * np.cbrt(rng.uniform(0.5, 1, 250_000))), 0, 4e-4)
+    for workload in Workload(zoom), Workload(shell):
+        found, truth = (evolve(workload, 0, "--forces", "--accuracy", accuracy).snapshot().acceleration
+                        for accuracy in (1e-3, 3e-5))
+        assert meets(np.linalg.norm(found - truth, axis=1) / np.linalg.norm(truth, axis=1))
+
+
 def test_a_large_heap_of_point_masses(rng, evolve):
     workload = Workload(workloads.blob(rng, 5000) + Snapshot.of(np.full((5000, 3), 3.0), 0, 0.02), 1e-12, 1e-5)
     start = evolve(workload, 0, "--forces")
