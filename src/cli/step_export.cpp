@@ -96,8 +96,8 @@ void export_stopped(const ExportOptions& options, const RunFolder& folder) {
   const Step step{commit.step()};
   const Physics physics = from_wire(run.physics());
 
-  for (const HeldVersion& held : pool.versions(run.id(), step)) {
-    if (held.tally != from_wire(commit.tally())) continue;
+  for (const HeldVersion& held : pool.versions(run.id(), step, &commit)) {
+    if (!held.is_whole) continue;
     try {
       Export out(options, run, commit);
       for (const SliceInfo& info : held.slices) out.add(pool.load(physics, info).particles);

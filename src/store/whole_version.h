@@ -3,7 +3,7 @@
 // Normally all of them do. But a hostile member, above all one that leads, can have honest servers store slices that it
 // invented, and these stay after it is shut out. They were stored later than the true ones, and every holder notes when
 // it was given a slice (SliceInfo::copied_in). So if the slices do not add up, those that were copied in some stretch
-// of epochs are left out, the latest first, until the rest does.
+// of epochs are left out, so that the rest does.
 #pragma once
 
 #include <map>

@@ -33,5 +33,22 @@ TEST(WholeVersion, InventedSlicesAreLeftOutEvenIfATrueOneWasCopiedLater) {
   EXPECT_THAT(*slices, ElementsAre(testing::Key(0), testing::Key(1)));
 }
 
+TEST(WholeVersion, TheLengthOfAnAttackMakesNoDifference) {
+  constexpr uint64_t kEpochs = 20'000;
+  std::vector listings{listing(1, 0, 10)};
+  for (uint64_t epoch = 1; epoch <= kEpochs; ++epoch) {
+    listings.push_back(listing(2, static_cast<SliceId>(epoch), 7 + epoch, epoch));
+  }
+  EXPECT_FALSE(whole_slices(listings, kWhole));
+  for (const uint64_t copied_in : {uint64_t{0}, kEpochs + 1}) {
+    listings.push_back(listing(3, 1, 20, copied_in));
+    const auto slices = whole_slices(listings, kWhole);
+    ASSERT_TRUE(slices);
+    EXPECT_THAT(*slices, ElementsAre(testing::Key(0), testing::Key(1)));
+    EXPECT_THAT(slices->at(1).holders, ElementsAre(3));
+    listings.pop_back();
+  }
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -113,8 +113,8 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
 
 bool is_whole(const StoppedPool& pool, const MetadataRecord& metadata_record, RunId run, Step step) {
   const pb::Commit* commit = history_of(metadata_record.histories, run).find(step);
-  const std::vector<HeldVersion> held = pool.versions(run, step);
-  return commit != nullptr && !held.empty() && held[0].tally == from_wire(commit->tally());
+  const std::vector<HeldVersion> held = pool.versions(run, step, commit);
+  return !held.empty() && held[0].is_whole;
 }
 
 // With the checkpoint, or a model to make step 0 from, the pool can compute the newest commit again.
@@ -141,7 +141,7 @@ void gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata
     const Step newest = newest_or_first(*run, history);
     const uint32_t copies = std::max(copies_of(*run), hold.copies());
     for (const Step step : hold.copies() > 0 ? steps_of(hold, newest + 1) : std::vector{newest}) {
-      gather_step(pool, *run, step, copies, recipients);
+      gather_step(pool, *run, step, history.find(step), copies, recipients);
     }
   }
 }

@@ -52,11 +52,11 @@ Tally store_initial_conditions(const InitialConditions& ic, RunId run, size_t co
                                   });
 }
 
-void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, size_t copies,
+void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, const pb::Commit* commit, size_t copies,
                  std::vector<Recipient>& recipients) {
   const Physics physics = from_wire(run.physics());
   // One whole version is enough. The next is tried only if a slice of this one has no sound copy.
-  for (const HeldVersion& held : pool.versions(run.id(), step)) {
+  for (const HeldVersion& held : pool.versions(run.id(), step, commit)) {
     bool whole = true;
     for (const SliceInfo& info : held.slices) {
       if (holders_of(info, recipients) >= std::min(copies, recipients.size())) continue;

@@ -23,7 +23,7 @@ Tally store_initial_conditions(const InitialConditions& ic, RunId run, size_t co
                                std::vector<Recipient>& recipients, const std::function<void()>& poll);
 
 // Sees to it that the recipients alone hold that many copies of all that is left of the step.
-void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, size_t copies,
+void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, const pb::Commit* commit, size_t copies,
                  std::vector<Recipient>& recipients);
 
 }  // namespace driftwell

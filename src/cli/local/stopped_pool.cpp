@@ -8,6 +8,8 @@
 #include "cli/local/step_log.h"
 #include "cli/run_choice.h"
 #include "query/records.h"
+#include "store/whole_version.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -74,31 +76,36 @@ void StoppedPool::check_not_rolled_back(const MetadataRecord& metadata_record, c
                   fmt::format("Restore them, or remove {} to accept the loss", log.string()));
 }
 
-std::vector<HeldVersion> StoppedPool::versions(RunId run, Step step) const {
-  std::map<Version, std::map<SliceId, SliceInfo>, std::greater<>> found;
+std::vector<HeldVersion> StoppedPool::versions(RunId run, Step step, const pb::Commit* commit) const {
+  std::map<Version, std::vector<Listing>, std::greater<>> found;
   for (const auto& folder : folders_) {
     for (const Version& version : folder->store.versions(run, step, step)) {
-      for (const SliceInfo& info : folder->store.slices(version)) found[version].emplace(info.slice, info);
+      for (const SliceInfo& info : folder->store.slices(version)) found[version].push_back({.info = info});
     }
   }
   std::vector<HeldVersion> versions;
-  for (const auto& [version, slices] : found) {
-    HeldVersion& held = versions.emplace_back(HeldVersion{version});
-    for (const auto& [slice, info] : slices) {
-      held.slices.push_back(info);
-      held.tally += info.tally;
+  for (const auto& [version, listings] : found) {
+    const std::optional<HeldSlices> whole = commit ? whole_slices(listings, from_wire(commit->tally())) : std::nullopt;
+    HeldVersion& held = versions.emplace_back(HeldVersion{.version = version, .is_whole = whole.has_value()});
+    for (const auto& entry : whole ? *whole : listed_slices(listings)) {
+      held.slices.push_back(entry.second.info);
+      held.tally += entry.second.info.tally;
     }
     std::stable_sort(held.slices.begin(), held.slices.end(),
                      [](const auto& a, const auto& b) { return a.from < b.from; });
   }
-  std::stable_sort(versions.begin(), versions.end(),
-                   [](const HeldVersion& a, const HeldVersion& b) { return a.tally.count > b.tally.count; });
+  std::stable_sort(versions.begin(), versions.end(), [](const HeldVersion& a, const HeldVersion& b) {
+    return std::pair(a.is_whole, a.tally.count) > std::pair(b.is_whole, b.tally.count);
+  });
   return versions;
 }
 
 SliceState StoppedPool::load(const Physics& physics, const SliceInfo& info) const {
   for (const auto& folder : folders_) {
-    if (!folder->store.holds(info.slice, info.version)) continue;
+    const auto is_it = [&](const SliceInfo& held) { return held.slice == info.slice && held.tally == info.tally; };
+    if (!folder->store.holds(info.slice, info.version) ||
+        std::ranges::none_of(folder->store.slices(info.version), is_it))
+      continue;
     try {
       return folder->store.load(physics, info.slice, info.version);
     } catch (const Error& error) {
@@ -109,7 +116,7 @@ SliceState StoppedPool::load(const Physics& physics, const SliceInfo& info) cons
 }
 
 std::string StoppedPool::describe_loss(const pb::ClusterConfig& config, RunId run, Step step, uint64_t count) const {
-  const std::vector<HeldVersion> held = versions(run, step);
+  const std::vector<HeldVersion> held = versions(run, step, nullptr);
   std::vector<std::string> absent;
   for (const pb::MemberEntry& member : config.members()) {
     const auto is_theirs = [&](const auto& folder) {

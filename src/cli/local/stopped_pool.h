@@ -24,6 +24,7 @@ struct HeldVersion {
   Version version;
   std::vector<SliceInfo> slices;
   Tally tally;
+  bool is_whole = false;  // They add up to the commit. Any that a member has invented are then left out.
 };
 
 class StoppedPool {
@@ -41,8 +42,8 @@ class StoppedPool {
   // Throws DataError if the run's own log shows a later commit than the record does.
   void check_not_rolled_back(const MetadataRecord& metadata_record, const pb::Run& run) const;
 
-  // Those with the most particles first, and of those the latest.
-  std::vector<HeldVersion> versions(RunId run, Step step) const;
+  // The whole ones first, then those with the most particles, and of those the latest. `commit` may be null.
+  std::vector<HeldVersion> versions(RunId run, Step step, const pb::Commit* commit) const;
   // From the first sound copy. Throws DataError if there is none.
   SliceState load(const Physics& physics, const SliceInfo& info) const;
   // Says how much of the step is missing, and whose folders are.

@@ -23,7 +23,7 @@ TEST(StoppedPool, LookingUpAStepDoesNotGoThroughAllOthers) {
   const std::clock_t deadline = std::clock() + 20 * CLOCKS_PER_SEC;  // Of CPU time. It takes a tenth of a second.
   uint64_t found = 0;
   for (uint64_t step = 0; step < kSteps && std::clock() < deadline; ++step) {
-    found += pool.versions(SampleRun::kRun, {step}).size();
+    found += pool.versions(SampleRun::kRun, {step}, nullptr).size();
   }
   std::filesystem::remove_all(root);
   EXPECT_EQ(found, kSteps);
