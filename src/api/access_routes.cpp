@@ -19,6 +19,7 @@ HttpResponse report(const Node& node, const AccessList& access) {
     member.set_name(entry.server().name());
     member.set_lab(entry.server().lab());
     member.set_url(entry.server().url());
+    member.set_address(entry.server().address());
   }
   return {.body = to_json(report)};
 }

@@ -26,12 +26,14 @@
 #include "platform/trust/certificate_renewer.h"
 #include "platform/trust/peer_authorizer.h"
 #include "platform/trust/pool_signatures.h"
+#include "proto/cluster.pb.h"
 #include "query/service.h"
 
 namespace driftwell {
 namespace {
 
 using namespace std::chrono_literals;
+using std::chrono::system_clock;
 
 constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does not try again.
 constexpr Duration kLongestHandover = 2min;
@@ -90,6 +92,12 @@ std::vector<pb::Server> other_seeds(const ServerConfig& config, const Credential
   return others;
 }
 
+std::set<std::string> names_of(const std::vector<pb::Server>& servers) {
+  std::set<std::string> names;
+  for (const pb::Server& server : servers) names.insert(server.name());
+  return names;
+}
+
 // Before the server itself listens, or a seed's answer might go to it.
 bool found(const ServerConfig& config) {
   const Descriptor lock = lock_folder(config.dir);
@@ -113,7 +121,8 @@ class Server {
         workers_(loop_, config.threads),
         consensus_(loop_,
                    {etcd_clusters_folder(config.dir), server_id(config.name), config.bind.host, config.bind.port,
-                    config.tls ? &credentials_ : nullptr, FolderQuota::lets_etcd_set_room_aside(config.disk_bytes)}),
+                    config.tls ? &credentials_ : nullptr, FolderQuota::lets_etcd_set_room_aside(config.disk_bytes),
+                    [this](const Identity& peer) { return peer_authorizer_.judge(peer); }}),
         network_(loop_, credentials_, network_config()),
         net_(loop_, network_, overlay_options()),
         queries_(
@@ -125,7 +134,7 @@ class Server {
     node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_, signatures_},
                   node_options(has_just_founded));
     observe(node_->view());
-    credentials_.save_access();  // What the disk says is revoked must be in force before etcd starts.
+    credentials_.save_access();
     pass_on_records_later();
     http_.emplace(http_config(), routes());
 
@@ -188,11 +197,18 @@ class Server {
       return peer_authorizer_.admit(server, config);
     };
     node.authorize = [this](const pb::Command& command, ServerId sender, const pb::ClusterConfig& config) {
+      const std::optional<int64_t> median = node_->median_date();
       return authorize_command(credentials_.access(), server_id(config_.name), command, sender, config,
-                               std::chrono::system_clock::now());
+                               system_clock::now(),
+                               median ? std::optional(system_clock::from_time_t(*median)) : std::nullopt);
     };
     node.is_signed = [this](const pb::Command& command) {
-      return was_signed_since(credentials_.access(), command, started_);
+      // The wall clock may have been set since the start.
+      return was_signed_since(credentials_.access(), command, system_clock::now() - (loop_.now() - started_));
+    };
+    node.date = [] { return system_clock::to_time_t(system_clock::now()); };
+    node.on_member_keys = [this](const pb::MemberKeys& keys) {
+      peer_authorizer_.vouch_for({keys.fingerprints().begin(), keys.fingerprints().end()});
     };
     node.sign = [this](ByteView text) { return credentials_.sign(text); };
     node.verify = [](const pb::Server& signer, ByteView text, ByteView signature) {
@@ -310,12 +326,12 @@ class Server {
   }
 
   const ServerConfig& config_;
-  const WallTime started_ = std::chrono::system_clock::now();
   Descriptor lock_;
   EventLoop loop_;
+  const Instant started_ = loop_.now();
   Credentials credentials_;
   CertificateRenewer certificate_renewer_;
-  PeerAuthorizer peer_authorizer_{credentials_.access()};
+  PeerAuthorizer peer_authorizer_{credentials_.access(), names_of(other_seeds(config_, credentials_))};
   PoolSignatures signatures_{credentials_.invitation(), credentials_.access()};
   Authenticator authenticator_{credentials_.access(), loop_, [this] { return node_->view(); }};
   Metrics metrics_;

@@ -151,20 +151,37 @@ void remove_revoked(RemotePool& pool, const std::string& server) {
 // Revoked servers can never vote again, so they are also taken out of the membership.
 void revoke_servers(RemotePool& pool, const Options& options) {
   const auto kind = options.kind == "lab" ? pb::AccessRecord::LAB : pb::AccessRecord::SERVER;
-  AccessEditor editor(pool);
-  if (options.undo) return void(announce(pool, editor, kind, options, editor.members()));
+  if (options.undo) {
+    if (pool.folder()) pool.folder()->note_revocation(options.kind, options.name, false);
+    AccessEditor editor(pool);
+    return void(announce(pool, editor, kind, options, editor.members()));
+  }
 
   const auto is_named = [&](const auto& server) {
     return (kind == pb::AccessRecord::LAB ? server.lab() : server.name()) == options.name;
   };
+  const std::vector<Member> members = AccessEditor(pool).members();
+  const size_t named = std::ranges::count_if(members, is_named);
+  if (!options.force && named > 0 && 2 * named >= members.size()) {
+    throw InputError(
+        "that would cut off {} of {} servers, and leave no majority: remove some of them first, or give --force", named,
+        members.size());
+  }
+
+  // That list may have come from the very server that is being revoked. From here on its certificate is refused.
+  if (pool.folder()) pool.folder()->note_revocation(options.kind, options.name, true);
+  for (const Member& member : members) {
+    if (!is_named(member)) pool.also_try({member.url()});
+  }
+  AccessEditor editor(pool);
   std::vector<Member> revoked;
   std::vector<Member> others;
   for (const Member& member : editor.members()) (is_named(member) ? revoked : others).push_back(member);
-  if (!options.force && !revoked.empty() && revoked.size() >= others.size()) {
-    throw InputError(
-        "that would cut off {} of {} servers, and leave no majority: remove some of them first, or give --force",
-        revoked.size(), editor.members().size());
-  }
+  std::set<std::string> names;
+  if (kind == pb::AccessRecord::SERVER) names.insert(options.name);
+  for (const Member& member : revoked) names.insert(member.name());
+  pool.turn_from(names, editor.members());
+
   const pb::Command::Note note = announce(pool, editor, kind, options, others);
   // The first list may have come from a hostile server, and the lab may have enrolled more servers since.
   const pb::ClusterConfig config = pool.config();
@@ -174,7 +191,7 @@ void revoke_servers(RemotePool& pool, const Options& options) {
     ++removed;
     remove_revoked(pool, member.server().name());
   }
-  editor.deliver(note, revoked);  // An honest server exits only if it has the signed record.
+  editor.deliver_to_revoked(note, revoked);  // An honest server exits only if it has the signed record.
   fmt::print("Revoked the {} {}, and removed {} enrolled servers.\n", options.kind, options.name, removed);
   check_aftermath(pool);
 }

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "app/server.h"
+#include "cli/admin/access_editor.h"
 #include "cli/admin/departure.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
@@ -88,7 +89,11 @@ void send_away(const Options& options, bool for_good) {
   pb::Command command;
   for_good ? command.set_remove(options.server) : command.set_drain(options.server);
   command.set_force(options.force);
+  if (!for_good || !pool.folder()) return send_away(pool, command);
+  const std::vector<AccessEditor::Member> members = AccessEditor(pool).members();
   send_away(pool, command);
+  // Its machine may pass into other hands.
+  pool.turn_from({options.server}, members);
 }
 
 // A lab's administrator has no operator's token, but may signal the server.

@@ -81,7 +81,9 @@ std::string check_ports(const ServerConfig& config) {
 std::string check_clock() {
   timex state{};
   if (::adjtimex(&state) == TIME_ERROR) {
-    throw Concern("not synchronised; certificates allow for an error of two days, and nothing else needs the date");
+    throw Concern(
+        "not synchronised; a server whose clock is five minutes off takes no commands, and one that is days off may "
+        "drop out");
   }
   return "synchronised";
 }
@@ -111,7 +113,6 @@ std::string check_disk(const ServerConfig& config) {
   return found;
 }
 
-// A certificate that is not valid yet shows a clock that is days behind.
 std::string check_invitation(const ServerConfig& config) {
   const pb::Invitation invitation = config.invitation_in_force();
   const auto now = std::chrono::system_clock::now();

@@ -106,6 +106,42 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, const Options& options) {
   return start_from(pool, physics.resolve(), settings, options);
 }
 
+// A leader fills in the first step of a branch that is copied in place, so the submission says what that must be.
+std::string digest_to_branch_from(RemotePool& pool, const pb::Run& branch) {
+  const std::string target =
+      fmt::format("/v1/runs/{0}/record?from={1}&to={1}", run_id_text(branch.parent()), branch.first_step());
+  try {
+    const Json digests = Json::parse(pool.request("GET", target).body).at("digests");
+    // Version 0.1 did not keep every digest.
+    if (!digests.empty()) return digests.back().at(1).is_null() ? "" : digests.back().at(1).get<std::string>();
+  } catch (const InputError& error) {
+    spdlog::debug("the step has no digest: {}", error.what());
+  }
+  // A parent that has committed nothing has no record, but it shares its own parent's steps.
+  const pb::ClusterConfig config = pool.config();
+  const pb::Run* parent = find_run(config, branch.parent());
+  if (parent && branch.first_step() < parent->first_step()) return "";
+  return "none";  // An honest leader refuses the branch, and says why.
+}
+
+// Whoever has seen a refused replacement could use it later, so it is made void.
+std::string send(RemotePool& pool, const pb::Command& submission) try {
+  return pool.command(submission);
+} catch (const InputError&) {
+  if (!submission.submit().replace()) throw;
+  pb::Command deletion;
+  deletion.set_delete_run(true);
+  deletion.set_run(submission.submit().run().id());
+  try {
+    const pb::ClusterConfig config = pool.config();
+    if (!find_run(config, deletion.run())) pool.command(deletion);
+  } catch (const Error& error) {
+    spdlog::warn("the refused order could not be withdrawn; `pause` or `resume` of the old run does that too: {}",
+                 error.what());
+  }
+  throw;
+}
+
 // The leader checks this too, but only after an upload that may take an hour.
 void check_name_is_free(const RunList& runs, const Options& options, const ListedRun* replaced) {
   for (const ListedRun& run : runs.all()) {
@@ -132,12 +168,14 @@ void submit(const Options& options) {
   pb::Run& run = *command.mutable_submit()->mutable_run();
   run = options.branch ? branch_from(pool, runs.to_read(options.other_run).id, options)
                        : start_from(pool, options.physics.resolve(), options.run.new_run(), options);
+  if (run.parent() != 0 && !run.has_initial())
+    command.mutable_submit()->set_first_digest(digest_to_branch_from(pool, run));
   if (replaced) {
     spdlog::info("run {} will be replaced: {}", replaced->name, describe_contents(*replaced));
     command.set_run(replaced->id);
     command.mutable_submit()->set_replace(true);
   }
-  spdlog::info("{}", pool.command(command));
+  spdlog::info("{}", send(pool, command));
 
   const RunList after = pool.runs();
   if (const ListedRun* ahead = after.at_work();

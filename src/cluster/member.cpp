@@ -22,6 +22,18 @@ Polls::Reply after_cpu_probe(Context& context, Polls::Reply reply) {
   };
 }
 
+pb::MemberKeys keys_of(const pb::ClusterConfig& config) {
+  pb::MemberKeys keys;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (!member.server().credential().empty()) keys.add_fingerprints(member.server().credential());
+  }
+  return keys;
+}
+
+uint64_t checksum_of(const pb::MemberKeys& keys) {
+  return keys.fingerprints().empty() ? 0 : checksum(keys.SerializeAsString());
+}
+
 void require_sender(bool is_allowed) {
   if (!is_allowed) throw DataError("its sender may not send it");
 }
@@ -301,6 +313,9 @@ void Member::take_datagram(const net::Path& path, pb::Datagram datagram) {
       return take_decommission(datagram.decommission());
     case pb::Datagram::kAudit:
       return take_audit(path, std::move(*datagram.mutable_audit()));
+    case pb::Datagram::kMemberKeys:
+      if (!in_open_epoch() && context_.options.on_member_keys) context_.options.on_member_keys(datagram.member_keys());
+      return;
     case pb::Datagram::kDelays:
       if (leader_) leader_->take(path, datagram.delays());
       return;
@@ -323,6 +338,11 @@ void Member::take_join_request(const net::Path& path, const pb::JoinRequest& req
   require_sender(from == id_of(request.node_status().server()));
   polls_.sight(request.node_status());
   if (heed_if_forgotten(from, request.node_status())) return;
+  if (request.member_keys_checksum() != 0 && leader() != 0) {
+    pb::Datagram datagram;
+    *datagram.mutable_member_keys() = keys_of(*metadata_.config());
+    if (checksum_of(datagram.member_keys()) != request.member_keys_checksum()) context_.notify(from, datagram);
+  }
   if (leader_) return leader_->take(path, request);
   if (leader() != 0) redirect(from);
 }
@@ -390,6 +410,7 @@ void Member::take_transfer(const net::Path& path, const pb::LeadershipTransfer& 
 void Member::take_decommission(const pb::Decommission& order) {
   if (order.incarnation() != context_.incarnation) return;
   const pb::Command& command = order.command();
+  if (order.is_carried_out() && !publisher_.draft().caught_up) return note_earlier_removal(command.signed_request());
   const bool names_this_server =
       (command.has_drain() ? command.drain() : command.remove()) == context_.options.self.name();
   const auto& is_signed = context_.options.is_signed;
@@ -400,6 +421,13 @@ void Member::take_decommission(const pb::Decommission& order) {
     return spdlog::warn("This server was told to leave, but stays: no operator has signed that since it started");
   }
   become_dismissed(order);
+}
+
+// A process that has never taken part was started in order to join, so the removal was meant for an earlier one.
+void Member::note_earlier_removal(const pb::Command::SignedRequest& request) {
+  const Order order = context_.signatures.read_order(request);
+  require_sender(order.command.has_remove() && order.command.remove() == context_.options.self.name());
+  earlier_removal_ = std::max(earlier_removal_, order.serial);
 }
 
 void Member::take_audit(const net::Path& path, pb::Audit audit) {
@@ -458,7 +486,7 @@ pb::Reply Member::accept_trust(const pb::Command& command) {
     order.mutable_order()->set_signer_record(verdict.signer_record);
   }
   try {
-    order.set_signed_at(context_.signatures.read_order(order.order()).signed_at);
+    order.set_signed_at(context_.signatures.read_order(order.order()).serial);
   } catch (const Error& error) {
     return reply_of(pb::Reply::REFUSED, error.what());
   }
@@ -526,7 +554,7 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
   const ConfigVersion origins_version(question.config_epoch(), question.config_revision());
   if (config_version(config) > origins_version) *answers.mutable_config() = config;
   if (config_version(config) != origins_version || !is_enrolled_as(config, context_.options.self)) {
-    *own.mutable_enrolment() = context_.signatures.sign_enrolment(context_.options.self);
+    *own.mutable_enrolment() = enrolment();
   }
   // A server that returns to a pool with a leader may ask again and again. It gets the commits when it joins.
   const bool turned_away = question.kind() == pb::Poll::PRE_VOTE && own.has_leader();
@@ -700,6 +728,7 @@ pb::NodeStatus Member::node_status() const {
   pb::NodeStatus status;
   *status.mutable_server() = context_.options.self;
   status.set_incarnation(context_.incarnation);
+  status.set_date(context_.options.date());
   status.mutable_known_answers()->insert(known_answers().begin(), known_answers().end());
   status.set_promised(metadata_.promised().value);
   *status.mutable_history_ends() = metadata_.history_ends();
@@ -723,12 +752,23 @@ pb::NodeStatus Member::node_status() const {
   return status;
 }
 
+// It never follows a removal that came after this process took part, so a removed server cannot return by itself.
+pb::Enrolment Member::enrolment() const {
+  const pb::Server& self = context_.options.self;
+  const pb::ClusterConfig& config = *metadata_.config();
+  const pb::MemberEntry* listed = find_member(config, context_.self);
+  const bool is_enrolled = listed && listed->state() != pb::MemberEntry::LEAVING;
+  const int64_t followed = is_enrolled ? last_removal_of(config, self.name(), context_.signatures) : 0;
+  return context_.signatures.sign_enrolment(self, std::max(earlier_removal_, followed));
+}
+
 pb::JoinRequest Member::join_request() const {
   pb::JoinRequest request;
   *request.mutable_node_status() = node_status();
-  *request.mutable_node_status()->mutable_enrolment() = context_.signatures.sign_enrolment(context_.options.self);
+  *request.mutable_node_status()->mutable_enrolment() = enrolment();
   request.set_orphaned(!session_ || session_->closed());
   request.set_asked_to_leave(asked_to_leave_);
+  request.set_member_keys_checksum(checksum_of(keys_of(*metadata_.config())));
   return request;
 }
 
@@ -750,6 +790,11 @@ void Member::publish() {
   } else if (const Disk::Space space = context_.disk.space(); space.used > space.usable()) {
     if (status.blocked_reason.why.empty())
       status.blocked_reason.why = "this server's disk is full, so it can store no steps";
+  }
+  if (status.last_heard != Instant{}) metadata_.note_up_to_date(status.last_heard);
+  // It may have learned of members in an election, and must link to them before anything can be committed.
+  if (metadata_.config() != publisher_.draft().config && !in_open_epoch() && context_.options.on_member_keys) {
+    context_.options.on_member_keys(keys_of(*metadata_.config()));
   }
   publisher_.publish(std::move(status));
 }

@@ -24,6 +24,7 @@ class Member {
 
   std::shared_ptr<const PoolView> view() const { return publisher_.view(); }
   void command(pb::Command command, std::function<void(pb::Reply)> done);
+  std::optional<int64_t> median_date() const { return polls_.median_date(); }
   void copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done);
 
  private:
@@ -76,6 +77,7 @@ class Member {
   void take_transfer(const net::Path& path, const pb::LeadershipTransfer& transfer);
   void make_room(ServerId from, const pb::ClusterConfig& config);
   void take_decommission(const pb::Decommission& order);
+  void note_earlier_removal(const pb::Command::SignedRequest& request);
   void take_audit(const net::Path& path, pb::Audit audit);
   void redirect(ServerId to);
 
@@ -107,6 +109,7 @@ class Member {
   ServerId leader() const;
   Turn turn() const;
   pb::NodeStatus node_status() const;
+  pb::Enrolment enrolment() const;
   pb::JoinRequest join_request() const;
   bool may_have_missed_news() const;
   void publish();
@@ -147,6 +150,7 @@ class Member {
   size_t roll_calls_ = 0;
   bool asked_to_leave_ = false;
   bool has_declined_to_leave_ = false;
+  int64_t earlier_removal_ = 0;  // The serial number of a removal of this name from before this process took part.
   std::vector<EtcdCluster> seats_;
   Instant ticked_ = context_.now();
   Instant woken_until_{};  // Until then, it has just woken from a long pause.

@@ -15,6 +15,8 @@ void Node::command(pb::Command command, std::function<void(pb::Reply)> done) {
   member_->command(std::move(command), std::move(done));
 }
 
+std::optional<int64_t> Node::median_date() const { return member_->median_date(); }
+
 void Node::copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done) {
   member_->copy_slice(slice, version, std::move(done));
 }

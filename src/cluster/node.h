@@ -16,6 +16,10 @@
 
 namespace driftwell {
 
+namespace pb {
+class MemberKeys;
+}
+
 class Member;
 
 struct Environment {
@@ -70,6 +74,8 @@ struct NodeOptions {
   // Whether an operator has signed the command since this process started. A server asks this before it obeys an order
   // to leave. If it is unset, every command counts as signed.
   std::function<bool(const pb::Command&)> is_signed;
+  // The seconds since 1970 by this server's wall clock, which may be wrong.
+  std::function<int64_t()> date = [] { return 0; };
   // Signs with this server's own key, and checks another server's signature. Both are called from any thread.
   std::function<Bytes(ByteView text)> sign = [](ByteView) { return Bytes(); };
   std::function<bool(const pb::Server& signer, ByteView text, ByteView signature)> verify = [](auto&&...) {
@@ -80,6 +86,8 @@ struct NodeOptions {
   std::function<void(std::shared_ptr<const PoolView>)> on_view;
   // The plan of a step has arrived. The version is the one that the step gets if it is computed by that plan.
   std::function<void(const Version&, const Plan&)> on_plan;
+  // The keys of the members, by a list that may be newer than the view's.
+  std::function<void(const pb::MemberKeys&)> on_member_keys;
   // This server was drained, removed or refused, and should exit.
   std::function<void(bool refused, const std::string& why)> on_dismissed;
   // A rare path was taken; for metrics, and for the simulator's coverage.
@@ -98,6 +106,9 @@ class Node {
 
   // Passes the command to the leader. `done` runs once, on the loop.
   void command(pb::Command command, std::function<void(pb::Reply)> done);
+
+  // What most members say that the date is, in seconds since 1970. A leader has heard from a majority of them.
+  std::optional<int64_t> median_date() const;
 
   // A SliceCopier for the slices that this server owns. The copy is taken between two jobs of the step.
   void copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done);

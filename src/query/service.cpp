@@ -128,8 +128,8 @@ struct QueryService::Parts {
   Commands commands;
   QueryEngine engine;
   EngineClient client;
-  const PoolAccess pool{watch, client, commands};
   DigestLog digests;
+  const PoolAccess pool{watch, client, commands, digests};
   Snapshots snapshots;
   Room room;
   AnswerExchange answers;

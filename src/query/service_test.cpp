@@ -6,6 +6,7 @@
 #include "env/lockstep_threads.h"
 #include "env/memory_disk.h"
 #include "net/test_pool.h"
+#include "query/digests/digest_file.h"
 #include "query/test_executor.h"
 #include "store/sample_run.h"
 #include "store/wire.h"
@@ -15,6 +16,8 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::HasSubstr;
+
+constexpr RunId kReplay = 99;
 
 struct FixedQuota final : DiskQuota {
   uint64_t room(Use) const override { return bytes; }
@@ -28,7 +31,8 @@ class QueryServiceTest : public testing::Test {
   // What a read barrier meets.
   enum class Link { good, leader_is_silent, server_is_left_out };
 
-  explicit QueryServiceTest(size_t particles = 100) : sample(1, particles, 1) {
+  explicit QueryServiceTest(size_t particles = 100, std::filesystem::path digests = "/dev/null/nowhere")
+      : digests_folder(std::move(digests)), sample(1, particles, 1) {
     pb::Run& run = *config.add_runs();
     run.set_id(SampleRun::kRun);
     run.set_name("first");
@@ -56,7 +60,7 @@ class QueryServiceTest : public testing::Test {
              .config = std::make_shared<pb::ClusterConfig>(config),
              .config_received = config_received,
              .caught_up = true,
-             .histories = {{SampleRun::kRun, history}},
+             .histories = {{SampleRun::kRun, history}, {kReplay, history_of_replay}},
              .last_append = {1, appends},
              .selected = SampleRun::kRun,
              .leader = self,
@@ -107,10 +111,12 @@ class QueryServiceTest : public testing::Test {
     *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::KEPT, SampleRun::kRun, {step}, 2);
   }
 
+  const std::filesystem::path digests_folder;
   SampleRun sample;
   pb::ClusterConfig config;
   History history;
   PoolView shown;
+  History history_of_replay;
   uint64_t appends = 0;
   Link link = Link::good;
   Instant config_received{};
@@ -123,13 +129,12 @@ class QueryServiceTest : public testing::Test {
   TestExecutor executor{pool};
   LockstepThreads threads{pool};
   FixedQuota quota;
-  QueryService service{
-      pool[self],
-      executor,
-      threads,
-      store,
-      [this](const pb::Command& command, const auto& done) { act_as_leader(command, done); },
-      {.scratch_folder = testing::TempDir(), .digests_folder = "/dev/null/nowhere", .disk_quota = &quota}};
+  QueryService service{pool[self],
+                       executor,
+                       threads,
+                       store,
+                       [this](const pb::Command& command, const auto& done) { act_as_leader(command, done); },
+                       {.scratch_folder = testing::TempDir(), .digests_folder = digests_folder, .disk_quota = &quota}};
   const std::vector<Route> routes = service.routes();
 };
 
@@ -326,6 +331,44 @@ TEST_F(LargeAnswerTest, AFullDiskIsNoFaultOfTheRequest) {
   EXPECT_EQ(get("/v1/steps/0/particles").status, 503);
   quota.bytes = 16'000'000;  // Room for some large answers, but not for this one.
   EXPECT_EQ(get("/v1/steps/0/particles").status, 413);
+}
+
+class OldReplayTest : public QueryServiceTest {
+ protected:
+  OldReplayTest() : QueryServiceTest(100, testing::TempDir() + fmt::format("digests-{}", ::getpid())) {}
+  ~OldReplayTest() override { std::filesystem::remove_all(digests_folder); }
+};
+
+TEST_F(OldReplayTest, AnswersOnlyIfItHasTheRecordedDigest) {
+  // The commit of step 1 has been thinned out.
+  sample.step();
+  SliceRecord replayed = sample.bases().front();
+  sample.step();
+  commit(sample.bases());
+  hold_only(2);
+
+  replayed.info.version.run = kReplay;
+  store.write({replayed});
+  pb::Run& replay = *config.add_runs();
+  replay.set_id(kReplay);
+  replay.set_hidden(true);
+  replay.set_suspended_at(2);
+  replay.set_last_step(1);
+  *replay.mutable_physics() = to_wire(sample.physics());
+  replay.mutable_replay()->set_run(SampleRun::kRun);
+  replay.mutable_replay()->set_stage(pb::Replay::FINISHED);
+  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kReplay, {1}, 2);
+  pb::Commit reached;
+  reached.set_step(1);
+  *reached.mutable_tally() = to_wire(replayed.info.tally);
+  history_of_replay.add(reached);
+  show();
+
+  const DigestFile record(digests_folder, SampleRun::kRun);
+  ASSERT_TRUE(record.write({1}, {replayed.info.tally.state}));
+  EXPECT_EQ(get("/v1/steps/1").status, 200);
+  ASSERT_TRUE(record.write({1}, {Digest{1, 2}}));
+  EXPECT_EQ(get("/v1/steps/1").status, 409);
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ struct World {
   const Scenario scenario;
   Fabric fabric;
   EtcdClusters etcd_clusters;
-  StandInSignatures signatures{timeline};
+  StandInSignatures signatures;
   std::deque<Host> hosts;
   QueryEngineOptions query_options;
   bool serves_requests = false;  // Whether the hosts run the whole QueryService. Set it before any starts.

@@ -17,6 +17,14 @@ std::string text_of(const pb::Server& server) { return server.name() + " " + ser
 
 std::string key_of_revocation(const std::string& lab) { return "revoked/lab/" + lab; }
 
+pb::Enrolment enrolment_of(const pb::Server& server, int64_t signed_at) {
+  pb::Enrolment enrolment;
+  enrolment.set_lab_certificate(server.lab());
+  enrolment.set_signed_at(signed_at);
+  enrolment.set_signature(seal(signed_at, text_of(server)));
+  return enrolment;
+}
+
 }  // namespace
 
 pb::Command signed_by_operator(pb::Command command, const Timeline& timeline) {
@@ -27,11 +35,7 @@ pb::Command signed_by_operator(pb::Command command, const Timeline& timeline) {
 }
 
 pb::Enrolment signed_by_lab(const pb::Server& server, const Timeline& timeline) {
-  pb::Enrolment enrolment;
-  enrolment.set_lab_certificate(server.lab());
-  enrolment.set_signed_at(time_of(timeline));
-  enrolment.set_signature(seal(enrolment.signed_at(), text_of(server)));
-  return enrolment;
+  return enrolment_of(server, time_of(timeline));
 }
 
 pb::Command::Note revocation_of(const std::string& lab, const Timeline& timeline) {
@@ -63,6 +67,10 @@ uint32_t StandInSignatures::read_enrolment(const pb::Server& server, const pb::E
     throw DataError("its lab has not signed for {:?}", server.name());
   }
   return UINT32_MAX;
+}
+
+pb::Enrolment StandInSignatures::sign_enrolment(const pb::Server& self, int64_t last_removal) {
+  return enrolment_of(self, last_removal);
 }
 
 std::optional<pb::AccessRecord> StandInSignatures::read_note(const std::string& key, const std::string& value) {

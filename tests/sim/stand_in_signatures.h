@@ -14,19 +14,14 @@ pb::Command::Note revocation_of(const std::string& lab, const Timeline& timeline
 
 class StandInSignatures final : public Signatures {
  public:
-  explicit StandInSignatures(const Timeline& timeline) : timeline_(timeline) {}
-
   Order read_order(const pb::Command::SignedRequest& request) override;
   uint32_t read_enrolment(const pb::Server& server, const pb::Enrolment& enrolment,
                           const std::string& lab_certificate) override;
   std::optional<pb::AccessRecord> read_note(const std::string& key, const std::string& value) override;
   bool has_unsigned_past() const override { return false; }
 
-  pb::Enrolment sign_enrolment(const pb::Server& self) override { return signed_by_lab(self, timeline_); }
+  pb::Enrolment sign_enrolment(const pb::Server& self, int64_t last_removal) override;
   std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig&) const override { return {}; }
-
- private:
-  const Timeline& timeline_;
 };
 
 }  // namespace driftwell::sim

@@ -66,6 +66,10 @@ std::vector<std::string> AccessEditor::deliver(const pb::Command::Note& note,
   return reached;
 }
 
+void AccessEditor::deliver_to_revoked(const pb::Command::Note& note, const std::vector<Member>& servers) const {
+  in_parallel(servers.size(), [&](size_t i) { deliver_to(servers[i], note.value(), /*is_revoked=*/true); });
+}
+
 void AccessEditor::publish_alert(const std::string& name, const std::string& text) {
   pb::AccessRecord record;
   record.set_kind(pb::AccessRecord::ALERT);
@@ -81,8 +85,9 @@ void AccessEditor::publish_alert(const std::string& name, const std::string& tex
   }
 }
 
-bool AccessEditor::deliver_to(const Member& server, const Bytes& record) const try {
-  expect_success(pool_.client(server.url()).with_timeout(kTimeForAServer).request("POST", kAccessPath, record));
+bool AccessEditor::deliver_to(const Member& server, const Bytes& record, bool is_revoked) const try {
+  const HttpClient client = pool_.client(server.url()).with_timeout(kTimeForAServer);
+  expect_success((is_revoked ? client.ignoring_revocations() : client).request("POST", kAccessPath, record));
   return true;
 } catch (const Error& error) {
   spdlog::warn("{} could not be told directly: {}", server.name(), error.what());

@@ -27,12 +27,14 @@ class AccessEditor {
   void commit(const pb::Command::Note& note);
   // Gives the record to each of these servers directly, and returns the URLs of those that took it.
   std::vector<std::string> deliver(const pb::Command::Note& note, const std::vector<Member>& servers) const;
+  // The same, although their certificates are revoked. Nothing that they answer is used.
+  void deliver_to_revoked(const pb::Command::Note& note, const std::vector<Member>& servers) const;
   // Raises an alert, or with no text withdraws it. The servers are told directly, so a hostile leader cannot hide it.
   void publish_alert(const std::string& name, const std::string& text);
 
  private:
   void take(const HttpResponse& response);
-  bool deliver_to(const Member& server, const Bytes& record) const;
+  bool deliver_to(const Member& server, const Bytes& record, bool is_revoked = false) const;
 
   RemotePool& pool_;
   AccessList access_;

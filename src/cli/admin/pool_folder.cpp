@@ -1,8 +1,11 @@
 #include "cli/admin/pool_folder.h"
 
+#include <fstream>
+
 #include "cli/local/run_folder.h"
 #include "platform/address.h"
 #include "platform/files.h"
+#include "platform/http/http_client.h"
 #include "platform/trust/signed_request.h"
 
 namespace driftwell {
@@ -58,19 +61,45 @@ pb::Invitation PoolFolder::pattern() const {
 }
 
 std::vector<std::string> PoolFolder::urls() const {
-  const pb::Invitation common = pattern();
   std::vector<std::string> urls;
-  for (const Seed& seed : common.seeds()) {
-    const Address http = Address::parse(seed.address()).plus(kHttpPortOffset);
-    urls.push_back((http.loopback() ? "http://" : "https://") + http.text());
-  }
+  for (const Seed& seed : seeds()) urls.push_back(url_of(seed));
   return urls;
+}
+
+std::vector<Seed> PoolFolder::seeds() const {
+  const pb::Invitation common = pattern();
+  return {common.seeds().begin(), common.seeds().end()};
+}
+
+std::string PoolFolder::url_of(const Seed& seed) {
+  if (!seed.url().empty()) return seed.url();
+  const Address http = Address::parse(seed.address()).plus(kHttpPortOffset);
+  return (http.loopback() ? "http://" : "https://") + http.text();
+}
+
+void PoolFolder::set_seeds(const std::vector<Seed>& seeds) const {
+  if (!was_founded(root_)) return;
+  pb::Invitation common = pattern();
+  common.mutable_seeds()->Assign(seeds.begin(), seeds.end());
+  write_invitation(root_ / kPatternFile, common);
+}
+
+void PoolFolder::note_revocation(const std::string& kind, const std::string& name, bool is_revoked) const {
+  const std::string file = revocations_beside(authority().certificate_file());
+  const std::string entry = kind + " " + name;
+  std::string text = is_revoked ? entry + "\n" : "";
+  std::ifstream lines(file);
+  for (std::string line; std::getline(lines, line);) {
+    if (line != entry) text += line + "\n";
+  }
+  write_secret(file, text);
 }
 
 pb::Invitation PoolFolder::invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,
                                   uint32_t max_servers) const {
   const pb::Invitation common = pattern();
   more_seeds.insert(more_seeds.end(), common.seeds().begin(), common.seeds().end());
+  for (Seed& seed : more_seeds) seed.clear_url();
   pb::Invitation invitation = authority().invite(lab, lifetime, more_seeds, max_servers);
   *invitation.mutable_founding_notes() = common.founding_notes();
   return invitation;

@@ -24,6 +24,13 @@ class PoolFolder {
   // Where the seeds serve HTTP, unless their owners chose otherwise.
   std::vector<std::string> urls() const;
 
+  std::vector<Seed> seeds() const;
+  static std::string url_of(const Seed& seed);
+  // Does nothing to the folder of a `driftwell run`, whose servers are all on this machine.
+  void set_seeds(const std::vector<Seed>& seeds) const;
+  // Tells HTTPS clients that trust this folder's certificate. `kind` is "lab" or "server".
+  void note_revocation(const std::string& kind, const std::string& name, bool is_revoked) const;
+
   // `more_seeds` come before the pool's own.
   pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,
                         uint32_t max_servers) const;

@@ -7,10 +7,11 @@
 #include <thread>
 
 #include "api/admin_routes.h"
-#include "cli/admin/pool_folder.h"
+#include "cluster/state/runs.h"
 #include "cluster/state/storage_params.h"
 #include "platform/files.h"
 #include "platform/proto_json.h"
+#include "platform/trust/pool_signatures.h"
 #include "platform/trust/signed_request.h"
 
 namespace driftwell {
@@ -58,12 +59,13 @@ HttpClientConfig signing_config(const std::string& url, const pb::OperatorKey& k
 
 RemotePool::RemotePool(const std::string& pool) : urls_{pool} {
   if (!is_url(pool)) {
-    const PoolFolder folder(pool);
+    const PoolFolder& folder = folder_.emplace(pool);
     urls_ = folder.urls();
     key_ = folder.key();
     ::setenv("DRIFTWELL_CA", folder.authority().certificate_file().c_str(), 1);
   } else if (const std::string key_path = from_environment("DRIFTWELL_KEY"); !key_path.empty()) {
     key_ = read_operator_key(key_path);
+    if (std::filesystem::is_directory(key_path)) folder_.emplace(key_path);
   } else {
     token_ = from_environment("DRIFTWELL_TOKEN");
     token_.erase(token_.find_last_not_of("\r\n ") + 1);
@@ -103,15 +105,51 @@ void RemotePool::also_try(const std::vector<std::string>& urls) {
   for (const std::string& url : urls) {
     try {
       check_member_url(url);
-      urls_.push_back(url);
+      if (std::ranges::count(urls_, url) == 0) urls_.push_back(url);
     } catch (const InputError& error) {
       spdlog::debug("passing over a server: {}", error.what());
     }
   }
 }
 
+void RemotePool::turn_from(const std::set<std::string>& names, const std::vector<pb::AccessReport::Member>& members) {
+  std::vector<Seed> seeds = folder_ ? folder_->seeds() : std::vector<Seed>();
+  const size_t wanted = seeds.size();
+  std::set<std::string> unwanted_urls;
+  for (const Seed& seed : seeds) {
+    if (names.contains(seed.name())) unwanted_urls.insert(PoolFolder::url_of(seed));
+  }
+  const bool loses_seeds = std::erase_if(seeds, [&](const Seed& seed) { return names.contains(seed.name()); }) > 0;
+
+  std::vector<std::string> other_urls;
+  for (const pb::AccessReport::Member& member : members) {
+    if (names.contains(member.name())) continue;
+    other_urls.push_back(member.url());
+    if (seeds.size() >= wanted || std::ranges::count(seeds, member.name(), &Seed::name) > 0) continue;
+    try {
+      check_member_url(member.url());
+      seeds.emplace_back(parse_seed(member.name() + "=" + member.address())).set_url(member.url());
+    } catch (const InputError& error) {
+      spdlog::debug("passing over a server: {}", error.what());
+    }
+  }
+  if (loses_seeds && !seeds.empty()) folder_->set_seeds(seeds);
+
+  // A member chooses its own URL, and may have chosen another's.
+  for (const pb::AccessReport::Member& member : members) {
+    if (names.contains(member.name()) && std::ranges::count(other_urls, member.url()) == 0)
+      unwanted_urls.insert(member.url());
+  }
+  const std::string last = urls_.front();
+  if (std::erase_if(urls_, [&](const std::string& url) { return unwanted_urls.contains(url); }) > 0)
+    also_try(other_urls);
+  if (urls_.empty()) urls_.push_back(last);
+}
+
 HttpResponse RemotePool::request(const std::string& method, const std::string& target, ByteView body) {
   const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  std::optional<std::string> refusal;
+  std::set<std::string> hopeless;  // Those that have refused the credential, or cannot be reached.
   while (true) {
     std::string trouble;
     try {
@@ -120,18 +158,47 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
       server.connect_timeout = kLongestConnect;
       return expect_success(HttpClient(server).request(method, target, body));
     } catch (const HttpError& error) {
-      if (error.status < 500 && error.status != 429) throw InputError("{}", error.what());
+      if (error.status < 500 && error.status != 429 && error.status != 401) throw InputError("{}", error.what());
       trouble = error.what();
+      if (error.status == 401) {
+        refusal = trouble;
+        hopeless.insert(urls_.front());
+      }
     } catch (const ConnectionError& error) {
       trouble = error.what();
+      hopeless.insert(urls_.front());
     }
+    const auto is_hopeless = [&](const std::string& url) { return hopeless.contains(url); };
+    if (refusal && std::ranges::all_of(urls_, is_hopeless)) throw InputError("{}", *refusal);
     if (std::chrono::steady_clock::now() > deadline) throw Error("the pool does not answer: {}", trouble);
     std::rotate(urls_.begin(), urls_.begin() + 1, urls_.end());
     std::this_thread::sleep_for(kPause);
   }
 }
 
-std::string RemotePool::command(const pb::Command& command) {
+// An earlier order may have been signed by a clock that was ahead.
+void RemotePool::order_after_earlier_orders(pb::Command& command) {
+  const bool is_about_a_run = command.has_set_state() || command.has_set_last_step() || command.submit().replace();
+  if (!is_about_a_run && !command.has_remove()) return;
+  const AccessList access(key().pool_certificate());
+  pb::Invitation pool;
+  pool.set_pool_certificate(key().pool_certificate());
+  PoolSignatures signatures(pool, access);
+
+  const pb::ClusterConfig known = config();
+  pb::Command::SignedRequest earlier;
+  if (const pb::Run* run = is_about_a_run ? find_run(known, command.run()) : nullptr) {
+    earlier = command.has_set_last_step() ? run->last_step_order() : run->state_order();
+  } else if (command.has_remove() && known.removals().contains(command.remove())) {
+    earlier = known.removals().at(command.remove());
+  }
+  if (earlier.authorization().empty()) return;
+  const int64_t serial = signatures.read_order(earlier).serial;
+  if (serial >= std::time(nullptr)) command.set_serial(serial + 1);
+}
+
+std::string RemotePool::command(pb::Command command) {
+  order_after_earlier_orders(command);
   return nlohmann::json::parse(request("POST", kCommandPath, to_json(command)).body).value("message", "");
 }
 

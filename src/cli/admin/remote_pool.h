@@ -6,10 +6,12 @@
 
 #include <CLI/CLI.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
+#include "cli/admin/pool_folder.h"
 #include "cli/run_choice.h"
 #include "platform/http/http_client.h"
 #include "proto/pool.pb.h"
@@ -40,13 +42,20 @@ class RemotePool {
   // Adds members' URLs to those that `request` tries, apart from those that `client` would refuse.
   void also_try(const std::vector<std::string>& urls);
 
-  const pb::OperatorKey& key() const;
+  // No request goes to the servers with these names any more, from this command or from a later one with the pool's
+  // folder. Other `members` take their places among the seeds.
+  void turn_from(const std::set<std::string>& names, const std::vector<pb::AccessReport::Member>& members);
 
-  // Tries each known server in turn, for as long as an election may take.
+  const pb::OperatorKey& key() const;
+  // The operator's folder, if the key comes from it.
+  const std::optional<PoolFolder>& folder() const { return folder_; }
+
+  // Tries each known server in turn, for as long as an election may take. One server's 401 is not final, since its
+  // clock may be wrong.
   HttpResponse request(const std::string& method, const std::string& target, ByteView body = {});
 
   // Returns what the leader says, once a majority has stored the change.
-  std::string command(const pb::Command& command);
+  std::string command(pb::Command command);
   // From now on the servers take and keep the first step of this run.
   // Call it often during the upload, or the pool deletes that. Most of those calls send nothing.
   void expect_run(const pb::Run& run, uint64_t particles);
@@ -59,9 +68,11 @@ class RemotePool {
  private:
   HttpClientConfig config_for(const std::string& url) const;
   void check_member_url(const std::string& url) const;
+  void order_after_earlier_orders(pb::Command& command);
 
   std::vector<std::string> urls_;
   std::vector<ServerUrl> given_;  // What the user or the pool's folder named, as opposed to a member.
+  std::optional<PoolFolder> folder_;
   std::optional<pb::OperatorKey> key_;
   std::string token_;  // Empty if there is a key.
   RunId expected_run_ = 0;

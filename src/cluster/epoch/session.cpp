@@ -285,6 +285,8 @@ void Session::take_append(ServerId from, pb::Append append) {
   if (append.has_config() && !accept("a cluster configuration", from, parts_.metadata.objection_to(append.config()))) {
     return;
   }
+  const pb::ClusterConfig* config = append.has_config() ? &append.config() : nullptr;
+  if (!accept("an append", from, parts_.metadata.doubt_about(config, append.commits()))) return;
   pb::Message message;
   *message.mutable_append() = append;
   epoch_context_.links.send(layout->children, Lane::step, message);

@@ -141,6 +141,7 @@ class Leader {
   void dismiss_departed();
   void hand_over();
   void dismiss(ServerId server, const Departure& departure);
+  void tell_of_removal(const pb::NodeStatus& node_status);
   void turn_away(ServerId server, uint64_t incarnation, const std::string& why);
 
   // leader_audits.cpp.

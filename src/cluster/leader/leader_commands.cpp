@@ -321,6 +321,9 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
   run.set_state(command.set_state());
   *run.mutable_state_order() = command.signed_request();
   run.clear_failure();
+  for (pb::Run& other : *replicator.amend().mutable_runs()) {
+    if (other.replaces() == id) other.clear_replaces();  // The operator's later word counts.
+  }
   replicator.set_alert(failure_alert(id), "");
   return accept();
 }

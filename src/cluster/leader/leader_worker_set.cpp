@@ -11,6 +11,7 @@
 #include "cluster/leader/run_list.h"
 #include "cluster/server/store_worker.h"
 #include "cluster/state/cold_starts.h"
+#include "cluster/state/config_check.h"
 
 namespace driftwell {
 namespace {
@@ -183,6 +184,11 @@ WorkerSet Leader::next_worker_set(const Plan& current) {
 void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
   const ServerId from = path.origin;
   const pb::NodeStatus& node_status = join_request.node_status();
+  const std::string& name = node_status.server().name();
+  if (node_status.enrolment().signed_at() < last_removal_of(config(), name, context_.signatures)) {
+    tell_of_removal(node_status);
+    if (!find_member(config(), from)) return;
+  }
   if (const std::string why = refusal(context_, config(), node_status); !why.empty()) {
     context_.event("server refused");
     return turn_away(from, node_status.incarnation(), why);
@@ -401,6 +407,20 @@ void Leader::dismiss(ServerId server, const Departure& departure) {
   order.set_why(departure.for_good ? "it was removed" : "its work is handed over");
   *order.mutable_command() = departure.order;
   context_.notify(server, datagram);
+}
+
+// Only the server can tell whether the removal was meant for it, or for an earlier process of the same name.
+void Leader::tell_of_removal(const pb::NodeStatus& node_status) {
+  const auto removal = config().removals().find(node_status.server().name());
+  if (removal == config().removals().end()) return;
+  pb::Datagram datagram;
+  pb::Decommission& order = *datagram.mutable_decommission();
+  order.set_incarnation(node_status.incarnation());
+  order.set_why("it was removed");
+  order.set_is_carried_out(true);
+  *order.mutable_command() = context_.signatures.read_order(removal->second).command;
+  *order.mutable_command()->mutable_signed_request() = removal->second;
+  context_.notify(id_of(node_status.server()), datagram);
 }
 
 void Leader::turn_away(ServerId server, uint64_t incarnation, const std::string& why) {

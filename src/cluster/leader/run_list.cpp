@@ -138,8 +138,12 @@ void hide(pb::ClusterConfig& config, pb::Run& run) {
   alerts.erase(std::remove_if(alerts.begin(), alerts.end(), is_about_it), alerts.end());
 }
 
-bool has_replaced(const pb::Run& run, const Histories& histories) {
-  return run.replaces() != 0 && has_advanced(run, history_of(histories, run.id()));
+// The submission stopped the old run. If the operator has set its state since, the old run is still wanted.
+bool has_replaced(const pb::ClusterConfig& config, const pb::Run& run, const Histories& histories) {
+  if (run.replaces() == 0 || !has_advanced(run, history_of(histories, run.id()))) return false;
+  const pb::Run* old = find_run(config, run.replaces());
+  return !old || old->hidden() || !old->has_state_order() ||
+         old->state_order().authorization() == run.submission().authorization();
 }
 
 // What is left to remove of the deleted runs that are no longer active.
@@ -301,8 +305,8 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
       fmt::format(" There is room for {} kept {}{}{}.", fit, fit == 1 ? "step" : "steps",
                   old && run.parent() == 0 ? " until the old run is gone" : "",
                   run.keep_every() > 0 ? "; beyond that they are thinned out evenly" : ", and none was asked for");
-  if (old && old->state() != pb::Run::FAILED) {
-    old->set_state(pb::Run::STOPPED);
+  if (old) {
+    if (old->state() != pb::Run::FAILED) old->set_state(pb::Run::STOPPED);
     *old->mutable_state_order() = command.signed_request();
   }
   const RunId id = (*config.add_runs() = std::move(run)).id();
@@ -312,6 +316,8 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
 pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunId id,
                      const pb::Command::SignedRequest& order) {
   pb::Run* run = find_run(config, id);
+  // This also makes void a submission that was refused, which some member may have kept.
+  if (!run && !order.authorization().empty()) config.mutable_deletions()->insert({id, order});
   if (!run || run->hidden()) return accept("The run is deleted.");
   (*config.mutable_deletions())[id] = order;
   hide(config, *run);
@@ -329,7 +335,9 @@ std::string describe_failed_replacement(const pb::ClusterConfig& config, const p
 
 bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories) {
   const Leftovers leftovers(config);
-  const auto is_due = [&](const pb::Run& run) { return has_replaced(run, histories) || leftovers.is_unneeded(run); };
+  const auto is_due = [&](const pb::Run& run) {
+    return has_replaced(config, run, histories) || leftovers.is_unneeded(run);
+  };
   return std::ranges::any_of(config.runs(), is_due) ||
          any_hold(config, [&](const Hold& hold) { return leftovers.limit_of(hold).has_value(); });
 }
@@ -337,7 +345,7 @@ bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histori
 void sweep_runs(pb::ClusterConfig& config, const Histories& histories) {
   auto& runs = *config.mutable_runs();
   for (pb::Run& run : runs) {
-    if (!has_replaced(run, histories)) continue;
+    if (!has_replaced(config, run, histories)) continue;
     if (pb::Run* old = find_run(config, run.replaces()); old && !old->hidden()) {
       if (run.has_submission()) (*config.mutable_deletions())[old->id()] = run.submission();
       hide(config, *old);

@@ -24,7 +24,8 @@ std::string describe_failed_replacement(const pb::ClusterConfig& config, const p
 
 // Whether `sweep_runs` would change anything.
 bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories);
-// Hides each run whose replacement has advanced (`has_advanced`), and removes what hidden runs no longer need.
+// Hides each run whose replacement has advanced (`has_advanced`), unless the operator has set the run's state since
+// that was submitted. Removes what hidden runs no longer need.
 void sweep_runs(pb::ClusterConfig& config, const Histories& histories);
 
 // The run that the pool should work on, or 0 for none. The active run keeps the pool while it wants steps, unless it is

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/common/quorum.h"
+#include "cluster/state/commit_check.h"
 #include "cluster/state/config_check.h"
 #include "cluster/state/config_size.h"
 #include "cluster/state/floor.h"
@@ -14,6 +15,8 @@ namespace {
 constexpr const char* kJournalName = "witness";
 constexpr uint64_t kRewriteAfterBytes = 8 << 20;
 constexpr uint64_t kThinEverySteps = 512;
+// For an enrolment to reach a server, and for the difference between its clock and the leader's.
+constexpr Duration kEnrolmentDelay = std::chrono::seconds(3);
 
 // A suspended run's later commits, if there are any, never reached a majority. A run that is gone needs none.
 void trim_histories(MetadataLog::State& state, std::map<RunId, Step>& fixed) {
@@ -41,7 +44,9 @@ void absorb(MetadataLog::State& state, const pb::MetadataRecord& record) {
   for (pb::Commit commit : record.commits()) {
     if (commit.run() == 0) commit.set_run(active_run(*state.config).id());  // As version 0.1 wrote it.
     const RunId run = commit.run();
-    state.histories[run].add(std::move(commit), fixed[run]);
+    const pb::Run* listed = find_run(*state.config, run);
+    const Step submitted_end{listed && listed->has_initial() ? listed->first_step() + 1 : 0};
+    state.histories[run].add(std::move(commit), std::max(fixed[run], submitted_end));
   }
   trim_histories(state, fixed);
   if (record.has_floor()) state.floor = record.floor();
@@ -174,6 +179,17 @@ std::string MetadataLog::objection_to(const pb::ClusterConfig& config) const {
   return check_config(*state_.committed, config, context_.signatures);
 }
 
+std::string MetadataLog::doubt_about(const pb::ClusterConfig* config, const Commits& commits) const {
+  KnownHistory known{*state_.committed, state_.histories};
+  if (up_to_date_at_) known.age = context_.now() - *up_to_date_at_;
+  const bool is_news = config && config_version(*config) > config_version(*state_.config);
+  if (is_news && known.age) {
+    std::string why = check_deadlines(*state_.config, *config, *known.age + kEnrolmentDelay, context_.signatures);
+    if (!why.empty()) return why;
+  }
+  return check_commits(known, is_news ? *config : *state_.config, commits);
+}
+
 void MetadataLog::learn(pb::MetadataRecord news) {
   if (config_version(news.config()) <= config_version(*state_.config)) news.clear_config();
   if (const std::string why = news.has_config() ? objection_to(news.config()) : ""; !why.empty()) {
@@ -182,7 +198,10 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   const uint64_t revision = (news.has_config() ? news.config() : *state_.config).revision();
   if (news.update().revision() <= revision) news.clear_update();
   if (is_oversized(news.update().retention())) throw DataError("a list of holds is refused: it is too large");
-  if (news.has_config() && news.config().members_size() < state_.config->members_size()) forget_finished();
+  if (news.has_config() && (news.config().members_size() < state_.config->members_size() ||
+                            revocations_checksum(news.config()) != revocations_checksum(*state_.config))) {
+    forget_finished();
+  }
   is_amended_ |= news.has_config();
   news.set_promised(news.config().epoch());
   news.set_incomplete(state_.incomplete);

@@ -51,6 +51,11 @@ class MetadataLog {
   void promise(Epoch epoch);
   // Why this server will not take the configuration (state/config_check.h), or nothing.
   std::string objection_to(const pb::ClusterConfig& config) const;
+  // This server knew all that was committed at that time.
+  void note_up_to_date(Instant time) { up_to_date_at_ = time; }
+  // Why it does not believe that the pool has made this configuration, which may be null, and these commits since then,
+  // or nothing. A wrong clock can make it doubt the truth, so it must not go on as if it had heard the sender out.
+  std::string doubt_about(const pb::ClusterConfig* config, const Commits& commits) const;
   // Takes what is new, and ignores the rest. Throws DataError, and changes nothing, if it objects to the configuration.
   void learn(pb::MetadataRecord news);
   // The present configuration is committed.
@@ -95,6 +100,7 @@ class MetadataLog {
   std::optional<Instant> writing_since_;
   Duration recent_write_time_{};  // The longest of the last few.
   Instant config_received_;
+  std::optional<Instant> up_to_date_at_;
   uint64_t commits_since_thinning_ = 0;
   std::vector<Task> waiters_;
   EpochLimiter epoch_limiter_;

@@ -44,6 +44,11 @@ pb::Answers Polls::merge_all(const std::vector<SharedBytes>& parts) {
       if (!part) continue;
       pb::Answers answers = read_answers(*part);
       if (answers.has_config()) drop_forged_config(answers);
+      const std::string doubt = metadata_.doubt_about(&answers.config(), answers.commits());
+      if (!doubt.empty()) {
+        spdlog::warn("Refused some answers to a poll: {}", doubt);
+        continue;
+      }
       merge(merged, std::move(answers));
     } catch (const DataError& error) {
       spdlog::debug("Ignored some answers to a poll: {}", error.what());
@@ -103,13 +108,25 @@ void Polls::ask(const pb::Poll::Question& question, const PollTargets& targets, 
 void Polls::sight(const pb::NodeStatus& status) {
   const pb::Contact contact = contact_of(status);
   context_.meet(contact);
-  sightings_[contact.server()] = {contact, context_.now()};
+  sightings_[contact.server()] = {contact, context_.now(), status.date()};
+}
+
+std::optional<int64_t> Polls::median_date() const {
+  std::vector<int64_t> dates;
+  for (const pb::MemberEntry& member : metadata_.config()->members()) {
+    const auto found = sightings_.find(id_of(member.server()));
+    if (found == sightings_.end() || found->second.date <= 0 || found->second.date > UINT32_MAX) continue;
+    dates.push_back(found->second.date + (context_.now() - found->second.at) / std::chrono::seconds(1));
+  }
+  if (dates.empty()) return std::nullopt;
+  std::ranges::sort(dates);
+  return dates[dates.size() / 2];
 }
 
 PollTarget Polls::target_for(ServerId server, const pb::Contact& enrolled) const {
   const auto sighting = sightings_.find(server);
   if (sighting == sightings_.end()) return {.contact = enrolled};
-  const auto& [contact, at] = sighting->second;
+  const auto& [contact, at, date] = sighting->second;
   const bool is_fresh = enrolled.server() == 0 || context_.now() - at < kSightingIsFreshFor;
   return {.contact = is_fresh ? contact : enrolled, .incarnation = contact.incarnation()};
 }

@@ -39,11 +39,14 @@ class Polls {
   void sight(const pb::NodeStatus& status);
   // The server as it was last sighted. `enrolled` is its contact in the configuration, if it has one.
   PollTarget target_for(ServerId server, const pb::Contact& enrolled = {}) const;
+  // The median of the dates that the members gave when they were last sighted, each advanced to the present.
+  std::optional<int64_t> median_date() const;
 
  private:
   struct Sighting {
     pb::Contact contact;
     Instant at{};
+    int64_t date = 0;
   };
 
   void answer(const net::TreeTask& task, const net::Responder& responder);

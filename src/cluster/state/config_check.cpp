@@ -133,7 +133,7 @@ class Rules {
     require(trust.signed_at() >= old_.disks_trusted().signed_at(), "it is from before the last `trust-disks`");
     if (are_equal(trust, old_.disks_trusted())) return;
     const Order order = signatures_.read_order(trust.order());
-    require(order.command.has_trust_disks() && order.signed_at == trust.signed_at(),
+    require(order.command.has_trust_disks() && order.serial == trust.signed_at(),
             "no operator has vouched for the disks");
   }
 
@@ -278,8 +278,8 @@ class Rules {
 
   void check_not_removed(const Config& config, const pb::Server& server, const pb::Enrolment& enrolment) const {
     const Request* removal = find_in(config.removals(), server.name());
-    require(!removal || enrolment.signed_at() >= signatures_.read_order(*removal).signed_at,
-            "{:?} was removed after it asked to join; if it is to join again, check its clock", server.name());
+    require(!removal || enrolment.signed_at() >= signatures_.read_order(*removal).serial,
+            "{:?} was removed after it had started; if it is to join again, start it anew", server.name());
   }
 
   // Whether the order is later than the last one that removed this server, and so has not been used before.
@@ -287,7 +287,7 @@ class Rules {
     const Order order = read_order(request);
     require(order.command.has_remove() && order.command.remove() == name, "no operator has removed {:?}", name);
     const Request* last = find_in(old_.removals(), name);
-    return !last || order.signed_at > signatures_.read_order(*last).signed_at;
+    return !last || order.serial > signatures_.read_order(*last).serial;
   }
 
  private:
@@ -331,6 +331,9 @@ class Rules {
     submitted.set_replaces(command.submit().replace() ? command.run() : 0);
     require(command.has_submit() && are_equal(settings_of(run), settings_of(submitted)),
             "run {:?} is not the one that was submitted", run.name());
+    const std::string& first_digest = command.submit().first_digest();
+    require(first_digest.empty() || first_digest == from_wire(run.initial()).state.hex(),
+            "the first step of run {:?} is not the one that the operator has seen", run.name());
     return submitted;
   }
 
@@ -357,14 +360,14 @@ class Rules {
     require(run.replaces() == 0 || run.replaces() == first.replaces(), "run {:?} was not submitted to replace another",
             run.name());
     if (!old) return;
-    require(signed_at(run.state_order()) >= signed_at(old->state_order()) &&
-                signed_at(run.last_step_order()) >= signed_at(old->last_step_order()),
-            "run {:?} follows an order that was signed later than this one; check the operators' clocks", run.name());
+    require(serial_of(run.state_order()) >= serial_of(old->state_order()) &&
+                serial_of(run.last_step_order()) >= serial_of(old->last_step_order()),
+            "run {:?} follows an order that was signed later than this one", run.name());
   }
 
   // An order that was never given counts as the earliest.
-  int64_t signed_at(const Request& request) const {
-    return request.authorization().empty() ? INT64_MIN : signatures_.read_order(request).signed_at;
+  int64_t serial_of(const Request& request) const {
+    return request.authorization().empty() ? INT64_MIN : signatures_.read_order(request).serial;
   }
 
   // The order decides which run is meant by a query or a command that names none.
@@ -380,6 +383,20 @@ class Rules {
     }
   }
 
+  // A replacement deletes its run once it has computed a step. Nobody signs that step, but the operator's orders show
+  // whether there may have been one, and whether the operator has thought better of it since.
+  bool may_have_replaced(const Request& submission, const Config& next) const {
+    const Order order = read_order(submission);
+    const pb::Run& submitted = order.command.submit().run();
+    const pb::Run* replaced = find_run(old_, order.command.run());
+    if (replaced && serial_of(replaced->state_order()) > order.serial) return false;
+    if (old_.deletions().contains(submitted.id())) return false;
+    if (next.deletions().contains(submitted.id())) return true;
+    const pb::Run* run = find_run(next, submitted.id());
+    if (!run || run->hidden()) return false;
+    return run->has_last_step_order() || !submitted.has_last_step() || submitted.last_step() > submitted.first_step();
+  }
+
   void check_deletions(const Config& next) const {
     for (const auto& old : old_.deletions()) {
       require(next.deletions().contains(old.first), "it forgets that run {} is deleted", run_id_text(old.first));
@@ -387,9 +404,7 @@ class Rules {
     for (const auto& [id, request] : next.deletions()) {
       if (const Request* old = find_in(old_.deletions(), id); old && are_equal(*old, request)) continue;
       const pb::Command command = read_order(request).command;
-      // A replacement that was itself deleted first has lost its right.
-      const bool is_replaced =
-          is_replacement_of(command, id) && !old_.deletions().contains(command.submit().run().id());
+      const bool is_replaced = is_replacement_of(command, id) && may_have_replaced(request, next);
       require(is_replaced || (command.has_delete_run() && command.run() == id), "no operator has deleted run {}",
               run_id_text(id));
     }
@@ -456,7 +471,30 @@ const Config& binding_part(const Config& committed, const Config& next, Signatur
   return Config::default_instance();
 }
 
+// Whether the configuration lists the server with this key.
+bool has_key_of(const Config& config, const pb::Server& server) {
+  return std::ranges::any_of(config.members(), [&](const pb::MemberEntry& member) {
+    return member.server().credential() == server.credential() && member.server().name() == server.name();
+  });
+}
+
 }  // namespace
+
+std::string check_deadlines(const Config& known, const Config& next, Duration age, Signatures& signatures) {
+  return objection_of([&] {
+    std::unordered_map<std::string_view, std::string_view> keys;
+    for (const pb::MemberEntry& member : known.members()) keys[member.server().name()] = member.server().credential();
+    for (const pb::MemberEntry& member : next.members()) {
+      const pb::Server& server = member.server();
+      const std::string_view* key = find_in(keys, server.name());
+      const uint32_t index = member.enrolment().certificate_index();
+      if ((key && *key == server.credential()) || !member.has_enrolment()) continue;
+      require(std::cmp_less(index, next.lab_certificates_size()) &&
+                  !signatures.had_expired(next.lab_certificates(static_cast<int>(index)), age),
+              "the invitation of {:?} had expired before it was enrolled, by this server's clock", server.name());
+    }
+  });
+}
 
 std::string check_config(const Config& committed, const Config& next, Signatures& signatures) {
   return objection_of([&] {
@@ -498,6 +536,8 @@ std::string check_enrolment(const Config& config, const pb::Server& server, cons
     const Rules rules(Config::default_instance(), signatures);
     rules.check_enrolment(server, enrolment, enrolment.lab_certificate(), earlier);
     rules.check_not_removed(config, server, enrolment);
+    require(has_key_of(config, server) || !signatures.had_expired(enrolment.lab_certificate(), {}),
+            "its invitation has expired");
   });
 }
 
@@ -518,6 +558,11 @@ bool is_enrolled_as(const Config& config, const pb::Server& server) {
     return member.server().name() == server.name() && member.has_enrolment() &&
            member.state() != pb::MemberEntry::LEAVING && are_equal(member.server(), server);
   });
+}
+
+int64_t last_removal_of(const Config& config, const std::string& name, Signatures& signatures) {
+  const Request* removal = find_in(config.removals(), name);
+  return removal ? signatures.read_order(*removal).serial : 0;
 }
 
 std::string check_removal(const Config& config, const std::string& name, const Request& order, Signatures& signatures) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+
 namespace driftwell {
 namespace {
 
@@ -36,6 +38,14 @@ const pb::Run* find_run_by_name_or_id(const pb::ClusterConfig& config, std::stri
   const pb::Run* by_id =
       last_run_that(config, [&](const pb::Run& run) { return !run.hidden() && run_id_text(run.id()) == text; });
   return by_id ? by_id : find_run(config, text);
+}
+
+uint64_t revocations_checksum(const pb::ClusterConfig& config) {
+  uint64_t sum = 0;
+  for (const auto& note : config.notes()) {
+    if (note.first.starts_with("revoked/")) sum += checksum(note.first + note.second);
+  }
+  return sum;
 }
 
 std::string run_id_text(RunId id) { return fmt::format("{:016x}", id); }

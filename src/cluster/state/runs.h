@@ -16,6 +16,9 @@ constexpr int kEpochRandomBits = 24;
 using ConfigVersion = std::pair<uint64_t, uint64_t>;
 inline ConfigVersion config_version(const pb::ClusterConfig& config) { return {config.epoch(), config.revision()}; }
 
+// Changes whenever a lab or a server is revoked. Whatever rests on a member's unchecked word must not outlast that.
+uint64_t revocations_checksum(const pb::ClusterConfig& config);
+
 // How many machines must store each slice of a step.
 inline uint32_t copies_of(const pb::Run& run) { return std::max(run.copies(), 2U); }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "env/runtime.h"
 #include "proto/pool.pb.h"
 #include "proto/trust.pb.h"
 
@@ -14,7 +15,7 @@ namespace driftwell {
 // A command that an operator has signed, at any time.
 struct Order {
   pb::Command command;
-  int64_t signed_at = 0;                   // In seconds since 1970.
+  int64_t serial = 0;                      // See Command.serial.
   std::optional<pb::AccessRecord> signer;  // The record that gave a second operator its key. None for the pool's key.
 };
 
@@ -35,10 +36,13 @@ class Signatures {
   // Whether the pool was founded by a version that kept no signatures in the configuration.
   virtual bool has_unsigned_past() const = 0;
 
-  // These two are about this server.
+  // These three are about this server.
 
-  // Has its lab sign its description, as of now.
-  virtual pb::Enrolment sign_enrolment(const pb::Server& self) = 0;
+  // Has its lab sign its description. `last_removal` is the serial number of the removal that the enrolment follows.
+  virtual pb::Enrolment sign_enrolment(const pb::Server& self, int64_t last_removal) = 0;
+  // Whether, by its clock, the invitation with this certificate had expired so long ago. Throws as `read_enrolment`
+  // does.
+  virtual bool had_expired(const std::string& /*lab_certificate*/, Duration /*ago*/) { return false; }
   // The signed records that it knows and `config` lacks.
   virtual std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig& config) const = 0;
 };

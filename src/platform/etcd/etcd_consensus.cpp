@@ -64,8 +64,8 @@ bool fenced(const etcd::TransactionAnswer& answer, const std::string& epoch) {
 // A voter's process, and a thread that waits for its answers.
 class EtcdConsensus::Seat {
  public:
-  Seat(const EtcdConfig& config, const EtcdCluster& etcd_cluster)
-      : process_(config, etcd_cluster),
+  Seat(const Clock& clock, const EtcdConfig& config, const EtcdCluster& etcd_cluster)
+      : process_(clock, config, etcd_cluster),
         channel_(make_channel(process_.client_target(), kConnectTimeout)),
         thread_([this] {
           void* tag = nullptr;
@@ -143,7 +143,7 @@ void EtcdConsensus::sit(const std::vector<EtcdCluster>& etcd_clusters) {
 void EtcdConsensus::take_seat(const EtcdCluster& etcd_cluster) {
   const auto seat = seats_.find(etcd_cluster.id);
   try {
-    if (seat != seats_.end()) seat->second = std::make_unique<Seat>(config_, etcd_cluster);
+    if (seat != seats_.end()) seat->second = std::make_unique<Seat>(clock_, config_, etcd_cluster);
   } catch (const Error& error) {
     give_up(etcd_cluster, error);
   }

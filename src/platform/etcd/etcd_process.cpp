@@ -13,8 +13,6 @@
 #include <csignal>
 #include <sstream>
 
-#include "platform/address.h"
-
 namespace driftwell {
 namespace {
 
@@ -23,20 +21,14 @@ namespace fs = std::filesystem;
 // etcd takes only "host:port", even for a socket, which it then makes in its working folder.
 constexpr const char* kSocket = "client:0";
 
-Address voter_address(const Address& server, const EtcdCluster& etcd_cluster) {
-  return server.plus(kEtcdPortOffset + static_cast<int>(etcd_cluster.slot));
-}
+std::string voter_url(ServerId voter) { return "unix://" + voter_socket(voter); }
 
 std::vector<std::string> etcd_arguments(const EtcdConfig& config, const EtcdCluster& etcd_cluster) {
-  const auto url = [&](const Address& server) {
-    return (config.credentials ? "https://" : "http://") + voter_address(server, etcd_cluster).text();
-  };
   std::vector<std::string> arguments = {
       find_etcd(), fmt::format("--name={:08x}", config.self), "--data-dir=data",
-      fmt::format("--initial-cluster-token={:016x}", etcd_cluster.id),
-      "--listen-peer-urls=" + url({config.bind_host, config.first_port}),
-      fmt::format("--listen-client-urls=unix://{}", kSocket), fmt::format("--advertise-client-urls=unix://{}", kSocket),
-      "--enable-grpc-gateway=false",
+      fmt::format("--initial-cluster-token={:016x}", etcd_cluster.id), "--listen-peer-urls=" + voter_url(config.self),
+      "--initial-advertise-peer-urls=" + voter_url(config.self), fmt::format("--listen-client-urls=unix://{}", kSocket),
+      fmt::format("--advertise-client-urls=unix://{}", kSocket), "--enable-grpc-gateway=false",
       // An election takes one to two timeouts. This one is ten round trips between distant labs.
       "--heartbeat-interval=50", "--election-timeout=400", "--pre-vote",
       // A voter never restarts from its folder, so syncing it would protect nothing.
@@ -47,21 +39,9 @@ std::vector<std::string> etcd_arguments(const EtcdConfig& config, const EtcdClus
 
   std::vector<std::string> members;
   for (const EtcdCluster::Voter& voter : etcd_cluster.voters) {
-    const std::string voter_url = url(Address::parse(voter.address));
-    members.push_back(fmt::format("{:08x}={}", voter.server, voter_url));
-    if (voter.server == config.self) arguments.push_back("--initial-advertise-peer-urls=" + voter_url);
+    members.push_back(fmt::format("{:08x}={}", voter.server, voter_url(voter.server)));
   }
   arguments.push_back(fmt::format("--initial-cluster={}", fmt::join(members, ",")));
-
-  if (const Credentials* credentials = config.credentials) {
-    arguments.insert(arguments.end(), {"--peer-client-cert-auth",
-                                       // Behind address translation, a caller's address is not the one it advertises.
-                                       "--experimental-peer-skip-client-san-verification",
-                                       "--peer-cert-file=" + credentials->chain_file().string(),
-                                       "--peer-key-file=" + credentials->key_file().string(),
-                                       "--peer-trusted-ca-file=" + credentials->pool_file().string(),
-                                       "--peer-crl-file=" + credentials->revocations_file().string()});
-  }
   return arguments;
 }
 
@@ -116,21 +96,18 @@ fs::path find_etcd() {
 // then answers anyone. Started together, they would wait a second for each other in turn.
 Duration head_start_to_give(const EtcdConfig& config, const EtcdCluster& etcd_cluster) {
   constexpr Duration kHeadStart = std::chrono::milliseconds(250);  // To be refused by four others, 40 ms away.
-  const auto url = [&](const EtcdCluster::Voter& voter) {
-    return voter_address(Address::parse(voter.address), etcd_cluster).text();
-  };
-  const auto first = std::min_element(etcd_cluster.voters.begin(), etcd_cluster.voters.end(),
-                                      [&](const auto& a, const auto& b) { return url(a) < url(b); });
+  const auto first = std::ranges::min_element(etcd_cluster.voters, {}, &EtcdCluster::Voter::server);
   return first == etcd_cluster.voters.end() || first->server == config.self ? Duration::zero() : kHeadStart;
 }
 
-EtcdProcess::EtcdProcess(const EtcdConfig& config, const EtcdCluster& etcd_cluster)
+EtcdProcess::EtcdProcess(const Clock& clock, const EtcdConfig& config, const EtcdCluster& etcd_cluster)
     : folder_(config.folder / fmt::format("{:016x}", etcd_cluster.id)) {
   std::error_code error;
   fs::create_directories(folder_, error);
   fs::permissions(folder_, fs::perms::owner_all, error);
   directory_ = Descriptor(::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory_) throw DiskError("cannot make {}: {}", folder_.string(), error.message());
+  gate_.emplace(clock, config, etcd_cluster, sockets());
 
   std::vector<std::string> arguments = etcd_arguments(config, etcd_cluster);
   // Nothing is inherited: etcd would obey any ETCD_* variable, and any proxy.
@@ -144,6 +121,7 @@ EtcdProcess::~EtcdProcess() {
     ::kill(pid_, SIGKILL);
     while (::waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
   }
+  gate_.reset();
   std::error_code ignored;
   fs::remove_all(folder_, ignored);
 }
@@ -162,8 +140,8 @@ bool EtcdProcess::running() {
 }
 
 // Through the descriptor, since a socket's path can have only 108 bytes.
-std::string EtcdProcess::client_target() const {
-  return fmt::format("unix:/proc/self/fd/{}/{}", directory_.get(), kSocket);
-}
+std::string EtcdProcess::sockets() const { return fmt::format("/proc/self/fd/{}", directory_.get()); }
+
+std::string EtcdProcess::client_target() const { return fmt::format("unix:{}/{}", sockets(), kSocket); }
 
 }  // namespace driftwell

@@ -1,10 +1,15 @@
 #include "platform/http/http_client.h"
 
 #include <curl/curl.h>
+#include <openssl/ssl.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <cstdlib>
+#include <fstream>
 #include <nlohmann/json.hpp>
+#include <set>
+
+#include "platform/trust/certificates.h"
 
 namespace driftwell {
 namespace {
@@ -39,7 +44,13 @@ class Transfer {
     set(CURLOPT_XFERINFODATA, this);
     set(CURLOPT_NOPROGRESS, 0L);
     // This replaces the system's bundle, which is slow to load. The system's folder of authorities still counts.
-    if (const char* const file = std::getenv("DRIFTWELL_CA")) set(CURLOPT_CAINFO, file);
+    if (const char* const file = std::getenv("DRIFTWELL_CA")) {
+      set(CURLOPT_CAINFO, file);
+      std::ifstream lines(revocations_beside(file));
+      for (std::string line; config.heeds_revocations && std::getline(lines, line);) revoked_.insert(line);
+    }
+    set(CURLOPT_PREREQFUNCTION, &Transfer::on_connected);
+    set(CURLOPT_PREREQDATA, this);
   }
 
   void add_header(const std::string& line) { headers_.reset(curl_slist_append(headers_.release(), line.c_str())); }
@@ -76,6 +87,7 @@ class Transfer {
   }
 
   const char* explain(CURLcode result) const {
+    if (is_refused_) return "its certificate has been revoked";
     if (result == CURLE_ABORTED_BY_CALLBACK) return "it was silent for too long";
     return error_text_[0] != '\0' ? error_text_ : curl_easy_strerror(result);
   }
@@ -88,6 +100,25 @@ class Transfer {
     }
     response.content_type = response.headers["content-type"];
     return response;
+  }
+
+  bool shows_revoked_certificate() const try {
+    const curl_tlssessioninfo* tls = nullptr;
+    curl_easy_getinfo(handle_.get(), CURLINFO_TLS_SSL_PTR, &tls);
+    if (revoked_.empty() || !tls || !tls->internals) return false;
+    if (tls->backend != CURLSSLBACKEND_OPENSSL) return true;  // Its chain cannot be read.
+    const Identity server = identify_server(SSL_get0_verified_chain(static_cast<SSL*>(tls->internals)));
+    return revoked_.contains("lab " + server.lab) || revoked_.contains("server " + server.name);
+  } catch (const DataError&) {
+    // A chain that is not a server's comes from one of the system's authorities, as no lab can make one.
+    return false;
+  }
+
+  // libcurl calls this after the handshake, and before it sends the request with its credential.
+  static int on_connected(void* context, char*, char*, int, int) {
+    Transfer& self = *static_cast<Transfer*>(context);
+    self.is_refused_ = self.shows_revoked_certificate();
+    return self.is_refused_ ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
   }
 
   // An exception must not pass through libcurl, so it is kept until the transfer has ended.
@@ -116,6 +147,8 @@ class Transfer {
 
   const HttpClientConfig& config_;
   const BodySink& sink_;
+  std::set<std::string> revoked_;
+  bool is_refused_ = false;
   char error_text_[CURL_ERROR_SIZE] = {};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{new_handle(), curl_easy_cleanup};
@@ -153,6 +186,12 @@ HttpClient::HttpClient(HttpClientConfig config) : config_(std::move(config)), se
 HttpClient HttpClient::with_timeout(std::chrono::milliseconds timeout) const {
   HttpClient copy = *this;
   copy.config_.timeout = timeout;
+  return copy;
+}
+
+HttpClient HttpClient::ignoring_revocations() const {
+  HttpClient copy = *this;
+  copy.config_.heeds_revocations = false;
   return copy;
 }
 

@@ -1,7 +1,8 @@
 // A blocking HTTP and HTTPS client for the command line, on libcurl. Each request has a connection of its own.
 //
 // It follows no redirect and uses no proxy, so a request and its credentials go to the given URL and nowhere else.
-// HTTPS trusts the system's certificate authorities, and those in the file that DRIFTWELL_CA names.
+// HTTPS trusts the system's certificate authorities, and those in the file that DRIFTWELL_CA names. It
+// refuses the labs and servers that are listed beside that file (`revocations_beside`).
 #pragma once
 
 #include <chrono>
@@ -33,6 +34,7 @@ struct HttpClientConfig {
   std::string token;
   std::chrono::milliseconds timeout = std::chrono::seconds(60);  // The longest silence.
   std::optional<std::chrono::milliseconds> connect_timeout;      // If unset, `timeout`.
+  bool heeds_revocations = true;
   // If set, it gives each request's Authorization header, in place of the token.
   std::function<std::string(const std::string& method, const std::string& target, ByteView body)> sign;
 };
@@ -44,6 +46,7 @@ class HttpClient {
   explicit HttpClient(HttpClientConfig config);
 
   HttpClient with_timeout(std::chrono::milliseconds timeout) const;
+  HttpClient ignoring_revocations() const;
 
   // `target` is a path with its query string. Returns any status, with header names in lower case. With a `sink`, the
   // body of a 200 goes there as it arrives, and what the sink throws is passed on.
@@ -57,6 +60,9 @@ class HttpClient {
   HttpClientConfig config_;
   ServerUrl server_;
 };
+
+// The file of a pool's revocations, given that of its certificate. Each line is "lab NAME" or "server NAME".
+inline std::string revocations_beside(const std::string& certificate_file) { return certificate_file + ".revoked"; }
 
 // Returns a 2xx response. Throws HttpError, with the server's message, for any other.
 HttpResponse expect_success(HttpResponse response);

@@ -2,9 +2,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <boost/asio/ip/v6_only.hpp>
 
 #include "platform/network/connection_pool.h"
+#include "platform/network/listen.h"
 #include "platform/network/wire_version.h"
 #include "platform/strangers.h"
 
@@ -29,24 +29,8 @@ constexpr size_t kMaxStrangers = 2048;
 }  // namespace
 
 void ConnectionPool::listen() {
-  const Address& address = config_.listen;
-  try {
-    tcp::endpoint local(boost::asio::ip::make_address(address.host), address.port);
-    boost::system::error_code no_ipv6;
-    if (address.wildcard()) acceptor_.open(tcp::v6(), no_ipv6);
-    if (acceptor_.is_open()) {
-      acceptor_.set_option(boost::asio::ip::v6_only(false));
-      local = {tcp::v6(), address.port};
-    } else {
-      acceptor_.open(local.protocol());
-    }
-    acceptor_.set_option(tcp::acceptor::reuse_address(true));
-    acceptor_.bind(local);
-    acceptor_.listen();
-    port_ = acceptor_.local_endpoint().port();
-  } catch (const boost::system::system_error& error) {
-    throw Error("cannot listen for other servers on {}: {}", address.text(), error.code().message());
-  }
+  listen_for_servers(acceptor_, config_.listen);
+  port_ = acceptor_.local_endpoint().port();
   accept_next();
 }
 

@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 // Far more often than needed, so that a few failures or a jump of the clock do no harm.
 constexpr Duration kRenewEvery = 6h;
 constexpr int kMinRenewalsInALifetime = 4;
+constexpr Duration kReadDateEvery = 500ms;
 constexpr Duration kSeedsEvery = 1min;
 constexpr size_t kSeeds = 8;
 
@@ -43,9 +44,14 @@ CertificateRenewer::CertificateRenewer(Clock& clock, Credentials& credentials)
   schedule_renewal();
 }
 
+// Certificates go by the wall clock, so it alone says when one is due. It may be set either way at any time.
 void CertificateRenewer::schedule_renewal() {
-  clock_.after(std::min(kRenewEvery, Duration(credentials_.lifetime()) / kMinRenewalsInALifetime), [this] {
-    in_background([this] { credentials_.renew(); });
+  clock_.after(kReadDateEvery, [this] {
+    const Duration period = std::min(kRenewEvery, Duration(credentials_.lifetime()) / kMinRenewalsInALifetime);
+    if (const WallTime now = std::chrono::system_clock::now(); std::chrono::abs(now - renewed_) >= period) {
+      renewed_ = now;
+      in_background([this] { credentials_.renew(); });
+    }
     schedule_renewal();
   });
 }

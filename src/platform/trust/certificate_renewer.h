@@ -36,6 +36,7 @@ class CertificateRenewer {
   // The seeds that it has not seen enrolled. They stay seeds, since they tell a restored machine that others may exist.
   std::vector<Seed> awaited_seeds_;
   Instant next_seeds_;
+  WallTime renewed_ = credentials_.identity().expires - credentials_.lifetime();
   JobThread thread_{"renewer"};
 };
 

@@ -8,6 +8,7 @@
 
 #include <charconv>
 #include <memory>
+#include <optional>
 
 #include "platform/address.h"
 
@@ -16,8 +17,8 @@ namespace {
 
 using std::chrono::system_clock;
 
-constexpr auto kAuthorityLifetime = std::chrono::years(20);
-constexpr auto kClockSkew = std::chrono::days(2);  // Certificates are valid from this long before they are made.
+// RFC 5280 gives this date to a certificate that does not expire.
+constexpr const char* kNoExpiry = "99991231235959Z";
 constexpr size_t kFingerprintBytes = 16;
 constexpr const char* kSignedConfigMark = "signed configuration";
 
@@ -80,7 +81,6 @@ Owned<EVP_PKEY, EVP_PKEY_free> decode_public_key(Bytes point) {
 
 uint64_t hash_number(ByteView text) { return ByteReader(sha256(text)).get<uint64_t>(); }
 
-// Serial numbers follow from names, so that a server or a lab can be revoked without a list of its certificates.
 Serial serial_of(const char* kind, const std::string& name) {
   Serial serial(ASN1_INTEGER_new());
   ASN1_INTEGER_set_uint64(serial.get(), hash_number(fmt::format("{}/{}", kind, name)));
@@ -93,18 +93,22 @@ struct Request {
   Serial serial;
   std::vector<std::pair<int, std::string>> subject;
   std::vector<std::pair<int, std::string>> extensions;
-  WallTime expires = system_clock::now() + kAuthorityLifetime;
+  std::optional<WallTime> expires;
 };
 
-// A signer with no certificate signs its own.
+// A signer with no certificate signs its own. A certificate is valid from 1970, since its signer's clock may be wrong.
 std::string issue(const Signer& signer, const std::string& key, const Request& request) {
   const Certificate made(X509_new());
   const Certificate above = signer.certificate.empty() ? nullptr : read_certificate(reader(signer.certificate).get());
   X509* const issuer = above ? above.get() : made.get();
   X509_set_version(made.get(), X509_VERSION_3);
   X509_set_serialNumber(made.get(), request.serial.get());
-  X509_set1_notBefore(made.get(), to_asn1(std::min(system_clock::now(), request.expires) - kClockSkew).get());
-  X509_set1_notAfter(made.get(), to_asn1(request.expires).get());
+  X509_set1_notBefore(made.get(), to_asn1(WallTime{}).get());
+  if (request.expires) {
+    X509_set1_notAfter(made.get(), to_asn1(*request.expires).get());
+  } else {
+    ASN1_TIME_set_string(X509_getm_notAfter(made.get()), kNoExpiry);
+  }
   X509_set_pubkey(made.get(), read_key(key).get());
   for (const auto& [field, text] : request.subject) {
     if (X509_NAME_add_entry_by_NID(X509_get_subject_name(made.get()), field, MBSTRING_UTF8,
@@ -162,19 +166,26 @@ uint32_t max_servers_of(X509* lab) {
   return max_servers;
 }
 
+WallTime from_seconds(std::time_t since_1970) {
+  return system_clock::from_time_t(std::clamp<std::time_t>(since_1970, 0, system_clock::to_time_t(WallTime::max())));
+}
+
+WallTime deadline_of(X509* lab) {
+  const std::string deadline = subject_field(lab, NID_description);
+  std::time_t join_by = 0;
+  std::from_chars(deadline.data(), deadline.data() + deadline.size(), join_by);
+  return from_seconds(join_by);
+}
+
 // The lab is read from the certificate that the pool signed, so no lab can speak for another.
 Identity identify(X509* server, X509* lab) {
   std::tm expires{};
   ASN1_TIME_to_tm(X509_get0_notAfter(server), &expires);
-  const std::string deadline = subject_field(lab, NID_description);
-  std::time_t join_by = 0;
-  std::from_chars(deadline.data(), deadline.data() + deadline.size(), join_by);
-  const std::time_t latest = system_clock::to_time_t(system_clock::now() + kAuthorityLifetime);
   return {.name = subject_field(server, NID_commonName),
           .lab = subject_field(lab, NID_organizationName),
           .fingerprint = fingerprint(server),
-          .join_by = system_clock::from_time_t(std::min(join_by, latest)),
-          .expires = system_clock::from_time_t(std::min(::timegm(&expires), latest)),
+          .join_by = deadline_of(lab),
+          .expires = from_seconds(::timegm(&expires)),
           .max_servers_of_lab = max_servers_of(lab)};
 }
 
@@ -291,23 +302,6 @@ std::string make_server_chain(const Signer& lab, const std::string& key, const s
          lab.certificate;
 }
 
-std::string make_revocation_list(const std::string& key, const std::vector<std::string>& servers,
-                                 const std::vector<std::string>& labs) {
-  const Owned<X509_CRL, X509_CRL_free> list(X509_CRL_new());
-  const Time now = to_asn1(system_clock::now());
-  X509_CRL_set1_lastUpdate(list.get(), now.get());
-  const auto revoke = [&](const Serial& serial) {
-    X509_REVOKED* entry = X509_REVOKED_new();
-    X509_REVOKED_set_serialNumber(entry, serial.get());
-    X509_REVOKED_set_revocationDate(entry, now.get());
-    X509_CRL_add0_revoked(list.get(), entry);
-  };
-  for (const std::string& server : servers) revoke(serial_of("server", server));
-  for (const std::string& lab : labs) revoke(serial_of("lab", lab));
-  if (X509_CRL_sign(list.get(), read_key(key).get(), EVP_sha256()) <= 0) throw DataError("a key cannot sign");
-  return to_pem([&](BIO* out) { return PEM_write_bio_X509_CRL(out, list.get()); });
-}
-
 uint64_t pool_id(const std::string& pool_certificate) {
   return hash_number(fingerprint(read_certificate(reader(pool_certificate).get()).get()));
 }
@@ -323,7 +317,17 @@ LabIdentity verify_lab_certificate(ByteView pool_public_key, const std::string& 
   ERR_clear_error();
   std::string name = subject_field(lab.get(), NID_organizationName);  // The pool's own certificate has none.
   if (!is_signed || name.empty()) throw DataError("the pool's key has not signed a lab's certificate");
-  return {std::move(name), encode_public_key(X509_get0_pubkey(lab.get())), max_servers_of(lab.get())};
+  return {std::move(name), encode_public_key(X509_get0_pubkey(lab.get())), max_servers_of(lab.get()),
+          deadline_of(lab.get())};
+}
+
+int overlook_harmless_dates(int is_valid, X509_STORE_CTX* check) {
+  const int error = X509_STORE_CTX_get_error(check);
+  const bool is_authority = X509_STORE_CTX_get_error_depth(check) > 0;
+  if (error != X509_V_ERR_CERT_NOT_YET_VALID && !(error == X509_V_ERR_CERT_HAS_EXPIRED && is_authority))
+    return is_valid;
+  X509_STORE_CTX_set_error(check, X509_V_OK);
+  return 1;
 }
 
 Identity verify_chain(const std::string& pool_certificate, const std::string& chain) {
@@ -336,6 +340,7 @@ Identity verify_chain(const std::string& pool_certificate, const std::string& ch
   X509_STORE_add_cert(trusted.get(), read_certificate(reader(pool_certificate).get()).get());
   const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
   X509_STORE_CTX_init(check.get(), trusted.get(), server.get(), others.get());
+  X509_STORE_CTX_set_verify_cb(check.get(), overlook_harmless_dates);
   if (X509_verify_cert(check.get()) != 1) {
     throw DataError("the certificate is not valid in this pool: {}",
                     X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));

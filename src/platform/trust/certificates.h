@@ -50,10 +50,6 @@ std::string make_lab_certificate(const Signer& pool, const std::string& key, con
 std::string make_server_chain(const Signer& lab, const std::string& key, const std::string& name,
                               const std::vector<std::string>& hosts, WallTime expires);
 
-// A list in the form that etcd reads. It refuses all certificates of those servers and labs.
-std::string make_revocation_list(const std::string& key, const std::vector<std::string>& servers,
-                                 const std::vector<std::string>& labs);
-
 uint64_t pool_id(const std::string& pool_certificate);
 // Whether the pool was founded by a version that keeps signatures in the cluster configuration.
 bool promises_signed_config(const std::string& pool_certificate);
@@ -62,6 +58,7 @@ struct LabIdentity {
   std::string name;
   Bytes public_key;
   uint32_t max_servers = kAnyNumberOfServers;
+  WallTime join_by = WallTime::max();
 };
 // Throws DataError unless the pool's key has signed this as a lab's certificate. Its dates play no part.
 LabIdentity verify_lab_certificate(ByteView pool_public_key, const std::string& certificate);
@@ -75,6 +72,9 @@ struct Identity {
   WallTime expires = WallTime::max();
   uint32_t max_servers_of_lab = kAnyNumberOfServers;
 };
+// For OpenSSL's check of a chain. The only date that counts is the expiry of a server's own certificate. Older versions
+// gave the pool's and the labs' certificates dates too, by a clock that may have been wrong.
+int overlook_harmless_dates(int is_valid, X509_STORE_CTX* check);
 // `chain` starts with the server's certificate. Throws DataError unless it leads, through a lab's, to the pool's.
 Identity verify_chain(const std::string& pool_certificate, const std::string& chain);
 // The same for a chain that OpenSSL has verified, which ends with the pool's certificate.

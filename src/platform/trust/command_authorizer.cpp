@@ -99,13 +99,15 @@ bool was_signed_since(const AccessList& access, const pb::Command& command, Wall
 }
 
 CommandVerdict authorize_command(const AccessList& access, ServerId leader, const pb::Command& command, ServerId sender,
-                                 const pb::ClusterConfig& config, WallTime now) try {
+                                 const pb::ClusterConfig& config, WallTime now,
+                                 std::optional<WallTime> median_date) try {
   if (is_access_change(command)) check_record(access, command.note(), config);
   if (!command.has_signed_request()) {
     if (!is_access_change(command)) check_members_own(command, sender, leader, config);
     check_tokens_of_pin(access, command.has_replay() ? command.replay().pin() : command.pin());
     return {};
   }
+  if (median_date && !check_signature(access, command, std::nullopt).is_recent(now)) now = *median_date;
   const VerifiedRequest request = check_signature(access, command, now);
   check_release_of_all_pins(access, command);
   // Repeating a record changes nothing, so its signature need not take room in the configuration.

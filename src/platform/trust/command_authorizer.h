@@ -23,8 +23,10 @@ pb::Command::SignedRequest sign_command(const pb::OperatorKey& key, const pb::Co
 // For NodeOptions.is_signed. The signature may be hours old, since handing over a server's data can take that long.
 bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time);
 
-// For NodeOptions.authorize. It logs who sent each command that an operator has signed, and each that it refuses.
+// For NodeOptions.authorize. It logs who sent each command that an operator has signed, and each that it refuses. A
+// signature must be recent by `now`, or else by `median_date`, which is what most members say that the date is.
 CommandVerdict authorize_command(const AccessList& access, ServerId leader, const pb::Command& command, ServerId sender,
-                                 const pb::ClusterConfig& config, WallTime now);
+                                 const pb::ClusterConfig& config, WallTime now,
+                                 std::optional<WallTime> median_date = std::nullopt);
 
 }  // namespace driftwell

@@ -41,7 +41,7 @@ class ConfigCheckTest : public testing::Test {
     server.set_name(name);
     server.set_lab(lab.lab());
     server.set_address(name + ":1");
-    return enrol(config, server, sign_enrolment(lab, server, now_ += 1s));
+    return enrol(config, server, sign_enrolment(lab, server, last_removal_of(config, name, signatures_)));
   }
 
   void remove(Config& config, const std::string& name) {
@@ -174,7 +174,7 @@ TEST_F(ConfigCheckTest, NothingFromBeforeTrustDisksReplacesWhatCameAfterIt) {
     Config config = config_;
     pb::TrustOrder& trust = *config.mutable_disks_trusted();
     *trust.mutable_order() = sign(command);
-    trust.set_signed_at(signatures_.read_order(trust.order()).signed_at);
+    trust.set_signed_at(signatures_.read_order(trust.order()).serial);
     return config;
   };
   pb::Command command;
@@ -390,6 +390,49 @@ TEST_F(ConfigCheckTest, EachSignatureIsVerifiedOnce) {
   const uint64_t first = signatures_.verifications();
   ASSERT_EQ(check_change([&](Config& next) { join(next, "c", north_); }), "");
   EXPECT_EQ(signatures_.verifications(), first + 1);
+}
+
+TEST_F(ConfigCheckTest, ASubmissionThatWasHeldBackDeletesNothingByItself) {
+  Config with_replacement = config_;
+  const pb::Run replacement = submit(with_replacement, kSecond, kFirst);
+  const auto complete = [&](Config& next) {
+    next.clear_runs();
+    *next.add_runs() = replacement;
+    (*next.mutable_deletions())[kFirst] = replacement.submission();
+  };
+  EXPECT_EQ(check_change(complete), "");
+  EXPECT_THAT(check_change([&](Config& next) {
+                complete(next);
+                next.clear_runs();
+              }),
+              HasSubstr("no operator has deleted"));
+  set_state(config_, pb::Run::RUNNING);
+  EXPECT_THAT(check_change(complete), HasSubstr("no operator has deleted"));
+}
+
+TEST_F(ConfigCheckTest, ALeaderCannotChooseTheFirstStepOfABranch) {
+  Config next = config_;
+  pb::Run& branch = submit(next, kSecond, 0, kFirst);
+  pb::Command command = signatures_.read_order(branch.submission()).command;
+  command.mutable_submit()->set_first_digest(from_wire(branch.initial()).state.hex());
+  *branch.mutable_submission() = sign(command);
+  EXPECT_EQ(check(config_, next), "");
+  branch.mutable_initial()->set_state_low(1);
+  EXPECT_THAT(check(config_, next), HasSubstr("first step"));
+}
+
+TEST_F(ConfigCheckTest, AMemberOrAKeyIsNewOnlyIfItsInvitationWasValidSinceTheServerLastHeard) {
+  const pb::Invitation expired = pool_.authority.invite("north", -1h, {});
+  Config next = config_;
+  const pb::Server newcomer = join(next, "c", expired).server();
+  EXPECT_THAT(check_deadlines(config_, next, 59min, signatures_), HasSubstr("had expired"));
+  EXPECT_EQ(check_deadlines(config_, next, 61min, signatures_), "");
+  EXPECT_THAT(check_enrolment(config_, newcomer, sign_enrolment(expired, newcomer), signatures_), HasSubstr("expired"));
+
+  EXPECT_EQ(check_deadlines(next, next, {}, signatures_), "");
+  Config with_new_key = next;
+  with_new_key.mutable_members()->rbegin()->mutable_server()->set_credential("another");
+  EXPECT_THAT(check_deadlines(next, with_new_key, {}, signatures_), HasSubstr("had expired"));
 }
 
 }  // namespace

@@ -38,7 +38,7 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
   // The pool's certificate is the first file that a server replaces here, so it marks the folder as a server's.
   const bool is_own = exist(folder_) || (std::filesystem::exists(pool_file()) &&
                                          read_file(pool_file()) == invitation_.pool_certificate());
-  for (const auto& file : {pool_file(), chain_file(), revocations_file(), access_file()}) {
+  for (const auto& file : {pool_file(), chain_file(), access_file()}) {
     if (is_own || !std::filesystem::exists(file)) continue;
     throw InputError("{} is not of this pool, and would be replaced: choose another --credentials", file.string());
   }
@@ -104,8 +104,6 @@ void Credentials::save_access() {
   const uint64_t version = access_->version();
   if (saved_access_version_ == version) return;
   write_secret(access_file(), access_->save().SerializeAsString());
-  write_secret(revocations_file(), make_revocation_list(key_, access_->names(pb::AccessRecord::SERVER, true),
-                                                        access_->names(pb::AccessRecord::LAB, true)));
   saved_access_version_ = version;
 }
 

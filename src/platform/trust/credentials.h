@@ -39,11 +39,9 @@ class Credentials {
   // In the form that `is_signed_by_server` checks.
   Bytes sign(ByteView message) const { return sign_(message); }
 
-  // etcd reads these again from time to time.
   std::filesystem::path key_file() const { return folder_ / "server.key"; }
   std::filesystem::path chain_file() const { return folder_ / "server.pem"; }
   std::filesystem::path pool_file() const { return folder_ / "pool.pem"; }
-  std::filesystem::path revocations_file() const { return folder_ / "revoked.pem"; }
   // These lie here so that they outlive the data.
   std::filesystem::path config_version_file() const { return folder_ / "charter-edition"; }
   std::filesystem::path founded_file() const { return folder_ / "founded"; }
@@ -54,7 +52,7 @@ class Credentials {
 
   // These block, and throw DiskError.
   void renew();
-  // Stores the access list if it has changed, and passes its revocations on to etcd.
+  // Stores the access list if it has changed.
   void save_access();
   // Replaces the invitation's seeds for the next start, as they may all be gone by then.
   void remember_seeds(const std::vector<Seed>& seeds) const;

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
 #include <unordered_map>
 
 #include "cluster/view.h"
@@ -13,9 +14,13 @@ namespace driftwell {
 
 class PeerAuthorizer {
  public:
-  explicit PeerAuthorizer(const AccessList& access) : access_(access) {}
+  // `seeds` are the names of the servers that this one asks for the leader.
+  explicit PeerAuthorizer(const AccessList& access, std::set<std::string> seeds = {})
+      : access_(access), seeds_(std::move(seeds)) {}
 
   void update(const PoolView& view);
+  // A peer that is welcome says that these keys are members'. That counts until a leader has sent the configuration.
+  void vouch_for(std::set<Bytes> fingerprints);
 
   // Why this peer may not have a link, or nothing.
   std::string judge(const Identity& peer);
@@ -27,11 +32,13 @@ class PeerAuthorizer {
                         bool current) const;
 
   const AccessList& access_;
+  const std::set<std::string> seeds_;
   mutable std::mutex mutex_;
   std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<const pb::ClusterConfig>();
   std::unordered_map<ServerId, const pb::Server*> members_;  // Into `config_`.
   bool current_ = false;                                     // Whether the cluster configuration is known to be recent.
-  std::unordered_map<ServerId, Identity> proven_;            // What welcome peers have shown.
+  std::set<Bytes> vouched_;
+  std::unordered_map<ServerId, Identity> proven_;  // What welcome peers have shown.
 };
 
 }  // namespace driftwell

@@ -105,5 +105,14 @@ TEST_F(PeerAuthorizerTest, RenewalKeepsTheKey) {
       credentials->identity().fingerprint);
 }
 
+TEST_F(PeerAuthorizerTest, WithoutALeaderAnExpiredInvitationNeedsAMembersWord) {
+  enrol(pool_.enrol("a", "north")->identity());
+  const Identity unknown = pool_.enrol("b", "south", kExpired)->identity();
+  EXPECT_THAT(judge(unknown, /*caught_up=*/false), HasSubstr("expired"));
+  peer_authorizer_.vouch_for({unknown.fingerprint});
+  EXPECT_EQ(judge(unknown, /*caught_up=*/false), "");
+  EXPECT_THAT(judge(unknown), HasSubstr("expired"));
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -30,10 +30,10 @@ Bytes joined(std::initializer_list<ByteView> parts) {
 
 }  // namespace
 
-pb::Enrolment sign_enrolment(const pb::Invitation& lab, const pb::Server& server, WallTime now) {
+pb::Enrolment sign_enrolment(const pb::Invitation& lab, const pb::Server& server, int64_t last_removal) {
   pb::Enrolment enrolment;
   enrolment.set_lab_certificate(lab.lab_certificate());
-  enrolment.set_signed_at(system_clock::to_time_t(now));
+  enrolment.set_signed_at(last_removal);
   enrolment.set_signature(
       make_signature(lab.lab_key(), text_to_sign(pool_id(lab.pool_certificate()), server, enrolment.signed_at())));
   return enrolment;
@@ -67,16 +67,20 @@ Order PoolSignatures::read_order(const pb::Command::SignedRequest& request) {
     const VerifiedRequest verified =
         verify_request(signers, request.authorization(), "POST", kCommandPath, std::nullopt);
     if (!verified.covers(request.body())) throw DataError("an order is not the one that was signed");
+    const auto command = from_json<pb::Command>(request.body());
     return Order{
-        from_json<pb::Command>(request.body()), verified.signed_at,
+        command, std::max<int64_t>(verified.signed_at, command.serial()),
         verified.signer == kPoolSigner ? std::nullopt : signers.find(pb::AccessRecord::TOKEN, verified.signer)};
   });
 }
 
+LabIdentity PoolSignatures::read_lab(const std::string& certificate) {
+  return once(labs_, certificate, [&] { return verify_lab_certificate(access_.pool_public_key(), certificate); });
+}
+
 uint32_t PoolSignatures::read_enrolment(const pb::Server& server, const pb::Enrolment& enrolment,
                                         const std::string& lab_certificate) {
-  const LabIdentity lab =
-      once(labs_, lab_certificate, [&] { return verify_lab_certificate(access_.pool_public_key(), lab_certificate); });
+  const LabIdentity lab = read_lab(lab_certificate);
   if (lab.name != server.lab()) throw DataError("{:?} has the certificate of another lab", server.name());
   const std::string text = text_to_sign(access_.pool(), server, enrolment.signed_at());
   once(enrolments_, joined({lab.public_key, text, enrolment.signature()}), [&] {
@@ -99,12 +103,15 @@ std::optional<pb::AccessRecord> PoolSignatures::read_note(const std::string& key
   });
 }
 
-pb::Enrolment PoolSignatures::sign_enrolment(const pb::Server& self) {
-  const WallTime now = system_clock::now();
-  if (own_enrolment_.signed_at() != system_clock::to_time_t(now)) {
-    own_enrolment_ = driftwell::sign_enrolment(invitation_, self, now);
+pb::Enrolment PoolSignatures::sign_enrolment(const pb::Server& self, int64_t last_removal) {
+  if (own_enrolment_.signature().empty() || own_enrolment_.signed_at() != last_removal) {
+    own_enrolment_ = driftwell::sign_enrolment(invitation_, self, last_removal);
   }
   return own_enrolment_;
+}
+
+bool PoolSignatures::had_expired(const std::string& lab_certificate, Duration ago) {
+  return read_lab(lab_certificate).join_by < system_clock::now() - ago;
 }
 
 }  // namespace driftwell

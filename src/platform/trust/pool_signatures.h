@@ -10,8 +10,7 @@
 namespace driftwell {
 
 // A lab's signature on what the others need in order to find one of its servers, and to know it.
-pb::Enrolment sign_enrolment(const pb::Invitation& lab, const pb::Server& server,
-                             WallTime now = std::chrono::system_clock::now());
+pb::Enrolment sign_enrolment(const pb::Invitation& lab, const pb::Server& server, int64_t last_removal = 0);
 
 class PoolSignatures final : public Signatures {
  public:
@@ -24,7 +23,8 @@ class PoolSignatures final : public Signatures {
   std::optional<pb::AccessRecord> read_note(const std::string& key, const std::string& value) override;
   bool has_unsigned_past() const override { return has_unsigned_past_; }
 
-  pb::Enrolment sign_enrolment(const pb::Server& self) override;
+  pb::Enrolment sign_enrolment(const pb::Server& self, int64_t last_removal) override;
+  bool had_expired(const std::string& lab_certificate, Duration ago) override;
   std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig& config) const override {
     return access_.missing_from(config);
   }
@@ -38,6 +38,8 @@ class PoolSignatures final : public Signatures {
   // What `verify` returns or has returned for this key. A failure is not remembered.
   template <class Value, class Verify>
   const Value& once(Memo<Value>& memo, Bytes key, Verify verify);
+
+  LabIdentity read_lab(const std::string& certificate);
 
   const pb::Invitation invitation_;
   const AccessList& access_;

@@ -33,6 +33,11 @@ std::string sign_request(const pb::OperatorKey& key, std::string_view method, st
 
 bool is_signed(std::string_view authorization) { return authorization.starts_with(kScheme); }
 
+bool VerifiedRequest::is_recent(WallTime now) const {
+  return signed_at > system_clock::to_time_t(now - kSignatureLifetime) &&
+         signed_at <= system_clock::to_time_t(now + kSignatureLifetime);
+}
+
 bool VerifiedRequest::signer_is_valid(const AccessList& access) const {
   if (signer == kPoolSigner) return true;
   const std::optional<pb::AccessRecord> record = operator_record(access, signer);
@@ -63,9 +68,7 @@ VerifiedRequest verify_request(const AccessList& access, std::string_view author
   }
 
   if (!now) return request;
-  const std::time_t earliest = system_clock::to_time_t(*now - kSignatureLifetime);
-  const std::time_t latest = system_clock::to_time_t(*now + kSignatureLifetime);
-  if (request.signed_at <= earliest || request.signed_at > latest) {
+  if (!request.is_recent(*now)) {
     throw DataError("the signature is more than {} minutes old or early: check the clocks", kSignatureLifetime.count());
   }
   request.expires = system_clock::from_time_t(request.signed_at) + kSignatureLifetime;

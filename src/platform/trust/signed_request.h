@@ -30,6 +30,7 @@ struct VerifiedRequest {
   std::string body_hash;
 
   bool covers(ByteView body) const { return to_hex(sha256(body)) == body_hash; }
+  bool is_recent(WallTime now) const;
   bool signer_is_valid(const AccessList& access) const;
 };
 

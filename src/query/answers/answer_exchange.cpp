@@ -56,9 +56,10 @@ AnswerExchange::AnswerExchange(net::Rpc& rpc, const ViewWatch& watch, EngineClie
   rpc.serve(pb::METHOD_FETCH_ANSWER, std::bind_front(&AnswerExchange::take_fetch, this));
 }
 
-HttpResponse AnswerExchange::get(const std::string& key, Scope scope, Cancellation& cancellation,
+HttpResponse AnswerExchange::get(const std::string& question, Scope scope, Cancellation& cancellation,
                                  const std::function<HttpResponse()>& make) {
   if (scope == Scope::request) return make();
+  const std::string key = fmt::format("{:x} {}", revocations_checksum(*watch_.view()->config), question);
   for (bool is_own = false;;) {
     try {
       return lend(answers_.get(key, kAnswersLast, [&] {

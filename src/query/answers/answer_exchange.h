@@ -6,7 +6,8 @@
 // copies.
 //
 // A committed step never changes, so an answer is never out of date. Sharing is only a saving: a server that does not
-// get the answer in time, for whatever reason, computes it.
+// get the answer in time, for whatever reason, computes it. Nothing checks another server's part in an answer, so no
+// answer is shared across a revocation.
 #pragma once
 
 #include <deque>
@@ -26,9 +27,9 @@ class AnswerExchange {
 
   AnswerExchange(net::Rpc& rpc, const ViewWatch& watch, EngineClient& engine, uint64_t memory_bytes);
 
-  // Blocks. `key` must name the run, the step and all of the question. With Scope::pool, `make` may not give a stream.
-  // Equal requests to this server share a failure too, except a 429, which may be about another token's limits.
-  HttpResponse get(const std::string& key, Scope scope, Cancellation& cancellation,
+  // Blocks. `question` must name the run, the step and all that is asked. With Scope::pool, `make` may not give a
+  // stream. Equal requests to this server share a failure too, except a 429, which may be about another token's limits.
+  HttpResponse get(const std::string& question, Scope scope, Cancellation& cancellation,
                    const std::function<HttpResponse()>& make);
 
   // Forgets old answers, and returns whether any are left. The loop may call this too.

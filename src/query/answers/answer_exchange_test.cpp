@@ -105,5 +105,26 @@ TEST_F(AnswerExchangeTest, NobodyDependsOnAServerThatHasGoneSilent) {
   EXPECT_EQ(right, 200U);
 }
 
+TEST_F(AnswerExchangeTest, NoAnswerOutlastsARevocation) {
+  threads.start([&] {
+    Cancellation never;
+    fronts[0].exchange.get("one", AnswerExchange::Scope::pool, never, [] { return HttpResponse{.body = "false"}; });
+  });
+  pool.run(500ms);
+  ask(1, "one");
+  pool.run(500ms);
+  ASSERT_EQ(right, 0U);
+
+  const auto config = std::make_shared<pb::ClusterConfig>(*pool.config);
+  (*config->mutable_notes())["revoked/lab/x"] = "a record";
+  for (const size_t server : {1, 2}) {
+    fronts[server].watch.update(
+        std::make_shared<PoolView>(PoolView{.config = config, .plan = std::make_shared<Plan>()}));
+    ask(server, "one");
+  }
+  pool.run(2s);
+  EXPECT_EQ(right, 2U);
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -119,6 +119,13 @@ StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& 
     // A replay that went backward measured its energies on the other side of the step.
     commit_.set_step(step.value);
     *commit_.mutable_tally() = stored_commit(*view_, step)->tally();
+    // Only its leader has checked the replay, and that may have been a hostile one.
+    if (pool_.digests.find(run().id(), step, 1).front() != from_wire(commit_.tally()).state) {
+      throw HttpError(
+          409,
+          "the replay of step {} does not have the digest in the run's record; release its pins, and replay it again",
+          step.value);
+    }
   }
   if (is_being_restored(*view_->config, stored_in_, step) &&
       is_held_but_unreadable(pool_, run().id(), step, *asker_.cancellation)) {

@@ -9,6 +9,7 @@
 
 #include "query/answers/commands.h"
 #include "query/answers/engine_client.h"
+#include "query/digests/digest_log.h"
 #include "query/holder/sums.h"
 #include "query/records.h"
 #include "world/physics.h"
@@ -23,6 +24,7 @@ struct PoolAccess {
   const ViewWatch& watch;
   EngineClient& engine;
   Commands& commands;
+  DigestLog& digests;
   RunId run = 0;  // The run that the request is about (run_routes.h), or 0 if the pool has none.
 
   // The newest view, with that run selected. Throws a 503 if this server may not answer for the pool.

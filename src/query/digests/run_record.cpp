@@ -44,12 +44,19 @@ Json stretch_json(const pb::Run& run) {
 
 void add_digests(const pb::Run& run, Step first, Step end, const RecordSteps& steps, const DigestSource& source,
                  Json& record) {
-  for (Step chunk = first; chunk < end; chunk = chunk + kMaxDigestsAtOnce) {
-    const Digests digests = source(run.id(), chunk, std::min<uint64_t>(end.value - chunk.value, kMaxDigestsAtOnce));
+  const uint64_t every = steps.every.value_or(1);
+  const uint64_t chunk_size = every < kMaxDigestsAtOnce ? kMaxDigestsAtOnce : 1;
+  // No chunk is read that has no listed step, so the work does not grow with the run's length.
+  const auto next_listed = [&](uint64_t step) {
+    const uint64_t gap = (every - step % every) % every;
+    return step > steps.to || gap <= steps.to - step ? Step{step + std::min(gap, end.value)} : Step{steps.to};
+  };
+  for (Step chunk = first; chunk < end; chunk = next_listed(chunk.value + chunk_size)) {
+    const Digests digests = source(run.id(), chunk, std::min<uint64_t>(end.value - chunk.value, chunk_size));
     for (size_t i = 0; i < digests.size(); ++i) {
       const uint64_t step = chunk.value + i;
       const bool is_an_end = step == steps.from || step == steps.to || step == run.first_step();
-      if (!is_an_end && step % steps.every.value_or(1) != 0) continue;
+      if (!is_an_end && step % every != 0) continue;
       const std::optional<Digest>& digest = digests[i];
       record["digests"].push_back({step, digest ? Json(digest->hex()) : Json()});
     }

@@ -64,7 +64,8 @@ void Locator::forget_maps_after_a_removal() {
   const auto is_same = [](const pb::MemberEntry& a, const pb::MemberEntry& b) {
     return a.server().name() == b.server().name();
   };
-  if (std::ranges::mismatch(before->members(), config_->members(), is_same).in1 != before->members().end()) {
+  if (revocations_checksum(*before) != revocations_checksum(*config_) ||
+      std::ranges::mismatch(before->members(), config_->members(), is_same).in1 != before->members().end()) {
     maps_.clear();
   }
 }

@@ -2,7 +2,8 @@
 //
 // A map is made from an inventory of what the servers hold, and counts only if its slices add up to the commit. The
 // leader makes it, so that all servers ask the same holders, and each slice is indexed in one place. A server that
-// cannot reach the leader takes the inventory itself. A map is used until it proves wrong, or a member is removed.
+// cannot reach the leader takes the inventory itself. A map is used until it proves wrong, or until a removal or a
+// revocation.
 #pragma once
 
 #include "query/engine/common.h"

@@ -1,0 +1,17 @@
+# A member could delete a run with an old replacement
+
+**How it showed.** A hostile leader showed two signed `submit --replace` orders as deletions. One had asked for no step, and the other had been
+refused. Both old runs were gone after the revocation.
+
+**Cause.** Servers took any signed replacement for a deletion.
+
+**Fix.** A replacement deletes only if the new run is listed and its orders let it compute a step, and if the operator has not set the old run's state
+since. An honest leader follows the same rule. `submit` also signs a lasting deletion of the new ID when its replacement is refused. **One case is
+left:** nobody signs the new run's first step, so a hostile leader can complete a replacement that is truly pending, or whose new run has failed. Only
+a second signature could prevent that, for which `submit` would have to wait until the new run has had its turn.
+
+**Test.** `tests/cluster/test_runs_outlast_a_hostile_leader.py`, where the case that is left is expected to fail, and
+`ConfigCheckTest.ASubmissionThatWasHeldBackDeletesNothingByItself`.
+
+**Cost.** A `resume`, `pause` or `stop` of the old run now withdraws its replacement, so both runs stay. Each refused replacement leaves one deletion
+in the configuration.

@@ -1,0 +1,119 @@
+"""What a hostile leader does to the operator's runs does not outlast its revocation."""
+
+import pytest
+
+from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, pool_with_hostile_lab
+from support.hostile_leader import hostile_leader
+from support.program import wait_until
+from support.stored_steps import get_json, pool_of, status_of, wait_for_step
+
+LAST = 2 * KEEP_EVERY
+
+
+@pytest.fixture
+def labs(tmp_path):
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as consortium:
+        yield consortium
+
+
+def revoke(labs):
+    labs.operate("revoke", "lab", HOSTILE)
+    labs.wait_for_members(*HONEST)
+
+
+def steps_of_runs(labs):
+    return {run["name"]: run.get("step") for run in get_json(labs, "/v1/runs")["runs"]}
+
+
+def show_replacement_as_done(labs):
+    with hostile_leader(labs) as leader:
+        old, new = leader.config.runs
+        leader.config.deletions[old.id].CopyFrom(new.submission)
+        old.hidden, new.replaces = True, 0
+        leader.commit()
+    revoke(labs)
+
+
+def test_a_replacement_that_asks_for_no_step_deletes_nothing(labs):
+    labs.operate("submit", "--name", "new", "--ic", IC, "--steps", 0, "--replace")
+    wait_for_step(labs, 0, "new")
+    show_replacement_as_done(labs)
+    assert set(steps_of_runs(labs)) == {"run-1", "new"}
+
+
+def test_resuming_the_old_run_withdraws_its_replacement(labs):
+    labs.operate("submit", "--name", "new", "--ic", IC, "--steps", 0, "--replace")
+    labs.operate("resume", "--run", "run-1")
+    labs.operate("pause", "--run", "run-1")
+    labs.operate("resume", "--run", "new", "--steps", 5)
+    wait_for_step(labs, 5, "new")
+    show_replacement_as_done(labs)
+    assert set(steps_of_runs(labs)) == {"run-1", "new"}
+
+
+def test_a_refused_replacement_is_made_void(labs):
+    refused = labs.operate("submit", "--branch", 10**7, "--replace", check=False)
+    assert refused.returncode == 2 and "not committed yet" in refused.stderr
+    assert len(get_json(labs, "/v1/admin/config").get("deletions", [])) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="nobody signs the step of the new run that lets the old one go")
+def test_a_replacement_is_not_completed_before_its_first_step(labs):
+    labs.operate("submit", "--name", "new", "--ic", IC, "--steps", 0, "--replace")
+    wait_for_step(labs, 0, "new")
+    labs.operate("resume", "--run", "new", "--steps", 0)
+    show_replacement_as_done(labs)
+    assert "run-1" in steps_of_runs(labs)
+
+
+@pytest.fixture
+def finished(tmp_path):
+    """The hostile lab has a member, and the run has reached its last step."""
+    with pool_of(tmp_path, HONEST + HOSTILE) as consortium:
+        consortium.servers.pop(HOSTILE).kill()
+        consortium.operate("submit", "--ic", IC, "--keep-every", KEEP_EVERY, "--steps", LAST)
+        wait_for_step(consortium, LAST)
+        yield consortium
+
+
+@pytest.mark.parametrize("step", [LAST + 1, 2**40])
+def test_a_finished_run_gets_no_further_commit(finished, step):
+    with hostile_leader(finished) as leader:
+        leader.config.retention.ClearField("holds")
+        leader.commit([leader.false_commit(step)], history_end=step + 1)
+    revoke(finished)
+    assert status_of(finished)["step"] == LAST
+    wait_until(lambda: finished.request_succeeds("a", f"/v1/steps/{KEEP_EVERY}/sums"), "the kept step")
+
+
+def test_a_branch_starts_from_the_step_that_the_operator_has_seen(finished):
+    finished.operate("submit", "--name", "branch", "--branch", KEEP_EVERY, "--steps", KEEP_EVERY)
+    digest = wait_for_step(finished, KEEP_EVERY, "branch")["digest"]
+    with hostile_leader(finished) as leader:
+        branch = leader.config.runs[1]
+        branch.suspended_at = 0
+        leader.commit()
+        branch.suspended_at = KEEP_EVERY + 1
+        false_start = leader.false_commit(KEEP_EVERY, run=branch.id)
+        leader.commit([false_start])
+    revoke(finished)
+    assert wait_for_step(finished, KEEP_EVERY, "branch")["digest"] == digest
+
+
+@pytest.mark.xfail(strict=True, reason="no digest covers a commit's energies, and no researcher signs a pin")
+@pytest.mark.parametrize("harm", ["energies", "pins"])
+def test_what_nobody_signs_is_restored(finished, harm):
+    def state():
+        pins = [hold for hold in get_json(finished, "/v1/admin/config")["retention"]["holds"] if hold.get("owner")]
+        return {"energies": get_json(finished, f"/v1/history?from={LAST}")["commits"][0]["kinetic"], "pins": len(pins)}
+
+    wait_until(lambda: finished.request("a", f"/v1/steps/{LAST}/pin?seconds=3600", b"").status == 200, "a pin")
+    before = state()
+    with hostile_leader(finished) as leader:
+        newest = leader.commits[-1]
+        newest.kinetic *= 2
+        leader.config.retention.ClearField("holds")
+        leader.take_back(LAST)
+        leader.commit([newest])
+    revoke(finished)
+    assert state()[harm] == before[harm]
