@@ -93,3 +93,10 @@ that the check after the situation may have to recompute could not fit in its 15
 `repeated-removal` could choose a server that stored nothing, whose removal was not slow. It now chooses a holder of the newest step. No check has changed.
 `RetentionPolicyTest.PinsGetOnlyTheRoomThatKeptStepsWillNotNeed` expects exactly 7 pins instead of 8, since the plan now counts the checkpoint that a long run will get.
 `FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn` and `KeptStepsDoNotGiveWayToPins` now say how much room is missing, which is a new input of the policy. They expect the same as before.
+## With the fixes for hostile members and wrong clocks
+
+| Test | What changed | Why |
+|---|---|---|
+| `test_what_is_written_to_etcd_is_not_believed` | It writes with another voter's key, and not with an invitation alone | Only voters reach etcd now. It still requires that the write arrives and is not believed, and `test_etcd_ports.py` requires that an invitation is refused |
+| `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on` | The far step must not be shown, where it had to be | Servers refuse it now. The other assertions are unchanged |
+| The simulator's operator | It deletes a replaced run if it has set that run's state since the replacement | Such an order now withdraws the replacement. Any other replaced run must still go by itself |

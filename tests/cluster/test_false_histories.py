@@ -34,7 +34,6 @@ def map_of(labs, step):
 # ---- Commits ----
 
 def test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on(tmp_path):
-    """The newcomer stores nothing of the kept step, so only the run's schedule tells it to keep that commit."""
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
         labs.start("f", labs.invite("f"))
         wait_until(lambda: labs.states().get("f") == "working", "the newcomer to work")
@@ -45,7 +44,7 @@ def test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on(tmp_path):
             commits = [leader.false_commit(far + ahead) for ahead in range(COMMITS_BETWEEN_THINNINGS + 1)]
             leader.commit(commits, history_end=commits[-1].step + 1)
         revoke(labs)
-        assert get_json(labs, "/v1/status")["step"] == commits[-1].step
+        assert get_json(labs, "/v1/status")["step"] < far
         wait_until(lambda: labs.request_succeeds("f", f"/v1/steps/{KEEP_EVERY}/sums"), "the kept step", 30)
         labs.operate("submit", "--branch", KEEP_EVERY, "--name", "branch", "--replace")
         wait_until(lambda: status_of(labs)["run"]["name"] == "branch", "the branch to begin")
@@ -85,24 +84,34 @@ def start_on_an_empty_disk(server):
     server.start()
 
 
-def test_revoke_names_a_server_that_was_given_a_false_history(tmp_path):
+def give_e_a_false_history(labs):
     def link_to_the_victim():
         try:
             return HostileMember(labs, HOSTILE, "e", handlers={})
         except OSError:
             return None
 
-    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
-        with links_to(labs, HONEST[:-1], handlers={}) as links:
-            leader = HostileLeader(links)  # That keeps the honest servers from reaching the victim first.
-            history = leader.commits
-            history[KEEP_EVERY].tally.state_low ^= 1
-            start_on_an_empty_disk(labs.servers["e"])
-            with wait_until(link_to_the_victim, "the victim to listen") as link:
-                leader.links = {"e": link}
-                leader.take_over()
-                leader.commit(history, history_end=history[-1].step + 1)
+    with links_to(labs, HONEST[:-1], handlers={}) as links:
+        leader = HostileLeader(links)  # That keeps the honest servers from reaching the victim first.
+        history = leader.commits
+        history[KEEP_EVERY].tally.state_low ^= 1
+        start_on_an_empty_disk(labs.servers["e"])
+        with wait_until(link_to_the_victim, "the victim to listen") as link:
+            leader.links = {"e": link}
+            leader.take_over()
+            leader.commit(history, history_end=history[-1].step + 1)
 
+
+@pytest.mark.xfail(strict=True, reason="a server with an empty disk keeps the first history that it is given")
+def test_a_false_history_ends_with_the_revocation(tmp_path):
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        give_e_a_false_history(labs)
+        assert "differs" not in revoke(labs)
+
+
+def test_revoke_names_a_server_that_was_given_a_false_history(tmp_path):
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        give_e_a_false_history(labs)
         complaint = f"e of the lab e differs from the majority about the history of run run-1, first at step {KEEP_EVERY}."
         assert complaint in revoke(labs) and wait_until(lambda: alerts_with(labs, complaint), "an alert")
         start_on_an_empty_disk(labs.servers["e"])

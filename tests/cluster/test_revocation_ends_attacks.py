@@ -176,10 +176,10 @@ def field(number, value):
     return varint(number << 3 | 2) + varint(len(value)) + value
 
 
-def write_to_etcd(labs, voter, value):
-    """Sends a Raft proposal to the voter's peer port, as another voter would."""
+def write_to_etcd(labs, voter, stolen_voter, value):
+    """Sends a Raft proposal to the voter's peer port, with the key of another voter."""
     port = PEER_PORT + 1 + config_of(labs)["etcd_cluster"].get("slot", 0)
-    connection = http.client.HTTPSConnection(labs.host(voter), port, context=tls_context(labs, HOSTILE), timeout=10)
+    connection = http.client.HTTPSConnection(labs.host(voter), port, context=tls_context(labs, stolen_voter), timeout=10)
     connection.request("GET", "/members")
     answer = connection.getresponse()
     ids = {member["name"]: member["id"] for member in json.load(answer)}
@@ -200,7 +200,10 @@ def test_what_is_written_to_etcd_is_not_believed(invited, forged_commits):
     config, step = config_of(labs), status_of(labs)["step"]
     commits = [{"run": int(config["runs"][0]["id"]), "step": step + ahead, "tally": {"count": 2000}, "epoch": 2**63}
                for ahead in range(forged_commits)]
-    write_to_etcd(labs, leader_and_others(labs)[0], b"f" * 32 + pb.Register(commits=commits).SerializeToString())
+    leader, others = leader_and_others(labs)
+    voters = {voter["server"] for voter in config["etcd_cluster"]["voters"]}
+    stolen_voter = next(name for name in others if server_id(name) in voters)
+    write_to_etcd(labs, leader, stolen_voter, b"f" * 32 + pb.Register(commits=commits).SerializeToString())
     revoke_and_require_recovery(labs)
     assert config_of(labs)["etcd_cluster"]["id"] != config["etcd_cluster"]["id"], "the write did not reach etcd"
 

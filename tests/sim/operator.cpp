@@ -454,7 +454,11 @@ std::string Operator::outstanding() {
     } else if (runs_.is_wanted(run) && !is_visible) {
       what += fmt::format(" {} was confirmed, and is missing;", run.name());
     } else if (const pb::Run* old = find_run(referee_.config(), run.replaces); old && !old->hidden()) {
-      if (run.has_advanced() && is_visible) what += fmt::format(" {} is not replaced;", old->name());
+      if (!run.has_advanced() || !is_visible) continue;
+      what += fmt::format(" {} is not replaced;", old->name());
+      // A later order about the old run withdraws its replacement, so the operator has to delete it.
+      if (old->state_order().authorization() != listed->submission().authorization())
+        ask_deletion(*runs_.find(old->id()));
     }
   }
   return what;
