@@ -292,6 +292,7 @@ class Server {
   // One peer's refusal may come from an old cluster configuration. It counts only if the pool then stays out of reach.
   // A hostile member can cause both, so a server that has caught up also needs the signed record of its revocation.
   void heed_refusal(const std::string& why) {
+    if (why.ends_with(kUnknownForNow)) return;
     loop_.after(kLeaderless, [this, why] {
       const AccessList& access = credentials_.access();
       const bool is_revoked = access.is_revoked(pb::AccessRecord::SERVER, config_.name) ||

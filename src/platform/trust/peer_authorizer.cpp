@@ -32,10 +32,13 @@ std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* me
   }
   if (member && member->lab() != peer.lab) return fmt::format("{} is enrolled in the lab {}", peer.name, member->lab());
   // An old cluster configuration may lack the very servers that could bring it up to date.
-  const bool may_be_missing = !current && (config.members().empty() || (!member && seeds_.contains(peer.name)));
+  const bool may_be_missing =
+      !current && has_read_disk_ && (config.members().empty() || (!member && seeds_.contains(peer.name)));
   const bool known =
       (member && member->credential() == peer.fingerprint) || vouched_.contains(peer.fingerprint) || may_be_missing;
-  if (!known && std::chrono::system_clock::now() > peer.join_by) return "its invitation has expired";
+  if (!known && std::chrono::system_clock::now() > peer.join_by) {
+    return current ? "its invitation has expired" : std::string(kUnknownForNow);
+  }
   if (current && exceeds_quota(peer, config)) {
     return fmt::format("the lab {} already has the {} servers that its invitation allows", peer.lab,
                        peer.max_servers_of_lab);
@@ -45,6 +48,7 @@ std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* me
 
 void PeerAuthorizer::update(const PoolView& view) {
   const std::lock_guard lock(mutex_);
+  has_read_disk_ = true;
   current_ = view.caught_up && view.leader != 0;
   if (current_ && view.config != config_) vouched_.clear();
   if (std::exchange(config_, view.config) == view.config) return;

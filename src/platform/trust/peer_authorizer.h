@@ -12,6 +12,10 @@
 
 namespace driftwell {
 
+// The refusal of a server that may be out of date. Unlike the others, it is no reason for the peer to give up.
+constexpr std::string_view kUnknownForNow =
+    "its invitation has expired, and a server without a leader does not know its key";
+
 class PeerAuthorizer {
  public:
   // `seeds` are the names of the servers that this one asks for the leader.
@@ -37,6 +41,7 @@ class PeerAuthorizer {
   std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<const pb::ClusterConfig>();
   std::unordered_map<ServerId, const pb::Server*> members_;  // Into `config_`.
   bool current_ = false;                                     // Whether the cluster configuration is known to be recent.
+  bool has_read_disk_ = false;
   std::set<Bytes> vouched_;
   std::unordered_map<ServerId, Identity> proven_;  // What welcome peers have shown.
 };

@@ -108,7 +108,8 @@ TEST_F(PeerAuthorizerTest, RenewalKeepsTheKey) {
 TEST_F(PeerAuthorizerTest, WithoutALeaderAnExpiredInvitationNeedsAMembersWord) {
   enrol(pool_.enrol("a", "north")->identity());
   const Identity unknown = pool_.enrol("b", "south", kExpired)->identity();
-  EXPECT_THAT(judge(unknown, /*caught_up=*/false), HasSubstr("expired"));
+  EXPECT_EQ(peer_authorizer_.judge(unknown), kUnknownForNow);  // The server listens before it has read its disk.
+  EXPECT_EQ(judge(unknown, /*caught_up=*/false), kUnknownForNow);
   peer_authorizer_.vouch_for({unknown.fingerprint});
   EXPECT_EQ(judge(unknown, /*caught_up=*/false), "");
   EXPECT_THAT(judge(unknown), HasSubstr("expired"));
