@@ -86,18 +86,17 @@ def test_a_finished_run_gets_no_further_commit(finished, step):
     wait_until(lambda: finished.request_succeeds("a", f"/v1/steps/{KEEP_EVERY}/sums"), "the kept step")
 
 
-def test_a_branch_starts_from_the_step_that_the_operator_has_seen(finished):
-    finished.operate("submit", "--name", "branch", "--branch", KEEP_EVERY, "--steps", KEEP_EVERY)
-    digest = wait_for_step(finished, KEEP_EVERY, "branch")["digest"]
-    with hostile_leader(finished) as leader:
+def test_a_branch_starts_from_the_step_that_the_operator_has_seen(labs):
+    digest = get_json(labs, f"/v1/steps/{KEEP_EVERY}")["digest"]
+    labs.operate("submit", "--name", "branch", "--branch", KEEP_EVERY, "--steps", KEEP_EVERY)  # It waits for its turn.
+    with hostile_leader(labs) as leader:
         branch = leader.config.runs[1]
-        branch.suspended_at = 0
-        leader.commit()
         branch.suspended_at = KEEP_EVERY + 1
-        false_start = leader.false_commit(KEEP_EVERY, run=branch.id)
-        leader.commit([false_start])
-    revoke(finished)
-    assert wait_for_step(finished, KEEP_EVERY, "branch")["digest"] == digest
+        leader.commit([leader.false_commit(KEEP_EVERY, run=branch.id)])
+    revoke(labs)
+    labs.operate("pause", "--run", "run-1")
+    assert wait_for_step(labs, KEEP_EVERY, "branch")["digest"] == digest
+    assert digest.encode() in branch.submission.body
 
 
 @pytest.mark.xfail(strict=True, reason="no digest covers a commit's energies, and no researcher signs a pin")
