@@ -64,6 +64,8 @@ void describe_pool(Sheet& sheet, const PoolView& view, Instant now, uint64_t sig
   sheet.gauge("driftwell_bytes_short_of_copies", "About how much repair has left to copy.", shortfall.bytes());
   sheet.gauge("driftwell_unreadable_steps", "Held steps with a slice that no server here has.",
               shortfall.unreadable_steps());
+  sheet.gauge("driftwell_unchecked_steps", "Held steps whose copies have not been counted since the servers changed.",
+              shortfall.unchecked_steps());
   if (view.history().empty()) return;
   const pb::Commit& commit = view.history().newest();
   sheet.gauge("driftwell_step", "The newest committed step.", commit.step());

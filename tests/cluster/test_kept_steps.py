@@ -9,7 +9,7 @@ import pytest
 from faults.disks import Disk
 from support.program import TIMEOUT_S, wait_until
 from support.runs import Runs
-from support.stored_steps import return_on_empty_disks
+from support.stored_steps import return_on_empty_disks, survives_loss_of_any
 
 LAST_STEP = 60
 # A lab each, so that one step's three dozen slices cannot take up every pair of servers.
@@ -101,3 +101,20 @@ def test_the_alert_comes_while_another_member_is_down(start_pool):
                f"an alert about step {step}", 90)
     wait_until(lambda: pool.status()["short_of_copies"]["unreadable_steps"] > 0, "the status to count the step")
     assert not any(" lost" in alert for alert in alerts_of(pool))
+
+
+def test_with_many_kept_steps_the_status_reports_no_shortage_only_once_all_are_repaired(start_pool):
+    """It takes several inventories to ask about them all."""
+    pool = start_pool("--ic", "plummer:n=50", "--steps", 999, "--keep-every", 1, "--servers", 7, "--stay")
+    pool.wait_for_step(999)
+
+    def shortage():
+        return wait_until(pool.status, "a status")["short_of_copies"]
+
+    wait_until(lambda: not any(shortage().values()), "all copies")
+    victim = next(server for server in pool.servers if server.name != pool.status()["leader"])
+    return_on_empty_disks([victim])
+    wait_until(lambda: shortage()["unchecked_steps"] > 0, "the status to doubt its count")
+    wait_until(lambda: pool.status(victim) and not any(shortage().values()), "all copies")
+    pool.kill()
+    assert survives_loss_of_any(1, pool.servers, [333, 998])

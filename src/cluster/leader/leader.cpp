@@ -145,10 +145,10 @@ void Leader::announce(Planned planned) {
       std::make_unique<EtcdCommitter>(context_, *leader_epoch.replicator, leader_epoch.participants, epoch_,
                                       [this](ServerId id) { return unfit_to_vote(id); });
   const bool has_start = recovery_point.found || recovery_point.steps;
-  leader_epoch.storage =
-      std::make_unique<StorageManager>(StorageManager::Parts{context_, parts_.metadata, parts_.polls,
-                                                             parts_.retention_window, *leader_epoch.replicator, disks_},
-                                       epoch_, has_start ? std::optional(start.step) : std::nullopt);
+  leader_epoch.storage = std::make_unique<StorageManager>(
+      StorageManager::Parts{context_, parts_.metadata, parts_.polls, parts_.retention_window, *leader_epoch.replicator,
+                            disks_, inventory_ledger_, leader_epoch.participants},
+      epoch_, has_start ? std::optional(start.step) : std::nullopt);
   leader_epoch.replicator->set_alert("recomputing", recovery_point.replays ? recovery_point.blocked_reason.why : "",
                                      start.run);
   record_cold_start();

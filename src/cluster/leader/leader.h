@@ -160,6 +160,7 @@ class Leader {
   Context& context_;
   std::shared_ptr<Planner> planner_;
   DiskPlanner disks_;
+  InventoryLedger inventory_ledger_;
   Instant next_disk_review_{};
   HealthMonitor health_;
   Instant next_cpu_probe_;

@@ -91,13 +91,12 @@ class RepairPlanner {
       for (const HeldSlices& slices : partial) drop_from_tight_disks(slices);
     }
     const bool is_short = !safest || plan_.copies[step] < wanted.copies;
-    if (is_short && wanted.rank != Rank::served) plan_.shortfall.set_steps(plan_.shortfall.steps() + 1);
+    if (is_short && wanted.rank != Rank::served) plan_.lacking_bytes.try_emplace(step);
   }
 
   RepairPlan finish() {
     std::ranges::stable_sort(orders_, {}, &Order::urgency);
     for (Order& order : orders_) *plan_.orders[order.server].add_orders() = std::move(order.wire);
-    plan_.shortfall.set_unreadable_steps(plan_.unreadable.size());
     return std::move(plan_);
   }
 
@@ -209,7 +208,7 @@ class RepairPlanner {
       plan_.short_of_copies.insert(step);
       const uint64_t missing_bytes =
           (machines - spread.machines.size()) * slice.info.tally.count * kPackedBytesPerParticle;
-      if (wanted.rank != Rank::served) plan_.shortfall.set_bytes(plan_.shortfall.bytes() + missing_bytes);
+      if (wanted.rank != Rank::served) plan_.lacking_bytes[step] += missing_bytes;
     } else if (target == 0 && wanted.may_drop_spares) {
       const ServerId fullest = *std::ranges::max_element(
           slice.holders, {}, [&](ServerId holder) { return inventory_.at(holder).used_share; });

@@ -24,6 +24,7 @@ struct WantedStep {
   // It is not complete until every holder has checked its copy against the digest. Older steps are deleted on its word.
   bool needs_checked_copies = false;
   bool is_promised = false;       // Its last copy is given up only on the operator's word.
+  bool is_awaited = false;        // A client, a branch, a replay or a new checkpoint waits to hear of its copies.
   std::vector<RunStep> branches;  // These runs need a copy of it under these numbers: as a first step, or a lost one.
 };
 
@@ -42,7 +43,8 @@ struct RepairPlan {
   std::map<ServerId, pb::RepairOrders> orders;  // For each server, the slices with the fewest copies first.
   // Orders to drop what is left of lost versions. Nothing waits for them, as a store may still need those slices.
   std::map<ServerId, pb::RepairOrders> tidying;
-  pb::Shortfall shortfall;
+  // The steps that the status counts as short of copies, with about how much has to be copied.
+  std::map<RunStep, uint64_t> lacking_bytes;
   std::set<RunStep> unreadable;  // Some slice is on none of these servers.
   std::set<RunStep> disputed;    // They are unreadable, and some server's word about them must be false.
   // For each whole step, on how many staying machines its scarcest slice is.

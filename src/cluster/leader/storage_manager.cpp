@@ -14,7 +14,7 @@ namespace {
 
 using Hold = pb::Hold;
 
-// All of a large run's. A small run may have so many more that they would swell every inventory.
+// All of a large run's. A small run may have many more, which are only recomputed if they are lost.
 constexpr uint64_t kMaxVisitedStepsToRepair = kMaxPinsOfALargeRun;
 
 bool awaits_confirmation(const Hold& hold) { return is_clients_pin(hold) && hold.copies_seen_ms() <= hold.asked_ms(); }
@@ -57,7 +57,9 @@ StorageManager::StorageManager(Parts parts, Epoch epoch, std::optional<Step> sta
     : parts_(parts),
       epoch_(epoch),
       start_(start),
-      next_inventory_(parts.context.now() + parts.context.options.timing.suspicion) {}
+      next_inventory_(parts.context.now() + parts.context.options.timing.suspicion) {
+  parts_.ledger.begin_sweep();  // A server that finds a damaged copy ends the epoch.
+}
 
 RetentionInputs StorageManager::inputs() const {
   const LogReplicator& replicator = parts_.replicator;
@@ -114,6 +116,7 @@ void StorageManager::tick(bool stepping) {
     replicator.when_committed([] {});
   }
   if (inventory_) return;
+  note_servers();
   const auto awaits_copies = [&](const Hold& hold) {
     // Recent steps are not repaired, so one that has just been pinned may be short of copies already.
     if (is_clients_pin(hold)) return awaits_confirmation(hold) && hold.asked_ms() >= inventory_began_ms_;
@@ -126,6 +129,24 @@ void StorageManager::tick(bool stepping) {
   };
   const bool is_urgent = std::ranges::any_of(replicator.config().retention().holds(), awaits_copies);
   if (now >= next_inventory_ || (is_urgent && now >= last_inventory_ + rest())) take_inventory();
+}
+
+// The status must not go on saying that no copy is missing when a disk may have gone.
+void StorageManager::note_servers() {
+  std::map<ServerId, InventoryLedger::Circumstances> servers;
+  for (const auto& entry : parts_.replicator.committed_plan()->parents) {
+    const auto found = parts_.participants.find(entry.first);
+    servers[entry.first].incarnation = found == parts_.participants.end() ? 0 : found->second.incarnation();
+  }
+  for (const auto& [id, leaving] : leaving_) {
+    servers[id].is_leaving = true;
+    servers[id].leaves_with_work = leaving.state.has_work;
+  }
+  if (!parts_.ledger.note_servers(std::move(servers), [this] { return wanted_steps(); })) return;
+  next_inventory_ = std::min(next_inventory_, parts_.context.now() + parts_.context.options.timing.suspicion);
+  pb::Retention retention = parts_.replicator.config().retention();
+  retention.mutable_shortfall()->set_unchecked_steps(parts_.ledger.unchecked_steps());
+  parts_.replicator.set_retention(std::move(retention));
 }
 
 void StorageManager::set_leaving(const std::map<ServerId, Leaving>& leaving) {
@@ -189,21 +210,28 @@ StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan&
 std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
   const pb::ClusterConfig& config = parts_.replicator.config();
   std::map<RunStep, WantedStep> wanted;
+  std::map<RunId, Step> oldest_recent;
+  for (const pb::Run& run : config.runs()) oldest_recent[run.id()] = oldest_recent_step(config, run.id());
   const auto want = [&](const pb::Run& run, Step step, const Hold& hold, uint32_t copies) {
     const pb::Commit* commit = parts_.metadata.history(run.id()).find(step);
     const pb::Run* first_of = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : &run;
     if (!commit && !(first_of && first_of->has_initial() && first_of->first_step() == step.value)) return;
     const pb::Tally& tally = commit ? commit->tally() : first_of->initial();
-    const WantedStep fresh{copies, tally.count(), from_wire(tally).state, rank_of(hold), true};
+    // Nothing brings back the first step of a run that has failed to start, so the status must not wait for it.
+    const bool is_given_up = !commit && run.state() == pb::Run::FAILED;
+    const Rank rank = is_given_up ? Rank::served : rank_of(hold);
+    const WantedStep fresh{copies, tally.count(), from_wire(tally).state, rank, true};
     WantedStep& entry = wanted.try_emplace({run.id(), step}, fresh).first->second;
     entry.copies = std::max(entry.copies, copies);
-    entry.rank = std::min(entry.rank, rank_of(hold));
+    entry.rank = std::min(entry.rank, rank);
     entry.is_promised |= is_promised(config, parts_.metadata.history(run.id()), run, hold);
     entry.needs_checked_copies |= is_checkpoint(hold) && !hold.complete();
+    entry.is_awaited |= entry.needs_checked_copies || awaits_confirmation(hold) || hold.reason() == Hold::BRANCH ||
+                        hold.reason() == Hold::RESTORING;
     // The epoch's first plan counts on every copy of the step from which it starts.
     const bool is_start = run.id() == parts_.replicator.opening_run() && step == start_;
     const bool is_irreplaceable = step.value == run.first_step() && run.model().empty();  // No store would drop it.
-    entry.may_drop_spares = step < oldest_recent_step(config, run.id()) && !is_start && !is_irreplaceable;
+    entry.may_drop_spares = step < oldest_recent.at(run.id()) && !is_start && !is_irreplaceable && entry.copies > 1;
     if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
   };
 
@@ -223,7 +251,7 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
       const bool at_rest = run->has_suspended_at() || !stepping_;
       if (at_rest && !hold.has_expires_ms()) want(*run, newest_or_first(*run, history), hold, copies_of(*run));
     } else if (is_brief(hold) && leaving_.empty() && !is_visited(hold)) {
-      continue;
+      if (!hold.charged_to().empty()) want(*run, {hold.first()}, hold, 1);
     } else if (hold.copies() > 0) {
       const Step end = hold.stride() > 0 ? history.end() : Step{hold.first() + 1};
       for (const Step step : steps_of(hold, end)) want(*run, step, hold, hold.copies());
@@ -244,7 +272,7 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
 }
 
 Duration StorageManager::rest() const {
-  return parts_.context.options.timing.suspicion / 2 +
+  return std::max(parts_.context.options.timing.suspicion / 2, inventory_took_) +
          kInventoryRestPerServer * parts_.replicator.config().members_size();
 }
 
@@ -252,7 +280,7 @@ void StorageManager::take_inventory() {
   const Plan& tree = *parts_.replicator.committed_plan();
   last_inventory_ = parts_.context.now();
   inventory_began_ms_ = parts_.metadata.clock_ms();
-  std::map<RunStep, WantedStep> wanted = wanted_steps();
+  std::map<RunStep, WantedStep> wanted = parts_.ledger.choose(wanted_steps());
   pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
   for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);
   for (auto& [server, leaving] : leaving_) {
@@ -263,6 +291,9 @@ void StorageManager::take_inventory() {
   PollTargets targets;
   for (const auto& entry : tree.parents) targets[entry.first].contact.set_server(entry.first);
   const auto done = [this, wanted = std::move(wanted), asked = targets.size()](pb::Answers answers) mutable {
+    const Duration unit = parts_.context.options.timing.suspicion;
+    parts_.ledger.note_duration(parts_.context.now() - last_inventory_, unit);
+    inventory_took_ = std::min(parts_.context.now() - last_inventory_, unit);
     const auto is_willing = [](const pb::NodeStatus& status) { return status.willing(); };
     if (std::cmp_equal(std::ranges::count_if(answers.servers(), is_willing), asked)) {
       return plan(std::move(wanted), std::move(answers));
@@ -297,24 +328,26 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
   }
   const std::set<ServerId> present = ids_of(inventory);
   const auto plan = std::make_shared<RepairPlan>();
+  const auto asked = std::make_shared<const WantedSteps>(std::move(wanted));
   parts_.context.attempt(
-      Queue::plan,
-      [plan, wanted = std::move(wanted), inventory = std::move(inventory)] { *plan = plan_repairs(wanted, inventory); },
-      inventory_->guard([this, plan, present](const std::exception_ptr& failure) {
+      Queue::plan, [plan, asked, inventory = std::move(inventory)] { *plan = plan_repairs(*asked, inventory); },
+      inventory_->guard([this, plan, asked, present](const std::exception_ptr& failure) {
         next_inventory_ = parts_.context.now() + rest();
         if (failure) return inventory_.reset();
-        carry_out(*plan, present);
+        parts_.ledger.record(*asked, *plan);
+        carry_out(*plan, parts_.ledger.summary(), present);
         review_replays_after_inventory(std::bind_front(&LogReplicator::amend, &parts_.replicator), inputs(),
                                        plan->copies);
-        survey_losses(present);
+        survey_losses(*asked, present);
       }));
 }
 
-void StorageManager::carry_out(RepairPlan& plan, const std::set<ServerId>& present) {
+void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, const std::set<ServerId>& present) {
   for (auto& [server, leaving] : leaving_) {
-    leaving.verdict = std::exchange(leaving.unrepaired, std::nullopt) ? judge(server, plan, present) : Verdict{};
+    const bool can_be_judged = std::exchange(leaving.unrepaired, std::nullopt) && parts_.ledger.knows_all();
+    leaving.verdict = can_be_judged ? judge(server, summary, present) : Verdict{};
   }
-  unreadable_ = std::make_shared<const std::set<RunStep>>(plan.unreadable);
+  unreadable_ = std::make_shared<const std::set<RunStep>>(summary.unreadable);
   // Orders replace those sent before, so only a server with nothing else to do is told to tidy up.
   std::erase_if(plan.tidying, [&](const auto& entry) { return plan.orders.contains(entry.first); });
   for (auto* all : {&plan.orders, &plan.tidying}) {
@@ -325,17 +358,21 @@ void StorageManager::carry_out(RepairPlan& plan, const std::set<ServerId>& prese
       parts_.context.notify(server, datagram);
     }
   }
-  note_finished_copies(plan);
+  note_finished_copies(plan, summary);
 
-  bool waits = !plan.orders.empty() || plan.shortfall.bytes() > 0;
+  bool waits = !plan.orders.empty() || !summary.being_copied.empty() || parts_.ledger.is_sweeping() ||
+               parts_.replicator.config().retention().shortfall().bytes() > 0;
   for (const auto& entry : leaving_) waits |= entry.second.verdict.kind == Verdict::Kind::wait;
   if (!waits) next_inventory_ = parts_.context.now() + std::max(rest(), parts_.context.options.timing.inventory_every);
 }
 
-void StorageManager::note_finished_copies(const RepairPlan& plan) {
+void StorageManager::note_finished_copies(const RepairPlan& plan, const RepairPlan& summary) {
   pb::Retention retention = parts_.replicator.config().retention();
-  retention.mutable_shortfall()->set_steps(plan.shortfall.steps());
-  retention.mutable_shortfall()->set_bytes(plan.shortfall.bytes());
+  uint64_t lacking_bytes = 0;
+  for (const auto& entry : summary.lacking_bytes) lacking_bytes += entry.second;
+  retention.mutable_shortfall()->set_steps(summary.lacking_bytes.size());
+  retention.mutable_shortfall()->set_bytes(lacking_bytes);
+  retention.mutable_shortfall()->set_unchecked_steps(parts_.ledger.unchecked_steps());
   for (Hold& hold : *retention.mutable_holds()) {
     const RunStep step{hold.run(), {hold.first()}};
     if (!plan.complete.contains(step)) continue;
@@ -357,8 +394,9 @@ void StorageManager::note_finished_copies(const RepairPlan& plan) {
 }
 
 // Members that are left out of the epoch still have their copies, so all are asked before a step is called lost.
-void StorageManager::survey_losses(const std::set<ServerId>& present) {
+void StorageManager::survey_losses(std::map<RunStep, WantedStep> wanted, const std::set<ServerId>& present) {
   const std::set<RunStep> unreadable = unreadable_lasting_steps(inputs());
+  std::erase_if(wanted, [&](const auto& entry) { return !unreadable.contains(entry.first); });
   PollTargets targets;
   for (const ServerId id : present) targets[id].contact.set_server(id);
   for (const pb::MemberEntry& member : parts_.replicator.config().members()) {
@@ -367,10 +405,11 @@ void StorageManager::survey_losses(const std::set<ServerId>& present) {
     targets[id] = parts_.polls.target_for(id, contact_of(member.server()));
     targets[id].suspected = true;
   }
-  if (unreadable.empty() || targets.size() == present.size()) return act_on_losses({.missing = unreadable});
+  if (wanted.empty() || targets.size() == present.size()) {
+    parts_.ledger.record(wanted, LossSurvey{.missing = unreadable});
+    return act_on_losses();
+  }
 
-  std::map<RunStep, WantedStep> wanted = wanted_steps();
-  std::erase_if(wanted, [&](const auto& entry) { return !unreadable.contains(entry.first); });
   pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
   for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);
   const auto done = [this, wanted = std::move(wanted)](pb::Answers answers) {
@@ -387,26 +426,28 @@ void StorageManager::weigh_survey(std::map<RunStep, WantedStep> wanted, pb::Answ
     inventory[id].holdings.assign(status.holdings().begin(), status.holdings().end());
     if (status.lists_holdings() && status.unfit().empty()) trusted.insert(id);
   }
-  const size_t asked = wanted.size();
+  const auto asked = std::make_shared<const WantedSteps>(std::move(wanted));
   const auto survey = std::make_shared<LossSurvey>();
   survey->silent = names_of_members(parts_.replicator.config(), [&](ServerId id) { return !trusted.contains(id); });
   parts_.context.attempt(
       Queue::plan,
-      [survey, wanted = std::move(wanted), inventory = std::move(inventory)] {
-        survey->missing = plan_repairs(wanted, inventory).unreadable;
+      [survey, asked, inventory = std::move(inventory)] {
+        survey->missing = plan_repairs(*asked, inventory).unreadable;
       },
       inventory_->guard([this, survey, asked](const std::exception_ptr& failure) {
         if (failure) return inventory_.reset();
-        if (survey->missing.size() < asked) parts_.context.event("step found on servers that are left out");
-        act_on_losses(*survey);
+        if (survey->missing.size() < asked->size()) parts_.context.event("step found on servers that are left out");
+        parts_.ledger.record(*asked, *survey);
+        act_on_losses();
       }));
 }
 
 // This ends the inventory. An unreadable step stays held, and its other slices stay stored, since a disk may return.
-void StorageManager::act_on_losses(const LossSurvey& survey) {
+void StorageManager::act_on_losses() {
   LogReplicator& replicator = parts_.replicator;
   const pb::ClusterConfig& config = replicator.config();
-  LossReport report = review_lost_steps(std::bind_front(&LogReplicator::amend, &replicator), inputs(), survey);
+  LossReport report =
+      review_lost_steps(std::bind_front(&LogReplicator::amend, &replicator), inputs(), parts_.ledger.losses());
   pb::Retention retention = config.retention();
   retention.mutable_shortfall()->set_unreadable_steps(report.unreadable_steps);
   *retention.mutable_losses() = report.losses;

@@ -1,10 +1,11 @@
 // The leader's one loop over the list of holds, for one epoch. It applies the retention policy before each append,
-// takes an inventory of the held steps, has missing copies made and lost steps recomputed, and keeps the alerts about
+// takes inventories of the held steps, has missing copies made and lost steps recomputed, and keeps the alerts about
 // storage true.
 #pragma once
 
 #include <functional>
 
+#include "cluster/leader/inventory_ledger.h"
 #include "cluster/leader/log_replicator.h"
 #include "cluster/leader/lost_steps.h"
 #include "cluster/leader/repair_plan.h"
@@ -23,6 +24,8 @@ class StorageManager {
     RetentionWindow& window;
     LogReplicator& replicator;
     DiskPlanner& disks;
+    InventoryLedger& ledger;
+    const Participants& participants;
   };
 
   // `start`: the newest step of the active run that was whole when the epoch opened, if that is known.
@@ -68,13 +71,14 @@ class StorageManager {
   Unrepaired unrepaired_steps(bool with_recent) const;
   Verdict judge(ServerId server, const RepairPlan& plan, const std::set<ServerId>& present) const;
   std::map<RunStep, WantedStep> wanted_steps() const;
+  void note_servers();
   void take_inventory();
   void plan(std::map<RunStep, WantedStep> wanted, pb::Answers answers);
-  void carry_out(RepairPlan& plan, const std::set<ServerId>& present);
-  void note_finished_copies(const RepairPlan& plan);
-  void survey_losses(const std::set<ServerId>& present);
+  void carry_out(RepairPlan& plan, const RepairPlan& summary, const std::set<ServerId>& present);
+  void note_finished_copies(const RepairPlan& plan, const RepairPlan& summary);
+  void survey_losses(std::map<RunStep, WantedStep> wanted, const std::set<ServerId>& present);
   void weigh_survey(std::map<RunStep, WantedStep> wanted, pb::Answers answers);
-  void act_on_losses(const LossSurvey& survey);
+  void act_on_losses();
   void report_disks();
   Duration rest() const;
 
@@ -89,6 +93,7 @@ class StorageManager {
   Instant next_disk_reports_{};
   Instant next_inventory_{};
   Instant last_inventory_{};
+  Duration inventory_took_{};
   std::optional<Lifetime> inventory_;  // While one is under way.
 };
 

@@ -350,7 +350,7 @@ TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
   const RepairPlan plan = plan_repairs({{{kRun, {10}}, three}, {{kRun, {20}}, three}}, inventory);
   ASSERT_EQ(plan.orders.at(2).orders_size(), 2);
   EXPECT_EQ(plan.orders.at(2).orders(0).version().step(), 20);
-  EXPECT_EQ(plan.shortfall.steps(), 2);
+  EXPECT_EQ(plan.lacking_bytes.size(), 2);
 }
 
 TEST_F(RepairPlanTest, ACheckpointIsNotCompleteWhileACopyIsUnchecked) {

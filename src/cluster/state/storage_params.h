@@ -116,6 +116,9 @@ constexpr std::chrono::seconds kTimeToBeginAReplay(3);
 // lost server restore ten kept steps of 2 million particles a server in about 10 s.
 constexpr double kRepairBytesPerSecond = 10e6;
 constexpr double kMaxRepairBytesPerSecond = 60e6;  // Half of a gigabit link.
+// An inventory sends the leader about 400 bytes for each server and step. This many take half a second at 10 Mbit/s.
+constexpr size_t kServerStepsOfAnInventory = 1400;
+constexpr size_t kMinStepsOfAnInventory = 24;
 // The leader rests this long for each server between two inventories, even while repairs are under way.
 constexpr std::chrono::milliseconds kInventoryRestPerServer(10);
 

@@ -79,8 +79,10 @@ Json describe_replays(const PoolView& view) {
 }
 
 Json describe(const pb::Shortfall& shortfall) {
-  return {
-      {"steps", shortfall.steps()}, {"bytes", shortfall.bytes()}, {"unreadable_steps", shortfall.unreadable_steps()}};
+  return {{"steps", shortfall.steps()},
+          {"bytes", shortfall.bytes()},
+          {"unreadable_steps", shortfall.unreadable_steps()},
+          {"unchecked_steps", shortfall.unchecked_steps()}};
 }
 
 Json describe(const pb::MemberEntry& member, const pb::ServerStatus& status) {
