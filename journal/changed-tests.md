@@ -65,3 +65,7 @@ No limit on a result has changed.
 - `Balancer.RespectsLimitsOnMemoryAndDisk` still gives one server room for 500,000 particles.
 - `test_collapse.py` still gives each server room for 70,000, and the message that it expects names the new amount.
 - The simulator's tight pools have 130 bytes a particle on each server, in place of 80. Any two servers must have room for the run, and 130 is the least that gives them that.
+## Snapshots that are written again
+
+`test_a_spoiled_snapshot_is_written_again_or_named` requires that a spoiled snapshot is named after a revocation. The pool now mends such a snapshot, perhaps before that.
+So the test puts folders in the place of one file's receipt, which keeps the snapshot spoiled. No assertion changed.
