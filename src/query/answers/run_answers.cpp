@@ -140,7 +140,7 @@ Json name_of(const PoolView& view, ServerId server) {
 std::vector<std::string> alerts_of(const pb::ClusterConfig& config, std::vector<std::string> signed_alerts) {
   std::vector<std::string> alerts = std::move(signed_alerts);
   std::ranges::move(alert_texts(config), std::back_inserter(alerts));
-  std::ranges::move(skipped_snapshot_alerts(config), std::back_inserter(alerts));
+  std::ranges::move(snapshot_alerts(config), std::back_inserter(alerts));
   return alerts;
 }
 

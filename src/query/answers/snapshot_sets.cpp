@@ -18,6 +18,25 @@ namespace fs = std::filesystem;
 
 fs::path receipt_path(const fs::path& file) { return file.parent_path() / ("." + file.stem().string() + ".receipt"); }
 
+void store_receipt(const fs::path& file, const pb::SnapshotReceipt& receipt) {
+  const fs::path path = receipt_path(file);
+  const Bytes bytes = receipt.SerializeAsString();
+  const int descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
+  const bool is_written = descriptor >= 0 && ::write(descriptor, bytes.data(), bytes.size()) == std::ssize(bytes) &&
+                          ::fsync(descriptor) == 0;
+  if (descriptor >= 0) ::close(descriptor);
+  if (!is_written) throw DiskError("cannot write {}", path.string());
+}
+
+uint64_t checksum_of(const OpenFile& file) {
+  constexpr uint64_t kPieceBytes = 1 << 20;
+  ByteWriter pieces;
+  for (uint64_t at = 0; at < file.size(); at += kPieceBytes) {
+    pieces.put(checksum(file.read(at, std::min(kPieceBytes, file.size() - at))));
+  }
+  return checksum(pieces.take());
+}
+
 // `files` has the files of one layout, by number.
 bool adds_up(const std::map<uint32_t, const SnapshotFile*>& files, const pb::Tally* commit) {
   const pb::SnapshotReceipt& first = files.begin()->second->receipt();
@@ -58,8 +77,10 @@ void check_snapshot_task(const pb::SnapshotTask& task, const pb::StepMap& map) {
 pb::SnapshotReceipt begin_receipt(const pb::SnapshotTask& task, uint32_t number, const pb::Tally& commit) {
   pb::SnapshotTask layout = task;
   layout.clear_file_of_server();
+  layout.clear_is_mending();
   pb::SnapshotReceipt receipt;
   receipt.set_layout(checksum(layout.SerializeAsString()));
+  receipt.set_file_bytes(0);
   receipt.set_number(number);
   receipt.set_files(task.files());
   *receipt.mutable_type_totals() = task.type_counts();
@@ -76,14 +97,20 @@ void add_to_receipt(const Particles& particles, pb::SnapshotReceipt& receipt) {
 }
 
 void write_receipt(const fs::path& file, const pb::SnapshotReceipt& receipt) {
-  const fs::path path = receipt_path(file);
-  const Bytes bytes = receipt.SerializeAsString();
   fs::remove(file);
-  const int descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
-  const bool is_written = descriptor >= 0 && ::write(descriptor, bytes.data(), bytes.size()) == std::ssize(bytes) &&
-                          ::fsync(descriptor) == 0;
-  if (descriptor >= 0) ::close(descriptor);
-  if (!is_written) throw DiskError("cannot write {}", path.string());
+  store_receipt(file, receipt);
+}
+
+void seal_receipt(const fs::path& file, pb::SnapshotReceipt receipt) {
+  const OpenFile finished(file);
+  receipt.set_file_bytes(finished.size());
+  receipt.set_file_checksum(checksum_of(finished));
+  store_receipt(file, receipt);
+}
+
+void remove_with_receipt(const fs::path& file) {
+  fs::remove(file);
+  fs::remove(receipt_path(file));
 }
 
 std::optional<pb::SnapshotReceipt> read_receipt(const fs::path& file) {
@@ -99,18 +126,70 @@ std::map<std::string, SnapshotFile> whole_snapshot(std::span<const SnapshotFile>
   // A snapshot that was interrupted may have left files of another layout. Servers that share a folder list the same.
   std::map<uint64_t, std::map<uint32_t, const SnapshotFile*>> layouts;
   for (const SnapshotFile& file : files) {
-    if (file.has_receipt()) layouts[file.receipt().layout()][file.receipt().number()] = &file;
+    if (!file.has_receipt()) continue;
+    auto& by_number = layouts[file.receipt().layout()];
+    if (!file.is_damaged()) by_number[file.receipt().number()] = &file;
   }
   std::map<std::string, SnapshotFile> whole;
   if (layouts.empty()) {
     for (const SnapshotFile& file : files) whole[file.name()] = file;
   }
   for (const auto& [layout, by_number] : layouts) {
-    if (!adds_up(by_number, commit)) continue;
+    if (by_number.empty() || !adds_up(by_number, commit)) continue;
     for (const auto& [number, file] : by_number) whole[file->name()] = *file;
     break;
   }
   return whole;
+}
+
+bool has_lost_a_file(std::span<const SnapshotFile> files, size_t silent_servers, uint64_t new_layout) {
+  std::map<uint64_t, std::set<uint32_t>> sound;
+  for (const SnapshotFile& file : files) {
+    if (!file.is_damaged()) sound[file.receipt().layout()].insert(file.receipt().number());
+  }
+  const auto may_be_whole = [&](const SnapshotFile& file) {
+    const pb::SnapshotReceipt& receipt = file.receipt();
+    return silent_servers > 0 && receipt.files() > 0 && receipt.layout() != new_layout &&
+           sound[receipt.layout()].size() + silent_servers >= receipt.files();
+  };
+  return !files.empty() && std::ranges::none_of(files, may_be_whole);
+}
+
+bool SnapshotChecker::check(const fs::path& path, const OpenFile& file, const pb::SnapshotReceipt& receipt) {
+  if (receipt.files() == 0) return false;  // The receipt itself is damaged.
+  if (!receipt.has_file_bytes()) return true;
+  if (file.size() != receipt.file_bytes()) return false;
+  std::error_code ignored;
+  Result result{fs::last_write_time(path, ignored), receipt.file_checksum(), std::chrono::steady_clock::now()};
+  try {
+    result.is_sound = checksum_of(file) == receipt.file_checksum();
+  } catch (const DiskError&) {
+    result.is_sound = false;
+  }
+  const std::lock_guard lock(mutex_);
+  results_[path] = result;
+  return result.is_sound;
+}
+
+bool SnapshotChecker::seems_sound(const fs::path& path, const pb::SnapshotReceipt& receipt, Time deadline) {
+  constexpr std::chrono::hours kCheckEvery(24);
+  std::error_code ignored;
+  if (!receipt.has_file_bytes()) return true;
+  if (fs::file_size(path, ignored) != receipt.file_bytes()) return false;
+  const fs::file_time_type modified = fs::last_write_time(path, ignored);
+  const Time now = std::chrono::steady_clock::now();
+  std::unique_lock lock(mutex_);
+  const Result last = results_[path];
+  lock.unlock();
+  const bool is_known = last.modified == modified && last.expected == receipt.file_checksum();
+  if (is_known && now < last.checked + kCheckEvery) return last.is_sound;
+  const std::unique_lock reading(reading_mutex_, std::try_to_lock);
+  if (!reading || now > deadline) return !is_known || last.is_sound;
+  try {
+    return check(path, OpenFile(path), receipt);
+  } catch (const DiskError&) {
+    return !is_known || last.is_sound;  // That it cannot be opened just now says nothing about its bytes.
+  }
 }
 
 }  // namespace driftwell

@@ -3,13 +3,16 @@
 // the receipts of its files add up to the step's commit.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
 
 #include "proto/query_tasks.pb.h"
+#include "query/answers/files.h"
 #include "world/digest.h"
 
 namespace driftwell {
@@ -25,6 +28,9 @@ void add_to_receipt(const Particles& particles, pb::SnapshotReceipt& receipt);
 
 // Removes any file of that name, and durably stores the receipt for the next one. Throws DiskError.
 void write_receipt(const std::filesystem::path& file, const pb::SnapshotReceipt& receipt);
+// Adds the size and the checksum of the finished file to its receipt. Throws DiskError.
+void seal_receipt(const std::filesystem::path& file, pb::SnapshotReceipt receipt);
+void remove_with_receipt(const std::filesystem::path& file);
 // Nothing if the file has no receipt. A damaged one reads as empty.
 std::optional<pb::SnapshotReceipt> read_receipt(const std::filesystem::path& file);
 
@@ -32,5 +38,33 @@ std::optional<pb::SnapshotReceipt> read_receipt(const std::filesystem::path& fil
 // `commit` is null if the step's commit has been thinned out, and then the writers' copy of it counts. Older versions
 // wrote no receipts, so a step that has none at all is taken to be whole.
 std::map<std::string, SnapshotFile> whole_snapshot(std::span<const SnapshotFile> files, const pb::Tally* commit);
+
+// For files that make no whole snapshot: whether more are lacking than the servers that did not answer can account for,
+// as each has one. The layout that is being written, if any, is left out. A step with no file at all has lost none: its
+// snapshot was skipped, or its owners have taken it away.
+bool has_lost_a_file(std::span<const SnapshotFile> files, size_t silent_servers, uint64_t new_layout = 0);
+
+// Compares files with their receipts, and remembers the results. Any thread.
+class SnapshotChecker {
+ public:
+  using Time = std::chrono::steady_clock::time_point;
+
+  // Reads the whole file.
+  bool check(const std::filesystem::path& path, const OpenFile& file, const pb::SnapshotReceipt& receipt);
+  // Reads the file only if it has changed or has not been read for a day, and then only before the deadline.
+  bool seems_sound(const std::filesystem::path& path, const pb::SnapshotReceipt& receipt, Time deadline);
+
+ private:
+  struct Result {
+    std::filesystem::file_time_type modified;
+    uint64_t expected = 0;
+    Time checked;
+    bool is_sound = false;
+  };
+
+  std::mutex mutex_;
+  std::map<std::filesystem::path, Result> results_;
+  std::mutex reading_mutex_;  // However many listings are asked for, they read one file at a time.
+};
 
 }  // namespace driftwell

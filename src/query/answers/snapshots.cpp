@@ -28,10 +28,18 @@ constexpr const char* kUser = "@pool";
 constexpr const char* kNextNote = "snapshot_next";
 // Has a line "RUN ALERT" for each run of which a snapshot was skipped.
 constexpr const char* kSkippedNote = "snapshot_skipped";
+// The same for each run of which a snapshot has lost a file.
+constexpr const char* kLostNote = "snapshot_lost";
 constexpr std::string_view kPrefix = "snapshot_", kSuffix = ".hdf5";
 constexpr auto kWritingTime = 10min;
 constexpr auto kReplayedStepStays = 60s;  // Writing it keeps it longer. The next replay starts from it.
 constexpr auto kListingTime = 5s;
+constexpr auto kCheckingTime = 500ms;  // A listing reads files for this long, so in time it finds rot in any of them.
+// The leader looks for lost files this often, but spends at most one part in so many of its time on that.
+constexpr Duration kLookEvery = 10s;
+constexpr int kTimeOverLooking = 20;
+constexpr Duration kMendingPoll = 500ms;
+constexpr Duration kAfterVainMending = 10min;
 constexpr auto kAfterFailure = 2s;
 constexpr int kRounds = 4;
 constexpr uint64_t kMaxPinnedAhead = 16;
@@ -80,9 +88,9 @@ std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end) 
 }
 
 // For the runs that still exist.
-std::map<RunId, std::string> skipped_by_run(const pb::ClusterConfig& config) {
+std::map<RunId, std::string> alerts_by_run(const pb::ClusterConfig& config, const char* key) {
   std::map<RunId, std::string> alerts;
-  const auto note = config.notes().find(kSkippedNote);
+  const auto note = config.notes().find(key);
   std::istringstream lines(note == config.notes().end() ? "" : note->second);
   RunId id = 0;
   for (std::string alert; lines >> id >> std::ws && std::getline(lines, alert);) {
@@ -122,6 +130,17 @@ bool is_own_duty(const PoolView& view) {
   return view.leader == view.self && (any_snapshots_pending(view) || run_with_false_note(view) != nullptr);
 }
 
+bool leads_runs_with_snapshots(const PoolView& view) {
+  const auto has_snapshots = [](const pb::Run& run) { return snapshot_period(run) > 0; };
+  return view.leader == view.self && std::ranges::any_of(view.config->runs(), has_snapshots);
+}
+
+// Whether the run's schedule has dealt with a snapshot of that step, which is still of use.
+bool was_scheduled(const PoolView& view, const pb::Run& run, Step step) {
+  return snapshot_period(run) > 0 && step.value % snapshot_period(run) == 0 && step.value >= run.first_step() &&
+         step < std::min(next_due(*view.config, run), end_of_snapshots(view, run));
+}
+
 Step step_of_snapshot(const std::string& name) { return {std::strtoull(name.c_str() + kPrefix.size(), nullptr, 10)}; }
 
 // The run that wrote a snapshot of the selected run. A branch and its parent both have the step at which they part, but
@@ -139,6 +158,12 @@ const pb::Run& writer_of(const PoolView& view, Step step) {
 std::map<std::string, SnapshotFile> whole_files(const PoolView& view, Step step, std::span<const SnapshotFile> files) {
   const pb::Commit* commit = history_of(view.histories, writer_of(view, step).id()).find(step);
   return whole_snapshot(files, commit != nullptr ? &commit->tally() : nullptr);
+}
+
+// Whether the file is left over from another writing of a snapshot that is whole without it.
+bool is_replaced(const SnapshotFile& file, const std::map<std::string, SnapshotFile>& whole) {
+  if (whole.empty() || !file.has_receipt()) return false;
+  return file.is_damaged() || file.receipt().layout() != whole.begin()->second.receipt().layout();
 }
 
 // The first steps of the selected run whose snapshots have been dealt with, and are not among `whole`.
@@ -177,9 +202,11 @@ bool any_snapshots_pending(const PoolView& view) {
   return std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) { return is_pending(view, run); });
 }
 
-std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config) {
+std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config) {
   std::vector<std::string> alerts;
-  for (auto& [run, alert] : skipped_by_run(config)) alerts.push_back(std::move(alert));
+  for (const char* key : {kSkippedNote, kLostNote}) {
+    for (auto& [run, alert] : alerts_by_run(config, key)) alerts.push_back(std::move(alert));
+  }
   return alerts;
 }
 
@@ -205,7 +232,7 @@ void Snapshots::notice(const PoolView& view) {
     Step& end = finished_end_.try_emplace(run.id(), noted).first->second;
     end = std::min(noted <= limit ? std::max(end, noted) : end, limit);
   }
-  if (!is_own_duty(view)) return;
+  if (!leads_runs_with_snapshots(view)) return;
   const std::lock_guard lock(mutex_);
   if (!leading_.joinable()) leading_ = std::thread([this] { lead(); });
 }
@@ -214,7 +241,17 @@ void Snapshots::lead() {
   for (Duration pause{}; !pool_.watch.stopped();) {
     try {
       pool_.watch.sleep(std::exchange(pause, {}));
-      const ViewPtr view = pool_.watch.wait(1h, is_own_duty);
+      if (!leads_runs_with_snapshots(*pool_.watch.view())) {
+        mending_.clear();
+        pool_.watch.wait(1h, leads_runs_with_snapshots);
+        continue;
+      }
+      const ViewPtr view = pool_.watch.wait(kMendingPoll, is_own_duty);
+      if (view->leader != view->self) continue;
+      if (pool_.watch.now() >= next_look_) look_for_losses(*view);
+      for (auto& [id, mending] : mending_) {
+        if (const pb::Run* run = find_run(*view->config, id)) mend_next(*view, *run, mending);
+      }
       if (!is_own_duty(*view)) continue;
       if (const pb::Run* run = run_with_false_note(*view)) {
         correct_note(*view, *run);
@@ -252,7 +289,7 @@ void Snapshots::write_due(const PoolView& view, const pb::Run& run) {
   const Step due = next_due(*view.config, run);
   last_served_ = run.id();
   try {
-    write_step({run.id(), due});
+    write_step({run.id(), due}, false, failures_in_a_row_);
     lacks_room_ = false;
     if (!is_known_to_be_spoiled({run.id(), due})) {
       spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
@@ -274,6 +311,71 @@ void Snapshots::write_due(const PoolView& view, const pb::Run& run) {
   }
   failures_in_a_row_ = 0;
   move_note(view, run, due + 1);
+}
+
+void Snapshots::look_for_losses(const PoolView& view) {
+  const Instant began = pool_.watch.now();
+  next_look_ = began + kLookEvery;
+  std::erase_if(mending_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
+  for (const pb::Run& run : view.config->runs()) {
+    if (snapshot_period(run) == 0) continue;
+    const PoolView of_run = view.for_run(run.id());
+    const Listing listing = ask_for_files(of_run, Audience::everyone, std::nullopt);
+    std::set<Step> lost;
+    for (const auto& [step, files] : listing.files) {
+      if (!was_scheduled(view, run, step)) continue;
+      const std::map<std::string, SnapshotFile> whole = whole_files(of_run, step, files);
+      if (whole.empty() && has_lost_a_file(files, listing.silent_servers)) lost.insert(step);
+      if (std::ranges::any_of(files, [&whole](const SnapshotFile& file) { return is_replaced(file, whole); })) {
+        ask_for_files(of_run, Audience::everyone, step, true);
+      }
+    }
+    mending_[run.id()].steps = std::move(lost);
+  }
+  next_look_ = std::max(next_look_, began + kTimeOverLooking * (pool_.watch.now() - began));
+  report_losses(view);
+}
+
+// The whole snapshot is written again, since a replay divides the particles in another way.
+void Snapshots::mend_next(const PoolView& view, const pb::Run& run, Mending& mending) {
+  if (mending.steps.empty() || pool_.watch.now() < mending.next_try) return;
+  const Step step = *mending.steps.begin();
+  mending.next_try = pool_.watch.now() + kAfterFailure;  // Unless it turns out better or worse.
+  try {
+    write_step({run.id(), step}, true, mending.failures_in_a_row);
+    ask_for_files(view.for_run(run.id()), Audience::everyone, step, true);
+    spdlog::info("wrote the snapshot of step {} of run {} again", step.value, run.name());
+    mending = {.steps = std::move(mending.steps)};
+  } catch (const HttpError& error) {
+    const std::optional<std::string> why = error.status == 410   ? ask_to_replay(run, step)
+                                           : error.status == 503 ? ask_to_restore(view, run, step)
+                                                                 : error.what();
+    mending.next_try = pool_.watch.now() + (error.status == 507 ? kAfterVainMending : kMendingPoll);
+    if (!why) return;
+    mending.obstacle = *why;
+    mending.failures_in_a_row = 0;
+  } catch (const Error& error) {
+    return spdlog::warn("a snapshot that has lost a file will be tried again: {}", error.what());
+  }
+  mending.steps.erase(step);  // The next look finds it again, if it is still not whole.
+}
+
+void Snapshots::report_losses(const PoolView& view) {
+  std::map<RunId, std::string> alerts;
+  for (const auto& [id, mending] : mending_) {
+    const pb::Run& run = *find_run(*view.config, id);
+    if (mending.steps.empty()) continue;
+    alerts[id] =
+        fmt::format("The snapshot of step {} of run {} has lost a file{}. {}", mending.steps.begin()->value, run.name(),
+                    mending.steps.size() > 1 ? fmt::format(", like {} more", mending.steps.size() - 1) : "",
+                    mending.obstacle.empty() ? "It is being written again."
+                                             : "The last try to write one again failed: " + mending.obstacle);
+  }
+  if (alerts == alerts_by_run(*view.config, kLostNote)) return;
+  pb::Command command;
+  command.mutable_note()->set_key(kLostNote);
+  for (const auto& [id, alert] : alerts) *command.mutable_note()->mutable_value() += fmt::format("{} {}\n", id, alert);
+  if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
 }
 
 // A hostile leader can move the note far ahead, which would stop all snapshots. It goes back to where it last was.
@@ -339,7 +441,7 @@ std::optional<std::string> Snapshots::ask_to_restore(const PoolView& view, const
 
 // The schedule goes on only once the alert is committed.
 void Snapshots::report_skipped(const pb::Run& run, Step step, const std::string& why) {
-  std::map<RunId, std::string> alerts = skipped_by_run(*pool_.watch.view()->config);
+  std::map<RunId, std::string> alerts = alerts_by_run(*pool_.watch.view()->config, kSkippedNote);
   alerts[run.id()] = fmt::format("Snapshots of the run {} have been skipped, most recently that of step {}: {}",
                                  run.name(), step.value, why);
   pb::Command command;
@@ -349,7 +451,7 @@ void Snapshots::report_skipped(const pb::Run& run, Step step, const std::string&
 }
 
 // A file whose writer fails goes to any other server, which fetches the slices from whoever holds them.
-void Snapshots::write_step(const StepKey& step) {
+void Snapshots::write_step(const StepKey& step, bool is_mending, int& failures_in_a_row) {
   StepReader reader(pool_, step.run, std::to_string(step.step.value), {kUser});
   reader.set_urgency(pb::QueryTask::BULK);
   const std::array<uint64_t, kTypes> type_counts = reader.count_types();
@@ -366,6 +468,7 @@ void Snapshots::write_step(const StepKey& step) {
     *task.mutable_version() = reader.map().version();
     task.mutable_type_counts()->Assign(type_counts.begin(), type_counts.end());
     task.set_run(step.run);
+    task.set_is_mending(is_mending);
     task.set_files(files.size());
     task.mutable_shares()->Add(files.begin(), files.end());
     task.mutable_file_of_server()->insert(writers.begin(), writers.end());
@@ -387,7 +490,7 @@ void Snapshots::write_step(const StepKey& step) {
     }
     if (writers.size() < unwritten.size()) break;
   }
-  if (++failures_in_a_row_ == kRounds)
+  if (++failures_in_a_row == kRounds)
     throw HttpError(507, "its files cannot be written, probably for lack of room; see the servers' logs");
   throw Error("some files of step {} could not be written", step.step.value);
 }
@@ -405,6 +508,7 @@ void Snapshots::take_task(const net::TreeTask& request, const net::Responder& re
   tasks_.remove_if([](const std::future<void>& task) { return task.wait_for(0s) == std::future_status::ready; });
   const auto work = [this, task = parse<pb::SnapshotTask>(*request.question), responder] {
     try {
+      if (task.list() && task.tidies()) remove_replaced_files(task.version().run(), {task.version().step()});
       if (!task.list()) run_serially([&] { write_file(task); });
       responder.respond(share(task.list() ? list_files(task).SerializeAsString() : Bytes()));
     } catch (const std::exception& error) {
@@ -415,7 +519,8 @@ void Snapshots::take_task(const net::TreeTask& request, const net::Responder& re
   tasks_.push_back(std::async(std::launch::async, work));
 }
 
-pb::SnapshotFiles Snapshots::list_files(const pb::SnapshotTask& task) const {
+pb::SnapshotFiles Snapshots::list_files(const pb::SnapshotTask& task) {
+  const auto deadline = std::chrono::steady_clock::now() + kCheckingTime;
   const PoolView view = pool_.watch.view()->for_run(task.version().run());
   if (view.run().id() == 0) throw DataError("this server does not know that run");
   pb::SnapshotFiles files;
@@ -433,9 +538,37 @@ pb::SnapshotFiles Snapshots::list_files(const pb::SnapshotTask& task) const {
       file.set_name(name);
       file.set_bytes(bytes);
       if (auto receipt = read_receipt(entry.path())) *file.mutable_receipt() = std::move(*receipt);
+      file.set_is_damaged(!checker_.seems_sound(entry.path(), file.receipt(), deadline));
     }
   }
   return files;
+}
+
+// Any member may ask for this, so this server sees for itself that the snapshot is whole without those files.
+void Snapshots::remove_replaced_files(RunId run, Step step) {
+  const PoolView view = pool_.watch.view()->for_run(run);
+  if (view.run().id() == 0 || !was_scheduled(view, view.run(), step)) return;
+  Listing listing = ask_for_files(view, Audience::everyone, step);
+  const std::map<std::string, SnapshotFile> whole = whole_files(view, step, listing.files[step]);
+  for (const SnapshotFile& file : listing.files[step]) {
+    if (file.server() != view.self || !is_replaced(file, whole)) continue;
+    const fs::path path = folder_of(run) / file.name();
+    const std::lock_guard lock(publishing_mutex_);
+    SnapshotFile now;  // The listing came through other servers, and may be old.
+    if (auto receipt = read_receipt(path)) *now.mutable_receipt() = std::move(*receipt);
+    now.set_is_damaged(now.receipt().file_bytes() > 0 && !checker_.seems_sound(path, now.receipt(), {}));
+    if (is_replaced(now, whole)) remove_with_receipt(path);
+  }
+}
+
+// The same goes for this. A finished file is replaced only if its snapshot has lost another.
+bool Snapshots::is_to_be_mended(RunId run, Step step, uint64_t new_layout) {
+  const PoolView view = pool_.watch.view()->for_run(run);
+  if (view.run().id() == 0 || !was_scheduled(view, view.run(), step)) throw DataError("that snapshot is not finished");
+  Listing listing = ask_for_files(view, Audience::everyone, step);
+  const std::vector<SnapshotFile>& files = listing.files[step];
+  return whole_files(view, step, files).empty() &&
+         (files.empty() || has_lost_a_file(files, listing.silent_servers, new_layout));
 }
 
 // Any member may lead, and a leader can turn the note back. So this server also goes by what it has seen of the note
@@ -466,7 +599,10 @@ void Snapshots::write_file(const pb::SnapshotTask& task) {
   if (number == task.file_of_server().end() || number->second >= static_cast<uint32_t>(task.shares_size()))
     throw DataError("a bad snapshot task");
   const RunId run = task.run() != 0 ? task.run() : task.version().run();
-  if (!is_to_be_written(run, {task.version().step()})) return;
+  const Step step{task.version().step()};
+  if (task.is_mending() ? !is_to_be_mended(run, step, begin_receipt(task, 0, {}).layout())
+                        : !is_to_be_written(run, step))
+    return;
   const fs::path folder = folder_of(run);
   StepReader reader(pool_, run, std::to_string(task.version().step()), {kUser});
   reader.set_urgency(pb::QueryTask::BULK);
@@ -497,18 +633,21 @@ void Snapshots::write_file(const pb::SnapshotTask& task) {
   });
   const std::lock_guard lock(publishing_mutex_);
   // Another member's task may have been slow on purpose, and must not replace a finished file.
-  if (is_finished(run, reader.step())) return;
+  if (task.is_mending() ? !is_to_be_mended(run, step, receipt.layout()) : is_finished(run, step)) return;
   write_receipt(path, receipt);
   writer.finish();
+  seal_receipt(path, std::move(receipt));
 }
 
 fs::path Snapshots::folder_of(RunId run) const { return folder_ / fmt::format("run-{:016x}", run); }
 
-Snapshots::Listing Snapshots::ask_for_files(const PoolView& view, Audience audience, std::optional<Step> only_step) {
+Snapshots::Listing Snapshots::ask_for_files(const PoolView& view, Audience audience, std::optional<Step> only_step,
+                                            bool tidy) {
   pb::SnapshotTask task;
   task.mutable_version()->set_run(view.selected);
   task.mutable_version()->set_step(only_step.value_or(Step{}).value);
   task.set_list(true);
+  task.set_tidies(tidy);
   task.set_lists_one_step(only_step.has_value());
   const net::TreeResult result =
       pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets_of(view, audience), kListingTime);
@@ -550,14 +689,19 @@ HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& req
                         {"missing_steps", has_run ? missing_steps(view, whole_steps) : std::vector<uint64_t>()}});
 }
 
-HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& request) const {
+HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& request) {
   const std::string& name = request.captures.at("name");
   const fs::path path =
       is_snapshot_name(name) ? folder_of(writer_of(view, step_of_snapshot(name)).id()) / name : fs::path();
   if (!fs::is_regular_file(path)) {
     throw HttpError(404, "this server has no such file; /v1/snapshots says where each is");
   }
-  return stream_file(std::make_shared<const OpenFile>(path), "application/x-hdf5");
+  auto file = std::make_shared<const OpenFile>(path);
+  if (const auto receipt = read_receipt(path); receipt && !checker_.check(path, *file, *receipt)) {
+    throw HttpError(503,
+                    "this file is damaged or unfinished; /v1/snapshots lists its step once it has been written again");
+  }
+  return stream_file(std::move(file), "application/x-hdf5");
 }
 
 }  // namespace driftwell

@@ -1,5 +1,6 @@
 // Scheduled snapshots: multi-file GADGET HDF5, written while the run goes on. The leader says when, and each server
 // writes the slices that it serves as one file in its own folder, so no particle need cross the network.
+// The leader also looks for snapshots that have lost a file, and has them written again.
 #pragma once
 
 #include <filesystem>
@@ -19,8 +20,9 @@ namespace driftwell {
 bool snapshots_pending(const PoolView& view);
 bool any_snapshots_pending(const PoolView& view);
 
-// What the operator must know of each run that still exists, and of which a snapshot has been skipped.
-std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config);
+// What the operator must know of each run that still exists, and of which a snapshot has been skipped or has lost a
+// file.
+std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config);
 
 // Any thread.
 class Snapshots {
@@ -36,7 +38,7 @@ class Snapshots {
 
   // Both are about the selected run, with the snapshots that it shares with its ancestors.
   HttpResponse answer_list(const PoolView& view, const HttpRequest& request);
-  HttpResponse answer_file(const PoolView& view, const HttpRequest& request) const;
+  HttpResponse answer_file(const PoolView& view, const HttpRequest& request);
 
  private:
   struct Listing {
@@ -44,10 +46,20 @@ class Snapshots {
     size_t silent_servers = 0;
   };
 
-  Listing ask_for_files(const PoolView& view, Audience audience, std::optional<Step> only_step);
+  // What the leader knows of one run's snapshots that have lost a file.
+  struct Mending {
+    std::set<Step> steps;
+    std::string obstacle;  // Why the last try failed.
+    Instant next_try{};
+    int failures_in_a_row = 0;
+  };
+
+  Listing ask_for_files(const PoolView& view, Audience audience, std::optional<Step> only_step, bool tidy = false);
   bool is_known_to_be_spoiled(const StepKey& step);
   void take_task(const net::TreeTask& request, const net::Responder& responder);
-  pb::SnapshotFiles list_files(const pb::SnapshotTask& task) const;
+  pb::SnapshotFiles list_files(const pb::SnapshotTask& task);
+  void remove_replaced_files(RunId run, Step step);
+  bool is_to_be_mended(RunId run, Step step, uint64_t new_layout);
   bool is_finished(RunId run, Step step) const;
   bool is_to_be_written(RunId run, Step step) const;
   void write_file(const pb::SnapshotTask& task);
@@ -59,7 +71,10 @@ class Snapshots {
   std::optional<std::string> ask_to_replay(const pb::Run& run, Step due);
   std::optional<std::string> ask_to_restore(const PoolView& view, const pb::Run& run, Step due);
   void report_skipped(const pb::Run& run, Step step, const std::string& why);
-  void write_step(const StepKey& step);
+  void write_step(const StepKey& step, bool is_mending, int& failures_in_a_row);
+  void look_for_losses(const PoolView& view);
+  void mend_next(const PoolView& view, const pb::Run& run, Mending& mending);
+  void report_losses(const PoolView& view);
   std::filesystem::path folder_of(RunId run) const;
 
   const PoolAccess pool_;
@@ -68,13 +83,16 @@ class Snapshots {
   DiskQuota* const quota_;
   std::mutex mutex_;
   std::thread leading_;
+  SnapshotChecker checker_;
   std::mutex publishing_mutex_;  // Keeps a file and its receipt together.
   mutable std::mutex finished_mutex_;
   std::map<RunId, Step> finished_end_;  // Each run's snapshots before this step have been seen to be dealt with.
   std::list<std::future<void>> tasks_;  // Each blocks on a thread of its own. Used on the loop.
-  int failures_in_a_row_ = 0;           // Used by the leading thread alone, as are the next two.
+  int failures_in_a_row_ = 0;           // Used by the leading thread alone, as are all below.
   bool lacks_room_ = false;             // The last snapshot did not fit, so none is worth a replay.
   RunId last_served_ = 0;
+  std::map<RunId, Mending> mending_;
+  Instant next_look_{};
 };
 
 }  // namespace driftwell

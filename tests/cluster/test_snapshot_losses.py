@@ -1,0 +1,72 @@
+"""A scheduled snapshot that has lost a file is not taken for whole, and is written again."""
+
+import os
+import shutil
+
+import h5py
+
+from support.pool import ask
+from support.program import evolve_digests, wait_until
+from support.runs import Runs
+from support.stored_steps import get_json, pool_of, status_of, wait_for_step
+
+IC = "plummer:n=2000,seed=7"
+
+
+def whole_steps(listing):
+    return {int(file["name"][9:15]) for file in listing["files"]}
+
+
+def digest_of_files(files, step, folder):
+    """It fails if two files have one name, as those of two writings would."""
+    folder.mkdir()
+    for file in files:
+        assert not (folder / file.name).exists()
+        shutil.copy(file, folder)
+    return evolve_digests(folder / f"snapshot_{step:06}.0.hdf5", 0)[0]
+
+
+def test_a_damaged_file_is_not_served_and_is_written_again(start_pool, reference, tmp_path):
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 4, "--snapshot-every", 2, "--stay"))
+    wait_until(lambda: whole_steps(runs.get("a", "snapshots")) == {0, 2, 4}, "the snapshots")
+    flipped, cut = (next(runs.pool.dir.glob(f"snapshots/run-*/snapshot_{step:06}.0.hdf5")) for step in (2, 4))
+    with h5py.File(flipped) as file:
+        data = file["PartType1/Coordinates"].id
+        place = (data.get_offset() or data.get_chunk_info(0).byte_offset) + 6
+    before, rotten = flipped.stat(), bytearray(flipped.read_bytes())
+    rotten[place] ^= 1
+    flipped.write_bytes(rotten)
+    os.utime(flipped, ns=(before.st_atime_ns, before.st_mtime_ns))  # Rot leaves no trace in the file's times.
+    half = cut.read_bytes()[:cut.stat().st_size // 2]
+    os.truncate(cut, len(half))
+
+    assert (cut.name, len(half)) not in [(file["name"], file["bytes"]) for file in runs.get("a", "snapshots")["files"]]
+    for server in runs.pool.servers:
+        for path, damaged in (flipped, rotten), (cut, half):
+            answer = runs.pool.request(f"/v1/snapshots/{path.name}", server)
+            assert answer.status == 503 or answer.body != damaged
+    wait_until(lambda: whole_steps(runs.get("a", "snapshots")) == {0, 2, 4}, "the snapshots to be written again")
+    for step in 2, 4:
+        files = flipped.parent.glob(f"snapshot_{step:06}.*.hdf5")
+        assert digest_of_files(files, step, tmp_path / str(step)) == reference(IC, 4)[step]
+
+
+def test_snapshots_are_whole_again_after_a_server_is_removed(reference, tmp_path):
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.operate("submit", "--ic", IC, "--steps", 20, "--snapshot-every", 10)
+        wait_for_step(labs, 20)
+        wait_until(lambda: whole_steps(get_json(labs, "/v1/snapshots")) == {0, 10, 20}, "the snapshots")
+        assert list(labs.servers["d"].dir.glob("snapshots/*/*.hdf5"))
+        labs.servers.pop("d").kill()
+        labs.operate("remove", "d")
+
+        def are_whole():
+            listing = get_json(labs, "/v1/snapshots")
+            is_tidy = len(listing["files"]) == len(list(tmp_path.glob("[abc]/snapshots/*/snapshot_*.hdf5")))
+            return whole_steps(listing) == {0, 10, 20} and is_tidy and not status_of(labs)["alerts"] and listing
+
+        for file in wait_until(are_whole, "the snapshots to be written again")["files"]:
+            assert ask(file["url"], labs.token, None, 60).status == 200
+        for step in 0, 10, 20:
+            files = tmp_path.glob(f"[abc]/snapshots/*/snapshot_{step:06}.*.hdf5")
+            assert digest_of_files(files, step, tmp_path / str(step)) == reference(IC, 20)[step]
