@@ -172,7 +172,8 @@ MetadataRecord found_pool(const RunFolder& folder, const std::vector<pb::Server>
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);
   if (!ic.model) {
     PosixDisk scratch(folder.founding());
-    *run.mutable_initial() = to_wire(store_initial_conditions(ic, run.id(), copies_of(run), scratch, recipients, poll));
+    *run.mutable_initial() = to_wire(
+        store_initial_conditions(ic, run.id(), std::max(copies_of(run), kCheckpointCopies), scratch, recipients, poll));
   }
   enrol(pool, folder, members, metadata_record);
   return metadata_record;
