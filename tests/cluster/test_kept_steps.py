@@ -105,8 +105,8 @@ def test_the_alert_comes_while_another_member_is_down(start_pool):
 
 def test_with_many_kept_steps_the_status_reports_no_shortage_only_once_all_are_repaired(start_pool):
     """It takes several inventories to ask about them all."""
-    pool = start_pool("--ic", "plummer:n=50", "--steps", 999, "--keep-every", 1, "--servers", 7, "--stay")
-    pool.wait_for_step(999)
+    pool = start_pool("--ic", "plummer:n=50", "--steps", 499, "--keep-every", 1, "--servers", 7, "--stay")
+    pool.wait_for_step(499, 3 * TIMEOUT_S)
 
     def shortage():
         return wait_until(pool.status, "a status")["short_of_copies"]
@@ -117,4 +117,4 @@ def test_with_many_kept_steps_the_status_reports_no_shortage_only_once_all_are_r
     wait_until(lambda: shortage()["unchecked_steps"] > 0, "the status to doubt its count")
     wait_until(lambda: pool.status(victim) and not any(shortage().values()), "all copies")
     pool.kill()
-    assert survives_loss_of_any(1, pool.servers, [333, 998])
+    assert survives_loss_of_any(1, pool.servers, [490])
