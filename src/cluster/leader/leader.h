@@ -141,6 +141,7 @@ class Leader {
   void dismiss_departed();
   void hand_over();
   void dismiss(ServerId server, const Departure& departure);
+  void tell_of_removal(const pb::NodeStatus& node_status);
   void turn_away(ServerId server, uint64_t incarnation, const std::string& why);
 
   // leader_audits.cpp.
@@ -173,6 +174,7 @@ class Leader {
   Context& context_;
   std::shared_ptr<Planner> planner_;
   DiskPlanner disks_;
+  InventoryLedger inventory_ledger_;
   Instant next_disk_review_{};
   HealthMonitor health_;
   Instant next_cpu_probe_;

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
 #include <unordered_map>
 
 #include "cluster/view.h"
@@ -11,11 +12,19 @@
 
 namespace driftwell {
 
+// The refusal of a server that may be out of date. Unlike the others, it is no reason for the peer to give up.
+constexpr std::string_view kUnknownForNow =
+    "its invitation has expired, and a server without a leader does not know its key";
+
 class PeerAuthorizer {
  public:
-  explicit PeerAuthorizer(const AccessList& access) : access_(access) {}
+  // `seeds` are the names of the servers that this one asks for the leader.
+  explicit PeerAuthorizer(const AccessList& access, std::set<std::string> seeds = {})
+      : access_(access), seeds_(std::move(seeds)) {}
 
   void update(const PoolView& view);
+  // A peer that is welcome says that these keys are members'. That counts until a leader has sent the configuration.
+  void vouch_for(std::set<Bytes> fingerprints);
 
   // Why this peer may not have a link, or nothing.
   std::string judge(const Identity& peer);
@@ -27,11 +36,14 @@ class PeerAuthorizer {
                         bool current) const;
 
   const AccessList& access_;
+  const std::set<std::string> seeds_;
   mutable std::mutex mutex_;
   std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<const pb::ClusterConfig>();
   std::unordered_map<ServerId, const pb::Server*> members_;  // Into `config_`.
   bool current_ = false;                                     // Whether the cluster configuration is known to be recent.
-  std::unordered_map<ServerId, Identity> proven_;            // What welcome peers have shown.
+  bool has_read_disk_ = false;
+  std::set<Bytes> vouched_;
+  std::unordered_map<ServerId, Identity> proven_;  // What welcome peers have shown.
 };
 
 }  // namespace driftwell
