@@ -33,7 +33,7 @@ Json status_of_folders(const RunFolder& folder, const std::string& name) {
   status["run"]["state"] = status["run"]["stage"] = run.state() == pb::Run::FAILED ? "failed" : "stopped";
   status["kept"] = kept_step_numbers(config, run, metadata_record.histories);
   status["alerts"] = alert_texts(config);
-  for (const std::string& alert : skipped_snapshot_alerts(config)) status["alerts"].push_back(alert);
+  for (const std::string& alert : snapshot_alerts(config)) status["alerts"].push_back(alert);
   for (const std::string& alert : coarse_grid_alerts(config, metadata_record.histories))
     status["alerts"].push_back(alert);
   for (const pb::MemberEntry& member : config.members()) {

@@ -202,11 +202,15 @@ bool any_snapshots_pending(const PoolView& view) {
   return std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) { return is_pending(view, run); });
 }
 
-std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config) {
+std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config) {
   std::vector<std::string> alerts;
-  for (const char* key : {kSkippedNote, kLostNote}) {
-    for (auto& [run, alert] : alerts_by_run(config, key)) alerts.push_back(std::move(alert));
-  }
+  for (auto& [run, alert] : alerts_by_run(config, kSkippedNote)) alerts.push_back(std::move(alert));
+  return alerts;
+}
+
+std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config) {
+  std::vector<std::string> alerts = skipped_snapshot_alerts(config);
+  for (auto& [run, alert] : alerts_by_run(config, kLostNote)) alerts.push_back(std::move(alert));
   return alerts;
 }
 

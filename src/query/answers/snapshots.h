@@ -23,6 +23,8 @@ bool any_snapshots_pending(const PoolView& view);
 // What the operator must know of each run that still exists, and of which a snapshot has been skipped or has lost a
 // file.
 std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config);
+// Only those about skipped snapshots.
+std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config);
 
 // Any thread.
 class Snapshots {
