@@ -38,7 +38,7 @@ struct NoSignatures final : Signatures {
   uint32_t read_enrolment(const pb::Server&, const pb::Enrolment&, const std::string&) override { return 0; }
   std::optional<pb::AccessRecord> read_note(const std::string&, const std::string&) override { return {}; }
   bool has_unsigned_past() const override { return false; }
-  pb::Enrolment sign_enrolment(const pb::Server&) override { return {}; }
+  pb::Enrolment sign_enrolment(const pb::Server&, int64_t) override { return {}; }
   std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig&) const override { return {}; }
 };
 
