@@ -26,9 +26,9 @@ def wait_until(condition, what, timeout_s=TIMEOUT_S):
     return value
 
 
-def driftwell(*arguments, check=True, env=None, timeout_s=TIMEOUT_S, binary=BINARY):
+def driftwell(*arguments, check=True, env=None, timeout_s=TIMEOUT_S, binary=None):
     """Runs a command to its end, and returns the CompletedProcess. `env` adds to the environment."""
-    command = [str(binary), *map(str, arguments)]
+    command = [str(binary or BINARY), *map(str, arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, env={**os.environ, **(env or {})})
     assert not check or done.returncode == 0, f"{' '.join(command)} gave status {done.returncode}:\n{done.stderr}"
     return done
