@@ -3,13 +3,15 @@
 import json
 import os
 import re
+import subprocess
 import time
 
 from support.consortium import Consortium
-from support.program import FAULTY_BINARY, evolve_digests, wait_until
+from support.program import BINARY, FAULTY_BINARY, evolve_digests, wait_until
 from support.stored_steps import alerts_with, exported_digest, get_json, pool_of, status_of, wait_for_step
 
 IC = "merger:n=20000,seed=11"
+REQUEST_LAPSES_S = 17
 
 
 def test_a_server_that_flips_bits_is_caught_and_named(start_pool, driftwell, tmp_path):
@@ -180,3 +182,60 @@ def test_the_run_waits_when_two_servers_disagree_and_no_third_can_decide(tmp_pat
         labs.advance()
         restart_with_flipped_bits(labs.servers["b"])
         require_standstill(labs, "no third server can decide")
+
+
+def step_after_the_doubt(labs, tmp_path, driftwell):
+    """Pauses the run beyond the steps in doubt, exports its newest step as sound.hdf5, and returns that step."""
+    labs.advance(10)
+    step = status_of(labs)["step"]
+    labs.operate("pause")
+    driftwell("export", "--from", labs.pool, "--step", step, "--out", tmp_path / "sound.hdf5")
+    return step
+
+
+def require_right_steps_since(labs, start, tmp_path):
+    labs.advance(10)
+    labs.operate("pause")
+    status = status_of(labs)
+    assert status["digest"] == evolve_digests(tmp_path / "sound.hdf5", status["step"] - start)[-1]
+
+
+def test_no_bar_is_lost_when_a_removal_leaves_half_of_the_pool_barred(tmp_path, driftwell):
+    with pool_of(tmp_path, "abcde") as labs:
+        labs.invite("spare")
+        labs.operate("submit", "--ic", IC)
+        labs.advance()
+        restart_with_flipped_bits(labs.servers["d"])
+        wait_until(lambda: labs.states().get("d") == "barred", "the first to be barred")
+        restart_with_flipped_bits(labs.servers["e"])
+        wait_until(lambda: "e has failed an audit" in status_of(labs)["waiting"], "the run to wait")
+        labs.operate("revoke", "lab", "spare")
+        wait_until(lambda: labs.states().get("e") == "barred", "the revocation to bar the second")
+        start = step_after_the_doubt(labs, tmp_path, driftwell)
+
+        labs.servers.pop("c").kill()
+        labs.operate("remove", "c", "--force")
+        labs.operate("resume")
+        require_standstill(labs, "has failed an audit and cannot be barred")
+        labs.operate("remove", status_of(labs)["waiting"].split()[0], "--force")
+        require_right_steps_since(labs, start, tmp_path)
+
+
+def test_a_barred_server_gets_no_work_when_the_only_sound_one_is_leaving(tmp_path, driftwell):
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", IC)
+        labs.advance()
+        leader = status_of(labs)["leader"]
+        sound, faulty = sorted(set(labs.servers) - {leader})
+        restart_with_flipped_bits(labs.servers[faulty])
+        wait_until(lambda: labs.states().get(faulty) == "barred", "it to be barred")
+        start = step_after_the_doubt(labs, tmp_path, driftwell)
+        labs.operate("resume")
+
+        # The order stands when its command is interrupted. Once the request has lapsed, a new epoch cannot refuse it.
+        with subprocess.Popen([BINARY, "remove", "--pool", labs.pool, leader]) as removal:
+            wait_until(lambda: labs.states().get(leader) == "draining", "the removal to begin")
+            removal.kill()
+        time.sleep(REQUEST_LAPSES_S)
+        labs.servers.pop(sound).kill()
+        require_right_steps_since(labs, start, tmp_path)

@@ -201,6 +201,19 @@ bool are_bars_ignored(const Config& config) {
   return barred > 1 && 2 * barred >= config.members_size();
 }
 
+void drop_leaving_members(Config& config) {
+  const bool were_ignored = are_bars_ignored(config);
+  auto& members = *config.mutable_members();
+  const auto is_leaving = [](const pb::MemberEntry& member) { return member.state() == pb::MemberEntry::LEAVING; };
+  members.erase(std::remove_if(members.begin(), members.end(), is_leaving), members.end());
+  if (were_ignored) return;
+  for (pb::MemberEntry& member : members) {
+    if (member.barred().empty() || !are_bars_ignored(config)) continue;
+    member.set_failed_audit(member.barred());
+    member.clear_barred();
+  }
+}
+
 bool needs_rebuilding(const Config& config, Signatures& signatures) {
   return is_half_full(config, signatures) ||
          std::cmp_less(plausible_holds(config, signatures).size(), config.retention().holds_size());

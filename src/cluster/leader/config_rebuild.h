@@ -23,4 +23,8 @@ std::string rebuild_config(pb::ClusterConfig& config, const RetentionInputs& inp
 // Only a hostile leader bars half of the pool. Such bars are ignored, or the pool could not even remove that leader.
 bool are_bars_ignored(const pb::ClusterConfig& config);
 
+// Takes the members that are leaving off the list. If that would leave half of the pool barred, some bars become failed
+// audits, for which the run waits, so that no true bar is ever ignored.
+void drop_leaving_members(pb::ClusterConfig& config);
+
 }  // namespace driftwell

@@ -359,6 +359,10 @@ void Leader::review_epoch() {
       context_.now() - *lacking_since_ > *leader_epoch.recovery_point.replays_after) {
     return reopen("the holders of lost slices have not returned");
   }
+  const auto is_waited_for = [&](const pb::MemberEntry& member) {
+    return !member.failed_audit().empty() && leader_epoch.participants.contains(id_of(member.server()));
+  };
+  leader_epoch.winding_down |= coordinator && std::ranges::any_of(config().members(), is_waited_for);
   if (stepping()) return;
 
   const Plan& plan = coordinator ? *coordinator->latest().plan : *leader_epoch.replicator->committed_plan();

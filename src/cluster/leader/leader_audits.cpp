@@ -47,7 +47,9 @@ void Leader::take(const net::Path& path, pb::Audit audit) {
 // it no work if it is barred, and otherwise waits (recovery_point.h).
 void Leader::convict(ServerId server, const Conviction& conviction) {
   const pb::MemberEntry* member = find_member(config(), server);
-  if (!member || !member->barred().empty() || !member->failed_audit().empty()) return void(convictions_.erase(server));
+  if (!member || barred_servers().contains(server) || !member->failed_audit().empty()) {
+    return void(convictions_.erase(server));
+  }
   convictions_[server] = conviction;
   LogReplicator& replicator = *leader_epoch_->replicator;
   if (!conviction.is_proven || !bar(server, conviction.why)) {

@@ -122,7 +122,10 @@ const pb::NodeStatus* Leader::participant(ServerId server) const {
 WorkerSet Leader::worker_set() const {
   WorkerSet worker_set{.leader = context_.self, .copies = copies_of(active_run(config()))};
   std::set<std::string> machines;
-  const std::set<ServerId> barred = barred_servers();
+  std::set<ServerId> faulty = barred_servers();
+  for (const pb::MemberEntry& member : config().members()) {
+    if (!member.failed_audit().empty()) faulty.insert(id_of(member.server()));
+  }
   const double step_s = parts_.metadata.history().typical_step_s();
   const std::map<ServerId, uint64_t> memory = usable_memory(leader_epoch_->participants);
   const double core_speed = speed_of_a_whole_core(leader_epoch_->participants);
@@ -135,9 +138,13 @@ WorkerSet Leader::worker_set() const {
     worker_set.servers.push_back({id, server.lab(), server.machine(), threads, memory.at(id),
                                   disk ? disk->usable_bytes() : server.disk_bytes(),
                                   is_voter(config().etcd_cluster(), id),
-                                  departing_.contains(id) || barred.contains(id) || disks_.is_relieved(id), speed});
+                                  departing_.contains(id) || faulty.contains(id) || disks_.is_relieved(id), speed});
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
+  }
+  // If all are draining, the balancer gives work to all. The sound servers must then do it, even if they are leaving.
+  if (machines.empty() && !faulty.empty()) {
+    for (ServerTraits& server : worker_set.servers) server.draining = faulty.contains(server.id);
   }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.
   worker_set.copies = std::clamp<uint32_t>(machines.size(), 2, worker_set.copies);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/leader/alert_text.h"
+#include "cluster/leader/config_rebuild.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/config_check.h"
 #include "cluster/state/config_size.h"
@@ -111,8 +112,7 @@ void LogReplicator::update_membership(const std::set<ServerId>& tree) {
   auto& members = *draft_.mutable_members();
   const auto is_pending = [](const pb::MemberEntry& member) { return member.state() != pb::MemberEntry::ENROLLED; };
   if (std::any_of(members.begin(), members.end(), is_pending)) {
-    const auto is_leaving = [](const pb::MemberEntry& member) { return member.state() == pb::MemberEntry::LEAVING; };
-    members.erase(std::remove_if(members.begin(), members.end(), is_leaving), members.end());
+    drop_leaving_members(draft_);
     for (pb::MemberEntry& member : members) member.set_state(pb::MemberEntry::ENROLLED);
     drop_unused_certificates(draft_);
     context_.event("membership changed");

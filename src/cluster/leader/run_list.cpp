@@ -432,7 +432,7 @@ std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& h
                                    Step last_begun) {
   const std::string& name = faulty.server().name();
   const std::string verdict =
-      faulty.barred().empty()
+      !faulty.failed_audit().empty()
           ? fmt::format("{} has failed an audit, and cannot be barred: {}.", name, faulty.failed_audit())
           : fmt::format("{} is put out of work: {}, as two other servers agree.", name, faulty.barred());
   std::vector<pb::Alert> alerts;
