@@ -104,3 +104,14 @@ that the check after the situation may have to recompute could not fit in its 15
 
 `test_a_spoiled_snapshot_is_written_again_or_named` requires that a spoiled snapshot is named after a revocation. The pool now mends such a snapshot, perhaps before that.
 So the test puts folders in the place of one file's receipt, which keeps the snapshot spoiled. No assertion changed.
+
+## Hangs, removals and audits
+
+`test_a_server_with_a_hung_thread_is_left_out_until_the_thread_wakes` stopped a thread at any instruction. Once the server's loop then stood still too, presumably on a lock that the thread held. The pool left the silent server out at once, as it should, but the
+test waited for a reason that only a running loop can give. The thread is now stopped while it waits for a job, and hangs at the next. No assertion has changed. This change waits for its review.
+
+An independent review read the other changes in this area.
+
+- `test_at_most_a_fifth_of_the_pool_is_barred_...`: justified. The old test required steps while a server known to be faulty could work. The 200 steps are still required, now after the pardon, and the alerts must be gone after them.
+- `forced-removal`, `repeated-removal`, `hangs-again` and `ALongRestorationCannotHoldBackAClientsReplay` are new, and were resized before any release. No check changed. `hangs-again` now has hangs of 15 to 25 s, which are still
+  longer than any limit that the rule should reach there, and each must end in the server being left out within 15 s. Nobody has seen the resized situations fail without their fixes.

@@ -1,23 +1,18 @@
 """A server that answers heartbeats while one of its threads, its disk or its etcd hangs is named and left out."""
 
 import contextlib
-import ctypes
-import json
 import os
 import signal
 import socket
 import subprocess
-from pathlib import Path
-
-import pytest
 
 from support.consortium import ETCD_PORTS
+from support.hangs import status_from, stopped_thread
 from support.pool import group_members
 from support.program import wait_until
 from support.stored_steps import pool_of, status_of
 
 IC = "merger:n=20000,seed=1"
-PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_DETACH, WAIT_FOR_ANY_THREAD = 0x4206, 0x4207, 17, 0x40000000
 
 # While the file $HANG_FLAG exists, no read of a file of the store returns.
 HANGING_READS = r"""
@@ -37,31 +32,6 @@ static ssize_t hanging_read(int fd, void* data, size_t size, off_t at) {
 ssize_t pread(int fd, void* data, size_t size, off_t at) { return hanging_read(fd, data, size, at); }
 ssize_t pread64(int fd, void* data, size_t size, off_t at) { return hanging_read(fd, data, size, at); }
 """
-
-
-@contextlib.contextmanager
-def stopped_thread(server, name):
-    def ptrace(request):
-        return ctypes.CDLL(None).ptrace(ctypes.c_long(request), ctypes.c_long(thread), None, None) == 0
-
-    # Threads inherit the name of the one that has started them, and have higher numbers.
-    tasks = Path(f"/proc/{server.pid}/task").iterdir()
-    thread = min(int(task.name) for task in tasks if (task / "comm").read_text().strip() == name)
-    if not ptrace(PTRACE_SEIZE):
-        pytest.skip("this user may not trace its own processes")
-    assert ptrace(PTRACE_INTERRUPT)
-    os.waitpid(thread, WAIT_FOR_ANY_THREAD)
-    try:
-        yield
-    finally:
-        ptrace(PTRACE_DETACH)
-
-
-def status_from(labs, name):
-    with contextlib.suppress(OSError):
-        if (answer := labs.request(name, "/v1/status")).status == 200:
-            return json.loads(answer.body)
-    return {}
 
 
 def require_progress_and_a_reason(labs, name, words):
