@@ -8,11 +8,12 @@ namespace {
 constexpr uint64_t kPackedParticleBytes = 40;  // Roughly.
 // The arrivals in a log may add up to this many times the slice. Its 96 coded kicks take the room of about eight.
 constexpr uint64_t kMaxTurnovers = 4;
-// A log of this many changes takes about twice the room of a base.
-constexpr uint64_t kChangesWorthABase = 20;
 // On a very tight disk a slice may take this much for each particle, which is one and a half bases. The room that
 // `submit` demands for a run depends on it (kMinStepsOfRoomToAdvance).
 constexpr uint64_t kMaxTightBytesPerParticle = 60;
+// Slices share their log files, and a file is deleted whole. So a slice with small changes keeps the changes of all the
+// others on the disk, and its log must be as short as theirs. This many usual changes take about half a base.
+constexpr uint64_t kMaxTightChanges = 6;
 
 // The first, and as many more as can share its file.
 std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {
@@ -47,8 +48,8 @@ std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Re
     bool must_be_small = false;
     if (version.step == Step{} || !is_held(version.step - 1)) {
       // The log before it is stored for its sake alone. If the next step is held too, the hold will soon move on.
-      must_be_small = room == DiskRoom::very_tight;
-      if (must_be_small) max_depth = std::min(max_depth, kChangesWorthABase);
+      must_be_small = room >= DiskRoom::very_tight;
+      if (must_be_small) max_depth = std::min(max_depth, kMaxTightChanges);
       if (!is_held(version.step + 1)) max_depth = 0;
       spares_backups = version != retention.committed && retention.is_only_served(version.run, version.step);
     }
@@ -60,7 +61,8 @@ std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Re
         const uint64_t limit = kMaxServedLogBytesPerParticle * entry.info.tally.count;
         if (room == DiskRoom::ample || catalog.bytes_freed_by_a_base(entry, retention) <= limit) continue;
       }
-      const uint64_t most_bytes = kMaxTightBytesPerParticle * entry.info.tally.count + Disk::kBlockBytes;
+      const uint64_t most_per_particle = room == DiskRoom::full ? kPackedParticleBytes : kMaxTightBytesPerParticle;
+      const uint64_t most_bytes = most_per_particle * entry.info.tally.count + Disk::kBlockBytes;
       const bool is_too_large = must_be_small && catalog.bytes_freed_by_a_base(entry, retention) > most_bytes;
       if (is_too_large || catalog.depth(entry) > max_depth) due.push_back(entry.info);
     }

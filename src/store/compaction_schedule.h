@@ -19,8 +19,9 @@ constexpr uint64_t kMaxServedLogBytesPerParticle = 50;
 
 enum class DiskRoom {
   ample,
-  tight,      // The logs of served steps are worth compacting.
-  very_tight  // So is the log of the newest steps.
+  tight,       // The logs of served steps are worth compacting.
+  very_tight,  // So is the log of the newest steps.
+  full         // The run may be waiting for this disk, so every log that a base would shrink is compacted.
 };
 
 // How often an owner sends a slice as a new base, if `arrivals` of its `count` particles are new in each step. A change

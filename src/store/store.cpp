@@ -22,6 +22,8 @@ constexpr uint64_t kMinLogsOnADisk = 64;
 constexpr uint64_t kLogOverSmallBatch = 256;
 // Beyond this share of the usable space, the store spends CPU time to keep its logs short.
 constexpr uint64_t kShortOfSpaceParts = 2, kShortOfSpaceDivisor = 3;
+// A little below the share at which the leader gives a server no new steps (kFullShare).
+constexpr uint64_t kFullParts = 5, kFullDivisor = 6;
 
 using Batch = std::vector<const SliceRecord*>;
 
@@ -44,6 +46,7 @@ bool lasts(const Retention::OfRun& run, Step step) {
 }
 
 DiskRoom room_on(const Disk::Space& space) {
+  if (space.used > space.usable() / kFullDivisor * kFullParts) return DiskRoom::full;
   if (space.used > space.usable() / kShortOfSpaceDivisor * kShortOfSpaceParts) return DiskRoom::very_tight;
   return is_short(space) ? DiskRoom::tight : DiskRoom::ample;
 }

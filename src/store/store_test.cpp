@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <atomic>
 #include <thread>
 
@@ -125,6 +126,30 @@ TEST(Store, AVeryTightDiskCompactsTheShortLogOfARunThatWaits) {
   disk.set_capacity(disk.space().used * 7 / 4);  // A quarter of so small a disk is its reserve.
   collect_all_garbage(store, run, 0);
   EXPECT_LT(disk.space().used, base_bytes * 3 / 2);
+}
+
+// The first step stays, so the newest step is nothing but changes, which are in files that the slices share.
+TEST(Store, AVeryTightDiskEndsTheLogsOfAllSlicesTogether) {
+  SampleRun run(8, 20'000, 1);
+  MemoryDisk disk;
+  Store store(disk, {.log_bytes = 1});
+  store.write(run.bases());
+  for (int step = 0; step < 8; ++step) store.write(run.step());
+  disk.set_capacity(disk.space().used * 7 / 4);
+  collect_all_garbage(store, run, 0, {Step{0}});
+  EXPECT_EQ(store.versions(kRun).size(), 2);
+}
+
+TEST(Store, AFullDiskKeepsNoLogThatABaseWouldShrink) {
+  SampleRun run(1, 20'000, 1);
+  MemoryDisk disk;
+  Store store(disk, {.log_bytes = 1});
+  store.write(run.bases());
+  for (int step = 0; step < 3; ++step) store.write(run.step());
+  disk.create("other")->append(std::array{ByteView(Bytes(8 * disk.space().used, 'x'))});
+  disk.set_capacity(disk.space().used * 3 / 2);
+  collect_all_garbage(store, run, 0);
+  EXPECT_EQ(store.versions(kRun).size(), 1);
 }
 
 TEST_F(StoreTest, RebuildsSlicesAfterARestart) {

@@ -12,6 +12,11 @@ namespace {
 
 using Hold = pb::Hold;
 
+// A server's metadata log, its open log files, and the steps that a fast run writes before the leader hears that the
+// disk is full. None of these shrinks with the run.
+constexpr double kOverheadBytesOfAServer = 4e6;
+constexpr double kMaxOverheadShare = 0.125;
+
 uint64_t particles_in(const History& history) { return history.empty() ? 0 : history.newest().tally().count(); }
 
 // Whether the run advances, or will when it has its turn or is resumed.
@@ -157,7 +162,9 @@ RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& i
                         uint64_t particles) {
   const Claims others = count_claims(retention, inputs, run.id());
   RoomForRun room{.needed = bytes_of(particles, copies_of_first_step(run)), .uploads = others.uploads};
-  room.left = kFullShare * static_cast<double>(inputs.disks.usable_bytes) - others.lasting - others.least_logs;
+  const auto usable = static_cast<double>(inputs.disks.usable_bytes);
+  const double overhead = std::min(kOverheadBytesOfAServer * inputs.config.members_size(), kMaxOverheadShare * usable);
+  room.left = kFullShare * usable - overhead - others.lasting - others.least_logs;
   if (run.has_last_step() && run.last_step() <= run.first_step()) return room;
 
   const double step = bytes_of(particles, copies_of(run));

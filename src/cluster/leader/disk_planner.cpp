@@ -1,7 +1,6 @@
 #include "cluster/leader/disk_planner.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "cluster/state/storage_params.h"
@@ -136,7 +135,8 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   const bool is_pool_crowded = used_bytes > kCrowdedShare * usable_bytes;
   // Every slice needs a second machine, so no machine can store more than all the others together.
   if (usable_of_machine.size() >= 2) {
-    const double largest = std::ranges::max(usable_of_machine | std::views::values);
+    double largest = 0;
+    for (const auto& [machine, bytes] : usable_of_machine) largest = std::max(largest, bytes);
     usable_bytes = std::min(usable_bytes, 2 * std::max(usable_bytes - largest, 1.0));
   }
   // The disks of absent members, and those that have not been reported yet, are probably like the others.

@@ -1,5 +1,7 @@
 #include "cluster/server/store_worker.h"
 
+#include <utility>
+
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
 #include "dynamics/grid_change.h"
@@ -20,6 +22,7 @@ constexpr uint64_t kScrubPieceBytes = 128 << 10;
 // A disk that had no room for a step says so for this many suspicion timeouts, and twice as long if it happens again.
 constexpr int kFirstRefusal = 4;
 constexpr int kLongestRefusal = 64;
+constexpr uint64_t kFreedToEndARefusal = 8;  // This part of the usable space.
 
 void write_test_file(Disk& disk, size_t bytes) {
   const std::string name = "disk-test";
@@ -116,6 +119,18 @@ void StoreWorker::note_refusal() {
   if (context_.now() > refusing_until_ + kLongestRefusal * unit) refusal_rest_ = {};
   refusal_rest_ = std::clamp(2 * refusal_rest_, kFirstRefusal * unit, kLongestRefusal * unit);
   refusing_until_ = context_.now() + refusal_rest_;
+  last_commit_or_refusal_ = context_.now();
+  used_at_refusal_ = context_.disk.space().used;
+}
+
+// A long rest spares the run further failed epochs. It only does harm if the run stands still and the disk has room.
+void StoreWorker::end_needless_refusal() {
+  if (context_.now() >= refusing_until_) return;
+  if (context_.now() < last_commit_or_refusal_ + kFirstRefusal * context_.options.timing.suspicion) return;
+  const Disk::Space space = context_.disk.space();
+  if (space.used + space.usable() / kFreedToEndARefusal > used_at_refusal_) return;
+  refusing_until_ = context_.now();
+  refusal_rest_ = {};
 }
 
 pb::DiskReport StoreWorker::disk_report() const {
@@ -131,6 +146,9 @@ pb::DiskReport StoreWorker::disk_report() const {
 }
 
 void StoreWorker::retain(Retention retention) {
+  if (std::exchange(committed_, retention.committed.step) != retention.committed.step) {
+    last_commit_or_refusal_ = context_.now();
+  }
   retained_runs_.clear();
   for (const auto& [run, of_run] : retention.runs) {
     if (of_run.physics) retained_runs_.insert(run);
@@ -197,6 +215,7 @@ void StoreWorker::tick() {
     context_.event("damaged copy found");
     handlers_.failed(std::make_exception_ptr(DataError("a stored copy is damaged")));
   }
+  end_needless_refusal();
   has_garbage_ |= context_.store.must_lower_floor();
   copy_source_.tick();
   next_background_job();

@@ -61,6 +61,7 @@ class StoreWorker {
   void scrub();
   void background_job(Task job, OnFailure done = {});
   void note_refusal();
+  void end_needless_refusal();
   void test_speed();
   void carry_out(const LocalOrder& local);
 
@@ -73,6 +74,9 @@ class StoreWorker {
   WriteSpeed speed_;
   Duration refusal_rest_{};
   Instant refusing_until_{};
+  uint64_t used_at_refusal_ = 0;
+  Step committed_;
+  Instant last_commit_or_refusal_{};
 
   bool has_garbage_ = false;
   bool collected_last_ = false;  // The last background job was to collect garbage.

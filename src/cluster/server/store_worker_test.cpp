@@ -72,6 +72,23 @@ TEST_F(StoreWorkerTest, ASlowScrubDoesNotKeepOldStepsFromBeingDeleted) {
   EXPECT_LT(store.versions(SampleRun::kRun).size(), 30);
 }
 
+TEST_F(StoreWorkerTest, ADiskThatHasRoomAgainDoesNotKeepAWaitingRunWaitingLongerEachTime) {
+  const Bytes filler(3 << 20, 'x');
+  const ByteView part = filler;
+  disk.set_capacity(4 << 20);
+  const SliceRecord change = run.step().front();
+  for (int refusal = 0; refusal < 4; ++refusal) {
+    disk.create("filler")->append({&part, 1});
+    worker.store(change);
+    pool.run(3s);
+    ASSERT_TRUE(worker.disk_report().refuses_writes());
+    disk.remove("filler");
+    pool.run(4s);
+    worker.tick();
+    ASSERT_FALSE(worker.disk_report().refuses_writes());
+  }
+}
+
 TEST_F(StoreWorkerTest, EndlessGarbageDoesNotStopTheScrub) {
   for (uint64_t seed = 0; seed < 20; ++seed) disk.corrupt(seed);
   for (int step = 0; step < 20 && store.losses() == 0; ++step) {
