@@ -8,6 +8,6 @@
 
 The further steps fill the fastest servers first. In one trial two of four reached 85% while the others were half empty, so the run waited and `latest` was refused. The run now waits only if the pool as a whole is crowded, or if no two machines have room. While it waits, `latest` moves to the newest step, which costs nothing.
 
-**The test.** `RetentionPolicyTest.LatestKeepsItsPaceOnDisksWithRoomForElevenSteps`.
+**The test.** `RetentionPolicyTest.LatestKeepsItsPaceOnDisksWithRoomForElevenSteps`. What is left of the bug is shown by `test_latest_keeps_up_with_a_run_that_leaves_room_for_few_served_steps` in `tests/known_issues/test_small_disks.py`, which is expected to fail. To refuse such runs at `submit` would end it, and has not been tried.
 
 **What it cost.** On such disks the stores compact more often, and a visitor who returns to a step is more likely to wait for a pin.

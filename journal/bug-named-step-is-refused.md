@@ -9,4 +9,4 @@ To answer without the header, or with a shorter promise, would only break anothe
 step, even as `latest`, to a token that has used up its room. Every server would have to know each token's share, and the room would have to be planned against the kept steps of the whole run.
 It has not been built.
 
-**The test.** `test_a_step_that_an_answer_names_stays_for_a_token_that_has_used_its_room`, which is expected to fail.
+**The test.** `test_a_step_that_an_answer_names_stays_for_a_token_that_has_used_its_room` in `tests/known_issues/test_small_disks.py`, which is expected to fail.

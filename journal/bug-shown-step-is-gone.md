@@ -12,4 +12,4 @@
 
 Under a `--disk` of less than 5 GB, etcd now [takes less room](bug-folder-outgrows-its-limit.md), so fewer runs are affected.
 
-**The test.** `test_a_step_that_a_status_shows_stays_on_small_disks`, which is expected to fail.
+**The test.** `test_a_step_that_a_status_shows_stays_on_small_disks` in `tests/known_issues/test_small_disks.py`, which is expected to fail.

@@ -93,6 +93,8 @@ that the check after the situation may have to recompute could not fit in its 15
 `repeated-removal` could choose a server that stored nothing, whose removal was not slow. It now chooses a holder of the newest step. No check has changed.
 `RetentionPolicyTest.PinsGetOnlyTheRoomThatKeptStepsWillNotNeed` expects exactly 7 pins instead of 8, since the plan now counts the checkpoint that a long run will get.
 `FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn` and `KeptStepsDoNotGiveWayToPins` now say how much room is missing, which is a new input of the policy. They expect the same as before.
+An independent review found all three justified. The count of pins is still exact, and follows from the new sum. The other two keep their assertions, and without the new input no step would be dropped, so one would fail and the other prove nothing.
+
 ## With the fixes for hostile members and wrong clocks
 
 | Test | What changed | Why |

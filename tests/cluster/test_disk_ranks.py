@@ -106,32 +106,6 @@ def test_a_run_that_cannot_fit_is_refused(tmp_path, from_file):
         assert max(server["disk_used_bytes"] for server in status["servers"]) < 5 * MEGABYTE
 
 
-@pytest.mark.xfail(reason="a status shows steps that small disks cannot keep; see journal/bug-shown-step-is-gone.md")
-def test_a_step_that_a_status_shows_stays_on_small_disks(tmp_path):
-    with pool_of(tmp_path, "abcd", "--disk", 40 * MEGABYTE) as labs:
-        labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01)
-        labs.advance(150)
-        step = status_of(labs)["step"]
-        time.sleep(5)
-        assert labs.request("a", f"/v1/steps/{step}/sums").status == 200
-
-
-@pytest.mark.xfail(reason="a reader's pin is not renewed without room; see journal/bug-named-step-is-refused.md")
-def test_a_step_that_an_answer_names_stays_for_a_token_that_has_used_its_room(tmp_path):
-    with pool_of(tmp_path, "abcd", "--disk", 40 * MEGABYTE) as labs:
-        token = new_token(labs, "ada")
-        labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01)
-        labs.advance(30)
-        named, end = set(), time.monotonic() + 60
-        while time.monotonic() < end:
-            for step in "latest", "newest", *named:
-                answer = labs.request("b", f"/v1/steps/{step}/sums", token=token)
-                assert step not in named or answer.status in (200, 503), answer.body
-                if answer.status == 200:
-                    named.add(answer.headers["Driftwell-Step"])
-            time.sleep(2)
-
-
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
 
 
