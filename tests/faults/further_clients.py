@@ -332,7 +332,7 @@ class Clients:
         """Asks all servers the same wide question at once."""
         os.environ["DRIFTWELL_TOKEN"] = self.tokens["crowd"]
         settings = types.SimpleNamespace(out=self.options.out / "clients-crowd.jsonl", ca=None, seed=self.options.seed,
-                                         extent=100, bytes_per_s=1e6)
+                                         extent=100, bytes_per_s=1e6, max_id=record.LOW_IDS)
         recorder = record.Recorder(settings)
         researcher = record.Researcher(recorder, "crowd")
         researcher.topic = self.run
