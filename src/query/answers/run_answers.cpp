@@ -79,8 +79,10 @@ Json describe_replays(const PoolView& view) {
 }
 
 Json describe(const pb::Shortfall& shortfall) {
-  return {
-      {"steps", shortfall.steps()}, {"bytes", shortfall.bytes()}, {"unreadable_steps", shortfall.unreadable_steps()}};
+  return {{"steps", shortfall.steps()},
+          {"bytes", shortfall.bytes()},
+          {"unreadable_steps", shortfall.unreadable_steps()},
+          {"unchecked_steps", shortfall.unchecked_steps()}};
 }
 
 Json describe(const pb::MemberEntry& member, const pb::ServerStatus& status) {
@@ -139,8 +141,8 @@ std::vector<std::string> alerts_of(const PoolView& view, std::vector<std::string
   const pb::ClusterConfig& config = *view.config;
   std::vector<std::string> alerts = std::move(signed_alerts);
   std::ranges::move(alert_texts(config), std::back_inserter(alerts));
-  std::ranges::move(skipped_snapshot_alerts(config), std::back_inserter(alerts));
   std::ranges::move(coarse_grid_alerts(config, view.histories), std::back_inserter(alerts));
+  std::ranges::move(snapshot_alerts(config), std::back_inserter(alerts));
   return alerts;
 }
 
