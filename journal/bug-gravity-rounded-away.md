@@ -13,12 +13,14 @@ out the rounding to the grid, and nothing watched it.
 - Physics version 6 gives every run the finer unit, scaled with the accuracy. A system can then spread about 1,000-fold.
   Versions 4 and 5 keep their grids and their bits.
 - A kept grid carries the physics that it was chosen for (`Physics::grid_basis`), and the 16-fold rule compares with that.
-- Every step of every version counts the kicks that were too coarse. Over 1% of them gives a warning and an alert.
+- Every step of every version counts the kicks that were too coarse. Over 0.1% of them gives a warning and an alert, since
+  the accuracy is promised up to the 99.9th percentile.
   `--new-grid` then goes on from a snapshot or a branch with a new grid.
 - `--forces` reports the kick that is applied.
 
 No 64-bit grid can hold the kick of an outlier at 1e14 softening lengths beside the speeds of the rest. Such an input
-still runs. `--forces` now shows that its kick is zero, and the warning comes if over 1% of the particles are that far out.
+still runs. `--forces` now shows that its kick is zero, and the warning comes if over 0.1% of the particles are that far out.
+That case [is still open](bug-far-outliers-get-no-kick.md).
 
 **Test.** `tests/cli/test_applied_forces.py`, and `test_a_pool_tells_of_an_outgrown_grid_and_a_branch_gets_a_new_one` in
 `tests/cluster/test_true_successes.py`.

@@ -8,7 +8,8 @@ coefficients overflowed a float, and were then multiplied by a direction of zero
 
 **Fix.** Those two coefficients saturate, so the product is zero. Finite results keep their bits in every version. A force
 that is not finite is now named as such, and is never written. If the softening is finer than the position grid, a note
-says which distance the potential of coincident particles stands for.
+says which distance the potential of coincident particles stands for. An input that begins with such particles
+[gets a finer grid](bug-potential-of-coincident-point-masses.md).
 
 **Test.** `test_a_large_heap_of_point_masses` in `tests/cli/test_applied_forces.py`, and
 `Accuracy.HoldsForALargeHeapOfPointMasses`.

@@ -6,7 +6,8 @@
 origins, and the grids were never compared.
 
 **Fix.** A start must have the record's grid and time as well as its digest. A model and each change of grid must give
-the recorded grid. The record's count of particles, and the times and grids of its stretches, are checked too.
+the recorded grid. The record's count of particles, and the times and grids of its stretches, are checked too. From
+physics version 6 on, its units must agree with G. Older runs may be from before that was required.
 
 **Test.** `test_the_same_integers_on_another_grid_are_another_input` and `test_an_edited_record_is_not_verified` in
 `tests/cluster/test_true_successes.py`.

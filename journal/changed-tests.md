@@ -59,13 +59,22 @@ crowded machine because a disk was found slow. The test is about full disks, so 
 
 ## With physics version 6
 
-These wait for their review. [The entry on the velocity grid](bug-gravity-rounded-away.md) has the background.
+[The entry on the velocity grid](bug-gravity-rounded-away.md) has the background.
 
 | Test | What it came to accept | Reason |
 |---|---|---|
 | `GridChoice.LetsAColdSystemFallToTheBottomOfItsPotential` | A velocity of 1,000 km/s may take 52 bits, not 36 | The finer unit is the fix. The old limit still holds for version 5, and the new one keeps velocities exact in a snapshot |
 | `Leapfrog.RoundsAnAccelerationOfAnySizeFinely` | It uses a velocity grid that suits each acceleration | It relied on `--forces` leaving out the grid, which was the bug. Its tolerances are the same, and a new test compares the reported kick with the applied one |
 | `test_awkward_input[outliers]` | The reported force on an outlier may be off by half a unit of the velocity grid, which must be under 2^-45 of the median kick | It passed only because `--forces` hid that rounding. All other limits are the same. The outliers' potentials are still checked in full, and so are their unrounded forces, in `Accuracy.HoldsAcrossTheWholeGrid` |
+| `test_a_particle_that_would_leave_the_grid_stops_the_run` | Its input runs under version 5, and under version 6 with a larger G | With G = 1 every kick of that input was rounded away beside its fast particle, so version 6 refuses it. The assertions are the same |
+
+An independent review found the changes to the two unit tests and to the test of leaving the grid justified. It found that `test_awkward_input[outliers]`
+**is weaker than it was, and that its old assertion was right.** That assertion passed only because `--forces` hid the rounding, and the promise is really broken
+for this input. So the old assertion is back, unchanged but for allowing a refusal, in `tests/known_issues/test_far_outliers.py`, and
+[the bug is open](bug-far-outliers-get-no-kick.md). The weaker test stays, as it checks everything but that rounding.
+
+## A server that failed an audit
+
 `test_at_most_a_fifth_of_the_pool_is_barred_and_one_command_lifts_every_bar_and_alert` required 200 more steps while a server that had failed an audit was neither barred nor
 pardoned. That was [the bug](bug-known-wrong-forces-go-on.md). It now requires that the run waits until the pardon, and the 200 steps after it.
 ## The memory that a particle takes
@@ -76,7 +85,9 @@ No limit on a result has changed.
 - `Balancer.RespectsLimitsOnMemoryAndDisk` still gives one server room for 500,000 particles.
 - `test_collapse.py` still gives each server room for 70,000, and the message that it expects names the new amount.
 - The simulator's tight pools have 130 bytes a particle on each server, in place of 80. Any two servers must have room for the run, and 130 is the least that gives them that.
-| `test_a_particle_that_would_leave_the_grid_stops_the_run` | Its input runs under version 5, and under version 6 with a larger G | With G = 1 every kick of that input was rounded away beside its fast particle, so version 6 refuses it. The assertions are the same |
+
+An independent review found all three justified. The first two keep the same room in particles and the same assertions. In the simulator, a server now has room
+for half of the run and not for two fifths. That is less tight, but with less, two servers would wait, as they now must.
 
 ## Old disks in any labs
 

@@ -18,6 +18,8 @@ namespace driftwell {
 namespace {
 
 constexpr std::chrono::seconds kProgressEvery(10);
+// A run of an older version may be from before the units had to agree with G.
+constexpr uint32_t kFirstVersionWithTrueUnits = 6;
 
 // Steps with one physics. A branch begins another.
 struct Stretch {
@@ -37,6 +39,7 @@ struct Stretch {
 struct Record {
   std::string name;
   uint64_t count = 0;
+  Units units;
   std::vector<Stretch> stretches;
   std::map<uint64_t, std::string> digests;
 };
@@ -50,10 +53,19 @@ void check_sequence(const Stretch& before, const Stretch& next) {
   }
 }
 
+// No digest depends on the units, but they fix the value of G.
+void check_units(const Units& units, const Physics& physics) {
+  if (physics.version < kFirstVersionWithTrueUnits || units.agree_with(physics.G)) return;
+  throw DataError("the run has G = {:g}, but in the record's units it would be {:g}", physics.G, units.G());
+}
+
 Record read_record(const std::string& path) try {
   const Json json = Json::parse(read_file(path));
   if (json.at("format") != kRecordFormat) throw InputError("{} is a record of another format", path);
-  Record record{.name = json.at("name"), .count = json.at("n")};
+  const Json& units = json.at("units");
+  Record record{.name = json.at("name"),
+                .count = json.at("n"),
+                .units = {units.at("length_cm"), units.at("mass_g"), units.at("velocity_cm_s")}};
   for (const Json& stretch : json.at("stretches")) {
     const auto physics = from_json<pb::Physics>(stretch.at("physics").dump());
     require_physics_version(physics.version());
@@ -276,6 +288,7 @@ class Verifier {
 
 std::string verify_record(const VerifyOptions& options) {
   const Record record = read_record(options.record);
+  check_units(record.units, record.stretches.back().physics);
   const uint64_t goal = options.to.value_or(record.digests.rbegin()->first);
   if (!record.digests.contains(goal)) throw InputError("the record lists no digest for step {}", goal);
   State start = options.ic.empty() ? start_from_model(record.stretches.front()) : start_from_file(record, options.ic);

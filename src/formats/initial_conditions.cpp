@@ -21,6 +21,8 @@ constexpr double kFinestAccuracy = 1e-5;  // Forces are summed in single precisi
 constexpr double kCoarsestAccuracy = 0.1;
 // An export keeps its grid while its physics stays within this factor of the GridBasis that the grid was chosen for.
 constexpr double kGridKeptWithinFactor = 16;
+// Older versions keep the grids that they had, so that their runs can be repeated and verified.
+constexpr uint32_t kFirstVersionThatResolvesHeaps = 6;
 
 using TypeSet = std::array<bool, kTypes>;
 
@@ -207,6 +209,46 @@ Inspection inspect(const SnapshotReader& reader, const std::string& ic) {
   return found;
 }
 
+// The smallest softening that is finer than the grid, if two particles with such softenings share a point of the grid
+// and either has mass. Points are compared by their checksums.
+std::optional<double> unresolved_heap(const SnapshotReader& reader, const Physics& physics) {
+  if (smallest_softening(physics) >= physics.grid.position_unit) return std::nullopt;
+  DuplicateFinder points;
+  std::vector<uint64_t> massless;
+  reader.read([&](const Batch& batch) {
+    if (physics.softening[batch.type] >= physics.grid.position_unit) return;
+    for (size_t i = 0; i < batch.size(); ++i) {
+      GridVector position{};
+      for (int axis = 0; axis < 3; ++axis)
+        position[axis] = position_on_grid(physics.grid, axis, batch.position[3 * i + axis]).value_or(0);
+      const uint64_t point = checksum({reinterpret_cast<const char*>(position.data()), sizeof position});
+      batch.mass[i] > 0 ? points.add({&point, 1}) : massless.push_back(point);
+    }
+  });
+  std::ranges::sort(massless);
+  massless.erase(std::unique(massless.begin(), massless.end()), massless.end());
+  points.add(massless);
+  return points.find() ? std::optional(smallest_softening(physics)) : std::nullopt;
+}
+
+// Point masses usually get a grid that is coarser than their softening, for the sake of its range. But the potential of
+// particles on one point depends on the softening alone, and no kernel is narrower than one unit of the grid.
+Grid choose_grid_for_file(const SnapshotReader& reader, const InputExtent& extent, Physics physics) {
+  Grid& grid = physics.grid = choose_grid(extent, physics);
+  if (physics.version < kFirstVersionThatResolvesHeaps) return grid;
+  const std::optional<double> softening = unresolved_heap(reader, physics);
+  if (!softening) return grid;
+  grid.position_unit = std::ldexp(1.0, std::ilogb(*softening));
+  for (int axis = 0; axis < 3; ++axis) {
+    if (position_on_grid(grid, axis, extent.low[axis]) && position_on_grid(grid, axis, extent.high[axis])) continue;
+    throw InputError(
+        "some particles lie on one point, and no 64-bit grid can hold the input and resolve their softening of {:g}: "
+        "use a wider --softening, or merge them",
+        *softening);
+  }
+  return grid;
+}
+
 std::vector<Key> sample_keys(Survey& survey, const Grid& grid) {
   std::vector<Key> keys;
   for (const Survey::Specimen& specimen : survey.specimens()) {
@@ -239,7 +281,7 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
   Inspection found = inspect(reader, ic);
   const InputExtent extent = found.survey.extent();
   const bool restore = found.unedited_export && keep_grid(*exported, choices, initial.physics);
-  if (!restore) initial.physics.grid = choose_grid(extent, initial.physics);
+  if (!restore) initial.physics.grid = choose_grid_for_file(reader, extent, initial.physics);
   const Grid grid = initial.physics.grid;
   if (smallest_softening(initial.physics) < grid.position_unit) {
     initial.notes.push_back(

@@ -103,11 +103,13 @@ def test_an_input_that_no_grid_can_serve_is_refused(rng, driftwell, tmp_path):
         assert done.returncode == 2 and "resolve kicks" in done.stderr
 
 
-def test_far_outliers_draw_the_warning_only_if_they_are_over_a_hundredth(rng, evolve):
+def test_far_outliers_draw_the_warning_only_if_they_are_over_a_thousandth(rng, evolve):
     workload = workloads.outliers(rng, 5000)
     workload.snapshot.position[-100:] = on_spheres(rng, np.full(100, 1e12))
     assert WARNING in evolve(workload, 1).stderr
-    workload.snapshot = workload.snapshot[:-60]
+    workload.snapshot = workload.snapshot[:-90]
+    assert WARNING in evolve(workload, 1).stderr
+    workload.snapshot = workload.snapshot[:-6]
     assert WARNING not in evolve(workload, 1).stderr
 
 
@@ -129,3 +131,22 @@ def test_a_large_heap_of_point_masses(rng, evolve):
     assert np.isfinite(snapshot.acceleration).all() and np.isfinite(snapshot.potential).all()
     assert meets(direct.errors(snapshot, workload, range(0, 10_000, 20))[0])
     assert len(evolve(workload, 1).lines) == 2
+
+
+@pytest.mark.parametrize("kernel", ["spline", "plummer"])
+@pytest.mark.parametrize("masses", [[0.02] * 2, [0.02] * 3000, [0.02, 0]], ids=["pair", "heap", "tracer"])
+def test_point_masses_on_one_point_get_their_potential_or_are_refused(masses, kernel, rng, evolve, driftwell, tmp_path):
+    snapshot = workloads.blob(rng, 500) + Snapshot.of(np.full((len(masses), 3), 3.0), 0, masses)
+    workload = Workload(snapshot, 1e-12, 1e-5, kernel=kernel)
+    forces, potentials = direct.errors(evolve(workload, 0, "--forces").snapshot(), workload, range(400, 502))
+    assert meets(forces) and potentials.max() < 1e-3
+    there = evolve(workload, 3)
+    assert evolve(there.path, 3, "--backward").digests == there.digests[::-1]
+    done = driftwell("evolve", "--ic", write_hdf5(tmp_path / "in.hdf5", snapshot), *Workload(snapshot, 1e-30, 1e-5).flags(),
+                     "--steps", 0, "--out", "/dev/null", check=False)
+    assert done.returncode == 2 and "on one point" in done.stderr
+
+
+def test_tracers_may_start_from_one_point_whatever_the_softening(rng, evolve):
+    tracers = Snapshot.of(np.full((10, 3), 3.0), rng.normal(0, 10, (10, 3)), 0)
+    assert len(evolve(Workload(workloads.blob(rng, 500) + tracers, 1e-30, 1e-5), 1).lines) == 2

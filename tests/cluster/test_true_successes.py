@@ -34,6 +34,7 @@ def test_an_edited_record_is_not_verified(tmp_path):
     driftwell("run", "--ic", "plummer:n=200", "--dir", tmp_path / "run", "--threads", 1, "--steps", 2)
     text, record = driftwell("record", "--from", tmp_path / "run").stdout, tmp_path / "record.json"
     edits = [lambda it: it.update(n=2000), lambda it: it["stretches"][0].update(time=1.0),
+             lambda it: it["units"].update(length_cm=3.085678e24),
              lambda it: it["stretches"][0]["physics"].update(position_origin=[5, 0, 0])]
     for edit, status in (lambda it: None, 0), *((edit, 1) for edit in edits):
         edit(contents := json.loads(text))
