@@ -1,13 +1,15 @@
 #include "cluster/health/blame.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "cluster/health/params.h"
 
 namespace driftwell {
 namespace {
 
-// To be accused counts double. An accuser has at least reached the leader, which a dead server cannot.
+// To be accused counts double when a silence is to be explained. An accuser has at least reached the leader, which a
+// dead server cannot. Otherwise it only breaks ties, since a lab with a slow uplink accuses those to whom it sends.
 constexpr double kAccusedFactor = 2;
 
 struct Case {
@@ -49,10 +51,10 @@ bool involves_several_machines(const Case& against) {
   return against.weight - worst >= health::kMinShareBeyondOneMachine * against.weight;
 }
 
-bool has_three_labs(const ServerPlaces& places) {
+size_t count_labs(const ServerPlaces& places) {
   std::set<std::string> labs;
   for (const auto& [server, place] : places) labs.insert(place.lab);
-  return labs.size() >= 3;
+  return labs.size();
 }
 
 }  // namespace
@@ -75,17 +77,26 @@ std::optional<Culprit> blame(const Evidence& evidence, const ServerPlaces& place
           own != cases.end() && own->second.weight >= health::kMinShareBeyondOneMachine * against.weight;
       return against.other_labs.size() >= 2 && (involves_leader || involves_several_machines(against));
     }
-    return involves_several_machines(against) && (against.other_labs.size() != 1 || !has_three_labs(places));
+    return involves_several_machines(against) && (against.other_labs.size() != 1 || count_labs(places) < 3);
   };
 
   const std::pair<const Party, Case>* worst = nullptr;
-  const auto rank = [](const auto& entry) { return std::pair(entry.second.score, !entry.first.is_lab()); };
+  const auto rank = [&](const auto& entry) {
+    return std::tuple(to_explain ? 0 : entry.second.weight, entry.second.score, !entry.first.is_lab());
+  };
   for (const auto& entry : cases) {
     if (can_be_blamed(entry.first, entry.second) && (!worst || rank(entry) > rank(*worst))) worst = &entry;
   }
   if (!worst || worst->second.weight <= 0) return {};
   const auto& [party, against] = *worst;
   return Culprit{party, against.servers, against.weight / total_weight};
+}
+
+// If all links between three labs are equally bad, each lab is at one end of two thirds of them. That proves nothing.
+bool is_clearly_at_fault(const Culprit& culprit, const ServerPlaces& places) {
+  const size_t labs = count_labs(places);
+  const double by_chance = culprit.party.is_lab() && labs >= 3 ? 2.0 / static_cast<double>(labs) : 0;
+  return culprit.share - by_chance >= health::kClearShare * (1 - by_chance);
 }
 
 }  // namespace driftwell

@@ -53,4 +53,7 @@ struct Culprit {
 std::optional<Culprit> blame(const Evidence& evidence, const ServerPlaces& places, ServerId leader,
                              std::optional<Accusation> to_explain = {});
 
+// Whether so much of the evidence is against the culprit that the pool would do better without it.
+bool is_clearly_at_fault(const Culprit& culprit, const ServerPlaces& places);
+
 }  // namespace driftwell

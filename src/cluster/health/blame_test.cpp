@@ -43,6 +43,19 @@ TEST(Blame, BlamesALabOnlyIfSeveralOfItsMachinesStallTowardSeveralLabs) {
   EXPECT_FALSE(blamed({{30, 20}, {31, 21}}).is_lab());
 }
 
+TEST(Blame, BlamesALabWithASlowUplinkAndNotTheLabToWhichItSendsMost) {
+  EXPECT_EQ(blamed({{20, 30}, {21, 31}, {22, 32}, {23, 33}, {24, 40}, {25, 41}, {50, 34}}), Party{.lab = "lab2"});
+}
+
+TEST(Blame, NoLabOfThreeIsClearlyAtFaultIfAllLinksBetweenThemStall) {
+  ServerPlaces places = five_labs();
+  std::erase_if(places, [](const auto& entry) { return entry.first >= 40; });
+  Evidence evidence{{{20, 30}, 1}, {{31, 21}, 1}, {{22, 12}, 1}, {{13, 23}, 1}};
+  EXPECT_TRUE(is_clearly_at_fault(*blame(evidence, places, kLeader), places));
+  evidence.insert({{{14, 34}, 1}, {{35, 15}, 1}});
+  EXPECT_FALSE(is_clearly_at_fault(*blame(evidence, places, kLeader), places));
+}
+
 TEST(Blame, TheLeaderSuspectsItsOwnLabIfItCannotReachMostOthers) {
   EXPECT_EQ(blamed({{kLeader, 20}, {kLeader, 30}, {11, 41}, {12, 52}}), Party{.lab = "lab1"});
   EXPECT_EQ(blamed({{kLeader, 20}, {kLeader, 30}, {40, 20}, {50, 30}, {41, 20}}), Party{20});

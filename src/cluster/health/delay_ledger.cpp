@@ -56,7 +56,7 @@ std::optional<Culprit> DelayLedger::worth_relieving(const ServerPlaces& places, 
   const auto is_over_limit = [&](const auto& entry) { return entry.second > limit_s; };
   if (std::none_of(held_up_s_.begin(), held_up_s_.end(), is_over_limit)) return {};
   const std::optional<Culprit> culprit = blame(evidence_, places, leader);
-  if (!culprit || culprit->share < health::kClearShare) return {};
+  if (!culprit || !is_clearly_at_fault(*culprit, places)) return {};
   const auto held_up = held_up_s_.find(culprit->party);
   return held_up != held_up_s_.end() && is_over_limit(*held_up) ? culprit : std::nullopt;
 }

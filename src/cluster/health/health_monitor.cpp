@@ -145,7 +145,7 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::tick(bool steps_are_late, c
 
 std::optional<pb::Relief> HealthMonitor::own_lab_at_fault() const {
   const std::optional<Culprit> culprit = blame(ledger_.evidence(), places_, context_.self);
-  if (!culprit || !is_own_lab(culprit->party) || culprit->share < health::kClearShare) return {};
+  if (!culprit || !is_own_lab(culprit->party) || !is_clearly_at_fault(*culprit, places_)) return {};
   return relief_of_own_lab(*culprit);
 }
 
