@@ -9,5 +9,6 @@ has room for it, which is 16 MiB or one answer. That server merges answers as th
 The same case now goes from 297 to 446 MB.
 
 **The tests.** `TreeTest.AServerHoldsFewLargeAnswersAtOnceHoweverManyAreAsked` has 600 simulated servers. `test_a_histogram_with_many_moments_stays_within_the_servers_memory` has real ones.
+`TreeTest.LargeAnswersCountExactlyOnceWhateverFails` adds deaths, lost and repeated packets, failed merges and short deadlines.
 
 **The cost.** The protocol has a new call, `METHOD_TREE_TURN`. Each answer of over 1 MiB takes one more round trip, and large sums wait for a busy server. No test runs under a hard limit on memory yet.

@@ -47,15 +47,18 @@ function show(news) {
 }
 
 async function followStatus() {
-  for (let failures = 0; ;) {
+  for (let failures = 0, refusal = null; ;) {
     try {
       show(await api.about(chooser.chosenId).json('status'));
       failures = 0;
+      refusal = null;
     } catch (error) {
+      // A refusal says what the pool waits for, so it stays on show while the other servers are tried.
+      if (error.status >= 500) refusal = {error, until: failures + OFFLINE_AFTER_FAILURES + 2 * (status?.servers.length ?? 0)};
       if (!(error instanceof ApiError)) reportError(error);
       else if (error.status === 401) await askForToken(api.token ? 'That token is wrong, or has been revoked.' : '');
       else if (error.status === 404 && chooser.chosenId) chooser.followDefault();  // The run has been deleted.
-      else if (++failures >= OFFLINE_AFTER_FAILURES) showOffline(error);
+      else if (++failures >= OFFLINE_AFTER_FAILURES) showOffline(failures < refusal?.until ? refusal.error : error);
     }
     const isRetry = failures > 0 && failures < OFFLINE_AFTER_FAILURES;
     const restMs = isRetry ? RETRY_MS : STATUS_REST_MS + REST_MS_PER_SERVER * (status?.servers.length ?? 0);

@@ -92,6 +92,7 @@ class Servers:
         query = {name: _as_text(value) for name, value in (parameters or {}).items() if value is not None}
         deadline = time.monotonic() + self._patience_s
         silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0
+        last_refusal = None  # It may say what the pool waits for, which is worth more than a dead server's silence.
         while True:
             url, asked_pause_s = server or self.url, 0
             try:
@@ -100,8 +101,10 @@ class Servers:
                 if not waits_for_step:
                     raise
                 why = str(refusal)
+                last_refusal = url, why
             except _TryAgain as refusal:
                 why, asked_pause_s = str(refusal), refusal.retry_after_s
+                last_refusal = url, why
             except requests.ReadTimeout:
                 why = f"it was silent for {silence_s} s"
                 silence_s *= 2
@@ -109,6 +112,7 @@ class Servers:
                 why = self._explain(error, url, failures)
             failures += 1
             if time.monotonic() >= deadline:
+                url, why = last_refusal or (url, why)
                 raise Unavailable(f"no answer in {self._patience_s} s and {failures} attempts; at {url}: {why}")
             self._move_on(url)
             if asked_pause_s or failures % min(SERVERS_BEFORE_A_PAUSE, len(self._urls)) == 0:

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
 #include "platform/proto_json.h"
 #include "query/answers/parameters.h"
 
@@ -24,12 +26,13 @@ HttpResponse report(const Node& node, const AccessList& access) {
   return {.body = to_json(report)};
 }
 
-HttpResponse take_record(Credentials& credentials, const HttpRequest& request) try {
+// The answer says who took the record, since a URL may lead to another server than the one that gave it.
+HttpResponse take_record(const Node& node, Credentials& credentials, const HttpRequest& request) try {
   const pb::AccessRecord record = credentials.access().verify(request.body);
   spdlog::info("the operator {} has sent the record {}", request.caller.name, note_key(record.kind(), record.name()));
   credentials.access().add(request.body);
   credentials.save_access();
-  return {.body = "{}"};
+  return {.body = nlohmann::json{{"server_id", std::to_string(node.view()->self)}}.dump()};
 } catch (const DataError& error) {
   throw InputError("{}", error.what());
 }
@@ -43,7 +46,8 @@ std::vector<Route> access_routes(const Node& node, Credentials& credentials, Que
              return report(node, credentials.access());
            }},
           {"POST", kAccessPath, Role::key_holder,
-           [&credentials](const HttpRequest& request) { return take_record(credentials, request); }, kMaxRecordBytes}};
+           [&node, &credentials](const HttpRequest& request) { return take_record(node, credentials, request); },
+           kMaxRecordBytes}};
 }
 
 }  // namespace driftwell

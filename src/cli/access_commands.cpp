@@ -5,11 +5,14 @@
 
 #include "api/access_routes.h"
 #include "api/authenticator.h"
+#include "balance/params.h"
 #include "cli/admin/access_editor.h"
 #include "cli/admin/aftermath.h"
 #include "cli/admin/departure.h"
 #include "cli/commands.h"
 #include "cluster/common/quorum.h"
+#include "cluster/health/params.h"
+#include "cluster/node.h"
 #include "formats/destination.h"
 #include "platform/files.h"
 #include "platform/proto_json.h"
@@ -23,8 +26,6 @@ namespace {
 using Member = AccessEditor::Member;
 
 constexpr auto kTimeToRemove = std::chrono::seconds(30);
-// A server that has been cut off together with its parent in the tree hears from that parent for a moment longer.
-constexpr auto kTimeToNoticeCut = std::chrono::seconds(3);
 
 struct Options {
   std::string pool;
@@ -60,14 +61,32 @@ std::string make_operator_key(const Options& options, const std::string& pool_ce
   return public_half_of_key(key.key());
 }
 
+// A server that is cut off together with its relay hears from that relay for one suspicion timeout more, and that
+// timeout can grow. A small pool has no relays, and its leader cannot be replaced before the timeout has passed.
+std::chrono::seconds time_to_notice_cut(size_t servers) {
+  if (servers <= balance::kFlatFanOut) return std::chrono::seconds(3);
+  return std::chrono::ceil<std::chrono::seconds>(health::kMaxTimeoutUnits * Timing().suspicion);
+}
+
+// A server that was cut off may have been removed a moment ago, and not know it. Nobody can tell it of a revocation.
+size_t former_members(const pb::ClusterConfig& config) {
+  const auto is_gone = [&](const auto& removal) { return find_member(config, server_id(removal.first)) == nullptr; };
+  return std::count_if(config.removals().begin(), config.removals().end(), is_gone);
+}
+
 // For a record that the pool has committed. A server that cannot be told of it may be cut off. It then goes by its old
 // records for `old_records_last` at most (api/authenticator.h), which is waited for.
-void tell_all_or_wait(AccessEditor& editor, const pb::Command::Note& note, std::chrono::seconds old_records_last) {
-  const auto safe_from = std::chrono::steady_clock::now() + old_records_last + kTimeToNoticeCut;
-  const size_t untold = editor.members().size() - editor.deliver(note, editor.members()).size();
+void tell_all_or_wait(AccessEditor& editor, const pb::Command::Note& note, std::chrono::seconds old_records_last,
+                      size_t removed = 0) {
+  const size_t servers = editor.members().size() + removed;
+  const std::chrono::seconds wait = old_records_last + time_to_notice_cut(servers);
+  const auto safe_from = std::chrono::steady_clock::now() + wait;
+  const size_t untold = servers - editor.deliver(note, editor.members()).size();
   if (untold == 0) return;
-  spdlog::info("{} servers could not be told, so this waits {} s, until none of them can go by its old records", untold,
-               (old_records_last + kTimeToNoticeCut).count());
+  spdlog::info(
+      "{} present or former servers could not be told, so this waits {} s, until none of them can go by its old "
+      "records",
+      untold, wait.count());
   std::this_thread::sleep_until(safe_from);
 }
 
@@ -123,7 +142,7 @@ void revoke_token(RemotePool& pool, const Options& options) {
   release_pins.mutable_unpin()->set_owner(options.name);
   pool.command(release_pins);
   editor.catch_up();  // The first list of members may have been old.
-  tell_all_or_wait(editor, note, kViewLasts);
+  tell_all_or_wait(editor, note, kViewLasts, former_members(pool.config()));
 }
 
 // The server is shut out, so its copies are out of reach whether or not it is removed. `send_away` says which steps

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "net/test_pool.h"
 
 namespace driftwell::net {
@@ -120,6 +122,48 @@ TEST_F(TreeTest, AServerHoldsFewLargeAnswersAtOnceHoweverManyAreAsked) {
   ASSERT_TRUE(result_);
   EXPECT_EQ(ByteReader(*result_->answer).get<uint32_t>(), targets_.size());
   EXPECT_LE(most_bytes, 2 * kMaxUnmergedBytes + 2 * kAnswerBytes);
+}
+
+// Each answer is a large block with a byte for each server, which counts how often that server is in it.
+TEST_F(TreeTest, LargeAnswersCountExactlyOnceWhateverFails) {
+  static constexpr size_t kAnswerBytes = kMaxUnannouncedBytes + 1;
+  std::mt19937 random(1);
+  for (ServerId server = 1; server <= pool_.size(); ++server) {
+    const auto answer = [server](const TreeTask&, const Responder& responder) {
+      Bytes block(kAnswerBytes, 0);
+      block[server] = 1;
+      responder.respond(share(std::move(block)));
+    };
+    const auto merge = [&, server](const TreeTask&, const std::vector<SharedBytes>& parts, const Responder& responder) {
+      Bytes sum(kAnswerBytes, 0);
+      for (const SharedBytes& part : parts) {
+        for (ServerId other = 1; other <= pool_.size(); ++other)
+          sum[other] = static_cast<char>(sum[other] + (*part)[other]);
+      }
+      if (random() % 20 == 0) return responder.refuse("no");
+      pool_[server].overlay.clock().after(50ms, [responder, sum = share(std::move(sum))] { responder.respond(sum); });
+    };
+    pool_[server].tree.serve(pb::METHOD_TEST, {answer, merge});
+  }
+  pool_.filter = [&](ServerId, ServerId, const pb::Frame&, const SharedBytes&) { return random() % 50 != 0; };
+  pool_.repeats = [&] { return random() % 10 == 0; };
+
+  size_t counted = 0;
+  for (const Duration timeout : {Duration(300ms), Duration(1s), Duration(5s)}) {
+    const Handle handle = start({.call = {.timeout = timeout}, .adds_up = true});
+    for (int death = 0; death < 20; ++death) {
+      pool_.run(10ms);
+      if (const ServerId victim = 1 + random() % pool_.size(); victim != origin_) pool_.silent.insert(victim);
+    }
+    pool_.run(timeout + 1s);
+    ASSERT_TRUE(result_);
+    for (const auto& [server, target] : targets_) {
+      const int in_sum = result_->answer ? (*result_->answer)[server] : 0;
+      counted += in_sum;
+      EXPECT_EQ(in_sum + std::ranges::count(result_->failed, server) + std::ranges::count(result_->unasked, server), 1);
+    }
+  }
+  EXPECT_GT(counted, targets_.size() / 2);
 }
 
 TEST_F(TreeTest, CancelsAllTheWayDown) {

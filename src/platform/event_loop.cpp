@@ -51,8 +51,12 @@ struct EventLoop::Impl {
 EventLoop::EventLoop() : impl_(std::make_unique<Impl>()) {}
 EventLoop::~EventLoop() = default;
 
+// Unlike steady_clock, this clock goes on while the machine is suspended, as the rest of the pool does.
 Instant EventLoop::now() const {
-  return std::chrono::duration_cast<Instant>(std::chrono::steady_clock::now().time_since_epoch());
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::duration_cast<Instant>(std::chrono::seconds(time.tv_sec) +
+                                             std::chrono::nanoseconds(time.tv_nsec));
 }
 
 void EventLoop::after(Duration delay, Task task) {

@@ -2,13 +2,15 @@
 
 import http.client
 import json
+import re
 import signal
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from support.consortium import Consortium
+from support.clocks import HOUR, ConsortiumWithClocks
+from support.consortium import HTTP_PORT, Consortium
 from support.pool import ask
 from support.program import driftwell, wait_until
 from support.stored_steps import get_json, pool_of, wait_for_step
@@ -114,3 +116,55 @@ def test_no_command_passes_an_old_view_off_as_the_pools(labs):
         server.signal(signal.SIGCONT)
     record = driftwell("record", "--from", labs.servers["c"].url, "--run", "x", env={"DRIFTWELL_TOKEN": labs.token})
     assert json.loads(record.stdout)["n"] == 500
+
+
+@pytest.mark.parametrize("case", ["has_the_url_of_another", "was_just_removed"])
+def test_a_revocation_waits_for_a_server_that_only_seems_to_need_no_telling(tmp_path, case):
+    with Consortium(tmp_path, "ab") as labs:
+        url = f"http://{labs.host('a' if case == 'has_the_url_of_another' else 'd')}:{HTTP_PORT}"
+        for name, flags in ("a", ["--found"]), ("b", []), ("c", []), ("d", ["--url", url]):
+            labs.start(name, labs.invite(name), *flags)
+        labs.wait_for_members(*"abcd")
+        token = labs.operate("token", "mallory").stdout.strip()
+        wait_until(lambda: labs.request("d", "/v1/status", token=token).status == 200, "d to know the token")
+        hang(labs, "d")
+        if case == "was_just_removed":
+            labs.operate("remove", "d")
+        labs.operate("revoke", "token", "mallory")
+        for name in "abc":
+            labs.servers[name].kill()
+        labs.servers["d"].signal(signal.SIGCONT)
+        assert labs.request("d", "/v1/status", token=token).status in (401, 503)
+
+
+def test_a_machine_that_wakes_from_a_suspend_knows_that_its_view_is_old(tmp_path):
+    with ConsortiumWithClocks(tmp_path, "abc") as labs:
+        labs.form("abc")
+        wait_until(lambda: labs.request("c", "/v1/status").status == 200, "c to answer")
+        labs.servers["c"].signal(signal.SIGSTOP)
+        labs.clocks.pretend_suspend("c", HOUR)
+        wake_alone(labs, "c")
+        assert labs.request("c", "/v1/status").status == 503
+
+        for server in labs.servers.values():
+            server.signal(signal.SIGCONT)
+        wait_until(lambda: labs.request("c", "/v1/status").status == 200, "c to catch up")
+
+
+def test_the_status_command_says_what_a_pool_without_a_majority_waits_for(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        labs.servers["b"].kill()
+        labs.servers["c"].signal(signal.SIGSTOP)
+        wait_until(lambda: labs.request("a", "/v1/status").status == 503, "a to give up its view")
+        last_line = driftwell("status", "--from", labs.pool, check=False).stderr.splitlines()[-1]
+        assert "majority" in last_line
+
+
+def test_a_local_run_goes_on_saying_what_it_waits_for(start_pool):
+    pool = start_pool("--ic", IC, "--servers", 3, "--labs", 3)
+    survivor, *others = pool.servers
+    for server in others:
+        server.kill()
+    wait_until(lambda: pool.request("/v1/status", survivor).status == 503, "the survivor to give up its view")
+    told = re.compile(r"the run waits: .*out of touch.*majority")
+    wait_until(lambda: told.search(pool.log.read_text()), "the run to pass on the survivor's reason", 60)

@@ -1,6 +1,7 @@
 """The live page in Chromium, against real pools. Screenshots are left in each test's folder."""
 
 import re
+import time
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
@@ -105,6 +106,19 @@ def test_it_goes_on_through_deaths_and_says_whom_the_run_waits_for(start_pool, p
     for server in second, *others:
         server.kill()
     page.wait_for("#notice", "No server answers")
+
+
+def test_dead_servers_do_not_hide_what_a_long_wait_is_for(start_pool, page):
+    pool = start_pool("--ic", IC, "--servers", 3, "--labs", 3)
+    own, *others = pool.servers
+    page.driver.get(f"{own.url}/#token={pool.token}")
+    page.wait_for("#servers", "3 / 3")
+    for server in others:
+        server.kill()
+    page.wait_for("#notice", "out of touch")
+    end = time.monotonic() + 6  # The page tries each server in that time.
+    while time.monotonic() < end:
+        assert "no majority" in page.text("#notice")
 
 
 def test_a_thousand_servers_fit_on_a_screen(start_pool, page):

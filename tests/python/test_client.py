@@ -61,6 +61,18 @@ def test_it_gives_up_with_the_reason():
         run.record()
 
 
+def test_a_dead_server_does_not_hide_the_reason_that_another_gave(monkeypatch):
+    def attempt(_self, _file, _method, url, *_):
+        if url.startswith("http://waiting"):
+            raise servers._TryAgain("there is no majority")
+        time.sleep(0.6)
+        raise servers.requests.ReadTimeout()
+
+    monkeypatch.setattr(servers.Servers, "_attempt", attempt)
+    with pytest.raises(driftwell.Unavailable, match="no majority"):
+        servers.Servers(["http://waiting", "http://dead"], "token", None, 0.5, False).fetch(None, "/v1/status")
+
+
 @pytest.mark.parametrize("status, error", [(400, driftwell.BadRequest), (413, driftwell.BadRequest),
                                            (401, driftwell.NotAllowed), (404, driftwell.NotFound),
                                            (410, driftwell.StepGone)])

@@ -24,6 +24,12 @@ class Clocks:
         os.write(file, struct.pack("q", int(seconds)))
         os.close(file)
 
+    def pretend_suspend(self, name, seconds):
+        """As if the machine had just woken from a suspend of that length."""
+        with open(self._folder / f"{name}.clock", "r+b") as file:
+            file.seek(8)
+            file.write(struct.pack("q", int(seconds)))
+
     def env(self, name):
         file = self._folder / f"{name}.clock"
         if not file.exists():

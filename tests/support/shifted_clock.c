@@ -1,5 +1,6 @@
 // A library for LD_PRELOAD that shifts a process's wall clock by the number of seconds in the file CLOCK_SHIFT_FILE. That
 // is one int64, which may change at any time. Monotonic clocks are untouched, as when NTP steps a clock.
+// A second int64 is how long the machine has been suspended, which only CLOCK_BOOTTIME counts.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -13,12 +14,12 @@
 #include <time.h>
 #include <unistd.h>
 
-static const int64_t no_shift;
-static const volatile int64_t* shift = &no_shift;
+static const int64_t no_shift[2];
+static const volatile int64_t* shift = no_shift;
 
 __attribute__((constructor)) static void map_shift(void) {
   const int file = open(getenv("CLOCK_SHIFT_FILE"), O_RDONLY | O_CLOEXEC);
-  shift = mmap(NULL, sizeof *shift, PROT_READ, MAP_SHARED, file, 0);
+  shift = mmap(NULL, sizeof no_shift, PROT_READ, MAP_SHARED, file, 0);
   close(file);
 }
 
@@ -27,6 +28,7 @@ int clock_gettime(clockid_t clock, struct timespec* now) {
   if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
   const int result = real(clock, now);
   if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) now->tv_sec += *shift;
+  if (clock == CLOCK_BOOTTIME) now->tv_sec += shift[1];
   return result;
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
 #include "api/access_routes.h"
 #include "cli/admin/in_parallel.h"
 #include "platform/proto_json.h"
@@ -87,7 +89,13 @@ void AccessEditor::publish_alert(const std::string& name, const std::string& tex
 
 bool AccessEditor::deliver_to(const Member& server, const Bytes& record, bool is_revoked) const try {
   const HttpClient client = pool_.client(server.url()).with_timeout(kTimeForAServer);
-  expect_success((is_revoked ? client.ignoring_revocations() : client).request("POST", kAccessPath, record));
+  const HttpResponse response =
+      expect_success((is_revoked ? client.ignoring_revocations() : client).request("POST", kAccessPath, record));
+  // Older versions do not say who they are.
+  const auto answer = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  if (answer.contains("server_id") && answer.at("server_id") != std::to_string(server_id(server.name()))) {
+    throw Error("its URL, {}, leads to another server", server.url());
+  }
   return true;
 } catch (const Error& error) {
   spdlog::warn("{} could not be told directly: {}", server.name(), error.what());

@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kTimeout = 30s;
 constexpr auto kPause = 200ms;
+constexpr auto kWaitWorthTelling = 3s;
 constexpr auto kLongestSilence = 15s;  // A server gives up on the leader sooner.
 constexpr auto kLongestConnect = 2s;   // Enough for one lost packet. A seed that is gone costs every command this.
 
@@ -147,7 +148,9 @@ void RemotePool::turn_from(const std::set<std::string>& names, const std::vector
 }
 
 HttpResponse RemotePool::request(const std::string& method, const std::string& target, ByteView body) {
-  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  const auto began = std::chrono::steady_clock::now();
+  std::string reason;  // The last that a server gave. It says more than the silence of another.
+  bool has_told_reason = false;
   std::optional<std::string> refusal;
   std::set<std::string> hopeless;  // Those that have refused the credential, or cannot be reached.
   while (true) {
@@ -159,9 +162,9 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
       return expect_success(HttpClient(server).request(method, target, body));
     } catch (const HttpError& error) {
       if (error.status < 500 && error.status != 429 && error.status != 401) throw InputError("{}", error.what());
-      trouble = error.what();
+      reason = error.what();
       if (error.status == 401) {
-        refusal = trouble;
+        refusal = reason;
         hopeless.insert(urls_.front());
       }
     } catch (const ConnectionError& error) {
@@ -170,7 +173,11 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
     }
     const auto is_hopeless = [&](const std::string& url) { return hopeless.contains(url); };
     if (refusal && std::ranges::all_of(urls_, is_hopeless)) throw InputError("{}", *refusal);
-    if (std::chrono::steady_clock::now() > deadline) throw Error("the pool does not answer: {}", trouble);
+    const auto waited = std::chrono::steady_clock::now() - began;
+    if (waited > kTimeout) throw Error("the pool does not answer: {}", reason.empty() ? trouble : reason);
+    if (waited > kWaitWorthTelling && !reason.empty() && !std::exchange(has_told_reason, true)) {
+      spdlog::info("waiting for the pool: {}", reason);
+    }
     std::rotate(urls_.begin(), urls_.begin() + 1, urls_.end());
     std::this_thread::sleep_for(kPause);
   }

@@ -22,11 +22,13 @@ constexpr auto kPaceWithout = 100ms;
 // A server with no news may be cut off, so its word counts only when nobody has had any for this long.
 constexpr auto kQuiet = 500ms;
 
-// A run that has been deleted looks like one that has stopped and is hidden.
-std::optional<pb::HistoryPage> fetch(const HttpClient& client, RunId run, Step from) try {
+// A run that has been deleted looks like one that has stopped and is hidden. A server that is out of touch
+// with the pool gives no page, but says in `refusal` what it waits for.
+std::optional<pb::HistoryPage> fetch(const HttpClient& client, RunId run, Step from, std::string& refusal) try {
   try {
     return fetch_history(client, run_id_text(run), from, kLongPollSeconds);
   } catch (const HttpError& error) {
+    if (error.status == 503) refusal = error.what();
     if (error.status != 404) throw;
   }
   pb::HistoryPage page;
@@ -63,8 +65,14 @@ void CommitFeed::follow(size_t first_server, size_t stride) {
     const Step from = next_;
     const auto asked = Clock::now();
     lock.unlock();
-    const std::optional<pb::HistoryPage> page = fetch(clients_[server], run_, from);
+    std::string refusal;
+    const std::optional<pb::HistoryPage> page = fetch(clients_[server], run_, from, refusal);
     lock.lock();
+
+    if (!refusal.empty() && Clock::now() - last_page_ > kSilence) {
+      last_answer_ = Clock::now();
+      pending_.set_waiting(refusal);
+    }
 
     const bool had_news = page && absorb(server, *page);
     if (!page) std::stable_partition(order_.begin(), order_.end(), [&](size_t other) { return other != server; });
@@ -74,7 +82,7 @@ void CommitFeed::follow(size_t first_server, size_t stride) {
 }
 
 bool CommitFeed::absorb(size_t server, const pb::HistoryPage& page) {
-  last_answer_ = Clock::now();
+  last_page_ = last_answer_ = Clock::now();
   const Step before = next_;
   for (const pb::Commit& commit : page.commits()) {
     if (Step{commit.step()} < next_) continue;

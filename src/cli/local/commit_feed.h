@@ -47,6 +47,7 @@ class CommitFeed {
   pb::HistoryPage pending_;
   std::vector<size_t> order_;
   Clock::time_point last_answer_ = Clock::now();
+  Clock::time_point last_page_ = Clock::now();  // A refusal is an answer too, but no page.
   Clock::time_point last_commit_;
   std::vector<std::thread> backups_;
 };
