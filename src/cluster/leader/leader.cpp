@@ -359,6 +359,11 @@ void Leader::review_epoch() {
       context_.now() - *lacking_since_ > *leader_epoch.recovery_point.replays_after) {
     return reopen("the holders of lost slices have not returned");
   }
+  // A server can leave without ending the epoch. If the rest lack the memory, the next epoch waits and says so.
+  const auto has_left = [&](const auto& entry) { return !departing_.contains(entry.first); };
+  leader_epoch.winding_down |=
+      stepping() && std::ranges::any_of(leader_epoch.released, has_left) &&
+      !lack_of_memory(active_run(config()), parts_.metadata.history(), leader_epoch.participants).empty();
   if (stepping()) return;
 
   const Plan& plan = coordinator ? *coordinator->latest().plan : *leader_epoch.replicator->committed_plan();

@@ -18,22 +18,6 @@ uint64_t count_of(const pb::Run& run, const History& history) {
   return run.model().empty() ? from_wire(run.initial()).count : Model::parse(run.model())->count();
 }
 
-// Why the run cannot fit in the memory of those present, or nothing.
-std::string lack_of_memory(const pb::Run& run, const History& history, const Participants& present) {
-  constexpr double kMiB = 1 << 20;
-  double bytes = 0;
-  for (const auto& entry : usable_memory(present)) {
-    if (entry.second == 0) return {};
-    bytes += static_cast<double>(entry.second);
-  }
-  const uint64_t count = count_of(run, history);
-  const double needed = balance::kMemoryBytesOwned * static_cast<double>(count);
-  if (needed <= bytes) return {};
-  return fmt::format(
-      "{} particles need at least {:.0f} MiB of memory, and the servers that are here have {:.0f} MiB for particles",
-      count, needed / kMiB, bytes / kMiB);
-}
-
 // The absent holders of the slices that nobody present has, or if the plan does not tell, everyone who is absent.
 std::vector<std::string> missed_servers(const pb::ClusterConfig& config, Step step, const Participants& present,
                                         const Plan& previous) {
@@ -84,6 +68,21 @@ std::map<ServerId, uint64_t> usable_memory(const Participants& servers) {
     usable[id] = share == 0 ? server.memory_bytes() : std::min(share, server.memory_bytes());
   }
   return usable;
+}
+
+std::string lack_of_memory(const pb::Run& run, const History& history, const Participants& present) {
+  constexpr double kMiB = 1 << 20;
+  double bytes = 0;
+  for (const auto& entry : usable_memory(present)) {
+    if (entry.second == 0) return {};
+    bytes += static_cast<double>(entry.second);
+  }
+  const uint64_t count = count_of(run, history);
+  const double needed = balance::kMemoryBytesOwned * static_cast<double>(count);
+  if (needed <= bytes) return {};
+  return fmt::format(
+      "{} particles need at least {:.0f} MiB of memory, and the servers that are here have {:.0f} MiB for particles",
+      count, needed / kMiB, bytes / kMiB);
 }
 
 bool has_failed_audit(const pb::ClusterConfig& config, ServerId server) {

@@ -19,6 +19,9 @@ struct RecoveryPoint {
 // the other servers there, in proportion to their threads.
 std::map<ServerId, uint64_t> usable_memory(const Participants& servers);
 
+// Why the run cannot fit in the memory of those present, or nothing.
+std::string lack_of_memory(const pb::Run& run, const History& history, const Participants& present);
+
 // Whether the server has failed an audit and could not be barred. No step is computed while such a server is present.
 bool has_failed_audit(const pb::ClusterConfig& config, ServerId server);
 
