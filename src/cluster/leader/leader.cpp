@@ -363,6 +363,11 @@ void Leader::review_epoch() {
     return !member.failed_audit().empty() && leader_epoch.participants.contains(id_of(member.server()));
   };
   leader_epoch.winding_down |= coordinator && std::ranges::any_of(config().members(), is_waited_for);
+  // A server can leave without ending the epoch. If the rest lack the memory, the next epoch waits and says so.
+  const auto has_left = [&](const auto& entry) { return !departing_.contains(entry.first); };
+  leader_epoch.winding_down |=
+      stepping() && std::ranges::any_of(leader_epoch.released, has_left) &&
+      !lack_of_memory(active_run(config()), parts_.metadata.history(), leader_epoch.participants).empty();
   if (stepping()) return;
 
   const Plan& plan = coordinator ? *coordinator->latest().plan : *leader_epoch.replicator->committed_plan();
