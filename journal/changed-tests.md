@@ -104,3 +104,7 @@ that the check after the situation may have to recompute could not fit in its 15
 
 `test_a_spoiled_snapshot_is_written_again_or_named` requires that a spoiled snapshot is named after a revocation. The pool now mends such a snapshot, perhaps before that.
 So the test puts folders in the place of one file's receipt, which keeps the snapshot spoiled. No assertion changed.
+An independent review found this justified. The snapshot is spoiled in the same way as before, and it must still be named and unlisted. `test_snapshot_losses.py` covers the mending.
+
+Two tests in `test_kept_steps.py` empty the disks of a slice's two holders, and expect the step to be lost. Once that slice had no particles, so the step was rightly pinned and the test failed.
+They now choose two servers without which some particles are missing. No assertion changed.

@@ -11,10 +11,10 @@ from support.program import TIMEOUT_S, wait_until
 from support.runs import Runs
 from support.stored_steps import return_on_empty_disks, survives_loss_of_any
 
-LAST_STEP = 60
+LAST_STEP, PARTICLES = 60, 200
 # A lab each, so that one step's three dozen slices cannot take up every pair of servers.
-FLAGS = ("--ic", "plummer:n=200,seed=43", "--servers", 10, "--labs", 10, "--steps", LAST_STEP, "--linger", 900,
-         "--balance", "scrambled")
+FLAGS = ("--ic", f"plummer:n={PARTICLES},seed=43", "--servers", 10, "--labs", 10, "--steps", LAST_STEP,
+         "--linger", 900, "--balance", "scrambled")
 
 
 def holders_by_step(pool):
@@ -28,11 +28,21 @@ def holders_by_step(pool):
     return {step: list(slices.values()) for (step, _), slices in sorted(holders.items())}
 
 
+def is_lost_with(pool, pair, step):
+    """Whether only these servers hold some particles of the step. Scrambled slices may be empty."""
+    any_units = collections.defaultdict(lambda: 1.0)
+    held = set()
+    for server in set(pool.servers) - pair:
+        with contextlib.suppress(FileNotFoundError):
+            held.update(id for part in Disk(server.dir).slices(step, any_units).values() for id in part["id"])
+    return len(held) < PARTICLES
+
+
 def pair_with_the_only_copies_of_a_kept_step(pool):
     """Returns the step and the two servers. The newest step must survive them, or all would be computed again."""
     holders = holders_by_step(pool)
     return next((step, pair) for step in range(1, LAST_STEP) for pair in holders[step]
-                if len(pair) == 2 and pair not in holders[LAST_STEP])
+                if len(pair) == 2 and pair not in holders[LAST_STEP] and is_lost_with(pool, pair, step))
 
 
 def alerts_of(pool):
@@ -94,7 +104,8 @@ def test_the_alert_comes_while_another_member_is_down(start_pool):
     holders = holders_by_step(pool)
     step, pair, absent = next(
         (step, pair, absent) for step in range(1, LAST_STEP) for pair in holders[step] for absent in pool.servers
-        if len(pair) == 2 and absent not in pair and all(others - pair - {absent} for others in holders[LAST_STEP]))
+        if len(pair) == 2 and absent not in pair and all(others - pair - {absent} for others in holders[LAST_STEP])
+        and is_lost_with(pool, pair, step))
     absent.kill()
     return_on_empty_disks(pair)
     wait_until(lambda: any("Kept step" in alert and absent.name in alert for alert in alerts_of(pool)),
