@@ -153,6 +153,28 @@ class Stage : Actors {
     require(referee.is_member(leaver), "the removal was not slow");
   }
 
+  // Epochs come and go during a slow removal. What inventories have found must outlast them, or a removal could never
+  // end in a pool that has more kept steps than one epoch has time to ask about.
+  void open_epochs_during_removal() {
+    advance(run_, 12);
+    RunRecord& other = admin.add_branch(run_, 0);
+    admin.submit(other);
+    advance(other, 3);
+    advance(run_, 3);
+    world.fabric.background_is_slow_until = world.timeline.now() + 60s;
+    Host& leaver = holder_of_a_live_slice();
+    admin.remove(leaver);
+    world.timeline.run(3s);
+    advance(other, 3);
+    const auto has_doubts = [&] { return referee.config().retention().shortfall().unchecked_steps() > 0; };
+    await("check every step", [&] { return !has_doubts(); });
+    for (int turn = 0; turn < 10 && referee.is_member(leaver); ++turn) {
+      admin.focus_on(turn % 2 == 0 ? &run_ : &other);
+      const bool has_forgotten = world.timeline.run(1s, has_doubts);
+      require(!has_forgotten || !referee.is_member(leaver), "a new epoch voids the inventories during a removal");
+    }
+  }
+
   // Both holders of a slice are gone, and one is removed by force. That must not wait for the long recomputation.
   void force_removal_during_recomputation() {
     for (int i = 0; i < 3; ++i) advance(run_, 20);
@@ -727,6 +749,7 @@ const std::map<std::string, Situation>& situations() {
       {"drain-during-removals",
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
       {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
+      {"epochs-during-a-removal", {&Stage::open_epochs_during_removal, keep_only_recent_steps}},
       {"forced-removal", {&Stage::force_removal_during_recomputation, keep_no_checkpoint}},
       {"hung-queue", {&Stage::hang_for_good, keep_true_time}},
       {"hangs-again", {&Stage::hang_again_and_again, keep_true_time}},

@@ -455,8 +455,8 @@ void Leader::tick(bool was_paused) {
     return resign({}, true);
   }
   if (leader_epoch_->coordinator) leader_epoch_->coordinator->wait_for_room(disks_.outlook().full);
+  review_departures();  // First, or each new epoch would seem to change who is leaving, and void all inventories.
   leader_epoch_->storage->tick(steps_under_way());
-  review_departures();
   welcome();
   dismiss_departed();
   review_epoch();
