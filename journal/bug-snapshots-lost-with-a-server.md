@@ -6,7 +6,7 @@
 
 **The fix.** The leader lists the files every 10 s, or less often if that is slow. A snapshot has lost a file if it lacks more than the silent servers can account for. The leader then raises an alert, has
 the step replayed if need be, and has the whole snapshot written again. The files that it replaces are removed once it is whole. Any member may lead, so each server asks the others itself before it replaces or removes a file.
-A step of which no file is left is not written again, since it was skipped or its owners have taken it away. It stays under `missing_steps`.
+[A snapshot of which nothing is left](bug-snapshot-lost-whole.md) is written again too.
 
 **The test.** `test_snapshots_are_whole_again_after_a_server_is_removed`.
 

@@ -70,3 +70,17 @@ def test_snapshots_are_whole_again_after_a_server_is_removed(reference, tmp_path
         for step in 0, 10, 20:
             files = tmp_path.glob(f"[abc]/snapshots/*/snapshot_{step:06}.*.hdf5")
             assert digest_of_files(files, step, tmp_path / str(step)) == reference(IC, 20)[step]
+
+
+def test_a_snapshot_of_which_nothing_is_left_is_written_again_unless_it_was_taken_away(start_pool, reference, tmp_path):
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 4, "--snapshot-every", 2, "--stay"))
+    wait_until(lambda: whole_steps(listing := runs.get("a", "snapshots")) == {0, 2, 4} and not listing["pending"],
+               "the snapshots")
+    (folder,) = runs.pool.dir.glob("snapshots/run-*")
+    # Step 0 would be mended first. Its receipts stay, whereas those of step 2 go with their files, as on a lost disk.
+    for file in [*folder.glob("snapshot_000000.*"), *folder.glob("*snapshot_000002.*")]:
+        file.unlink()
+    wait_until(lambda: whole_steps(runs.get("a", "snapshots")) == {2, 4}, "the snapshot to be written again")
+    assert digest_of_files(folder.glob("snapshot_000002.*.hdf5"), 2, tmp_path / "2") == reference(IC, 4)[2]
+    wait_until(lambda: not runs.get("a", "status")["alerts"], "the alert to end")
+    assert runs.get("a", "snapshots")["missing_steps"] == [0]

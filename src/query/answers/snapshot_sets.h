@@ -40,8 +40,8 @@ std::optional<pb::SnapshotReceipt> read_receipt(const std::filesystem::path& fil
 std::map<std::string, SnapshotFile> whole_snapshot(std::span<const SnapshotFile> files, const pb::Tally* commit);
 
 // For files that make no whole snapshot: whether more are lacking than the servers that did not answer can account for,
-// as each has one. The layout that is being written, if any, is left out. A step with no file at all has lost none: its
-// snapshot was skipped, or its owners have taken it away.
+// as each has one. The layout that is being written, if any, is left out. It is false for a step with no file at all,
+// which may have been skipped or taken away by its owners.
 bool has_lost_a_file(std::span<const SnapshotFile> files, size_t silent_servers, uint64_t new_layout = 0);
 
 // Compares files with their receipts, and remembers the results. Any thread.

@@ -30,7 +30,8 @@ constexpr const char* kNextNote = "snapshot_next";
 constexpr const char* kSkippedNote = "snapshot_skipped";
 // The same for each run of which a snapshot has lost a file.
 constexpr const char* kLostNote = "snapshot_lost";
-constexpr std::string_view kPrefix = "snapshot_", kSuffix = ".hdf5";
+constexpr std::string_view kPrefix = "snapshot_", kSuffix = ".hdf5", kReceiptSuffix = ".receipt";
+constexpr std::string_view kLastSkipped = " have been skipped, most recently that of step ";
 constexpr auto kWritingTime = 10min;
 constexpr auto kReplayedStepStays = 60s;  // Writing it keeps it longer. The next replay starts from it.
 constexpr auto kListingTime = 5s;
@@ -189,6 +190,20 @@ bool is_snapshot_name(const std::string& name) {
          std::ranges::all_of(name, is_plain);
 }
 
+// The name of the file that a receipt of this name describes. It is empty for any other name.
+std::string name_on_receipt(const std::string& name) {
+  if (!name.starts_with('.') || !name.ends_with(kReceiptSuffix) || name == kReceiptSuffix) return {};
+  return name.substr(1, name.size() - 1 - kReceiptSuffix.size()).append(kSuffix);
+}
+
+// No snapshot of the run has been skipped from this step on.
+Step end_of_skipped(const pb::ClusterConfig& config, const pb::Run& run) {
+  const std::string alert = alerts_by_run(config, kSkippedNote)[run.id()];
+  const size_t at = alert.find(kLastSkipped);
+  if (at == std::string::npos) return {run.first_step()};
+  return {std::strtoull(alert.c_str() + at + kLastSkipped.size(), nullptr, 10) + 1};
+}
+
 }  // namespace
 
 bool snapshots_pending(const PoolView& view) {
@@ -334,6 +349,13 @@ void Snapshots::look_for_losses(const PoolView& view) {
         ask_for_files(of_run, Audience::everyone, step, true);
       }
     }
+    // A small snapshot may have had all of its files on the servers that have gone.
+    if (listing.silent_servers == 0 && !is_note_false(view, run)) {
+      Step step = first_due_from(run, end_of_skipped(*view.config, run).value);
+      for (; was_scheduled(view, run, step); step = step + snapshot_period(run)) {
+        if (!listing.files.contains(step) && !listing.taken_away.contains(step)) lost.insert(step);
+      }
+    }
     mending_[run.id()].steps = std::move(lost);
   }
   next_look_ = std::max(next_look_, began + kTimeOverLooking * (pool_.watch.now() - began));
@@ -446,8 +468,7 @@ std::optional<std::string> Snapshots::ask_to_restore(const PoolView& view, const
 // The schedule goes on only once the alert is committed.
 void Snapshots::report_skipped(const pb::Run& run, Step step, const std::string& why) {
   std::map<RunId, std::string> alerts = alerts_by_run(*pool_.watch.view()->config, kSkippedNote);
-  alerts[run.id()] = fmt::format("Snapshots of the run {} have been skipped, most recently that of step {}: {}",
-                                 run.name(), step.value, why);
+  alerts[run.id()] = fmt::format("Snapshots of the run {}{}{}: {}", run.name(), kLastSkipped, step.value, why);
   pb::Command command;
   command.mutable_note()->set_key(kSkippedNote);
   for (const auto& [id, alert] : alerts) *command.mutable_note()->mutable_value() += fmt::format("{} {}\n", id, alert);
@@ -531,10 +552,15 @@ pb::SnapshotFiles Snapshots::list_files(const pb::SnapshotTask& task) {
   for (const pb::Run* run : lineage_of(*view.config, view.run())) {
     std::error_code missing;
     for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(run->id()), missing)) {
-      const std::string name = entry.path().filename();
+      const std::string described = name_on_receipt(entry.path().filename());
+      const std::string name = described.empty() ? entry.path().filename().string() : described;
       if (!is_snapshot_name(name) || &writer_of(view, step_of_snapshot(name)) != run) continue;
       if (task.lists_one_step() && step_of_snapshot(name).value != task.version().step()) continue;
       std::error_code replaced;
+      if (!described.empty()) {  // A receipt is listed only if its file has gone.
+        if (!fs::exists(folder_of(run->id()) / name, replaced)) files.add_files()->set_name(entry.path().filename());
+        continue;
+      }
       const uint64_t bytes = entry.file_size(replaced);
       if (replaced) continue;
       pb::SnapshotFiles::File& file = *files.add_files();
@@ -658,6 +684,9 @@ Snapshots::Listing Snapshots::ask_for_files(const PoolView& view, Audience audie
   auto listed = parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
   Listing listing{.silent_servers = result.failed.size() + result.unasked.size()};
   for (SnapshotFile& file : *listed.mutable_files()) {
+    if (const std::string gone = name_on_receipt(file.name()); is_snapshot_name(gone)) {
+      listing.taken_away.insert(step_of_snapshot(gone));
+    }
     if (!is_snapshot_name(file.name()) || find_member(*view.config, file.server()) == nullptr) continue;
     const Step step = step_of_snapshot(file.name());
     listing.files[step].push_back(std::move(file));

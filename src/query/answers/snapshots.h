@@ -45,6 +45,7 @@ class Snapshots {
  private:
   struct Listing {
     std::map<Step, std::vector<SnapshotFile>> files;
+    std::set<Step> taken_away;  // A receipt is left without its file, so the disk was not lost.
     size_t silent_servers = 0;
   };
 
