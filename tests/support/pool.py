@@ -56,11 +56,17 @@ class Server:
     def __repr__(self):
         return self.name
 
+    def _has_lost_its_pid(self):
+        """Once a server's end has been collected, another test's server may get its number, and with it its group's."""
+        return self._process is not None and self._process.returncode is not None and Path("/proc", str(self.pid)).exists()
+
     def alive(self):
-        return self.pid in group_members(self.pid)
+        return not self._has_lost_its_pid() and self.pid in group_members(self.pid)
 
     def signal(self, number):
         """Signals all of the server's processes."""
+        if self._has_lost_its_pid():
+            return
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.pid, number)
 
@@ -74,7 +80,7 @@ class Server:
     def kill(self):
         """Returns the exit status, as Popen gives it, if `start` ran the server. It may have ended by itself before."""
         self.signal(signal.SIGKILL)
-        wait_until(lambda: not group_members(self.pid), f"{self.name} to die")
+        wait_until(lambda: self._has_lost_its_pid() or not group_members(self.pid), f"{self.name} to die")
         return self._process.wait() if self._process else None
 
     def wait(self):
