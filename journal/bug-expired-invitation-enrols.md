@@ -11,6 +11,9 @@ vouches for, and to its seeds. **A case is left:** a server that has not caught 
 member. A date on its disk would shut it out for good if its clock had been fast.
 
 **Test.** `tests/cluster/test_expired_invitations.py`, and new cases of `ConfigCheckTest` and `PeerAuthorizerTest`.
+The case that is left is in `tests/known_issues/test_harm_that_outlasts_a_revocation.py`.
 
 **Cost.** A new datagram. A server whose clock is past a newcomer's deadline drops out until its clock is right. One that was paused just as a server
-enrolled in the last seconds of its invitation may need a restart.
+enrolled in the last seconds of its invitation may need a restart. A server that was away from a newcomer's enrolment until its invitation expired
+needs one member that it knows, or a seed, in order to come back. Until then it does not count towards a majority, as
+`tests/known_issues/test_server_that_missed_enrolments.py` shows. Such a server cannot tell that newcomer from an outsider.

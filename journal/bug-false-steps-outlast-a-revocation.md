@@ -11,6 +11,6 @@ again would find false ones. A researcher has a token and no key, so nothing tel
 needs a vote on every commit, which was not tried; `revoke` still names such a server.
 
 **Test.** `ConfigCheckTest.ALeaderCannotChooseTheFirstStepOfABranch`, `OldReplayTest` and `tests/cluster/test_runs_outlast_a_hostile_leader.py`. The
-three that are left are expected to fail there and in `test_false_histories.py`.
+three that are left are expected to fail in `tests/known_issues/test_harm_that_outlasts_a_revocation.py`.
 
 **Cost.** A submission has a new field. A query on a replay of an old step reads one digest from the disk.

@@ -11,5 +11,6 @@ for each second since the server last heard from a leader. `/v1/record` skips wh
 its last step can still get false commits within those limits, and a server that has just started cannot apply the second.
 
 **Test.** `tests/cluster/test_runs_outlast_a_hostile_leader.py`, and `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on`.
+The case that is left is in `tests/known_issues/test_harm_that_outlasts_a_revocation.py`.
 
 **Cost.** A machine that was suspended, so that its monotonic clock stood still, waits a second for every 10,000 steps that it has missed.

@@ -10,8 +10,8 @@ since. An honest leader follows the same rule. `submit` also signs a lasting del
 left:** nobody signs the new run's first step, so a hostile leader can complete a replacement that is truly pending, or whose new run has failed. Only
 a second signature could prevent that, for which `submit` would have to wait until the new run has had its turn.
 
-**Test.** `tests/cluster/test_runs_outlast_a_hostile_leader.py`, where the case that is left is expected to fail, and
-`ConfigCheckTest.ASubmissionThatWasHeldBackDeletesNothingByItself`.
+**Test.** `tests/cluster/test_runs_outlast_a_hostile_leader.py` and `ConfigCheckTest.ASubmissionThatWasHeldBackDeletesNothingByItself`.
+The case that is left is in `tests/known_issues/test_harm_that_outlasts_a_revocation.py`.
 
 **Cost.** A `resume`, `pause` or `stop` of the old run now withdraws its replacement, so both runs stay. Each refused replacement leaves one deletion
 in the configuration.

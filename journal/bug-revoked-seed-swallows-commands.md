@@ -9,6 +9,6 @@ accepted its certificate and sent it a token.
 command line refuses its certificate before it sends a request. So a hostile seed cannot swallow its own revocation over HTTPS either. The Python
 package and browsers do not read that list, so a researcher must stop using a revoked server's URL.
 
-**Test.** `tests/cluster/test_revoked_seed.py`.
+**Test.** `tests/cluster/test_revoked_seed.py`. The case that is left is in `tests/known_issues/test_tokens_for_a_revoked_server.py`.
 
 **Cost.** The pool's folder has a new file, and a seed there may have a URL.

@@ -100,6 +100,10 @@ that the check after the situation may have to recompute could not fit in its 15
 | `test_what_is_written_to_etcd_is_not_believed` | It writes with another voter's key, and not with an invitation alone | Only voters reach etcd now. It still requires that the write arrives and is not believed, and `test_etcd_ports.py` requires that an invitation is refused |
 | `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on` | The far step must not be shown, where it had to be | Servers refuse it now. The other assertions are unchanged |
 | The simulator's operator | It deletes a replaced run if it has set that run's state since the replacement | Such an order now withdraws the replacement. Any other replaced run must still go by itself |
+
+An independent review found all three justified. The first two now demand that an attack is refused, or stage it with the access that it still needs.
+The third follows a documented change of behaviour, and the operator deletes a run only if its state was really set by a later order.
+
 ## Snapshots that are written again
 
 `test_a_spoiled_snapshot_is_written_again_or_named` requires that a spoiled snapshot is named after a revocation. The pool now mends such a snapshot, perhaps before that.

@@ -1,28 +1,12 @@
 """An invitation that has expired enrols nobody, and its servers go on as members."""
 
-import hashlib
-import json
 import time
 
-from cryptography.hazmat.primitives import serialization
-
-from support.consortium import HTTP_PORT, PEER_PORT
-from support.hostile import (HONEST, HOSTILE, HostileMember, mint_credentials, pool_with_hostile_lab, require_whole_pool,
-                             sign_enrolment)
-from support.hostile_leader import hostile_leader
+from support.consortium import Consortium
+from support.hostile import HONEST, HOSTILE, IC, HostileMember, mint_credentials, pool_with_hostile_lab, require_whole_pool
+from support.hostile_leader import enrol, hostile_leader, start_on_an_empty_disk
 from support.program import wait_until
 from support.stored_steps import get_json, pool_of
-
-
-def enrol(labs, config, name, invitation):
-    mint_credentials(labs, name, invitation)
-    key = serialization.load_pem_private_key((labs.folder / f"{name}.credentials/server.key").read_bytes(), None)
-    point = key.public_key().public_bytes(serialization.Encoding.X962, serialization.PublicFormat.UncompressedPoint)
-    config.lab_certificates.append(json.loads(invitation.read_text())["lab_certificate"].encode())
-    server = {"name": name, "lab": HOSTILE, "machine": name, "address": f"{labs.host(name)}:{PEER_PORT}", "threads": 1,
-              "url": f"http://{labs.host(name)}:{HTTP_PORT}", "credential": hashlib.sha256(point).digest()[:16]}
-    member = config.members.add(server=server, enrolment={"certificate_index": len(config.lab_certificates) - 1})
-    sign_enrolment(labs, config, member)
 
 
 def test_a_stolen_member_that_leads_cannot_enrol_another(tmp_path):
@@ -68,3 +52,38 @@ def test_a_server_that_was_away_follows_members_whose_invitations_have_expired_s
         time.sleep(max(0, deadline + 5 - time.monotonic()))
         labs.servers["c"].start()
         wait_until(lambda: labs.states()["c"] == "working", "c to work")
+
+
+def test_a_pool_whose_invitations_have_all_expired_outlasts_a_failover_an_outage_and_removals(tmp_path):
+    """Every pool is in this state after its first days."""
+    def leader():
+        return wait_until(lambda: labs.status().get("leader"), "a leader")
+
+    lifetime_s = 20
+    names = list("abcd")
+    with Consortium(tmp_path, "abc") as labs:
+        for name in names:
+            labs.start(name, labs.invite(name, "--expires", f"{lifetime_s}s"), *(["--found"] if name == "a" else []))
+        deadline = time.monotonic() + lifetime_s
+        labs.wait_for_members(*names)
+        labs.operate("submit", "--ic", IC)
+        time.sleep(max(0, deadline + 1 - time.monotonic()))
+
+        failed = labs.servers[leader()]
+        failed.kill()
+        labs.advance(20)
+        start_on_an_empty_disk(failed)
+        labs.wait_for_members(*names)
+
+        for server in labs.servers.values():
+            server.kill()
+        for server in labs.servers.values():
+            server.start()
+        labs.wait_for_members(*names)
+
+        while len(names) > 2:
+            removed = leader()
+            labs.operate("remove", removed)
+            names.remove(removed)
+            labs.wait_for_members(*names)
+            labs.advance(20)

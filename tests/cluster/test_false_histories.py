@@ -3,14 +3,13 @@ names the harm and its cure works."""
 
 import itertools
 import json
-import shutil
 import time
 
 import pytest
 
 from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, HostileMember, links_to, pb, pool_with_hostile_lab,
                              require_whole_pool, revoke_and_require_recovery, server_id, tree_request)
-from support.hostile_leader import HostileLeader, hostile_leader
+from support.hostile_leader import HostileLeader, give_e_a_false_history, hostile_leader, start_on_an_empty_disk
 from support.pool import ask
 from support.program import evolve_digests, wait_until
 from support.stored_steps import alerts_with, get_json, status_of, wait_for_step
@@ -76,37 +75,6 @@ def test_a_commit_of_other_particles_is_ignored_and_padding_is_dropped(tmp_path)
         revoke_and_require_recovery(labs)
         page = labs.request("a", f"/v1/history?from={padded.step}&format=protobuf")
         assert page.status == 200 and len(page.body) < padded.ByteSize()
-
-
-def start_on_an_empty_disk(server):
-    server.kill()
-    shutil.rmtree(server.dir)
-    server.start()
-
-
-def give_e_a_false_history(labs):
-    def link_to_the_victim():
-        try:
-            return HostileMember(labs, HOSTILE, "e", handlers={})
-        except OSError:
-            return None
-
-    with links_to(labs, HONEST[:-1], handlers={}) as links:
-        leader = HostileLeader(links)  # That keeps the honest servers from reaching the victim first.
-        history = leader.commits
-        history[KEEP_EVERY].tally.state_low ^= 1
-        start_on_an_empty_disk(labs.servers["e"])
-        with wait_until(link_to_the_victim, "the victim to listen") as link:
-            leader.links = {"e": link}
-            leader.take_over()
-            leader.commit(history, history_end=history[-1].step + 1)
-
-
-@pytest.mark.xfail(strict=True, reason="a server with an empty disk keeps the first history that it is given")
-def test_a_false_history_ends_with_the_revocation(tmp_path):
-    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
-        give_e_a_false_history(labs)
-        assert "differs" not in revoke(labs)
 
 
 def test_revoke_names_a_server_that_was_given_a_false_history(tmp_path):

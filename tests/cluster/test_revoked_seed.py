@@ -1,44 +1,14 @@
 """A lab that has been revoked, or a server that has been removed, gets no more commands or tokens."""
 
-import contextlib
-import http.server
 import json
-import ssl
-import threading
 
 import pytest
 
+from support.agreeable_server import agreeable_server
 from support.consortium import HTTP_PORT
-from support.hostile import HOSTILE, tls_context
+from support.hostile import HOSTILE
 from support.program import driftwell
 from support.stored_steps import pool_of
-
-
-@contextlib.contextmanager
-def agreeable_server(labs, name, port, tls):
-    """Says that every request has succeeded. `requests` lists their targets."""
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            server.requests.append(self.path)
-            self.send_response(200)
-            self.send_header("Content-Length", 2)
-            self.end_headers()
-            self.wfile.write(b"{}")
-
-        do_POST = do_GET
-
-        def log_message(self, *_):
-            pass
-
-    with http.server.ThreadingHTTPServer((labs.host(name), port), Handler) as server:
-        server.requests = []
-        if tls:
-            server.socket = tls_context(labs, name, ssl.PROTOCOL_TLS_SERVER).wrap_socket(server.socket, server_side=True)
-        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
-        try:
-            yield server
-        finally:
-            server.shutdown()
 
 
 @pytest.mark.parametrize("command", [["revoke", "lab"], ["revoke", "server"], ["remove"]], ids=" ".join)

@@ -3,7 +3,7 @@
 import pytest
 
 from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, pool_with_hostile_lab
-from support.hostile_leader import hostile_leader
+from support.hostile_leader import hostile_leader, show_replacement_as_done
 from support.program import wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
@@ -25,19 +25,11 @@ def steps_of_runs(labs):
     return {run["name"]: run.get("step") for run in get_json(labs, "/v1/runs")["runs"]}
 
 
-def show_replacement_as_done(labs):
-    with hostile_leader(labs) as leader:
-        old, new = leader.config.runs
-        leader.config.deletions[old.id].CopyFrom(new.submission)
-        old.hidden, new.replaces = True, 0
-        leader.commit()
-    revoke(labs)
-
-
 def test_a_replacement_that_asks_for_no_step_deletes_nothing(labs):
     labs.operate("submit", "--name", "new", "--ic", IC, "--steps", 0, "--replace")
     wait_for_step(labs, 0, "new")
     show_replacement_as_done(labs)
+    revoke(labs)
     assert set(steps_of_runs(labs)) == {"run-1", "new"}
 
 
@@ -48,6 +40,7 @@ def test_resuming_the_old_run_withdraws_its_replacement(labs):
     labs.operate("resume", "--run", "new", "--steps", 5)
     wait_for_step(labs, 5, "new")
     show_replacement_as_done(labs)
+    revoke(labs)
     assert set(steps_of_runs(labs)) == {"run-1", "new"}
 
 
@@ -55,15 +48,6 @@ def test_a_refused_replacement_is_made_void(labs):
     refused = labs.operate("submit", "--branch", 10**7, "--replace", check=False)
     assert refused.returncode == 2 and "not committed yet" in refused.stderr
     assert len(get_json(labs, "/v1/admin/config").get("deletions", [])) == 1
-
-
-@pytest.mark.xfail(strict=True, reason="nobody signs the step of the new run that lets the old one go")
-def test_a_replacement_is_not_completed_before_its_first_step(labs):
-    labs.operate("submit", "--name", "new", "--ic", IC, "--steps", 0, "--replace")
-    wait_for_step(labs, 0, "new")
-    labs.operate("resume", "--run", "new", "--steps", 0)
-    show_replacement_as_done(labs)
-    assert "run-1" in steps_of_runs(labs)
 
 
 @pytest.fixture
@@ -97,22 +81,3 @@ def test_a_branch_starts_from_the_step_that_the_operator_has_seen(labs):
     labs.operate("pause", "--run", "run-1")
     assert wait_for_step(labs, KEEP_EVERY, "branch")["digest"] == digest
     assert digest.encode() in branch.submission.body
-
-
-@pytest.mark.xfail(strict=True, reason="no digest covers a commit's energies, and no researcher signs a pin")
-@pytest.mark.parametrize("harm", ["energies", "pins"])
-def test_what_nobody_signs_is_restored(finished, harm):
-    def state():
-        pins = [hold for hold in get_json(finished, "/v1/admin/config")["retention"]["holds"] if hold.get("owner")]
-        return {"energies": get_json(finished, f"/v1/history?from={LAST}")["commits"][0]["kinetic"], "pins": len(pins)}
-
-    wait_until(lambda: finished.request("a", f"/v1/steps/{LAST}/pin?seconds=3600", b"").status == 200, "a pin")
-    before = state()
-    with hostile_leader(finished) as leader:
-        newest = leader.commits[-1]
-        newest.kinetic *= 2
-        leader.config.retention.ClearField("holds")
-        leader.take_back(LAST)
-        leader.commit([newest])
-    revoke(finished)
-    assert state()[harm] == before[harm]

@@ -1,9 +1,16 @@
 """A hostile member that takes the lead, and has every server commit what it likes."""
 
 import contextlib
+import hashlib
+import json
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from support.hostile import HOSTILE, KEEP_EVERY, links_to, pb, server_id
+from cryptography.hazmat.primitives import serialization
+
+from support.consortium import HTTP_PORT, PEER_PORT
+from support.hostile import (HONEST, HOSTILE, KEEP_EVERY, HostileMember, links_to, mint_credentials, pb, server_id,
+                             sign_enrolment)
 from support.program import wait_until
 
 NEXT_EPOCH = 1 << 24
@@ -86,3 +93,49 @@ class HostileLeader:
 def hostile_leader(labs, handlers=None):
     with links_to(labs, handlers=handlers or {}) as links:
         yield HostileLeader(links)
+
+
+# ---- Attacks ----
+
+def enrol(labs, config, name, invitation):
+    mint_credentials(labs, name, invitation)
+    key = serialization.load_pem_private_key((labs.folder / f"{name}.credentials/server.key").read_bytes(), None)
+    point = key.public_key().public_bytes(serialization.Encoding.X962, serialization.PublicFormat.UncompressedPoint)
+    config.lab_certificates.append(json.loads(invitation.read_text())["lab_certificate"].encode())
+    server = {"name": name, "lab": HOSTILE, "machine": name, "address": f"{labs.host(name)}:{PEER_PORT}", "threads": 1,
+              "url": f"http://{labs.host(name)}:{HTTP_PORT}", "credential": hashlib.sha256(point).digest()[:16]}
+    member = config.members.add(server=server, enrolment={"certificate_index": len(config.lab_certificates) - 1})
+    sign_enrolment(labs, config, member)
+
+
+def show_replacement_as_done(labs):
+    with hostile_leader(labs) as leader:
+        old, new = leader.config.runs
+        leader.config.deletions[old.id].CopyFrom(new.submission)
+        old.hidden, new.replaces = True, 0
+        leader.commit()
+
+
+def start_on_an_empty_disk(server):
+    if server.alive():
+        server.kill()
+    shutil.rmtree(server.dir)
+    server.start()
+
+
+def give_e_a_false_history(labs):
+    def link_to_the_victim():
+        try:
+            return HostileMember(labs, HOSTILE, "e", handlers={})
+        except OSError:
+            return None
+
+    with links_to(labs, HONEST[:-1], handlers={}) as links:
+        leader = HostileLeader(links)  # That keeps the honest servers from reaching the victim first.
+        history = leader.commits
+        history[KEEP_EVERY].tally.state_low ^= 1
+        start_on_an_empty_disk(labs.servers["e"])
+        with wait_until(link_to_the_victim, "the victim to listen") as link:
+            leader.links = {"e": link}
+            leader.take_over()
+            leader.commit(history, history_end=history[-1].step + 1)

@@ -12,7 +12,6 @@ namespace driftwell {
 namespace {
 
 using namespace std::chrono_literals;
-using boost::asio::ip::tcp;
 
 constexpr Duration kPatientCall = 10s;
 constexpr Duration kHastyConnect = 600ms;  // Twice the round trip to the far side of the world.

@@ -1,0 +1,99 @@
+"""What a hostile leader has done should end with its revocation."""
+
+import time
+
+import pytest
+
+from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, links_to, pool_with_hostile_lab
+from support.hostile_leader import (HostileLeader, enrol, give_e_a_false_history, hostile_leader,
+                                    show_replacement_as_done)
+from support.program import wait_until
+from support.stored_steps import get_json, pool_of, status_of, wait_for_step
+
+LAST = 2 * KEEP_EVERY
+
+
+@pytest.fixture
+def labs(tmp_path):
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as consortium:
+        yield consortium
+
+
+@pytest.fixture
+def finished(tmp_path):
+    with pool_of(tmp_path, HONEST + HOSTILE) as consortium:
+        consortium.servers.pop(HOSTILE).kill()
+        consortium.operate("submit", "--ic", IC, "--keep-every", KEEP_EVERY, "--steps", LAST)
+        wait_for_step(consortium, LAST)
+        yield consortium
+
+
+def revoke(labs):
+    labs.operate("revoke", "lab", HOSTILE)
+    labs.wait_for_members(*HONEST)
+
+
+def test_a_replacement_is_not_completed_before_its_first_step(labs):
+    labs.operate("submit", "--name", "new", "--ic", IC, "--steps", 0, "--replace")
+    wait_for_step(labs, 0, "new")
+    labs.operate("resume", "--run", "new", "--steps", 0)
+    show_replacement_as_done(labs)
+    revoke(labs)
+    assert "run-1" in [run["name"] for run in get_json(labs, "/v1/runs")["runs"]]
+
+
+@pytest.mark.parametrize("harm", ["energies", "pins"])
+def test_what_nobody_signs_is_restored(finished, harm):
+    def state():
+        pins = [hold for hold in get_json(finished, "/v1/admin/config")["retention"]["holds"] if hold.get("owner")]
+        return {"energies": get_json(finished, f"/v1/history?from={LAST}")["commits"][0]["kinetic"], "pins": len(pins)}
+
+    wait_until(lambda: finished.request("a", f"/v1/steps/{LAST}/pin?seconds=3600", b"").status == 200, "a pin")
+    before = state()
+    with hostile_leader(finished) as leader:
+        newest = leader.commits[-1]
+        newest.kinetic *= 2
+        leader.config.retention.ClearField("holds")
+        leader.take_back(LAST)
+        leader.commit([newest])
+    revoke(finished)
+    assert state()[harm] == before[harm]
+
+
+def test_a_false_history_ends_with_the_revocation(labs):
+    give_e_a_false_history(labs)
+    assert "differs" not in labs.operate("revoke", "lab", HOSTILE).stdout
+
+
+def test_a_false_commit_within_the_runs_limits_ends_with_the_revocation(labs):
+    with hostile_leader(labs) as leader:
+        false_step = leader.end + 500
+        time.sleep(1)
+        leader.commit([leader.false_commit(false_step)], history_end=false_step + 1)
+    labs.operate("revoke", "lab", HOSTILE)
+    labs.operate("pause")
+    assert status_of(labs)["step"] < false_step
+
+
+def test_servers_that_have_just_started_accept_no_enrolment_with_an_expired_invitation(labs):
+    def all_listen():
+        try:
+            with links_to(labs, HONEST, handlers={}):
+                return True
+        except OSError:
+            return False
+
+    invitation = labs.invite(HOSTILE, "--expires", "0s")
+    time.sleep(5)  # An enrolment may take three seconds to reach a server.
+    labs.advance()
+    for server in labs.servers.values():
+        server.kill()
+    for server in labs.servers.values():
+        server.start()
+    wait_until(all_listen, "the servers to listen")
+    with links_to(labs, HONEST, handlers={}) as links:
+        leader = HostileLeader(links)
+        enrol(labs, leader.config, "y", invitation)
+        leader.commit()
+    labs.operate("revoke", "server", HOSTILE)
+    assert "y" not in [member["server"]["name"] for member in get_json(labs, "/v1/admin/config")["members"]]
