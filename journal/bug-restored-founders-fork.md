@@ -20,4 +20,4 @@ configuration and the servers' answers have new fields. After a cold start, the 
 
 **What is left.** The restored servers hear the call only if the caller's invitation has not expired. Otherwise they refuse its link, as they must refuse any outsider with an expired
 invitation, and the fork goes on with only a line in the logs. To tell the two apart, the caller would need a receipt that the restored servers signed before they forgot it.
-`test_such_a_fork_also_ends_when_the_invitations_of_the_others_have_expired` shows this, and is expected to fail.
+`tests/known_issues/test_fork_with_expired_invitations.py` shows this, and is expected to fail.

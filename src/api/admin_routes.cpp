@@ -91,6 +91,8 @@ std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QuerySer
        [&clock, &node](const HttpRequest& request) { return run_command(clock, node, request); }, kMaxCommandBytes},
       {"GET", kConfigPath, Role::administrator,
        [&clock, &node, &queries](const HttpRequest& request) { return show_config(clock, node, queries, request); }},
+      {"GET", kTrustOrderPath, Role::key_holder,
+       [&node](const HttpRequest&) { return HttpResponse{.body = to_json(node.view()->config->disks_trusted())}; }},
       {"POST", kSlicePath, Role::key_holder,
        [&node, &store](const HttpRequest& request) { return take_slice(node, store, request); }, kMaxUploadBytes}};
 }

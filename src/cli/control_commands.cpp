@@ -24,20 +24,6 @@ struct Options {
   bool all = false;
 };
 
-using Compose = std::function<void(pb::Command&, const Options&)>;
-
-CLI::App& add_simple(CLI::App& app, const std::shared_ptr<Options>& options, const char* name, const char* help,
-                     const Compose& compose) {
-  CLI::App& command = *app.add_subcommand(name, help);
-  add_pool_option(command, options->pool)->required();
-  command.callback([options, compose] {
-    pb::Command message;
-    compose(message, *options);
-    RemotePool(options->pool).command(message);
-  });
-  return command;
-}
-
 void set_state(RemotePool& pool, const ListedRun& run, pb::Run::State state) {
   pb::Command command;
   command.set_run(run.id);
@@ -153,8 +139,11 @@ void add_control_commands(CLI::App& app) {
   pardoning.add_flag("--all", options->all, "After an attack: pardon every server, and withdraw every alert")
       ->excludes(pardoning.add_option("server", options->server, "Its name"));
   pardoning.callback([options] { pardon(*options); });
-  add_simple(app, options, "trust-disks", "After an outage, vouch that no running server was restored from a backup",
-             [](pb::Command& command, const Options&) { command.set_trust_disks(true); });
+
+  CLI::App& trusting =
+      *app.add_subcommand("trust-disks", "After an outage, vouch that no running server was restored from a backup");
+  add_pool_option(trusting, options->pool)->required();
+  trusting.callback([options] { RemotePool(options->pool).trust_disks(); });
 }
 
 }  // namespace driftwell

@@ -490,6 +490,9 @@ pb::Reply Member::accept_trust(const pb::Command& command) {
   } catch (const Error& error) {
     return reply_of(pb::Reply::REFUSED, error.what());
   }
+  if (order.signed_at() <= metadata_.config()->disks_trusted().signed_at()) {
+    return reply_of(pb::Reply::REFUSED, "the pool has acted on this `trust-disks` or on a later one; give it anew");
+  }
   const Epoch skipped{metadata_.promised().value + (election::kEpochsSkippedOnTrust << kEpochRandomBits)};
   trust_ = Trust{std::move(order), skipped, context_.now() + election::kTrustTimeouts * context_.suspicion_timeout};
   return {};
@@ -619,6 +622,10 @@ void Member::defer_to_candidate(const pb::Poll::Question& question, bool vouched
   if (is_far_back) finder_.postpone_enquiries(2 * context_.suspicion_timeout);
   election_timer_.candidate_heard(context_.now(), turn());
   if (question.waiting().empty()) return;
+  // The candidate's reason is from its last campaign. If it has had none, or this server was not in it, it knows less.
+  const bool knows_less =
+      question.waiting_for().empty() || std::ranges::count(question.waiting_for(), context_.options.self.name()) > 0;
+  if (blocked_reason_.awaits_operator && !question.awaits_operator() && knows_less) return;
   blocked_reason_ = {
       question.waiting(), {question.waiting_for().begin(), question.waiting_for().end()}, question.awaits_operator()};
 }

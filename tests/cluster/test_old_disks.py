@@ -1,88 +1,17 @@
 """Servers return on old or empty disks, or as whole restored machines. The pool must neither fork nor go back."""
 
-import contextlib
 import json
 import shutil
 import signal
 import time
-from pathlib import Path
 
 import pytest
 
-from support.consortium import Consortium
-from support.program import TIMEOUT_S, wait_until
+from support.clocks import DAY, ConsortiumWithClocks
+from support.program import wait_until
+from support.restores import (IC, ask, backup_of, kill, restored_founders, send, start, status_of, wait_for_alert, wait_for_step,
+                              wait_for_words)
 from support.stored_steps import pool_of
-
-IC = "plummer:n=300,seed=1"
-LACKS = "commits that the pool lacks"
-
-
-def ask(labs, name, path):
-    """The answer's code and text, or 0 and nothing."""
-    with contextlib.suppress(OSError):
-        answer = labs.request(name, path)
-        return answer.status, answer.body.decode()
-    return 0, ""
-
-
-def status_of(labs, name):
-    code, text = ask(labs, name, "/v1/status")
-    return json.loads(text) if code == 200 else {}
-
-
-def wait_for_step(labs, names, step):
-    for name in names:
-        wait_until(lambda: (status_of(labs, name).get("step") or 0) >= step, f"step {step} on {name}")
-
-
-def wait_for_words(labs, name, words):
-    """Until then the server must answer for nothing."""
-    def says_them():
-        code, text = ask(labs, name, "/v1/status")
-        assert code in (0, 503), f"{name} answers: {text}"
-        return words in text
-    wait_until(says_them, f"{name} to say '{words}'")
-
-
-def wait_for_alert(labs, name, timeout_s=TIMEOUT_S):
-    wait_until(lambda: any(LACKS in alert for alert in status_of(labs, name).get("alerts", [])), "the alert", timeout_s)
-
-
-def send(labs, names, number):
-    for name in names:
-        labs.servers[name].signal(number)
-
-
-def kill(labs, names):
-    send(labs, names, signal.SIGSTOP)
-    for name in names:
-        labs.servers[name].kill()
-
-
-def start(labs, names):
-    for name in names:
-        labs.servers[name].start()
-
-
-@contextlib.contextmanager
-def backup_of(labs, names, whole_machines):
-    """Backs the running servers up. At the end of the block it kills them, and restores the backup."""
-    paths = [Path(f"{labs.servers[name].dir}{suffix}") for name in names for suffix in ["", ".credentials"][:1 + whole_machines]]
-    backup = labs.folder / "backup"
-
-    def copy():
-        shutil.rmtree(backup, ignore_errors=True)
-        with contextlib.suppress(OSError):  # A process may take a moment to stop, and delete a file meanwhile.
-            return [shutil.copytree(path, backup / path.name, ignore=shutil.ignore_patterns("etcd", "spare-room")) for path in paths]
-
-    send(labs, names, signal.SIGSTOP)
-    wait_until(copy, "a backup")
-    send(labs, names, signal.SIGCONT)
-    yield
-    kill(labs, names)
-    for path in paths:
-        shutil.rmtree(path)
-        shutil.copytree(backup / path.name, path)
 
 
 def test_old_disks_in_two_labs_wait_for_the_one_sound_disk(tmp_path):
@@ -100,23 +29,6 @@ def test_old_disks_in_two_labs_wait_for_the_one_sound_disk(tmp_path):
         start(labs, "c")
         for name in "abcde":
             assert wait_until(lambda: status_of(labs, name).get("step"), f"{name} to answer") == 40
-
-
-@contextlib.contextmanager
-def restored_founders(folder, seeds, founders, *invitation_flags):
-    """A pool of five at step 20. Its founders are down, and restored to the time when they were its only members."""
-    with Consortium(folder, list(seeds)) as labs:
-        north = labs.invite("north")
-        for name in founders:
-            labs.start(name, north, *(["--found"] if name == "a" else []))
-        labs.wait_for_members(*founders)
-        with backup_of(labs, founders, whole_machines=True):
-            for name in "abcde"[len(founders):]:
-                labs.start(name, labs.invite(name, *invitation_flags))
-            labs.wait_for_members(*"abcde")
-            labs.operate("submit", "--ic", IC, "--steps", 20)
-            wait_for_step(labs, "abcde", 20)
-        yield labs
 
 
 @pytest.mark.parametrize("founders", ["a", "ab"])
@@ -140,17 +52,6 @@ def test_a_fork_that_nobody_could_tell_ends_with_an_alert_at_the_first_contact(t
         wait_for_step(labs, "abcde", 20)
 
 
-@pytest.mark.xfail(reason="the restored servers refuse the links of servers that they do not list, once their invitations have expired")
-def test_such_a_fork_also_ends_when_the_invitations_of_the_others_have_expired(tmp_path):
-    with restored_founders(tmp_path, "ab", "ab", "--expires", "10s") as labs:
-        time.sleep(10)
-        send(labs, "cde", signal.SIGSTOP)
-        start(labs, "ab")
-        wait_until(lambda: labs.request_succeeds("a", "/v1/admin/config"), "the restored servers to lead")
-        send(labs, "cde", signal.SIGCONT)
-        wait_for_alert(labs, "c", 15)
-
-
 def test_what_is_confirmed_after_trust_disks_stays_when_an_absent_server_returns(tmp_path):
     with pool_of(tmp_path, "abc") as labs:
         labs.operate("submit", "--ic", IC, "--steps", 10)
@@ -172,3 +73,36 @@ def test_what_is_confirmed_after_trust_disks_stays_when_an_absent_server_returns
         wait_for_alert(labs, "c")
         assert wait_until(lambda: (code := ask(labs, "c", "/v1/runs/later/steps/5")[0]) != 503 and code, "an answer") == 200
         assert "empty" not in " ".join(wait_until(lambda: status_of(labs, "c"), "a status")["alerts"])
+
+
+def test_trust_disks_ranks_above_an_order_that_was_signed_under_a_later_date(tmp_path):
+    with ConsortiumWithClocks(tmp_path, list("abc")) as labs:
+        labs.form("abc")
+        kill(labs, "c")
+        ranks = []
+        for error in DAY, 0:
+            kill(labs, "ab")
+            for name in "a", "b", "operator":
+                labs.clocks.set(name, error)
+            for name in "ab":
+                labs.restart(name)
+            wait_until(lambda: labs.operate("trust-disks", check=False).returncode == 0, "trust-disks to be confirmed")
+            for name in "ab":
+                wait_until(lambda: labs.request_succeeds(name, "/v1/admin/config"), f"{name} to catch up")
+            ranks.append(int(json.loads(ask(labs, "a", "/v1/admin/config")[1])["disks_trusted"]["signed_at"]))
+        assert ranks[1] > ranks[0], "the second order is not recorded, so an absent server could undo what follows it"
+
+
+def test_a_pool_that_has_long_been_without_a_leader_names_the_absent_and_takes_trust_disks(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        labs.operate("submit", "--ic", IC, "--steps", 10)
+        wait_for_step(labs, "abcde", 10)
+        kill(labs, "bcde")
+        start(labs, "bcd")  # So a has caught up since its start, and the others have not.
+        for name in "abcd":
+            wait_until(lambda: "wait for e," in ask(labs, name, "/v1/status")[1], f"{name} to name the absent server")
+        time.sleep(25)  # After 20 s without a leader, a server refuses every read.
+        for name in "abcd":
+            wait_for_words(labs, name, "wait for e,")
+        labs.operate("trust-disks")
+        wait_for_step(labs, "abcd", 10)

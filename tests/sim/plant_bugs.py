@@ -55,6 +55,9 @@ BUGS = {
         # A second rule stops the staged case too.
         ("cluster/common/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
     ],
+    "promise-at-the-ceiling-outbid": [
+        ("cluster/election/vote.cpp", "promised.value >> kEpochRandomBits < ceiling.value >> kEpochRandomBits", "promised < ceiling"),
+    ],
     "trust-disks-undone": [
         ("cluster/state/config_check.cpp", "    rules.check_trust(next);", ""),
         ("cluster/common/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
@@ -192,6 +195,7 @@ FLAGS = {
     "promise-without-its-commits": "--staged trusted-empty-disk",
     "trust-disks-undone": "--staged trusted-empty-disk",
     "missing-commits-without-an-alert": "--staged trusted-empty-disk",
+    "promise-at-the-ceiling-outbid": "--staged promise-at-the-ceiling",
     "fork-goes-on": "--staged restored-membership",
     "pin-confirmed-before-its-copies": "--staged pin-with-one-copy",
     "pins-not-repaired": "--staged pin-with-one-copy",

@@ -100,6 +100,7 @@ void Referee::observe(Host& host, const PoolView& view) {
 
   Seen& seen = seen_.at(host.id);
   Ends ends;
+  std::map<RunId, uint64_t> earlier_ends;
   std::vector<RunRecord*> advanced;
   for (const pb::Run& listed : view.config->runs()) {
     if (is_leaders_replay(listed)) runs_.note_replay(listed.id());
@@ -111,6 +112,7 @@ void Referee::observe(Host& host, const PoolView& view) {
     for (const pb::Commit* commit : history.since({seen.ends[listed.id()]})) check_commit(host, *run, *commit);
     ends[listed.id()] = history.end().value;
     if (history.end().value <= run->end()) continue;
+    earlier_ends[run->id()] = run->end();
     note_shown(host, *run, history.newest());
     advanced.push_back(run);
   }
@@ -128,7 +130,10 @@ void Referee::observe(Host& host, const PoolView& view) {
   if (!promises_apply_ || !inspect_disks_) return;
   if (is_newest) storage_.check_config(view);
   storage_.sample_promise(host, view);
-  for (RunRecord* run : advanced) check_first_showing(*run, view);
+  for (RunRecord* run : advanced) {
+    check_steps_shown_together(*run, earlier_ends.at(run->id()), view);
+    check_first_showing(*run, view);
+  }
 }
 
 void Referee::note_shown(const Host& host, RunRecord& run, const pb::Commit& newest) {
@@ -206,6 +211,19 @@ void Referee::check_commit(const Host& host, RunRecord& run, const pb::Commit& c
 }
 
 // Promises 2, 3 and 5: a step that anyone sees is on two machines' disks, and in a majority's journals.
+// An epoch shows the steps that it has adopted all at once. Each needs its copies, and not only the newest.
+void Referee::check_steps_shown_together(RunRecord& run, uint64_t first, const PoolView& view) {
+  const bool is_new_epoch = std::exchange(last_showing_epoch_, view.config->epoch()) != view.config->epoch();
+  if (!is_new_epoch || first == 0 || first + 1 >= run.end()) return;
+  world_.timeline.count("referee", "(sim) steps that were shown together inspected");
+  Autopsy autopsy(world_);
+  for (uint64_t step = first; step < run.end(); ++step) {
+    const size_t copies = autopsy.copies(run, step);
+    require(copies + machines_of(damaged()).size() >= 2, "step {} is shown among others with {} durable copies", step,
+            copies);
+  }
+}
+
 void Referee::check_first_showing(RunRecord& run, const PoolView& view) {
   const pb::Commit& commit = history_of(view.histories, run.id()).newest();
   if (std::exchange(last_epoch_, commit.epoch()) != commit.epoch()) close_looks_ = 2;

@@ -73,6 +73,7 @@ class Referee {
   void check_ancestors(const Host& host, const RunRecord& run, const PoolView& view);
   void check_floor(const Host& host, const Seen& seen, const PoolView& view) const;
   static void check_commit(const Host& host, RunRecord& run, const pb::Commit& commit);
+  void check_steps_shown_together(RunRecord& run, uint64_t first, const PoolView& view);
   void check_first_showing(RunRecord& run, const PoolView& view);
   bool can_go_on(RunRecord& run, Autopsy& rest, bool one_machine);
   std::unique_ptr<Autopsy> disks_without(HostSet servers) const;
@@ -90,6 +91,7 @@ class Referee {
   std::vector<const Host*> leaving_;
   std::weak_ptr<void> vouching_;
   uint64_t last_epoch_ = 0;
+  uint64_t last_showing_epoch_ = 0;
   int close_looks_ = 0;
   bool ever_damaged_ = false;
   bool judging_ = true;

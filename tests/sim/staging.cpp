@@ -1,6 +1,7 @@
 #include "tests/sim/staging.h"
 
 #include "balance/balancer.h"
+#include "cluster/election/params.h"
 #include "cluster/leader/etcd_committer.h"
 #include "cluster/state/replays.h"
 #include "dynamics/model.h"
@@ -233,6 +234,27 @@ class Stage : Actors {
       await("take the server back", [&] { return leader().view()->plan->parents.contains(host.id); });
     }
     world.fabric.tap = earlier_tap;
+  }
+
+  // A server was led to promise the very last epoch that the others would accept, so the one after it is beyond them.
+  void promise_at_the_ceiling() {
+    advance(run_, 5);
+    Host& host = *followers(1).front();
+    host.cut_power();
+    world.timeline.run(10s);
+    advance(run_, 5);
+    MetadataRecord record = *read_metadata_record(host.disk);
+    constexpr uint64_t kBurst = static_cast<uint64_t>(election::kEpochBurst) << kEpochRandomBits;
+    record.promised = {leader().view()->config->epoch() + kBurst};
+    write_metadata_record(host.disk, record);
+    host.start();
+    await("take the server back", [&] { return host.view()->caught_up; });
+    await("have all its servers in one epoch", [&] {
+      const auto view = host.view();
+      return std::ranges::all_of(view->config->members(), [&](const pb::MemberEntry& member) {
+        return view->plan->parents.contains(id_of(member.server()));
+      });
+    });
   }
 
   // One queue of the leader or of a follower hangs, and that does not heal while the others must go on.
@@ -736,6 +758,7 @@ const std::map<std::string, Situation>& situations() {
       {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint}},
       {"many-kept-steps-lost", {&Stage::lose_many_kept_steps, keep_every_step}},
       {"probation-with-a-long-timeout", {&Stage::put_patient_server_on_probation}},
+      {"promise-at-the-ceiling", {&Stage::promise_at_the_ceiling}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},

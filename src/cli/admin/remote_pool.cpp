@@ -40,6 +40,15 @@ pb::OperatorKey read_operator_key(const std::filesystem::path& path) {
   }
 }
 
+// An order that was never given has the number 0. The signature is checked, so a server cannot make a number up.
+int64_t serial_of(const pb::Command::SignedRequest& order, const pb::OperatorKey& key) {
+  if (order.authorization().empty()) return 0;
+  const AccessList access(key.pool_certificate());
+  pb::Invitation pool;
+  pool.set_pool_certificate(key.pool_certificate());
+  return PoolSignatures(pool, access).read_order(order).serial;
+}
+
 }  // namespace
 
 CLI::Option* add_pool_option(CLI::App& command, std::string& pool) {
@@ -180,11 +189,6 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
 void RemotePool::order_after_earlier_orders(pb::Command& command) {
   const bool is_about_a_run = command.has_set_state() || command.has_set_last_step() || command.submit().replace();
   if (!is_about_a_run && !command.has_remove()) return;
-  const AccessList access(key().pool_certificate());
-  pb::Invitation pool;
-  pool.set_pool_certificate(key().pool_certificate());
-  PoolSignatures signatures(pool, access);
-
   const pb::ClusterConfig known = config();
   pb::Command::SignedRequest earlier;
   if (const pb::Run* run = is_about_a_run ? find_run(known, command.run()) : nullptr) {
@@ -192,14 +196,28 @@ void RemotePool::order_after_earlier_orders(pb::Command& command) {
   } else if (command.has_remove() && known.removals().contains(command.remove())) {
     earlier = known.removals().at(command.remove());
   }
-  if (earlier.authorization().empty()) return;
-  const int64_t serial = signatures.read_order(earlier).serial;
+  const int64_t serial = serial_of(earlier, key());
   if (serial >= std::time(nullptr)) command.set_serial(serial + 1);
 }
 
 std::string RemotePool::command(pb::Command command) {
   order_after_earlier_orders(command);
   return nlohmann::json::parse(request("POST", kCommandPath, to_json(command)).body).value("message", "");
+}
+
+// Without a leader the servers may know different orders, so only the one that has refused can say what to go above.
+void RemotePool::trust_disks() {
+  pb::Command order;
+  order.set_trust_disks(true);
+  const std::time_t signed_from = std::time(nullptr);
+  try {
+    command(order);
+  } catch (const InputError&) {
+    const int64_t last = serial_of(from_json<pb::TrustOrder>(request("GET", kTrustOrderPath).body).order(), key());
+    if (last < signed_from) throw;
+    order.set_serial(last + 1);
+    command(order);
+  }
 }
 
 RunList RemotePool::runs() { return RunList(Json::parse(request("GET", "/v1/runs?current=1").body)); }

@@ -56,6 +56,8 @@ class RemotePool {
 
   // Returns what the leader says, once a majority has stored the change.
   std::string command(pb::Command command);
+  // Returns once the pool has gone on. The order ranks above the last one, whatever the date of that.
+  void trust_disks();
   // From now on the servers take and keep the first step of this run.
   // Call it often during the upload, or the pool deletes that. Most of those calls send nothing.
   void expect_run(const pb::Run& run, uint64_t particles);

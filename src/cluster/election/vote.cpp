@@ -1,5 +1,7 @@
 #include "cluster/election/vote.h"
 
+#include "cluster/view.h"
+
 namespace driftwell {
 
 Vote decide_vote(const VoterState& voter, const pb::Poll::Question& question) {
@@ -19,6 +21,10 @@ Vote decide_vote(const VoterState& voter, const pb::Poll::Question& question) {
   const bool follows_another = following && following->has_plan && following->leader != candidate;
   if (follows_another && !question.pre_voted()) return Vote::refuse;
   return epoch > voter.ceiling ? Vote::too_far_ahead : Vote::promise;
+}
+
+bool can_outbid(Epoch promised, Epoch ceiling) {
+  return promised.value >> kEpochRandomBits < ceiling.value >> kEpochRandomBits;
 }
 
 }  // namespace driftwell

@@ -38,4 +38,7 @@ enum class Vote {
 
 Vote decide_vote(const VoterState& voter, const pb::Poll::Question& question);
 
+// Whether a leader can open an epoch after `promised` that is not beyond its own `ceiling`.
+bool can_outbid(Epoch promised, Epoch ceiling);
+
 }  // namespace driftwell

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/election/vote.h"
 #include "cluster/leader/alert_text.h"
 #include "cluster/leader/holdings.h"
 #include "cluster/leader/physics_support.h"
@@ -148,8 +149,11 @@ bool Campaign::learn(pb::Answers& answers) {
 
 bool Campaign::has_quorum(const Participants& present) const {
   const pb::ClusterConfig& config = *metadata_.config();
+  // The campaign may have learned of a later order. This one could then not be recorded, and would protect nothing.
+  const std::optional<pb::TrustOrder>& trust = campaign_options_.trust;
+  const bool is_trusted = trust && trust->signed_at() >= config.disks_trusted().signed_at();
   return present.contains(context_.self) && is_majority(config, ids_of(present)) &&
-         (knows_everything(config, present) || is_everyone(config, present) || campaign_options_.trust);
+         (knows_everything(config, present) || is_everyone(config, present) || is_trusted);
 }
 
 // One server may promise and then lose its disk, before another restarts and promises. Those two promises never held at
@@ -220,7 +224,7 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   for (const pb::NodeStatus& node_status : answers.servers()) {
     polls_.sight(node_status);
     // A server that has been led to promise too much stays out, and must not drag the others after it.
-    if (Epoch{node_status.promised()} >= ceiling) continue;
+    if (!can_outbid({node_status.promised()}, ceiling)) continue;
     campaign_options_.above = std::max(campaign_options_.above, Epoch{node_status.promised()});
     outbid |= Epoch{node_status.promised()} > epoch_ && !node_status.has_leader();
   }

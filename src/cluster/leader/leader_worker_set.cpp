@@ -6,6 +6,7 @@
 
 #include "cluster/common/log_text.h"
 #include "cluster/election/params.h"
+#include "cluster/election/vote.h"
 #include "cluster/leader/config_rebuild.h"
 #include "cluster/leader/leader.h"
 #include "cluster/leader/run_list.h"
@@ -199,7 +200,7 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
     dismissed_.erase(gone);
   }
   if (stage_ == Stage::running) note_missing_changes(node_status);
-  if (Epoch{node_status.promised()} >= parts_.metadata.epoch_ceiling()) return climb_toward(path, node_status);
+  if (!can_outbid({node_status.promised()}, parts_.metadata.epoch_ceiling())) return climb_toward(path, node_status);
   highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
   health_.take_join_request(node_status, [this](ServerId id) { return leader_epoch_ && participant(id); });
 
@@ -305,7 +306,7 @@ void Leader::take_in(const std::set<ServerId>& asked, const pb::Answers& answers
   for (const pb::NodeStatus& node_status : answers.servers()) {
     // It has promised this epoch or a later one before, so only a new epoch can take it.
     if (node_status.willing() || Epoch{node_status.promised()} < epoch_) continue;
-    if (Epoch{node_status.promised()} >= parts_.metadata.epoch_ceiling()) continue;
+    if (!can_outbid({node_status.promised()}, parts_.metadata.epoch_ceiling())) continue;
     highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
     pending_joins_.insert(id_of(node_status.server()));
     leader_epoch.winding_down = true;

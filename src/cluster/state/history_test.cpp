@@ -1,0 +1,67 @@
+#include "cluster/state/history.h"
+
+#include <gmock/gmock.h>
+
+namespace driftwell {
+namespace {
+
+using testing::ElementsAre;
+
+// The commits of one epoch, from step 10 on.
+Commits commits_of(uint64_t epoch, const std::vector<uint64_t>& digests, RunId run = 1) {
+  Commits commits;
+  uint64_t step = 10;
+  for (const uint64_t digest : digests) {
+    pb::Commit& commit = *commits.Add();
+    commit.set_run(run);
+    commit.set_step(step++);
+    commit.set_epoch(epoch);
+    commit.mutable_tally()->set_state_low(digest);
+  }
+  return commits;
+}
+
+// The digests that remain when a candidate has merged these answers.
+std::vector<uint64_t> merged(const std::vector<Commits>& answers) {
+  Commits kept;
+  for (const Commits& answer : answers) keep_longer_histories(kept, answer);
+  std::vector<uint64_t> digests;
+  for (const pb::Commit& commit : kept) digests.push_back(commit.tally().state_low());
+  return digests;
+}
+
+TEST(History, TheLongerOfTwoThatAgreeWinsWhateverItsEpoch) {
+  const Commits longer = commits_of(1, {100, 110}), later = commits_of(2, {100});
+  EXPECT_THAT(merged({longer, later}), ElementsAre(100, 110));
+  EXPECT_THAT(merged({later, longer}), ElementsAre(100, 110));
+}
+
+// A deposed leader alone logged two steps that faulty hardware had spoiled. The next epoch showed the true step 10.
+TEST(History, ALongerOneDoesNotReplaceAStepThatALaterEpochCommittedWithAnotherDigest) {
+  const Commits spoiled = commits_of(1, {666, 667}), shown = commits_of(2, {100});
+  EXPECT_THAT(merged({spoiled, shown}), ElementsAre(100));
+  EXPECT_THAT(merged({shown, spoiled}), ElementsAre(100));
+  EXPECT_THAT(merged({spoiled, {}, shown, spoiled}), ElementsAre(100));
+}
+
+// Epochs 1 and 2 each logged a step 10 on one server. Epoch 3 took over that of epoch 1, showed it, and went on.
+TEST(History, OneThatALaterEpochHasContinuedWinsADispute) {
+  Commits shown = commits_of(1, {100, 110});
+  shown[1].set_epoch(3);
+  EXPECT_THAT(merged({shown, commits_of(2, {666})}), ElementsAre(100, 110));
+}
+
+// A known issue, which tests/known_issues/test_two_digests.py runs. As above, but epoch 3 computed no step of its own.
+TEST(History, DISABLED_AStepThatWasTakenOverAndShownOutranksALaterOneThatNeverWas) {
+  EXPECT_THAT(merged({commits_of(1, {100}), commits_of(2, {666})}), ElementsAre(100));
+}
+
+TEST(History, ADisputeAboutOneRunLeavesTheOthersAlone) {
+  Commits spoiled = commits_of(1, {666, 667}), shown = commits_of(2, {100});
+  spoiled.MergeFrom(commits_of(1, {200, 210}, 2));
+  shown.MergeFrom(commits_of(2, {200}, 2));
+  EXPECT_THAT(merged({shown, spoiled}), ElementsAre(100, 200, 210));
+}
+
+}  // namespace
+}  // namespace driftwell
