@@ -42,6 +42,8 @@ HttpResponse take_record(const Node& node, Credentials& credentials, const HttpR
 std::vector<Route> access_routes(const Node& node, Credentials& credentials, QueryService& queries) {
   return {{"GET", kAccessPath, Role::administrator,
            [&node, &credentials, &queries](const HttpRequest& request) {
+             // Off by default, since it needs a leader. Turn it on before acting on the answer, which then has every
+             // confirmed change. The gain was not measured. No journal entry covers it.
              if (Parameters(request).whole("current", 0, 1) == 1U) queries.require_current();
              return report(node, credentials.access());
            }},

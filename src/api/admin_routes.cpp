@@ -37,6 +37,8 @@ HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
 }
 
 HttpResponse show_config(const Clock& clock, const Node& node, QueryService& queries, const HttpRequest& request) {
+  // Off by default, since it needs a leader. Turn it on before acting on the answer, which then has every confirmed
+  // change. The gain was not measured. No journal entry covers it.
   if (Parameters(request).whole("current", 0, 1) == 1U) queries.require_current();
   const auto view = node.view();
   if (!view->is_in_touch(clock.now())) throw out_of_touch(*view);

@@ -222,6 +222,8 @@ void add_access_commands(CLI::App& app) {
   CLI::App& token = *app.add_subcommand("token", "Issue a token for HTTP, or list those there are");
   add_pool_option(token, options->pool)->required();
   token.add_option("name", options->name, "Whom it is for");
+  // Off by default, since researchers only read. Turn it on for a second operator, who can then control the pool
+  // without its own key. The gain was not measured. See journal/signed-commands.md.
   CLI::Option* const for_operator =
       token.add_flag("--operator", options->for_operator, "Also make a key with which to control the pool");
   token.add_option("--out", options->out, "Write the token to this file, and not to stdout");
@@ -236,7 +238,12 @@ void add_access_commands(CLI::App& app) {
   add_pool_option(revoke, options->pool)->required();
   revoke.add_option("kind", options->kind)->required()->check(CLI::IsMember({"server", "lab", "token"}));
   revoke.add_option("name", options->name)->required();
+  // Off by default, since it reverses the command. Turn it on to let a server or a lab back in once it is safe. The
+  // gain was not measured. No journal entry covers it.
   revoke.add_flag("--undo", options->undo, "Let the server or the lab join again");
+  // Off by default, since a pool without a majority stops for good. Turn it on during an attack, when the list of
+  // members may itself be false: the revocation then goes through. The gain was not measured. See
+  // journal/checking-the-configuration.md.
   revoke.add_flag("--force", options->force, "Revoke even if the other servers seem to be no majority");
   revoke.callback([options] {
     check_name(options->name);

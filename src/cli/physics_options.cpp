@@ -69,6 +69,9 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   add_text("--softening", "E", "Plummer-equivalent length: one, or six with commas, one for each type",
            [this](const std::string& text) { choices.softening = parse_softening(text); });
   add_number("--dt", "D", "The time step; negative runs time backward", choices.dt);
+  // Off (1) by default, since only whole steps can be queried, a failure loses more work, and `watch-forces` cannot
+  // check such a run. Turn it on to write less when steps are so short that they fill the disks, as they did within a
+  // minute on twelve 8-core machines. The journal has no measurement of the saving. See journal/substeps.md.
   command
       .add_option("--substeps", choices.substeps,
                   "Leapfrog steps of --dt in each step (default 1). More write less to disk, and a failure loses more")
@@ -81,12 +84,18 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
             flag, [this, backward] { choices.backward = backward; }, help)
         ->group("Physics");
   };
+  // Both are off by default, so that a run keeps the direction of its input. Turn one on to get back earlier steps
+  // exactly from a later snapshot, without having stored them. The gain was not measured. See
+  // journal/replaying-a-step.md.
   add_direction("--backward", true, "Run time backward, which exactly retraces the steps that led to a snapshot")
       ->excludes(add_direction("--forward", false, "Run time forward, from a snapshot of a backward run"));
   add_number("--G", "G", "The gravitational constant; 43007.1 in kpc, 1e10 solar masses and km/s", choices.G);
   add_text("--kernel", "NAME", "The softening kernel: spline (the default) or plummer",
            [this](const std::string& text) { choices.kernel = parse_kernel(text); });
   add_number("--accuracy", "A", "The median relative force error not to exceed (default 1e-3)", choices.accuracy);
+  // Off by default, since older versions are less accurate: in a collapse, version 4 had 1.04 times the allowed error.
+  // Turn it on to get an older program's bits from the same input. Version 4 also saves 0.4% of the CPU time of version
+  // 5. See journal/physics-versions.md.
   command
       .add_option("--physics-version", choices.version,
                   fmt::format("Compute the same bits as an older program (default: the input's, or the newest, {})",
@@ -94,6 +103,8 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
       ->type_name("V")
       ->check(whole_number(kOldestPhysicsVersion, kPhysicsVersion))
       ->group("Physics");
+  // Off by default, since it changes the physics. Turn it on to model a host galaxy without spending particles on it.
+  // The gain was not measured. See journal/external-potentials.md.
   command
       .add_option_function<std::vector<std::string>>(
           "--external", [this](const std::vector<std::string>& texts) { choices.external = parse_external(texts); },
@@ -102,8 +113,13 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
       ->type_name("KIND:KEY=VALUE,...")
       ->allow_extra_args(false)
       ->group("Physics");
+  // Off by default, since a new grid rounds the state, which then no longer has the bits of the run that it came from.
+  // Turn it on when a run warns that its grid is too coarse. It restores the accuracy of the kicks, whose error was
+  // once 29 times the limit. See journal/bug-gravity-rounded-away.md.
   command.add_flag("--new-grid", choices.new_grid, "Choose the integer grid again, for a system that has outgrown it")
       ->group("Physics");
+  // Off by default, since gas without pressure gives wrong results unnoticed. Turn it on to use an input with gas of
+  // which only the mass matters. The gain was not measured. No journal entry covers it.
   command.add_flag("--gas-as-collisionless", choices.gas_as_collisionless, "Accept gas, and give it gravity alone")
       ->group("Physics");
   add_number("--unit-length", "CM", "Labels snapshots (default: the input's, or a kiloparsec)", choices.unit_length_cm);

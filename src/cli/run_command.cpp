@@ -255,11 +255,20 @@ void add_run_command(CLI::App& app) {
   command.add_option("--threads", options->threads, "Compute threads for each server (default: a share of the cores)")
       ->check(whole_number(1, kMaxThreads));
   command.add_option("--listen", options->listen, "HOST:PORT at which the pool answers, whichever servers are up");
+  // This and --linger are off by default, so that the command ends with its run. Turn one on to query the finished run,
+  // or to look at its page. The gain was not measured. No journal entry covers them.
   command.add_flag("--stay", options->stay, "Go on answering after the last step, until SIGINT or SIGTERM");
   command.add_option("--linger", options->linger_s, "Go on answering for this many seconds after the last step")
       ->excludes("--stay");
+  // Off by default, since people read the output. Turn it on for a script, which then need not parse prose. The gain
+  // was not measured. No journal entry covers it.
   command.add_flag("--json", options->json, "Print a line of JSON for each step as it commits");
+  // Off by default, since the secret would end up in logs. Turn it on at your own terminal, to open the page with one
+  // click. The gain was not measured. No journal entry covers it.
   command.add_flag("--print-link", options->print_link, "Print a link to the page, with the secret token in it");
+  // Off by default, since anyone who reaches the ports could then pose as a server. Turn it on only on a machine of
+  // your own, such as for a measurement. It cuts the CPU time of a megabyte on the links from 1.31 to 0.61 ms. See
+  // journal/cost-of-tls-and-audits.md.
   command.add_flag("--no-tls", options->no_tls, "Leave the links between the servers unencrypted");
   command.callback([options] { run(*options); });
 }

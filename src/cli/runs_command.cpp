@@ -87,6 +87,8 @@ void add_runs_commands(CLI::App& app) {
                                         "An operator's or a run's folder, or a server's URL")
       ->envname("DRIFTWELL_POOL")
       ->required();
+  // Off by default, since people read the output. Turn it on for a script, which then need not parse prose. The gain
+  // was not measured. No journal entry covers it.
   listing.add_flag("--json", options->json, "Print the list as one line of JSON");
   listing.callback([options] { list_runs(*options); });
 

@@ -28,6 +28,8 @@ void ServerOptions::add_to(CLI::App& command) {
   command.add_option("--snapshot-dir", given_.snapshot_dir, "Where it writes snapshots (default: DIR/snapshots)");
   command.add_option("--name", given_.name, "Its name in the pool (default: the host in --address)");
   command.add_option("--machine", given_.machine, "Servers with the same value never count as two copies");
+  // Off by default, since a second founder could start a second pool. Turn it on for the first server of a new pool,
+  // which cannot start otherwise. There is no gain to measure. See journal/founding-twice.md.
   command.add_flag("--found", given_.found, "Become the first member of a new pool; for one server only");
   command
       .add_option_function<uint32_t>(
@@ -50,6 +52,9 @@ void ServerOptions::add_addresses(CLI::App& command) {
   command.add_option("--listen", listen_, "HOST:PORT to serve HTTP on instead; TLS is used off loopback");
   command.add_option("--url", given_.url, "The URL at which users reach it, if not the obvious one");
   command.add_option("--seed", seeds_, "[NAME=]HOST[:PORT] of a member to ask, besides those in the invitation");
+  // Off by default, since anyone who reaches the ports could then read the run and pose as a server. Turn it on only
+  // where the whole network is trusted. It cuts the CPU time of a megabyte on the links from 1.31 to 0.61 ms. TLS and
+  // the audits together cost 3.7% of the steps an hour. See journal/cost-of-tls-and-audits.md.
   command.add_flag_callback(
       "--no-tls", [this] { given_.tls = false; }, "Trust the network: no encryption, and no proof of who is who");
 }
@@ -57,6 +62,10 @@ void ServerOptions::add_addresses(CLI::App& command) {
 void ServerOptions::add_limits(CLI::App& command) {
   command.add_option("--threads", given_.threads, "Compute threads (default: all cores)")
       ->check(whole_number(1, kMaxThreads));
+  // These three limits are off by default, so a server may use all that its machine has. Only the owner knows what else
+  // the machine has to do. Turn one on to leave memory, disk space or bandwidth to other work. The gain was not
+  // measured. See journal/bug-run-exceeds-memory.md and journal/everything-counts-against-disk.md. No journal entry
+  // covers --bandwidth.
   command.add_option("--memory", given_.memory_bytes, "Take no more work than fits in this, such as 16GiB")
       ->transform(size_in_bytes())
       ->type_name("SIZE");

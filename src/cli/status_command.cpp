@@ -151,6 +151,8 @@ void add_status_command(CLI::App& app) {
       ->envname("DRIFTWELL_POOL")
       ->required();
   add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
+  // Off by default, since people read the output. Turn it on for a script, which then need not parse prose. The gain
+  // was not measured. No journal entry covers it.
   command.add_flag("--json", options->json, "Print it as one line of JSON");
   command.callback([options] { show_status(*options); });
 }

@@ -202,9 +202,13 @@ void add_submit_command(CLI::App& app) {
   options->run.add_to(command);
   command.add_option("--branch", options->branch, "Start from this kept step of a run, and not from --ic")
       ->check(whole_number(0, INT64_MAX));
+  // Off by default, since it deletes a run. Turn it on to correct a run: the new one can take its name, and its room is
+  // freed. The gain was not measured. See journal/deleting-and-replacing-runs.md.
   command.add_flag("--replace", options->replace, "Stop a run, and delete it once the new one has computed a step");
   add_run_option(command, options->other_run,
                  "The run to branch from (default: the default run) or to replace (default: the only one)");
+  // Off by default, since people read the output. Turn it on for a script, which then need not parse prose. The gain
+  // was not measured. No journal entry covers it.
   command.add_flag("--json", options->json, "Print the new run's ID and name as one line of JSON");
   command.add_option("--scratch", options->scratch, "A folder with room for the particles of a file (default: .)");
   command.callback([options, &command, pool] {

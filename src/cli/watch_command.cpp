@@ -286,7 +286,11 @@ void add_watch_command(CLI::App& app) {
       ->check(CLI::Range(0.01, 86400.0));
   command.add_option("--checks", options->checks, "End after this many, with status 1 unless all of them passed")
       ->check(whole_number(1, INT64_MAX));
+  // Off by default, since people read the output. Turn it on for a script, which then need not parse prose. The gain
+  // was not measured. No journal entry covers it.
   command.add_flag("--json", options->json, "Print a line of JSON for each check");
+  // Off by default, since an alert must stay until someone has dealt with it. Turn it on after that, so that the status
+  // shows only new trouble. The gain was not measured. See journal/watching-the-forces.md.
   command.add_flag("--clear", options->clear,
                    "Withdraw the alerts that this command and `revoke` have raised, and check nothing");
   command.callback([options] {

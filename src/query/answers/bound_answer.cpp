@@ -66,6 +66,8 @@ std::optional<pb::Selection> narrowed(const pb::Selection& selection, const Grid
 Answerer ask_bound(Parameters& parameters) {
   const pb::Selection selection = parameters.selection();
   const uint64_t count = parameters.whole("count", 100, kMaxSample).value_or(kDefaultSample);
+  // Off by default, since it makes the answer longer. Turn it on to follow the bound particles by their IDs. The gain
+  // was not measured. See journal/bound-mass-and-nuclei.md.
   const bool lists_members = parameters.choice("members", {"false", "true"}) == "true";
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     const Admission::Ticket ticket = room.admit_wide(reader, selection);

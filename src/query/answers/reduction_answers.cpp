@@ -119,6 +119,9 @@ Answerer ask_profile(Parameters& parameters) {
   *binning.add_axes() =
       make_axis(rings ? pb::QUANTITY_CYLINDRICAL_R : pb::QUANTITY_R, bins, inner, *outer, logarithmic);
 
+  // Off by default, since densities need no velocities. Turn it on to get mean velocities and dispersions from the same
+  // scan, which then takes 31 ms for two million particles. The gain was not measured. See
+  // journal/cheap-wide-queries.md.
   const bool kinematics = parameters.choice("kinematics", {"false", "true"}) == "true";
   if (kinematics && rings) throw HttpError(400, "kinematics is for shells; for rings, ask for mean=vR,vphi,vz");
   if (kinematics) {

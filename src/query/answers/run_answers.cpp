@@ -355,6 +355,8 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
 
 HttpResponse answer_run_list(const PoolAccess& pool, const HttpRequest& request) {
   Parameters parameters(request);
+  // Off by default, since it needs a round trip to the leader, and fails without one. Turn it on before acting on the
+  // answer, which then has every confirmed change. The gain was not measured. No journal entry covers it.
   const bool must_be_current = parameters.whole("current", 0, 1).value_or(0) == 1;
   parameters.finish();
   must_be_current ? pool.commands.require_current() : pool.commands.require_following();
