@@ -1,5 +1,7 @@
 # Interrupted uploads took room for a day, and were not counted
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** `submit` was killed three times near the end of an upload. The fourth try was accepted, and its run stood still on disks that the first three had filled.
 
 **The cause.** The hold of an upload lasted 24 hours, and did not say how large the upload was.

@@ -1,5 +1,7 @@
 # A run that `submit` accepted stood still for good
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Three servers with `--disk 500MB` accepted a file of 3.3 million particles. The run stopped at step 44 with full disks, although nothing was kept or pinned.
 
 **The cause.** A store left up to 20 changes in a log even on a very tight disk, and the log of a waiting run never got longer. `submit` counted two copies of the first step where a file gets three, no checkpoint, and nothing for the runs that waited for their turn. It also added up disks of any sizes, though each slice needs two machines. Lastly, servers that had fallen below 85% got no steps before 75%, even if no others could take them.

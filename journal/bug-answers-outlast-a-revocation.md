@@ -1,5 +1,7 @@
 # Planted answers outlasted a revocation
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** By reading, an answer that a member had planted was served for 35 s after its revocation. False maps and finished steps stayed too,
 unless the list of members got shorter.
 

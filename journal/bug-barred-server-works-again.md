@@ -1,5 +1,7 @@
 # A barred server got work again when sound servers left
 
+**Found by.** An independent review of the first fixes.
+
 **How it showed.** An independent review tried [the fix for known wrong forces](bug-known-wrong-forces-go-on.md) together with removals. In two cases a barred server computed again, and its wrong steps were committed with no new alert.
 
 1. Two of five servers were barred, and a sound one was removed.

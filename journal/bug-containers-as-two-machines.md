@@ -1,5 +1,7 @@
 # Two containers counted as two machines
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Two servers with one kernel and one disk, each under its own host name and without `--machine`, committed steps as if they held two copies.
 
 **The cause.** The machine's identity was a hash of its machine ID and its host name.

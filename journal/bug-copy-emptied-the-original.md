@@ -1,5 +1,7 @@
 # Resuming an incomplete copy of a run's folder emptied the original
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A folder was copied without `servers/`. Resuming the copy took the steps from the original, and
 deleted the original's three server folders.
 

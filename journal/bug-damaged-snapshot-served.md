@@ -1,5 +1,7 @@
 # A damaged file of a snapshot was listed as whole, and served
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** An independent review flipped a bit in one file and cut another in half. Both stayed under `files`, and both downloads gave 200.
 
 **The cause.** The receipt said which particles had been written, but nothing about the file's bytes.

@@ -1,5 +1,7 @@
 # Dead servers hid what the pool waited for
 
+**Found by.** An independent review of the first fixes.
+
 **How it showed.** Since [a server that is out of touch answers with a 503](bug-revoked-token-on-a-cut-off-server.md), only the text of that refusal says what the pool waits for.
 An independent review found that the clients lost it. With two of three servers down, `driftwell status` was silent for 30 s and then reported a failed connection. So could Python's `Unavailable`.
 The page showed "No server answers" for most of the time, and `driftwell run` said "no server answers for the pool".

@@ -1,5 +1,7 @@
 # A power cut could lose digests
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** An independent review read that the files of digests were never synced. On a disk that loses power, a file did come back without the digests of its last seconds.
 
 **The cause.** The pool keeps only its last 4,096 commits whole. A run that makes more than that before the kernel writes the file out

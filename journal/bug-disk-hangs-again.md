@@ -1,5 +1,7 @@
 # A disk that had hung before was waited for eight times as long
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** One of five disks hung three times. The pool stood still for 8 s, then for 20 s, and then for the whole 100 s of the hang.
 
 **The cause.** The limit was eight times the slowest recent write, and a write that had been declared hung counted as one.

@@ -1,5 +1,7 @@
 # Dispersions were wrong for light or very cold particles
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A stream at 220 km/s with a dispersion of 0.5 km/s lay in a heavy halo. A projection gave 0.44 for stars of one solar mass, and 0
 for a tenth of that.
 

@@ -1,5 +1,7 @@
 # During a removal, new epochs voided all inventories
 
+**Found by.** An independent review of the first fixes.
+
 **How it showed.** An independent review removed one of five servers that held 1,000 kept steps, while a new run began every three seconds. At about every second epoch, `unchecked_steps` went back to 1,001, although no server had come or gone.
 A removal waits until every step has been checked, so with more kept steps or faster epochs it would not have ended.
 

@@ -1,5 +1,7 @@
 # An expired invitation could still enrol a server
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A stolen member took the lead and enrolled another server with its expired invitation. The holder of an unused one did the same
 through a server that was restarting.
 

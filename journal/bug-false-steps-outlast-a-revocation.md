@@ -1,5 +1,7 @@
 # A false first step and an invented replay outlasted a revocation
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** The guide to security listed five harms that a hostile leader could leave behind: a false first step of a branch, an invented
 replay, false energies, ended pins, and a false history on a server with an empty disk.
 

@@ -1,5 +1,7 @@
 # One far commit made a run's kept steps unreadable
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A hostile leader added step 2^40 to a run that had finished at step 200. After the revocation 20 of its 21 kept steps gave 410, and
 the pool was busy for good.
 

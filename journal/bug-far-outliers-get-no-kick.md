@@ -1,5 +1,7 @@
 # Very far outliers get no kick (open)
 
+**Found by.** The author of a related fix.
+
 **How it shows.** The workload `outliers` has a fiftieth of its particles at all distances out to 1e14 softening lengths.
 Over half of those get a kick that is wrong or zero, so the 99th percentile of the force error is 0.76, and not under 5e-3.
 The other particles meet the accuracy. `--forces` shows the error, and the first step warns of it.

@@ -1,5 +1,7 @@
 # A folder outgrew `--disk 300MB`
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** While one etcd cluster replaced another, a folder took 345 MB.
 
 **The cause.** Each etcd allocates 128 MB for its log when it starts, and has no flag against that. Two of them left the store less than its least share. The pool also planned with etcd's room until it had measured it.

@@ -1,5 +1,7 @@
 # `revoke` and `remove --force` waited for a recomputation
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A hostile leader had committed step 2^40, and the pool had begun to recompute it. `revoke lab` then said for ever that 0 bytes were left to copy. An honest
 `remove --force` waited for the whole of any recomputation in the same way.
 

@@ -1,5 +1,7 @@
 # Forces that cancel missed their accuracy
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** An independent review found up to 1.3 times the allowed error in a thick shell and in a zoom region. A
 zoom region inside a thousand times its mass of heavy particles then gave 1.9 times.
 

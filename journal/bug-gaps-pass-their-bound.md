@@ -1,5 +1,7 @@
 # Some faults stop the run for longer than the promised gap
 
+**Found by.** An independent review of 951aeee.
+
 **This bug is open.** It loses nothing, and changes no result.
 
 **How it shows.** One worker's fault should cost at most two steps and 2 s, and that of the leader or a lab two steps and 5 s. A thread or a disk that hangs costs 7 s or more, and a thread that spins costs two minutes.

@@ -1,5 +1,7 @@
 # Gravity was rounded away once a system spread out, and `--forces` hid it
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** An independent review measured the forces from the change of the velocities. A sphere of 100,000
 particles that had grown 34-fold had 29 times the error allowed, while `--forces` showed a good figure. Three restarts, each
 with a tenth of the time step, gave 14 times.

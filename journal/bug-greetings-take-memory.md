@@ -1,5 +1,7 @@
 # A stranger's unfinished TLS greetings took 465 MB
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** 2,500 connections each sent nine bytes that announced a long greeting. A server with `--memory 300MB` grew to 510 MB.
 
 **The cause.** OpenSSL makes room for the announced length, and 2,048 handshakes were allowed whatever the memory.

@@ -1,5 +1,7 @@
 # The fault harness passed campaigns in which servers crashed
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** An independent review made the victims of `terminate` and `damage_live_disk` abort, and both the campaign and its checker passed.
 It also found that the checker failed a sound record of 2,000 particles, for 400s that were correct.
 

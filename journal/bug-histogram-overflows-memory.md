@@ -1,5 +1,7 @@
 # One histogram took a server beyond its `--memory`, and more in a larger pool
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** On 32 servers with `--memory 1GiB`, one histogram with six means took a server from 250 MB to over 1,300 MB.
 
 **The cause.** Each slice gives up to 14 MB of moments. A server kept the results of all its slices and of all servers beneath it before it added any, and a busy one passed them on as they were.

@@ -1,5 +1,7 @@
 # A disk whose reads hung stopped the pool without end
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** The reads of one of five stores were made to block, and another server was restarted, so that the first had to load slices. Nothing was committed for seven minutes, and
 the status said that all was well.
 

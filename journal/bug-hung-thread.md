@@ -1,5 +1,7 @@
 # One hung thread froze the pool
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Only the compute thread of one of five servers was stopped. There was no commit in seven minutes, and the status had no alert and showed that server as idle.
 
 **The cause.** The server still answered heartbeats, and every server of an epoch must report each step. Only writes had a time limit. The leader's stall limit opened a new

@@ -1,5 +1,7 @@
 # An HDF5 input could read the operator's other files
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** An independent review made a file whose particle IDs had `keys/pool.key` as their "external storage".
 `submit` accepted it, and a researcher's token then read the pool's private key back.
 

@@ -1,5 +1,7 @@
 # Invented slices made a step unreadable for good
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A hostile leader had servers store 18,000 invented slices over 900 epochs. After its revocation the first step of a run from a file
 could neither be read nor exported, though every true slice was on disk.
 

@@ -1,5 +1,7 @@
 # With many kept steps, the inventory stalled repair and the status was false
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** In an independent review, seven servers on links of 10 Mbit/s held 8,000 kept steps, and one disk was emptied. Nothing was copied for minutes, the live run lost
 epoch after epoch, and the status said that no step was short of copies.
 

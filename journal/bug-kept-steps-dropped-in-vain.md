@@ -1,5 +1,7 @@
 # Kept steps were dropped even if that could not help
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Another program filled disks that mostly held a finished run. A small run that wanted steps lost a quarter of its kept steps every 90 s, and never got room for a step.
 
 **The cause.** The rule was to drop a quarter after each wait. It asked neither how much room was missing nor how much a drop would free.

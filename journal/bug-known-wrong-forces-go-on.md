@@ -1,5 +1,7 @@
 # The pool went on committing forces that it knew to be wrong
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Two of five servers got faulty hardware in turn. The first was barred. The second failed its audit and went on working, and about 500 wrong steps were
 committed in 20 s. `driftwell record` wrote the record to be cited with no word of any doubt.
 

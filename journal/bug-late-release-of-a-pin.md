@@ -1,5 +1,7 @@
 # A late release ended a newer pin
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A client sent `DELETE …/pin` to a server that hung, gave up, released the pin through another server, and later pinned the step
 again for an hour. The first server woke and carried out the old request, and the step was deleted 90 s later.
 

@@ -1,5 +1,7 @@
 # `latest` lagged by a minute on small disks
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** With 300,000 particles on four servers with `--disk 100MB`, one reader and no fault, `latest` stood still for 54 s at a time.
 
 **The cause.** Only three steps were guaranteed to readers, and each step of `latest` was pinned for about 80 s.

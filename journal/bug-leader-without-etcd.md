@@ -1,5 +1,7 @@
 # A leader whose etcd could not commit kept the lead
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Another program took the two ports of the leader's etcd. In a second case the leader's date was three days behind, so its etcd took every other certificate for invalid. Both times the leader
 founded etcd clusters for ever, and five healthy servers committed nothing.
 

@@ -1,5 +1,7 @@
 # A longer history could replace a step that had been shown
 
+**Found by.** The work on [the unfinished redesign](the-unfinished-redesign.md).
+
 **How it showed.** An independent review found it by reading. Faulty hardware spoils steps 10 and 11, which only the leader logs. The next epoch shows the true step 10. In a third
 election the old leader's history is the longest, so the candidate takes its step 10, or puts its step 11 after the true one.
 

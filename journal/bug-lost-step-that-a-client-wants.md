@@ -1,5 +1,7 @@
 # A lost step that a client wanted was never recomputed
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** The fault test `with_lost_steps` failed now and then. It waited 120 s for repair to end, while the status said that one step and
 0 bytes were short of copies. The record of the failure shows a request to pin step 24, and 0.2 s later the loss of two disks. The step
 got a 503 from then on. An independent review found a second case: a visitor stayed on a recent step whose two holders lost their disks, and got a 503 for as long as they asked.

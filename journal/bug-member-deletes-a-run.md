@@ -1,5 +1,7 @@
 # A member could delete a run with an old replacement
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A hostile leader showed two signed `submit --replace` orders as deletions. One had asked for no step, and the other had been
 refused. Both old runs were gone after the revocation.
 

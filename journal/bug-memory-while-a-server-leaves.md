@@ -1,5 +1,7 @@
 # The other servers can exceed `--memory` while one is leaving, barred or too slow (open)
 
+**Found by.** An independent review of the first fixes.
+
 **How it shows.** Four servers have room for 5,000 particles each, and the run has 16,500. One is told to stop, and hands its
 particles over. The other three then compute steps with more particles than they have memory for.
 

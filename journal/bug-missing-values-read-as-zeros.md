@@ -1,5 +1,7 @@
 # Values that were missing from an HDF5 input were read as zeros
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A file whose writer was killed halfway through `Masses` ran with half of its particles massless. A
 virtual dataset with a missing source left every particle at rest.
 

@@ -1,5 +1,7 @@
 # A built-in model ran in place of a file of the same name
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** `--ic merger`, beside a GADGET file called `merger`, simulated the built-in model.
 
 **Cause.** The program asked whether a file exists only for names that are not models.

@@ -1,5 +1,7 @@
 # A step that an answer has just named can be refused with a 429 (open)
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** On small disks, one client went on asking about every step that `latest` had given it. Two seconds after an answer had named one of them, that step was refused.
 
 **The cause.** Every answer names its step, and so promises it for 30 s more. If the pin for that is refused, the query fails, although the earlier promise has not run out.

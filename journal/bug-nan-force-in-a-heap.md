@@ -1,5 +1,7 @@
 # A large heap of coincident point masses got a NaN force
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** With 5,000 particles on one point and `--softening 1e-12`, `--forces` wrote NaN with status 0. The first
 step then stopped, and said that a particle was too fast.
 

@@ -1,5 +1,7 @@
 # `newest`, and so `export`, gave an old step
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A server that had just been cut off answered `newest` with step 56 while the run rested at step 69. `export` wrote that step, and
 ended with status 0.
 

@@ -1,5 +1,7 @@
 # A nearly full disk stopped checkpoints, and the history grew without bound
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** With one disk of three nearly full, a run completed no checkpoint in 12,000 steps, and every server held all of its commits.
 
 **The cause.** A checkpoint was complete only with three copies, and no other began meanwhile. None began at all while a third of the disks were crowded. The history was thinned only up to the last complete checkpoint.

@@ -1,5 +1,7 @@
 # No test upgraded a live pool across a change of the protocol
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** The operators' guide promises that servers can be upgraded in turn, even when their protocols differ. Only stopped folders were tested.
 The program also still called itself 0.1.0, and records cited that.
 

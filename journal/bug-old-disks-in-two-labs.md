@@ -1,5 +1,7 @@
 # Old disks in two labs took the pool back
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Of five servers, three committed step 40 and an uploaded run. Two of them returned on restored folders while the third was down. Within a
 second the pool showed step 20, and gave a final 404 for both. The third server then refused the leader, and the guide said to empty its folder.
 

@@ -1,5 +1,7 @@
 # Damage to a snapshot of an older version goes unnoticed
 
+**Found by.** The author of a related fix.
+
 **This bug is open.**
 
 **How it shows.** A file that was written before [receipts had checksums](bug-damaged-snapshot-served.md) is listed and served even if it has been cut or changed.

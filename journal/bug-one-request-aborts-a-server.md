@@ -1,5 +1,7 @@
 # One HTTP request aborted any server
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A chunked `GET /` without any credential, whose trailer had a field of 70,000 bytes, ended the server's process.
 
 **The cause.** Beast's own reading functions run the parser inside Asio's handlers, where nothing caught what it threw. Its limit on a header holds

@@ -1,5 +1,7 @@
 # An order that was signed with a fast clock could not be undone
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** After a `pause` that was signed a year ahead, the run could not be resumed. After such a `remove`, the server could not join again.
 
 **Cause.** Orders, and enrolments against removals, were ranked by their dates.

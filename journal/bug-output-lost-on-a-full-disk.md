@@ -1,5 +1,7 @@
 # On a full disk `record` destroyed the earlier record, and lost output gave status 0
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A failing `record --out` cut the existing file short. `record > file` and `evolve --json > file` ended
 with status 0 when nothing could be written.
 

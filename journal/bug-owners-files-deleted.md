@@ -1,5 +1,7 @@
 # `run`, `doctor` and `server` deleted the owner's files
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** With `--dir /var/lib`, a server would have deleted the owner's own `etcd`. It also emptied `digests`.
 `doctor` deleted `DIR/doctor`. If a folder had anything called `founding`, `run` deleted its `snapshots`, `logs` and `keys`.
 

@@ -1,5 +1,7 @@
 # The page kept one run's charts under another run's name
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** The page turned to a second run while `history` was refused, and went on showing the first run's energy error and charts. They also
 stayed after the last run was deleted.
 

@@ -1,5 +1,7 @@
 # Particles on the edge of a bin went into the wrong one
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** On a lattice of whole numbers, 5 of 11 histograms disagreed with their own edges.
 
 **The cause.** The bin and the edges were computed by two formulas, which round differently.

@@ -1,5 +1,7 @@
 # Pins on an idle pool stalled the next run
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** One token pinned 28 steps of a small finished run for an hour. A much larger run was then accepted, and stood still for up to 45 s at a time.
 
 **The cause.** `submit` did not count pins.

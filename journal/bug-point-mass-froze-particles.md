@@ -1,5 +1,7 @@
 # A point mass set velocities or kicks to zero
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** With `--external plummer:mass=10,scale=1e-50`, a particle on a circle stood still. With the Sun and
 `--softening 1e-6` au, a comet at 10,000 au got no kick. The status was 0.
 

@@ -1,5 +1,7 @@
 # Point masses on one point got a wrong potential
 
+**Found by.** An independent review of the first fixes.
+
 **How it showed.** Two particles on one point, with `--softening 1e-12`, got a potential that was thousands of times too
 shallow. So was the total energy. The forces were right.
 

@@ -1,5 +1,7 @@
 # Potentials were 0 if one type had a tiny softening
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A cluster had one black hole with a softening of 1e-18, and `fields=potential` gave 0 for nearly every particle.
 
 **The cause.** Each slice's part was rounded to 2^-62 of the deepest potential that the least softening allows.

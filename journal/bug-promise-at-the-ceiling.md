@@ -1,5 +1,7 @@
 # One forged promise made the leaders depose themselves in turn
 
+**Found by.** The project's own tests.
+
 **How it showed.** In a hostile seed of the simulator, a server stayed out after the attacker's revocation. Its probation never ended, which was [another bug](bug-probation-never-ends.md).
 With that out of the way, the pool lost its leader about once a second, for good.
 

@@ -1,5 +1,7 @@
 # A server that refused the pool's configuration won an election
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** After `trust-disks`, a server returned that knew of an order which the pool had given up. It refused the pool's configuration, won a later
 election, and took the run from step 3,377 back to step 118.
 

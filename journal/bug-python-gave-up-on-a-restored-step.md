@@ -1,5 +1,7 @@
 # Python raised `StepGone` for a step that was being restored
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** After two disks were lost, a pinned step and the latest one both raised `StepGone`, although the pool had them back 13 s later.
 
 **The cause.** The package turned every 503 with `Driftwell-Replay` into `StepGone`, and caught that only for a step from `run.at`.

@@ -1,5 +1,7 @@
 # Python took an answer that was cut within its header for a whole, empty one
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** `save` returned the step's number and left a file of 0 bytes.
 
 **The cause.** Python's HTTP client ends a header at the end of the stream, and the package accepted an answer with neither a length nor chunks.

@@ -1,5 +1,7 @@
 # The pool recomputed from step 0, and `pause` could not free it
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** After two disks were lost, step 964 was recomputed from step 0, although step 778 was whole. The operator paused the run, but for over 120 s no other run or replay got a turn.
 
 **The cause.** The prepare round asked only about the eight newest lasting steps, the checkpoints and the first step. The newest have the same holders, so they are lost together. And the leader never turned to

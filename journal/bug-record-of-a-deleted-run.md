@@ -1,5 +1,7 @@
 # `record` wrote the record of a deleted run
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A run was replaced by another of its name while one server was cut off. `driftwell record` on that server warned, wrote the old
 run's record, and ended with status 0.
 

@@ -1,5 +1,7 @@
 # A release that a proxy holds up can still end a newer pin
 
+**Found by.** An independent review of the first fixes.
+
 **This bug is open.** It is what remains of [the late release](bug-late-release-of-a-pin.md).
 
 **How it shows.** A proxy holds a `DELETE …/pin` while its client gives up, releases the pin another way, and pins the step again. The proxy then delivers the request and keeps its connection open. The new pin ends.

@@ -1,5 +1,7 @@
 # `remove` succeeded although the server was still a member
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Two of four servers were being removed. The operator also gave `leave` for one of them, which was refused for lack of a majority. That server's
 `remove` then ended with status 0 at once. Nothing had been copied, and without the two disks seven of seven kept steps lacked a second copy.
 

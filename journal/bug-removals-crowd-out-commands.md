@@ -1,5 +1,7 @@
 # A slow removal made the leader refuse all commands
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** `driftwell remove` asks again every 15 s. With 32 such commands waiting, pins got 503 after two minutes, and `resume` found no leader, even after the
 commands had been killed.
 

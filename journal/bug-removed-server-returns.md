@@ -1,5 +1,7 @@
 # A removed server came back by itself
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A server whose clock had been fast at its start ignored its removal, and the next leader enrolled it again.
 
 **Cause.** The server compared the order's date with that of its start, and signed a freshly dated enrolment whenever it asked to join.

@@ -1,5 +1,7 @@
 # Restored founders formed a second pool
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** The first lab's two machines were restored, with their credentials, to the time when they were the only members. They elected a leader,
 denied a committed step, confirmed a submission and committed steps. The two pools stayed apart even without a cut, and no alert said so.
 

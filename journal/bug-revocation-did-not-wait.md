@@ -1,5 +1,7 @@
 # `revoke token` did not wait for every server that could still serve the token
 
+**Found by.** An independent review of the first fixes.
+
 **How it showed.** An independent review of [the first fix](bug-revoked-token-on-a-cut-off-server.md) found three ways in which the token still worked after the command had succeeded.
 
 1. The server that was cut off had given the URL of another server. That one took the record twice, and both were counted as told.

@@ -1,5 +1,7 @@
 # `revoke token` said that a token did not exist, and left it in force
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** The first server in the operator's folder had been away when the token was issued. The command ended with status 2, and the token
 went on working.
 

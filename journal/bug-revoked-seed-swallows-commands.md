@@ -1,5 +1,7 @@
 # A revoked seed went on taking commands and tokens
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** The revoked lab's machine answered "done" to `revoke token`, which ended with status 0 and did nothing. Over HTTPS the command line
 accepted its certificate and sent it a token.
 

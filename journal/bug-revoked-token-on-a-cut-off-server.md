@@ -1,5 +1,7 @@
 # A server that was cut off went on serving a revoked token
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A minute after `revoke token` had succeeded, a server that was cut off from the pool and from the operator still gave that token
 its status, its particles and its snapshot files.
 

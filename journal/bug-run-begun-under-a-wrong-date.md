@@ -1,5 +1,7 @@
 # A run that began under a wrong date could not be resumed
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** With the right date, `driftwell run` refused a folder that was made in 1970 or a year ahead.
 
 **Cause.** The pool's certificate was valid for 20 years from the date of its making.

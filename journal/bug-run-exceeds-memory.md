@@ -1,5 +1,7 @@
 # A run was accepted that took twice the owners' `--memory`
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Three servers with `--memory 400MB` ran nine million particles, and each peaked at about 800 MB with no alert.
 
 **The cause.** The pool waited only below 120 bytes a particle, and the balancer counted 200. A server really takes about 60 MB, and 230 to 260 bytes for each particle.

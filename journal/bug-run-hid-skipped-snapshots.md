@@ -1,5 +1,7 @@
 # `run` ended with status 0 and no word when its snapshots were skipped
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** With an unwritable snapshot folder, none of three snapshots was written, and `run` printed only its steps.
 
 **Cause.** A skipped snapshot raises an alert in the pool's status, but `run` never printed alerts, and stops the pool at its end.

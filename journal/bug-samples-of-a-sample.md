@@ -1,5 +1,7 @@
 # Samples were far too large in a run that began from a sample
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A run began from a file that `sample=0.1` had saved. In it `sample=0.01` took a tenth of the particles, and a picture with
 `exact=false` had ten times the true mass.
 

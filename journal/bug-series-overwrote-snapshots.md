@@ -1,5 +1,7 @@
 # Going on from a series of snapshots overwrote that series
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** `evolve --snapshot-every` was repeated with its last snapshot as `--ic`. The numbers began at 0 again,
 and the earlier snapshots were replaced, the input among them.
 

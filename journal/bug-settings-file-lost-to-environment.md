@@ -1,5 +1,7 @@
 # `submit` replaced a run in the wrong pool
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A settings file named one pool and `DRIFTWELL_POOL` another. The run of the second was replaced. Also,
 `backward = true` in a file beat `--forward` on the command line.
 

@@ -1,5 +1,7 @@
 # One client's hang-up cut another's download
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Two tokens asked one server for the same step's download at the same time. When the first hung up, the second's answer was cut.
 
 **The cause.** Equal requests shared one stream, which fetched the step with the first request's cancellation and token.

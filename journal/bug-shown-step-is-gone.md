@@ -1,5 +1,7 @@
 # A step that a status shows can be gone within seconds (open)
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** On small disks, 8 of 12 steps that a status or a history had shown answered 410 five seconds later.
 
 **The cause.** If the last 45 s of a run do not fit on the disks, a step stays for one second. A status still shows the newest step, and only leaves out its header.

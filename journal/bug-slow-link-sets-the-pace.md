@@ -1,5 +1,7 @@
 # One server's slow link sets the pace of the pool
 
+**Found by.** The work on [the unfinished redesign](the-unfinished-redesign.md).
+
 **This bug is open.** It loses nothing, and changes no result.
 
 **How it shows.** One of seven servers shares 10 Mbit/s between all of its links. Every step then takes several times as long, for as long as the link is slow. Replays and the restoring of lost steps slow down with it.

@@ -1,5 +1,7 @@
 # Two slow readers shut everyone out of bulk work
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Two tokens each read two downloads slowly. Others got a 429 for rotation curves, potentials and large cutouts, and the operator's `export` never ended.
 
 **The cause.** A download or a large cutout kept one of the server's four places for bulk work while its client read.

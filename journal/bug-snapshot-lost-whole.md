@@ -1,5 +1,7 @@
 # A snapshot that lost all of its files was not written again
 
+**Found by.** An independent review of the first fixes.
+
 **How it showed.** An independent review read the [mending of snapshots](bug-snapshots-lost-with-a-server.md), and found that it looked only at steps of which some file was left. A small snapshot, or one from when the pool
 had few servers, can go whole with one or two disks. There was then no alert, and the step stayed under `missing_steps`.
 

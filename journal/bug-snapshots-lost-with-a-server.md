@@ -1,5 +1,7 @@
 # Removing one server spoiled every scheduled snapshot
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** In an independent review, `remove` took one of four servers out. None of the five snapshots was whole afterwards, and nobody was told.
 
 **The cause.** Each snapshot has one file on each server, and nothing acted when one went missing.

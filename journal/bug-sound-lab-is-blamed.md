@@ -1,5 +1,7 @@
 # A sound lab was left out for another lab's slow uplink
 
+**Found by.** The work on [the unfinished redesign](the-unfinished-redesign.md).
+
 **How it showed.** In simulated pools of three labs, one lab's uplink was slowed, and the leader relieved another lab. With all three uplinks equally slow, it relieved the labs in turn.
 Both were seen during the redesign that was not finished, in code that the main line shares. The fix comes from there too.
 

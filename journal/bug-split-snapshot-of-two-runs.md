@@ -1,5 +1,7 @@
 # A split snapshot that mixed two runs was accepted
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** `evolve` was killed between its renames while it replaced a split snapshot. The mixture was then
 accepted as "edited after its export".
 

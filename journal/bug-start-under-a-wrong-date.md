@@ -1,5 +1,7 @@
 # A server that started under a wrong date stayed out
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Servers that started three days fast stayed out for six hours after their clocks were set. Those that started slow exited with
 status 2.
 

@@ -1,5 +1,7 @@
 # One stranger shut everyone out of the live page
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** While one address kept 300 requests open, another address's `GET /` got a 429.
 
 **The cause.** All clients without a token counted as one caller, with 256 requests.

@@ -1,5 +1,7 @@
 # Strangers and revoked labs could reach etcd
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A lab with an expired invitation sent 700 MB to each voter's etcd after its revocation, which cost kept steps. A stranger's
 unfinished handshakes made an etcd take 2 GB of memory.
 

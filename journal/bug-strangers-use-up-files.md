@@ -1,5 +1,7 @@
 # A stranger's idle connections used up a server's open files
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** With a hard limit of 1,024 files, 1,100 silent connections to each port made every server give up its work, as its disk "failed".
 
 **The cause.** The limits on connections were fixed, whatever the process was allowed.

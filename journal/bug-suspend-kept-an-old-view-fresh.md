@@ -1,5 +1,7 @@
 # A machine that woke from a suspend took its old view for a fresh one
 
+**Found by.** An independent review of the first fixes.
+
 **How it showed.** A server's view of the pool lasts for 20 s after it last heard from a leader. An independent review found that a suspend did not count toward that time.
 A server that woke an hour later, cut off, would have served a token that had been revoked meanwhile.
 

@@ -1,5 +1,7 @@
 # A run keeps at most 1,000 steps, whatever the disks hold
 
+**Found by.** An independent review of 951aeee.
+
 **This bug is open.**
 
 **How it showed.** `driftwell run --steps 1300 --keep-every 1` with 100 particles kept only 1,000 steps, with 64 GB free, and said nothing. A pool of 600 servers keeps only 333.

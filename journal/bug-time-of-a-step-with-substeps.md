@@ -1,5 +1,7 @@
 # The guide's formula for a step's time left out the substeps
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** With `--substeps 2`, each step added twice the `dt` of the status to the time.
 
 **The cause.** The answers were right, and the sentence in `docs/api.md` was older than substeps.

@@ -1,5 +1,7 @@
 # A researcher's token could fill the log, and forge its lines
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A snapshot's name of 50,000 characters gave a 500 and was logged as it came, line breaks included. One connection wrote 150 MB in 5 s.
 
 **The cause.** The name went to the file system unchecked, and the log took any text as often as it was given.

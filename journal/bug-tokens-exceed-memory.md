@@ -1,5 +1,7 @@
 # A few tokens took a server far beyond its `--memory`
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** Four tokens each kept 16 requests for potentials open. A server with `--memory 500MB` reached 800 MB.
 
 **The cause.** Such a request fetched its particles, and then waited with them for a place for bulk work. Other cutouts were admitted by their number and by the

@@ -1,5 +1,7 @@
 # Tracks from a kept step got a 404
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** In a large run, `/v1/tracks?from=40` said that no kept step was in that range while the status listed step 40, until `latest` had
 passed it.
 

@@ -1,5 +1,7 @@
 # A `trust-disks` that was signed with a fast clock outranked later ones
 
+**Found by.** The author of a related fix.
+
 **How it showed.** After an order that was signed a day ahead, the next one was confirmed but not recorded. So a server that was absent could have undone what followed it.
 
 **The cause.** These orders were ranked by their dates. Other orders get a serial number above the last one, but the command line reads that from a leader, and here there is none.

@@ -1,5 +1,7 @@
 # `trust-disks` was confirmed, and did nothing
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** The first seed had returned on an empty disk. It confirmed the command, and the pool still had no leader 45 s later.
 
 **The cause.** The server noted the word for its own campaigns, but a server with no configuration never stands.

@@ -1,5 +1,7 @@
 # `trust-disks` was refused just after the pool had asked for it
 
+**Found by.** The project's own tests.
+
 **How it showed.** On a busy machine, a server said that the run waited for `trust-disks`, and refused that command a quarter of a second later.
 
 **The cause.** A server that defers to a candidate repeats the candidate's reason for the wait. By reading, a second server that had just started then

@@ -1,5 +1,7 @@
 # A server that was absent at `trust-disks` undid what came after it
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** The operator vouched for two of three servers, one of them on an empty disk, and a step was then pinned. The third server returned, and the pinned step was deleted.
 
 **The cause.** The absent server had a later epoch, so its old configuration won. Only signed things were compared, and nothing recorded the operator's word.

@@ -1,5 +1,7 @@
 # Replays, restorations and pauses took turns so that a run stood still
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** In a campaign with several runs, the main run made no step for 120 s after two disks were lost. A client's short replay waited for 88 s.
 
 **The cause.** There were three.

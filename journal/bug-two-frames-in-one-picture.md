@@ -1,5 +1,7 @@
 # A picture without `centre` used one frame for `cut` and another for `mean`
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** `projection?cut=z:1:2&mean=z` gave a mean of 0.002, and passing the picture's centre back gave another picture.
 
 **The cause.** The centre at which the picture aimed itself became the origin of the means, but not of the cuts. A given centre is the origin of both.

@@ -1,5 +1,7 @@
 # A group of particles that the header did not count was dropped
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A file with a `PartType6` group and six counts in its header ran without those particles.
 
 **Cause.** The reader looked only at the groups of types 0 to 5.

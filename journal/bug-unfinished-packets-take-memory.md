@@ -1,5 +1,7 @@
 # A member could make a peer hold 2 GiB on each lane of each link
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** The guide to security listed it. A member begins a large packet on each lane, never ends it, and does the same on more links.
 
 **The cause.** Only the size of one packet was limited.

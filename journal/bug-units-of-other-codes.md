@@ -1,5 +1,7 @@
 # The units in SWIFT's and GIZMO's headers were ignored
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** An input in megaparsecs came out labelled as kiloparsecs, with no message.
 
 **Cause.** The reader knew only GADGET's names for the units, and took them only if all three were there.

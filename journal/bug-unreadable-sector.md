@@ -1,5 +1,7 @@
 # A copy with an unreadable sector counted as sound
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** In an independent review, one block of a kept step gave EIO, and the disk with the other copy was replaced. The step was never recomputed, and
 the server gave up its work again and again. If the block held the head of a frame, the server could not start at all.
 

@@ -1,5 +1,7 @@
 # An upload was confirmed with two copies, and a branch on another grid could not be recomputed
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** In an independent review, two of seven disks were emptied just after a branch on another grid was confirmed. The branch stayed blocked for good, although its parent had the step.
 
 **The cause.** The first step of such a branch is uploaded. `submit` gave each slice two copies, and left the promised third to repair. The pool also never took the parent as a source, since the particles had been rounded anew.

@@ -1,5 +1,7 @@
 # A server that was cut off called a valid token wrong
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A token that was issued while a server was cut off got a 401 there, and the Python package gave up although other servers were
 well.
 

@@ -1,5 +1,7 @@
 # `verify` confirmed a run from an input that it did not come from
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** A satellite started at x = 40. `verify` passed with a file that had it at x = 48.
 
 **Cause.** A digest covers the integers and not the grid. The two files got the same integers on grids with different

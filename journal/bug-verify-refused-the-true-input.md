@@ -1,5 +1,7 @@
 # `verify` refused the true input of a branch that changed the grid at step 0
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** After `submit --branch 0` with a much smaller softening, `verify` said that the run's own input was
 none of the record's steps.
 

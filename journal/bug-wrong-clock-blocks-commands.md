@@ -1,5 +1,7 @@
 # One wrong clock blocked the operator's commands
 
+**Found by.** An independent review of 951aeee.
+
 **How it showed.** With the first seed or the leader six minutes fast, `pause`, `token` and `remove` were refused.
 
 **Cause.** The command line took one server's 401 as final, and the leader judged a signature by its own clock alone.
