@@ -9,13 +9,14 @@ through a server that was restarting.
 
 **Fix.** A server refuses a new member or key whose invitation had expired when it last heard from a leader. It works that date out from its present
 clock and the time since, so a clock that was wrong leaves no trace. Without a leader it links only to the keys that it knows, or that such a peer
-vouches for, and to its seeds. **A case is left:** a server that has not caught up since its start cannot tell when it last heard, and believes a
-member. A date on its disk would shut it out for good if its clock had been fast.
+vouches for, and to its seeds.
+
+A restarted server cannot tell by its monotonic clock when it last heard. So each append carries a date, and a server keeps that of the last committed one in its
+journal. The date is the earliest of the server's own, the leader's and the members' median, so one fast clock cannot shut a server out later. An idle pool gets an
+append every minute. Only a server with an empty or damaged disk, or whose clock is now behind that date, still has to believe a member.
 
 **Test.** `tests/cluster/test_expired_invitations.py`, and new cases of `ConfigCheckTest` and `PeerAuthorizerTest`.
-The case that is left is in `tests/known_issues/test_harm_that_outlasts_a_revocation.py`.
 
-**Cost.** A new datagram. A server whose clock is past a newcomer's deadline drops out until its clock is right. One that was paused just as a server
-enrolled in the last seconds of its invitation may need a restart. A server that was away from a newcomer's enrolment until its invitation expired
-needs one member that it knows, or a seed, in order to come back. Until then it does not count towards a majority, as
-`tests/known_issues/test_server_that_missed_enrolments.py` shows. Such a server cannot tell that newcomer from an outsider.
+**Cost.** A new datagram, and a new field in appends and in the journal. A server whose clock is past a newcomer's deadline drops out until its clock is right. One that
+was paused just as a server enrolled in the last seconds of its invitation may need a restart. The first form of this fix
+[shut out honest servers](bug-server-that-missed-enrolments.md).

@@ -10,7 +10,8 @@ it listed.
 
 **Fix.** `check_commits` refuses an append or an answer to a poll with a commit beyond the signed last step, or with a leap of more than 10,000 steps
 for each second since the server last heard from a leader. `/v1/record` skips what it does not list. **A case is left:** a run that has not reached
-its last step can still get false commits within those limits, and a server that has just started cannot apply the second.
+its last step can still get false commits within those limits, and a server with an empty or damaged disk cannot apply the second.
+A restarted one goes by [the date in its journal](bug-expired-invitation-enrols.md).
 
 **Test.** `tests/cluster/test_runs_outlast_a_hostile_leader.py`, and `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on`.
 The case that is left is in `tests/known_issues/test_harm_that_outlasts_a_revocation.py`.

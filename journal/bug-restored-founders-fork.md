@@ -20,6 +20,5 @@ simulator's `restored-founders` and `restored-membership`. The last two of these
 **The cost.** A pool with a seed that never joined needs `trust-disks` after every outage. A leader sends one more datagram every two seconds while a member is absent. The
 configuration and the servers' answers have new fields. After a cold start, the holder of a valid invitation can stop the pool by claiming to be a forgotten member, until it is revoked.
 
-**What is left.** The restored servers hear the call only if the caller's invitation has not expired. Otherwise they refuse its link, as they must refuse any outsider with an expired
-invitation, and the fork goes on with only a line in the logs. To tell the two apart, the caller would need a receipt that the restored servers signed before they forgot it.
-`tests/known_issues/test_fork_with_expired_invitations.py` shows this, and is expected to fail.
+**With expired invitations.** At first the restored servers heard the call only if the caller's invitation had not expired, since they must refuse any outsider with an expired one.
+The caller now shows [a reference](bug-server-that-missed-enrolments.md) that they signed before they forgot it. `test_a_fork_also_ends_when_the_invitations_of_the_others_have_expired` shows that.

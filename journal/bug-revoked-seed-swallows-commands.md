@@ -8,8 +8,13 @@ accepted its certificate and sent it a token.
 **Cause.** The seeds in the pool's folder never changed, and no client knew of revocations.
 
 **Fix.** `revoke` and `remove` replace such seeds with other members. `revoke` first lists the lab or server beside the pool's certificate, and the
-command line refuses its certificate before it sends a request. So a hostile seed cannot swallow its own revocation over HTTPS either. The Python
-package and browsers do not read that list, so a researcher must stop using a revoked server's URL.
+command line refuses its certificate before it sends a request. So a hostile seed cannot swallow its own revocation over HTTPS either.
+
+The Python package reads the same list, and checks a certificate before it sends anything. It and the live page also kept every URL that a status had ever listed, and fell back on a
+revoked server by themselves. They now forget a server that a status no longer lists.
+
+**What is left.** A client that starts from a revoked server's URL, and has nothing but the pool's certificate, sends it the token. No fix is possible for that client: all that it has
+and sees is the same as before the revocation. A browser cannot be given the list.
 
 **Test.** `tests/cluster/test_revoked_seed.py`. The case that is left is in `tests/known_issues/test_tokens_for_a_revoked_server.py`.
 

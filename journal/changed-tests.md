@@ -139,3 +139,9 @@ An independent review found this justified. The snapshot is spoiled in the same 
 
 Two tests in `test_kept_steps.py` empty the disks of a slice's two holders, and expect the step to be lost. Once that slice had no particles, so the step was rightly pinned and the test failed.
 They now choose two servers without which some particles are missing. No assertion changed.
+
+## Expired invitations and revoked servers
+
+`test_servers_that_have_just_started_accept_no_enrolment_with_an_expired_invitation` was expected to fail, and is now an ordinary test. It now gives `trust-disks` before it revokes.
+All honest servers have restarted while the hostile member is absent, and they no longer count its append as having caught up, so they wait for the operator. The assertion is the same.
+This change waits for its review.

@@ -16,6 +16,7 @@ const isLoopback = (url) => /^(localhost|127\.[\d.]+|\[::1\])$/.test(url.hostnam
 
 export class Api {
   #bases = [new URL('.', location).href.slice(0, -1)];  // The first is the one to ask.
+  #members = new Set();  // The URLs that the last status listed.
 
   get token() {
     return sessionStorage.getItem(TOKEN_KEY) ?? '';
@@ -34,7 +35,12 @@ export class Api {
   }
 
   // Adds servers to fall back on, except where the token would go unencrypted or to the wrong machine.
+  // Those that have left the pool are forgotten, since they may have been revoked.
   learn(urls) {
+    const members = new Set(urls);
+    const staying = this.#bases.filter((base) => members.has(base) || !this.#members.has(base));
+    if (staying.length) this.#bases = staying;
+    this.#members = members;
     const known = new Set(this.#bases);
     for (const url of urls) {
       if (known.has(url) || !url.startsWith(`${location.protocol}//`)) continue;

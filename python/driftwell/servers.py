@@ -3,12 +3,15 @@
 import ipaddress
 import json
 import random
+import ssl
 import threading
 import time
+from pathlib import Path
 from urllib.parse import quote, urlsplit
 
 import numpy as np
 import requests
+import urllib3
 from tqdm.auto import tqdm
 
 from .errors import DriftwellError, Unavailable, error_for
@@ -20,6 +23,7 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
 SERVERS_BEFORE_A_PAUSE = 3
 PIECE_BYTES = 1 << 20
 PROGRESS_AFTER_S = 2
+REVOKED = "its certificate has been revoked"
 
 
 class _TryAgain(Exception):
@@ -30,6 +34,39 @@ class _TryAgain(Exception):
 
 class BeingRecomputed(Exception):
     """The step cannot be read until the pool has recomputed it."""
+
+
+class _RefusingRevoked(requests.adapters.HTTPAdapter):
+    """Sends nothing to a lab or a server that is listed beside the pool's certificate, as `driftwell revoke` does it."""
+
+    def __init__(self, ca):
+        class Connection(urllib3.connection.HTTPSConnection):
+            def connect(self):
+                super().connect()
+                if _is_revoked(self.sock.getpeercert(), Path(f"{ca}.revoked")):
+                    self.close()
+                    raise ssl.SSLError(REVOKED)
+
+        super().__init__()
+        self._connection = Connection
+
+    def cert_verify(self, conn, *arguments):
+        super().cert_verify(conn, *arguments)
+        conn.ConnectionCls = self._connection
+
+
+def _is_revoked(certificate, revocations):
+    if not revocations.exists():
+        return False
+
+    def values(name, field):
+        return [value for part in certificate[name] for key, value in part if key == field]
+
+    listed = revocations.read_text().splitlines()
+    # A lab writes the issuer's name itself, and TLS accepts it in any case and with spaces around it.
+    labs = {f"lab {lab.strip().lower()}" for lab in values("issuer", "organizationName")}
+    servers = {f"server {name}" for name in values("subject", "commonName")}
+    return any(line.lower() in labs or line in servers for line in listed)
 
 
 def _is_loopback(url):
@@ -61,6 +98,7 @@ class Servers:
 
     def __init__(self, urls, token, ca, patience_s, progress):
         self._urls = list(urls)  # The first is the one to ask.
+        self._members = set()  # The URLs that the last status listed.
         self._token = token
         self._verify = str(ca) if ca else True
         self._patience_s = patience_s
@@ -79,10 +117,13 @@ class Servers:
         return tqdm(delay=PROGRESS_AFTER_S, leave=False, disable=not self._progress, **options)
 
     def learn(self, urls):
-        """Adds servers to fall back on, except where the token would go unencrypted or to the wrong machine."""
+        """Adds servers to fall back on, except where the token would go unencrypted or to the wrong machine.
+        Those that have left the pool are forgotten, since they may have been revoked."""
         scheme, is_local = urlsplit(self.url).scheme, _is_loopback(self.url)
         usable = {url for url in urls if urlsplit(url).scheme == scheme and (is_local or not _is_loopback(url))}
         with self._lock:
+            gone, self._members = self._members - usable, usable
+            self._urls = [url for url in self._urls if url not in gone] or ([] if usable else self._urls)
             new = list(usable.difference(self._urls))
             self._urls += random.sample(new, len(new))  # So that a dead server's clients spread out.
 
@@ -121,7 +162,9 @@ class Servers:
 
     def _explain(self, error, url, earlier_failures):
         """Says why an attempt failed. If no address has ever worked, that is a mistake that waiting will not mend."""
-        if "CERTIFICATE_VERIFY_FAILED" in str(error):
+        if REVOKED in str(error):
+            why = REVOKED + ": ask the pool's operator for the URL of another server"
+        elif "CERTIFICATE_VERIFY_FAILED" in str(error):
             why = "its certificate is not trusted: give the pool's pool.pem as ca=, or in DRIFTWELL_CA"
         elif isinstance(error, requests.exceptions.SSLError):
             why = f"TLS failed, so check the address and whether it starts with http:// ({error})"
@@ -142,6 +185,8 @@ class Servers:
         if not hasattr(self._thread, "session"):
             self._thread.session = requests.Session()
             self._thread.session.trust_env = not _is_loopback(self.url)  # A proxy's loopback is not ours.
+            if self._verify is not True:
+                self._thread.session.mount("https://", _RefusingRevoked(self._verify))
         return self._thread.session
 
     def _attempt(self, file, method, url, query, body, silence_s):

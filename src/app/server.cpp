@@ -26,6 +26,7 @@
 #include "platform/trust/certificate_renewer.h"
 #include "platform/trust/peer_authorizer.h"
 #include "platform/trust/pool_signatures.h"
+#include "platform/trust/references.h"
 #include "proto/cluster.pb.h"
 #include "query/service.h"
 
@@ -196,6 +197,7 @@ class Server {
     node.admit = [this](const pb::Server& server, const pb::ClusterConfig& config) {
       return peer_authorizer_.admit(server, config);
     };
+    node.has_reference = [this](const pb::Server& server) { return peer_authorizer_.has_reference(server); };
     node.authorize = [this](const pb::Command& command, ServerId sender, const pb::ClusterConfig& config) {
       const std::optional<int64_t> median = node_->median_date();
       return authorize_command(credentials_.access(), server_id(config_.name), command, sender, config,
@@ -229,6 +231,7 @@ class Server {
     peer_authorizer_.update(*view);
     queries_.update(view);
     certificate_renewer_.update(*view);
+    references_.update(view);
   }
 
   // A record may have come straight from the operator while there was no leader, or a leader may have dropped it. The
@@ -344,6 +347,7 @@ class Server {
   EtcdConsensus consensus_;
   TcpNetwork network_;
   net::Endpoint net_;
+  ReferenceExchange references_{loop_, net_.rpc, credentials_};
   QueryService queries_;
   std::optional<Node> node_;
   std::optional<HttpServer> http_;

@@ -506,10 +506,12 @@ void Member::end_trust(pb::Reply::Outcome outcome, const std::string& message) {
   trust_.reset();
 }
 
-// Only a server that the pool would take in is believed, and a revocation ends that.
+// Only a server that the pool would take in, or has once taken in, is believed. A revocation ends that.
 bool Member::is_forgotten(const pb::NodeStatus& status) const {
   const pb::ClusterConfig& config = *metadata_.config();
-  return is_forgotten_by(config, status) && refusal(context_, config, status).empty();
+  const auto& has_reference = context_.options.has_reference;
+  return is_forgotten_by(config, status) &&
+         (refusal(context_, config, status).empty() || (has_reference && has_reference(status.server())));
 }
 
 // Ends this server's part in a fork, and tells the other members. Its promises then count only under a configuration
@@ -663,6 +665,7 @@ void Member::accepted() {
 void Member::committed(const pb::Append& append) {
   log_is_current_ = true;
   end_trust(pb::Reply::DONE);
+  metadata_.note_date(append.date());
   metadata_.mark_committed();
   progress_watch_.rejoined();
   publisher_.take_commit(append.number(), {append.history_end()});

@@ -69,6 +69,8 @@ struct NodeOptions {
   uint64_t particle_weight = 1;
   // Run by the leader on a server that wants to take part: why it is refused, or nothing. May be unset.
   std::function<std::string(const pb::Server&, const pb::ClusterConfig&)> admit;
+  // Whether a member has signed that this server was enrolled, whatever the configuration says. May be unset.
+  std::function<bool(const pb::Server&)> has_reference;
   // Run by the leader once on every command but a request for the status. If it is unset, all are allowed.
   std::function<CommandVerdict(const pb::Command&, ServerId sender, const pb::ClusterConfig&)> authorize;
   // Whether an operator has signed the command since this process started. A server asks this before it obeys an order

@@ -4,9 +4,8 @@ import time
 
 import pytest
 
-from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, links_to, pool_with_hostile_lab
-from support.hostile_leader import (HostileLeader, enrol, give_e_a_false_history, hostile_leader,
-                                    show_replacement_as_done)
+from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, pool_with_hostile_lab
+from support.hostile_leader import give_e_a_false_history, hostile_leader, show_replacement_as_done
 from support.program import wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
@@ -73,27 +72,3 @@ def test_a_false_commit_within_the_runs_limits_ends_with_the_revocation(labs):
     labs.operate("revoke", "lab", HOSTILE)
     labs.operate("pause")
     assert status_of(labs)["step"] < false_step
-
-
-def test_servers_that_have_just_started_accept_no_enrolment_with_an_expired_invitation(labs):
-    def all_listen():
-        try:
-            with links_to(labs, HONEST, handlers={}):
-                return True
-        except OSError:
-            return False
-
-    invitation = labs.invite(HOSTILE, "--expires", "0s")
-    time.sleep(5)  # An enrolment may take three seconds to reach a server.
-    labs.advance()
-    for server in labs.servers.values():
-        server.kill()
-    for server in labs.servers.values():
-        server.start()
-    wait_until(all_listen, "the servers to listen")
-    with links_to(labs, HONEST, handlers={}) as links:
-        leader = HostileLeader(links)
-        enrol(labs, leader.config, "y", invitation)
-        leader.commit()
-    labs.operate("revoke", "server", HOSTILE)
-    assert "y" not in [member["server"]["name"] for member in get_json(labs, "/v1/admin/config")["members"]]

@@ -142,7 +142,8 @@ void Leader::announce(Planned planned) {
   leader_epoch.replicator = std::make_unique<LogReplicator>(
       context_, parts_.metadata, session, leader_epoch.participants, start.step, planned.plan,
       LogReplicator::Handlers{[this] { leader_epoch_->storage->review_holds(); },
-                              [this] { return disks_.slow_to_sync(); }, [this] { committed(); }});
+                              [this] { return disks_.slow_to_sync(); }, [this] { committed(); },
+                              [this] { return parts_.polls.date_reached(); }});
   leader_epoch.committer =
       std::make_unique<EtcdCommitter>(context_, *leader_epoch.replicator, leader_epoch.participants, epoch_,
                                       [this](ServerId id) { return unfit_to_vote(id); });
@@ -450,6 +451,7 @@ void Leader::tick(bool was_paused) {
   review_health();
   if (!in_epoch()) return;
   leader_epoch_->committer->tick();
+  leader_epoch_->replicator->tick();
   issue_read_barrier();
   if (context_.now() >= next_disk_review_) review_disks(leader_epoch_->participants);
   if (disks_.is_relieved(context_.self) && leader_epoch_->committer->has_lost_own_voter()) {

@@ -13,6 +13,7 @@ namespace driftwell {
 namespace {
 
 constexpr size_t kServersForEachExcused = 5;
+constexpr int64_t kLongestSilenceSeconds = 60;
 
 }  // namespace
 
@@ -177,6 +178,8 @@ void LogReplicator::issue() {
   pb::Append& append = *message.mutable_append();
   append.set_number(++number_);
   append.set_step(tree_step_.value);
+  append.set_date(handlers_.date());
+  issued_on_ = context_.options.date();
   catch_up_newcomers(tree, append);
   excuse_slow_disks(tree, append);
   const RunId active = active_run(draft_).id();
@@ -203,6 +206,10 @@ void LogReplicator::issue() {
   in_flight_->waiters = std::exchange(waiters_, {});
   due_ = number_ == 1;
   session_.announce(std::move(message));
+}
+
+void LogReplicator::tick() {
+  if (std::abs(context_.options.date() - issued_on_) >= kLongestSilenceSeconds) schedule();
 }
 
 void LogReplicator::acked(uint64_t number) {

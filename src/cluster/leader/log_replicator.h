@@ -26,6 +26,7 @@ class LogReplicator {
     // The servers whose metadata logs are slow to sync, the slowest first.
     std::function<std::vector<ServerId>()> slow_to_sync;
     Task committed;
+    std::function<int64_t()> date;  // For Append.date.
   };
   // The first append travels on `plan`, the plan of `step`.
   LogReplicator(Context& context, const MetadataLog& metadata, Session& session, const Participants& participants,
@@ -47,6 +48,8 @@ class LogReplicator {
   // From now on `record` does nothing. Amendments are still committed.
   void refuse_further_steps() { refuses_steps_ = true; }
   void acked(uint64_t number);
+  // Even an idle pool gets an append now and then, so that the date in the servers' logs stays recent.
+  void tick();
 
   // The newest version that is on all of its holders, which the next append will name.
   const std::optional<Version>& stored_version() const { return stored_; }
@@ -100,6 +103,7 @@ class LogReplicator {
     Step history_end;
   };
   uint64_t number_ = 0;
+  int64_t issued_on_ = 0;  // The date of the last append, by this server's clock.
   std::optional<InFlight> in_flight_;
   std::optional<Version> committed_version_;
   std::shared_ptr<const Plan> committed_plan_;

@@ -50,6 +50,7 @@ void absorb(MetadataLog::State& state, const pb::MetadataRecord& record) {
   }
   trim_histories(state, fixed);
   if (record.has_floor()) state.floor = record.floor();
+  if (record.up_to_date_on() != 0) state.up_to_date_on = record.up_to_date_on();
   state.incomplete = record.incomplete();
 }
 
@@ -91,6 +92,7 @@ Bytes whole_record(const MetadataLog::State& state) {
   record.set_incomplete(state.incomplete);
   add_committed_config(state, record);
   *record.mutable_floor() = state.floor;
+  record.set_up_to_date_on(state.up_to_date_on);
   return record.SerializeAsString();
 }
 
@@ -179,12 +181,28 @@ std::string MetadataLog::objection_to(const pb::ClusterConfig& config) const {
   return check_config(*state_.committed, config, context_.signatures);
 }
 
+// A date that is too late would make this server refuse true members after a restart, so it takes two clocks to advance
+// it. A leader cannot put it back.
+void MetadataLog::note_date(int64_t date) {
+  date = std::min(context_.options.date(), std::max(date, state_.up_to_date_on));
+  if (date <= 0 || std::exchange(state_.up_to_date_on, date) == date) return;
+  unsaved_.set_up_to_date_on(date);
+  changed_ = true;
+}
+
+std::optional<Duration> MetadataLog::time_since_up_to_date() const {
+  if (up_to_date_at_) return context_.now() - *up_to_date_at_;
+  const int64_t today = context_.options.date();
+  if (state_.incomplete || state_.up_to_date_on == 0 || state_.up_to_date_on > today) return std::nullopt;
+  return std::chrono::seconds(today + 1 - state_.up_to_date_on);
+}
+
 std::string MetadataLog::doubt_about(const pb::ClusterConfig* config, const Commits& commits) const {
-  KnownHistory known{*state_.committed, state_.histories};
-  if (up_to_date_at_) known.age = context_.now() - *up_to_date_at_;
+  const KnownHistory known{*state_.committed, state_.histories, time_since_up_to_date()};
   const bool is_news = config && config_version(*config) > config_version(*state_.config);
   if (is_news && known.age) {
-    std::string why = check_deadlines(*state_.config, *config, *known.age + kEnrolmentDelay, context_.signatures);
+    std::string why =
+        check_deadlines(*state_.committed, *state_.config, *config, *known.age + kEnrolmentDelay, context_.signatures);
     if (!why.empty()) return why;
   }
   return check_commits(known, is_news ? *config : *state_.config, commits);

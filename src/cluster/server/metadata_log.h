@@ -53,6 +53,8 @@ class MetadataLog {
   std::string objection_to(const pb::ClusterConfig& config) const;
   // This server knew all that was committed at that time.
   void note_up_to_date(Instant time) { up_to_date_at_ = time; }
+  // The same for the date of a committed append, which outlasts a restart.
+  void note_date(int64_t date);
   // Why it does not believe that the pool has made this configuration, which may be null, and these commits since then,
   // or nothing. A wrong clock can make it doubt the truth, so it must not go on as if it had heard the sender out.
   std::string doubt_about(const pb::ClusterConfig* config, const Commits& commits) const;
@@ -79,9 +81,11 @@ class MetadataLog {
     bool incomplete = false;
     std::shared_ptr<const pb::ClusterConfig> committed = config;
     pb::Floor floor;
+    int64_t up_to_date_on = 0;
   };
 
  private:
+  std::optional<Duration> time_since_up_to_date() const;
   void announce_members();
   void write();
 

@@ -111,16 +111,25 @@ void Polls::sight(const pb::NodeStatus& status) {
   sightings_[contact.server()] = {contact, context_.now(), status.date()};
 }
 
-std::optional<int64_t> Polls::median_date() const {
+std::vector<int64_t> Polls::sorted_dates() const {
   std::vector<int64_t> dates;
   for (const pb::MemberEntry& member : metadata_.config()->members()) {
     const auto found = sightings_.find(id_of(member.server()));
     if (found == sightings_.end() || found->second.date <= 0 || found->second.date > UINT32_MAX) continue;
     dates.push_back(found->second.date + (context_.now() - found->second.at) / std::chrono::seconds(1));
   }
-  if (dates.empty()) return std::nullopt;
   std::ranges::sort(dates);
-  return dates[dates.size() / 2];
+  return dates;
+}
+
+std::optional<int64_t> Polls::median_date() const {
+  const std::vector<int64_t> dates = sorted_dates();
+  return dates.empty() ? std::nullopt : std::optional(dates[dates.size() / 2]);
+}
+
+int64_t Polls::date_reached() const {
+  const std::vector<int64_t> dates = sorted_dates();
+  return dates.empty() ? 0 : std::min(dates[(dates.size() - 1) / 2], context_.options.date());
 }
 
 PollTarget Polls::target_for(ServerId server, const pb::Contact& enrolled) const {

@@ -41,8 +41,11 @@ class Polls {
   PollTarget target_for(ServerId server, const pb::Contact& enrolled = {}) const;
   // The median of the dates that the members gave when they were last sighted, each advanced to the present.
   std::optional<int64_t> median_date() const;
+  // The latest date that this server's clock and more than half of those clocks have reached, or 0.
+  int64_t date_reached() const;
 
  private:
+  std::vector<int64_t> sorted_dates() const;
   struct Sighting {
     pb::Contact contact;
     Instant at{};

@@ -14,7 +14,7 @@ namespace driftwell {
 struct KnownHistory {
   const pb::ClusterConfig& committed;
   const Histories& histories;
-  std::optional<Duration> age;  // How long ago it knew every commit. Unknown until it has caught up.
+  std::optional<Duration> age;  // How long ago it knew every commit. An empty or damaged disk does not tell.
 };
 
 // Why no honest leader can have made these commits, or nothing. `config` has been checked, and comes with them.

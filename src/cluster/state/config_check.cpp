@@ -480,15 +480,20 @@ bool has_key_of(const Config& config, const pb::Server& server) {
 
 }  // namespace
 
-std::string check_deadlines(const Config& known, const Config& next, Duration age, Signatures& signatures) {
+std::string check_deadlines(const Config& committed, const Config& accepted, const Config& next, Duration age,
+                            Signatures& signatures) {
   return objection_of([&] {
-    std::unordered_map<std::string_view, std::string_view> keys;
-    for (const pb::MemberEntry& member : known.members()) keys[member.server().name()] = member.server().credential();
+    // An honest leader may give up a removal or a new key that was only accepted.
+    std::set<std::pair<std::string_view, std::string_view>> keys;
+    for (const Config* known : {&committed, &accepted}) {
+      for (const pb::MemberEntry& member : known->members()) {
+        keys.emplace(member.server().name(), member.server().credential());
+      }
+    }
     for (const pb::MemberEntry& member : next.members()) {
       const pb::Server& server = member.server();
-      const std::string_view* key = find_in(keys, server.name());
       const uint32_t index = member.enrolment().certificate_index();
-      if ((key && *key == server.credential()) || !member.has_enrolment()) continue;
+      if (keys.contains({server.name(), server.credential()}) || !member.has_enrolment()) continue;
       require(std::cmp_less(index, next.lab_certificates_size()) &&
                   !signatures.had_expired(next.lab_certificates(static_cast<int>(index)), age),
               "the invitation of {:?} had expired before it was enrolled, by this server's clock", server.name());

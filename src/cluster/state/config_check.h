@@ -21,10 +21,11 @@ std::string check_runs(const pb::ClusterConfig& committed, const pb::ClusterConf
 std::string check_planned_run(const pb::ClusterConfig& committed, const pb::Run& run, const pb::Run& replayed,
                               Signatures& signatures);
 
-// `known` had all members and their keys as recently as `age` ago. So any other in `next` was enrolled since, and its
-// invitation must not have expired before then. Unlike the other checks, this one depends on the server's clock.
-std::string check_deadlines(const pb::ClusterConfig& known, const pb::ClusterConfig& next, Duration age,
-                            Signatures& signatures);
+// Between them, `committed` and the newest `accepted` configuration had all members and their keys as recently as `age`
+// ago. So any other in `next` was enrolled since, and its invitation must not have expired before then. Unlike the
+// other checks, this one depends on the server's clock.
+std::string check_deadlines(const pb::ClusterConfig& committed, const pb::ClusterConfig& accepted,
+                            const pb::ClusterConfig& next, Duration age, Signatures& signatures);
 
 // The serial number of the last order that removed a server of this name, or 0.
 int64_t last_removal_of(const pb::ClusterConfig& config, const std::string& name, Signatures& signatures);

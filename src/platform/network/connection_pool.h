@@ -76,6 +76,7 @@ class ConnectionPool final : Link::Owner {
   void accept_next();
   void make_room_for_caller();
   Link& add_link(Link::Socket socket);
+  pb::Greeting greeting_with_references() const;
   Identity identify(const Link& link, const pb::Greeting& greeting) const;
   void turn_away(Link& link, const std::string& name, const std::string& why);
   void adopt(Peer& peer, Link& link);

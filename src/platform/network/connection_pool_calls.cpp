@@ -90,7 +90,7 @@ Link* ConnectionPool::dial(Peer& peer) {
   if (endpoints.empty()) return nullptr;
   Link& link = add_link(Link::Socket(acceptor_.get_executor()));
   link.peer = peer.id;
-  link.dial(endpoints, greeting_);
+  link.dial(endpoints, greeting_with_references());
   return &link;
 }
 
@@ -104,7 +104,15 @@ void ConnectionPool::stop_dialling(Peer& peer) {
 Identity ConnectionPool::identify(const Link& link, const pb::Greeting& greeting) const {
   if (greeting.pool() != credentials_.pool()) throw DataError("it belongs to another pool");
   if (!config_.tls) return {.name = greeting.name(), .lab = greeting.lab()};
-  return link.certified();
+  Identity identity = link.certified();
+  identity.references = greeting.references().SerializeAsString();
+  return identity;
+}
+
+pb::Greeting ConnectionPool::greeting_with_references() const {
+  pb::Greeting greeting = greeting_;
+  *greeting.mutable_references() = credentials_.references();
+  return greeting;
 }
 
 void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
@@ -132,7 +140,7 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
     return turn_away(link, identity.name, "it refuses this server: " + greeting.refusal());
   }
 
-  if (!link.dialled()) link.greet(greeting_);
+  if (!link.dialled()) link.greet(greeting_with_references());
   if (!greeting.address().empty()) addresses_.try_emplace(id, greeting.address());
   link.peer = id;
   link.identity = std::move(identity);
@@ -151,7 +159,7 @@ void ConnectionPool::turn_away(Link& link, const std::string& name, const std::s
     next_warning_ = clock_.now() + kWarnEvery;
   }
   // The caller hangs up once it has read the reason, or else the link times out.
-  pb::Greeting refusal = greeting_;
+  pb::Greeting refusal = greeting_with_references();
   refusal.set_refusal(why);
   link.greet(refusal);
 }

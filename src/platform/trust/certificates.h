@@ -71,6 +71,7 @@ struct Identity {
   WallTime join_by = WallTime::max();
   WallTime expires = WallTime::max();
   uint32_t max_servers_of_lab = kAnyNumberOfServers;
+  Bytes references;  // The pb::References of its greeting, which nobody has checked yet.
 };
 // For OpenSSL's check of a chain. The only date that counts is the expiry of a server's own certificate. Older versions
 // gave the pool's and the labs' certificates dates too, by a clock that may have been wrong.

@@ -425,14 +425,15 @@ TEST_F(ConfigCheckTest, AMemberOrAKeyIsNewOnlyIfItsInvitationWasValidSinceTheSer
   const pb::Invitation expired = pool_.authority.invite("north", -1h, {});
   Config next = config_;
   const pb::Server newcomer = join(next, "c", expired).server();
-  EXPECT_THAT(check_deadlines(config_, next, 59min, signatures_), HasSubstr("had expired"));
-  EXPECT_EQ(check_deadlines(config_, next, 61min, signatures_), "");
+  EXPECT_THAT(check_deadlines(config_, config_, next, 59min, signatures_), HasSubstr("had expired"));
+  EXPECT_EQ(check_deadlines(config_, config_, next, 61min, signatures_), "");
   EXPECT_THAT(check_enrolment(config_, newcomer, sign_enrolment(expired, newcomer), signatures_), HasSubstr("expired"));
 
-  EXPECT_EQ(check_deadlines(next, next, {}, signatures_), "");
+  EXPECT_EQ(check_deadlines(next, next, next, {}, signatures_), "");
+  EXPECT_EQ(check_deadlines(next, config_, next, {}, signatures_), "");  // Its removal was accepted, and given up.
   Config with_new_key = next;
   with_new_key.mutable_members()->rbegin()->mutable_server()->set_credential("another");
-  EXPECT_THAT(check_deadlines(next, with_new_key, {}, signatures_), HasSubstr("had expired"));
+  EXPECT_THAT(check_deadlines(next, next, with_new_key, {}, signatures_), HasSubstr("had expired"));
 }
 
 }  // namespace

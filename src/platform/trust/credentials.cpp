@@ -38,7 +38,7 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
   // The pool's certificate is the first file that a server replaces here, so it marks the folder as a server's.
   const bool is_own = exist(folder_) || (std::filesystem::exists(pool_file()) &&
                                          read_file(pool_file()) == invitation_.pool_certificate());
-  for (const auto& file : {pool_file(), chain_file(), access_file()}) {
+  for (const auto& file : {pool_file(), chain_file(), access_file(), references_file()}) {
     if (is_own || !std::filesystem::exists(file)) continue;
     throw InputError("{} is not of this pool, and would be replaced: choose another --credentials", file.string());
   }
@@ -55,6 +55,10 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
   renew();
   load_access();
   save_access();
+  // The members give new ones if the file is damaged.
+  if (std::filesystem::exists(references_file()) && !references_.ParseFromString(read_file(references_file()))) {
+    references_.Clear();
+  }
   write_invitation(invitation_file(folder_), invitation_);
 }
 
@@ -105,6 +109,25 @@ void Credentials::save_access() {
   if (saved_access_version_ == version) return;
   write_secret(access_file(), access_->save().SerializeAsString());
   saved_access_version_ = version;
+}
+
+pb::References Credentials::references() const {
+  const std::lock_guard lock(mutex_);
+  return references_;
+}
+
+void Credentials::add_reference(const pb::Reference& reference) {
+  pb::References updated;
+  *updated.add_list() = reference;
+  const pb::References earlier = references();
+  for (const pb::Reference& other : earlier.list()) {
+    if (other.referee() != reference.referee() && updated.list_size() < kMaxReferences) *updated.add_list() = other;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    references_ = updated;
+  }
+  write_secret(references_file(), updated.SerializeAsString());
 }
 
 void Credentials::remember_seeds(const std::vector<Seed>& seeds) const {

@@ -20,6 +20,7 @@ namespace driftwell {
 class Credentials {
  public:
   static constexpr auto kUsualLifetime = std::chrono::days(30);
+  static constexpr int kMaxReferences = 8;
 
   // Makes a key if the folder has none, and a fresh certificate for `name` at `hosts`. The invitation is kept there, so
   // it is needed only once. Throws InputError.
@@ -50,15 +51,21 @@ class Credentials {
   std::shared_ptr<SSL_CTX> link_context() const;
   std::shared_ptr<SSL_CTX> https_context() const;
 
+  // What other members have said of this server's key (references.h).
+  pb::References references() const;
+
   // These block, and throw DiskError.
   void renew();
   // Stores the access list if it has changed.
   void save_access();
   // Replaces the invitation's seeds for the next start, as they may all be gone by then.
   void remember_seeds(const std::vector<Seed>& seeds) const;
+  // Replaces the same referee's earlier one, or else the oldest if there are too many. Only one thread may call it.
+  void add_reference(const pb::Reference& reference);
 
  private:
   std::filesystem::path access_file() const { return folder_ / "access"; }
+  std::filesystem::path references_file() const { return folder_ / "references"; }
   std::string make_chain() const;
   void load_access();
 
@@ -77,6 +84,7 @@ class Credentials {
   std::optional<uint64_t> saved_access_version_;
 
   mutable std::mutex mutex_;
+  pb::References references_;
   std::shared_ptr<SSL_CTX> link_;
   mutable std::shared_ptr<SSL_CTX> https_;  // Made when first needed.
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "platform/trust/references.h"
+
 namespace driftwell {
 namespace {
 
@@ -21,6 +23,24 @@ bool exceeds_quota(const Identity& peer, const pb::ClusterConfig& config) {
 
 }  // namespace
 
+// A reference outlasts a removal and a change of key. So for a name that the configuration knows, it must be the newer.
+bool PeerAuthorizer::is_referred(const Identity& peer, bool current) const {
+  pb::References references;
+  if (!references.ParseFromString(peer.references) || references.list_size() > Credentials::kMaxReferences)
+    return false;
+  const bool is_new_name = !members_.contains(server_id(peer.name)) && !config_->removals().contains(peer.name);
+  return std::ranges::any_of(references.list(), [&](const pb::Reference& reference) {
+    const auto found = members_.find(server_id(reference.referee()));
+    if (found == members_.end()) return false;
+    const pb::Server& referee = *found->second;
+    const bool is_newer =
+        !current && ConfigVersion(reference.config_epoch(), reference.config_revision()) > config_version(*config_);
+    return (is_new_name || is_newer) && !access_.is_revoked(pb::AccessRecord::SERVER, referee.name()) &&
+           !access_.is_revoked(pb::AccessRecord::LAB, referee.lab()) &&
+           is_valid_reference(reference, access_.pool(), referee, peer.fingerprint);
+  });
+}
+
 // `member` is the enrolled server with the same ID, if any. Once its invitation has expired, a lab can neither add a
 // server nor give one a new key.
 std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* member, const pb::ClusterConfig& config,
@@ -36,7 +56,7 @@ std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* me
       !current && has_read_disk_ && (config.members().empty() || (!member && seeds_.contains(peer.name)));
   const bool known =
       (member && member->credential() == peer.fingerprint) || vouched_.contains(peer.fingerprint) || may_be_missing;
-  if (!known && std::chrono::system_clock::now() > peer.join_by) {
+  if (!known && std::chrono::system_clock::now() > peer.join_by && !is_referred(peer, current)) {
     return current ? "its invitation has expired" : std::string(kUnknownForNow);
   }
   if (current && exceeds_quota(peer, config)) {
@@ -89,6 +109,15 @@ std::string PeerAuthorizer::admit(const pb::Server& server, const pb::ClusterCon
       std::find_if(config.members().begin(), config.members().end(),
                    [id](const pb::MemberEntry& entry) { return server_id(entry.server().name()) == id; });
   return objection(identity, member == config.members().end() ? nullptr : &member->server(), config, true);
+}
+
+bool PeerAuthorizer::has_reference(const pb::Server& server) const {
+  const std::lock_guard lock(mutex_);
+  const auto proven = proven_.find(server_id(server.name()));
+  if (proven == proven_.end()) return false;
+  const Identity& peer = proven->second;
+  return peer.name == server.name() && peer.fingerprint == server.credential() && is_referred(peer, current_) &&
+         objection(peer, nullptr, *config_, current_).empty();
 }
 
 }  // namespace driftwell

@@ -30,8 +30,11 @@ class PeerAuthorizer {
   std::string judge(const Identity& peer);
   // For NodeOptions.admit: why a server that describes itself so may not take part, or nothing.
   std::string admit(const pb::Server& server, const pb::ClusterConfig& config) const;
+  // For NodeOptions.has_reference: whether the server has shown this key, and a member's word that it was enrolled.
+  bool has_reference(const pb::Server& server) const;
 
  private:
+  bool is_referred(const Identity& peer, bool current) const;
   std::string objection(const Identity& peer, const pb::Server* member, const pb::ClusterConfig& config,
                         bool current) const;
 

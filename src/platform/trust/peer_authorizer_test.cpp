@@ -4,6 +4,7 @@
 
 #include "platform/files.h"
 #include "platform/test_bed.h"
+#include "platform/trust/references.h"
 
 namespace driftwell {
 namespace {
@@ -25,6 +26,15 @@ class PeerAuthorizerTest : public testing::Test {
     peer_authorizer_.update(
         {.config = std::make_shared<pb::ClusterConfig>(config_), .caught_up = caught_up, .leader = 1});
     return peer_authorizer_.judge(identity);
+  }
+  // With a reference from a configuration that is later than the present one.
+  Identity referred(Identity identity, const Credentials& referee) const {
+    pb::ClusterConfig later = config_;
+    later.set_revision(config_.revision() + 1);
+    pb::References references;
+    *references.add_list() = make_reference(referee, later, identity.fingerprint);
+    identity.references = references.SerializeAsString();
+    return identity;
   }
 
   TestBed pool_;
@@ -113,6 +123,39 @@ TEST_F(PeerAuthorizerTest, WithoutALeaderAnExpiredInvitationNeedsAMembersWord) {
   peer_authorizer_.vouch_for({unknown.fingerprint});
   EXPECT_EQ(judge(unknown, /*caught_up=*/false), "");
   EXPECT_THAT(judge(unknown), HasSubstr("expired"));
+}
+
+TEST_F(PeerAuthorizerTest, AReferenceCountsForItsOwnKeyWhileItsRefereeIsAMember) {
+  const auto member = pool_.enrol("a", "north");
+  enrol(member->identity());
+  const Identity unknown = pool_.enrol("b", "south", kExpired)->identity();
+  const Identity newcomer = referred(unknown, *member);
+  EXPECT_EQ(judge(newcomer, /*caught_up=*/false), "");
+  EXPECT_TRUE(peer_authorizer_.has_reference(claim(newcomer)));
+  EXPECT_THAT(peer_authorizer_.admit(claim(newcomer), config_), HasSubstr("expired"));  // It only opens a link.
+
+  const auto outsider = pool_.enrol("c", "south", kExpired);
+  EXPECT_NE(judge(referred(unknown, *outsider), /*caught_up=*/false), "");
+  EXPECT_NE(judge(referred(unknown, *pool_.enrol("a", "south")), /*caught_up=*/false), "");
+  Identity thief = outsider->identity();
+  thief.references = newcomer.references;
+  EXPECT_NE(judge(thief, /*caught_up=*/false), "");
+
+  access_.add(pool_.revocation(pb::AccessRecord::SERVER, "a"));
+  EXPECT_NE(judge(newcomer, /*caught_up=*/false), "");
+  EXPECT_FALSE(peer_authorizer_.has_reference(claim(newcomer)));
+}
+
+TEST_F(PeerAuthorizerTest, AReferenceDoesNotOutlastARemovalOrANewKey) {
+  const auto member = pool_.enrol("a", "north");
+  enrol(member->identity());
+  const Identity removed = referred(pool_.enrol("b", "south", kExpired)->identity(), *member);
+  const Identity other_key = referred(pool_.enrol("c", "south", kExpired)->identity(), *member);
+  (*config_.mutable_removals())["b"];
+  enrol({.name = "c", .lab = "south", .fingerprint = "another"});
+  for (const Identity& peer : {removed, other_key}) EXPECT_EQ(judge(peer, /*caught_up=*/false), "");
+  config_.set_revision(config_.revision() + 2);
+  for (const Identity& peer : {removed, other_key}) EXPECT_NE(judge(peer, /*caught_up=*/false), "");
 }
 
 }  // namespace

@@ -1,0 +1,96 @@
+#include "platform/trust/references.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/common/quorum.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kReviewEvery = 1s;
+constexpr Duration kAskAgainAfter = 5s;
+// The other places keep earlier referees, who may be the only ones that some absent server knows.
+constexpr size_t kReferees = Credentials::kMaxReferences / 2;
+
+std::string text_to_sign(uint64_t pool, const pb::Reference& reference, ByteView fingerprint) {
+  return fmt::format("driftwell reference\n{}\n{}\n{}\n{}\n", pool, reference.config_epoch(),
+                     reference.config_revision(), to_hex(fingerprint));
+}
+
+// The oldest members that take part, from as many labs as possible. Members are listed in the order of their enrolment.
+std::vector<const pb::Server*> choose_referees(const PoolView& view) {
+  std::multimap<size_t, const pb::Server*> by_rank_in_lab;
+  std::map<std::string, size_t> seen;
+  for (const pb::MemberEntry& member : view.config->members()) {
+    const ServerId id = server_id(member.server().name());
+    if (id == view.self || !view.plan->parents.contains(id)) continue;
+    by_rank_in_lab.emplace(seen[member.server().lab()]++, &member.server());
+  }
+  std::vector<const pb::Server*> referees;
+  for (const auto& entry : by_rank_in_lab) {
+    if (referees.size() < kReferees) referees.push_back(entry.second);
+  }
+  return referees;
+}
+
+}  // namespace
+
+pb::Reference make_reference(const Credentials& referee, const pb::ClusterConfig& config, ByteView fingerprint) {
+  pb::Reference reference;
+  reference.set_referee(referee.identity().name);
+  reference.set_config_epoch(config.epoch());
+  reference.set_config_revision(config.revision());
+  reference.set_signature(referee.sign(text_to_sign(referee.pool(), reference, fingerprint)));
+  return reference;
+}
+
+bool is_valid_reference(const pb::Reference& reference, uint64_t pool, const pb::Server& referee,
+                        ByteView fingerprint) {
+  return reference.referee() == referee.name() &&
+         is_signed_by_server(referee.credential(), text_to_sign(pool, reference, fingerprint), reference.signature());
+}
+
+ReferenceExchange::ReferenceExchange(Clock& clock, net::Rpc& rpc, Credentials& credentials)
+    : clock_(clock), rpc_(rpc), credentials_(credentials) {
+  rpc_.serve(pb::METHOD_REFERENCE, [this](const net::Request& request, const net::Responder& responder) {
+    const pb::MemberEntry* member = view_ && view_->caught_up ? find_member(*view_->config, request.from) : nullptr;
+    if (!member) return responder.refuse("it knows no such member");
+    responder.respond(
+        share(make_reference(credentials_, *view_->config, member->server().credential()).SerializeAsString()));
+  });
+}
+
+void ReferenceExchange::update(std::shared_ptr<const PoolView> view) {
+  view_ = std::move(view);
+  if (clock_.now() < next_review_ || !view_->caught_up || view_->leader == 0) return;
+  const pb::MemberEntry* own = find_member(*view_->config, view_->self);
+  if (!own || own->state() != pb::MemberEntry::ENROLLED) return;
+  next_review_ = clock_.now() + kReviewEvery;
+  for (const pb::Server* referee : choose_referees(*view_)) {
+    if (clock_.now() >= next_request_[referee->name()]) ask(*referee);
+  }
+}
+
+void ReferenceExchange::ask(const pb::Server& referee) {
+  next_request_[referee.name()] = clock_.now() + kAskAgainAfter;
+  const auto keep = [this, referee](const net::CallResult& result) {
+    pb::Reference reference;
+    if (result.status != net::CallResult::Status::ok || !reference.ParseFromString(*result.body)) return;
+    reference.DiscardUnknownFields();  // They could make the greeting too long.
+    if (!is_valid_reference(reference, credentials_.pool(), referee, credentials_.identity().fingerprint)) return;
+    next_request_[referee.name()] = Instant::max();
+    thread_.submit([this, reference] {
+      try {
+        credentials_.add_reference(reference);
+      } catch (const Error& error) {
+        spdlog::warn("cannot update the credentials: {}", error.what());
+      }
+    });
+  };
+  rpc_.call(server_id(referee.name()), pb::METHOD_REFERENCE, share(Bytes()), {.timeout = kAskAgainAfter}, keep)
+      .detach();
+}
+
+}  // namespace driftwell
