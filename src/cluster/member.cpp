@@ -51,6 +51,8 @@ constexpr int kTimeToWake = 4;
 // forger may have been a server between the two.
 constexpr int kDistrustTimeouts = 10;
 
+constexpr const char* kNeedsNoWord = "the pool has a leader, and needs nobody's word";
+
 // Clients are promised less time than a step really stays, and the difference covers a pause of this length.
 Duration longest_harmless_pause(const Timing& timing) { return std::max(timing.retention / 8, timing.suspicion); }
 
@@ -91,7 +93,7 @@ void Member::become_follower() {
 void Member::become_candidate(const std::optional<pb::Relief>& inherited) {
   DW_CHECK(role_ == Role::follower && disk_.is_fit());
   Campaign::Options options{.successor = inherited.has_value(), .blocked_reason = blocked_reason_};
-  if (trust_) {
+  if (trust_ && trust_->is_awaited) {
     options.trust = trust_->order;
     options.above = trust_->above;
   }
@@ -134,10 +136,14 @@ void Member::take_defeat(Campaign::Outcome lost) {
   become_follower();
   if (session_ && session_->leader() == context_.self) session_->close();
   election_timer_.campaign_lost(context_.now(), turn(), context_.repeat_every());
-  if (lost.leader) return finder_.redirected(lost.informant, *lost.leader);
+  if (lost.leader) {
+    if (trust_ && !trust_->is_awaited) end_trust(pb::Reply::REFUSED, kNeedsNoWord);
+    return finder_.redirected(lost.informant, *lost.leader);
+  }
   if (lost.blocked_reason.why.empty()) return;
   if (lost.blocked_reason.why != blocked_reason_.why) spdlog::warn("The run waits: {}", lost.blocked_reason.why);
   blocked_reason_ = std::move(lost.blocked_reason);
+  if (trust_ && !trust_->is_awaited && blocked_reason_.awaits_operator) return stand_on_trust();
   // If the majority has gone, those who make it up again were not vouched for.
   end_trust(pb::Reply::REFUSED, "the run still waits: " + blocked_reason_.why);
 }
@@ -461,22 +467,26 @@ void Member::trust_disks(const pb::Command& command, std::function<void(pb::Repl
     if (const pb::Reply reply = accept_trust(command); !trust_) {
       return context_.clock.after({}, [reply, done = std::move(done)] { done(reply); });
     }
-    spdlog::warn("The operator vouches for the disks of the servers that are here");
-    become_follower();
-    become_candidate(std::nullopt);
+    stand_on_trust();
   }
   trust_->waiting.push_back(std::move(done));
 }
 
-// Sets `trust_`, or returns why not. The operator's word counts only while the pool waits for it. Given early, it would
-// cover servers that start later.
+// The operator's word counts only while the pool waits for it. Given early, it would cover servers that start later.
+// Any other reason for the wait may be out of date, so a campaign without that word first finds the present one.
+void Member::stand_on_trust() {
+  trust_->is_awaited = blocked_reason_.awaits_operator;
+  trust_->until = context_.now() + election::kTrustTimeouts * context_.suspicion_timeout;
+  if (trust_->is_awaited) spdlog::warn("The operator vouches for the disks of the servers that are here");
+  become_follower();
+  if (may_stand()) become_candidate(std::nullopt);
+}
+
+// Sets `trust_`, or returns why not.
 pb::Reply Member::accept_trust(const pb::Command& command) {
-  if (leader() != 0 || leader_) return reply_of(pb::Reply::REFUSED, "the pool has a leader, and needs nobody's word");
+  if (leader() != 0 || leader_) return reply_of(pb::Reply::REFUSED, kNeedsNoWord);
   if (!may_stand()) {
     return reply_of(pb::Reply::UNAVAILABLE, "this server cannot lead, as its disk is empty or fails: ask another");
-  }
-  if (!blocked_reason_.awaits_operator) {
-    return reply_of(pb::Reply::REFUSED, "that is not what the run waits for: " + blocked_reason_.why);
   }
   pb::TrustOrder order;
   *order.mutable_order() = command.signed_request();
@@ -494,7 +504,7 @@ pb::Reply Member::accept_trust(const pb::Command& command) {
     return reply_of(pb::Reply::REFUSED, "the pool has acted on this `trust-disks` or on a later one; give it anew");
   }
   const Epoch skipped{metadata_.promised().value + (election::kEpochsSkippedOnTrust << kEpochRandomBits)};
-  trust_ = Trust{std::move(order), skipped, context_.now() + election::kTrustTimeouts * context_.suspicion_timeout};
+  trust_ = Trust{std::move(order), skipped};
   return {};
 }
 

@@ -47,6 +47,7 @@ class Member {
     pb::TrustOrder order;
     Epoch above;
     Instant until{};
+    bool is_awaited = false;  // A campaign has found that the pool waits for it. Until then it counts for nothing.
     std::vector<std::function<void(pb::Reply)>> waiting;
   };
 
@@ -84,6 +85,7 @@ class Member {
   // Old disks.
   void trust_disks(const pb::Command& command, std::function<void(pb::Reply)> done);
   pb::Reply accept_trust(const pb::Command& command);
+  void stand_on_trust();
   void end_trust(pb::Reply::Outcome outcome, const std::string& message = "");
   bool is_forgotten(const pb::NodeStatus& status) const;
   bool heed_if_forgotten(ServerId from, const pb::NodeStatus& status);

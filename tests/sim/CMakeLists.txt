@@ -30,7 +30,8 @@ foreach(situation IN ITEMS drain-during-removals epochs-during-a-removal forced-
                            probation-with-a-long-timeout promise-at-the-ceiling repeated-removal)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
 endforeach()
-foreach(situation IN ITEMS old-disks-in-two-labs restored-founders restored-membership trusted-empty-disk)
+foreach(situation IN ITEMS old-disks-in-two-labs restored-founders restored-membership trusted-at-once
+                           trusted-empty-disk)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..20 --jobs 1)
 endforeach()
 add_test(NAME simulator_slow_servers COMMAND driftwell_day --servers 60 --slow-from-start --old-scheduler --healthy 30

@@ -461,6 +461,24 @@ class Stage : Actors {
     });
   }
 
+  // `trust-disks` comes just after the server that makes a majority has started, and before anyone has asked for it.
+  void trust_disks_at_once() {
+    advance(run_, 8);
+    for (Host& host : world.hosts) host.cut_power();
+    world.hosts[0].start();
+    require_waiting(hosts({0}), "no majority");
+    require(trust_disks(world.hosts[0]) == pb::Reply::REFUSED, "`trust-disks` is not refused without a majority");
+    world.hosts[1].start();
+    require_waiting(hosts({0, 1}), "trust-disks");
+
+    world.hosts[1].crash();
+    require_waiting(hosts({0}), "no majority");
+    world.hosts[1].start();
+    world.timeline.run(world.timeline.chance.between(50ms, 500ms));
+    Host& asked = world.hosts[world.timeline.chance.happens(0.5) ? 0 : 1];
+    require(trust_disks(asked) == pb::Reply::DONE, "{} refuses `trust-disks`, though a majority waits", asked.name());
+  }
+
   // The operator vouches for two of three servers, one of them on an empty disk, and so gives up what the third alone
   // knows. When the third returns, it must undo nothing, however late its epoch is.
   void trust_an_empty_disk() {
@@ -764,6 +782,7 @@ const std::map<std::string, Situation>& situations() {
        {&Stage::restore_a_whole_membership,
         [](Scenario& scenario) { set_up_labs(scenario, 3, scenario.job.run.id() / 2 % 2 == 0 ? 2 : 4); }}},
       {"trusted-empty-disk", {&Stage::trust_an_empty_disk, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
+      {"trusted-at-once", {&Stage::trust_disks_at_once, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
       {"holders-left-out", {&Stage::leave_out_holders}},
       {"replay-from-a-lost-step", {&Stage::lose_source_of_replay, keep_only_recent_steps}},
       {"lost-upload", {&Stage::lose_upload, upload_one_step}},
