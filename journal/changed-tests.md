@@ -124,6 +124,7 @@ The third follows a documented change of behaviour, and the operator deletes a r
 
 `test_a_spoiled_snapshot_is_written_again_or_named` requires that a spoiled snapshot is named after a revocation. The pool now mends such a snapshot, perhaps before that.
 So the test puts folders in the place of one file's receipt, which keeps the snapshot spoiled. No assertion changed.
+An independent review found this justified. The snapshot is spoiled in the same way as before, and it must still be named and unlisted. `test_snapshot_losses.py` covers the mending.
 
 ## Hangs, removals and audits
 
@@ -135,7 +136,10 @@ An independent review read the other changes in this area.
 - `test_at_most_a_fifth_of_the_pool_is_barred_...`: justified. The old test required steps while a server known to be faulty could work. The 200 steps are still required, now after the pardon, and the alerts must be gone after them.
 - `forced-removal`, `repeated-removal`, `hangs-again` and `ALongRestorationCannotHoldBackAClientsReplay` are new, and were resized before any release. No check changed. `hangs-again` now has hangs of 15 to 25 s, which are still
   longer than any limit that the rule should reach there, and each must end in the server being left out within 15 s. Nobody has seen the resized situations fail without their fixes.
-An independent review found this justified. The snapshot is spoiled in the same way as before, and it must still be named and unlisted. `test_snapshot_losses.py` covers the mending.
+
+## Steps that are lost
 
 Two tests in `test_kept_steps.py` empty the disks of a slice's two holders, and expect the step to be lost. Once that slice had no particles, so the step was rightly pinned and the test failed.
 They now choose two servers without which some particles are missing. No assertion changed.
+An independent review found this justified. A step is whole if its slices add up to the commit, which an empty slice does not affect. The tests' own reader of disks
+now shows that particles are missing, so the step is lost in every run, and the product has no say in that choice.

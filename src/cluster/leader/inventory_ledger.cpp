@@ -9,9 +9,14 @@ namespace driftwell {
 bool InventoryLedger::note_servers(std::map<ServerId, Circumstances> servers,
                                    const std::function<WantedSteps()>& wanted) {
   if (servers == servers_) return false;
+  const bool has_only_work_changed = std::ranges::equal(servers, servers_, [](const auto& now, const auto& before) {
+    return now.first == before.first && now.second.incarnation == before.second.incarnation &&
+           now.second.is_leaving == before.second.is_leaving;
+  });
   servers_ = std::move(servers);
   track(wanted());
-  for (auto& entry : findings_) entry.second.is_unchecked = true;
+  // Work takes no copy away. It makes new steps, or steps that could not be read, and those may then need the server.
+  for (auto& [step, finding] : findings_) finding.is_unchecked |= !has_only_work_changed || finding.is_unreadable;
   begin_sweep();
   return true;
 }

@@ -21,7 +21,8 @@ class InventoryLedger {
 
     bool operator==(const Circumstances&) const = default;
   };
-  // If they have changed, every step counts as unchecked until an inventory has asked about it. Returns whether so.
+  // If they have changed, the steps that this may affect count as unchecked until an inventory has asked about them.
+  // Returns whether they have changed.
   bool note_servers(std::map<ServerId, Circumstances> servers, const std::function<WantedSteps()>& wanted);
   // Has every step looked at again soon. The findings so far still count.
   void begin_sweep() { sweep_began_ = inventories_; }
