@@ -253,6 +253,8 @@ TEST_F(QueryServiceTest, TracksDenyNoKeptStep) {
   };
   EXPECT_EQ(tracks({}), "1");
   EXPECT_EQ(tracks({{"from", "2"}}), "2");
+  EXPECT_EQ(tracks({}), "2");  // It must not go back.
+  EXPECT_EQ(get("/v1/steps/latest").headers.at("Driftwell-Step"), "2");
   EXPECT_EQ(tracks({{"from", "1"}, {"to", "2"}}), "2");
   EXPECT_EQ(tracks({{"from", "3"}}), "400");
   EXPECT_EQ(tracks({{"from", "4"}}), "404");

@@ -53,6 +53,13 @@ Step EngineClient::latest(RunId run, Cancellation& cancellation) {
   });
 }
 
+void EngineClient::raise_latest(const StepKey& step, Cancellation& cancellation) {
+  await<Step>(cancellation, [this, step](QueryCallback<Step> done) {
+    engine_.raise_latest(step, std::move(done));
+    return net::Handle();
+  });
+}
+
 StepMaps EngineClient::locate(std::vector<StepKey> steps, bool fresh, Cancellation& cancellation) {
   return await<StepMaps>(cancellation, [this, steps = std::move(steps), fresh](QueryCallback<StepMaps> done) {
     engine_.locate(steps, fresh, std::move(done));

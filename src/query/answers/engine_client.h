@@ -25,6 +25,7 @@ class EngineClient {
       : net_(net), clock_(net.overlay.clock()), engine_(engine), watch_(watch) {}
 
   Step latest(RunId run, Cancellation& cancellation);
+  void raise_latest(const StepKey& step, Cancellation& cancellation);
   StepMaps locate(std::vector<StepKey> steps, bool fresh, Cancellation& cancellation);
   pb::PartialResult scan(ScanRequest request, Cancellation& cancellation);
   // Runs the scans at the same time. If one fails, all do.

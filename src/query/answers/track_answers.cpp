@@ -89,8 +89,9 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
   Parameters parameters(request);
   const pb::Selection selection = parameters.selection();
   const RunId run = pool.run;
-  const std::vector<uint64_t> steps =
-      read_steps(parameters, pool.view(), [&] { return pool.engine.latest(run, *request.cancellation); });
+  std::optional<Step> latest;
+  const std::vector<uint64_t> steps = read_steps(
+      parameters, pool.view(), [&] { return latest.emplace(pool.engine.latest(run, *request.cancellation)); });
   const std::string format = parameters.choice("format", {"json", "npz"});
   parameters.finish();
   if (selection.ids().empty() || !selection.sphere().empty() || !selection.box().empty() || !selection.cuts().empty()) {
@@ -123,6 +124,9 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
     append(velocities, velocities_of(readers[index].physics().grid, found[index]));
   }
   readers.back().keep_askable();
+  // A client may take the end of a track for the latest step, so no later answer may have an earlier one.
+  if (latest && *latest < readers.back().step())
+    pool.engine.raise_latest({run, readers.back().step()}, *request.cancellation);
   const std::vector<uint64_t> shape{steps.size(), particles.size(), 3};
   HttpResponse response =
       stream_arrays(with_provenance(readers.back(), {make_array("steps", steps), make_array("times", times),

@@ -31,6 +31,7 @@ class QueryEngine {
 
   // latest.h, locator.h and scan.h say what these guarantee.
   void latest(RunId run, QueryCallback<Step> done) { latest_.read(run, std::move(done)); }
+  void raise_latest(const StepKey& step, QueryCallback<Step> done) { latest_.raise(step, std::move(done)); }
   void locate(const std::vector<StepKey>& steps, bool fresh, QueryCallback<StepMaps> done) {
     locator_.locate(steps, fresh, std::move(done));
   }

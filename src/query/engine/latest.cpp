@@ -64,11 +64,11 @@ void LatestRegister::begin_read(RunId run) {
   });
 }
 
-void LatestRegister::raise(const StepKey& step, Task done) {
+void LatestRegister::raise(const StepKey& step, QueryCallback<Step> done) {
   Attempt attempt{.is_write_back = true};
   attempt.proposal.set_run(step.run);
   attempt.proposal.set_step(step.step.value);
-  propose(attempt, [done = std::move(done)](const QueryOutcome<Step>&) { done(); });
+  propose(attempt, std::move(done));
 }
 
 Step LatestRegister::step_to_propose(RunId run) const {

@@ -31,7 +31,7 @@ class LatestRegister {
   // The run must have committed a step. The answer may be a step that this server has not been shown yet.
   void read(RunId run, QueryCallback<Step> done);
   // Makes a committed step the latest, unless a later one is.
-  void raise(const StepKey& step, Task done);
+  void raise(const StepKey& step, QueryCallback<Step> done);
 
   // How much more the latest step may lag, as far as this server knows. Its lag is the time since a newer step came.
   Duration lag_left(RunId run) const;

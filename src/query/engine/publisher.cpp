@@ -62,7 +62,7 @@ void Publisher::publish(const StepKey& step, net::Handle& scan, const Task& ende
 void Publisher::raise(const StepKey& step) {
   if (!view_->for_run(step.run).is_held(step.step)) return wait();  // The leader had no room for it after all.
   stage_ = Stage::raising;
-  latest_.raise(step, [this] { wait(); });
+  latest_.raise(step, [this](const QueryOutcome<Step>&) { wait(); });
 }
 
 }  // namespace driftwell
