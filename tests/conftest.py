@@ -10,6 +10,16 @@ from support import program
 from support.pool import Pool
 
 
+def pytest_collection_modifyitems(items):
+    """Workers take runs of neighbouring tests. The fault campaigns take minutes each, so they are spread over the first
+    half of the list, or one worker would still be running them in turn when all others had finished."""
+    campaigns = [item for item in items if item.path.name == "test_faults.py"]
+    items[:] = [item for item in items if item not in campaigns]
+    spacing = len(items) // (2 * len(campaigns) + 1)
+    for index, campaign in enumerate(campaigns):
+        items.insert(index * (spacing + 1), campaign)
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item, call):
     """Each pool's etcd takes hundreds of megabytes, so a test's folder is kept only if the test fails."""
