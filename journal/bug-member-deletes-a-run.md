@@ -8,9 +8,10 @@ refused. Both old runs were gone after the revocation.
 **Cause.** Servers took any signed replacement for a deletion.
 
 **Fix.** A replacement deletes only if the new run is listed and its orders let it compute a step, and if the operator has not set the old run's state
-since. An honest leader follows the same rule. `submit` also signs a lasting deletion of the new ID when its replacement is refused. **One case is
-left:** nobody signs the new run's first step, so a hostile leader can complete a replacement that is truly pending, or whose new run has failed. Only
-a second signature could prevent that, for which `submit` would have to wait until the new run has had its turn.
+since. An honest leader follows the same rule. `submit` also signs a lasting deletion of the new ID when its replacement is refused. A later order that asks for no step counts too, once a server has seen it committed.
+
+**One case is left:** nobody signs the new run's first step, so a hostile leader can complete a replacement that is waiting for its turn, is paused, or has failed. Asking for that step's commit would not help, since
+a leader can invent one, or compute a false step where the true one fails. A second signature would not either, unless the operator's machine computed the step itself.
 
 **Test.** `tests/cluster/test_runs_outlast_a_hostile_leader.py` and `ConfigCheckTest.ASubmissionThatWasHeldBackDeletesNothingByItself`.
 The case that is left is in `tests/known_issues/test_harm_that_outlasts_a_revocation.py`.

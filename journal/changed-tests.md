@@ -149,3 +149,6 @@ All honest servers have restarted while the hostile member is absent, and they n
 This change waits for its review.
 An independent review found this justified. A step is whole if its slices add up to the commit, which an empty slice does not affect. The tests' own reader of disks
 now shows that particles are missing, so the step is lost in every run, and the product has no say in that choice.
+
+`test_revoke_names_a_server_that_was_given_a_false_history` required that `revoke` names the server, and that emptying its disk cures it. `revoke` now mends the server itself. The new test requires that the server is named, that it then
+shows the true digest in three routes and reads the step, also after a restart, and that no alert is left. This change waits for its review.

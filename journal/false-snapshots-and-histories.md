@@ -31,5 +31,7 @@ revocation, showed them in `/v1/history`, and answered 503 for a kept step.
 | A running hash of the history in each server's status | Servers thin their commits at different moments, so the hash would have to be part of each commit, which changes the stored format. |
 | **`revoke` compares the histories, and names the server and the cure** | Chosen. The operator's machine asks each server directly, and only reads, so a mistake cannot harm a true history. |
 
+`revoke` has since learned to [apply the cure itself](bug-false-steps-outlast-a-revocation.md).
+
 Our first draft counted a missing commit as a vote like any other. Servers that had thinned a commit out could then have outvoted one that still had it, so now only
 a commit can win. Neither change was timed. [security.md](../docs/security.md#what-revoke-checks-afterwards) lists the limits.

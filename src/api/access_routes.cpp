@@ -10,7 +10,7 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMaxRecordBytes = 4 << 10;
+constexpr size_t kMaxRecordBytes = 32 << 10;  // A forced revocation lists the other members.
 
 HttpResponse report(const Node& node, const AccessList& access) {
   pb::AccessReport report;

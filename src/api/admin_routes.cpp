@@ -4,6 +4,7 @@
 
 #include <future>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "platform/proto_json.h"
 #include "query/answers/parameters.h"
@@ -14,6 +15,8 @@ namespace driftwell {
 namespace {
 
 constexpr size_t kMaxCommandBytes = 64 << 10;
+constexpr std::chrono::seconds kTimeToRejoin(20);
+constexpr std::chrono::milliseconds kLookAgainAfter(50);
 
 HttpResponse done(const std::string& message) { return {.body = nlohmann::json{{"message", message}}.dump()}; }
 
@@ -45,6 +48,25 @@ HttpResponse show_config(const Clock& clock, const Node& node, QueryService& que
   pb::ClusterConfig config = *view->config;
   for (auto& note : *config.mutable_notes()) note.second.clear();
   return {.body = to_json(config)};
+}
+
+// The body names the server, so that whoever has seen the request cannot repeat it on the others.
+HttpResponse reset_history(Clock& clock, Node& node, QueryService& queries, const HttpRequest& request) {
+  if (server_id(request.body) != node.view()->self) throw InputError("that is the name of another server");
+  const auto promise = std::make_shared<std::promise<uint64_t>>();
+  std::future<uint64_t> dropped = promise->get_future();
+  clock.after({}, [&node, promise] {
+    node.fetch_histories_anew();
+    promise->set_value(node.view()->last_append.first);
+  });
+  const uint64_t old_epoch = dropped.get();
+  const Instant deadline = clock.now() + kTimeToRejoin;
+  while (node.view()->last_append.first == old_epoch) {
+    if (clock.now() > deadline) throw HttpError(503, "no leader has sent this server the history yet");
+    std::this_thread::sleep_for(kLookAgainAfter);
+  }
+  queries.forget_digests();
+  return done("fetched");
 }
 
 SliceRecord decode_upload(ByteView body) try {
@@ -95,6 +117,9 @@ std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QuerySer
        [&clock, &node, &queries](const HttpRequest& request) { return show_config(clock, node, queries, request); }},
       {"GET", kTrustOrderPath, Role::key_holder,
        [&node](const HttpRequest&) { return HttpResponse{.body = to_json(node.view()->config->disks_trusted())}; }},
+      {"POST", kHistoryResetPath, Role::key_holder,
+       [&clock, &node, &queries](const HttpRequest& request) { return reset_history(clock, node, queries, request); },
+       kMaxCommandBytes},
       {"POST", kSlicePath, Role::key_holder,
        [&node, &store](const HttpRequest& request) { return take_slice(node, store, request); }, kMaxUploadBytes}};
 }

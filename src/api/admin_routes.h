@@ -17,6 +17,8 @@ constexpr const char* kConfigPath = "/v1/admin/config";
 // GET the last `trust-disks` that this server knows of, as a pb::TrustOrder in JSON. It needs no leader, since the next
 // such order is given while there is none.
 constexpr const char* kTrustOrderPath = "/v1/admin/trust-order";
+// POST the name of the server that is asked. It drops its commits and digests, and answers once it has the leader's.
+constexpr const char* kHistoryResetPath = "/v1/admin/history-reset";
 // POST one slice of the first step of an announced run, as made by `encode_upload`. It is durable when the answer
 // comes.
 constexpr const char* kSlicePath = "/v1/admin/slices";

@@ -116,6 +116,9 @@ pb::Command::Note announce(RemotePool& pool, AccessEditor& editor, pb::AccessRec
   record.set_kind(kind);
   record.set_name(options.name);
   record.set_revoked(!options.undo);
+  if (options.force && !options.undo && kind != pb::AccessRecord::TOKEN) {
+    for (const Member& server : servers) record.add_other_members(server_id(server.name()));
+  }
   if (const auto earlier = editor.access().find(kind, options.name)) record.set_token_sha256(earlier->token_sha256());
   pb::Command::Note note = editor.sign(record);
   const std::vector<std::string> reached = editor.deliver(note, servers);
@@ -183,8 +186,9 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   const size_t named = std::ranges::count_if(members, is_named);
   if (!options.force && named > 0 && 2 * named >= members.size()) {
     throw InputError(
-        "that would cut off {} of {} servers, and leave no majority: remove some of them first, or give --force", named,
-        members.size());
+        "that would cut off {} of {} servers, and leave no majority: remove some of them first, or give --force. "
+        "If the pool has more servers than that, the one that was asked is out of date: give another's URL as --pool",
+        named, members.size());
   }
 
   // That list may have come from the very server that is being revoked. From here on its certificate is refused.

@@ -14,6 +14,7 @@ struct Options {
   std::filesystem::path pool;
   std::vector<std::string> seeds;
   std::string lab;
+  std::vector<std::string> hosts;
   std::filesystem::path out;
   uint32_t lifetime_s = 7 * 24 * 3600;
   uint32_t max_servers = kAnyNumberOfServers;
@@ -39,7 +40,8 @@ void invite(const Options& options) {
   const std::chrono::seconds lifetime(options.lifetime_s);
   const auto out = options.out.empty() ? std::filesystem::path(options.lab + ".invitation") : options.out;
   write_invitation(destination_for(out),
-                   PoolFolder(options.pool).invite(options.lab, lifetime, options.parsed_seeds(), options.max_servers));
+                   PoolFolder(options.pool)
+                       .invite(options.lab, lifetime, options.parsed_seeds(), options.max_servers, options.hosts));
   fmt::print(
       "Wrote {0}, which is secret. Until {1:%F %R} UTC, any machine of {2} can join with:\n"
       "  driftwell server --dir DIR --invitation {0}\n"
@@ -69,6 +71,9 @@ void add_invite_command(CLI::App& app) {
   command
       .add_option("--servers", options->max_servers, "The most servers that the lab may enrol (default: any number)")
       ->check(whole_number(1, kAnyNumberOfServers));
+  command
+      .add_option("--hosts", options->hosts, "The domains, addresses or ranges that its servers may use (default: any)")
+      ->delimiter(',');
   command.add_option("--seed", options->seeds, "[NAME=]HOST[:PORT] of a member to ask, besides the pool's seeds");
   command.callback([options] { invite(*options); });
 }

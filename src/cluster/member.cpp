@@ -310,7 +310,7 @@ void Member::take_datagram(const net::Path& path, pb::Datagram datagram) {
     case pb::Datagram::kJoinRequest:
       return take_join_request(path, datagram.join_request());
     case pb::Datagram::kRollCall:
-      return void(heed_if_forgotten(from, datagram.roll_call()));
+      return take_roll_call(from, datagram.roll_call());
     case pb::Datagram::kRedirect:
       return take_redirect(path, datagram.redirect());
     case pb::Datagram::kLeadershipTransfer:
@@ -351,6 +351,12 @@ void Member::take_join_request(const net::Path& path, const pb::JoinRequest& req
   }
   if (leader_) return leader_->take(path, request);
   if (leader() != 0) redirect(from);
+}
+
+// All the members that this server knows may have gone, so that it has nobody else to ask for the leader.
+void Member::take_roll_call(ServerId from, const pb::NodeStatus& caller) {
+  if (heed_if_forgotten(from, caller) || leader() != 0 || from != id_of(caller.server())) return;
+  finder_.redirected(from, contact_of(caller));
 }
 
 void Member::redirect(ServerId to) {
@@ -452,6 +458,17 @@ void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
   leader_client_.submit(std::move(command), leader(), std::move(done));
 }
 
+// Until a leader has filled its log again, this server proves nothing in an election, like one with an empty disk.
+void Member::fetch_histories_anew() {
+  if (role_ == Role::dismissed) return;
+  spdlog::warn("The operator has found that this server's history differs from the majority's, so it is fetched anew");
+  become_follower();
+  if (session_) session_->close();
+  log_is_current_ = false;
+  metadata_.forget_histories();
+  ask_to_join();
+}
+
 void Member::copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done) {
   const auto copy = std::make_shared<SliceCopy>();
   context_.attempt(
@@ -533,6 +550,7 @@ bool Member::heed_if_forgotten(ServerId from, const pb::NodeStatus& status) {
     blocked_reason_ = {doubt_about(*metadata_.config(), node_status()), {status.server().name()}};
     spdlog::error("This server stops committing, because {}", blocked_reason_.why);
     context_.event("fork found");
+    metadata_.note_fork();
     become_follower();
     if (session_) session_->close();
   }

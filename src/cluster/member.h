@@ -24,6 +24,7 @@ class Member {
 
   std::shared_ptr<const PoolView> view() const { return publisher_.view(); }
   void command(pb::Command command, std::function<void(pb::Reply)> done);
+  void fetch_histories_anew();
   std::optional<int64_t> median_date() const { return polls_.median_date(); }
   void copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done);
 
@@ -74,6 +75,7 @@ class Member {
   void take_channel_frame(const net::Arrival& arrival);
   void take_datagram(const net::Path& path, pb::Datagram datagram);
   void take_join_request(const net::Path& path, const pb::JoinRequest& request);
+  void take_roll_call(ServerId from, const pb::NodeStatus& caller);
   void take_redirect(const net::Path& path, const pb::Redirect& redirect);
   void take_transfer(const net::Path& path, const pb::LeadershipTransfer& transfer);
   void make_room(ServerId from, const pb::ClusterConfig& config);

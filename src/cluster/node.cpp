@@ -15,6 +15,8 @@ void Node::command(pb::Command command, std::function<void(pb::Reply)> done) {
   member_->command(std::move(command), std::move(done));
 }
 
+void Node::fetch_histories_anew() { member_->fetch_histories_anew(); }
+
 std::optional<int64_t> Node::median_date() const { return member_->median_date(); }
 
 void Node::copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done) {

@@ -109,6 +109,9 @@ class Node {
   // Passes the command to the leader. `done` runs once, on the loop.
   void command(pb::Command command, std::function<void(pb::Reply)> done);
 
+  // Drops this server's commits, and has the leader send them again. It has them once its view is of a later epoch.
+  void fetch_histories_anew();
+
   // What most members say that the date is, in seconds since 1970. A leader has heard from a majority of them.
   std::optional<int64_t> median_date() const;
 

@@ -157,6 +157,8 @@ void QueryService::update(std::shared_ptr<const PoolView> view) {
 
 void QueryService::require_current() { parts_->commands.require_current(); }
 
+void QueryService::forget_digests() { parts_->digests.start_afresh(); }
+
 void QueryService::stop() { parts_->watch.stop(); }
 
 std::vector<Route> QueryService::routes() {

@@ -54,6 +54,9 @@ class QueryService {
   // loop.
   void require_current();
 
+  // Drops the digests that this server has stored, which it then fetches again.
+  void forget_digests();
+
   // Makes every handler return soon, so that the HTTP server can stop.
   void stop();
 

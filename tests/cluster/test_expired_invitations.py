@@ -119,6 +119,8 @@ def test_a_fork_also_ends_when_the_invitations_of_the_others_have_expired(tmp_pa
         send(labs, "cde", signal.SIGCONT)
         time.sleep(15)
         assert any(LACKS in alert for alert in status_of(labs, "c").get("alerts", []))
+        for name in "ab":
+            wait_until(lambda: status_of(labs, name).get("step") == 20, f"{name} to rejoin the true pool", 60)
 
 
 def test_a_pool_whose_invitations_have_all_expired_outlasts_a_failover_an_outage_and_removals(tmp_path):

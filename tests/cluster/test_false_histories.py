@@ -9,10 +9,10 @@ import pytest
 
 from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, HostileMember, links_to, pb, pool_with_hostile_lab,
                              require_whole_pool, revoke_and_require_recovery, server_id, tree_request)
-from support.hostile_leader import HostileLeader, give_e_a_false_history, hostile_leader, start_on_an_empty_disk
+from support.hostile_leader import HostileLeader, give_e_a_false_history, hostile_leader
 from support.pool import ask
 from support.program import evolve_digests, wait_until
-from support.stored_steps import alerts_with, get_json, status_of, wait_for_step
+from support.stored_steps import alerts_with, get_json, pool_of, status_of, wait_for_step
 
 COMMITS_BETWEEN_THINNINGS = 512
 
@@ -77,15 +77,37 @@ def test_a_commit_of_other_particles_is_ignored_and_padding_is_dropped(tmp_path)
         assert page.status == 200 and len(page.body) < padded.ByteSize()
 
 
-def test_revoke_names_a_server_that_was_given_a_false_history(tmp_path):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_revoke_mends_a_server_that_was_given_a_false_history(tmp_path, restarts):
+    def digests_on(name):
+        def read(path):
+            return json.loads(wait_until(lambda: (answer := labs.request(name, path)).status == 200 and answer.body, path))
+        return (read(f"/v1/history?from={KEEP_EVERY}")["commits"][0]["digest"], read(f"/v1/steps/{KEEP_EVERY}")["digest"],
+                dict(read("/v1/record")["digests"])[KEEP_EVERY])
+
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
         give_e_a_false_history(labs)
-        complaint = f"e of the lab e differs from the majority about the history of run run-1, first at step {KEEP_EVERY}."
-        assert complaint in revoke(labs) and wait_until(lambda: alerts_with(labs, complaint), "an alert")
-        start_on_an_empty_disk(labs.servers["e"])
+        printed = revoke(labs)
+        assert "e of the lab e had a false history" in printed and "differs" not in printed
+        if restarts:
+            labs.servers["e"].kill()
+            labs.servers["e"].start()
+            wait_until(lambda: labs.request_succeeds("e", "/v1/status"), "e to return")
+        assert set(digests_on("e")) == {evolve_digests(IC, KEEP_EVERY)[KEEP_EVERY]}
+        wait_until(lambda: labs.request_succeeds("e", f"/v1/steps/{KEEP_EVERY}/sums"), "e to read the step")
         require_whole_pool(labs)
-        assert "differs" not in revoke(labs)
-        wait_until(lambda: not alerts_with(labs, complaint), "the alert to be withdrawn")
+        assert "history" not in revoke(labs) and not alerts_with(labs, "history")
+
+
+def test_only_the_operator_can_have_a_history_dropped_and_only_on_the_server_that_is_named(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        assert labs.request("a", "/v1/admin/history-reset", b"a").status == 403
+        assert labs.signed_request("a", "/v1/admin/history-reset", b"b").status == 400
+        labs.operate("submit", "--ic", IC, "--keep-every", KEEP_EVERY)
+        for name in "abc":  # One of them leads.
+            labs.advance(20)
+            assert labs.signed_request(name, "/v1/admin/history-reset", name.encode()).status == 200
+        require_whole_pool(labs, "abc")
 
 
 # ---- Maps ----

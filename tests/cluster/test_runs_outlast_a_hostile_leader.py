@@ -33,6 +33,15 @@ def test_a_replacement_that_asks_for_no_step_deletes_nothing(labs):
     assert set(steps_of_runs(labs)) == {"run-1", "new"}
 
 
+def test_a_replacement_whose_later_order_asks_for_no_step_deletes_nothing(labs):
+    labs.operate("submit", "--name", "new", "--ic", IC, "--steps", 0, "--replace")
+    wait_for_step(labs, 0, "new")
+    labs.operate("resume", "--run", "new", "--steps", 0)
+    show_replacement_as_done(labs)
+    revoke(labs)
+    assert set(steps_of_runs(labs)) == {"run-1", "new"}
+
+
 def test_resuming_the_old_run_withdraws_its_replacement(labs):
     labs.operate("submit", "--name", "new", "--ic", IC, "--steps", 0, "--replace")
     labs.operate("resume", "--run", "run-1")

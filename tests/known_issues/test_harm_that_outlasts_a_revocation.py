@@ -5,7 +5,7 @@ import time
 import pytest
 
 from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, pool_with_hostile_lab
-from support.hostile_leader import give_e_a_false_history, hostile_leader, show_replacement_as_done
+from support.hostile_leader import hostile_leader, show_replacement_as_done
 from support.program import wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
@@ -33,9 +33,10 @@ def revoke(labs):
 
 
 def test_a_replacement_is_not_completed_before_its_first_step(labs):
-    labs.operate("submit", "--name", "new", "--ic", IC, "--steps", 0, "--replace")
-    wait_for_step(labs, 0, "new")
-    labs.operate("resume", "--run", "new", "--steps", 0)
+    labs.operate("submit", "--name", "ahead", "--ic", IC)
+    labs.operate("pause", "--run", "run-1")
+    wait_for_step(labs, 1, "ahead")
+    labs.operate("submit", "--name", "new", "--ic", IC, "--replace", "--run", "run-1")  # It waits for its turn.
     show_replacement_as_done(labs)
     revoke(labs)
     assert "run-1" in [run["name"] for run in get_json(labs, "/v1/runs")["runs"]]
@@ -57,11 +58,6 @@ def test_what_nobody_signs_is_restored(finished, harm):
         leader.commit([newest])
     revoke(finished)
     assert state()[harm] == before[harm]
-
-
-def test_a_false_history_ends_with_the_revocation(labs):
-    give_e_a_false_history(labs)
-    assert "differs" not in labs.operate("revoke", "lab", HOSTILE).stdout
 
 
 def test_a_false_commit_within_the_runs_limits_ends_with_the_revocation(labs):

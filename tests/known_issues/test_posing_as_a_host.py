@@ -1,4 +1,4 @@
-"""Labs name their own hosts, and the pool's certificate vouches for whatever they name."""
+"""If an invitation lists no hosts, the pool's certificate vouches for whatever that lab names."""
 
 import socket
 import ssl

@@ -110,7 +110,7 @@ def enrol(labs, config, name, invitation):
 
 def show_replacement_as_done(labs):
     with hostile_leader(labs) as leader:
-        old, new = leader.config.runs
+        old, *_, new = leader.config.runs
         leader.config.deletions[old.id].CopyFrom(new.submission)
         old.hidden, new.replaces = True, 0
         leader.commit()

@@ -6,6 +6,7 @@
 #include <bit>
 #include <mutex>
 
+#include "api/admin_routes.h"
 #include "api/client.h"
 #include "cli/admin/access_editor.h"
 #include "cli/admin/in_parallel.h"
@@ -28,7 +29,8 @@ constexpr size_t kStepsNamed = 10;
 
 struct Findings {
   std::vector<std::string> sentences;
-  bool is_complete = true;  // Every server has answered.
+  std::set<uint32_t> dissenters;  // The members whose history a majority contradicts.
+  bool is_complete = true;        // Every server has answered.
 };
 
 // A server asks for patience while it catches up, as those that the revoked lab has driven out now do.
@@ -99,6 +101,7 @@ void count_votes(const Votes& votes, const std::vector<Member>& members, const p
     }
   }
   for (const auto& [voter, step] : first_false_step) {
+    findings.dissenters.insert(voter);
     findings.sentences.push_back(fmt::format(
         "The server {} of the lab {} differs from the majority about the history of run {}, first at step {}. "
         "Stop it, empty its --dir, and start it again, one server at a time.",
@@ -112,8 +115,8 @@ void count_votes(const Votes& votes, const std::vector<Member>& members, const p
                   run.name(), *first_undecided_step));
 }
 
-void compare_histories(const RemotePool& pool, const std::vector<Member>& members, const pb::ClusterConfig& config,
-                       const pb::Run& run, std::set<size_t>& silent, Findings& findings) {
+void compare_history(const RemotePool& pool, const std::vector<Member>& members, const pb::ClusterConfig& config,
+                     const pb::Run& run, std::set<size_t>& silent, Findings& findings) {
   std::mutex mutex;
   Votes votes;
   const std::set<size_t> passed_over = silent;
@@ -132,6 +135,38 @@ void compare_histories(const RemotePool& pool, const std::vector<Member>& member
   });
   findings.is_complete &= silent.empty();
   count_votes(votes, members, run, findings);
+}
+
+Findings compare_histories(const RemotePool& pool, const std::vector<Member>& members,
+                           const pb::ClusterConfig& config) {
+  Findings findings;
+  std::set<size_t> silent;
+  for (const pb::Run& run : config.runs()) {
+    if (!run.hidden()) compare_history(pool, members, config, run, silent, findings);
+  }
+  return findings;
+}
+
+// The servers take turns, since none counts for a majority until it has its history back. One may get it from a leader
+// whose own turn is still to come, so there is a second round.
+Findings mend_histories(const RemotePool& pool, const std::vector<Member>& members, const pb::ClusterConfig& config) {
+  constexpr int kRounds = 2;
+  Findings findings = compare_histories(pool, members, config);
+  for (int round = 0; round < kRounds && !findings.dissenters.empty(); ++round) {
+    for (const uint32_t dissenter : findings.dissenters) {
+      const Member& member = members[dissenter];
+      try {
+        expect_success(pool.client(member.url()).request("POST", kHistoryResetPath, member.name()));
+        fmt::print("The server {} of the lab {} had a false history, and has fetched it anew.\n", member.name(),
+                   member.lab());
+      } catch (const Error& error) {
+        spdlog::warn("{} could not fetch its history anew: {}", member.name(), error.what());
+        return findings;
+      }
+    }
+    findings = compare_histories(pool, members, config);
+  }
+  return findings;
 }
 
 void check_snapshots(RemotePool& pool, const pb::Run& run, Findings& findings) {
@@ -171,12 +206,8 @@ void check_aftermath(RemotePool& pool) try {
     return editor.access().is_revoked(pb::AccessRecord::LAB, member.lab()) ||
            editor.access().is_revoked(pb::AccessRecord::SERVER, member.name());
   });
-  Findings histories, snapshots;
-  std::set<size_t> silent;
-  for (const pb::Run& run : config.runs()) {
-    if (!run.hidden()) compare_histories(pool, members, config, run, silent, histories);
-  }
-  report(editor, "histories", histories);
+  report(editor, "histories", mend_histories(pool, members, config));
+  Findings snapshots;
   for (const pb::Run& run : config.runs()) {
     if (!run.hidden()) check_snapshots(pool, run, snapshots);
   }

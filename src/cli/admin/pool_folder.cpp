@@ -96,11 +96,11 @@ void PoolFolder::note_revocation(const std::string& kind, const std::string& nam
 }
 
 pb::Invitation PoolFolder::invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,
-                                  uint32_t max_servers) const {
+                                  uint32_t max_servers, const std::vector<std::string>& hosts) const {
   const pb::Invitation common = pattern();
   more_seeds.insert(more_seeds.end(), common.seeds().begin(), common.seeds().end());
   for (Seed& seed : more_seeds) seed.clear_url();
-  pb::Invitation invitation = authority().invite(lab, lifetime, more_seeds, max_servers);
+  pb::Invitation invitation = authority().invite(lab, lifetime, more_seeds, max_servers, hosts);
   *invitation.mutable_founding_notes() = common.founding_notes();
   return invitation;
 }

@@ -33,7 +33,7 @@ class PoolFolder {
 
   // `more_seeds` come before the pool's own.
   pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,
-                        uint32_t max_servers) const;
+                        uint32_t max_servers, const std::vector<std::string>& hosts) const;
 
  private:
   // What all invitations have in common.

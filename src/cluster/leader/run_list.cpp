@@ -138,9 +138,11 @@ void hide(pb::ClusterConfig& config, pb::Run& run) {
   alerts.erase(std::remove_if(alerts.begin(), alerts.end(), is_about_it), alerts.end());
 }
 
-// The submission stopped the old run. If the operator has set its state since, the old run is still wanted.
+// The submission stopped the old run. If the operator has set its state since, the old run is still wanted. A step
+// that was under way when the operator asked for none does not count, as the other servers cannot tell it from a lie.
 bool has_replaced(const pb::ClusterConfig& config, const pb::Run& run, const Histories& histories) {
   if (run.replaces() == 0 || !has_advanced(run, history_of(histories, run.id()))) return false;
+  if (run.has_last_step() && run.last_step() <= run.first_step()) return false;
   const pb::Run* old = find_run(config, run.replaces());
   return !old || old->hidden() || !old->has_state_order() ||
          old->state_order().authorization() == run.submission().authorization();

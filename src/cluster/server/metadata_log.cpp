@@ -82,6 +82,27 @@ void add_committed_config(const MetadataLog::State& state, pb::MetadataRecord& r
   *record.mutable_committed_config() = *state.committed;
 }
 
+// Whether the operator has forced the revocation of one of these members, and saw the same ones remain. Otherwise the
+// membership may be an old one, while the true pool goes on with a majority.
+bool is_forced(const pb::ClusterConfig& config, Signatures& signatures) {
+  const std::vector<const pb::MemberEntry*> revoked = revoked_members(config, signatures);
+  std::set<ServerId> remaining;
+  for (const pb::MemberEntry& member : config.members()) remaining.insert(id_of(member.server()));
+  for (const pb::MemberEntry* member : revoked) remaining.erase(id_of(member->server()));
+  return std::any_of(config.notes().begin(), config.notes().end(), [&](const auto& note) {
+    const std::optional<pb::AccessRecord> record = signatures.read_note(note.first, note.second);
+    if (!record || record->other_members().empty()) return false;
+    std::set<ServerId> seen(record->other_members().begin(), record->other_members().end());
+    bool names_a_member = false;
+    for (const pb::MemberEntry* member : revoked) {
+      const pb::Server& server = member->server();
+      names_a_member |= record->name() == (record->kind() == pb::AccessRecord::LAB ? server.lab() : server.name());
+      seen.erase(id_of(server));
+    }
+    return names_a_member && seen == remaining;
+  });
+}
+
 Bytes whole_record(const MetadataLog::State& state) {
   pb::MetadataRecord record;
   record.set_promised(state.promised.value);
@@ -184,10 +205,21 @@ std::string MetadataLog::objection_to(const pb::ClusterConfig& config) const {
 // A date that is too late would make this server refuse true members after a restart, so it takes two clocks to advance
 // it. A leader cannot put it back.
 void MetadataLog::note_date(int64_t date) {
+  const auto& starts = state_.config->cold_starts();
+  const bool is_cold_start = !starts.empty() && starts.rbegin()->epoch() == state_.config->epoch();
+  if (is_cold_start && !up_to_date_at_ && !date_before_cold_start_) date_before_cold_start_ = state_.up_to_date_on;
   date = std::min(context_.options.date(), std::max(date, state_.up_to_date_on));
   if (date <= 0 || std::exchange(state_.up_to_date_on, date) == date) return;
   unsaved_.set_up_to_date_on(date);
   changed_ = true;
+}
+
+// A hostile member can stage a fork, so only a cold start that this process has seen for itself counts.
+void MetadataLog::note_fork() {
+  if (!date_before_cold_start_) return;
+  up_to_date_at_.reset();
+  state_.up_to_date_on = *date_before_cold_start_;
+  must_rewrite_ = true;
 }
 
 std::optional<Duration> MetadataLog::time_since_up_to_date() const {
@@ -269,6 +301,10 @@ void MetadataLog::forget_revoked_majority() {
   for (const pb::MemberEntry* member : revoked_members(*config, context_.signatures))
     others.erase(id_of(member->server()));
   if (!others.contains(context_.self) || is_majority(*config, others)) return;
+  // The operator has seen a committed membership, and a hostile leader may have left a change of it unfinished.
+  pb::ClusterConfig committed = *state_.committed;
+  *committed.mutable_notes() = config->notes();
+  if (!is_forced(*config, context_.signatures) && !is_forced(committed, context_.signatures)) return;
 
   spdlog::warn("{} of {} members are revoked, and no longer count towards a majority",
                config->members().size() - others.size(), config->members_size());
@@ -284,6 +320,14 @@ void MetadataLog::forget_revoked_majority() {
 void MetadataLog::mark_complete() {
   changed_ |= state_.incomplete;
   state_.incomplete = false;
+}
+
+void MetadataLog::forget_histories() {
+  state_.histories.clear();
+  state_.incomplete = true;
+  up_to_date_at_.reset();
+  forget_finished();
+  must_rewrite_ = true;
 }
 
 void MetadataLog::save(Task done) {

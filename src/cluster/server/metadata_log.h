@@ -55,6 +55,8 @@ class MetadataLog {
   void note_up_to_date(Instant time) { up_to_date_at_ = time; }
   // The same for the date of a committed append, which outlasts a restart.
   void note_date(int64_t date);
+  // This server has been part of a fork, so it has not been up to date since the cold start in which it took part.
+  void note_fork();
   // Why it does not believe that the pool has made this configuration, which may be null, and these commits since then,
   // or nothing. A wrong clock can make it doubt the truth, so it must not go on as if it had heard the sender out.
   std::string doubt_about(const pb::ClusterConfig* config, const Commits& commits) const;
@@ -63,10 +65,13 @@ class MetadataLog {
   // The present configuration is committed.
   void mark_committed();
   // If the members that are not revoked could never be a majority, this takes the revoked ones out of the present
-  // configuration. No leader could do that, as none could be elected.
+  // configuration. No leader could do that, as none could be elected. It takes the operator's word that the pool has no
+  // other members than this server knows.
   void forget_revoked_majority();
   // A leader has told this server all that it knows.
   void mark_complete();
+  // Drops all commits, as if that part of the journal had been lost. The next leader fills them in.
+  void forget_histories();
 
   // Runs `done` once everything so far is durable, or never if the disk fails.
   void save(Task done);
@@ -105,6 +110,7 @@ class MetadataLog {
   Duration recent_write_time_{};  // The longest of the last few.
   Instant config_received_;
   std::optional<Instant> up_to_date_at_;
+  std::optional<int64_t> date_before_cold_start_;  // Set if this process came up in a cold start.
   uint64_t commits_since_thinning_ = 0;
   std::vector<Task> waiters_;
   EpochLimiter epoch_limiter_;

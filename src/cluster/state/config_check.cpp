@@ -394,7 +394,10 @@ class Rules {
     if (next.deletions().contains(submitted.id())) return true;
     const pb::Run* run = find_run(next, submitted.id());
     if (!run || run->hidden()) return false;
-    return run->has_last_step_order() || !submitted.has_last_step() || submitted.last_step() > submitted.first_step();
+    if (!run->has_last_step() || run->last_step() > run->first_step()) return true;
+    // An earlier order may have allowed a step, unless this server has seen the pool commit this one first.
+    const pb::Run* known = find_run(old_, run->id());
+    return run->has_last_step_order() && !(known && are_equal(known->last_step_order(), run->last_step_order()));
   }
 
   void check_deletions(const Config& next) const {

@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/steady_timer.hpp>
+#include <map>
 #include <thread>
 
+#include "platform/http/connection_filter.h"
 #include "platform/http/http_connection.h"
 #include "platform/strangers.h"
 
@@ -54,6 +56,7 @@ class HttpServer::Impl {
       for (Port& port : ports_) port.acceptor.close();
       for (const auto& connection : connections_) connection->close();
       connections_.clear();
+      filtered_.clear();
     });
     thread_.join();
   }
@@ -95,8 +98,13 @@ class HttpServer::Impl {
 
   void open(const HttpListener& listener, tcp::socket socket) try {
     error_code gone;
-    std::string account = "address " + origin_of(socket.remote_endpoint(gone).address());
-    if (gone || services_.meter.waiting(account) >= http_params::kMaxWaitingConnections) return;
+    const asio::ip::address address = socket.remote_endpoint(gone).address();
+    std::string account = "address " + origin_of(address);
+    if (gone) return;
+    if (is_crowded(account)) {
+      if (filtered_.size() < kMaxFilteredAddresses && filtered_.emplace(account, address).second) apply_filter();
+      return check_later();
+    }
     ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
     make_room();
     const std::shared_ptr<SSL_CTX> tls = listener.tls ? listener.tls() : nullptr;
@@ -107,6 +115,17 @@ class HttpServer::Impl {
     check_later();
   } catch (const std::exception& error) {
     spdlog::warn("cannot take an HTTP connection: {}", error.what());
+  }
+
+  bool is_crowded(const std::string& account) const {
+    return services_.meter.waiting(account) >= http_params::kMaxWaitingConnections;
+  }
+
+  void apply_filter() {
+    std::vector<asio::ip::address> addresses;
+    addresses.reserve(filtered_.size());
+    for (const auto& entry : filtered_) addresses.push_back(entry.second);
+    for (Port& port : ports_) drop_new_connections(port.acceptor.native_handle(), addresses);
   }
 
   // Cuts connections that serve no caller, until there is room for one more.
@@ -136,7 +155,8 @@ class HttpServer::Impl {
       for (const auto& connection : connections_) connection->check();
       forget_finished();
       services_.meter.tick();
-      if (!connections_.empty()) check_later();
+      if (std::erase_if(filtered_, [&](const auto& entry) { return !is_crowded(entry.first); }) > 0) apply_filter();
+      if (!connections_.empty() || !filtered_.empty()) check_later();
     });
   }
 
@@ -145,6 +165,7 @@ class HttpServer::Impl {
   std::list<Port> ports_;
   uint16_t first_port_ = 0;
   std::vector<std::shared_ptr<HttpConnection>> connections_;
+  std::map<std::string, asio::ip::address> filtered_;  // By account. Their new connections are dropped.
   asio::steady_timer check_timer_{context_};
   bool check_due_ = false;
   std::thread thread_;

@@ -1,11 +1,14 @@
 #include "platform/trust/certificates.h"
 
+#include <arpa/inet.h>
 #include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+#include <array>
 #include <charconv>
 #include <memory>
 #include <optional>
@@ -131,6 +134,39 @@ std::string issue(const Signer& signer, const std::string& key, const Request& r
   }
   if (X509_sign(made.get(), read_key(signer.key).get(), EVP_sha256()) <= 0) throw DataError("a key cannot sign");
   return to_pem([&](BIO* out) { return PEM_write_bio_X509(out, made.get()); });
+}
+
+// "10.1.0.0/16" as an address and a mask, which is how OpenSSL takes a range. Nothing if it is no address.
+std::optional<std::string> masked_range(const std::string& host) {
+  const size_t slash = std::min(host.find('/'), host.size());
+  const std::string address = host.substr(0, slash);
+  const int family = address.find(':') == std::string::npos ? AF_INET : AF_INET6;
+  std::array<unsigned char, sizeof(in6_addr)> bytes{};
+  if (::inet_pton(family, address.c_str(), bytes.data()) != 1) return std::nullopt;
+  const unsigned all_bits = 8 * (family == AF_INET ? sizeof(in_addr) : sizeof(in6_addr));
+  unsigned bits = all_bits;
+  if (slash < host.size()) {
+    const auto [end, error] = std::from_chars(host.data() + slash + 1, host.data() + host.size(), bits);
+    if (error != std::errc() || end != host.data() + host.size() || bits > all_bits) return std::nullopt;
+  }
+  bytes.fill(0);
+  for (unsigned bit = 0; bit < bits; ++bit) bytes[bit / 8] |= 0x80U >> (bit % 8);
+  std::array<char, INET6_ADDRSTRLEN> mask{};
+  return fmt::format("{}/{}", address, ::inet_ntop(family, bytes.data(), mask.data(), mask.size()));
+}
+
+// The name constraints of RFC 5280, which every TLS client applies. A kind of name that they do not mention is free.
+std::string name_constraints(const std::vector<std::string>& hosts) {
+  std::string text = fmt::format("critical,permitted;DNS:{},permitted;IP:0.0.0.0/255.255.255.255", kAnyServerHost);
+  const auto fits_a_name = [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '-' || c == '_'; };
+  for (const std::string& host : hosts) {
+    const std::optional<std::string> range = masked_range(host);
+    if (!range && (host.empty() || !std::ranges::all_of(host, fits_a_name))) {
+      throw InputError("'{}' is neither a domain, an address, nor a range such as 10.1.0.0/16", host);
+    }
+    text += range ? ",permitted;IP:" + *range : ",permitted;DNS:" + host;
+  }
+  return text;
 }
 
 std::string subject_field(X509* certificate, int field) {
@@ -274,15 +310,16 @@ std::string make_pool_certificate(const std::string& key) {
 }
 
 std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
-                                 uint32_t max_servers) {
-  return issue(
-      pool, key,
-      {.serial = serial_of("lab", lab),
-       .subject = {{NID_organizationName, lab},
-                   {NID_commonName, "invitation " + to_hex(random_bytes(4))},
-                   {NID_description, std::to_string(system_clock::to_time_t(join_by))},
-                   {NID_title, std::to_string(max_servers)}},
-       .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}}});
+                                 uint32_t max_servers, const std::vector<std::string>& hosts) {
+  Request request{
+      .serial = serial_of("lab", lab),
+      .subject = {{NID_organizationName, lab},
+                  {NID_commonName, "invitation " + to_hex(random_bytes(4))},
+                  {NID_description, std::to_string(system_clock::to_time_t(join_by))},
+                  {NID_title, std::to_string(max_servers)}},
+      .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}}};
+  if (!hosts.empty()) request.extensions.emplace_back(NID_name_constraints, name_constraints(hosts));
+  return issue(pool, key, request);
 }
 
 std::string make_server_chain(const Signer& lab, const std::string& key, const std::string& name,
@@ -342,6 +379,9 @@ Identity verify_chain(const std::string& pool_certificate, const std::string& ch
   X509_STORE_CTX_init(check.get(), trusted.get(), server.get(), others.get());
   X509_STORE_CTX_set_verify_cb(check.get(), overlook_harmless_dates);
   if (X509_verify_cert(check.get()) != 1) {
+    if (X509_STORE_CTX_get_error(check.get()) == X509_V_ERR_PERMITTED_VIOLATION) {
+      throw DataError("the server's address or URL is not among the hosts for which its lab was invited");
+    }
     throw DataError("the certificate is not valid in this pool: {}",
                     X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
   }

@@ -43,9 +43,11 @@ struct Signer {
 };
 
 std::string make_pool_certificate(const std::string& key);
-// Lets `key` sign for one lab's servers. It outlasts `join_by`, which only limits when they may enrol.
+// Lets `key` sign for one lab's servers. It outlasts `join_by`, which only limits when they may enrol. If there are
+// `hosts`, its certificates are valid for no others. Each is a domain with all below it, or an address or a range.
 std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
-                                 uint32_t max_servers = kAnyNumberOfServers);
+                                 uint32_t max_servers = kAnyNumberOfServers,
+                                 const std::vector<std::string>& hosts = {});
 // Followed by the lab's, as TLS presents them. `hosts` are names or numbers.
 std::string make_server_chain(const Signer& lab, const std::string& key, const std::string& name,
                               const std::vector<std::string>& hosts, WallTime expires);

@@ -110,6 +110,10 @@ void DigestLog::keep_up() {
   while (!watch_.stopped()) {
     try {
       watch_.sleep(kWriteEvery);
+      if (is_distrusted_) {
+        for (const auto& entry : std::exchange(progress_, {})) DigestFile(folder_, entry.first).cut_off_at({});
+        is_distrusted_ = false;
+      }
       const ViewPtr view = watch_.view();
       if (!view->caught_up) continue;
       remove_deleted_runs(*view);
@@ -174,7 +178,8 @@ void DigestLog::remove_deleted_runs(const PoolView& view) {
 
 Digests DigestLog::find(RunId run, Step first, size_t count) {
   const ViewPtr view = watch_.trusted_view();
-  Digests digests = stored_digests({folder_}, history_of(view->histories, run), run, first, count);
+  Digests digests = stored_digests(is_distrusted_ ? std::vector<fs::path>() : std::vector{folder_},
+                                   history_of(view->histories, run), run, first, count);
   if (!is_complete(digests)) ask(a_few_others(*view), run, first, digests);
   if (is_complete(digests)) return digests;
   const net::TreeTargets everyone = targets_of(*view, Audience::everyone);

@@ -3,6 +3,7 @@
 // soon has them all, and a digest is lost only with every disk.
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <list>
 
@@ -28,6 +29,8 @@ class DigestLog {
   // The digests of steps that this run itself has committed. Blocks, on any thread but the loop. Throws a 503 if some
   // are unknown to the servers that answer and a majority is silent. They are all known unless version 0.1 made them.
   Digests find(RunId run, Step first, size_t count);
+  // Has the files written again, from the present commits and from what other servers say. Any thread.
+  void start_afresh() { is_distrusted_ = true; }
 
  private:
   struct Progress {
@@ -49,6 +52,7 @@ class DigestLog {
   const std::filesystem::path folder_;
   std::list<std::future<void>> answering_;  // Each reads the disk on a thread of its own. Used on the loop.
   std::map<RunId, Progress> progress_;      // Used by `thread_` alone.
+  std::atomic<bool> is_distrusted_ = false;
   Threads::Handle thread_;
 };
 
