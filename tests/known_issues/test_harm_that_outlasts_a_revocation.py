@@ -35,7 +35,7 @@ def revoke(labs):
 def test_a_replacement_is_not_completed_before_its_first_step(labs):
     labs.operate("submit", "--name", "ahead", "--ic", IC)
     labs.operate("pause", "--run", "run-1")
-    wait_for_step(labs, 1, "ahead")
+    wait_until(lambda: status_of(labs)["run"]["name"] == "ahead" and status_of(labs)["step"], "the other run to advance")
     labs.operate("submit", "--name", "new", "--ic", IC, "--replace", "--run", "run-1")  # It waits for its turn.
     show_replacement_as_done(labs)
     revoke(labs)

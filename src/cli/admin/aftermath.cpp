@@ -201,8 +201,8 @@ void check_aftermath(RemotePool& pool) try {
   const pb::ClusterConfig config = pool.config();
   AccessEditor editor(pool);
   // A member that has been revoked and is still listed has no vote.
-  std::vector<Member> members = editor.members();
-  std::erase_if(members, [&](const Member& member) {
+  auto members = editor.members();
+  std::erase_if(members, [&](const auto& member) {
     return editor.access().is_revoked(pb::AccessRecord::LAB, member.lab()) ||
            editor.access().is_revoked(pb::AccessRecord::SERVER, member.name());
   });
