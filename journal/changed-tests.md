@@ -143,3 +143,8 @@ Two tests in `test_kept_steps.py` empty the disks of a slice's two holders, and 
 They now choose two servers without which some particles are missing. No assertion changed.
 An independent review found this justified. A step is whole if its slices add up to the commit, which an empty slice does not affect. The tests' own reader of disks
 now shows that particles are missing, so the step is lost in every run, and the product has no say in that choice.
+
+## Leaving the grid in a pool
+
+`test_leaving_the_grid_stops_the_run_at_its_last_commit` has one particle at 5e14 beside kicks of 1e-4. No 64-bit grid holds both, so version 6 refuses the input, as it must.
+Like its twin for `evolve`, the test now runs the same input under version 5, and under the newest version with a larger G. No assertion changed.

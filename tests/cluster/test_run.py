@@ -95,11 +95,14 @@ def test_stay_answers_at_one_address_whichever_server_is_down(start_pool, driftw
     assert pool.digests[5] in driftwell("status", "--from", pool.dir).stdout
 
 
-def test_leaving_the_grid_stops_the_run_at_its_last_commit(start_pool, driftwell, tmp_path):
+# The newest version refuses this input unless gravity is strong enough to change such a speed on the grid.
+@pytest.mark.parametrize("physics", [(*PHYSICS, "--physics-version", 5), ("--softening", 0.05, "--dt", 0.001, "--G", 43007.1)],
+                         ids=["version 5", "newest"])
+def test_leaving_the_grid_stops_the_run_at_its_last_commit(physics, start_pool, driftwell, tmp_path):
     particles = cloud(50, seed=2)
     particles.velocity[0, 0] = 5e14  # It covers 1e14 softening lengths in ten steps.
     write_hdf5(tmp_path / "ic.hdf5", particles)
-    flags = ["--ic", tmp_path / "ic.hdf5", *PHYSICS, "--steps", 100_000]
+    flags = ["--ic", tmp_path / "ic.hdf5", *physics, "--steps", 100_000]
     alone = driftwell("evolve", *flags, "--out", tmp_path / "alone.hdf5", "--json", check=False)
     assert alone.returncode == 1
 
