@@ -75,6 +75,34 @@ def test_what_is_confirmed_after_trust_disks_stays_when_an_absent_server_returns
         assert "empty" not in " ".join(wait_until(lambda: status_of(labs, "c"), "a status")["alerts"])
 
 
+def test_a_majority_on_empty_disks_waits_for_its_folders_or_for_the_operator(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", IC, "--steps", 10)
+        wait_for_step(labs, "abc", 10)
+        kill(labs, "c")
+        wait_until(lambda: labs.operate("resume", "--steps", 20, check=False).returncode == 0, "a majority of two")
+        wait_for_step(labs, "ab", 20)
+        kill(labs, "ab")
+        for name in "ab":
+            labs.servers[name].dir.rename(tmp_path / f"unmounted-{name}")
+        start(labs, "abc")
+        wait_for_words(labs, "c", "they are a majority")
+
+        kill(labs, "a")
+        shutil.rmtree(labs.servers["a"].dir)
+        (tmp_path / "unmounted-a").rename(labs.servers["a"].dir)
+        start(labs, "a")
+        assert wait_until(lambda: status_of(labs, "c").get("step"), "c to answer") == 20
+
+        kill(labs, "ab")
+        for name in "ab":
+            shutil.rmtree(labs.servers[name].dir)
+        start(labs, "ab")
+        wait_until(lambda: "they are a majority" in ask(labs, "c", "/v1/status")[1], "c to say why it waits")
+        labs.operate("trust-disks")
+        wait_for_step(labs, "abc", 20)
+
+
 def test_trust_disks_ranks_above_an_order_that_was_signed_under_a_later_date(tmp_path):
     with ConsortiumWithClocks(tmp_path, list("abc")) as labs:
         labs.form("abc")

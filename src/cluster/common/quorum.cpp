@@ -56,11 +56,27 @@ bool knows_everything(const pb::ClusterConfig& config, const Participants& prese
   });
 }
 
+bool has_lost_a_majority(const pb::ClusterConfig& config, const Participants& present) {
+  std::set<ServerId> emptied;
+  for (const pb::MemberEntry& member : config.members()) {
+    const auto found = present.find(id_of(member.server()));
+    // A server that is still joining may have had nothing to lose.
+    if (found != present.end() && !found->second.informed() && member.state() != pb::MemberEntry::JOINING) {
+      emptied.insert(found->first);
+    }
+  }
+  return !before_and_after(config, [&](const std::vector<ServerId>& members) {
+    const size_t lost = std::ranges::count_if(members, [&](ServerId id) { return emptied.contains(id); });
+    return 2 * lost <= members.size();
+  });
+}
+
 bool is_everyone(const pb::ClusterConfig& config, const Participants& present) {
-  return std::ranges::all_of(config.members(), [&](const pb::MemberEntry& member) {
+  const auto is_here = [&](const pb::MemberEntry& member) {
     const auto found = present.find(id_of(member.server()));
     return found != present.end() && doubt_about(config, found->second).empty();
-  });
+  };
+  return std::ranges::all_of(config.members(), is_here) && !has_lost_a_majority(config, present);
 }
 
 std::string doubt_about(const pb::ClusterConfig& config, const pb::NodeStatus& status) {

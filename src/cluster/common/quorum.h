@@ -20,7 +20,10 @@ bool is_majority(const pb::ClusterConfig& config, const std::set<ServerId>& serv
 // was ever committed. Any other server proves nothing, in whatever lab, since its disk or its whole machine may be old.
 bool knows_everything(const pb::ClusterConfig& config, const Participants& present);
 
-// Whether there is nobody left to wait for: every member is here, and none doubts the membership.
+// Whether a majority of the members is here with empty or damaged journals. It may have committed what no other knows.
+bool has_lost_a_majority(const pb::ClusterConfig& config, const Participants& present);
+
+// Whether there is nothing left to wait for: every member is here, none doubts the membership, and no majority is lost.
 bool is_everyone(const pb::ClusterConfig& config, const Participants& present);
 
 // Why the server believes that `config` is out of date, in words, or nothing.

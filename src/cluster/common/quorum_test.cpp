@@ -61,6 +61,16 @@ TEST_F(QuorumTest, ARestartedServerProvesNothingInAnyLabUnlessEveryMemberIsPrese
   EXPECT_TRUE(is_everyone(config_, servers("", "abcde")));
 }
 
+TEST_F(QuorumTest, AllMembersAreNotEnoughIfAMajorityOfThemHasLostItsJournals) {
+  Participants present = servers("e", "abcd");
+  for (const char* name : {"a", "b"}) present.at(server_id(name)).set_informed(false);
+  EXPECT_TRUE(is_everyone(config_, present));
+  present.at(server_id("c")).set_informed(false);
+  EXPECT_FALSE(is_everyone(config_, present));
+  find_member(config_, server_id("c"))->set_state(pb::MemberEntry::JOINING);
+  EXPECT_TRUE(is_everyone(config_, present));
+}
+
 TEST_F(QuorumTest, AMembershipThatLacksASeedIsDoubtedUnlessThatSeedWasRemoved) {
   Participants present = servers("", "abcde");
   present.at(server_id("b")).add_unlisted_seeds("e");  // Its own membership is older.

@@ -33,6 +33,12 @@ std::string why_in_doubt(const pb::ClusterConfig& config, const Participants& pr
     if (doubt.empty()) doubt = doubt_about(config, status);
     if (!status.informed()) emptied.push_back(status.server().name());
   }
+  if (absent.empty() && doubt.empty() && has_lost_a_majority(config, present)) {
+    return fmt::format(
+        "the disks of {} are empty or damaged, and they are a majority, so commits may be lost; start them on their own "
+        "folders, or give up whatever only they knew with `driftwell trust-disks`",
+        list_some(emptied));
+  }
   std::vector<std::string> reasons;
   if (!doubt.empty()) reasons.push_back(doubt);
   if (!absent.empty()) {
