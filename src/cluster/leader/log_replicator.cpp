@@ -153,13 +153,27 @@ void LogReplicator::catch_up_newcomers(const std::set<ServerId>& tree, pb::Appen
 }
 
 // A commit needs only a majority of synced logs, but each further one helps the next election. So most are waited for.
+// Like a step, the commit must also be on two machines and in two labs, if the tree has that many.
 void LogReplicator::excuse_slow_disks(std::set<ServerId> tree, pb::Append& append) const {
   const size_t most = (tree.size() + 2) / kServersForEachExcused;
+  const auto spread = [&] {
+    std::set<std::string> machines;
+    std::set<std::string> labs;
+    for (const auto& [id, status] : participants_) {
+      if (!tree.contains(id)) continue;
+      if (machines.size() < 2) machines.insert(status.server().machine());
+      if (labs.size() < 2) labs.insert(status.server().lab());
+    }
+    return std::pair(machines.size(), labs.size());
+  };
+  const auto whole_spread = spread();
   std::vector<ServerId> slow;
   for (const ServerId server : handlers_.slow_to_sync()) {
     if (slow.size() < most && tree.erase(server) > 0) slow.push_back(server);
   }
-  for (; !slow.empty() && !is_majority(draft_, tree); slow.pop_back()) tree.insert(slow.back());
+  for (; !slow.empty() && (!is_majority(draft_, tree) || spread() != whole_spread); slow.pop_back()) {
+    tree.insert(slow.back());
+  }
   append.mutable_excused()->Add(slow.begin(), slow.end());
 }
 
