@@ -139,6 +139,24 @@ class Stage : Actors {
     world.timeline.run(20s);
   }
 
+  // The leader has waited for its recent steps to expire, and hands over. Its successor must not give it new ones.
+  void remove_leader() {
+    advance(run_, 12);
+    Host& leaver = leader();
+    admin.remove(leaver);
+    await("hand the lead over", [&] {
+      admin.ask(removal_of(leaver));
+      return world.timeline.counts().contains("leader handed over") || !referee.is_member(leaver);
+    });
+    const Instant handed_over = world.timeline.now();
+    await("remove its leader", [&] {
+      if (referee.is_member(leaver)) admin.ask(removal_of(leaver));
+      return !referee.is_member(leaver);
+    });
+    require(world.timeline.now() - handed_over < world.scenario.timing.retention,
+            "the removal of the leader begins again under its successor");
+  }
+
   // The order for a slow removal is repeated far more often than the leader has places for commands.
   void repeat_slow_removal() {
     advance(run_, 12);
@@ -789,6 +807,7 @@ const std::map<std::string, Situation>& situations() {
       {"pin-with-one-copy", {&Stage::pin_step_with_one_copy, keep_all_steps_as_recent}},
       {"drain-during-removals",
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
+      {"removed-leader", {&Stage::remove_leader, keep_only_recent_steps}},
       {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
       {"epochs-during-a-removal", {&Stage::open_epochs_during_removal, keep_only_recent_steps}},
       {"forced-removal", {&Stage::force_removal_during_recomputation, keep_no_checkpoint}},

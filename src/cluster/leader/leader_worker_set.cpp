@@ -57,6 +57,14 @@ bool Leader::could_not_commit(ServerId server) const {
   return server != context_.self && node_status != nullptr && node_status->could_not_commit();
 }
 
+// The order for the last leader's departure reaches this one only after the first plan. If that plan gave it slices,
+// its removal would have to wait once more for the recent steps to expire.
+bool Leader::is_leaving(ServerId server) const {
+  const Duration time_for_order = election::kRetirementTimeouts * context_.suspicion_timeout;
+  const bool has_handed_over = server != context_.self && leader_epoch_->participants.at(server).has_handed_over();
+  return departing_.contains(server) || (has_handed_over && context_.now() - leader_epoch_->opened < time_for_order);
+}
+
 // Voters are the first to stand for election, and every round of a step waits for the leader.
 bool Leader::unfit_to_vote(ServerId server) const {
   return shunned(server) || could_not_commit(server) ||
@@ -139,7 +147,7 @@ WorkerSet Leader::worker_set() const {
     worker_set.servers.push_back({id, server.lab(), server.machine(), threads, memory.at(id),
                                   disk ? disk->usable_bytes() : server.disk_bytes(),
                                   is_voter(config().etcd_cluster(), id),
-                                  departing_.contains(id) || faulty.contains(id) || disks_.is_relieved(id), speed});
+                                  is_leaving(id) || faulty.contains(id) || disks_.is_relieved(id), speed});
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
   }
@@ -405,7 +413,7 @@ void Leader::hand_over() {
   }
   if (!leader_epoch.replicator->idle()) return;
   context_.event("leader handed over");
-  resign({}, true);
+  resign({.leaves = true}, true);
 }
 
 void Leader::dismiss(ServerId server, const Departure& departure) {
