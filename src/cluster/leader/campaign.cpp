@@ -35,7 +35,8 @@ std::string why_in_doubt(const pb::ClusterConfig& config, const Participants& pr
   }
   if (absent.empty() && doubt.empty() && has_lost_a_majority(config, present)) {
     return fmt::format(
-        "the disks of {} are empty or damaged, and they are a majority, so commits may be lost; start them on their own "
+        "the disks of {} are empty or damaged, and they are a majority, so commits may be lost; start them on their "
+        "own "
         "folders, or give up whatever only they knew with `driftwell trust-disks`",
         list_some(emptied));
   }
