@@ -3,10 +3,11 @@
 import collections
 import json
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from faults.disks import Disk
-from support.program import wait_until
+from support.program import BINARY, wait_until
 from support.stored_steps import (exported_digest, pool_of, return_on_empty_disks, scheduled_steps, status_of,
                                   survives_loss_of_any, wait_for_step)
 
@@ -105,3 +106,21 @@ def test_revoking_a_lab_names_the_steps_whose_last_copies_it_may_have(tmp_path):
         warning = labs.operate("revoke", "lab", pair[0]).stderr
         assert "given up" in warning and "of run done" in warning and "of run next" not in warning
         assert pair[0] not in labs.states()
+
+
+def test_an_upload_passes_over_a_server_that_is_being_removed(tmp_path, driftwell):
+    driftwell("evolve", "--ic", IC, "--steps", 0, "--out", tmp_path / "ic.hdf5")
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.operate("submit", "--ic", "plummer:n=100,seed=1")
+        labs.advance(20)
+        leaver = max(set("abcd") - {status_of(labs)["leader"]})
+        removal = subprocess.Popen([BINARY, "remove", "--pool", labs.pool, leaver], stderr=subprocess.DEVNULL)
+        try:
+            wait_until(lambda: labs.states().get(leaver) == "draining", "the removal to begin")
+            done = labs.operate("submit", "--ic", tmp_path / "ic.hdf5", "--scratch", tmp_path, "--json")
+        finally:
+            removal.kill()
+            removal.wait()
+        run = int(json.loads(done.stdout)["id"], 16)
+        holders = {name for name in "abcd" if any(base.run == run for base in Disk(labs.servers[name].dir).bases)}
+        assert holders == set("abcd") - {leaver}

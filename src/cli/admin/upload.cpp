@@ -17,12 +17,24 @@ namespace {
 
 constexpr uint64_t kMaxInSlice = 2'000'000;  // At most 130 MB, well within what a server accepts.
 
+// A copy on such a server would soon be gone, and would make its removal wait anew.
+std::set<std::string> draining_servers(RemotePool& pool) {
+  std::set<std::string> names;
+  const auto status = nlohmann::json::parse(pool.request("GET", "/v1/status").body);
+  for (const auto& server : status.at("servers")) {
+    if (server.at("state") == "draining") names.insert(server.at("name").get<std::string>());
+  }
+  return names;
+}
+
 class Uploader {
  public:
   Uploader(RemotePool& pool, size_t copies) : pool_(pool), copies_(copies) {
     const pb::ClusterConfig config = pool.config();
+    const std::set<std::string> draining = draining_servers(pool);
     for (const pb::MemberEntry& member : config.members()) {
-      if (member.state() != pb::MemberEntry::LEAVING) targets_.push_back({member.server()});
+      if (member.state() == pb::MemberEntry::LEAVING || draining.contains(member.server().name())) continue;
+      targets_.push_back({member.server()});
     }
     // The particles of a file cannot be made again, so they get a checkpoint's copies, if the pool has the machines.
     std::set<std::string> machines;

@@ -200,6 +200,12 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
                    [&](Step step) { return is_awaited(inputs, *loss.run, step); });
     }
     for (const RunLoss& loss : losses) {
+      const auto is_read = [&](Step step) {
+        return is_wanted_by_a_client(config, *loss.run, step) && (has_waited || is_certain(loss, step));
+      };
+      restore_some(amend, inputs, loss, kMaxRestoringReplaysForClients, is_read);
+    }
+    for (const RunLoss& loss : losses) {
       // One at a time for each run, so that the next can start from what this one restores.
       const auto is_its = [&](const pb::Run& other) { return other.replay().restores() == loss.run->id(); };
       if (std::ranges::any_of(config.runs(), is_its)) continue;

@@ -207,6 +207,7 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
   for (const auto& [owner, seconds] : std::map(replay.waiting().begin(), replay.waiting().end())) {
     Hold& pin = *retention.add_holds() = hold_on_step(Hold::PIN, run.id(), {run.last_step()}, copies_of(run));
     pin.set_owner(owner);
+    if (!owner.empty()) pin.set_notice_ms(inputs.timing.retention / std::chrono::milliseconds(1));
     pin.set_expires_ms(expiry_after(std::chrono::seconds(seconds), inputs));
   }
   replay.clear_waiting();

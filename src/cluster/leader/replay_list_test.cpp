@@ -247,6 +247,33 @@ TEST_F(ReplayListTest, ALostStepIsRestoredForAVisitorButNotForItsOwnSake) {
   EXPECT_THAT(find_restoring_replay(config, kFirst, {24})->replay().lost_steps(), testing::ElementsAre(24));
 }
 
+TEST_F(ReplayListTest, ALostStepThatAClientReadsWaitsForNoOther) {
+  keep({3000, 6000, 9000});
+  *unreadable = {{kFirst, {3000}}, {kFirst, {6000}}, {kFirst, {9000}}};
+  take_inventory();
+  const auto waits = [&](const RunStep& lost) { return !is_being_restored(config, lost.first, lost.second); };
+  const auto wanted = std::ranges::find_if(*unreadable, waits);
+  ASSERT_NE(wanted, unreadable->end());
+  (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, wanted->second, 2))
+      .set_charged_to("ada");
+  take_inventory();
+  EXPECT_FALSE(waits(*wanted));
+}
+
+TEST_F(ReplayListTest, AReplayedStepStaysForAWhileAfterItsRelease) {
+  ask(9995);
+  pass_seconds(50);
+  ASSERT_TRUE(is_ready(9995));
+  pb::Command::Unpin release;
+  release.set_step(9995);
+  release.set_owner("ada");
+  remove_pins(*config.mutable_retention(), inputs(), find_replay(config, kFirst, {9995})->id(), release);
+  pass_seconds(35);
+  EXPECT_TRUE(is_ready(9995));
+  pass_seconds(30);
+  EXPECT_FALSE(is_ready(9995));
+}
+
 TEST_F(ReplayListTest, ALostStepGetsTwoThirdsOfThePoolAndTheRunGoesOn) {
   keep({5000});
   *unreadable = {{kFirst, {5000}}};

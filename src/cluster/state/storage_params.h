@@ -113,6 +113,8 @@ constexpr int kWaitsBeforeRestoring = 9;
 // Steps for which nothing waits leave room for those for which something does.
 constexpr int kMaxRestoringReplays = 8;
 constexpr int kMaxUnawaitedRestoringReplays = 2;
+// Steps that clients are reading may begin beside those, but leave as many places to runs and branches that wait.
+constexpr int kMaxRestoringReplaysForClients = kMaxRestoringReplays - kMaxUnawaitedRestoringReplays;
 // One replay restores up to this many steps, within this much computing, in up to this share of the pool's disks.
 constexpr size_t kMaxStepsRestoredTogether = 64;
 constexpr std::chrono::seconds kLongestRestoringStretch(60);

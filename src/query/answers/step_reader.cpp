@@ -135,9 +135,14 @@ StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& 
   if (purpose == Purpose::reading) keep_askable();
 }
 
-const pb::StepMap& StepReader::map() {
+const pb::StepMap& StepReader::map() try {
   if (!map_) map_ = pool_.engine.locate({key()}, false, *asker_.cancellation).front();
   return *map_;
+} catch (const HttpError& error) {
+  // A kept step needs no pin to stay. But a pin tells the leader which of the lost steps is wanted first.
+  const bool has_losses = view_->config->retention().losses().has_since_ms();
+  if (error.status == 503 && has_losses) pool_.commands.pin_in_background(key(), asker_.user);
+  throw;
 }
 
 void StepReader::restrict_to(const pb::Version& version, const pb::Share& slices) {

@@ -1,0 +1,13 @@
+# A lost step that a client was reading waited behind all other lost steps
+
+**Found by.** An independent tester's check of the promises, in the campaign with seed 213.
+
+**How it showed.** A client asked for a lost kept step of a small run for 120 s, and no replay of it began. Another run had lost 111 steps, and always took the two places for restoring.
+
+**The cause.** Lost steps were restored in the order of their runs. The leader did not know that a client wanted one, since a kept step is read without a pin.
+
+**The fix.** A query that cannot find a step while the pool has losses pins it briefly. A lost step that is held for a client gets a replay beside the others.
+
+**The test.** `ReplayListTest.ALostStepThatAClientReadsWaitsForNoOther`.
+
+**The cost.** Up to six replays may restore steps at once, in place of two. Their share of the pool's time is the same.
