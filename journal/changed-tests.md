@@ -152,3 +152,7 @@ now shows that particles are missing, so the step is lost in every run, and the 
 
 `test_revoke_names_a_server_that_was_given_a_false_history` required that `revoke` names the server, and that emptying its disk cures it. `revoke` now mends the server itself. The new test requires that the server is named, that it then
 shows the true digest in three routes and reads the step, also after a restart, and that no alert is left. This change waits for its review.
+## Leaving the grid in a pool
+
+`test_leaving_the_grid_stops_the_run_at_its_last_commit` has one particle at 5e14 beside kicks of 1e-4. No 64-bit grid holds both, so version 6 refuses the input, as it must.
+Like its twin for `evolve`, the test now runs the same input under version 5, and under the newest version with a larger G. No assertion changed.
