@@ -1,17 +1,24 @@
-# A step that a status shows can be gone within seconds (open)
+# A step that a status showed could be gone within seconds
+
 
 **Found by.** An independent review of 951aeee.
 
 **How it showed.** On small disks, 8 of 12 steps that a status or a history had shown answered 410 five seconds later.
 
-**The cause.** If the last 45 s of a run do not fit on the disks, a step stays for one second. A status still shows the newest step, and only leaves out its header.
+**The cause.** If the last 45 s of a run did not fit on the disks, a step stayed for one second. A status still showed the newest step, and only left out its header.
 
-**Why it is open.** No threshold can mend it, since those steps really do not fit. Three ways remain, and each has a price.
+**The options.** No threshold can mend it, since those steps really do not fit. A status could show only steps that are pinned, but every monitor measures progress by that field, and it then lags by up to 45 s.
+The run could slow down until its last 45 s fit, but then anyone who polls the status would slow it, whether or not a step is ever read.
 
-- A status could show only steps that are pinned. That was built once and taken back: every monitor measures progress by that field, and it then lagged by up to 45 s.
-- The run could slow down until its last 45 s fit. Anyone who polls the status would then slow the run, which readers must never do.
-- A query could start a replay of such a step, and get a 503 meanwhile. That takes the pool from the run for up to 15 s, and the step may not be back within its 30 s. This one has not been tried.
+**The fix.** A promise no longer needs room. The leader lists the steps that leave the disks before their time as *owed* (`Retention.owed`), and that list is committed like the holds. A query about an owed step
+has the pool replay it, waits up to 20 s, and otherwise gets a 503. It never gets a 410. A server that is cut off shows its last step for 20 s, which the 45 s do not quite cover, so an epoch that lacks a member also owes the steps just before it.
 
-Under a `--disk` of less than 5 GB, etcd now [takes less room](bug-folder-outgrows-its-limit.md), so fewer runs are affected.
+**The tests.** `test_a_step_that_a_status_shows_stays_on_small_disks`, `RetentionPolicyTest.RecentStepsThatDoNotFitAreOwedForTheirTime`, `TheStepThatACutOffServerShowsIsOwedForAsLongAsItMayBeAskedFor`
+and `ReplayListTest.OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore`.
 
-**The test.** `test_a_step_that_a_status_shows_stays_on_small_disks` in `tests/known_issues/test_small_disks.py`, which is expected to fail.
+**What it cost.** Readers of such steps interrupt the run for up to 15 s at a time, and take up to a third of the pool's time, as they always could by asking for replays. Such a turn counts as a gap between commits.
+The list of holds, a replay and a pin have new fields. A leader of an older version ignores them.
+
+**What is still open.** The step may not be back within its 30 s. Recomputing takes as long as the run took from there to the nearest stored step, and it needs room for three steps. The largest runs that `submit` accepts
+do not leave that room, so the answer stays a 503 while they advance. No pool can both run at its own pace and hold a step for which it has no room, so only refusing those runs would end this.
+`tests/known_issues/test_no_room_to_recompute.py` shows it.

@@ -1,15 +1,18 @@
-# A run keeps at most 1,000 steps, whatever the disks hold
+# A run kept at most 1,000 steps, whatever the disks held
 
 **Found by.** An independent review of 951aeee.
 
-**This bug is open.**
+**This bug is partly open:** the limit is now 50,000, in a pool of any size.
 
-**How it showed.** `driftwell run --steps 1300 --keep-every 1` with 100 particles kept only 1,000 steps, with 64 GB free, and said nothing. A pool of 600 servers keeps only 333.
+**How it showed.** `driftwell run --steps 1300 --keep-every 1` with 100 particles kept only 1,000 steps, with 64 GB free, and said nothing. A pool of 600 servers kept only 333.
 
-**The cause.** `kept_steps_that_fit` is capped by `kMaxKeptSteps` and `kMaxServerStepsKept`. Both were meant to bound the inventory, which [is now paged](bug-inventory-of-many-steps.md).
+**The cause.** Two caps were meant to bound the inventory, which [is now paged](bug-inventory-of-many-steps.md). Other code had come to rely on them: the leader listed all kept steps at every commit, and a hold was taken to cover 8,192 steps at most.
 
-**What has changed.** `driftwell run` now prints the pool's alerts, so the thinning is no longer silent, and the guide to storage states the limit. The alert still blames the disks.
+**The fix.** Both caps are gone, and the leader counts the kept steps without listing them. `driftwell run` prints the pool's alerts, so thinning is no longer silent.
 
-**What a fix needs.** No fix has been tried. More than the inventory has come to rely on the cap. `History::thin` uses it to bound the commits that every server stores, and `floor.cpp` to bound the steps that a store keeps against a hostile leader. The leader also lists all kept steps at each review of the holds. Each of these needs another bound before the cap can go.
+**The tests.** `test_every_kept_step_stays_while_the_disks_have_room`, `RetentionPolicyTest.ThousandsOfStepsAreKeptInALargePoolIfTheyFit` and `KeptStepsAreCountedWithoutBeingListed`.
 
-**The test.** `tests/known_issues/test_many_kept_steps.py`, which is expected to fail.
+**What it cost.** A store looks at all of its steps after each commit, so a run of very short steps slows as it keeps more. Against a hostile leader, a server still keeps the commits of only 1,000 or more evenly spaced steps. The others would have to be replayed.
+
+**What is still open.** Every server has the commit of each kept step in memory, sends them all to a newcomer in one message, and lists the steps in every status. So some limit is needed until those are paged too.
+The alert names it. `tests/known_issues/test_many_kept_steps.py` shows it, and is expected to fail.

@@ -22,10 +22,10 @@ An independent review read the whole of its journal and the parts of its code th
 | Any certificate of the pool could reach etcd | [Fixed](bug-strangers-reach-etcd.md), with the redesign's tunnels |
 | The kept steps of a deleted run could be thinned, although its branches shared them | [Fixed](bug-deleted-run-thinned.md) |
 | The lag of `latest` was added up from the commits' intervals, which leave out the time between epochs | [Fixed](bug-latest-lags-after-a-replay.md) |
-| Servers count the age of recent steps only in memory, so frequent restarts let the disks fill | **Open** |
-| One disk that is over 60% full ends the 45 s of recent steps for the whole pool | **Open** |
-| Readers are refused when the fullest disks are about 60% full, because the reserve for `latest` is subtracted twice | **Open** |
-| etcd cannot start on a full file system, so if it must start anew while all are full, even `delete` fails | **Open** |
+| Servers count the age of recent steps only in memory, so frequent restarts let the disks fill | [Fixed](bug-restarts-keep-recent-steps.md) |
+| One disk that is over 60% full ends the 45 s of recent steps for the whole pool | [Fixed](bug-one-disk-ends-the-recent-steps.md) |
+| Readers are refused when the fullest disks are about 60% full, because the reserve for `latest` is subtracted twice | [Fixed](bug-one-disk-ends-the-recent-steps.md) |
+| etcd cannot start on a full file system, so if it must start anew while all are full, even `delete` fails | [Fixed](bug-etcd-on-full-file-systems.md) |
 | A pin on a recent step that was already lost was never confirmed, and the step was never recomputed | [Fixed](bug-lost-step-that-a-client-wants.md) |
 | After two lost disks a run was recomputed from step 0, although a near step was whole | [Fixed](bug-recomputation-holds-the-pool.md) |
 | A resumed run waited for a replay's whole turn or a whole stretch of lost steps, and restoring replays shut out clients' replays | [Fixed](bug-turns-starve-a-run.md) |

@@ -700,8 +700,7 @@ void Member::committed(const pb::Append& append) {
   publisher_.take_commit(append.number(), {append.history_end()});
   const pb::ClusterConfig& config = *metadata_.config();
   const RunId active = active_run(config).id();
-  const History& history = publisher_.draft().histories.at(active);
-  if (!history.empty()) retention_window_.shown(active, history.end() - 1, context_.now());
+  retention_window_.shown(active, publisher_.draft().histories.at(active), context_.now());
   store_worker_.retain(metadata_.retention(config, from_wire(append.stored())));
   if (append.has_stored() && append.stored().step() + 1 >= append.history_end()) session_->clear_blocked_reason();
   publish();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/state/replays.h"
+
 namespace driftwell {
 namespace {
 
@@ -31,9 +33,44 @@ ViewPtr select_run(const ViewWatch& watch, const HttpRequest& request) {
   throw HttpError(404, "the pool has no run {}; /v1/runs lists its runs", named->second);
 }
 
+// Has the pool recompute the step, and waits a moment for it. Returns why it has not begun, if that is known.
+std::string ask_for_owed_step(const PoolAccess& pool, const StepKey& key, const HttpRequest& request) {
+  const std::optional<Digest> recorded = pool.digests.find(key.run, key.step, 1).front();
+  if (!recorded) return "no server has its digest";
+  std::string obstacle = pool.commands.recompute(key, *recorded, request.caller.name);
+  request.budget->end_turn();
+  pool.watch.wait(std::chrono::seconds(1), [&](const PoolView& view) {
+    const pb::Run* run = find_run(*view.config, key.run);
+    return !run || is_held(*view.config, run_storing(*view.config, *run, key.step).id(), key.step);
+  });
+  return obstacle;
+}
+
+// A step that was promised is never refused for good. If the disks had no room for it, the request waits for a replay.
+HttpResponse answer_with_owed_steps(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
+  const Instant deadline = pool.watch.now() + kLongestWaitForCopies;
+  for (std::string obstacle;;) {
+    StepKey owed;
+    try {
+      return handler(pool, request);
+    } catch (const StepIsOwed& error) {
+      owed = error.key;
+    }
+    if (request.cancellation->cancelled()) throw ClientGone();
+    if (pool.watch.now() >= deadline) {
+      if (find_replay(*pool.watch.view()->config, owed.run, owed.step)) {
+        throw BeingReplayed(503, "the disks had no room for step {}, so it is being recomputed", owed.step.value);
+      }
+      throw HttpError(503, "the disks had no room for step {}, and it has yet to be recomputed{}{}", owed.step.value,
+                      obstacle.empty() ? "" : ": ", obstacle);
+    }
+    obstacle = ask_for_owed_step(pool, owed, request);
+  }
+}
+
 // A run always has a latest and a newest step. If the one that this server chose is gone, the server was behind.
 HttpResponse answer_or_retry_later(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) try {
-  return handler(pool, request);
+  return answer_with_owed_steps(pool, handler, request);
 } catch (const HttpError& error) {
   const auto step = request.captures.find("step");
   const bool is_chosen_here = step != request.captures.end() && (step->second == "latest" || step->second == "newest");

@@ -5,12 +5,14 @@ import contextlib
 import json
 import os
 import re
+import signal
 import threading
 import time
 
 import pytest
 
 from support.consortium import Consortium
+from support.pool import group_members
 from support.program import BINARY, driftwell, wait_until
 from support.stored_steps import exported_digest, get_json, pool_of, scheduled_steps, status_of, wait_for_step
 
@@ -148,6 +150,24 @@ def test_another_programs_files_cost_a_finished_run_no_kept_step(tmp_path):
         time.sleep(100)  # A run that wants steps gives up some kept ones after 90 s.
         free_disks(labs)
         assert scheduled_steps(labs) == list(range(0, 21, 2))
+
+
+@needs_root
+def test_a_run_can_be_deleted_when_etcd_must_start_anew_on_full_file_systems(tmp_path):
+    with pool_on_own_disks(tmp_path) as labs:
+        labs.operate("submit", "--ic", "plummer:n=2000", "--name", "old")
+        labs.advance()
+        with repeating(lambda: fill_disks(labs), pause_s=0.02):
+            wait_until(lambda: any("full" in alert for alert in status_of(labs)["alerts"]), "an alert", 60)
+            for server in labs.servers.values():
+                for pid, program in group_members(server.pid).items():
+                    with contextlib.suppress(ProcessLookupError):
+                        if program == "etcd":
+                            os.kill(pid, signal.SIGKILL)
+            labs.operate("delete", "old")
+        free_disks(labs)
+        labs.operate("submit", "--ic", "plummer:n=2000", "--name", "new", "--steps", 3)
+        wait_for_step(labs, 3, "new")
 
 
 @needs_root

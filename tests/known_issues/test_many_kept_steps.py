@@ -1,11 +1,12 @@
-"""A run keeps at most 1,000 steps, whatever room the disks have."""
+"""A run keeps at most 50,000 steps, whatever room the disks have."""
 
-import json
+import re
 
-from support.program import driftwell
+from support.stored_steps import pool_of
 
 
-def test_every_kept_step_stays_while_the_disks_have_room(tmp_path):
-    steps, folder = 1100, tmp_path / "run"
-    driftwell("run", "--dir", folder, "--ic", "plummer:n=100,seed=1", "--steps", steps, "--keep-every", 1, "--threads", 1)
-    assert json.loads(driftwell("runs", "--from", folder, "--json").stdout)["runs"][0]["kept_steps"] == steps + 1
+def test_only_the_disks_limit_the_number_of_kept_steps(tmp_path):
+    """A step of this run takes a few kilobytes."""
+    with pool_of(tmp_path, "abc", "--disk", "2GB") as labs:
+        submitted = labs.operate("submit", "--ic", "plummer:n=100", "--steps", 0, "--keep-every", 1)
+        assert int(re.search(r"room for (\d+) kept steps", submitted.stderr)[1]) > 50_000

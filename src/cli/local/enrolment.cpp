@@ -99,6 +99,7 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
   config.set_epoch(metadata_record.promised.value);
   config.clear_etcd_cluster();
   config.clear_next_etcd_cluster();
+  config.mutable_retention()->clear_owed();
   auto& holds = *config.mutable_retention()->mutable_holds();
   holds.erase(std::remove_if(holds.begin(), holds.end(), is_dropped_on_restart), holds.end());
   config.clear_members();

@@ -8,6 +8,7 @@
 #include "cluster/leader/replay_list.h"
 #include "cluster/state/cold_starts.h"
 #include "cluster/state/config_size.h"
+#include "cluster/state/storage_params.h"
 
 namespace driftwell {
 namespace {
@@ -169,10 +170,14 @@ std::vector<const pb::Hold*> plausible_holds(const Config& config, Signatures& s
 void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>& holds, pb::Retention& retention) {
   retention.set_clock_ms(old.clock_ms());
   retention.set_lacks_recent_steps(old.lacks_recent_steps());
-  if (old.has_spare_served_steps()) retention.set_spare_served_steps(old.spare_served_steps());
   *retention.mutable_shortfall() = old.shortfall();
   if (old.losses().ByteSizeLong() <= kMaxTextBytes) *retention.mutable_losses() = old.losses();
-  size_t bytes = 0;
+  for (const pb::Hold& owed : old.owed()) {
+    constexpr std::chrono::milliseconds kLongestOwed = std::chrono::minutes(2);  // No answer promises more.
+    if (owed.ByteSizeLong() > kMaxHoldBytes || std::cmp_greater(retention.owed_size(), kMaxOwedSteps)) continue;
+    (*retention.add_owed() = owed).set_expires_ms(std::min(owed.expires_ms(), old.clock_ms() + kLongestOwed.count()));
+  }
+  size_t bytes = retention.ByteSizeLong();
   std::set<RunId> branches;  // Each has one source.
   for (const pb::Hold* hold : holds) {
     if (hold->ByteSizeLong() > kMaxHoldBytes) continue;

@@ -72,7 +72,7 @@ Claims count_claims(const pb::Retention& retention, const RetentionInputs& input
     const pb::Run* run = hold.has_expires_ms() ? nullptr : find_run(inputs.config, hold.run());
     if (!run || particles_of(run->id()) == 0) continue;
     const Step end = std::min(history_of(inputs.histories, run->id()).end(), Step{hold.reviewed_end()});
-    const auto steps = static_cast<double>(hold.reason() == Hold::KEPT ? steps_of(hold, end).size() : 1);
+    const auto steps = static_cast<double>(hold.reason() == Hold::KEPT ? count_steps_of(hold, end) : 1);
     claims.lasting += steps * bytes_of(particles_of(run->id()), std::max(hold.copies(), copies_of(*run)));
   }
   for (const pb::Run& run : inputs.config.runs()) {
@@ -136,8 +136,7 @@ uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInpu
   const double room = kLastingShare * static_cast<double>(inputs.disks.usable_bytes);
   auto budget = static_cast<uint64_t>(std::max(room - taken, 0.0));
   if (run.keep_bytes() > 0) budget = std::min(budget, run.keep_bytes());
-  const uint64_t most = std::min(kMaxKeptSteps, kMaxServerStepsKept / std::max(inputs.config.members_size(), 1));
-  return std::clamp<uint64_t>(budget / bytes_of_a_step(particles, copies_of(run)), 1, most);
+  return std::clamp<uint64_t>(budget / bytes_of_a_step(particles, copies_of(run)), 1, kMaxKeptSteps);
 }
 
 double least_bytes_of_lasting_steps(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
@@ -210,7 +209,8 @@ double DiskBudget::step_bytes(Rank rank, RunId id) const {
 
 double DiskBudget::least_for_latest(RunId run) const {
   const double step = step_bytes(Rank::served, run);
-  return std::clamp(for_served_steps_.utmost_room - taken_by_pins_, kMinServedSteps * step, kMinStepsForLatest * step);
+  const double room = for_served_steps_.utmost_room - taken_by_pins_;
+  return std::clamp(room, kStepsForLatestToMove * step, kMinStepsForLatest * step);
 }
 
 double DiskBudget::reserved_for_latest(RunId id) const {
@@ -218,6 +218,16 @@ double DiskBudget::reserved_for_latest(RunId id) const {
   if (!wants_steps(active, history_of(inputs_.histories, active.id()))) return 0;
   const double beyond_least = room(Rank::served, id) - kMinServedSteps * step_bytes(Rank::served, id);
   return std::clamp(beyond_least, 0.0, kStepsForLatest * step_bytes(Rank::served, active.id()));
+}
+
+// The measured room ends well before the disks are full. That gap is for `latest`, so its reserve comes off the
+// planned room alone.
+double DiskBudget::room_for_visitors(RunId run) const {
+  const double served = room(Rank::served, run);
+  if (served == 0) return 0;
+  const double reserved = reserved_for_latest(run);
+  const double planned = for_served_steps_.room + logs_shared_with_served_steps() - reserved;
+  return std::max(served - reserved, std::min(planned, measured_room(Rank::served)) - taken_by_pins_ - recent_bytes_);
 }
 
 double DiskBudget::steps_within(const pb::Run& run, Duration time) const {
@@ -245,7 +255,7 @@ DiskBudget::Forecast DiskBudget::forecast(Rank rank) const {
 
     const Duration time = rank == Rank::pinned ? kLongestPin : inputs_.timing.retention;
     const double coming = std::ceil(steps_within(run, time) / static_cast<double>(stride));
-    const auto kept = static_cast<double>(steps_held_for(retention_, run.id(), {Hold::KEPT}, history.end()).size());
+    const auto kept = static_cast<double>(count_kept_steps(retention_, run.id(), history.end()));
     const auto fit = static_cast<double>(kept_steps_that_fit(retention_, inputs_, run, particles_in(history)));
     const double added = std::clamp(fit - kept, 0.0, coming);
     lasting += added * step_bytes(run.id());
@@ -328,11 +338,11 @@ double DiskBudget::taken(Rank rank, const HoldTest& test) const {
     const pb::Run* run = find_run(inputs_.config, id);
     if (!run) continue;
     const std::set<Step> sure = steps_sure_to_stay(rank, *run);
-    const std::set<Step> kept = steps_held_for(retention_, id, {Hold::KEPT}, history_of(inputs_.histories, id).end());
     double also_kept = 0;
     double not_kept = 0;
     for (const Step step : held) {
-      if (!sure.contains(step)) ++(kept.contains(step) ? also_kept : not_kept);
+      const bool is_kept = newest_kept_step(retention_, id, step + 1) == step;
+      if (!sure.contains(step)) ++(is_kept ? also_kept : not_kept);
     }
     // A kept step takes room of its own only once it has been thinned out.
     bytes += (not_kept + std::min(also_kept, dropped.contains(id) ? dropped.at(id) : 0)) * step_bytes(rank, id);

@@ -66,6 +66,8 @@ class DiskBudget {
   double least_for_latest(RunId run) const;
   // The part of the room for served steps that visitors do not get, since the coming latest steps will need it.
   double reserved_for_latest(RunId run) const;
+  // What served steps may take in all before visitors get no more.
+  double room_for_visitors(RunId run) const;
 
   double step_bytes(RunId run) const;
   // What one more step of that rank takes. A served step is a base on its owners, and only a log on its backups.

@@ -113,11 +113,12 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   double used_bytes = 0;
   std::map<std::string, double> usable_of_machine;
   size_t reported = 0;
-  outlook_.tight = false;
+  size_t tight = 0;
   for (const auto& [server, machine] : machines) {
     const double share = used_share(server);
     shares.push_back(share);
-    if (!has_shrunk(server)) own_shares.push_back(share);
+    // A full server gets no new steps, so readers can add nothing to its disk.
+    if (!has_shrunk(server) && !is_full(server)) own_shares.push_back(share);
     beyond_full += share > kFullShare || refuses_writes(server);
     if (const pb::DiskReport* report = report_of(server)) {
       usable_bytes += static_cast<double>(report->usable_bytes());
@@ -125,12 +126,8 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
       used_bytes += static_cast<double>(std::min(report->used_bytes(), report->usable_bytes()));
       ++reported;
     }
-    if (is_full(server)) {
-      full_.insert(server);
-    } else {
-      // A few disks that others are filling do not cost the whole pool its recent steps. They hand over their work.
-      outlook_.tight |= !has_shrunk(server) && (share > kTightShare || lacks_headroom(report_of(server)));
-    }
+    if (is_full(server)) full_.insert(server);
+    tight += share > kTightShare || lacks_headroom(report_of(server)) ? 1 : 0;
   }
   const bool is_pool_crowded = used_bytes > kCrowdedShare * usable_bytes;
   // Every slice needs a second machine, so no machine can store more than all the others together.
@@ -150,7 +147,8 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   std::ranges::sort(own_shares, std::greater());
   outlook_.fullest_share = own_shares.empty() ? 0 : own_shares[own_shares.size() / kServersForEachOddDisk];
   outlook_.crowded = outlook_.used_share > kCrowdedShare;
-  outlook_.tight |= outlook_.crowded;
+  // A few disks that fill up do not cost the whole pool its recent steps. They hand over their work when they are full.
+  outlook_.tight = are_many(tight);
 
   // Full servers hand their work to the others. If they are many, and the pool as a whole is crowded, that would only
   // fill the others too. The run then first waits for the recent steps to expire, and after that goes on with whoever

@@ -19,11 +19,11 @@ namespace driftwell {
 struct DiskOutlook {
   uint64_t usable_bytes = 0;  // Of all members together.
   double used_share = 0;      // Many of them are at least this full.
-  bool tight = false;         // Any of them is.
+  bool tight = false;         // Many of them are.
   bool crowded = false;       // Many of them are.
   bool full = false;          // Many of them are, so the run waits.
   bool stuck = false;         // The run has waited in vain, so kept steps go if that helps.
-  double fullest_share = 0;   // Of the fullest few, apart from those that other programs have filled.
+  double fullest_share = 0;   // Of the fullest few, apart from full ones and those that other programs have filled.
   // While the run waits: what must be freed, evenly on all disks, before two machines get new steps again.
   double excess_bytes = 0;
 };

@@ -42,9 +42,11 @@ TEST_F(DiskPlannerTest, ADiskThatHasNotBeenReportedCountsLikeTheOthers) {
   EXPECT_EQ(planner_.outlook().usable_bytes, 1000 * kMegabyte * 2 * kServers);
 }
 
-TEST_F(DiskPlannerTest, OneDiskThatTheRunFillsEndsTheWindowOfRecentSteps) {
-  EXPECT_FALSE(is_tight());
+TEST_F(DiskPlannerTest, DisksThatTheRunFillsEndTheWindowOfRecentStepsOnlyIfTheyAreMany) {
   report(1, 700, 1000);
+  EXPECT_FALSE(is_tight());
+  report(2, 700, 1000);
+  report(3, 700, 1000);
   EXPECT_TRUE(is_tight());
 }
 
@@ -54,6 +56,13 @@ TEST_F(DiskPlannerTest, DisksThatAnotherProgramFillsEndItOnlyIfTheyAreMany) {
   report(2, 100, 125);
   report(3, 100, 125);
   EXPECT_TRUE(is_tight());
+}
+
+TEST_F(DiskPlannerTest, ADiskThatWasFullFromTheStartTakesNoRoomFromReaders) {
+  machines_[kServers + 1] = "full";
+  report(kServers + 1, 30, 20);
+  EXPECT_FALSE(is_tight());
+  EXPECT_LT(planner_.outlook().fullest_share, 0.5);
 }
 
 TEST_F(DiskPlannerTest, AProgramThatTakesAllFreedRoomCostsKeptStepsOnlyOnce) {

@@ -133,8 +133,13 @@ void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs,
   wanted.set_reviewed_end(end.value);
   const uint64_t fit =
       history.empty() ? 1 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
-  while (steps_of(wanted, end).size() > fit && wanted.stride() <= UINT64_MAX / 2)
-    wanted.set_stride(2 * wanted.stride());
+  // Beyond the floor's number, a step that lost its hold may have lost its commit too.
+  const auto is_too_many = [&] {
+    const auto has_commit = [&](Step step) { return history.find(step) != nullptr; };
+    const uint64_t count = count_steps_of(wanted, end);
+    return count > fit || (count > kKeptStepsOfAFloor && !std::ranges::all_of(steps_of(wanted, end), has_commit));
+  };
+  while (is_too_many() && wanted.stride() <= UINT64_MAX / 2) wanted.set_stride(2 * wanted.stride());
 
   std::set<Step> held;
   bool holds_future_steps = run.hidden();
@@ -170,7 +175,7 @@ std::vector<uint64_t> restore_checkpoints(pb::Retention& retention, const Retent
     if (step == *checkpoints.rbegin() && std::ranges::none_of(retention.holds(), is_as_new)) {
       (*retention.add_holds() = hold_on_step(Hold::CHECKPOINT, run.id(), step, 0)).set_complete(true);
     }
-    if (inputs.disks.tight) continue;  // The stores have given the older ones up.
+    if (inputs.disks.tight || inputs.disks.fullest_share > kTightShare) continue;  // Stores have given them up.
     erase_holds(retention, [&](const Hold& hold) {
       return hold.run() == run.id() && hold.reason() == Hold::TRUSTED && hold.has_expires_ms() &&
              hold.first() == step.value;

@@ -148,6 +148,9 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   }
 
   if (replay.waiting().empty() && !is_restoring(run)) return Next::end;
+  const bool is_only_for_a_debt =
+      !replay.owed_to().empty() && replay.waiting_size() == 1 && replay.waiting().contains("");
+  if (is_only_for_a_debt && !is_owed(config.retention(), replay.run(), {run.last_step()})) return Next::end;
   // Its holds must not change while steps may be under way.
   if (!wants_steps(run, history_of(inputs.histories, run.id()))) {
     return run.has_suspended_at() ? Next::conclude : Next::nothing;
@@ -207,6 +210,7 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
   for (const auto& [owner, seconds] : std::map(replay.waiting().begin(), replay.waiting().end())) {
     Hold& pin = *retention.add_holds() = hold_on_step(Hold::PIN, run.id(), {run.last_step()}, copies_of(run));
     pin.set_owner(owner);
+    if (owner.empty()) pin.set_charged_to(replay.owed_to());
     if (!owner.empty()) pin.set_notice_ms(inputs.timing.retention / std::chrono::milliseconds(1));
     pin.set_expires_ms(expiry_after(std::chrono::seconds(seconds), inputs));
   }
@@ -245,6 +249,7 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
   Replay& state = *begin_replay(amend(), inputs, *route, unused_run_id(config, inputs.clock_ms)).mutable_replay();
   *state.mutable_expected() = replay.expected();
   state.set_asked_ms(replay.asked_ms());
+  state.set_owed_to(replay.owed_to());
   state.mutable_waiting()->swap(*replay.mutable_waiting());
 }
 
@@ -291,6 +296,59 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
   if (reply.outcome() == pb::Reply::REFUSED && !is_pools_own) return reply;
   if (route) begin_restoring(config, known, *route, holder.id());
   return earlier || route || is_pools_own ? accept() : reply;  // Nobody waits here for the copies of a lost step.
+}
+
+// Whether the disks can take a replay's first step, and its newest with a short log, beside all that they hold now.
+bool has_room_to_recompute(const RetentionInputs& inputs, double step_bytes) {
+  const double free = (kFullShare - inputs.disks.used_share) * static_cast<double>(inputs.disks.usable_bytes);
+  return !inputs.disks.crowded && (1 + kMinStepsOfRoomToAdvance) * step_bytes <= free;
+}
+
+// Where visitors have no room left, owed steps are recomputed one after another, and share the room of one. But a step
+// that one turn can bring back does not wait for a long replay.
+double count_replays_ahead(const RetentionInputs& inputs, const ReplayRoute& route) {
+  const double turn_s = seconds(kLongestReplayTurn);
+  const double step_s = history_of(inputs.histories, route.run->id()).typical_step_s();
+  const bool is_short = step_s * static_cast<double>(route.length()) <= turn_s;
+  return static_cast<double>(std::ranges::count_if(inputs.config.runs(), [&](const pb::Run& other) {
+    const Replay& replay = other.replay();
+    if (replay.owed_to().empty() || replay.stage() == Replay::FAILED) return false;
+    if (replay.stage() == Replay::COMPUTING) return !is_short || seconds_left(other, inputs.histories) <= turn_s;
+    return inputs.clock_ms < replay.stage_began_ms() + in_milliseconds(kRecomputedStepStays);
+  }));
+}
+
+// The sender repeats this for as long as its client waits, and each time the step stays owed for longer.
+pb::Reply recompute_owed_step(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Run& run,
+                              const pb::Command::ReplayStep& request) {
+  const Step step{request.pin().step()};
+  if (is_held(config, run_storing(config, run, step).id(), step)) return accept();
+  if (!is_owed(config.retention(), run.id(), step)) return refuse("it is no longer owed");
+  const pb::Run* earlier = find_replay(config, run.id(), step);
+  if (earlier && earlier->replay().stage() == Replay::FAILED) return refuse("its replay failed: " + earlier->failure());
+  const bool is_under_way = earlier && earlier->replay().stage() == Replay::COMPUTING;
+  if (earlier && !is_under_way) end_replay(config, *find_run(config, earlier->id()));
+  const std::optional<ReplayRoute> route = route_to(inputs, run, step, Sources::any);
+  if (!is_under_way && !route) return refuse("the pool has no step of this run from which to recompute it");
+  if (std::string why = owe_step(*config.mutable_retention(), inputs, run.id(), request.pin()); !why.empty()) {
+    return refuse(why);
+  }
+  if (is_under_way) return accept();
+
+  const DiskBudget budget(config.retention(), inputs);
+  const double step_bytes = budget.step_bytes(run.id());
+  if (!has_room_to_recompute(inputs, step_bytes)) return refuse("the pool's disks have no room to recompute it");
+  const double others = count_replays_ahead(inputs, *route);
+  const double needed = budget.taken(Rank::served) + (others + 1) * (1 + kMinStepsOfRoomToAdvance) * step_bytes;
+  if ((others > 0 && needed > budget.room_for_visitors(run.id())) ||
+      std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays + kMaxReplays / 2) {
+    return refuse("other steps are recomputed first");
+  }
+  Replay& replay = *begin_replay(config, inputs, *route, unused_run_id(config, inputs.clock_ms)).mutable_replay();
+  *replay.mutable_expected() = request.expected();
+  (*replay.mutable_waiting())[""] = kRecomputedStepStays.count();
+  replay.set_owed_to(request.pin().charged_to());
+  return accept();
 }
 
 // If such a replay has no slices after all, an inventory will find that out, and a pinned step will be recomputed.
@@ -386,6 +444,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   const History& history = history_of(inputs.histories, run->id());
   if (step.value < run->first_step() || step >= history.end()) return refuse("the run has not committed that step");
   if (std::chrono::seconds(pin.seconds()) > kLongestPin) return refuse("the time is beyond the limit for pins");
+  if (pin.may_be_owed()) return recompute_owed_step(config, inputs, *run, request);
   if (const pb::Run& holder = run_storing(config, *run, step); is_held(config, holder.id(), step)) {
     return pin_and_restore(config, inputs, holder, request);
   }

@@ -70,6 +70,18 @@ class ReplayListTest : public testing::Test {
     return request_replay(config, inputs(), command);
   }
 
+  // What a server sends while a query waits for a step of the second run.
+  pb::Reply ask_for_owed(uint64_t step) {
+    pb::Command command;
+    command.set_run(kSecond);
+    pb::Command::Pin& pin = *command.mutable_replay()->mutable_pin();
+    pin.set_step(step);
+    pin.set_seconds(35);
+    pin.set_charged_to("ada");
+    pin.set_may_be_owed(true);
+    return request_replay(config, inputs(), command);
+  }
+
   // It finds that nobody who answers has the `unreadable` steps.
   LossReport take_inventory(const std::map<RunStep, size_t>& copies = {}) {
     const Amend amend = [this]() -> pb::ClusterConfig& { return config; };
@@ -115,6 +127,42 @@ TEST_F(ReplayListTest, ManyLongReplaysGetAThirdOfThePool) {
   for (const uint64_t step : {3000, 4000, 6000, 7000}) ASSERT_EQ(ask(step).outcome(), pb::Reply::DONE);
   pass_seconds(900);
   EXPECT_EQ(steps[kSecond], 600);
+}
+
+TEST_F(ReplayListTest, OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore) {
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .tight = true};
+  pass_seconds(100);
+  const uint64_t newest = histories[kSecond].newest().step();
+  const auto is_back = [&](uint64_t step) { return run_storing(config, config.runs(1), {step}).has_replay(); };
+  std::set<uint64_t> wanted{newest - 4, newest - 8, newest - 12};
+  steps.clear();
+  int seconds = 0;
+  for (; !wanted.empty() && seconds < 300; ++seconds) {
+    for (const uint64_t step : wanted) ask_for_owed(step);
+    pass_seconds(1);
+    std::erase_if(wanted, is_back);
+    const auto is_computing = [](const pb::Run& run) {
+      return run.has_replay() && run.replay().stage() == pb::Replay::COMPUTING;
+    };
+    ASSERT_LE(std::ranges::count_if(config.runs(), is_computing), 1);
+  }
+  EXPECT_TRUE(wanted.empty());
+  EXPECT_GE(steps[kSecond], seconds / 2);
+  pass_seconds(60);
+  EXPECT_EQ(config.runs_size(), 2);
+}
+
+TEST_F(ReplayListTest, TheLongReplayOfAnOwedStepHoldsUpNoShortOneAndEndsWhenNobodyAsks) {
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .tight = true};
+  pass_seconds(2000);
+  const uint64_t newest = histories[kSecond].newest().step();
+  EXPECT_EQ(ask_for_owed(newest - 1000).outcome(), pb::Reply::DONE);
+  EXPECT_EQ(ask_for_owed(newest - 500).outcome(), pb::Reply::REFUSED);
+  EXPECT_EQ(ask_for_owed(newest - 5).outcome(), pb::Reply::DONE);
+  config.mutable_retention()->clear_owed();
+  pass_seconds(2);
+  EXPECT_EQ(config.runs_size(), 2);
+  EXPECT_EQ(ask_for_owed(newest - 1000).outcome(), pb::Reply::REFUSED);
 }
 
 TEST_F(ReplayListTest, AShortReplayPassesALongOneAndGoesWithItsPin) {

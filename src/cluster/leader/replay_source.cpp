@@ -57,7 +57,7 @@ const pb::Run* origin_of_first_step(const pb::ClusterConfig& config, const pb::R
 
 // A step is stored twice over while it is restored, so a replay takes along only as many as the disks have room for.
 size_t most_steps_to_restore(const RetentionInputs& inputs, const History& history) {
-  if (history.empty() || inputs.disks.tight) return 1;
+  if (history.empty() || inputs.disks.tight || inputs.disks.fullest_share > kTightShare) return 1;
   const uint64_t step_bytes = 2 * kPackedBytesPerParticle * (history.newest().tally().count() + 1);
   const auto room = static_cast<uint64_t>(kRestoringShare * static_cast<double>(inputs.disks.usable_bytes));
   return std::clamp<uint64_t>(room / step_bytes, 1, kMaxStepsRestoredTogether);

@@ -4,7 +4,9 @@
 #include <cmath>
 
 #include "cluster/leader/disk_budget.h"
+#include "cluster/state/config_size.h"
 #include "cluster/state/storage_params.h"
+#include "cluster/view.h"
 
 namespace driftwell {
 namespace {
@@ -12,7 +14,7 @@ namespace {
 using Hold = pb::Hold;
 
 constexpr double kAlmostOne = 0.999;  // Sizes are rounded, so a whole number of steps may come out a little short.
-constexpr int kMaxDropsAtOnce = 2 * kMaxKeptSteps;
+constexpr int kMaxDropsAtOnce = 2000;
 
 uint64_t milliseconds_in(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
@@ -40,9 +42,32 @@ bool covers(const pb::Retention& retention, RunId run, Step step) {
   });
 }
 
+// The steps from `first` to before `end` leave the disks, although a status may have shown them a moment ago.
+void owe_recent_steps(pb::Retention& retention, const RetentionInputs& inputs, RunId run, Step first, Step end) {
+  if (first >= end) return;
+  auto& all = *retention.mutable_owed();
+  const auto found =
+      std::ranges::find_if(all, [&](const Hold& owed) { return owed.run() == run && owed.reason() == Hold::RECENT; });
+  Hold& owed = found != all.end() ? *found : (*all.Add() = hold_on_step(Hold::RECENT, run, first, 0));
+  owed.set_last(end.value - 1);
+  owed.set_expires_ms(expiry_after(inputs.timing.retention, inputs));
+}
+
+void review_owed_steps(pb::Retention& retention, const RetentionInputs& inputs) {
+  auto& all = *retention.mutable_owed();
+  for (Hold& owed : all) {
+    if (owed.reason() != Hold::RECENT || owed.run() != active_run(inputs.config).id()) continue;
+    owed.set_first(std::max(owed.first(), inputs.oldest_owed.value));
+  }
+  const auto has_ended = [&](const Hold& owed) {
+    return owed.expires_ms() <= inputs.clock_ms || owed.first() > owed.last();
+  };
+  all.erase(std::remove_if(all.begin(), all.end(), has_ended), all.end());
+}
+
 // While there is room, a step stays for Timing::retention after the next one is shown, so that servers can name any
 // new step to a client without asking the leader. When there is not, the steps that were promised so far get a hold
-// of their own that runs out, and from then on only the newest few stay.
+// of their own that runs out, and from then on only the newest few stay. The others are owed.
 void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, bool has_room) {
   const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::RECENT);
   const auto moving = std::ranges::find_if(holds, [](const Hold* hold) { return !hold->has_expires_ms(); });
@@ -53,7 +78,8 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   const Step newest = newest_or_first(run, history);
 
   if (run.has_replay()) return window.set_first(newest.value);  // No client can ask for its earlier steps.
-  if (window.notice_ms() > 0 && (is_active ? !has_room : window.first() < newest.value)) {
+  const bool had_notice = window.notice_ms() > 0;
+  if (had_notice && (is_active ? !has_room : window.first() < newest.value)) {
     Hold& promised = *retention.add_holds() = window;
     if (is_active) promised.set_first(std::max(window.first(), std::min(inputs.oldest_owed, newest).value));
     promised.set_last(newest.value);
@@ -66,6 +92,8 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
     const bool advances = step_s > 0 && wants_steps(run, history) && !inputs.disks.crowded;
     const uint64_t steps_to_pin = advances ? static_cast<uint64_t>(std::ceil(seconds(kTimeToPin) / step_s)) : 0;
     first = std::max(first, newest - std::min(newest.value, steps_to_pin));
+    const Step oldest_owed = std::max(Step{window.first()}, is_active ? inputs.oldest_owed : Step{});
+    if (!had_notice) owe_recent_steps(retention, inputs, run.id(), oldest_owed, std::min(first, newest));
   }
   window.set_first(std::max(window.first(), std::min(first, newest).value));
   // The promised steps go one by one, as they would have. The pool's clock alone is not enough: it stops in an outage.
@@ -77,7 +105,10 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   // Waiting for the earlier promises to run out keeps the list short when disks hover about the limit.
   const bool has_promises = std::ranges::count(holds_of(retention, run.id(), Hold::RECENT), true,
                                                [](const Hold* hold) { return hold->has_expires_ms(); }) > 0;
-  if (!is_active || (has_room && !has_promises)) window.set_notice_ms(milliseconds_in(inputs.timing.retention));
+  // A run without room gets no notice while a replay interrupts it, or every turn would leave a whole step behind.
+  const bool is_interrupted = inputs.config.turn().interrupted() == run.id();
+  const bool gets_notice = is_active ? has_room && !has_promises : had_notice || !is_interrupted;
+  if (gets_notice) window.set_notice_ms(milliseconds_in(inputs.timing.retention));
   is_active ? window.clear_last() : window.set_last(newest.value);
   if (is_active) retention.set_lacks_recent_steps(window.notice_ms() == 0);
 }
@@ -128,10 +159,6 @@ void review_checkpoints(pb::Retention& retention, const RetentionInputs& inputs,
   if (work_s < seconds(inputs.timing.checkpoint_every) && since.size() < inputs.timing.checkpoint_every_steps) return;
   *retention.add_holds() =
       hold_on_step(Hold::CHECKPOINT, run.id(), {history.newest().step()}, std::max(copies_of(run), kCheckpointCopies));
-}
-
-size_t count_kept_steps(const pb::Retention& retention, RunId run, Step end) {
-  return steps_held_for(retention, run, {Hold::KEPT}, end).size();
 }
 
 // Drops one kept step. At first one hold covers every k-th step. Then one covers every 2k-th, and another every k-th
@@ -217,15 +244,8 @@ bool is_pin_for_latest(const Hold& hold) {
   return hold.reason() == Hold::PIN && hold.owner().empty() && hold.charged_to().empty();
 }
 
-void note_room_for_latest(pb::Retention& retention, const RetentionInputs& inputs, RunId run) {
-  if (inputs.disks.full) return;  // The run stands still, so `latest` can move to its newest step at no cost.
-  const DiskBudget budget(retention, inputs);
-  const double spare = std::max(budget.room(Rank::served, run) - budget.taken(Rank::served),
-                                allowance_for_latest(budget, run) - budget.taken(Rank::served, is_pin_for_latest));
-  if (spare < kAlmostOne * budget.step_bytes(Rank::served, run)) retention.set_spare_served_steps(0);
-}
-
-// Whether the run, or the pin's token, has more pins of this kind than it may have. `retention` includes the pin.
+// Whether the run, or the token's queries, have more pins of this kind than they may have. `retention` includes the
+// pin.
 std::string check_number_of_pins(const pb::Retention& retention, const Hold& pin, uint64_t particles) {
   // Clients' pins and the pool's own brief ones are counted apart, so that neither kind can crowd out the other.
   std::set<uint64_t> pinned;
@@ -237,13 +257,33 @@ std::string check_number_of_pins(const pb::Retention& retention, const Hold& pin
   }
   const uint64_t most =
       std::clamp(kMaxPinnedParticles / std::max<uint64_t>(particles, 1), kMaxPinsOfALargeRun, kMaxPinsOfASmallRun);
-  if (is_clients_pin(pin) && of_token > kMaxPinsOfAnOwner) {
-    return fmt::format("this token has pinned {} steps, which is the most; release one first", kMaxPinsOfAnOwner);
-  }
   if (!pin.charged_to().empty() && of_token > most / kBriefPinsPerTokensShare) {
     return fmt::format("this token is reading {} recent steps, which is the most; wait, or pin the step", of_token - 1);
   }
   return pinned.size() > most ? fmt::format("{} steps are pinned already, which is the most", most) : "";
+}
+
+// Whether the pool has more holds of the pin's rank than it may have, or the token more pins, in all runs together.
+// `retention` includes the pin, which is new.
+std::string check_number_in_all_runs(const pb::Retention& retention, const Hold& pin) {
+  // These leave room for all other holds in the part of the list that survives a rebuilding (config_rebuild.cpp).
+  constexpr int kMaxClientsPins = 200 * kMaxPinsOfAnOwner;
+  constexpr int kMaxBriefHolds = 2560;
+  static_assert(kMaxClientsPins + kMaxBriefHolds < kMaxHolds / 3 - 1500);
+  int of_rank = 0;
+  uint64_t of_owner = 0;
+  for (const Hold& hold : retention.holds()) {
+    of_rank += rank_of(hold) == rank_of(pin) ? 1 : 0;
+    of_owner += is_clients_pin(hold) && hold.owner() == pin.owner() ? 1 : 0;
+  }
+  if (of_owner > kMaxPinsOfAnOwner) {
+    return fmt::format("this token has pinned {} steps, which is the most; release one first", kMaxPinsOfAnOwner);
+  }
+  // A pin that is released becomes a brief hold, so a client's pin needs a place among both.
+  const bool is_over = is_clients_pin(pin)
+                           ? of_rank > kMaxClientsPins || retention.holds_size() > kMaxClientsPins + kMaxBriefHolds
+                           : of_rank > kMaxBriefHolds && !is_pin_for_latest(pin);
+  return is_over ? "the pool has as many pins as it can keep; ask again when some have ended" : "";
 }
 
 // Whether the pin takes room that its rank, or its token, does not have. `retention` includes the pin.
@@ -275,11 +315,58 @@ std::string check_room_for_pin(const pb::Retention& retention, const RetentionIn
   if (pin.charged_to().empty()) {
     return taken > room && kAlmostOne * by_token > allowance_for_latest(budget, pin.run()) ? no_room : "";
   }
-  const double reserved = budget.reserved_for_latest(pin.run());
-  if (taken + std::max(reserved, is_renewal ? 0 : step) > room) return no_room;
-  return by_token > std::max((room - reserved) / 2, step)
-             ? "this token's queries take half of the room for readers; wait"
-             : "";
+  const double for_visitors = budget.room_for_visitors(pin.run());
+  const double to_spare = is_renewal ? 0 : std::max(step - budget.reserved_for_latest(pin.run()), 0.0);
+  if (taken + to_spare > for_visitors) return no_room;
+  return by_token > std::max(for_visitors / 2, step) ? "this token's queries take half of the room for readers; wait"
+                                                     : "";
+}
+
+// Turns the oldest pin for `latest` before `next` into a step that is owed. Returns whether there was one.
+bool give_up_step_of_latest(pb::Retention& retention, const Hold& next) {
+  const auto step_of = [&](const Hold& hold) {
+    return hold.run() == next.run() && is_pin_for_latest(hold) ? hold.first() : UINT64_MAX;
+  };
+  const auto oldest = std::ranges::min_element(retention.holds(), {}, step_of);
+  if (step_of(*oldest) >= next.first()) return false;
+  *retention.add_owed() = *oldest;
+  retention.mutable_holds()->erase(oldest);
+  return true;
+}
+
+// For a step that has been committed, and a time within the limit. Returns why it cannot be held, or nothing.
+std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                      const pb::Command::Pin& pin) {
+  const Step step{pin.step()};
+  pb::Retention draft = retention;
+  auto* hold = const_cast<Hold*>(find_pin(draft, run.id(), step, pin.owner()));
+  const bool is_new = hold == nullptr;
+  if (is_new) *(hold = draft.add_holds()) = hold_on_step(Hold::PIN, run.id(), step, copies_of(run));
+  hold->set_owner(pin.owner());
+  Duration term = std::chrono::seconds(pin.seconds());
+  if (pin.owner().empty()) {
+    hold->set_charged_to(pin.charged_to());
+  } else {
+    hold->set_notice_ms(milliseconds_in(inputs.timing.retention));
+    hold->set_asked_ms(inputs.clock_ms);
+    term += kLongestWaitForCopies;  // The client counts from the confirmation.
+  }
+  hold->set_expires_ms(std::max(hold->expires_ms(), expiry_after(term, inputs)));
+
+  const bool is_renewal = std::ranges::any_of(retention.holds(), [&](const Hold& other) {
+    return other.run() == run.id() && other.reason() != Hold::RECENT && rank_of(other) == rank_of(*hold) &&
+           range_of(other).contains(step);
+  });
+  const Hold wanted = *hold;
+  if (std::string why_not = is_new ? check_number_in_all_runs(draft, wanted) : ""; !why_not.empty()) return why_not;
+  const uint64_t particles = history_of(inputs.histories, run.id()).newest().tally().count();
+  std::string why_not;
+  do {
+    why_not = check_number_of_pins(draft, wanted, particles);
+    if (why_not.empty()) why_not = check_room_for_pin(draft, inputs, wanted, is_renewal);
+  } while (!why_not.empty() && pin.may_be_owed() && is_pin_for_latest(wanted) && give_up_step_of_latest(draft, wanted));
+  if (why_not.empty()) retention = std::move(draft);
+  return why_not;
 }
 
 // Pins are never taken back. But they must not keep a run out for ever, so its room is closed to their renewal.
@@ -319,7 +406,7 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
   }
   if (retention.for_refused_run().expires_ms() <= inputs.clock_ms) retention.clear_for_refused_run();
   retention.clear_lacks_recent_steps();
-  retention.clear_spare_served_steps();
+  review_owed_steps(retention, inputs);
   const DiskBudget budget(retention, inputs);
   for (const pb::Run& run : inputs.config.runs()) {
     const bool is_active = !run.has_suspended_at();
@@ -333,8 +420,26 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     if (inputs.disks.stuck && wants_steps(run, history_of(inputs.histories, run.id()))) {
       make_room_for_waiting_run(retention, inputs, run, budget);
     }
-    note_room_for_latest(retention, inputs, run.id());
   }
+}
+
+void owe_steps_that_absent_servers_show(pb::Retention& retention, const RetentionInputs& inputs) {
+  const RunId interrupted = inputs.config.turn().interrupted();
+  const RunId run = interrupted != 0 ? interrupted : active_run(inputs.config).id();
+  const History& history = history_of(inputs.histories, run);
+  if (history.empty() || std::cmp_greater_equal(retention.owed_size(), kMaxOwedSteps)) return;
+  // The run may have gone on for a few timeouts before the cut was noticed.
+  constexpr int kTimeoutsUnnoticed = 3;
+  Hold owed = hold_on_step(Hold::UNPINNED, run, history.end() - 1, 0);
+  for (double age_s = 0; age_s < seconds(kTimeoutsUnnoticed * inputs.timing.suspicion) && owed.first() > 0;) {
+    const pb::Commit* commit = history.find({owed.first()});
+    const Step before{owed.first() - 1};
+    if (!commit || !(covers(retention, run, before) || is_owed(retention, run, before))) break;
+    age_s += commit->interval_s();
+    owed.set_first(before.value);
+  }
+  owed.set_expires_ms(inputs.clock_ms + milliseconds_in(kViewLasts + kOwedAfterARequest));
+  *retention.add_owed() = owed;
 }
 
 std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
@@ -342,32 +447,33 @@ std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, con
   const Step step{pin.step()};
   const History& history = history_of(inputs.histories, run.id());
   if (step >= history.end()) return fmt::format("step {} is not committed yet", step.value);
-  if (!covers(retention, run.id(), step)) return fmt::format("step {} is no longer kept", step.value);
   if (std::chrono::seconds(pin.seconds()) > kLongestPin)
     return fmt::format("a pin lasts at most {} s", kLongestPin.count());
 
-  pb::Retention draft = retention;
-  auto* hold = const_cast<Hold*>(find_pin(draft, run.id(), step, pin.owner()));
-  if (!hold) *(hold = draft.add_holds()) = hold_on_step(Hold::PIN, run.id(), step, copies_of(run));
-  hold->set_owner(pin.owner());
-  Duration term = std::chrono::seconds(pin.seconds());
-  if (pin.owner().empty()) {
-    hold->set_charged_to(pin.charged_to());
-  } else {
-    hold->set_notice_ms(milliseconds_in(inputs.timing.retention));
-    hold->set_asked_ms(inputs.clock_ms);
-    term += kLongestWaitForCopies;  // The client counts from the confirmation.
-  }
-  hold->set_expires_ms(std::max(hold->expires_ms(), expiry_after(term, inputs)));
+  const bool is_stored = covers(retention, run.id(), step);
+  std::string why_not =
+      is_stored ? hold_step(retention, inputs, run, pin) : fmt::format("step {} is no longer kept", step.value);
+  if (why_not.empty() || !pin.may_be_owed() || !pin.owner().empty()) return why_not;
+  const RunId origin = run.has_replay() ? run.replay().run() : run.id();
+  return is_stored || is_owed(retention, origin, step) ? owe_step(retention, inputs, origin, pin) : why_not;
+}
 
-  const bool is_renewal = std::ranges::any_of(retention.holds(), [&](const Hold& other) {
-    return other.run() == run.id() && other.reason() != Hold::RECENT && rank_of(other) == rank_of(*hold) &&
-           range_of(other).contains(step);
+std::string owe_step(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Pin& pin) {
+  auto& all = *retention.mutable_owed();
+  const auto found = std::ranges::find_if(all, [&](const Hold& owed) {
+    return owed.reason() == Hold::PIN && owed.run() == run && owed.first() == pin.step();
   });
-  std::string why_not = check_number_of_pins(draft, *hold, history.newest().tally().count());
-  if (why_not.empty()) why_not = check_room_for_pin(draft, inputs, *hold, is_renewal);
-  if (why_not.empty()) retention = std::move(draft);
-  return why_not;
+  if (found == all.end() && !pin.charged_to().empty()) {
+    const auto of_token = std::ranges::count(all, pin.charged_to(), &Hold::charged_to);
+    if (std::cmp_greater_equal(of_token, kMaxOwedSteps / kBriefPinsPerTokensShare) ||
+        std::cmp_greater_equal(all.size(), kMaxOwedSteps)) {
+      return "too many steps are being read at once; wait, or pin the step";
+    }
+  }
+  Hold& owed = found != all.end() ? *found : (*all.Add() = hold_on_step(Hold::PIN, run, {pin.step()}, 0));
+  owed.set_charged_to(pin.charged_to());
+  owed.set_expires_ms(std::max(owed.expires_ms(), expiry_after(std::chrono::seconds(pin.seconds()), inputs)));
+  return "";
 }
 
 pb::Reply reply_to_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
@@ -460,9 +566,9 @@ std::string describe_thinning(const pb::Retention& retention, const pb::Run& run
   }
   if (stride <= run.keep_every()) return "";
   return fmt::format(
-      "The kept steps of run {} outgrew their disk space, and are being thinned out evenly: one step in {} is sure to "
-      "stay, and not one in {}",
-      run.name(), stride, run.keep_every());
+      "The kept steps of run {} outgrew their disk space or the limit of {}, and are being thinned out evenly: one "
+      "step in {} is sure to stay, and not one in {}",
+      run.name(), kMaxKeptSteps, stride, run.keep_every());
 }
 
 }  // namespace driftwell

@@ -25,6 +25,10 @@ struct RetentionInputs {
 // which are thinned out evenly when they outgrow their room.
 void review_holds(pb::Retention& retention, const RetentionInputs& inputs);
 
+// For an epoch that lacks some members. One that is cut off goes on showing its last step for kViewLasts, so that step
+// is owed for longer than the recent steps stay.
+void owe_steps_that_absent_servers_show(pb::Retention& retention, const RetentionInputs& inputs);
+
 // The end of the run's history, unless its newest steps are known not to be stored. Kept steps are thinned only for
 // steps before it, so a false commit with a huge number costs none of them.
 Step end_of_stored_steps(const RetentionInputs& inputs, const pb::Run& run);
@@ -33,12 +37,15 @@ Step end_of_stored_steps(const RetentionInputs& inputs, const pb::Run& run);
 uint64_t expiry_after(Duration term, const RetentionInputs& inputs);
 
 // Returns why the step cannot be pinned, or nothing. A pin gets only the room that is left to its rank (disk_budget.h).
-// A client's pin starts unconfirmed, until an inventory has found its copies.
+// A client's pin starts unconfirmed, until an inventory has found its copies. Where a brief pin allows it, a step for
+// which there is no room becomes owed instead, and so do the earlier steps of `latest` if the next needs their room.
 std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                     const pb::Command::Pin& pin);
 // The same, as the answer to a command.
 pb::Reply reply_to_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                        const pb::Command::Pin& pin);
+// Promises the step for the pin's time without holding it. Returns why the token may be owed no more, or nothing.
+std::string owe_step(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Pin& pin);
 // Their steps stay for Timing::retention more, since a server may have promised them to other clients.
 void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin);
 // Returns why the disks cannot take this run to its end, or nothing. It ends other uploads if the run needs their room.

@@ -107,6 +107,12 @@ void StorageManager::tick(bool stepping) {
   if (std::exchange(stepping_, stepping) && !stepping) next_inventory_ = std::min(next_inventory_, now + rest());
   if (!replicator.committed_plan() || now < next_review_) return;
   next_review_ = now + unit / 8;
+  if (!std::exchange(has_noted_absent_servers_, true) &&
+      std::cmp_less(replicator.committed_plan()->parents.size(), replicator.config().members_size())) {
+    pb::Retention retention = replicator.config().retention();
+    owe_steps_that_absent_servers_show(retention, inputs());
+    replicator.set_retention(std::move(retention));
+  }
   review_holds();
   report_disks();
 

@@ -86,6 +86,7 @@ class StorageManager {
   const Epoch epoch_;
   const std::optional<Step> start_;
   bool stepping_ = true;
+  bool has_noted_absent_servers_ = false;
   std::shared_ptr<const std::set<RunStep>> unreadable_;
   uint64_t inventory_began_ms_ = 0;  // Of the newest, by the pool's clock.
   std::map<ServerId, LeavingServer> leaving_;

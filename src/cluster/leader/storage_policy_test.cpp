@@ -4,6 +4,7 @@
 #include "cluster/leader/disk_budget.h"
 #include "cluster/leader/repair_plan.h"
 #include "cluster/leader/retention_policy.h"
+#include "cluster/state/config_size.h"
 #include "cluster/state/storage_params.h"
 #include "store/wire.h"
 
@@ -52,8 +53,12 @@ class RetentionPolicyTest : public testing::Test {
   // These two return whether it is granted.
   bool pin(uint64_t step, const std::string& owner) { return ask(step, 3600, owner, ""); }
   bool read(uint64_t step, const std::string& token) { return ask(step, 75, "", token); }
-  bool ask(uint64_t step, uint32_t seconds, const std::string& owner, const std::string& charged_to) {
+  // As for a step that an answer is to name.
+  bool name(uint64_t step, const std::string& token) { return ask(step, token.empty() ? 51 : 75, "", token, true); }
+  bool ask(uint64_t step, uint32_t seconds, const std::string& owner, const std::string& charged_to,
+           bool may_be_owed = false) {
     pb::Command::Pin pin;
+    pin.set_may_be_owed(may_be_owed);
     pin.set_step(step);
     pin.set_seconds(seconds);
     pin.set_owner(owner);
@@ -61,6 +66,9 @@ class RetentionPolicyTest : public testing::Test {
     return add_pin(*config.mutable_retention(), inputs(), config.runs(0), pin).empty();
   }
 
+  bool is_promised(uint64_t step) const {
+    return is_held(config, kRun, {step}) || is_owed(config.retention(), kRun, {step});
+  }
   std::vector<uint64_t> kept() const { return kept_step_numbers(config, config.runs(0), histories); }
 
   pb::ClusterConfig config;
@@ -81,6 +89,30 @@ TEST_F(RetentionPolicyTest, ThinsKeptStepsEvenlyAndSaysSo) {
   commit_up_to(810);
   EXPECT_THAT(kept(), ElementsAre(0, 160, 320, 480, 640, 800));
   EXPECT_FALSE(is_held(config, kRun, {30}));
+}
+
+TEST_F(RetentionPolicyTest, ThousandsOfStepsAreKeptInALargePoolIfTheyFit) {
+  for (int server = 0; server < 600; ++server) config.add_members();
+  disks.usable_bytes = uint64_t{1} << 40;
+  start(1, 0);
+  commit_up_to(10'000);
+  histories[kRun].thin(config, kRun);
+  EXPECT_EQ(kept().size(), 10'001);
+  EXPECT_EQ(histories[kRun].since({}).size(), 10'001);
+}
+
+TEST_F(RetentionPolicyTest, KeptStepsAreCountedWithoutBeingListed) {
+  start(3, 7);
+  for (uint64_t step = 0; step < 400; ++step) {
+    commit_up_to(step);
+    if (step == 100) {
+      const pb::Run before = config.runs(0);
+      config.mutable_runs(0)->set_keep_every(5);
+      change_holds(config, before, config.runs(0), {step + 1});
+    }
+    ASSERT_EQ(count_kept_steps(config.retention(), kRun, {step + 1}), kept().size());
+    ASSERT_EQ(newest_kept_step(config.retention(), kRun, {step + 1}), Step{kept().back()});
+  }
 }
 
 TEST_F(RetentionPolicyTest, ANewScheduleKeepsTheOldStepsAndBothAreThinned) {
@@ -130,6 +162,60 @@ TEST_F(RetentionPolicyTest, TightDisksShrinkTheWindowOnlyAfterItsPromisesHaveRun
   commit_up_to(150);
   EXPECT_FALSE(is_held(config, kRun, {100}));
   EXPECT_EQ(oldest_recent_step(config, kRun), Step{149});  // One second is for a pin to arrive.
+}
+
+TEST_F(RetentionPolicyTest, RecentStepsThatDoNotFitAreOwedForTheirTime) {
+  start(0, 0);
+  commit_up_to(100);
+  EXPECT_EQ(config.retention().owed_size(), 0);
+  disks.tight = true;
+  for (uint64_t now = 101; now <= 300; ++now) {
+    disks.tight = now < 200;
+    commit_up_to(now);
+    for (uint64_t step = now - 44; step <= now; ++step) ASSERT_TRUE(is_promised(step)) << step << " at " << now;
+    ASSERT_FALSE(is_promised(now - 50));
+  }
+  EXPECT_EQ(config.retention().owed_size(), 0);
+}
+
+TEST_F(RetentionPolicyTest, TheStepThatACutOffServerShowsIsOwedForAsLongAsItMayBeAskedFor) {
+  start(0, 0);
+  commit_up_to(100);
+  owe_steps_that_absent_servers_show(*config.mutable_retention(), inputs());
+  commit_up_to(150);
+  EXPECT_TRUE(is_promised(99) && is_promised(100));
+  commit_up_to(160);
+  EXPECT_FALSE(is_promised(100));
+}
+
+TEST_F(RetentionPolicyTest, AStepThatWasNamedIsNeverRefusedAndTakesNoRoomThatIsNotThere) {
+  start(0, 0);
+  set_room_for_steps(20);
+  std::vector<uint64_t> named;
+  for (uint64_t now = 12; now <= 600; now += 12) {
+    commit_up_to(now);
+    ASSERT_TRUE(name(named.emplace_back(now), ""));
+    for (const uint64_t step : named) ASSERT_TRUE(is_promised(step) && name(step, "greedy")) << step << " at " << now;
+    const RetentionInputs given = inputs();
+    const DiskBudget budget(config.retention(), given);
+    EXPECT_FALSE(budget.is_overdrawn(kRun));
+  }
+  EXPECT_FALSE(name(13, "greedy"));
+  commit_up_to(700);
+  EXPECT_FALSE(is_promised(12));
+}
+
+TEST_F(RetentionPolicyTest, LatestKeepsItsPaceWithRoomForTwoSteps) {
+  start(0, 0);
+  set_room_for_steps(8);
+  for (uint64_t now = 12; now <= 300; now += 12) {
+    commit_up_to(now);
+    ASSERT_TRUE(name(now, "") && find_pin(config.retention(), kRun, {now}, ""));
+    if (now < 60) continue;
+    EXPECT_TRUE(is_held(config, kRun, {now - 12}));
+    EXPECT_FALSE(is_held(config, kRun, {now - 24}));
+    EXPECT_TRUE(is_promised(now - 24) && is_promised(now - 48));
+  }
 }
 
 TEST_F(RetentionPolicyTest, FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn) {
@@ -336,7 +422,6 @@ TEST_F(RetentionPolicyTest, VisitorsGiveWayToLatestAndTogetherTheyStayWithinThei
   size_t most_visited = 0;
   for (uint64_t now = 12; now <= 900; now += 12) {
     commit_up_to(now);
-    EXPECT_FALSE(config.retention().has_spare_served_steps());
     EXPECT_TRUE(read(now, "")) << "`latest` could not move on to step " << now;
     // No visitor ever leaves.
     std::erase_if(visited, [&](uint64_t step) { return !read(step, fmt::format("visitor {}", step)); });
@@ -355,7 +440,6 @@ TEST_F(RetentionPolicyTest, LatestKeepsItsPaceOnDisksWithRoomForElevenSteps) {
   set_room_for_steps(13);
   for (uint64_t now = 11; now <= 900; now += 11 + now % 2) {
     commit_up_to(now);
-    EXPECT_FALSE(config.retention().has_spare_served_steps());
     ASSERT_TRUE(ask(now, kShortestPinForLatest.count(), "", "")) << "`latest` could not move on to step " << now;
   }
 }
@@ -364,7 +448,6 @@ TEST_F(RetentionPolicyTest, LatestMovesToTheNewestStepOfARunThatWaitsForRoom) {
   start(0, 0);
   disks.tight = disks.crowded = disks.full = true;
   commit_up_to(100);
-  EXPECT_FALSE(config.retention().has_spare_served_steps());
   EXPECT_TRUE(read(100, ""));
 }
 
@@ -376,6 +459,29 @@ TEST_F(RetentionPolicyTest, VisitorsGetNoMoreStepsOnceTheFullestDisksHaveNoRoom)
   for (uint64_t step = 1; step <= 20; ++step) ASSERT_TRUE(read(step, std::to_string(step)));
   disks.fullest_share = kReadersShare + 0.01;
   EXPECT_FALSE(read(21, "ada"));
+}
+
+TEST_F(RetentionPolicyTest, TheReserveForLatestDoesNotLowerTheShareUpToWhichVisitorsAreServed) {
+  start(0, 0);
+  set_room_for_steps(100);
+  commit_up_to(40);
+  disks.used_share = disks.fullest_share = kReadersShare - 0.03;
+  EXPECT_TRUE(read(21, "ada"));
+}
+
+TEST_F(RetentionPolicyTest, ThePoolGrantsNoMorePinsThanSurviveARevocation) {
+  start(0, 0);
+  commit_up_to(40);
+  ASSERT_TRUE(pin(1, "ada"));
+  const auto pin_in_other_run = [&](uint64_t step, const std::string& owner) {
+    (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kRun + 1, {step}, 2)).set_owner(owner);
+  };
+  for (uint64_t step = 0; step < kMaxPinsOfAnOwner; ++step) pin_in_other_run(step, "grace");
+  EXPECT_FALSE(pin(2, "grace"));
+  while (config.retention().holds_size() < kMaxHolds / 4) pin_in_other_run(0, "crowd");
+  EXPECT_FALSE(pin(2, "ada"));
+  EXPECT_TRUE(pin(1, "ada"));
+  EXPECT_TRUE(read(2, "ada"));
 }
 
 TEST_F(RetentionPolicyTest, OneTokenGetsAQuarterOfTheBriefPins) {

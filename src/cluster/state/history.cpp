@@ -127,7 +127,7 @@ void History::thin(const pb::ClusterConfig& config, RunId run, const std::set<St
   // This depends on the step's own place in the run and not on the run's length, which a hostile leader can invent.
   const auto may_be_kept = [&](uint64_t step) {
     if (keep_every == 0 || step % keep_every != 0) return false;
-    return step / keep_every % std::bit_ceil((step - first) / keep_every / (2 * kMaxKeptSteps) + 1) == 0;
+    return step / keep_every % std::bit_ceil((step - first) / keep_every / (2 * kKeptStepsOfAFloor) + 1) == 0;
   };
   const auto may_be_stored = [&](uint64_t step) {
     return is_held(config, run, {step}) || checkpoints.contains({step}) || may_be_kept(step);

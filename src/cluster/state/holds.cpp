@@ -52,6 +52,8 @@ void hold_legacy_kept_steps(pb::ClusterConfig& config, const pb::Run& run, Step 
 
 }  // namespace
 
+const uint64_t kMaxKeptSteps = 50'000;
+
 Rank rank_of(const pb::Hold& hold) {
   switch (hold.reason()) {
     case pb::Hold::KEPT:
@@ -104,6 +106,11 @@ bool is_held(const pb::ClusterConfig& config, RunId run, Step step) {
   });
 }
 
+bool is_owed(const pb::Retention& retention, RunId run, Step step) {
+  return std::ranges::any_of(retention.owed(),
+                             [&](const pb::Hold& owed) { return owed.run() == run && range_of(owed).contains(step); });
+}
+
 bool is_being_branched(const pb::ClusterConfig& config, RunId run) {
   return std::ranges::any_of(config.retention().holds(), [&](const pb::Hold& hold) {
     return hold.reason() == pb::Hold::BRANCH && hold.branch() == run;
@@ -125,11 +132,11 @@ bool is_promised(const pb::ClusterConfig& config, const History& history, const 
 }
 
 std::vector<Step> steps_of(const pb::Hold& hold, Step end) {
-  constexpr size_t kMaxSteps = 1 << 13;  // Far more than any hold covers, unless it came from a faulty peer.
+  const size_t most = kMaxKeptSteps + kMaxKeptSteps / 4;  // No hold covers more, unless it came from a faulty peer.
   const StepRange range = range_of(hold);
   std::vector<Step> steps;
   Step step = range.first + (range.stride - range.first.value % range.stride) % range.stride;
-  for (; step < end && range.contains(step) && steps.size() < kMaxSteps; step = step + range.stride) {
+  for (; step < end && range.contains(step) && steps.size() < most; step = step + range.stride) {
     steps.push_back(step);
   }
   return steps;
@@ -143,6 +150,47 @@ std::set<Step> steps_held_for(const pb::Retention& retention, RunId run,
     for (const Step step : steps_of(hold, end)) steps.insert(step);
   }
   return steps;
+}
+
+uint64_t count_steps_of(const pb::Hold& hold, Step end) {
+  const StepRange range = range_of(hold);
+  if (range.first >= end || range.first > range.last) return 0;
+  const uint64_t last = std::min(range.last, end - 1).value;
+  return last / range.stride - range.first.value / range.stride + (range.first.value % range.stride == 0 ? 1 : 0);
+}
+
+// Thinning leaves holds that overlap, and the stride of one is then a multiple of the other's.
+uint64_t count_kept_steps(const pb::Retention& retention, RunId run, Step end) {
+  std::vector<StepRange> ranges;
+  std::set<Step> borders{end};
+  for (const pb::Hold& hold : retention.holds()) {
+    if (hold.run() != run || hold.reason() != pb::Hold::KEPT || count_steps_of(hold, end) == 0) continue;
+    const StepRange& range = ranges.emplace_back(range_of(hold));
+    borders.insert({range.first, std::min(range.last, end - 1) + 1});
+  }
+  std::ranges::sort(ranges, {}, &StepRange::stride);
+  uint64_t count = 0;
+  for (auto from = borders.begin(); *from != end; ++from) {
+    pb::Hold finest;
+    for (const StepRange& range : ranges) {
+      if (*from < range.first || *from > range.last) continue;
+      if (finest.stride() == 0) finest.set_stride(range.stride);
+      if (range.stride % finest.stride() != 0) return steps_held_for(retention, run, {pb::Hold::KEPT}, end).size();
+    }
+    finest.set_first(from->value);
+    if (finest.stride() > 0) count += count_steps_of(finest, *std::next(from));
+  }
+  return count;
+}
+
+std::optional<Step> newest_kept_step(const pb::Retention& retention, RunId run, Step end) {
+  std::optional<Step> newest;
+  for (const pb::Hold& hold : retention.holds()) {
+    if (hold.run() != run || hold.reason() != pb::Hold::KEPT || count_steps_of(hold, end) == 0) continue;
+    const StepRange range = range_of(hold);
+    newest = std::max(newest, std::optional(Step{std::min(range.last, end - 1).value / range.stride * range.stride}));
+  }
+  return newest;
 }
 
 std::set<Step> lasting_steps(const pb::ClusterConfig& config, RunId run, Step end) {

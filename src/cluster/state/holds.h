@@ -14,6 +14,10 @@ namespace driftwell {
 // A checkpoint must outlast the loss of two machines.
 constexpr uint32_t kCheckpointCopies = 3;
 
+// Every server has the commit of each kept step in memory and sends them all to a newcomer, and every status lists
+// the steps. So a run keeps no more than this, even if the disks have room (journal/bug-thousand-kept-steps.md).
+extern const uint64_t kMaxKeptSteps;
+
 // What stays on disk has a rank, and these are the ranks from the highest to the lowest. A lower rank gets only the
 // room that the higher ones will not need (leader/disk_budget.h), and is repaired after them.
 enum class Rank {
@@ -40,6 +44,8 @@ inline bool is_brief(const pb::Hold& hold) { return rank_of(hold) == Rank::serve
 bool is_readable(const pb::Hold& hold);
 // Whether a readable hold covers the step.
 bool is_held(const pb::ClusterConfig& config, RunId run, Step step);
+// Whether a client may have been promised the step, so that it must be recomputed if it is not stored.
+bool is_owed(const pb::Retention& retention, RunId run, Step step);
 
 // Whether the run still waits for its first step to be copied from another run.
 bool is_being_branched(const pb::ClusterConfig& config, RunId run);
@@ -57,6 +63,11 @@ inline std::set<Step> steps_held_for(const pb::ClusterConfig& config, RunId run,
                                      std::initializer_list<pb::Hold::Reason> reasons, Step end) {
   return steps_held_for(config.retention(), run, reasons, end);
 }
+// How many of the run's k-th steps before `end` are held, and the last of them. Neither lists the steps.
+uint64_t count_kept_steps(const pb::Retention& retention, RunId run, Step end);
+std::optional<Step> newest_kept_step(const pb::Retention& retention, RunId run, Step end);
+// The number of steps before `end` that the hold covers.
+uint64_t count_steps_of(const pb::Hold& hold, Step end);
 // Those that are held one by one, and not just for being recent.
 std::set<Step> lasting_steps(const pb::ClusterConfig& config, RunId run, Step end);
 

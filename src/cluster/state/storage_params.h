@@ -21,7 +21,7 @@ constexpr double kStepsOfRoomToAdvance = 1 + 96 * kChangeBytesPerParticle / kPac
 // A store that is short of space keeps the newest step within one and a half bases. The rest is for the steps under
 // way, and for the slice that is being compacted.
 constexpr double kMinStepsOfRoomToAdvance = 2;
-// Readers always get this much, so that `latest` can move on while one token stays on an earlier step.
+// Clients' pins leave this much, so that `latest` can move on while one token stays on an earlier step.
 constexpr double kMinServedSteps = 3;
 // In a large run `latest` moves on about this often, and each of its steps is pinned for about 80 s. So this many are
 // held for `latest` alone, and visitors get only the room that is left.
@@ -31,11 +31,13 @@ constexpr double kStepsForLatest = 8;
 // and the 35 s that are then owed. So `latest` keeps its pace with this many, which it gets if the run can do without.
 constexpr std::chrono::seconds kShortestPinForLatest(51);
 constexpr double kMinStepsForLatest = 5;
+// It always gets the room for the present step and the next. Its earlier steps are then only owed.
+constexpr double kStepsForLatestToMove = 2;
 
 // ---- Shares of a server's usable disk space. ----
 // Kept steps, checkpoints and first steps are planned to take at most this much.
 constexpr double kLastingShare = 0.45;
-// Beyond this, the recent steps shrink to the newest one, and spare copies are dropped.
+// Beyond this, spare copies are dropped. If many disks are beyond it, the recent steps shrink to the newest one.
 constexpr double kTightShare = 0.6;
 // Pins and served steps are granted only while the disks stay below this.
 constexpr double kReadersShare = 0.7;
@@ -66,9 +68,8 @@ constexpr double kSlowDiskBusyShare = 0.35;
 constexpr double kSlowSyncS = 0.03;
 
 // ---- Limits on holds. ----
-// An inventory sends the leader about 400 bytes for each server and held step, which this bounds at 80 MB a run.
-constexpr uint64_t kMaxServerStepsKept = 200'000;
-constexpr uint64_t kMaxKeptSteps = 1000;
+// Whatever a leader holds, every server keeps the commits of at least this many of a run's kept steps, evenly spaced.
+constexpr uint64_t kKeptStepsOfAFloor = 1000;
 // A small run may have many pins, as its steps are short and need little room.
 constexpr uint64_t kMaxPinnedParticles = 100'000'000;
 constexpr uint64_t kMaxPinsOfALargeRun = 64;
@@ -77,6 +78,8 @@ constexpr uint64_t kMaxPinsOfAnOwner = 32;
 static_assert(kMaxPinsOfAnOwner < kMaxPinsOfALargeRun);
 // One token's queries may take this part of the brief pins, which is 16 in a large run.
 constexpr uint64_t kBriefPinsPerTokensShare = 4;
+// These take no room on the disks, but every server is sent the list. One token may have the same part of them.
+constexpr uint64_t kMaxOwedSteps = 2048;
 constexpr std::chrono::seconds kLongestPin = std::chrono::hours(1);
 // A client waits this long for a pin to be confirmed, and is then told to ask again. Clients give up after about 30 s.
 constexpr std::chrono::seconds kLongestWaitForCopies(20);
@@ -106,6 +109,11 @@ constexpr std::chrono::seconds kWaitForSource(60);
 constexpr uint64_t kReplayTimeOverEstimate = 50;
 constexpr std::chrono::seconds kReplaySlack = std::chrono::hours(1);
 constexpr std::chrono::seconds kFailedReplayStays = std::chrono::hours(1);
+
+// A step that is owed stays so for this long after each request for it. Once recomputed, it stays long enough for the
+// waiting requests to come back, and then needs a brief pin like any other.
+constexpr std::chrono::seconds kOwedAfterARequest(35);
+constexpr std::chrono::seconds kRecomputedStepStays(5);
 
 // ---- Restoring lost steps (journal/restoring-lost-steps.md). ----
 // Absent servers get this many times Timing::wait_for_holders to return, which is three minutes: enough for a reboot.

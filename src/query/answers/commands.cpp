@@ -1,6 +1,7 @@
 #include "query/answers/commands.h"
 
 #include "env/http.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -27,12 +28,14 @@ pb::Reply unavailable() {
   return reply;
 }
 
-pb::Command pin_command(const StepKey& step, std::chrono::seconds duration, const std::string& user) {
+pb::Command pin_command(const StepKey& step, std::chrono::seconds duration, const std::string& user,
+                        bool may_be_owed = false) {
   pb::Command command;
   command.set_run(step.run);
   command.mutable_pin()->set_step(step.step.value);
   command.mutable_pin()->set_seconds(static_cast<uint32_t>(duration.count()));
   command.mutable_pin()->set_charged_to(user);
+  command.mutable_pin()->set_may_be_owed(may_be_owed);
   return command;
 }
 
@@ -141,12 +144,16 @@ void Commands::await_copies(const StepKey& step, const std::string& owner, const
 }
 
 void Commands::pin_briefly(const StepKey& step, std::chrono::seconds duration, const std::string& user) {
+  send_brief_pin(step, pin_command(step, duration, user));
+}
+
+void Commands::send_brief_pin(const StepKey& step, const pb::Command& command) {
   const Instant asked = watch_.now();
-  send_pin(step, pin_command(step, duration, user));
+  send_pin(step, command);
   const std::lock_guard lock(mutex_);
   std::erase_if(pinned_until_, [&](const auto& pinned) { return pinned.second < asked; });
   Instant& until = pinned_until_[step];
-  until = std::max<Instant>(until, asked + duration);
+  until = std::max<Instant>(until, asked + std::chrono::seconds(command.pin().seconds()));
 }
 
 void Commands::unpin(const StepKey& step, const std::string& owner, uint64_t asked_ms) {
@@ -170,7 +177,7 @@ Duration Commands::available_for(const StepKey& step) const {
 
 bool Commands::will_stay(const StepKey& step) const { return available_for(step) >= kPromised; }
 
-void Commands::keep_askable(const StepKey& step, const std::string& user) {
+void Commands::keep_askable(const StepKey& step, const std::string& user, bool may_be_owed) {
   const Duration left = available_for(step);
   if (left >= kPromised) {
     const ViewPtr view = watch_.view();
@@ -181,17 +188,26 @@ void Commands::keep_askable(const StepKey& step, const std::string& user) {
   }
   replies_.sweep(kPromised);
   // One command serves all of this user's queries that need it now.
-  replies_.get(fmt::format("pin {} {} {}", step.run, step.step.value, user), Duration(0), [&] {
-    pin_briefly(step, brief_term(*watch_.view(), user), user);
+  replies_.get(fmt::format("pin {} {} {} {}", step.run, step.step.value, may_be_owed, user), Duration(0), [&] {
+    send_brief_pin(step, pin_command(step, brief_term(*watch_.view(), user), user, may_be_owed));
     return pb::Reply();
   });
+}
+
+std::string Commands::recompute(const StepKey& step, const Digest& recorded, const std::string& user) {
+  constexpr Duration kBetweenRequests = 250ms;  // Each one changes the cluster configuration.
+  pb::Command command;
+  command.set_run(step.run);
+  *command.mutable_replay()->mutable_pin() = pin_command(step, kOwedAfterARequest, user, true).pin();
+  *command.mutable_replay()->mutable_expected() = to_wire(Tally{.state = recorded});
+  return replies_.get("recompute " + user, kBetweenRequests, [&] { return send(command); })->message();
 }
 
 void Commands::pin_in_background(const StepKey& step, const std::string& user) {
   const std::lock_guard lock(mutex_);
   if (!being_pinned_.insert(step).second) return;
   clock_.after({}, [this, step, user] {
-    sender_(pin_command(step, brief_term(*watch_.view(), user), user), [this, step](const pb::Reply&) {
+    sender_(pin_command(step, brief_term(*watch_.view(), user), user, true), [this, step](const pb::Reply&) {
       const std::lock_guard held(mutex_);
       being_pinned_.erase(step);
     });

@@ -46,8 +46,12 @@ class Commands {
   // Has the step stay while work on it is under way.
   void pin_briefly(const StepKey& step, std::chrono::seconds duration, const std::string& user = "");
   // Makes sure that a step can be asked for for 30 s more. A kept step usually needs no pin for that. Another is pinned
-  // briefly, and usually before it has to be, so that the query need not wait.
-  void keep_askable(const StepKey& step, const std::string& user);
+  // briefly, and usually before it has to be, so that the query need not wait. With `may_be_owed`, a lack of room is
+  // no reason for a 429: the pool then promises to recompute the step.
+  void keep_askable(const StepKey& step, const std::string& user, bool may_be_owed);
+  // Asks the leader to recompute a step that is owed, unless this user has just asked for one. Returns why it has not
+  // begun, if that is known.
+  std::string recompute(const StepKey& step, const Digest& recorded, const std::string& user);
 
   // Returns once the pin that the leader has granted with this reply has all of its copies, or throws a 503.
   void await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply) const;
@@ -64,6 +68,7 @@ class Commands {
   };
 
   pb::Reply send_pin(const StepKey& step, const pb::Command& command);
+  void send_brief_pin(const StepKey& step, const pb::Command& command);
   Duration available_for(const StepKey& step) const;
 
   Clock& clock_;

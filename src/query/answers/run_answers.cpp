@@ -66,8 +66,8 @@ Json describe_replays(const PoolView& view) {
     const pb::Run* run = find_run(*view.config, replay.replay().run());
     if (!run || replay.replay().stage() != pb::Replay::COMPUTING) continue;
     std::set<std::string> tokens;
-    for (const auto& entry : replay.replay().waiting())
-      tokens.insert(entry.first.empty() ? "scheduled snapshots" : entry.first);
+    const std::string for_pool = replay.replay().owed_to().empty() ? "scheduled snapshots" : replay.replay().owed_to();
+    for (const auto& entry : replay.replay().waiting()) tokens.insert(entry.first.empty() ? for_pool : entry.first);
     const auto& lost = replay.replay().lost_steps();
     replays.push_back({{"run", run->name()},
                        {"step", lost.empty() ? replay.last_step() : *lost.rbegin()},

@@ -56,14 +56,15 @@ const pb::Commit* stored_commit(const PoolView& view, Step step) {
   return is_held(*view.config, storing, step) ? history_of(view.histories, storing).find(step) : nullptr;
 }
 
-[[noreturn]] void refuse_unstored_step(const PoolView& view, Step step) {
+[[noreturn]] void refuse_unstored_step(const PoolView& view, Step step, bool by_number) {
   const pb::Run* replay = find_replay(*view.config, view.selected, step);
+  if (replay && replay->replay().stage() == pb::Replay::FAILED) {
+    throw HttpError(410, "step {} is no longer kept, and its replay failed: {}", step.value, replay->failure());
+  }
+  if (by_number && is_owed(view.config->retention(), view.selected, step)) throw StepIsOwed({view.selected, step});
   if (replay && replay->replay().stage() == pb::Replay::COMPUTING) {
     throw BeingReplayed(503, "step {} is being recomputed, with {} of {} steps left", step.value,
                         steps_left(*replay, view.histories), steps_to_replay(*replay));
-  }
-  if (replay && replay->replay().stage() == pb::Replay::FAILED) {
-    throw HttpError(410, "step {} is no longer kept, and its replay failed: {}", step.value, replay->failure());
   }
   throw HttpError(
       410,
@@ -105,12 +106,12 @@ bool is_held_but_unreadable(const PoolAccess& pool, RunId run, Step step, Cancel
 }
 
 StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& name, Asker asker, Purpose purpose)
-    : pool_(pool), asker_(std::move(asker)), is_latest_(name == "latest") {
+    : pool_(pool), asker_(std::move(asker)), is_latest_(name == "latest"), is_newest_(name == "newest") {
   const PoolView known = view_of_existing_run(pool_, run_id);
   const Step step = resolve(pool_, known.run(), name, *asker_.cancellation);
-  PoolView view = name == "latest" || name == "newest" ? view_with(pool_.watch, run_id, step)->for_run(run_id)
-                                                       : view_of_committed_step(pool_, run_id, step);
-  if (!stored_commit(view, step)) refuse_unstored_step(view, step);
+  PoolView view = is_latest_ || is_newest_ ? view_with(pool_.watch, run_id, step)->for_run(run_id)
+                                           : view_of_committed_step(pool_, run_id, step);
+  if (!stored_commit(view, step)) refuse_unstored_step(view, step, !is_latest_ && !is_newest_);
   view_ = std::make_shared<const PoolView>(std::move(view));
   stored_in_ = run_storing(*view_->config, run(), step).id();
   if (const pb::Commit* original = view_->history().find(step)) {

@@ -46,6 +46,13 @@ struct BeingReplayed : HttpError {
   using HttpError::HttpError;
 };
 
+// The step is not stored, but it was promised. run_routes.h has it recomputed, so that no client gets this 410.
+struct StepIsOwed : HttpError {
+  explicit StepIsOwed(const StepKey& owed) : HttpError(410, "step {} is no longer kept", owed.step.value), key(owed) {}
+
+  StepKey key;  // With the run that first computed it.
+};
+
 // For whom a query is made.
 struct Asker {
   std::string user;
@@ -75,7 +82,7 @@ class StepReader {
              Purpose purpose = Purpose::reading);
 
   // Makes sure that the step can be asked for for 30 s more. Throws as Commands::keep_askable does.
-  void keep_askable() const { pool_.commands.keep_askable(key(), is_latest_ ? "" : asker_.user); }
+  void keep_askable() const { pool_.commands.keep_askable(key(), is_latest_ ? "" : asker_.user, !is_newest_); }
 
   Step step() const { return Step{commit_.step()}; }
   // Names the run that stores the step, which may be a replay.
@@ -134,6 +141,7 @@ class StepReader {
   Urgency urgency_ = pb::QueryTask::SMALL;
   ViewPtr view_;
   bool is_latest_;  // The pool chose the step, so the asker is not charged for keeping it.
+  bool is_newest_;  // Nobody was promised the step, so it is refused if there is no room for it.
   RunId stored_in_ = 0;
   pb::Commit commit_;
   Physics physics_;

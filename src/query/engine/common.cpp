@@ -43,11 +43,6 @@ bool is_held_as(const PoolView& view, pb::Hold::Reason reason, const StepKey& st
   });
 }
 
-bool has_room_for_latest(const PoolView& view) {
-  const pb::Retention& retention = view.config->retention();
-  return !retention.has_spare_served_steps() || retention.spare_served_steps() > 0;
-}
-
 bool is_at_rest(const PoolView& view) {
   const pb::Run& run = view.run();
   if (run.id() == 0 || run.state() != pb::Run::RUNNING) return true;

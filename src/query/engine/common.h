@@ -49,8 +49,6 @@ bool is_working(const PoolView& view, ServerId server);
 
 // Whether a hold with that reason covers the step.
 bool is_held_as(const PoolView& view, pb::Hold::Reason reason, const StepKey& step);
-// Whether the disks can hold one more step as the latest.
-bool has_room_for_latest(const PoolView& view);
 // Whether the selected run will commit no more steps unless someone tells it to.
 bool is_at_rest(const PoolView& view);
 

@@ -288,9 +288,8 @@ TEST(Latest, CountsTheTimeInWhichTheRunStoodStill) {
   EXPECT_EQ(pool.latest(1), 2);
 }
 
-TEST(Latest, KeepsItsPromiseWhileThereIsRoomForOneMoreStep) {
+TEST(Latest, KeepsItsPromiseWithAsFewStepsAsItCan) {
   TestEngines pool(3, kParticles, {.small_run_particles_per_server = 0});
-  pool.config->mutable_retention()->set_spare_served_steps(1);
   std::set<uint64_t> steps;
   for (uint64_t newest = 1; newest <= 120; ++newest) {
     pool.step();
@@ -301,18 +300,6 @@ TEST(Latest, KeepsItsPromiseWhileThereIsRoomForOneMoreStep) {
     steps.insert(latest);
   }
   EXPECT_LE(steps.size(), 11U) << "each step takes room, so it must not move more often than the promise needs";
-}
-
-TEST(Latest, TakesNoRoomThatTheRunNeeds) {
-  TestEngines pool(3, kParticles, {.small_run_particles_per_server = 0});
-  pool.config->mutable_retention()->set_spare_served_steps(0);
-  const uint64_t first = pool.latest(0).value();
-  for (size_t second = 0; second < 40; ++second) {
-    pool.step();
-    pool.show(0, 3);
-    pool.run(1s);
-    EXPECT_EQ(pool.latest(second % 3), first);
-  }
 }
 
 }  // namespace

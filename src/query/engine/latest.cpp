@@ -75,8 +75,7 @@ Step LatestRegister::step_to_propose(RunId run) const {
   const RunState& state = runs_.at(run);
   const PoolView view = view_->for_run(run);
   if (!state.latest) return state.newest;
-  const bool must_stay = lag_left(run) > Duration{} || !has_room_for_latest(view);
-  const bool is_usable = !is_always_newest(run) && must_stay && view.is_held(*state.latest);
+  const bool is_usable = !is_always_newest(run) && lag_left(run) > Duration{} && view.is_held(*state.latest);
   return is_usable ? *state.latest : std::max(*state.latest, state.newest);
 }
 

@@ -1,6 +1,5 @@
 // Says which step of a run is `latest`. To store every step for reading would slow a large run, so one step stays the
-// latest for up to 15 s. It stays longer only on disks that cannot hold the latest steps of one minute, even without
-// any visitor's. It never goes backward, even from one server to another, and a minority has none to offer.
+// latest for up to 15 s. It never goes backward, even from one server to another, and a minority has none to offer.
 //
 // Each server remembers the highest step that it has been told. To read `latest`, a server tells its own choice to a
 // majority. If one of them has a later step, it tells a majority that one. Any two majorities share a server, so no

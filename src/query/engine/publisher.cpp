@@ -16,7 +16,7 @@ void Publisher::wait() {
   const PoolView view = view_->for_run(in_demand_.value_or(0));
   if (!in_demand_ || view.leader != view.self || latest_.is_always_newest(*in_demand_)) {
     stage_ = Stage::idle;
-  } else if (latest_.lag_left(*in_demand_) > publishing_time_ + kRaiseBeforeMaxLag || !has_room_for_latest(view)) {
+  } else if (latest_.lag_left(*in_demand_) > publishing_time_ + kRaiseBeforeMaxLag) {
     stage_ = Stage::waiting;
     net_.overlay.clock().after(kCheckLagEvery, lifetime_.guard([this] { wait(); }));
   } else {
@@ -42,9 +42,9 @@ void Publisher::notice_view() {
   if (view_->leader != view_->self || !view_->caught_up) return;
   const PoolView view = view_->for_run(active_run(*view_->config).id());
   if (view.history().empty() || view.run().has_replay()) return;
-  const std::set<Step> kept = steps_held_for(*view.config, view.selected, {pb::Hold::KEPT}, view.history().end());
-  if (kept.empty() || latest_.is_always_newest(view.selected)) return;
-  const StepKey newest{view.selected, *kept.rbegin()};
+  const std::optional<Step> kept = newest_kept_step(view.config->retention(), view.selected, view.history().end());
+  if (!kept || latest_.is_always_newest(view.selected)) return;
+  const StepKey newest{view.selected, *kept};
   if (std::exchange(newest_kept_, newest) != newest) publish(newest, next_kept_, [] {});
 }
 
