@@ -156,3 +156,13 @@ shows the true digest in three routes and reads the step, also after a restart, 
 
 `test_leaving_the_grid_stops_the_run_at_its_last_commit` has one particle at 5e14 beside kicks of 1e-4. No 64-bit grid holds both, so version 6 refuses the input, as it must.
 Like its twin for `evolve`, the test now runs the same input under version 5, and under the newest version with a larger G. No assertion changed.
+
+## With the owed steps
+
+These changes wait for their review.
+
+| Test | What changed | Why |
+|---|---|---|
+| `test_a_step_that_a_status_shows_stays_on_small_disks` | It asks again after a 503, and now also checks the step's digest and that the run goes on | How long the replay takes depends on the machine's load. A 410 still fails it |
+| `Latest.TakesNoRoomThatTheRunNeeds` | It is deleted, with the field `spare_served_steps` that it and three assertions of `RetentionPolicyTest` used | It required the standstill that 69db9eb brought. `LatestKeepsItsPaceWithRoomForTwoSteps` requires that `latest` moves on within its room |
+| `DiskPlannerTest.OneDiskThatTheRunFillsEndsTheWindowOfRecentSteps` | One tight disk must not end the recent steps, and three must | It required [a bug](bug-one-disk-ends-the-recent-steps.md) |

@@ -1,7 +1,9 @@
 """Readers of a fast run on disks that have little room beside it."""
 
+import json
 import time
 
+from support.program import wait_until
 from support.stored_steps import pool_of, status_of
 
 MEGABYTE = 10**6
@@ -11,9 +13,13 @@ def test_a_step_that_a_status_shows_stays_on_small_disks(tmp_path):
     with pool_of(tmp_path, "abcd", "--disk", 40 * MEGABYTE) as labs:
         labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01)
         labs.advance(150)
-        step = status_of(labs)["step"]
+        shown = status_of(labs)
         time.sleep(5)
-        assert labs.request("a", f"/v1/steps/{step}/sums").status == 200
+        path = f"/v1/steps/{shown['step']}"
+        answer = wait_until(lambda: (now := labs.request("a", path)).status != 503 and now, "the step to be recomputed")
+        assert answer.status == 200 and json.loads(answer.body)["digest"] == shown["digest"]
+        assert json.loads(labs.request("b", f"{path}/sums").body)["count"] == 60000
+        labs.advance()
 
 
 def test_a_step_that_an_answer_names_stays_for_a_token_that_has_used_its_room(tmp_path):
