@@ -16,7 +16,7 @@ has the pool replay it, waits up to 20 s, and otherwise gets a 503. It never get
 **The tests.** `test_a_step_that_a_status_shows_stays_on_small_disks`, `RetentionPolicyTest.RecentStepsThatDoNotFitAreOwedForTheirTime`, `TheStepThatACutOffServerShowsIsOwedForAsLongAsItMayBeAskedFor`
 and `ReplayListTest.OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore`.
 
-**What it cost.** Readers of such steps interrupt the run for up to 15 s at a time, and take up to a third of the pool's time, as they always could by asking for replays. Such a turn counts as a gap between commits.
+**What it cost.** Readers of such steps interrupt the run for about a second at a time, and take up to a third of the pool's time, as they always could by asking for replays. With the usual turns of 15 s the step came back sooner, but the gaps between commits passed their bound.
 The list of holds, a replay and a pin have new fields. A leader of an older version ignores them.
 
 **What is still open.** The step may not be back within its 30 s. Recomputing takes as long as the run took from there to the nearest stored step, and it needs room for three steps. The largest runs that `submit` accepts

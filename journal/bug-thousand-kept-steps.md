@@ -2,7 +2,7 @@
 
 **Found by.** An independent review of 951aeee.
 
-**This bug is partly open:** the limit is now 50,000, in a pool of any size.
+**This bug is partly open:** the limit is now 10,000, in a pool of any size.
 
 **How it showed.** `driftwell run --steps 1300 --keep-every 1` with 100 particles kept only 1,000 steps, with 64 GB free, and said nothing. A pool of 600 servers kept only 333.
 
@@ -15,4 +15,6 @@
 **What it cost.** A store looks at all of its steps after each commit, so a run of very short steps slows as it keeps more. Against a hostile leader, a server still keeps the commits of only 1,000 or more evenly spaced steps. The others would have to be replayed.
 
 **What is still open.** Every server has the commit of each kept step in memory, sends them all to a newcomer in one message, and lists the steps in every status. So some limit is needed until those are paged too.
+A limit of 50,000 was tried. With 13,000 kept steps, on a machine that had about ten busy threads for each core, the pool then stood still for minutes, and the servers' loops for seconds at a time. The likely cause is that the store looks at its steps
+at a low priority while it holds its lock. Up to 12,000 steps, under a somewhat lower load, the run had gone on at about half of its first pace.
 The alert names it. `tests/known_issues/test_many_kept_steps.py` shows it, and is expected to fail.

@@ -305,15 +305,15 @@ bool has_room_to_recompute(const RetentionInputs& inputs, double step_bytes) {
 }
 
 // Where visitors have no room left, owed steps are recomputed one after another, and share the room of one. But a step
-// that one turn can bring back does not wait for a long replay.
+// that takes only seconds to compute does not wait for a long replay.
 double count_replays_ahead(const RetentionInputs& inputs, const ReplayRoute& route) {
-  const double turn_s = seconds(kLongestReplayTurn);
+  const double short_s = seconds(kLongestReplayTurn);
   const double step_s = history_of(inputs.histories, route.run->id()).typical_step_s();
-  const bool is_short = step_s * static_cast<double>(route.length()) <= turn_s;
+  const bool is_short = step_s * static_cast<double>(route.length()) <= short_s;
   return static_cast<double>(std::ranges::count_if(inputs.config.runs(), [&](const pb::Run& other) {
     const Replay& replay = other.replay();
     if (replay.owed_to().empty() || replay.stage() == Replay::FAILED) return false;
-    if (replay.stage() == Replay::COMPUTING) return !is_short || seconds_left(other, inputs.histories) <= turn_s;
+    if (replay.stage() == Replay::COMPUTING) return !is_short || seconds_left(other, inputs.histories) <= short_s;
     return inputs.clock_ms < replay.stage_began_ms() + in_milliseconds(kRecomputedStepStays);
   }));
 }

@@ -382,7 +382,11 @@ RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bo
   const bool is_overtaken = ordinary != 0 && (turn.is_spare_time() || ordinary != turn.interrupted());
   // Lost steps keep most of their share while clients' replays have turns between theirs.
   const bool delays_restoring = replay != 0 && !is_restoring(active) && is_restoring(*find_run(config, replay));
-  const uint64_t replays_length_ms = is_overtaken ? 0 : kLongestReplayTurnMs / (delays_restoring ? 3 : 1);
+  // Nobody has asked for the replay of an owed step, so it must not make a gap that looks like a fault.
+  constexpr uint64_t kTurnForAnOwedStepMs = 1000;
+  const uint64_t whole_turn_ms =
+      active.replay().owed_to().empty() ? kLongestReplayTurnMs / (delays_restoring ? 3 : 1) : kTurnForAnOwedStepMs;
+  const uint64_t replays_length_ms = is_overtaken ? 0 : whole_turn_ms;
   const uint64_t length_ms = active.has_replay() ? replays_length_ms : turn.owed_ms();
   if (can_go_on && (!has_stepped || age_ms(turn, clock_ms) < length_ms)) return active.id();
   if (ordinary == 0 || replay == 0) return ordinary != 0 ? ordinary : replay;

@@ -95,10 +95,10 @@ TEST_F(RetentionPolicyTest, ThousandsOfStepsAreKeptInALargePoolIfTheyFit) {
   for (int server = 0; server < 600; ++server) config.add_members();
   disks.usable_bytes = uint64_t{1} << 40;
   start(1, 0);
-  commit_up_to(10'000);
+  commit_up_to(9000);
   histories[kRun].thin(config, kRun);
-  EXPECT_EQ(kept().size(), 10'001);
-  EXPECT_EQ(histories[kRun].since({}).size(), 10'001);
+  EXPECT_EQ(kept().size(), 9001);
+  EXPECT_EQ(histories[kRun].since({}).size(), 9001);
 }
 
 TEST_F(RetentionPolicyTest, KeptStepsAreCountedWithoutBeingListed) {

@@ -52,7 +52,7 @@ void hold_legacy_kept_steps(pb::ClusterConfig& config, const pb::Run& run, Step 
 
 }  // namespace
 
-const uint64_t kMaxKeptSteps = 50'000;
+const uint64_t kMaxKeptSteps = 10'000;
 
 Rank rank_of(const pb::Hold& hold) {
   switch (hold.reason()) {
