@@ -77,9 +77,19 @@ void send_away(const Options& options, bool for_good) {
   command.set_force(options.force);
   if (!for_good || !pool.folder()) return send_away(pool, command);
   const std::vector<AccessEditor::Member> members = AccessEditor(pool).members();
-  send_away(pool, command);
+  for (const AccessEditor::Member& member : members)
+    pool.also_try({member.url()});  // All seeds may be on their way out.
   // Its machine may pass into other hands.
-  pool.turn_from({options.server}, members);
+  const auto replace_as_seed = [&] {
+    const Descriptor lock = pool.folder()->lock_seeds();
+    AccessEditor editor(pool);
+    editor.catch_up();
+    pool.turn_from({options.server}, editor.members());
+  };
+  // An earlier command may have been interrupted.
+  if (std::ranges::count(members, options.server, &AccessEditor::Member::name) == 0) replace_as_seed();
+  send_away(pool, command);
+  replace_as_seed();
 }
 
 // A lab's administrator has no operator's token, but may signal the server.

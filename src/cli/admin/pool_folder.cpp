@@ -1,5 +1,8 @@
 #include "cli/admin/pool_folder.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <fstream>
 
 #include "cli/local/run_folder.h"
@@ -75,6 +78,12 @@ std::string PoolFolder::url_of(const Seed& seed) {
   if (!seed.url().empty()) return seed.url();
   const Address http = Address::parse(seed.address()).plus(kHttpPortOffset);
   return (http.loopback() ? "http://" : "https://") + http.text();
+}
+
+Descriptor PoolFolder::lock_seeds() const {
+  Descriptor lock(::open(RunFolder(root_).keys().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (lock) ::flock(lock.get(), LOCK_EX);
+  return lock;
 }
 
 void PoolFolder::set_seeds(const std::vector<Seed>& seeds) const {

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "platform/files.h"
 #include "platform/trust/authority.h"
 
 namespace driftwell {
@@ -26,6 +27,8 @@ class PoolFolder {
 
   std::vector<Seed> seeds() const;
   static std::string url_of(const Seed& seed);
+  // Waits until no other command holds it.
+  Descriptor lock_seeds() const;
   // Does nothing to the folder of a `driftwell run`, whose servers are all on this machine.
   void set_seeds(const std::vector<Seed>& seeds) const;
   // Tells HTTPS clients that trust this folder's certificate. `kind` is "lab" or "server".

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "api/admin_routes.h"
+#include "cli/local/run_folder.h"
 #include "cluster/state/runs.h"
 #include "cluster/state/storage_params.h"
 #include "platform/files.h"
@@ -70,6 +71,11 @@ HttpClientConfig signing_config(const std::string& url, const pb::OperatorKey& k
 RemotePool::RemotePool(const std::string& pool) : urls_{pool} {
   if (!is_url(pool)) {
     const PoolFolder& folder = folder_.emplace(pool);
+    // A copy of a run's folder has the original's addresses and key.
+    const RunFolder run(pool);
+    if (!PoolFolder::was_founded(pool) && !run.in_use() && std::ranges::none_of(run.server_dirs(), folder_is_locked)) {
+      throw InputError("nothing is running in {0}: start it with `driftwell run --dir {0} --stay`", pool);
+    }
     urls_ = folder.urls();
     key_ = folder.key();
     ::setenv("DRIFTWELL_CA", folder.authority().certificate_file().c_str(), 1);

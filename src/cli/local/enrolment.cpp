@@ -1,17 +1,22 @@
 #include "cli/local/enrolment.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "app/server.h"
+#include "cli/admin/pool_folder.h"
 #include "cli/local/recipients.h"
 #include "cli/new_run.h"
 #include "cluster/leader/holdings.h"
+#include "cluster/leader/run_list.h"
 #include "cluster/state/config_check.h"
 #include "env/own_files.h"
 #include "platform/trust/authority.h"
 #include "platform/trust/command_authorizer.h"
 #include "platform/trust/pool_signatures.h"
 #include "platform/trust/signed_request.h"
+#include "query/digests/digest_file.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -35,6 +40,20 @@ std::vector<Recipient> open_recipients(StoppedPool& pool, const RunFolder& folde
   return recipients;
 }
 
+// The servers of a run's folder have fixed names, and the operator starts them anew.
+void withdraw_revocation(const RunFolder& folder, const AccessList& access, pb::AccessRecord::Kind kind,
+                         const std::string& name, pb::ClusterConfig& config) {
+  std::optional<pb::AccessRecord> record = access.find(kind, name);
+  if (record ? !record->revoked() : !config.notes().contains(note_key(kind, name))) return;
+  if (!record) record.emplace();
+  record->set_kind(kind);
+  record->set_name(name);
+  record->set_revoked(false);
+  (*config.mutable_notes())[note_key(kind, name)] = sign_record(Authority(folder.keys()).signer(), *record);
+  PoolFolder(folder.root()).note_revocation(kind == pb::AccessRecord::LAB ? "lab" : "server", name, false);
+  spdlog::warn("{} was revoked, and takes part again with new credentials", name);
+}
+
 // Labs may have changed, so every server gets new credentials.
 void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& members, pb::ClusterConfig& config) {
   const Authority authority(folder.keys());
@@ -51,6 +70,10 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
   }
   AccessList access(authority.signer().certificate);
   access.add_notes(config);
+  for (const std::string& lab : labs) withdraw_revocation(folder, access, pb::AccessRecord::LAB, lab, config);
+  for (const pb::Server& member : members) {
+    withdraw_revocation(folder, access, pb::AccessRecord::SERVER, member.name(), config);
+  }
   if (access.find_token(folder.read_token())) return;
   NewToken token = make_token("run", /*reads_as_operator=*/true);
   if (const auto earlier = access.find(token.record.kind(), token.record.name())) {
@@ -71,6 +94,9 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
   key.set_name(kPoolSigner);
   key.set_pool_certificate(pool.certificate);
   key.set_key(pool.key);
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (is_replacement_withdrawn(config, run)) run.clear_replaces();  // The order that shows it is about to go.
+  }
   for (pb::Run& run : *config.mutable_runs()) {
     run.clear_submission();
     run.clear_state_order();
@@ -146,6 +172,20 @@ void gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata
   }
 }
 
+void gather_digests(const RunFolder& folder, const std::vector<pb::Server>& members,
+                    const MetadataRecord& metadata_record) {
+  std::vector<fs::path> sources;
+  std::ranges::transform(folder.server_dirs(), std::back_inserter(sources), digests_folder);
+  for (const pb::Run& run : metadata_record.config.runs()) {
+    if (run.has_replay()) continue;
+    const Step end = history_of(metadata_record.histories, run.id()).end();
+    for (const pb::Server& member : members) {
+      DigestFile(digests_folder(folder.server_dir(member.name())), run.id())
+          .fill_from(sources, {run.first_step()}, end);
+    }
+  }
+}
+
 // Whatever else is in it stays, and then so does the folder.
 void remove_server_folder(const fs::path& dir) {
   std::error_code ignored;
@@ -199,6 +239,7 @@ MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server
 
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);
   gather_needed_steps(pool, metadata_record, recipients);
+  if (!surplus.empty()) gather_digests(folder, members, metadata_record);
   enrol(pool, folder, members, metadata_record);
   for (const fs::path& dir : surplus) remove_server_folder(dir);
   return metadata_record;

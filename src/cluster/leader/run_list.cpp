@@ -138,12 +138,9 @@ void hide(pb::ClusterConfig& config, pb::Run& run) {
   alerts.erase(std::remove_if(alerts.begin(), alerts.end(), is_about_it), alerts.end());
 }
 
-// The submission stopped the old run. If the operator has set its state since, the old run is still wanted.
 bool has_replaced(const pb::ClusterConfig& config, const pb::Run& run, const Histories& histories) {
-  if (run.replaces() == 0 || !has_advanced(run, history_of(histories, run.id()))) return false;
-  const pb::Run* old = find_run(config, run.replaces());
-  return !old || old->hidden() || !old->has_state_order() ||
-         old->state_order().authorization() == run.submission().authorization();
+  return run.replaces() != 0 && has_advanced(run, history_of(histories, run.id())) &&
+         !is_replacement_withdrawn(config, run);
 }
 
 // What is left to remove of the deleted runs that are no longer active.
@@ -322,6 +319,13 @@ pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunI
   (*config.mutable_deletions())[id] = order;
   hide(config, *run);
   return accept(fmt::format("Run {} is deleted, {}", run->name(), describe_deletion(config, histories, *run)));
+}
+
+// The submission stopped the old run. If the operator has set its state since, the old run is still wanted.
+bool is_replacement_withdrawn(const pb::ClusterConfig& config, const pb::Run& run) {
+  const pb::Run* old = find_run(config, run.replaces());
+  return old && !old->hidden() && old->has_state_order() &&
+         old->state_order().authorization() != run.submission().authorization();
 }
 
 std::string describe_failed_replacement(const pb::ClusterConfig& config, const pb::Run& failed) {

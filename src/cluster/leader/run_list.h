@@ -43,4 +43,7 @@ void note_removal(pb::ClusterConfig& config, ServerId server);
 std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& histories, const pb::MemberEntry& faulty,
                                    Step last_begun);
 
+// Whether the operator has shown that the run which this one was to replace is still wanted.
+bool is_replacement_withdrawn(const pb::ClusterConfig& config, const pb::Run& run);
+
 }  // namespace driftwell

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "base/bytes.h"
+#include "base/errors.h"
 #include "cluster/state/runs.h"
 
 namespace driftwell {
@@ -67,6 +68,18 @@ bool DigestFile::write(Step first, const Digests& digests) const {
 }
 
 bool DigestFile::sync_name() const { return sync(path_.parent_path()) && sync(path_.parent_path() / ".."); }
+
+void DigestFile::fill_from(const std::vector<std::filesystem::path>& folders, Step first, Step end) const {
+  constexpr uint64_t kAtOnce = 1 << 16;
+  for (; first < end; first = first + kAtOnce) {
+    Digests digests = read(first, std::min(kAtOnce, end.value - first.value));
+    if (is_complete(digests)) continue;
+    for (const std::filesystem::path& folder : folders) {
+      if (!is_complete(digests)) fill_in(digests, DigestFile(folder, run_).read(first, digests.size()));
+    }
+    if (!write(first, digests) || !sync_name()) throw DiskError("cannot write {}", path_.string());
+  }
+}
 
 void DigestFile::cut_off_at(Step end) const {
   std::error_code error;

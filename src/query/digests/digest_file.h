@@ -25,6 +25,8 @@ class DigestFile {
   bool write(Step first, const Digests& digests) const;
   // Makes the names of the file and its folder durable too, and returns whether that succeeded.
   bool sync_name() const;
+  // Durably adds those from `first` to before `end` that only the files in these folders have. Throws DiskError.
+  void fill_from(const std::vector<std::filesystem::path>& folders, Step first, Step end) const;
   // Forgets the digests from that step on.
   void cut_off_at(Step end) const;
 
