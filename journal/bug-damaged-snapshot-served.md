@@ -7,7 +7,7 @@
 **The cause.** The receipt said which particles had been written, but nothing about the file's bytes.
 
 **The fix.** The receipt has the file's size and checksum. A download reads the whole file first, and gives a 503 if it differs. A listing compares every size, and spends up to half a second on reading
-files that have changed or were not read for a day. A snapshot with a damaged file is [written again](bug-snapshots-lost-with-a-server.md). Files of older versions have no checksum, and are still taken on trust.
+files that have changed or were not read for a day. A snapshot with a damaged file is [written again](bug-snapshots-lost-with-a-server.md). Files of older versions have no checksum, and are [checked by their particles](bug-old-snapshots-are-taken-on-trust.md).
 
 **The test.** `test_a_damaged_file_is_not_served_and_is_written_again`.
 

@@ -1,13 +1,14 @@
-# Damage to a snapshot of an older version goes unnoticed
+# Damage to a snapshot of an older version went unnoticed
 
-**Found by.** The author of a related fix.
+**Found by.** An independent review of the first fixes.
 
-**This bug is open.**
+**How it showed.** A file that was written before [receipts had checksums](bug-damaged-snapshot-served.md) was listed and served even if it had been cut or changed.
 
-**How it shows.** A file that was written before [receipts had checksums](bug-damaged-snapshot-served.md) is listed and served even if it has been cut or changed.
+**The cause.** Nothing had recorded its bytes. A checksum that is taken now would vouch for any damage that it has already.
 
-**The cause.** Nothing has recorded its bytes. A checksum that is taken now would vouch for any damage that it has already.
+**The fix.** The server reads the particles of such a file, in a process of its own, and compares their tally with the receipt. The first version wrote no receipts. There the tallies of a step's files must add up to its digest,
+and their headers must agree. A snapshot that fails is written again. In a file with a receipt but no checksum, damage to the header's time or units is still not noticed.
 
-**What could be done.** A server could read the particles of such a file, and compare their tally with the receipt or the commit. That has not been tried, for lack of time. Until then, replay the step and export it.
+**The test.** `test_a_damaged_file_is_not_served_and_is_written_again`, with each kind of receipt.
 
-**The test.** `tests/known_issues/test_snapshots_of_older_versions.py`, which is expected to fail.
+**The cost.** Such a file is decoded once a day and for each download. One without a receipt gets a 503 while any file of its step cannot be reached.

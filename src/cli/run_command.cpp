@@ -125,6 +125,7 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const RunO
   if (namesake && namesake != &run) throw InputError("the pool has a run named {} already", *options.name);
   const pb::Run before = run;
   options.apply(run);
+  if (snapshot_period(run) != snapshot_period(before)) begin_new_snapshot_period(metadata_record.config, run);
   change_holds(metadata_record.config, before, run, std::max(history.end(), Step{run.first_step()}));
   check_copies(run, servers);
   if (!history.empty()) check_memory(history.newest().tally().count(), servers);
@@ -134,6 +135,9 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const RunO
   require_physics_version(run.physics().version());
   run.set_state(pb::Run::RUNNING);
   run.clear_failure();
+  for (pb::Run& other : *metadata_record.config.mutable_runs()) {
+    if (other.replaces() == run.id()) other.clear_replaces();  // As after `driftwell resume`.
+  }
 }
 
 // Without --run, it is the run that the pool was working on.

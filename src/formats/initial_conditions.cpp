@@ -10,6 +10,7 @@
 #include "dynamics/external_field.h"
 #include "formats/duplicate_finder.h"
 #include "formats/encounter_file.h"
+#include "formats/exported_part.h"
 #include "formats/snapshot_reader.h"
 #include "formats/survey.h"
 #include "world/chunks.h"
@@ -345,6 +346,19 @@ std::optional<InitialConditions> continue_on_grid(InitialConditions step, const 
   step.physics = settle_physics(choices, before, softened_types(before));
   settle_units(choices, step);
   return keep_grid(before, choices, step.physics) ? std::optional(std::move(step)) : std::nullopt;
+}
+
+ExportedPart read_exported_part(const std::filesystem::path& path) {
+  const std::unique_ptr<SnapshotFile> file = open_gadget_hdf5(path);
+  if (!file || !file->header().provenance || !file->header().totals || !file->header().units) {
+    throw DataError("it is not a snapshot that Driftwell wrote");
+  }
+  ExportedPart part{file->header()};
+  Batch batch;
+  for (uint64_t first = 0; read_next_batch(*file, first, batch);) {
+    part.tally += tally(*put_on_grid(batch, part.header.provenance->physics.grid, true));
+  }
+  return part;
 }
 
 }  // namespace driftwell

@@ -89,21 +89,21 @@ SnapshotReader::SnapshotReader(const fs::path& first_file)
 }
 
 void SnapshotReader::read(const BatchSink& sink) const {
-  Batch batch;
   for (const fs::path& path : paths_) {
     const std::unique_ptr<SnapshotFile> file = open_any(path);
-    for (batch.type = 0; batch.type < kTypes; ++batch.type) {
-      const uint64_t count = file->header().counts[batch.type];
-      for (uint64_t first = 0; first < count; first += batch.size()) {
-        batch.resize(std::min<uint64_t>(Batch::kMaxParticles, count - first));
-        blaming(path, [&] {
-          file->read(first, batch);
-          check_values(batch);
-        });
-        sink(batch);
-      }
-    }
+    Batch batch;
+    for (uint64_t first = 0; blaming(path, [&] { return read_next_batch(*file, first, batch); });) sink(batch);
   }
+}
+
+bool read_next_batch(SnapshotFile& file, uint64_t& first, Batch& batch) {
+  for (; batch.type < kTypes && first == file.header().counts[batch.type]; first = 0) ++batch.type;
+  if (batch.type == kTypes) return false;
+  batch.resize(std::min<uint64_t>(Batch::kMaxParticles, file.header().counts[batch.type] - first));
+  file.read(first, batch);
+  check_values(batch);
+  first += batch.size();
+  return true;
 }
 
 }  // namespace driftwell

@@ -24,4 +24,7 @@ class SnapshotReader {
   SnapshotHeader header_;
 };
 
+// Goes through one file, given a `first` of 0 and a new batch. Returns false at the end. Throws DataError.
+bool read_next_batch(SnapshotFile& file, uint64_t& first, Batch& batch);
+
 }  // namespace driftwell

@@ -197,8 +197,10 @@ std::vector<Route> QueryService::routes() {
       "GET", "/v1/snapshots",
       [&parts](auto& pool, auto& request) { return parts.snapshots.answer_list(pool.view(), request); },
       Freshness::current);
-  add("GET", "/v1/snapshots/{name}",
-      [&parts](auto& pool, auto& request) { return parts.snapshots.answer_file(pool.view(), request); });
+  for (const char* pattern : {"/v1/snapshots/{name}", "/v1/snapshots/{layout}/{name}"}) {
+    add("GET", pattern,
+        [&parts](auto& pool, auto& request) { return parts.snapshots.answer_file(pool.view(), request); });
+  }
 
   // Every GET that selects particles is also a POST, whose body is a list of IDs.
   const auto add_selecting = [&](const std::string& pattern, Role role, const auto& handler) {

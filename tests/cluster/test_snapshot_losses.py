@@ -4,9 +4,10 @@ import os
 import shutil
 
 import h5py
+import pytest
 
-from support.pool import ask
-from support.program import evolve_digests, wait_until
+from support.pool import Pool, ask
+from support.program import driftwell, evolve_digests, wait_until
 from support.runs import Runs
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
@@ -26,17 +27,45 @@ def digest_of_files(files, step, folder):
     return evolve_digests(folder / f"snapshot_{step:06}.0.hdf5", 0)[0]
 
 
-def test_a_damaged_file_is_not_served_and_is_written_again(start_pool, reference, tmp_path):
-    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 4, "--snapshot-every", 2, "--stay"))
-    wait_until(lambda: whole_steps(runs.get("a", "snapshots")) == {0, 2, 4}, "the snapshots")
-    flipped, cut = (next(runs.pool.dir.glob(f"snapshots/run-*/snapshot_{step:06}.0.hdf5")) for step in (2, 4))
-    with h5py.File(flipped) as file:
+def flip_a_bit(path):
+    """In a coordinate. Returns the file's new bytes."""
+    with h5py.File(path) as file:
         data = file["PartType1/Coordinates"].id
         place = (data.get_offset() or data.get_chunk_info(0).byte_offset) + 6
-    before, rotten = flipped.stat(), bytearray(flipped.read_bytes())
+    before, rotten = path.stat(), bytearray(path.read_bytes())
     rotten[place] ^= 1
-    flipped.write_bytes(rotten)
-    os.utime(flipped, ns=(before.st_atime_ns, before.st_mtime_ns))  # Rot leaves no trace in the file's times.
+    path.write_bytes(rotten)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))  # Rot leaves no trace in the file's times.
+    return rotten
+
+
+def without_checksum(receipt):
+    """A receipt as older versions wrote it, which ends before field 8."""
+    def number_at(at):
+        end = next(i for i in range(at, len(receipt)) if receipt[i] < 128) + 1
+        return sum((byte & 127) << 7 * i for i, byte in enumerate(receipt[at:end])), end
+
+    at = 0
+    while receipt[at] >> 3 < 8:
+        kind = receipt[at] & 7
+        value, end = (0, at + 9) if kind == 1 else number_at(at + 1)
+        at = end + (value if kind == 2 else 0)
+    return receipt[:at]
+
+
+@pytest.mark.parametrize("receipts", ["new", "without checksums", "none"])
+def test_a_damaged_file_is_not_served_and_is_written_again(receipts, start_pool, reference, tmp_path):
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 4, "--snapshot-every", 2, "--stay"))
+    wait_until(lambda: whole_steps(listing := runs.get("a", "snapshots")) == {0, 2, 4} and not listing["pending"],
+               "the snapshots")
+    for receipt in list(runs.pool.dir.glob("snapshots/run-*/.*.receipt")):
+        if receipts == "none":  # The first version wrote none.
+            receipt.unlink()
+        elif receipts == "without checksums":
+            (tmp_path / "receipt").write_bytes(without_checksum(receipt.read_bytes()))
+            (tmp_path / "receipt").replace(receipt)
+    flipped, cut = (next(runs.pool.dir.glob(f"snapshots/run-*/snapshot_{step:06}.0.hdf5")) for step in (2, 4))
+    rotten = flip_a_bit(flipped)
     half = cut.read_bytes()[:cut.stat().st_size // 2]
     os.truncate(cut, len(half))
 
@@ -46,6 +75,8 @@ def test_a_damaged_file_is_not_served_and_is_written_again(start_pool, reference
             answer = runs.pool.request(f"/v1/snapshots/{path.name}", server)
             assert answer.status == 503 or answer.body != damaged
     wait_until(lambda: whole_steps(runs.get("a", "snapshots")) == {0, 2, 4}, "the snapshots to be written again")
+    for file in runs.get("a", "snapshots")["files"]:
+        wait_until(lambda file=file: ask(file["url"], runs.pool.token, None, 60).status == 200, file["name"])
     for step in 2, 4:
         files = flipped.parent.glob(f"snapshot_{step:06}.*.hdf5")
         assert digest_of_files(files, step, tmp_path / str(step)) == reference(IC, 4)[step]
@@ -84,3 +115,33 @@ def test_a_snapshot_of_which_nothing_is_left_is_written_again_unless_it_was_take
     assert digest_of_files(folder.glob("snapshot_000002.*.hdf5"), 2, tmp_path / "2") == reference(IC, 4)[2]
     wait_until(lambda: not runs.get("a", "status")["alerts"], "the alert to end")
     assert runs.get("a", "snapshots")["missing_steps"] == [0]
+
+
+@pytest.mark.parametrize("loss", ["damage", "empty disk"])
+def test_a_server_that_is_down_excuses_no_file_that_it_never_had(loss, tmp_path):
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.servers.pop("d").kill()
+        labs.operate("submit", "--ic", IC, "--steps", 0, "--snapshot-every", 10)
+        wait_for_step(labs, 0)
+        wait_until(lambda: whole_steps(listing := get_json(labs, "/v1/snapshots")) and not listing["pending"], "the snapshot")
+        lost = next(tmp_path.glob("*/snapshots/*/snapshot_000000.0.hdf5"))
+        lost.write_bytes(b"torn") if loss == "damage" else shutil.rmtree(lost.parent)
+        wait_until(lambda: whole_steps(get_json(labs, "/v1/snapshots")), "the snapshot to be written again")
+
+
+def test_a_new_period_applies_from_then_on_and_old_snapshots_are_still_mended(tmp_path):
+    driftwell("run", "--dir", tmp_path / "run", "--ic", IC, "--name", "a", "--steps", 5, "--snapshot-every", 5, "--threads", 1)
+    next(tmp_path.glob("run/snapshots/*/snapshot_000005.0.hdf5")).write_bytes(b"torn")
+    with Pool(tmp_path / "run", "--steps", 8, "--snapshot-every", 2, "--stay") as pool:
+        runs = Runs(pool)
+        wait_until(lambda: whole_steps(runs.get("a", "snapshots")) >= {0, 5, 6, 8}, "the snapshots")
+        listing = runs.get("a", "snapshots")
+        assert (whole_steps(listing), listing["missing_steps"]) == ({0, 5, 6, 8}, [])
+
+
+def test_the_url_of_a_file_never_gives_that_of_another_writing(start_pool):
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 0, "--snapshot-every", 2, "--stay"))
+    url = wait_until(lambda: runs.get("a", "snapshots")["files"], "the snapshot")[0]["url"]
+    start, layout, name = url.rsplit("/", 2)
+    assert ask(url, runs.pool.token, None, 60).status == 200
+    assert ask(f"{start}/{int(layout, 16) ^ 1:016x}/{name}", runs.pool.token, None, 60).status == 410

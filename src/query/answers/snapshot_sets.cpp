@@ -5,9 +5,10 @@
 
 #include <algorithm>
 #include <fstream>
-#include <set>
+#include <numeric>
 
 #include "base/errors.h"
+#include "formats/exported_part.h"
 #include "query/engine/step_map.h"
 #include "store/wire.h"
 
@@ -15,6 +16,9 @@ namespace driftwell {
 namespace {
 
 namespace fs = std::filesystem;
+
+// A list of all writers in every receipt would make a large pool's listing grow with the square of its size.
+constexpr uint32_t kWritersInAReceipt = 8;
 
 fs::path receipt_path(const fs::path& file) { return file.parent_path() / ("." + file.stem().string() + ".receipt"); }
 
@@ -37,20 +41,78 @@ uint64_t checksum_of(const OpenFile& file) {
   return checksum(pieces.take());
 }
 
+// In place of the receipt that the first version did not write. Throws DataError.
+pb::SnapshotReceipt contents_of(const fs::path& path) {
+  const ExportedPart part = read_exported_part(path);
+  const SnapshotHeader& header = part.header;
+  const uint64_t total = std::accumulate(header.totals->begin(), header.totals->end(), uint64_t{0});
+  const std::string number = path.stem().extension();
+  pb::SnapshotReceipt contents;
+  // Damage to what one header says of the whole snapshot sets its file apart from the others.
+  contents.set_layout(
+      checksum(fmt::format("{} {} {} {} {}", header.time, header.files, header.units->encode(), header.provenance->step,
+                           to_wire(header.provenance->physics).SerializeAsString())));
+  contents.set_number(number.empty() ? 0 : std::strtoul(number.c_str() + 1, nullptr, 10));
+  contents.set_files(header.files);
+  *contents.mutable_tally() = to_wire(Tally{part.tally.count, part.tally.state});
+  *contents.mutable_commit() = to_wire(Tally{total, header.provenance->digest});
+  contents.mutable_type_counts()->Assign(header.counts.begin(), header.counts.end());
+  contents.mutable_type_totals()->Assign(header.totals->begin(), header.totals->end());
+  return contents;
+}
+
+// All that can be told without reading the file.
+ListedFile outline_of(const fs::path& path, uint64_t bytes) {
+  ListedFile file;
+  file.set_name(path.filename());
+  file.set_bytes(bytes);
+  if (auto receipt = read_receipt(path)) *file.mutable_receipt() = std::move(*receipt);
+  const pb::SnapshotReceipt& receipt = file.receipt();
+  file.set_is_damaged((file.has_receipt() && receipt.files() == 0) ||
+                      (receipt.has_file_bytes() && receipt.file_bytes() != bytes));
+  return file;
+}
+
+const pb::SnapshotReceipt& account_of(const ListedFile& file) {
+  return file.has_receipt() ? file.receipt() : file.contents();
+}
+
+bool is_unread(const ListedFile& file) { return !file.has_receipt() && !file.has_contents() && !file.is_damaged(); }
+
 // `files` has the files of one layout, by number.
-bool adds_up(const std::map<uint32_t, const SnapshotFile*>& files, const pb::Tally* commit) {
-  const pb::SnapshotReceipt& first = files.begin()->second->receipt();
+bool adds_up(const std::map<uint32_t, const ListedFile*>& files, const pb::Tally* commit) {
+  const pb::SnapshotReceipt& first = account_of(*files.begin()->second);
   if (files.size() != first.files() || files.rbegin()->first + 1 != first.files()) return false;
   Tally sum;
   std::vector<uint64_t> type_counts(kTypes);
   for (const auto& [number, file] : files) {
-    const pb::SnapshotReceipt& receipt = file->receipt();
+    const pb::SnapshotReceipt& receipt = account_of(*file);
     if (receipt.type_counts_size() != kTypes || from_wire(receipt.commit()) != from_wire(first.commit())) return false;
     sum += from_wire(receipt.tally());
     for (size_t type = 0; type < kTypes; ++type) type_counts[type] += receipt.type_counts(type);
   }
-  return sum == from_wire(first.commit()) && (commit == nullptr || sum == from_wire(*commit)) &&
-         std::ranges::equal(type_counts, first.type_totals());
+  const bool is_the_commit =
+      commit == nullptr || (sum.count == commit->count() && sum.state == from_wire(*commit).state);
+  return sum == from_wire(first.commit()) && is_the_commit && std::ranges::equal(type_counts, first.type_totals());
+}
+
+// `files` has the files of one layout.
+bool may_be_completed_by(const std::set<ServerId>& silent, const std::vector<const ListedFile*>& files) {
+  const uint32_t count = account_of(*files.front()).files();
+  std::set<uint32_t> sound;
+  for (const ListedFile* file : files) {
+    if (!file->is_damaged()) sound.insert(account_of(*file).number());
+  }
+  if (sound.size() >= count || sound.size() + silent.size() < count) return false;
+  for (const ListedFile* file : files) {
+    uint32_t number = account_of(*file).number();
+    if (!sound.contains(number)) return false;
+    for (const ServerId writer : file->receipt().next_writers()) {
+      number = (number + 1) % count;
+      if (writer != 0 && !sound.contains(number) && !silent.contains(writer)) return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -86,6 +148,11 @@ pb::SnapshotReceipt begin_receipt(const pb::SnapshotTask& task, uint32_t number,
   *receipt.mutable_type_totals() = task.type_counts();
   *receipt.mutable_commit() = commit;
   receipt.mutable_type_counts()->Resize(kTypes, 0);
+  std::map<uint32_t, ServerId> writers;
+  for (const auto& entry : task.file_of_server()) writers[entry.second] = entry.first;
+  for (uint32_t i = 1; i <= kWritersInAReceipt && i < task.files(); ++i) {
+    receipt.add_next_writers(writers[(number + i) % task.files()]);
+  }
   return receipt;
 }
 
@@ -122,73 +189,102 @@ std::optional<pb::SnapshotReceipt> read_receipt(const fs::path& file) {
   return receipt;
 }
 
-std::map<std::string, SnapshotFile> whole_snapshot(std::span<const SnapshotFile> files, const pb::Tally* commit) {
-  // A snapshot that was interrupted may have left files of another layout. Servers that share a folder list the same.
-  std::map<uint64_t, std::map<uint32_t, const SnapshotFile*>> layouts;
-  for (const SnapshotFile& file : files) {
-    if (!file.has_receipt()) continue;
-    auto& by_number = layouts[file.receipt().layout()];
-    if (!file.is_damaged()) by_number[file.receipt().number()] = &file;
+std::map<std::string, ListedFile> whole_snapshot(std::span<const ListedFile> files, const pb::Tally* commit) {
+  std::map<std::string, ListedFile> whole;
+  if (std::ranges::none_of(files, &ListedFile::has_receipt) && std::ranges::any_of(files, is_unread)) {
+    for (const ListedFile& file : files) whole[file.name()] = file;
+    const auto is_plausible = [&](const ListedFile& file) {
+      return !file.is_damaged() && file.contents().files() <= whole.size();
+    };
+    if (!std::ranges::all_of(files, is_plausible)) whole.clear();
+    return whole;
   }
-  std::map<std::string, SnapshotFile> whole;
-  if (layouts.empty()) {
-    for (const SnapshotFile& file : files) whole[file.name()] = file;
+  // A snapshot that was interrupted may have left files of another layout. Servers that share a folder list the same.
+  std::map<std::pair<bool, uint64_t>, std::map<uint32_t, const ListedFile*>> layouts;
+  for (const ListedFile& file : files) {
+    if (file.is_damaged() || is_unread(file)) continue;
+    layouts[{!file.has_receipt(), account_of(file).layout()}][account_of(file).number()] = &file;
   }
   for (const auto& [layout, by_number] : layouts) {
-    if (by_number.empty() || !adds_up(by_number, commit)) continue;
+    if (!adds_up(by_number, commit)) continue;
     for (const auto& [number, file] : by_number) whole[file->name()] = *file;
     break;
   }
   return whole;
 }
 
-bool has_lost_a_file(std::span<const SnapshotFile> files, size_t silent_servers, uint64_t new_layout) {
-  std::map<uint64_t, std::set<uint32_t>> sound;
-  for (const SnapshotFile& file : files) {
-    if (!file.is_damaged()) sound[file.receipt().layout()].insert(file.receipt().number());
+bool has_lost_a_file(std::span<const ListedFile> files, const std::set<ServerId>& silent, uint64_t new_layout) {
+  // Files with no receipt cannot be told apart by their layouts until all are read, nor if one is damaged.
+  std::map<uint64_t, std::vector<const ListedFile*>> layouts;
+  std::set<std::string> without_receipt;
+  uint64_t lacking = 0;
+  bool is_one_damaged = false;
+  for (const ListedFile& file : files) {
+    if (!file.has_receipt()) {
+      without_receipt.insert(file.name());
+      lacking = std::max<uint64_t>(lacking, file.contents().files());
+      is_one_damaged |= file.is_damaged();
+    } else if (file.receipt().layout() != new_layout) {
+      layouts[file.receipt().layout()].push_back(&file);
+    }
   }
-  const auto may_be_whole = [&](const SnapshotFile& file) {
-    const pb::SnapshotReceipt& receipt = file.receipt();
-    return silent_servers > 0 && receipt.files() > 0 && receipt.layout() != new_layout &&
-           sound[receipt.layout()].size() + silent_servers >= receipt.files();
-  };
-  return !files.empty() && std::ranges::none_of(files, may_be_whole);
+  lacking -= std::min<uint64_t>(lacking, without_receipt.size());
+  if (!is_one_damaged && lacking > 0 && lacking <= silent.size() &&
+      std::ranges::none_of(files, &ListedFile::has_receipt)) {
+    return false;
+  }
+  const auto may_be_whole = [&](const auto& layout) { return may_be_completed_by(silent, layout.second); };
+  return !files.empty() && std::ranges::none_of(layouts, may_be_whole);
 }
 
-bool SnapshotChecker::check(const fs::path& path, const OpenFile& file, const pb::SnapshotReceipt& receipt) {
-  if (receipt.files() == 0) return false;  // The receipt itself is damaged.
-  if (!receipt.has_file_bytes()) return true;
-  if (file.size() != receipt.file_bytes()) return false;
+ListedFile SnapshotChecker::check(const fs::path& path, const OpenFile& opened) {
   std::error_code ignored;
-  Result result{fs::last_write_time(path, ignored), receipt.file_checksum(), std::chrono::steady_clock::now()};
-  try {
-    result.is_sound = checksum_of(file) == receipt.file_checksum();
-  } catch (const DiskError&) {
-    result.is_sound = false;
-  }
-  const std::lock_guard lock(mutex_);
-  results_[path] = result;
-  return result.is_sound;
-}
-
-bool SnapshotChecker::seems_sound(const fs::path& path, const pb::SnapshotReceipt& receipt, Time deadline) {
-  constexpr std::chrono::hours kCheckEvery(24);
-  std::error_code ignored;
-  if (!receipt.has_file_bytes()) return true;
-  if (fs::file_size(path, ignored) != receipt.file_bytes()) return false;
   const fs::file_time_type modified = fs::last_write_time(path, ignored);
-  const Time now = std::chrono::steady_clock::now();
+  ListedFile file = outline_of(path, opened.size());
+  if (file.is_damaged()) return file;
+  const pb::SnapshotReceipt& receipt = file.receipt();
+  Result result{modified, file.bytes(), receipt.SerializeAsString(), std::chrono::steady_clock::now()};
+  try {
+    if (receipt.has_file_bytes()) {
+      result.is_damaged = checksum_of(opened) != receipt.file_checksum();
+    } else if (file.has_receipt()) {  // Older versions noted no checksum.
+      result.is_damaged = read_exported_part(path).tally != from_wire(receipt.tally());
+    } else {
+      *file.mutable_contents() = result.contents.emplace(contents_of(path));
+    }
+  } catch (const DiskError&) {
+    result.is_damaged = true;
+  } catch (const DataError&) {
+    result.is_damaged = true;
+  }
+  file.set_is_damaged(result.is_damaged);
+  const std::lock_guard lock(mutex_);
+  results_[path] = std::move(result);
+  return file;
+}
+
+std::optional<ListedFile> SnapshotChecker::glance_at(const fs::path& path, Time deadline) {
+  constexpr std::chrono::hours kCheckEvery(24);
+  std::error_code gone;
+  ListedFile file = outline_of(path, fs::file_size(path, gone));
+  if (gone) return std::nullopt;
+  if (file.is_damaged()) return file;
   std::unique_lock lock(mutex_);
   const Result last = results_[path];
   lock.unlock();
-  const bool is_known = last.modified == modified && last.expected == receipt.file_checksum();
-  if (is_known && now < last.checked + kCheckEvery) return last.is_sound;
+  const Time now = std::chrono::steady_clock::now();
+  if (last.modified == fs::last_write_time(path, gone) && last.bytes == file.bytes() &&
+      last.receipt == file.receipt().SerializeAsString()) {
+    file.set_is_damaged(last.is_damaged);
+    if (last.contents) *file.mutable_contents() = *last.contents;
+    if (now < last.checked + kCheckEvery) return file;
+  }
   const std::unique_lock reading(reading_mutex_, std::try_to_lock);
-  if (!reading || now > deadline) return !is_known || last.is_sound;
+  if (!reading || now > deadline) return file;
   try {
-    return check(path, OpenFile(path), receipt);
-  } catch (const DiskError&) {
-    return !is_known || last.is_sound;  // That it cannot be opened just now says nothing about its bytes.
+    return check(path, OpenFile(path));
+  } catch (const Error&) {
+    return file;  // That it cannot be opened just now says nothing about its bytes.
   }
 }
 

@@ -8,16 +8,18 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
+#include "base/ids.h"
 #include "proto/query_tasks.pb.h"
 #include "query/answers/files.h"
 #include "world/digest.h"
 
 namespace driftwell {
 
-using SnapshotFile = pb::SnapshotFiles::File;
+using ListedFile = pb::SnapshotFiles::File;
 
 // Throws DataError unless the task gives every particle of the map to exactly one file, and its totals are the map's.
 void check_snapshot_task(const pb::SnapshotTask& task, const pb::StepMap& map);
@@ -35,31 +37,36 @@ void remove_with_receipt(const std::filesystem::path& file);
 std::optional<pb::SnapshotReceipt> read_receipt(const std::filesystem::path& file);
 
 // Of the files that servers have listed for one step, those that make a whole snapshot, by name. Empty if none do.
-// `commit` is null if the step's commit has been thinned out, and then the writers' copy of it counts. Older versions
-// wrote no receipts, so a step that has none at all is taken to be whole.
-std::map<std::string, SnapshotFile> whole_snapshot(std::span<const SnapshotFile> files, const pb::Tally* commit);
+// `commit` is null if the step's commit has been thinned out, and then the writers' copy of it counts. The first
+// version wrote no receipts. What such files hold must add up too, but those that are not read yet are given the
+// benefit of the doubt.
+std::map<std::string, ListedFile> whole_snapshot(std::span<const ListedFile> files, const pb::Tally* commit);
 
-// For files that make no whole snapshot: whether more are lacking than the servers that did not answer can account for,
-// as each has one. The layout that is being written, if any, is left out. It is false for a step with no file at all,
-// which may have been skipped or taken away by its owners.
-bool has_lost_a_file(std::span<const SnapshotFile> files, size_t silent_servers, uint64_t new_layout = 0);
+// For files that make no whole snapshot: whether the servers that did not answer cannot account for those that are
+// lacking. Each has at most one, and only one that it was asked to write. The layout that is being written, if any, is
+// left out. It is false for a step with no file at all, which may have been skipped or taken away by its owners.
+bool has_lost_a_file(std::span<const ListedFile> files, const std::set<ServerId>& silent, uint64_t new_layout = 0);
 
 // Compares files with their receipts, and remembers the results. Any thread.
 class SnapshotChecker {
  public:
   using Time = std::chrono::steady_clock::time_point;
 
-  // Reads the whole file.
-  bool check(const std::filesystem::path& path, const OpenFile& file, const pb::SnapshotReceipt& receipt);
-  // Reads the file only if it has changed or has not been read for a day, and then only before the deadline.
-  bool seems_sound(const std::filesystem::path& path, const pb::SnapshotReceipt& receipt, Time deadline);
+  // Each describes the file: its size, its receipt or else its contents, and whether it is damaged.
+  // This reads all of the file, which `opened` has.
+  ListedFile check(const std::filesystem::path& path, const OpenFile& opened);
+  // This reads it only if it has changed or has not been read for a day, and then only before the deadline. Nothing if
+  // the file has gone.
+  std::optional<ListedFile> glance_at(const std::filesystem::path& path, Time deadline);
 
  private:
   struct Result {
     std::filesystem::file_time_type modified;
-    uint64_t expected = 0;
+    uint64_t bytes = 0;
+    Bytes receipt;
     Time checked;
-    bool is_sound = false;
+    bool is_damaged = false;
+    std::optional<pb::SnapshotReceipt> contents;
   };
 
   std::mutex mutex_;

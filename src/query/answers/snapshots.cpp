@@ -30,6 +30,8 @@ constexpr const char* kNextNote = "snapshot_next";
 constexpr const char* kSkippedNote = "snapshot_skipped";
 // The same for each run of which a snapshot has lost a file.
 constexpr const char* kLostNote = "snapshot_lost";
+// A run has this label if its snapshots before that step had another period.
+constexpr const char* kPeriodBeginsLabel = "snapshot_period_begins";
 constexpr std::string_view kPrefix = "snapshot_", kSuffix = ".hdf5", kReceiptSuffix = ".receipt";
 constexpr std::string_view kLastSkipped = " have been skipped, most recently that of step ";
 constexpr auto kWritingTime = 10min;
@@ -62,6 +64,12 @@ uint64_t noted_end(const pb::ClusterConfig& config, const pb::Run& run) {
 Step first_due_from(const pb::Run& run, uint64_t step) {
   const uint64_t period = std::max<uint64_t>(snapshot_period(run), 1);
   return Step{(step + period - 1) / period * period};
+}
+
+uint64_t start_of_period(const pb::Run& run) {
+  const auto label = run.labels().find(kPeriodBeginsLabel);
+  const uint64_t noted = label == run.labels().end() ? 0 : std::strtoull(label->second.c_str(), nullptr, 10);
+  return std::max(noted, run.first_step());
 }
 
 Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
@@ -136,9 +144,11 @@ bool leads_runs_with_snapshots(const PoolView& view) {
   return view.leader == view.self && std::ranges::any_of(view.config->runs(), has_snapshots);
 }
 
-// Whether the run's schedule has dealt with a snapshot of that step, which is still of use.
+// Whether the run's schedule has dealt with a snapshot of that step, which is still of use. An earlier period may have
+// had any step.
 bool was_scheduled(const PoolView& view, const pb::Run& run, Step step) {
-  return snapshot_period(run) > 0 && step.value % snapshot_period(run) == 0 && step.value >= run.first_step() &&
+  return snapshot_period(run) > 0 && step.value >= run.first_step() &&
+         (step.value % snapshot_period(run) == 0 || step.value < start_of_period(run)) &&
          step < std::min(next_due(*view.config, run), end_of_snapshots(view, run));
 }
 
@@ -156,16 +166,19 @@ const pb::Run& writer_of(const PoolView& view, Step step) {
   return *lineage.front();
 }
 
-std::map<std::string, SnapshotFile> whole_files(const PoolView& view, Step step, std::span<const SnapshotFile> files) {
+std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files) {
   const pb::Commit* commit = history_of(view.histories, writer_of(view, step).id()).find(step);
   return whole_snapshot(files, commit != nullptr ? &commit->tally() : nullptr);
 }
 
 // Whether the file is left over from another writing of a snapshot that is whole without it.
-bool is_replaced(const SnapshotFile& file, const std::map<std::string, SnapshotFile>& whole) {
+bool is_replaced(const ListedFile& file, const std::map<std::string, ListedFile>& whole) {
   if (whole.empty() || !file.has_receipt()) return false;
   return file.is_damaged() || file.receipt().layout() != whole.begin()->second.receipt().layout();
 }
+
+// It is part of a file's URL, so that a client never gets files of two writings under the names of one.
+std::string layout_text(const ListedFile& file) { return fmt::format("{:016x}", file.receipt().layout()); }
 
 // The first steps of the selected run whose snapshots have been dealt with, and are not among `whole`.
 std::vector<uint64_t> missing_steps(const PoolView& view, const std::set<Step>& whole) {
@@ -174,7 +187,7 @@ std::vector<uint64_t> missing_steps(const PoolView& view, const std::set<Step>& 
     const uint64_t period = snapshot_period(*run);
     if (period == 0) continue;
     const Step end = std::min(next_due(*view.config, *run), end_of_snapshots(view, *run));
-    Step step{(run->first_step() + period - 1) / period * period};
+    Step step = first_due_from(*run, start_of_period(*run));
     for (; step < end && &writer_of(view, step) == run && missing.size() < kMaxMissingListed; step = step + period) {
       if (!whole.contains(step)) missing.push_back(step.value);
     }
@@ -227,6 +240,10 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config) {
   std::vector<std::string> alerts = skipped_snapshot_alerts(config);
   for (auto& [run, alert] : alerts_by_run(config, kLostNote)) alerts.push_back(std::move(alert));
   return alerts;
+}
+
+void begin_new_snapshot_period(const pb::ClusterConfig& config, pb::Run& run) {
+  (*run.mutable_labels())[kPeriodBeginsLabel] = std::to_string(noted_end(config, run));
 }
 
 Snapshots::Snapshots(const PoolAccess& pool, DigestLog& digests, net::TreeReduce& tree, fs::path folder,
@@ -343,15 +360,15 @@ void Snapshots::look_for_losses(const PoolView& view) {
     std::set<Step> lost;
     for (const auto& [step, files] : listing.files) {
       if (!was_scheduled(view, run, step)) continue;
-      const std::map<std::string, SnapshotFile> whole = whole_files(of_run, step, files);
-      if (whole.empty() && has_lost_a_file(files, listing.silent_servers)) lost.insert(step);
-      if (std::ranges::any_of(files, [&whole](const SnapshotFile& file) { return is_replaced(file, whole); })) {
+      const std::map<std::string, ListedFile> whole = whole_files(of_run, step, files);
+      if (whole.empty() && has_lost_a_file(files, listing.silent)) lost.insert(step);
+      if (std::ranges::any_of(files, [&whole](const ListedFile& file) { return is_replaced(file, whole); })) {
         ask_for_files(of_run, Audience::everyone, step, true);
       }
     }
     // A small snapshot may have had all of its files on the servers that have gone.
-    if (listing.silent_servers == 0 && !is_note_false(view, run)) {
-      Step step = first_due_from(run, end_of_skipped(*view.config, run).value);
+    if (listing.silent.empty() && !is_note_false(view, run)) {
+      Step step = first_due_from(run, std::max(start_of_period(run), end_of_skipped(*view.config, run).value));
       for (; was_scheduled(view, run, step); step = step + snapshot_period(run)) {
         if (!listing.files.contains(step) && !listing.taken_away.contains(step)) lost.insert(step);
       }
@@ -526,7 +543,7 @@ bool Snapshots::is_known_to_be_spoiled(const StepKey& step) {
   const PoolView view = pool_.watch.view()->for_run(step.run);
   if (view.run().id() == 0) return false;
   Listing listing = ask_for_files(view, Audience::working, step.step);
-  return listing.silent_servers == 0 && whole_files(view, step.step, listing.files[step.step]).empty();
+  return listing.silent.empty() && whole_files(view, step.step, listing.files[step.step]).empty();
 }
 
 void Snapshots::take_task(const net::TreeTask& request, const net::Responder& responder) {
@@ -534,8 +551,9 @@ void Snapshots::take_task(const net::TreeTask& request, const net::Responder& re
   const auto work = [this, task = parse<pb::SnapshotTask>(*request.question), responder] {
     try {
       if (task.list() && task.tidies()) remove_replaced_files(task.version().run(), {task.version().step()});
-      if (!task.list()) run_serially([&] { write_file(task); });
-      responder.respond(share(task.list() ? list_files(task).SerializeAsString() : Bytes()));
+      pb::SnapshotFiles files;
+      run_serially([&] { task.list() ? void(files = list_files(task)) : write_file(task); });
+      responder.respond(share(files.SerializeAsString()));
     } catch (const std::exception& error) {
       spdlog::info("cannot do its part for a snapshot of step {}: {}", task.version().step(), error.what());
       responder.refuse(error.what());
@@ -561,14 +579,11 @@ pb::SnapshotFiles Snapshots::list_files(const pb::SnapshotTask& task) {
         if (!fs::exists(folder_of(run->id()) / name, replaced)) files.add_files()->set_name(entry.path().filename());
         continue;
       }
-      const uint64_t bytes = entry.file_size(replaced);
-      if (replaced) continue;
-      pb::SnapshotFiles::File& file = *files.add_files();
-      file.set_server(view.self);
-      file.set_name(name);
-      file.set_bytes(bytes);
-      if (auto receipt = read_receipt(entry.path())) *file.mutable_receipt() = std::move(*receipt);
-      file.set_is_damaged(!checker_.seems_sound(entry.path(), file.receipt(), deadline));
+      std::optional<ListedFile> file = checker_.glance_at(entry.path(), deadline);
+      if (!file) continue;
+      file->set_server(view.self);
+      file->set_has_layout_route(true);
+      *files.add_files() = std::move(*file);
     }
   }
   return files;
@@ -579,15 +594,16 @@ void Snapshots::remove_replaced_files(RunId run, Step step) {
   const PoolView view = pool_.watch.view()->for_run(run);
   if (view.run().id() == 0 || !was_scheduled(view, view.run(), step)) return;
   Listing listing = ask_for_files(view, Audience::everyone, step);
-  const std::map<std::string, SnapshotFile> whole = whole_files(view, step, listing.files[step]);
-  for (const SnapshotFile& file : listing.files[step]) {
+  const std::map<std::string, ListedFile> whole = whole_files(view, step, listing.files[step]);
+  for (const ListedFile& file : listing.files[step]) {
     if (file.server() != view.self || !is_replaced(file, whole)) continue;
     const fs::path path = folder_of(run) / file.name();
     const std::lock_guard lock(publishing_mutex_);
-    SnapshotFile now;  // The listing came through other servers, and may be old.
-    if (auto receipt = read_receipt(path)) *now.mutable_receipt() = std::move(*receipt);
-    now.set_is_damaged(now.receipt().file_bytes() > 0 && !checker_.seems_sound(path, now.receipt(), {}));
-    if (is_replaced(now, whole)) remove_with_receipt(path);
+    // The listing came through other servers, and may be old.
+    std::optional<ListedFile> now = checker_.glance_at(path, {});
+    const bool is_being_finished = now && now->receipt().has_file_bytes() && now->receipt().file_bytes() == 0;
+    if (is_being_finished) now->set_is_damaged(false);
+    if (now && is_replaced(*now, whole)) remove_with_receipt(path);
   }
 }
 
@@ -596,9 +612,9 @@ bool Snapshots::is_to_be_mended(RunId run, Step step, uint64_t new_layout) {
   const PoolView view = pool_.watch.view()->for_run(run);
   if (view.run().id() == 0 || !was_scheduled(view, view.run(), step)) throw DataError("that snapshot is not finished");
   Listing listing = ask_for_files(view, Audience::everyone, step);
-  const std::vector<SnapshotFile>& files = listing.files[step];
+  const std::vector<ListedFile>& files = listing.files[step];
   return whole_files(view, step, files).empty() &&
-         (files.empty() || has_lost_a_file(files, listing.silent_servers, new_layout));
+         (files.empty() || has_lost_a_file(files, listing.silent, new_layout));
 }
 
 // Any member may lead, and a leader can turn the note back. So this server also goes by what it has seen of the note
@@ -682,8 +698,10 @@ Snapshots::Listing Snapshots::ask_for_files(const PoolView& view, Audience audie
   const net::TreeResult result =
       pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets_of(view, audience), kListingTime);
   auto listed = parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
-  Listing listing{.silent_servers = result.failed.size() + result.unasked.size()};
-  for (SnapshotFile& file : *listed.mutable_files()) {
+  Listing listing;
+  listing.silent.insert(result.failed.begin(), result.failed.end());
+  listing.silent.insert(result.unasked.begin(), result.unasked.end());
+  for (ListedFile& file : *listed.mutable_files()) {
     if (const std::string gone = name_on_receipt(file.name()); is_snapshot_name(gone)) {
       listing.taken_away.insert(step_of_snapshot(gone));
     }
@@ -701,22 +719,22 @@ HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& req
   Json whole_list = Json::array(), incomplete_list = Json::array();
   std::set<Step> whole_steps;
   for (const auto& [step, files] : listing.files) {
-    std::map<std::string, SnapshotFile> by_name = whole_files(view, step, files);
+    std::map<std::string, ListedFile> by_name = whole_files(view, step, files);
     const bool is_whole = !by_name.empty();
     if (is_whole) {
       whole_steps.insert(step);
     } else {
-      for (const SnapshotFile& file : files) by_name[file.name()] = file;
+      for (const ListedFile& file : files) by_name[file.name()] = file;
     }
     for (const auto& [name, file] : by_name) {
       const std::string url =
-          fmt::format("{}/v1/runs/{}/snapshots/{}", find_member(*view.config, file.server())->server().url(),
-                      run_id_text(view.selected), name);
+          fmt::format("{}/v1/runs/{}/snapshots/{}{}", find_member(*view.config, file.server())->server().url(),
+                      run_id_text(view.selected), file.has_layout_route() ? layout_text(file) + "/" : "", name);
       (is_whole ? whole_list : incomplete_list).push_back({{"name", name}, {"bytes", file.bytes()}, {"url", url}});
     }
   }
   return json_response({{"pending", has_run && snapshots_pending(view)},
-                        {"silent_servers", listing.silent_servers},
+                        {"silent_servers", listing.silent.size()},
                         {"files", std::move(whole_list)},
                         {"incomplete_files", std::move(incomplete_list)},
                         {"missing_steps", has_run ? missing_steps(view, whole_steps) : std::vector<uint64_t>()}});
@@ -729,12 +747,28 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& req
   if (!fs::is_regular_file(path)) {
     throw HttpError(404, "this server has no such file; /v1/snapshots says where each is");
   }
-  auto file = std::make_shared<const OpenFile>(path);
-  if (const auto receipt = read_receipt(path); receipt && !checker_.check(path, *file, *receipt)) {
+  auto opened = std::make_shared<const OpenFile>(path);
+  ListedFile file;
+  run_serially([&] { file = checker_.check(path, *opened); });
+  if (file.is_damaged()) {
     throw HttpError(503,
                     "this file is damaged or unfinished; /v1/snapshots lists its step once it has been written again");
   }
-  return stream_file(std::move(file), "application/x-hdf5");
+  if (const auto layout = request.captures.find("layout");
+      layout != request.captures.end() && layout->second != layout_text(file)) {
+    throw HttpError(410, "this snapshot has been written again; /v1/snapshots lists its new files");
+  }
+  if (!file.has_receipt()) {
+    const Step step = step_of_snapshot(name);
+    const std::map<std::string, ListedFile> whole =
+        whole_files(view, step, ask_for_files(view, Audience::everyone, step).files[step]);
+    const auto was_read = [](const auto& entry) { return entry.second.has_contents(); };
+    if (!whole.contains(name) || !std::ranges::all_of(whole, was_read) ||
+        from_wire(whole.at(name).contents().tally()) != from_wire(file.contents().tally())) {
+      throw HttpError(503, "this file has no receipt, and cannot be checked until all files of its step add up");
+    }
+  }
+  return stream_file(std::move(opened), "application/x-hdf5");
 }
 
 }  // namespace driftwell

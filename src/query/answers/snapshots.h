@@ -26,6 +26,9 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config);
 // Only those about skipped snapshots.
 std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config);
 
+// For a run whose period has just been changed. No step that was dealt with before is owed a snapshot by the new one.
+void begin_new_snapshot_period(const pb::ClusterConfig& config, pb::Run& run);
+
 // Any thread.
 class Snapshots {
  public:
@@ -44,9 +47,9 @@ class Snapshots {
 
  private:
   struct Listing {
-    std::map<Step, std::vector<SnapshotFile>> files;
+    std::map<Step, std::vector<ListedFile>> files;
     std::set<Step> taken_away;  // A receipt is left without its file, so the disk was not lost.
-    size_t silent_servers = 0;
+    std::set<ServerId> silent;
   };
 
   // What the leader knows of one run's snapshots that have lost a file.
