@@ -3,6 +3,7 @@
 import io
 import json
 import os
+import time
 import warnings
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -10,12 +11,13 @@ from urllib.parse import urlsplit
 import numpy as np
 
 from .answers import Answer
-from .errors import BadRequest, DriftwellError, NotAllowed, NotFound
+from .errors import BadRequest, DriftwellError, NotAllowed, NotFound, StepGone
 from .servers import RunRoutes, Servers, parse_address
 from .step import Step, id_list, whole_file
 from .units import DIMENSIONS, NUMBER, Units
 
 PROGRESS_EVERY_S = 1
+ENDED = "finished", "stopped", "failed"
 # Columns of the history: the name here, and the name in a commit.
 HISTORY = {"step": "step", "time": "time", "kinetic_energy": "kinetic", "potential_energy": "potential",
            "energy": "energy", "momentum": "momentum", "angular_momentum": "angular_momentum", "interval": "interval_s"}
@@ -44,9 +46,16 @@ def connect(url=None, token=None, ca=None, patience_s=120, progress=True, run=No
     return _open(Servers(urls, token, ca, patience_s, progress), run)
 
 
+def _stem_of(file):
+    """What the names of one snapshot's files begin with."""
+    return file["name"].partition(".")[0]
+
+
 def _open(servers, name):
     run = Run(RunRoutes(servers, name))
-    run.status()
+    status = run.status()
+    if status.get("run") and status.get("leader"):  # Without a leader, the first query settles which run is meant.
+        run._catch_up()
     return run
 
 
@@ -79,9 +88,16 @@ class Run(Step):
         """Waits until that step is committed, by default the run's last, and returns its Step. It waits through pauses
         and other runs' turns, and raises a DriftwellError if the run ends sooner."""
         with self._servers.pool.progress_bar(desc=self.name, unit="step") as bar:
+            is_current = False
             while True:
                 status = self.status()
                 run, newest = status["run"], status["step"]
+                has_ended = run is None or run["stage"] in ENDED or (step is None and run["last_step"] is None)
+                if has_ended and not is_current:  # The operator may have resumed it since.
+                    self._catch_up()
+                    is_current = True
+                    continue
+                is_current = False
                 if run is None:
                     raise NotFound("the pool has no run yet")
                 goal = run["last_step"] if step is None else step
@@ -89,7 +105,7 @@ class Run(Step):
                     raise BadRequest("this run has no last step, so name the step to wait for")
                 if newest is not None and newest >= goal:
                     return self.at(goal)
-                if run["stage"] in ("finished", "stopped", "failed"):
+                if run["stage"] in ENDED:
                     raise DriftwellError(f"the run is {run['stage']} at step {newest}. {run['failure']}".strip())
                 bar.total = goal - run["first_step"]
                 bar.update(max((newest or 0) - run["first_step"], 0) - bar.n)
@@ -142,14 +158,41 @@ class Run(Step):
         return listing["files"]
 
     def download(self, files, folder="."):
-        """Fetches some of `snapshots()` from the servers that have them, and returns their paths."""
+        """Fetches some of `snapshots()` from the servers that have them, and returns their paths. If the pool writes
+        a snapshot again meanwhile, it divides the particles anew, so all of its new files come in place of the old."""
         Path(folder).mkdir(parents=True, exist_ok=True)
-        paths = [Path(folder, Path(entry["name"]).name) for entry in files]
-        for entry, path in zip(files, paths):
-            url = urlsplit(entry["url"])
-            with whole_file(path) as file:
-                self._servers.pool.fetch(file, url.path, server=f"{url.scheme}://{url.netloc}")
-        return paths
+        by_step = {}
+        for entry in files:
+            by_step.setdefault(_stem_of(entry), []).append(entry)
+        return [path for entries in by_step.values() for path in self._download_step(entries, folder)]
+
+    def _download_step(self, files, folder):
+        paths = []
+        try:
+            for entry in files:
+                url, path = urlsplit(entry["url"]), Path(folder, Path(entry["name"]).name)
+                with whole_file(path) as file:
+                    self._servers.pool.fetch(file, url.path, server=f"{url.scheme}://{url.netloc}")
+                paths.append(path)
+            return paths
+        except (NotFound, StepGone):
+            deadline = time.monotonic() + self._servers.pool.patience_s
+            while True:
+                listing = self._get("snapshots")
+                new = [entry for entry in listing["files"] if _stem_of(entry) == _stem_of(files[0])]
+                is_under_way = any(_stem_of(entry) == _stem_of(files[0]) for entry in listing["incomplete_files"])
+                if new or not is_under_way or time.monotonic() > deadline:
+                    break
+                time.sleep(PROGRESS_EVERY_S)
+            if not new or entry["url"] in [other["url"] for other in new]:
+                raise
+        for path in paths:
+            path.unlink()
+        return self._download_step(new, folder)
+
+    def _catch_up(self):
+        """A server answers this only when it knows all that the pool has committed."""
+        self._get("steps")
 
     def _get(self, path, **parameters):
         file = io.BytesIO()

@@ -14,12 +14,14 @@ from tqdm.auto import tqdm
 from .errors import DriftwellError, Unavailable, error_for
 
 CONNECT_TIMEOUT_S = 3
-# The silence after which a server counts as hung. It doubles each time, in case it is the query that is slow.
+# The silence after which another server is asked. It doubles if the first is alive, since then the query is slow.
 FIRST_SILENCE_S = 15
+SIGN_OF_LIFE_S = 3
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
 SERVERS_BEFORE_A_PAUSE = 3
 PIECE_BYTES = 1 << 20
 PROGRESS_AFTER_S = 2
+MAY_BE_STALE = "status", "history"  # A server that is behind gives what it last knew.
 
 
 class _TryAgain(Exception):
@@ -63,7 +65,7 @@ class Servers:
         self._urls = list(urls)  # The first is the one to ask.
         self._token = token
         self._verify = str(ca) if ca else True
-        self._patience_s = patience_s
+        self.patience_s = patience_s
         self._progress = progress
         self._has_answered = False
         self._lock = threading.Lock()
@@ -90,12 +92,15 @@ class Servers:
         """Leaves a whole answer in `file`, rewound, and returns its headers. With `server`, asks that one alone. A step
         that is being recomputed is waited for, unless `waits_for_step` is false, which raises BeingRecomputed."""
         query = {name: _as_text(value) for name, value in (parameters or {}).items() if value is not None}
-        deadline = time.monotonic() + self._patience_s
+        deadline = time.monotonic() + self.patience_s
         silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0
         last_refusal = None  # It may say what the pool waits for, which is worth more than a dead server's silence.
+        hung = set()
         while True:
             url, asked_pause_s = server or self.url, 0
             try:
+                if hung and not self._is_alive(url):  # Servers often hang together.
+                    raise requests.Timeout()
                 return self._attempt(file, method, url + path, query, body, silence_s)
             except BeingRecomputed as refusal:
                 if not waits_for_step:
@@ -107,17 +112,38 @@ class Servers:
                 last_refusal = url, why
             except requests.ReadTimeout:
                 why = f"it was silent for {silence_s} s"
-                silence_s *= 2
+                if self._is_alive(url):
+                    silence_s *= 2
+                else:
+                    self._note_hang(url, hung)
             except requests.RequestException as error:
                 why = self._explain(error, url, failures)
+                if isinstance(error, requests.Timeout):
+                    self._note_hang(url, hung)
             failures += 1
             if time.monotonic() >= deadline:
                 url, why = last_refusal or (url, why)
-                raise Unavailable(f"no answer in {self._patience_s} s and {failures} attempts; at {url}: {why}")
+                raise Unavailable(f"no answer in {self.patience_s} s and {failures} attempts; at {url}: {why}")
             self._move_on(url)
             if asked_pause_s or failures % min(SERVERS_BEFORE_A_PAUSE, len(self._urls)) == 0:
                 time.sleep(max(asked_pause_s, pause_s) * random.uniform(1, 1.5))
                 pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+
+    def _is_alive(self, url):
+        """False if it is silent. A server that refuses the connection costs no time."""
+        try:
+            self._session().get(url + "/", verify=self._verify, stream=True, allow_redirects=False,
+                                timeout=SIGN_OF_LIFE_S).close()
+        except requests.RequestException as error:
+            return not isinstance(error, requests.Timeout)
+        return True
+
+    def _note_hang(self, url, hung):
+        """The addresses that were given are often those of one lab, so the rest get a random order."""
+        if not hung and self._has_answered:
+            with self._lock:
+                self._urls[1:] = random.sample(self._urls[1:], len(self._urls) - 1)
+        hung.add(url)
 
     def _explain(self, error, url, earlier_failures):
         """Says why an attempt failed. If no address has ever worked, that is a mistake that waiting will not mend."""
@@ -181,7 +207,8 @@ class Servers:
 
 
 class RunRoutes:
-    """The routes about one run. From the first answer on they use its ID, so that they never turn to another run."""
+    """The routes about one run. From the first answer that is not stale they use its ID, so that they never turn to
+    another run."""
 
     def __init__(self, servers, run=None):
         """`run` is a name or an ID, or None for the default run."""
@@ -196,7 +223,7 @@ class RunRoutes:
         run = self.id or self.name
         path = f"/v1/runs/{quote(run, safe='')}/{route}" if run else f"/v1/{route}"
         headers = self.pool.fetch(file, path, *request, **options)
-        if self.id is None and "Driftwell-Run-Id" in headers:
+        if self.id is None and "Driftwell-Run-Id" in headers and route not in MAY_BE_STALE:
             self.name, self.id = headers["Driftwell-Run"], headers["Driftwell-Run-Id"]
         return headers
 

@@ -30,6 +30,8 @@ def id_list(ids):
     """The body that selects these IDs, or None to select by no IDs."""
     if ids is None:
         return None
+    if isinstance(ids, str):
+        return ids
     # A list never goes through NumPy, which would round one that mixes IDs above and below 2**63.
     if isinstance(ids, np.ndarray):
         ids = ids.ravel().tolist()
@@ -39,10 +41,12 @@ def id_list(ids):
 def cut_list(cuts):
     """Spells {quantity: (low, high)} as the API does. None or an infinity leaves that side open."""
 
-    def limit(value):
-        return "" if value is None or np.isinf(value) else str(value)
+    def limit(value, open_end):
+        if value is None or value == open_end:
+            return ""
+        return str(-np.sign(open_end) * np.finfo(float).max if np.isinf(value) else value)
 
-    return [f"{quantity}:{limit(low)}:{limit(high)}" for quantity, (low, high) in cuts.items()] or None
+    return [f"{quantity}:{limit(low, -np.inf)}:{limit(high, np.inf)}" for quantity, (low, high) in cuts.items()] or None
 
 
 @contextlib.contextmanager
@@ -121,17 +125,27 @@ class Step:
         """The frame of a disc, as keywords for other queries. Its `centre` is the selection's nucleus, as `centres` finds
         it. The `velocity` and the direction of angular momentum (`pole`) are those of all that lies within `radius` of
         there. Select the bulge too if there is one, since it marks the centre best."""
+        if selection.get("pole") is not None:
+            raise BadRequest("a frame finds its own pole, so leave that out")
         peak = self.centres(count=1, **selection)
         if len(peak.centres) == 0:
             raise BadRequest("the selection has too few particles to have a centre")
         same_step = copy.copy(self)
         same_step.step = peak.step
         centre = peak.centres[0]
-        sphere = same_step.sums(centre, **dict(selection, sphere=(centre, radius)))
+        # A cut refers to the selection's own frame, so it must not be moved to the frame that is being found.
+        selection = dict(selection, sphere=(centre, radius))
+        if not selection.get("cut"):
+            selection["centre"] = centre
+        sphere = same_step.sums(**selection)
         if sphere.mass == 0:
             raise BadRequest("the selection has no mass within that radius of its densest point")
         velocity = sphere.mean_velocity
-        spin = same_step.sums(centre, velocity, **dict(selection, sphere=(centre, radius))).angular_momentum
+        if selection.get("cut"):
+            origin = np.zeros(3) if selection.get("centre") is None else selection["centre"]
+            spin = sphere.angular_momentum - np.cross(sphere.centre_of_mass - origin, sphere.momentum)
+        else:
+            spin = same_step.sums(**dict(selection, velocity=velocity)).angular_momentum
         if not spin.any():
             raise BadRequest("the selection has no angular momentum within that radius")
         return dict(centre=centre, velocity=velocity, pole=spin / np.linalg.norm(spin))

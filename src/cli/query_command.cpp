@@ -39,7 +39,10 @@ std::string target_of(const QueryOptions& options) {
   for (const std::string& parameter : options.parameters) {
     const size_t equals = parameter.find('=');
     if (equals == std::string::npos) throw InputError("write '{}' as NAME=VALUE", parameter);
-    parameters[parameter.substr(0, equals)] = parameter.substr(equals + 1);
+    const std::string name = parameter.substr(0, equals);
+    if (!parameters.emplace(name, parameter.substr(equals + 1)).second) {
+      throw InputError("{} is given twice; a list has commas between its values", name);
+    }
   }
   const std::string extension = options.out.extension();
   if (std::set<std::string>{".hdf5", ".npz", ".npy", ".png"}.contains(extension)) {

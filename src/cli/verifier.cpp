@@ -76,7 +76,11 @@ Record read_record(const std::string& path) try {
                                 .digest_on_old_grid = stretch.value("digest_on_old_grid", "")});
   }
   for (const Json& entry : json.at("digests")) {
-    if (!entry.at(1).is_null()) record.digests[entry.at(0)] = entry.at(1);
+    if (entry.at(1).is_null()) continue;
+    const std::string digest = entry.at(1);
+    if (record.digests.emplace(entry.at(0), digest).first->second != digest) {
+      throw DataError("it has two digests for step {}", entry.at(0).dump());
+    }
   }
   if (record.stretches.empty() || record.digests.empty()) throw InputError("{} lists no step", path);
   if (record.digests.begin()->first < record.stretches.front().first_step)

@@ -140,6 +140,53 @@ def test_a_hung_server_is_left_for_another(monkeypatch):
             released.set()
 
 
+def test_hung_servers_do_not_make_it_more_patient_but_a_slow_query_does(monkeypatch):
+    silences = []
+
+    def attempt(_self, _file, _method, url, _query, _body, silence_s):
+        silences.append(silence_s)
+        if url.startswith("http://hung") or silence_s < 2 * servers.FIRST_SILENCE_S:
+            raise servers.requests.ReadTimeout()
+
+    monkeypatch.setattr(servers.Servers, "_attempt", attempt)
+    monkeypatch.setattr(servers.Servers, "_is_alive", lambda _, url: "hung" not in url, raising=False)
+    pool = servers.Servers(["http://hung1", "http://hung2", "http://hung3", "http://a", "http://b"], "token", None, 60, False)
+    pool._has_answered = True
+    pool.fetch(None, "/v1/status")
+    assert silences == [servers.FIRST_SILENCE_S, servers.FIRST_SILENCE_S, 2 * servers.FIRST_SILENCE_S]
+
+
+def test_a_snapshot_that_is_written_again_during_its_download_is_fetched_anew(tmp_path):
+    def files(layout, count):
+        names = [f"snapshot_000005.{number}.hdf5" for number in range(count)]
+        return [{"name": name, "url": f"{url}/v1/snapshots/{layout}/{name}"} for name in names]
+
+    def respond(target):
+        if target in ("/v1/status", "/v1/snapshots"):
+            return json_answer({"servers": [], "files": files("new", 2), "incomplete_files": []})
+        return refusal(410) if "old/snapshot_000005.3" in target else Answer(200, {}, target.split("/")[3].encode())
+
+    with stand_in(respond) as url:
+        paths = driftwell.connect(url, "token").download(files("old", 4), tmp_path)
+    assert sorted(tmp_path.iterdir()) == paths and [path.read_text() for path in paths] == ["new", "new"]
+
+
+def test_a_stale_status_chooses_no_run_and_ends_no_wait():
+    caught_up = []
+
+    def respond(target):
+        if target.endswith("/steps"):
+            caught_up.append(target)
+        last_step = 9 if len(caught_up) > 1 else 5  # The run is given more steps after the script has connected.
+        run = {"stage": "finished", "last_step": last_step}
+        return json_answer({"servers": [], "leader": "a", "run": run, "step": last_step}, Driftwell_Run="job",
+                           Driftwell_Run_Id="new" if caught_up else "deleted")
+
+    with stand_in(respond) as url:
+        run = driftwell.connect(url, "token", run="job")
+        assert (run.id, run.wait().step) == ("new", 9)
+
+
 def test_the_token_goes_to_no_less_safe_an_address():
     pool = servers.Servers(["https://a.example:7403"], "token", None, 0, False)
     pool.learn(["https://b.example:7403", "http://c.example:7403", "https://127.0.0.1:7403", ""])

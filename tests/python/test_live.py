@@ -1,5 +1,6 @@
 """The Python package, its guide and its example, against live pools."""
 
+import json
 import os
 import re
 import socket
@@ -74,6 +75,30 @@ def test_reductions_and_their_units(run, world):
     assert (speeds.units["x_edges"], seen.units["density"]) == ("km/s", "1/kpc**2")
     assert shells.units["density"] == "(1e10*Msun)/kpc**3"
     assert "count: 20000\n" in repr(sums)
+
+
+def test_a_frame_is_the_same_whether_a_cut_or_a_box_selects_its_particles(run):
+    by_box = run.frame(10, types=[2, 3], box=(0, -1e9, -1e9, 1e9, 1e9, 1e9))
+    by_cut = run.frame(10, types=[2, 3], cut={"x": (0, None)})
+    for name, value in by_box.items():
+        np.testing.assert_allclose(by_cut[name], value, atol=0.01, rtol=0.01)
+
+
+def test_ids_as_text_and_infinite_limits(run):
+    assert list(run.particles(ids="4,8,15").ids) == [4, 8, 15]
+    assert run.sums(cut={"r": (np.inf, None)}).count == run.sums(cut={"x": (None, -np.inf)}).count == 0
+
+
+def test_verify_refuses_two_digests_for_one_step(run, tmp_path):
+    record = run.provenance()
+    record["digests"].insert(3, [3, "0" * 32])
+    (tmp_path / "record.json").write_text(json.dumps(record))
+    assert "two digests" in program.driftwell("verify", tmp_path / "record.json", check=False).stderr
+
+
+def test_the_command_line_drops_no_parameter(pool):
+    done = program.driftwell("query", "--from", pool.dir, "sums", "cut=z:-1:1", "cut=x:0:", check=False)
+    assert done.returncode == 2 and "twice" in done.stderr
 
 
 def test_the_run_as_a_whole(run, world, tmp_path):
