@@ -1,15 +1,15 @@
-# The other servers can exceed `--memory` while one is leaving, barred or too slow (open)
+# The other servers could exceed `--memory` while one was leaving, barred or too slow
 
 **Found by.** An independent review of the first fixes.
 
-**How it shows.** Four servers have room for 5,000 particles each, and the run has 16,500. One is told to stop, and hands its
-particles over. The other three then compute steps with more particles than they have memory for.
+**How it showed.** Four servers had room for 5,000 particles each, and the run had 16,500. One was told to stop, and handed its particles over. The other three then computed steps with more particles than they had memory for, and went on so.
 
-**Cause.** [The leader's check of memory](bug-run-exceeds-memory.md) counts every server that is present. The balancer gives no particles to
-a server that is leaving, barred or too slow, and raises the others' limits if the run does not fit in them.
+**The cause.** [The leader's check of memory](bug-run-exceeds-memory.md) counted every server that was present, and only when an epoch opened. The balancer gives no particles to
+a server that is leaving, barred, full or too slow, and raises the others' limits if the run does not fit in them.
 
-**Why it is open.** No fix has been tried. If the leader counted only the servers that may own particles, the run would wait, but a server
-hands its slices over by way of further steps, so it could never leave. If the server kept its particles, its removal would never end.
-A fix needs a handover that takes no step, and an end of the epoch whenever a server is found too slow.
+**The fix.** The leader counts only the servers that may own particles, and does so all the time. If they lack the memory, it opens an epoch that takes no steps and says why. A leaving server's slices are then copied as those of a paused run are.
+The run goes on as soon as there is memory again. The balancer gives slow servers work if the others lack the memory.
 
-**Test.** `tests/known_issues/test_memory_while_a_server_leaves.py`, which is expected to fail.
+**The test.** `tests/cluster/test_memory_after_a_departure.py` and `Balancer.AVerySlowServerKeepsParticlesIfTheOthersLackTheMemory`.
+
+**The cost.** In a pool whose memory is nearly full, the run waits when one server leaves or its disk fills, and a very slow server sets the pace.

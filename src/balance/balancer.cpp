@@ -43,9 +43,9 @@ struct Balancer::State {
 
   bool knows_loads() const { return mode == BalanceMode::adaptive && speeds.measured() && costs.measured(); }
 
-  Draft new_draft(const WorkerSet& worker_set) const {
-    if (mode == BalanceMode::adaptive) return {worker_set, speeds.estimates(worker_set)};
-    return {worker_set, std::vector<SpeedEstimate>(worker_set.servers.size())};
+  Draft new_draft(const WorkerSet& worker_set, double particles) const {
+    if (mode == BalanceMode::adaptive) return {worker_set, speeds.estimates(worker_set), particles};
+    return {worker_set, std::vector<SpeedEstimate>(worker_set.servers.size()), particles};
   }
 
   // The first stage: loads the plan with the costs that its bins will have, divided at every key that may become a cut.
@@ -113,14 +113,16 @@ Balancer::~Balancer() = default;
 
 Plan Balancer::first_plan(const WorkerSet& worker_set, const std::vector<Key>& sample, uint64_t count) {
   state_->speeds.adopt_stated_speeds(worker_set);
-  Draft draft = state_->new_draft(worker_set);
+  Draft draft = state_->new_draft(worker_set, static_cast<double>(count));
   return state_->open_epoch(draft, divide_sample(draft, sample, count, state_->ids), {});
 }
 
 Plan Balancer::recover(const WorkerSet& worker_set, const std::vector<FoundSlice>& found, const Plan& previous) {
   for (const SlicePlan& slice : previous.slices) state_->ids.note(slice.id);
   state_->speeds.adopt_stated_speeds(worker_set);
-  Draft draft = state_->new_draft(worker_set);
+  double particles = 0;
+  for (const FoundSlice& slice : found) particles += static_cast<double>(slice.count);
+  Draft draft = state_->new_draft(worker_set, particles);
   return state_->open_epoch(draft, adopt_found(draft, found, previous), previous);
 }
 
@@ -140,7 +142,7 @@ void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
 Plan Balancer::revise(const WorkerSet& worker_set, const Plan& current) {
   State& state = *state_;
   ++state.steps_ahead;
-  Draft draft = state.new_draft(worker_set);
+  Draft draft = state.new_draft(worker_set, state.count());
   if (current.slices.empty()) return {{}, relay_tree(draft, current.parents)};
   DW_CHECK(!state.partition.domains.empty());
 
@@ -160,7 +162,7 @@ Plan Balancer::revise_with_preview(const WorkerSet& worker_set, const Plan& curr
   ++state.steps_ahead;
   state.preview_steps = std::max(state.preview_steps - 1, 0);
   for (const SlicePlan& slice : current.slices) state.ids.note(slice.id);
-  Draft draft = state.new_draft(worker_set);
+  Draft draft = state.new_draft(worker_set, state.count());
   // Every particle may well be an arrival.
   for (Worker& worker : draft.workers)
     worker.max_owned *= kMemoryBytesOwned / (kMemoryBytesOwned + kMemoryBytesArrived);

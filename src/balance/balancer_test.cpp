@@ -288,6 +288,16 @@ TEST(Balancer, RespectsLimitsOnMemoryAndDisk) {
   EXPECT_LE(pool.held(id_of(pool, 4)), 1'500'000);
 }
 
+TEST(Balancer, AVerySlowServerKeepsParticlesIfTheOthersLackTheMemory) {
+  constexpr uint64_t kRoom = 560'000;
+  PoolModel pool({.servers = 40, .labs = 4, .particles_each = 5e5});
+  for (ModelServer& server : pool.servers()) server.traits.memory_bytes = 260 * kRoom;
+  run(pool, 10);
+  for (size_t i = 10; i < 18; ++i) pool.servers()[i].speed = 0.07;
+  run(pool, 40);
+  for (const ModelServer& server : pool.servers()) EXPECT_LE(pool.owned(server.traits.id), kRoom);
+}
+
 TEST(Balancer, ALimitOnStoredBytesTakesBackupsFirstAndHoldsInTheNextPlan) {
   for (const auto& [servers, seed] : {std::pair<size_t, uint64_t>{4, 1}, {4, 3}, {12, 2}, {80, 1}}) {
     PoolModel pool({.servers = servers, .labs = 4, .seed = seed});

@@ -22,7 +22,8 @@ double particles_in(double limit_bytes, double bytes_each) {
 
 }  // namespace
 
-Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& speeds) {
+Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& speeds, double particles) {
+  double room_of_the_fit = 0;
   const auto lab_numbers = numbered(worker_set, &ServerTraits::lab);
   const auto machine_numbers = numbered(worker_set, &ServerTraits::machine);
   labs = static_cast<uint32_t>(lab_numbers.size());
@@ -33,6 +34,7 @@ Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& spee
     worker.voter = server.voter;
     worker.draining = server.draining;
     const double in_memory = particles_in(static_cast<double>(server.memory_bytes), kMemoryBytesOwned);
+    if (!worker.draining && worker.fitness == Fitness::fit) room_of_the_fit += in_memory;
     const auto disk_bytes = static_cast<double>(server.disk_bytes);
     worker.max_held =
         std::min(particles_in(disk_bytes, kDiskBytesHeld), particles_in(server.store_limit_bytes, kStoredBytes));
@@ -48,8 +50,9 @@ Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& spee
   leader = find(worker_set.leader);
   DW_CHECK(leader != kNobody);
 
-  // Somebody has to do the work: first the slow servers, and failing them those that are leaving.
-  if (std::ranges::none_of(workers, &Worker::may_own)) {
+  // Somebody has to do the work: first the slow servers, and failing them those that are leaving. The slow ones are
+  // also needed if the others lack the memory.
+  if (std::ranges::none_of(workers, &Worker::may_own) || room_of_the_fit < kMinRoom * particles) {
     for (Worker& worker : workers) worker.fitness = Fitness::fit;
   }
   if (std::ranges::none_of(workers, &Worker::may_own)) {

@@ -76,7 +76,7 @@ class SliceIds {
 // The methods keep the workers' sums up to date. Call `recount` after changing bins or slices directly.
 struct Draft {
   // A draft without slices. `speeds` are in the order of the worker set.
-  Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& speeds);
+  Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& speeds, double particles);
 
   // Takes the slices of `plan`, without any backups that have left. Each of its cuts must start a bin of `profile`.
   void load(const Plan& plan, const std::vector<Bin>& profile);

@@ -36,8 +36,8 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
 Participants Leader::choose_worker_set(Participants present, RecoveryPoint& recovery_point) {
   const Duration waited = context_.now() - lacking_since_.value_or(context_.now());
   const auto recovery_point_for = [&](const Participants& participants) {
-    return choose_recovery_point(config(), parts_.metadata.history(), participants, *last_plan_, waited,
-                                 context_.options.timing.wait_for_holders);
+    return choose_recovery_point(config(), parts_.metadata.history(), participants, draining_among(participants),
+                                 *last_plan_, waited, context_.options.timing.wait_for_holders);
   };
   const auto start_of = [](const RecoveryPoint& o) {
     return o.found ? std::optional(o.found->version.step) : std::nullopt;
@@ -355,6 +355,11 @@ void Leader::review_epoch() {
   };
   if (!coordinator && std::ranges::any_of(leader_epoch.participants, has_room_again))
     return reopen("a disk has room again");
+  // A server hands its particles over by way of steps. If the rest lack the memory, the next epoch takes none.
+  if (leader_epoch.recovery_point.lacks_memory && !lacks_memory()) return reopen("there is enough memory again");
+  if (coordinator && coordinator->wants_more_steps() && lacks_memory()) {
+    return reopen("the servers that may own particles lack the memory for them");
+  }
   if (leader_epoch.recovery_point.replays_after &&
       context_.now() - *lacking_since_ > *leader_epoch.recovery_point.replays_after) {
     return reopen("the holders of lost slices have not returned");
@@ -363,11 +368,6 @@ void Leader::review_epoch() {
     return !member.failed_audit().empty() && leader_epoch.participants.contains(id_of(member.server()));
   };
   leader_epoch.winding_down |= coordinator && std::ranges::any_of(config().members(), is_waited_for);
-  // A server can leave without ending the epoch. If the rest lack the memory, the next epoch waits and says so.
-  const auto has_left = [&](const auto& entry) { return !departing_.contains(entry.first); };
-  leader_epoch.winding_down |=
-      stepping() && std::ranges::any_of(leader_epoch.released, has_left) &&
-      !lack_of_memory(active_run(config()), parts_.metadata.history(), leader_epoch.participants).empty();
   if (stepping()) return;
 
   const Plan& plan = coordinator ? *coordinator->latest().plan : *leader_epoch.replicator->committed_plan();

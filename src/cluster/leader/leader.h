@@ -119,6 +119,9 @@ class Leader {
   // leader_worker_set.cpp: servers coming and going.
   const pb::ClusterConfig& config() const;
   std::set<ServerId> barred_servers() const;
+  std::set<ServerId> faulty_servers() const;
+  std::set<ServerId> draining_among(const Participants& participants) const;
+  bool lacks_memory() const;
   bool shunned(ServerId server) const;
   bool may_join(ServerId server) const;
   void review_own_speed();

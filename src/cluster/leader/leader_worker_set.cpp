@@ -50,6 +50,29 @@ std::set<ServerId> Leader::barred_servers() const {
   return barred;
 }
 
+std::set<ServerId> Leader::faulty_servers() const {
+  std::set<ServerId> faulty = barred_servers();
+  for (const pb::MemberEntry& member : config().members()) {
+    if (!member.failed_audit().empty()) faulty.insert(id_of(member.server()));
+  }
+  return faulty;
+}
+
+// Those that are to own no particles. If that would be all, the sound servers must work, even if they are leaving.
+std::set<ServerId> Leader::draining_among(const Participants& participants) const {
+  const std::set<ServerId> faulty = faulty_servers();
+  std::set<ServerId> draining = ids_of(participants);
+  std::erase_if(draining, [&](ServerId id) {
+    return !departing_.contains(id) && !faulty.contains(id) && !disks_.is_relieved(id);
+  });
+  return draining.size() == participants.size() ? faulty : draining;
+}
+
+bool Leader::lacks_memory() const {
+  const Participants& participants = leader_epoch_->participants;
+  return !lack_of_memory(leader_epoch_->recovery_point.particles, participants, draining_among(participants)).empty();
+}
+
 bool Leader::shunned(ServerId server) const { return departing_.contains(server) || barred_servers().contains(server); }
 
 bool Leader::could_not_commit(ServerId server) const {
@@ -131,10 +154,7 @@ const pb::NodeStatus* Leader::participant(ServerId server) const {
 WorkerSet Leader::worker_set() const {
   WorkerSet worker_set{.leader = context_.self, .copies = copies_of(active_run(config()))};
   std::set<std::string> machines;
-  std::set<ServerId> faulty = barred_servers();
-  for (const pb::MemberEntry& member : config().members()) {
-    if (!member.failed_audit().empty()) faulty.insert(id_of(member.server()));
-  }
+  const std::set<ServerId> faulty = faulty_servers();
   const double step_s = parts_.metadata.history().typical_step_s();
   const std::map<ServerId, uint64_t> memory = usable_memory(leader_epoch_->participants);
   const double core_speed = speed_of_a_whole_core(leader_epoch_->participants);
@@ -152,7 +172,8 @@ WorkerSet Leader::worker_set() const {
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
   }
   // If all are draining, the balancer gives work to all. The sound servers must then do it, even if they are leaving.
-  if (machines.empty() && !faulty.empty()) {
+  // So they must if the others lack the memory, for the moment until the epoch ends.
+  if ((machines.empty() && !faulty.empty()) || (leader_epoch_->recovery_point.steps && lacks_memory())) {
     for (ServerTraits& server : worker_set.servers) server.draining = faulty.contains(server.id);
   }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.

@@ -70,19 +70,19 @@ std::map<ServerId, uint64_t> usable_memory(const Participants& servers) {
   return usable;
 }
 
-std::string lack_of_memory(const pb::Run& run, const History& history, const Participants& present) {
+std::string lack_of_memory(uint64_t particles, const Participants& present, const std::set<ServerId>& draining) {
   constexpr double kMiB = 1 << 20;
   double bytes = 0;
   for (const auto& entry : usable_memory(present)) {
+    if (draining.contains(entry.first)) continue;
     if (entry.second == 0) return {};
     bytes += static_cast<double>(entry.second);
   }
-  const uint64_t count = count_of(run, history);
-  const double needed = balance::kMemoryBytesOwned * static_cast<double>(count);
+  const double needed = balance::kMemoryBytesOwned * static_cast<double>(particles);
   if (needed <= bytes) return {};
   return fmt::format(
       "{} particles need at least {:.0f} MiB of memory, and the servers that are here have {:.0f} MiB for particles",
-      count, needed / kMiB, bytes / kMiB);
+      particles, needed / kMiB, bytes / kMiB);
 }
 
 bool has_failed_audit(const pb::ClusterConfig& config, ServerId server) {
@@ -91,8 +91,8 @@ bool has_failed_audit(const pb::ClusterConfig& config, ServerId server) {
 }
 
 RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const History& history,
-                                    const Participants& present, const Plan& previous, Duration waited,
-                                    Duration longest_wait) {
+                                    const Participants& present, const std::set<ServerId>& draining,
+                                    const Plan& previous, Duration waited, Duration longest_wait) {
   RecoveryPoint recovery_point;
   const pb::Run& run = active_run(config);
   if (run.id() == 0) return recovery_point;
@@ -129,7 +129,9 @@ RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const Histo
                                      std::move(full)};
     return recovery_point;
   }
-  if (std::string lack = lack_of_memory(run, history, present); !lack.empty()) {
+  recovery_point.particles = count_of(run, history);
+  if (std::string lack = lack_of_memory(recovery_point.particles, present, draining); !lack.empty()) {
+    recovery_point.lacks_memory = true;
     recovery_point.blocked_reason = {std::move(lack), missed_servers(config, newest, present, {})};
     return recovery_point;
   }

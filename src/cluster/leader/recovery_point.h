@@ -12,6 +12,8 @@ struct RecoveryPoint {
   bool replays = false;                   // It starts before the newest commit, and must recompute up to there.
   std::optional<Duration> replays_after;  // It waits for holders to return, but only for so long in all.
   BlockedReason blocked_reason;
+  uint64_t particles = 0;  // Of the run. It is 0 if the run is blocked whatever memory there is.
+  bool lacks_memory = false;
   std::vector<pb::Commit> adopted;  // The uncommitted steps up to `found`. They are committed once that is stored.
 };
 
@@ -19,8 +21,8 @@ struct RecoveryPoint {
 // the other servers there, in proportion to their threads.
 std::map<ServerId, uint64_t> usable_memory(const Participants& servers);
 
-// Why the run cannot fit in the memory of those present, or nothing.
-std::string lack_of_memory(const pb::Run& run, const History& history, const Participants& present);
+// Why the particles cannot fit in the memory of those present, or nothing. Servers that are `draining` own none.
+std::string lack_of_memory(uint64_t particles, const Participants& present, const std::set<ServerId>& draining);
 
 // Whether the server has failed an audit and could not be barred. No step is computed while such a server is present.
 bool has_failed_audit(const pb::ClusterConfig& config, ServerId server);
@@ -28,8 +30,8 @@ bool has_failed_audit(const pb::ClusterConfig& config, ServerId server);
 // `previous` is the last plan known. The holders of lost slices get as long to return as recomputing would take, but at
 // most `longest_wait`, of which `waited` has passed.
 RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const History& history,
-                                    const Participants& present, const Plan& previous, Duration waited,
-                                    Duration longest_wait);
+                                    const Participants& present, const std::set<ServerId>& draining,
+                                    const Plan& previous, Duration waited, Duration longest_wait);
 
 // Moves a recovery point that is at the newest commit forward, over the `finished` steps that follow it. A step is
 // committed only when it is on two machines. So each one that is passed over must be on two already, and the last needs
