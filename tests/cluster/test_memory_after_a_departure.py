@@ -1,5 +1,6 @@
 """A run waits when a server leaves in good order and the rest lack the memory for it."""
 
+import json
 import signal
 
 import pytest
@@ -19,10 +20,12 @@ def test_the_run_waits_until_there_is_memory_again(for_good, tmp_path):
         for name in NAMES:
             labs.start(name, labs.invite(name), "--memory", MEMORY, *(["--found"] if name == "a" else []))
         labs.wait_for_members(*NAMES)
-        labs.operate("submit", "--ic", IC)
+        labs.operate("submit", "--ic", IC, "--balance", "fixed")  # Or a fast server would be at its limit from the start.
         labs.advance()
         labs.operate("remove", "d") if for_good else labs.servers["d"].signal(signal.SIGTERM)
         labs.servers["d"].wait()
         wait_until(lambda: "of memory" in (labs.status().get("waiting") or ""), "the run to wait")
+        commits = json.loads(labs.request("a", f"/v1/history?from={max(1, labs.status()['step'] - 20)}").body)["commits"]
+        assert max(commit["costs"]["most_particles"] for commit in commits) <= ROOM
         labs.start("e", labs.invite("e"), "--memory", MEMORY)
         labs.advance()
