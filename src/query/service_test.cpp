@@ -222,7 +222,7 @@ TEST_F(QueryServiceTest, ACutOffServerShowsItsLastStepForAShortTimeAndThenNothin
     for (const Route& route : routes) {
       if (route.role == Role::anyone || route.pattern == "/v1/openapi.json") continue;
       const std::string path = fmt::format(fmt::runtime(route.pattern), fmt::arg("run", "first"), fmt::arg("step", 0),
-                                           fmt::arg("name", "snapshot_000000.0.hdf5"));
+                                           fmt::arg("layout", 0), fmt::arg("name", "snapshot_000000.0.hdf5"));
       const HttpResponse response = get(path, {.method = route.method});
       if (response.status != 503) patterns.insert(route.pattern);
     }
