@@ -138,9 +138,12 @@ void hide(pb::ClusterConfig& config, pb::Run& run) {
   alerts.erase(std::remove_if(alerts.begin(), alerts.end(), is_about_it), alerts.end());
 }
 
+// A step that was under way when the operator asked for none does not count, as the other servers cannot tell it from a
+// lie.
 bool has_replaced(const pb::ClusterConfig& config, const pb::Run& run, const Histories& histories) {
-  return run.replaces() != 0 && has_advanced(run, history_of(histories, run.id())) &&
-         !is_replacement_withdrawn(config, run);
+  if (run.replaces() == 0 || !has_advanced(run, history_of(histories, run.id()))) return false;
+  if (run.has_last_step() && run.last_step() <= run.first_step()) return false;
+  return !is_replacement_withdrawn(config, run);
 }
 
 // What is left to remove of the deleted runs that are no longer active.

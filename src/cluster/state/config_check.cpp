@@ -394,7 +394,10 @@ class Rules {
     if (next.deletions().contains(submitted.id())) return true;
     const pb::Run* run = find_run(next, submitted.id());
     if (!run || run->hidden()) return false;
-    return run->has_last_step_order() || !submitted.has_last_step() || submitted.last_step() > submitted.first_step();
+    if (!run->has_last_step() || run->last_step() > run->first_step()) return true;
+    // An earlier order may have allowed a step, unless this server has seen the pool commit this one first.
+    const pb::Run* known = find_run(old_, run->id());
+    return run->has_last_step_order() && !(known && are_equal(known->last_step_order(), run->last_step_order()));
   }
 
   void check_deletions(const Config& next) const {
@@ -480,15 +483,20 @@ bool has_key_of(const Config& config, const pb::Server& server) {
 
 }  // namespace
 
-std::string check_deadlines(const Config& known, const Config& next, Duration age, Signatures& signatures) {
+std::string check_deadlines(const Config& committed, const Config& accepted, const Config& next, Duration age,
+                            Signatures& signatures) {
   return objection_of([&] {
-    std::unordered_map<std::string_view, std::string_view> keys;
-    for (const pb::MemberEntry& member : known.members()) keys[member.server().name()] = member.server().credential();
+    // An honest leader may give up a removal or a new key that was only accepted.
+    std::set<std::pair<std::string_view, std::string_view>> keys;
+    for (const Config* known : {&committed, &accepted}) {
+      for (const pb::MemberEntry& member : known->members()) {
+        keys.emplace(member.server().name(), member.server().credential());
+      }
+    }
     for (const pb::MemberEntry& member : next.members()) {
       const pb::Server& server = member.server();
-      const std::string_view* key = find_in(keys, server.name());
       const uint32_t index = member.enrolment().certificate_index();
-      if ((key && *key == server.credential()) || !member.has_enrolment()) continue;
+      if (keys.contains({server.name(), server.credential()}) || !member.has_enrolment()) continue;
       require(std::cmp_less(index, next.lab_certificates_size()) &&
                   !signatures.had_expired(next.lab_certificates(static_cast<int>(index)), age),
               "the invitation of {:?} had expired before it was enrolled, by this server's clock", server.name());
