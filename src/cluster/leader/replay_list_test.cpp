@@ -293,6 +293,25 @@ TEST_F(ReplayListTest, ClientsShortReplaysCannotHoldBackALostStep) {
   EXPECT_EQ(find_restoring_replay(config, kFirst, {9900})->replay().stage(), pb::Replay::FINISHED);
 }
 
+TEST_F(ReplayListTest, ShortRestorationsCannotHoldBackALongOne) {
+  keep({100});
+  *unreadable = {{kFirst, {100}}};
+  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::KEPT, kFirst, {0}, 2);
+  take_inventory();
+  const RunId long_one = find_restoring_replay(config, kFirst, {100})->id();
+  for (uint64_t second = 0; second < 400; ++second) {
+    const auto is_short_and_under_way = [&](const pb::Run& run) {
+      return is_restoring(run) && run.id() != long_one && run.replay().stage() == pb::Replay::COMPUTING;
+    };
+    if (std::ranges::none_of(config.runs(), is_short_and_under_way)) {
+      const auto route = route_to_lost_steps(inputs(), config.runs(0), {Step{9990}}, Sources::lasting);
+      begin_restoring(config, inputs(), *route, kFirst);
+    }
+    pass_seconds(1);
+  }
+  EXPECT_EQ(find_run(config, long_one)->replay().stage(), pb::Replay::FINISHED);
+}
+
 TEST_F(ReplayListTest, ALongRestorationCannotHoldBackAClientsReplay) {
   keep({5000});
   *unreadable = {{kFirst, {5000}}};

@@ -207,14 +207,16 @@ RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& hist
 }
 
 // The one that can finish soonest, or 0. A blocked one comes last. Those that restore lost steps and those of clients
-// have the turns alternately, since either kind could otherwise hold back the other for ever.
-RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked) {
+// have the turns alternately, since either kind could otherwise hold back the other for ever. For the same reason, the
+// time that a restoring replay still needs is measured against its age ("highest response ratio next").
+RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked, uint64_t clock_ms) {
   std::optional<std::tuple<bool, bool, double, uint64_t, RunId>> best;
   for (const pb::Run& run : config.runs()) {
     if (!run.has_replay() || !can_work(config, histories, run)) continue;
     const bool has_had_its_turn = is_restoring(run) == config.turn().last_replay_restored();
-    const std::tuple rank(run.id() == blocked, has_had_its_turn, seconds_left(run, histories),
-                          steps_left(run, histories), run.id());
+    const uint64_t waited_ms = is_restoring(run) ? clock_ms - std::min(clock_ms, run.replay().stage_began_ms()) : 0;
+    const double need = seconds_left(run, histories) / static_cast<double>(waited_ms + 1);
+    const std::tuple rank(run.id() == blocked, has_had_its_turn, need, steps_left(run, histories), run.id());
     if (!best || rank < *best) best = rank;
   }
   return best ? std::get<4>(*best) : 0;
@@ -369,7 +371,7 @@ RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bo
   const pb::Turn& turn = config.turn();
   const RunId ordinary = turn.interrupted() != 0 ? choose_ordinary_run(config, histories, turn.interrupted(), false)
                                                  : choose_ordinary_run(config, histories, active.id(), blocked);
-  const RunId replay = choose_replay(config, histories, blocked ? active.id() : 0);
+  const RunId replay = choose_replay(config, histories, blocked ? active.id() : 0, clock_ms);
   if (ordinary == 0 && replay == 0) return active.hidden() ? 0 : active.id();
 
   // A turn lasts for at least one step, however long it takes to change from one run to another.
