@@ -141,17 +141,18 @@ An independent review read the other changes in this area.
 
 Two tests in `test_kept_steps.py` empty the disks of a slice's two holders, and expect the step to be lost. Once that slice had no particles, so the step was rightly pinned and the test failed.
 They now choose two servers without which some particles are missing. No assertion changed.
+An independent review found this justified. A step is whole if its slices add up to the commit, which an empty slice does not affect. The tests' own reader of disks
+now shows that particles are missing, so the step is lost in every run, and the product has no say in that choice.
 
 ## Expired invitations and revoked servers
 
 `test_servers_that_have_just_started_accept_no_enrolment_with_an_expired_invitation` was expected to fail, and is now an ordinary test. It now gives `trust-disks` before it revokes.
 All honest servers have restarted while the hostile member is absent, and they no longer count its append as having caught up, so they wait for the operator. The assertion is the same.
-This change waits for its review.
-An independent review found this justified. A step is whole if its slices add up to the commit, which an empty slice does not affect. The tests' own reader of disks
-now shows that particles are missing, so the step is lost in every run, and the product has no say in that choice.
+An independent review found this justified: the wait is the documented one after an outage with a member absent.
 
 `test_revoke_names_a_server_that_was_given_a_false_history` required that `revoke` names the server, and that emptying its disk cures it. `revoke` now mends the server itself. The new test requires that the server is named, that it then
-shows the true digest in three routes and reads the step, also after a restart, and that no alert is left. This change waits for its review.
+shows the true digest in three routes and reads the step, also after a restart, and that no alert is left. An independent review found it stricter than the old one.
+
 ## Leaving the grid in a pool
 
 `test_leaving_the_grid_stops_the_run_at_its_last_commit` has one particle at 5e14 beside kicks of 1e-4. No 64-bit grid holds both, so version 6 refuses the input, as it must.

@@ -191,6 +191,7 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
   const uint64_t since_ms = before.has_since_ms() ? before.since_ms() : inputs.clock_ms;
   const std::chrono::milliseconds waited(inputs.clock_ms - std::min(inputs.clock_ms, since_ms));
   const bool has_waited = waited >= kWaitsBeforeRestoring * inputs.timing.wait_for_holders;
+  const auto is_due = [&](const RunLoss& loss, Step step) { return has_waited || is_certain(loss, step); };
   if (!inputs.disks.full) {
     for (const RunLoss& loss : losses) {
       for (const auto& entry : loss.steps) {
@@ -201,7 +202,7 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
     }
     for (const RunLoss& loss : losses) {
       const auto is_read = [&](Step step) {
-        return is_wanted_by_a_client(config, *loss.run, step) && (has_waited || is_certain(loss, step));
+        return is_wanted_by_a_client(config, *loss.run, step) && is_due(loss, step);
       };
       restore_some(amend, inputs, loss, kMaxRestoringReplaysForClients, is_read);
     }
@@ -209,8 +210,7 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
       // One at a time for each run, so that the next can start from what this one restores.
       const auto is_its = [&](const pb::Run& other) { return other.replay().restores() == loss.run->id(); };
       if (std::ranges::any_of(config.runs(), is_its)) continue;
-      restore_some(amend, inputs, loss, kMaxUnawaitedRestoringReplays,
-                   [&](Step step) { return has_waited || is_certain(loss, step); });
+      restore_some(amend, inputs, loss, kMaxUnawaitedRestoringReplays, [&](Step step) { return is_due(loss, step); });
     }
   }
 

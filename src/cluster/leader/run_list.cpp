@@ -290,7 +290,9 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id(); });
   if (const pb::Run* parent = find_run(config, run.parent())) {
     run.set_parent_name(parent->name());
-    *run.mutable_joined_after() = parent->joined_after();
+    // Whenever a server joined the parent, it may work on all of the branch's own steps.
+    for (const auto& joined : parent->joined_after())
+      (*run.mutable_joined_after())[joined.first] = std::min(joined.second, run.first_step());
     if (parent->has_doubt() && parent->doubt().first_step() <= run.first_step()) {
       add_doubt(run, {parent->doubt().first_step()}, {std::min(parent->doubt().last_step(), run.first_step())});
     }

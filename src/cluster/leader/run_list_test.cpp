@@ -121,6 +121,19 @@ TEST_F(RunListTest, ANameCannotPassForAnId) {
   EXPECT_THAT(submit(2, 0, 0, 0, run_id_text(1)).message(), HasSubstr("ID"));
 }
 
+TEST_F(RunListTest, AServerThatJoinedTheParentLateCanSpoilAllStepsOfAnEarlyBranch) {
+  submit(1);
+  advance(1, 600);
+  note_newcomer(config, histories, server_id("faulty"));
+  submit(2, 1, 10);
+  advance(2, 40);
+  pb::MemberEntry faulty;
+  faulty.mutable_server()->set_name("faulty");
+  doubt_steps(config, histories, faulty, {});
+  EXPECT_EQ(find_run(config, 2)->doubt().first_step(), 11);
+  EXPECT_EQ(find_run(config, 2)->doubt().last_step(), 40);
+}
+
 TEST_F(RunListTest, ABranchIsInDoubtOnlyIfItLeavesItsParentAtADoubtfulStep) {
   submit(1);
   advance(1, 15);
