@@ -47,12 +47,15 @@ void HealthMonitor::sight(const pb::NodeStatus& status) {
 }
 
 // Every answer names the links that have lately stalled. That shows a failing lab to a new leader, which has had no
-// reports, and to one that had to end the last epoch on the first few.
+// reports, and to one that had to end the last epoch on the first few. A link to a server that has only just
+// started was bound to stall, and says nothing.
 std::optional<Culprit> HealthMonitor::failing_lab(const Participants& present) const {
+  const auto has_just_started = [&](ServerId id) { return present.contains(id) && !present.at(id).caught_up(); };
   Evidence evidence;
   for (const auto& [server, status] : present) {
     for (const ServerId peer : status.stalled_links()) {
-      if (peer != server && eligibility_.may_work(server) && eligibility_.may_work(peer)) evidence[{server, peer}] = 1;
+      if (peer == server || has_just_started(peer)) continue;
+      if (eligibility_.may_work(server) && eligibility_.may_work(peer)) evidence[{server, peer}] = 1;
     }
   }
   const std::optional<Culprit> culprit = blame(evidence, places_, context_.self);

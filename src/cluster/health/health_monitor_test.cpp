@@ -45,7 +45,7 @@ class HealthMonitorTest : public testing::Test {
   static ServerId id(int lab, int machine) { return id_of(server(lab, machine)); }
 
   // In the prepare round, two servers of `failing_lab` report stalled links to two healthy labs.
-  void begin_epoch(int failing_lab = -1) {
+  void begin_epoch(int failing_lab = -1, bool have_caught_up = true) {
     pb::ClusterConfig config;
     Participants present;
     for (int lab = 0; lab < kLabs; ++lab) {
@@ -54,6 +54,7 @@ class HealthMonitorTest : public testing::Test {
         if (!monitor.eligibility().may_work(id(lab, machine))) continue;
         pb::NodeStatus& status = present[id(lab, machine)];
         *status.mutable_server() = server(lab, machine);
+        status.set_caught_up(have_caught_up);
         if (lab != failing_lab || machine >= 2) continue;
         for (const ServerId peer : {id(0, 1 + machine), id(4, machine), id(5, machine)}) status.add_stalled_links(peer);
       }
@@ -91,6 +92,12 @@ TEST_F(HealthMonitorTest, TheRestOfAFailingLabIsLeftOutOnlyUpToAThirdOfThePool) 
   begin_epoch(3);
   EXPECT_FALSE(monitor.eligibility().may_work(id(3, 0)) || monitor.eligibility().may_work(id(3, 1)));
   EXPECT_TRUE(monitor.eligibility().may_work(id(3, 2)) && monitor.eligibility().may_work(id(3, 3)));
+}
+
+// Left out, the lab would not catch up, and could not help to make a quorum when another is lost.
+TEST_F(HealthMonitorTest, LinksThatStalledWhileThePoolWasStartingAreHeldAgainstNoLab) {
+  begin_epoch(1, /*have_caught_up=*/false);
+  EXPECT_EQ(monitor.eligibility().left_out(), 0);
 }
 
 TEST_F(HealthMonitorTest, AServerThatExitsDoesNotTakeItsLabWithIt) {
