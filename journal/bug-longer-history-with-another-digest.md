@@ -5,14 +5,14 @@
 **How it showed.** An independent review found it by reading. Faulty hardware spoils steps 10 and 11, which only the leader logs. The next epoch shows the true step 10. In a third
 election the old leader's history is the longest, so the candidate takes its step 10, or puts its step 11 after the true one.
 
-**The cause.** Answers to a poll were merged by their length alone, although a server's own log already let the later epoch decide between two digests.
+A second case needs no longer history. Two leaders in a row each log another digest of one step, and fail before a majority has it. A third shows the first digest.
+The second leader's commit then counted as the later one in an election, and in that server's own log for good.
 
-**The fix.** If two answers give a step different digests, the one whose newest commit is from the later epoch wins, however short it is.
+**The cause.** Answers to a poll were merged by their length alone. A server's own log went by the epoch of each commit, but a leader may show a commit that it has inherited from an earlier epoch.
 
-**The test.** `History.ALongerOneDoesNotReplaceAStepThatALaterEpochCommittedWithAnotherDigest`.
+**The fix.** Each journal and each answer states its history epoch: the latest epoch with whose leader's commits it agrees (`state/disputes.h`). Between two digests the later history epoch wins,
+however short its history is. None of the loser's later commits is taken.
 
-**The cost.** None.
+**The tests.** `History` in `disputes_test.cpp`, the simulator's `two-digests`, and the planted bug `disputes-by-the-commits-epoch`.
 
-**What is left.** A commit keeps the epoch that computed it. Suppose that two leaders in a row each log another digest of one step and fail before a majority has it, and that a third shows the first digest.
-The second leader's commit then still counts as the later one in an election, until the run has gone on, and in that server's own log for good. A fix needs each answer and each record of the journal to say in which epoch its history was last accepted, and it has not been made.
-`tests/known_issues/test_two_digests.py` shows the case in the rule for merging, and is expected to fail.
+**The cost.** A new field in the journal's records and in the answers to polls. For a journal of an older version, the epoch of its configuration stands in.

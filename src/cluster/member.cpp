@@ -572,7 +572,10 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
   }
   // A server that returns to a pool with a leader may ask again and again. It gets the commits when it joins.
   const bool turned_away = question.kind() == pb::Poll::PRE_VOTE && own.has_leader();
-  if (!turned_away) metadata_.add_commits_after(question.history_ends(), *answers.mutable_commits());
+  if (!turned_away) {
+    metadata_.add_commits_after(question.history_ends(), *answers.mutable_commits());
+    answers.set_history_epoch(metadata_.history_epoch().value);
+  }
   if (!willing || question.kind() == pb::Poll::PRE_VOTE) return reply(std::move(answers));
   if (question.cpu_probes()) reply = after_cpu_probe(context_, std::move(reply));
   // A promise counts only once it is on the disk.

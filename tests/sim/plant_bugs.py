@@ -58,6 +58,11 @@ BUGS = {
     "promise-at-the-ceiling-outbid": [
         ("cluster/election/vote.cpp", "promised.value >> kEpochRandomBits < ceiling.value >> kEpochRandomBits", "promised < ceiling"),
     ],
+    "disputes-by-the-commits-epoch": [
+        ("cluster/state/disputes.cpp", "std::pair(news.history_epoch(), commit.epoch()) > std::pair(history_epoch.value, known->epoch())",
+         "commit.epoch() > known->epoch()"),
+    ],
+    "removed-leader-gets-slices": [("cluster/member.cpp", "if (lost.leaves)", "if (false)")],
     "trust-disks-undone": [
         ("cluster/state/config_check.cpp", "    rules.check_trust(next);", ""),
         ("cluster/common/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
@@ -196,6 +201,8 @@ FLAGS = {
     "trust-disks-undone": "--staged trusted-empty-disk",
     "missing-commits-without-an-alert": "--staged trusted-empty-disk",
     "promise-at-the-ceiling-outbid": "--staged promise-at-the-ceiling",
+    "disputes-by-the-commits-epoch": "--staged two-digests",
+    "removed-leader-gets-slices": "--staged removed-leader",
     "fork-goes-on": "--staged restored-membership",
     "pin-confirmed-before-its-copies": "--staged pin-with-one-copy",
     "pins-not-repaired": "--staged pin-with-one-copy",

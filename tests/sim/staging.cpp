@@ -297,6 +297,33 @@ class Stage : Actors {
     });
   }
 
+  // A server was the only one to log its newest step with a spoiled digest, in a later epoch than the true one. It must
+  // take the true one when it returns, whether to a running pool or to an election.
+  void return_with_another_digest() {
+    advance(run_, 8);
+    Host& host = *followers(1).front();
+    host.cut_power();
+    advance(run_, 2 * kStepsInFlight);
+    MetadataRecord record = *read_metadata_record(host.disk);
+    History& history = record.histories.at(run_.id());
+    pb::Commit spoiled = history.newest();
+    spoiled.set_epoch(spoiled.epoch() + 1);
+    spoiled.mutable_tally()->set_state_low(spoiled.tally().state_low() + 1);
+    history.add(spoiled);
+    write_metadata_record(host.disk, record);
+    if (world.timeline.chance.happens(0.5)) {
+      for (Host& other : world.hosts) other.cut_power();
+    }
+    for (Host& other : world.hosts) {
+      if (other.wanted && !other.up()) other.start();
+    }
+    await("take the server back", [&] { return host.view()->caught_up; });
+    world.timeline.run(2s);
+    host.cut_power();
+    host.start();
+    await("take the server back again", [&] { return host.view()->caught_up; });
+  }
+
   // One queue of the leader or of a follower hangs, and that does not heal while the others must go on.
   void hang_for_good() {
     Chance& chance = world.timeline.chance;
@@ -820,6 +847,7 @@ const std::map<std::string, Situation>& situations() {
       {"many-kept-steps-lost", {&Stage::lose_many_kept_steps, keep_every_step}},
       {"probation-with-a-long-timeout", {&Stage::put_patient_server_on_probation}},
       {"promise-at-the-ceiling", {&Stage::promise_at_the_ceiling}},
+      {"two-digests", {&Stage::return_with_another_digest}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},

@@ -300,6 +300,7 @@ void Session::take_append(ServerId from, pb::Append append) {
   if (amends) news.mutable_config()->Swap(append.mutable_config());
   if (append.has_update()) news.mutable_update()->Swap(append.mutable_update());
   news.mutable_commits()->Swap(append.mutable_commits());
+  news.set_history_epoch(epoch().value);
   parts_.metadata.learn(std::move(news));
   parts_.metadata.mark_complete();
 

@@ -148,6 +148,7 @@ bool Campaign::learn(pb::Answers& answers) {
   const Step end = metadata_.history().end();
   pb::MetadataRecord news;
   news.mutable_commits()->Swap(answers.mutable_commits());
+  news.set_history_epoch(answers.history_epoch());
   if (new_config) news.mutable_config()->Swap(answers.mutable_config());
   metadata_.learn(std::move(news));  // Polls has dropped any configuration that this would refuse.
   if (new_config) metadata_.forget_revoked_majority();

@@ -6,6 +6,7 @@
 #include "cluster/state/commit_check.h"
 #include "cluster/state/config_check.h"
 #include "cluster/state/config_size.h"
+#include "cluster/state/disputes.h"
 #include "cluster/state/floor.h"
 #include "store/wire.h"
 
@@ -28,6 +29,14 @@ void trim_histories(MetadataLog::State& state, std::map<RunId, Step>& fixed) {
   }
 }
 
+// For each run, the step before which no commit is replaced: those of the floor, and a first step that was submitted.
+std::map<RunId, Step> irreplaceable_ends(std::map<RunId, Step> fixed, const pb::ClusterConfig& config) {
+  for (const pb::Run& run : config.runs()) {
+    if (run.has_initial()) fixed[run.id()] = std::max(fixed[run.id()], Step{run.first_step() + 1});
+  }
+  return fixed;
+}
+
 void absorb(MetadataLog::State& state, const pb::MetadataRecord& record) {
   state.promised = std::max(state.promised, Epoch{record.promised()});
   if (record.has_config() || record.has_update()) {
@@ -41,13 +50,13 @@ void absorb(MetadataLog::State& state, const pb::MetadataRecord& record) {
   if (record.has_committed_config()) state.committed = std::make_shared<pb::ClusterConfig>(record.committed_config());
   if (record.config_is_committed()) state.committed = state.config;
   std::map<RunId, Step> fixed = fixed_ends(state.floor, *state.config);
+  std::map<RunId, Step> irreplaceable = irreplaceable_ends(fixed, *state.config);
   for (pb::Commit commit : record.commits()) {
     if (commit.run() == 0) commit.set_run(active_run(*state.config).id());  // As version 0.1 wrote it.
     const RunId run = commit.run();
-    const pb::Run* listed = find_run(*state.config, run);
-    const Step submitted_end{listed && listed->has_initial() ? listed->first_step() + 1 : 0};
-    state.histories[run].add(std::move(commit), std::max(fixed[run], submitted_end));
+    state.histories[run].add(std::move(commit), irreplaceable[run]);
   }
+  state.history_epoch = std::max(state.history_epoch, Epoch{record.history_epoch()});
   trim_histories(state, fixed);
   if (record.has_floor()) state.floor = record.floor();
   state.incomplete = record.incomplete();
@@ -72,6 +81,7 @@ MetadataLog::State read_state(Disk& disk) {
   upgrade_to_holds(*config, legacy_floor);
   state.config = std::move(config);
   if (!knows_committed) state.committed = state.config;  // An older version wrote it, and it is not checked.
+  if (state.history_epoch == Epoch{}) state.history_epoch = {state.config->epoch()};  // It is the best guess.
   state.incomplete |= contents.damaged;
   return state;
 }
@@ -88,6 +98,7 @@ Bytes whole_record(const MetadataLog::State& state) {
   for (const auto& entry : state.histories) {
     for (const pb::Commit* commit : entry.second.since({})) *record.add_commits() = *commit;
   }
+  record.set_history_epoch(state.history_epoch.value);
   record.set_incomplete(state.incomplete);
   add_committed_config(state, record);
   *record.mutable_floor() = state.floor;
@@ -205,7 +216,14 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   is_amended_ |= news.has_config();
   news.set_promised(news.config().epoch());
   news.set_incomplete(state_.incomplete);
+  // A forged one must not outrank the leaders to come.
+  const uint64_t history_epoch = std::min(news.history_epoch(), std::max(state_.promised.value, news.promised()));
+  news.set_history_epoch(history_epoch);
+  const pb::ClusterConfig& next = news.has_config() ? news.config() : *state_.config;
+  const auto irreplaceable = irreplaceable_ends(fixed_ends(state_.floor, next), next);
+  must_rewrite_ |= settle_disputes(state_.histories, state_.history_epoch, irreplaceable, news);
   absorb(state_, news);
+  news.set_history_epoch(state_.history_epoch.value);
   if (news.has_config()) announce_members();
 
   if (news.has_config()) unsaved_.clear_config();

@@ -28,6 +28,7 @@ class MetadataLog {
   // What the store must keep under a committed configuration: its holds, and this server's floor.
   Retention retention(const pb::ClusterConfig& committed, const Version& stored) const;
   const Histories& histories() const { return state_.histories; }
+  Epoch history_epoch() const { return state_.history_epoch; }  // See state/disputes.h.
   const History& history(RunId run) const { return history_of(state_.histories, run); }
   // Of the active run.
   const History& history() const { return history(active_run(*state_.config).id()); }
@@ -79,6 +80,7 @@ class MetadataLog {
     bool incomplete = false;
     std::shared_ptr<const pb::ClusterConfig> committed = config;
     pb::Floor floor;
+    Epoch history_epoch;
   };
 
  private:

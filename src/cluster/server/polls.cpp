@@ -7,6 +7,7 @@
 #include "cluster/common/log_text.h"
 #include "cluster/health/params.h"
 #include "cluster/server/metadata_log.h"
+#include "cluster/state/disputes.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -21,7 +22,7 @@ constexpr Duration kSightingIsFreshFor = std::chrono::seconds(10);
 void merge(pb::Answers& into, pb::Answers from) {
   for (pb::NodeStatus& server : *from.mutable_servers()) *into.add_servers() = std::move(server);
   if (config_version(from.config()) > config_version(into.config())) into.mutable_config()->Swap(from.mutable_config());
-  keep_longer_histories(*into.mutable_commits(), std::move(*from.mutable_commits()));
+  merge_histories(into, from);
 }
 
 // Throws DataError, so that whoever weighs the merged answers need not expect a malformed one.
@@ -70,6 +71,7 @@ void Polls::drop_forged_config(pb::Answers& answers) {
   }
   answers.clear_config();
   answers.clear_commits();
+  answers.clear_history_epoch();
   for (pb::NodeStatus& server : *answers.mutable_servers()) server.set_willing(false);
 }
 

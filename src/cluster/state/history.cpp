@@ -29,18 +29,6 @@ pb::Commit without_padding(pb::Commit commit) {
   return pb::Commit(commit);  // Only a new copy gives the memory back.
 }
 
-// The runs in which the two give a step different digests.
-std::set<RunId> disputed_runs(const Commits& ours, const Commits& theirs) {
-  std::map<std::pair<RunId, uint64_t>, uint64_t> digests;
-  for (const pb::Commit& commit : ours) digests[{commit.run(), commit.step()}] = commit.tally().state_low();
-  std::set<RunId> runs;
-  for (const pb::Commit& commit : theirs) {
-    const auto found = digests.find({commit.run(), commit.step()});
-    if (found != digests.end() && found->second != commit.tally().state_low()) runs.insert(commit.run());
-  }
-  return runs;
-}
-
 }  // namespace
 
 const pb::Commit& History::newest() const {
@@ -164,11 +152,6 @@ void keep_longer_histories(Commits& into, Commits from) {
   };
   auto ours = ends_of(into);
   auto theirs = ends_of(from);
-  // Where they disagree, the epoch of the newest commit counts before the length.
-  for (const RunId run : disputed_runs(into, from)) {
-    std::swap(ours[run].first, ours[run].second);
-    std::swap(theirs[run].first, theirs[run].second);
-  }
   const auto is_superseded = [&](const pb::Commit& commit) { return theirs[commit.run()] > ours[commit.run()]; };
   into.erase(std::remove_if(into.begin(), into.end(), is_superseded), into.end());
   for (pb::Commit& commit : from) {

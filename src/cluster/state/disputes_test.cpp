@@ -1,4 +1,4 @@
-#include "cluster/state/history.h"
+#include "cluster/state/disputes.h"
 
 #include <gmock/gmock.h>
 
@@ -22,11 +22,17 @@ Commits commits_of(uint64_t epoch, const std::vector<uint64_t>& digests, RunId r
 }
 
 // The digests that remain when a candidate has merged these answers.
-std::vector<uint64_t> merged(const std::vector<Commits>& answers) {
-  Commits kept;
-  for (const Commits& answer : answers) keep_longer_histories(kept, answer);
+// Without history epochs they are those of an older version.
+std::vector<uint64_t> merged(const std::vector<Commits>& answers, const std::vector<uint64_t>& history_epochs = {}) {
+  pb::Answers kept;
+  for (size_t i = 0; i < answers.size(); ++i) {
+    pb::Answers answer;
+    *answer.mutable_commits() = answers[i];
+    if (!history_epochs.empty()) answer.set_history_epoch(history_epochs[i]);
+    merge_histories(kept, answer);
+  }
   std::vector<uint64_t> digests;
-  for (const pb::Commit& commit : kept) digests.push_back(commit.tally().state_low());
+  for (const pb::Commit& commit : kept.commits()) digests.push_back(commit.tally().state_low());
   return digests;
 }
 
@@ -51,9 +57,29 @@ TEST(History, OneThatALaterEpochHasContinuedWinsADispute) {
   EXPECT_THAT(merged({shown, commits_of(2, {666})}), ElementsAre(100, 110));
 }
 
-// A known issue, which tests/known_issues/test_two_digests.py runs. As above, but epoch 3 computed no step of its own.
-TEST(History, DISABLED_AStepThatWasTakenOverAndShownOutranksALaterOneThatNeverWas) {
-  EXPECT_THAT(merged({commits_of(1, {100}), commits_of(2, {666})}), ElementsAre(100));
+// As above, but epoch 3 computed no step of its own.
+TEST(History, AStepThatWasTakenOverAndShownOutranksALaterOneThatNeverWas) {
+  const Commits shown = commits_of(1, {100}), spoiled = commits_of(2, {666, 667});
+  EXPECT_THAT(merged({shown, spoiled}, {3, 2}), ElementsAre(100));
+  EXPECT_THAT(merged({spoiled, shown}, {2, 3}), ElementsAre(100));
+}
+
+TEST(History, ALogKeepsItsStepAgainstAnEarlierHistoryAndTakesNoneThatFollowsTheOtherDigest) {
+  Histories histories;
+  histories[1].add(commits_of(1, {100})[0]);
+  pb::MetadataRecord news;
+  *news.mutable_commits() = commits_of(2, {666, 667});
+  news.set_history_epoch(4);
+  EXPECT_FALSE(settle_disputes(histories, {3}, {{1, {11}}}, news));
+
+  news.set_history_epoch(2);
+  pb::MetadataRecord earlier = news;
+  EXPECT_FALSE(settle_disputes(histories, {3}, {}, earlier));
+  EXPECT_TRUE(earlier.commits().empty());
+
+  EXPECT_TRUE(settle_disputes(histories, {1}, {}, news));
+  EXPECT_TRUE(histories[1].empty());
+  EXPECT_EQ(news.commits_size(), 2);
 }
 
 TEST(History, ADisputeAboutOneRunLeavesTheOthersAlone) {
