@@ -182,6 +182,7 @@ void Member::tick() {
     if (session_) session_->tick(was_paused);
     if (leader_) leader_->tick(was_paused);
     report_dead_voters();
+    report_slow_link();
     call_roll();
     seek_leader();
   }
@@ -235,6 +236,16 @@ void Member::report_dead_voters() {
     report.set_voter_died(seat.id);
     session_->complain(std::move(report));
   }
+}
+
+void Member::report_slow_link() {
+  const bool is_due = congestion_watch_.observe(context_.net.overlay.is_congested(), context_.now(),
+                                                step_pace_.usual().value_or(Duration{}), context_.suspicion_timeout);
+  if (!is_due || !in_open_epoch()) return;
+  pb::Datagram datagram;
+  datagram.mutable_delays()->set_epoch(session_->epoch().value);
+  datagram.mutable_delays()->set_own_link_is_slow(true);
+  context_.notify(session_->leader(), datagram);
 }
 
 // Absent members may have been restored together, and lead a pool of their own. They would never ask for this one.

@@ -65,6 +65,7 @@ class Member {
   void seek_leader();
   void ask_to_join();
   void report_dead_voters();
+  void report_slow_link();
   void call_roll();
 
   // Messages.
@@ -130,6 +131,7 @@ class Member {
   Auditor auditor_{context_, metadata_};
   StepPace step_pace_;
   LinkWatch link_watch_;
+  CongestionWatch congestion_watch_;
   RetentionWindow retention_window_{context_.options.timing.retention};
   ViewPublisher publisher_{context_, metadata_};
 

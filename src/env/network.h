@@ -34,6 +34,8 @@ class Network {
 
   // Everything sent so far, framing included.
   virtual uint64_t bytes_sent() const = 0;
+  // Whether packets to most of the peers that are being sent to wait long in some queue on their way.
+  virtual bool is_congested() const { return false; }
 };
 
 }  // namespace driftwell

@@ -77,6 +77,16 @@ constexpr int kRaisedLimitLasts = 16;
 // How long a stored step may wait for etcd. That gives three etcd clusters in turn their time to form.
 constexpr int kLongestCommitTimeouts = 20;
 
+// ---- Slow links (slow_links.h) ----
+
+// A link is slow if its queue has been full for this share of the last few steps, or suspicion timeouts if those are
+// longer. One that only has to send a step's records in a hurry stays well below that.
+constexpr double kCongestedShare = 0.8;
+constexpr int kCongestionRemembered = 2;
+// Only work shows whether the link is still slow, and each try slows the pool for a few steps. So the time doubles.
+constexpr Duration kFirstSpare = 1min;
+constexpr Duration kLongestSpare = 32min;
+
 // ---- Coming back ----
 
 // From its second strike on, a party rests for 2^strikes times Timing::suspicion, up to this many.

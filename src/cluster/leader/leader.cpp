@@ -252,6 +252,13 @@ void Leader::take(const net::Path& path, const pb::FailureReport& failure_report
 void Leader::take(const net::Path& path, pb::Delays delays) {
   const ServerId from = path.origin;
   if (!in_epoch() || Epoch{delays.epoch()} != epoch_ || !participant(from)) return;
+  if (delays.own_link_is_slow()) {
+    if (!slow_links_.take_report(from, leader_epoch_->participants.size(), context_.now(), context_.suspicion_timeout))
+      return;
+    spdlog::warn("{} has a slow link, so it gets no slices for a while if the others can do without it",
+                 participant(from)->server().name());
+    return context_.event("server spared for its slow link");
+  }
   const auto is_irrelevant = [&](ServerId id) { return id == from || !participant(id); };
   auto& slow = *delays.mutable_slow();
   slow.erase(std::remove_if(slow.begin(), slow.end(), is_irrelevant), slow.end());

@@ -9,6 +9,7 @@
 #include "cluster/common/stragglers.h"
 #include "cluster/health/commit_watch.h"
 #include "cluster/health/health_monitor.h"
+#include "cluster/health/slow_links.h"
 #include "cluster/health/step_pace.h"
 #include "cluster/leader/campaign.h"
 #include "cluster/leader/recovery_point.h"
@@ -124,6 +125,7 @@ class Leader {
   void review_own_speed();
   bool could_not_commit(ServerId server) const;
   bool is_leaving(ServerId server) const;
+  void spare_slow_links(WorkerSet& worker_set) const;
   bool unfit_to_vote(ServerId server) const;
   const pb::NodeStatus* participant(ServerId server) const;
   WorkerSet worker_set() const;
@@ -178,6 +180,7 @@ class Leader {
   InventoryLedger inventory_ledger_;
   Instant next_disk_review_{};
   HealthMonitor health_;
+  SlowLinks slow_links_;
   Instant next_cpu_probe_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<LeaderEpoch> leader_epoch_;

@@ -375,6 +375,7 @@ pb::Reply Leader::status() const {
   std::map<ServerId, pb::ServerStatus> servers;
   if (leader_epoch_->coordinator) describe_work(leader_epoch_->coordinator->latest(), servers);
 
+  const std::set<ServerId> slow_links = slow_links_.spared(context_.now());
   pb::Reply reply;
   reply.set_run(leader_epoch_->replicator->opening_run());
   if (const std::optional<Step> shown = leader_epoch_->replicator->newest_shown()) reply.set_step(shown->value);
@@ -388,6 +389,7 @@ pb::Reply Leader::status() const {
     if (could_not_commit(id)) {
       status.set_why("it gave up the lead, as its etcd took no step; check it with `driftwell doctor`, and its clock");
     }
+    if (slow_links.contains(id)) status.set_why("its link is slow, so it works only if it is needed");
     if (disks_.is_slow(id)) status.set_why("its disk is slow, so it stores less");
     if (disks_.full_servers().contains(id)) status.set_why("its disk is full");
     if (!member.failed_audit().empty()) status.set_why("it has failed an audit: " + member.failed_audit());

@@ -157,7 +157,30 @@ WorkerSet Leader::worker_set() const {
   }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.
   worker_set.copies = std::clamp<uint32_t>(machines.size(), 2, worker_set.copies);
+  spare_slow_links(worker_set);
   return worker_set;
+}
+
+// That is only for the sake of speed, so it must cost no copy, no second lab, and no room that the run needs.
+void Leader::spare_slow_links(WorkerSet& worker_set) const {
+  const std::set<ServerId> spared = slow_links_.spared(context_.now());
+  if (spared.empty() || disks_.outlook().tight) return;
+  Participants rest;
+  std::set<std::string> machines;
+  std::set<std::string> labs;
+  std::set<std::string> all_labs;
+  for (const ServerTraits& server : worker_set.servers) {
+    if (server.draining) continue;
+    all_labs.insert(server.lab);
+    if (spared.contains(server.id)) continue;
+    *rest[server.id].mutable_server() = leader_epoch_->participants.at(server.id).server();
+    machines.insert(server.machine);
+    labs.insert(server.lab);
+  }
+  if (machines.size() < worker_set.copies || labs.size() < std::min<size_t>(all_labs.size(), 2)) return;
+  const pb::Run& run = active_run(config());
+  if (run.id() == 0 || !lack_of_memory(run, parts_.metadata.history(), rest).empty()) return;
+  for (ServerTraits& server : worker_set.servers) server.draining |= spared.contains(server.id);
 }
 
 bool Leader::can_spare(const Participants& participants, ServerId server) const {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "platform/network/queueing_delay.h"
 #include "platform/network/wire_version.h"
 
 namespace driftwell {
@@ -94,7 +95,23 @@ void ConnectionPool::tick() {
     pump(entry->second);
   }
   counters_.open_links = links_.size();
+  counters_.is_congested = is_congested();
   if (!accepting_) accept_next();
+}
+
+// A queue toward a single peer may be at that peer's end.
+bool ConnectionPool::is_congested() const {
+  constexpr Duration kLongQueue = std::chrono::milliseconds(50);  // A lazy acknowledgement takes up to 40 ms.
+  constexpr Duration kInUseFor = 3 * kTick;
+  size_t in_use = 0;
+  size_t queued = 0;
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.link || clock_.now() - peer.link->last_packet > kInUseFor) continue;
+    const std::optional<Duration> delay = queueing_delay(peer.link->descriptor(), kInUseFor);
+    in_use += delay ? 1 : 0;
+    queued += delay > kLongQueue ? 1 : 0;
+  }
+  return queued >= 2 && 2 * queued > in_use;
 }
 
 ConnectionPool::Peer& ConnectionPool::peer_of(ServerId id) {

@@ -30,6 +30,7 @@ class ConnectionPool final : Link::Owner {
     std::atomic<uint64_t> bytes_sent = 0;
     std::atomic<uint64_t> packets_dropped = 0;
     std::atomic<size_t> open_links = 0;
+    std::atomic<bool> is_congested = false;
   };
 
   // Listens at once, or throws Error.
@@ -88,6 +89,7 @@ class ConnectionPool final : Link::Owner {
   void tend(Link& link);
   void review(Link& link);
   void limit_unfinished_packets();
+  bool is_congested() const;
   void tend(Peer& peer);
   void keep_dialling(Peer& peer);
   Link* dial(Peer& peer);

@@ -50,6 +50,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
   size_t unfinished_bytes() const { return inbox_.unfinished_bytes(); }
 
+  int descriptor() { return socket_.native_handle(); }
+
   bool writable() const { return !writing_ && !closed_; }
   void greet(const pb::Greeting& greeting);
   // Needs a writable link. Returns the bytes sent, TLS's own included.

@@ -36,6 +36,7 @@ class TcpNetwork final : public Network {
   void on_packet(Lane lane, std::function<void(ServerId from, Packet)> handler) override;
   void on_hangup(std::function<void(ServerId peer)> handler) override;
   uint64_t bytes_sent() const override;
+  bool is_congested() const override;
 
   uint16_t port() const;
   size_t open_links() const;

@@ -1,0 +1,45 @@
+#include "cluster/health/slow_links.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/health/params.h"
+
+namespace driftwell {
+
+bool CongestionWatch::observe(bool is_congested, Instant now, Duration usual_step, Duration suspicion_timeout) {
+  const Duration report_every = health::times(health::kReportEvery, suspicion_timeout);
+  // If this server has stood still, one look must not count for all that time.
+  const Duration elapsed = std::min(now - std::exchange(observed_, now), report_every);
+  const Duration memory = health::kCongestionRemembered * std::max(usual_step, suspicion_timeout);
+  congested_share_ += ((is_congested ? 1 : 0) - congested_share_) * seconds(elapsed) / seconds(memory);
+  if (congested_share_ < health::kCongestedShare || now < next_report_) return false;
+  next_report_ = now + report_every;
+  return true;
+}
+
+bool SlowLinks::take_report(ServerId server, size_t pool_size, Instant now, Duration suspicion_timeout) {
+  Entry& entry = entries_[server];
+  if (now >= entry.reported_until) entry.reported_since = now;
+  entry.reported_until = now + suspicion_timeout;
+  // It waits for the reports of others. If many have slow links, they share one, and sparing some would not help.
+  if (now < entry.spared_until || now - entry.reported_since < suspicion_timeout) return false;
+  const size_t slow = std::ranges::count_if(entries_, [&](const auto& other) {
+    return now < std::max(other.second.reported_until, other.second.spared_until);
+  });
+  if (health::kRelievedUpToOneIn * slow > pool_size) return false;
+  const bool is_relapse = now < entry.spared_until + entry.spared_for;
+  entry.spared_for = is_relapse ? std::min(2 * entry.spared_for, health::kLongestSpare) : health::kFirstSpare;
+  entry.spared_until = now + entry.spared_for;
+  return true;
+}
+
+std::set<ServerId> SlowLinks::spared(Instant now) const {
+  std::set<ServerId> servers;
+  for (const auto& [server, entry] : entries_) {
+    if (now < entry.spared_until) servers.insert(server);
+  }
+  return servers;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,14 @@
+// How long the packets of a TCP connection wait in queues on their way. The kernel measures it, so a busy CPU at either
+// end plays no part.
+#pragma once
+
+#include <optional>
+
+#include "env/runtime.h"
+
+namespace driftwell {
+
+// By how much the present round trip exceeds the shortest. Empty unless something was acknowledged `within` this time.
+std::optional<Duration> queueing_delay(int socket, Duration within);
+
+}  // namespace driftwell
