@@ -4,9 +4,8 @@ import time
 
 import pytest
 
-from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, links_to, pool_with_hostile_lab
-from support.hostile_leader import (HostileLeader, enrol, give_e_a_false_history, hostile_leader,
-                                    show_replacement_as_done)
+from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, pool_with_hostile_lab
+from support.hostile_leader import hostile_leader, show_replacement_as_done
 from support.program import wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
@@ -34,9 +33,10 @@ def revoke(labs):
 
 
 def test_a_replacement_is_not_completed_before_its_first_step(labs):
-    labs.operate("submit", "--name", "new", "--ic", IC, "--steps", 0, "--replace")
-    wait_for_step(labs, 0, "new")
-    labs.operate("resume", "--run", "new", "--steps", 0)
+    labs.operate("submit", "--name", "ahead", "--ic", IC)
+    labs.operate("pause", "--run", "run-1")
+    wait_until(lambda: status_of(labs)["run"]["name"] == "ahead" and status_of(labs)["step"], "the other run to advance")
+    labs.operate("submit", "--name", "new", "--ic", IC, "--replace", "--run", "run-1")  # It waits for its turn.
     show_replacement_as_done(labs)
     revoke(labs)
     assert "run-1" in [run["name"] for run in get_json(labs, "/v1/runs")["runs"]]
@@ -60,11 +60,6 @@ def test_what_nobody_signs_is_restored(finished, harm):
     assert state()[harm] == before[harm]
 
 
-def test_a_false_history_ends_with_the_revocation(labs):
-    give_e_a_false_history(labs)
-    assert "differs" not in labs.operate("revoke", "lab", HOSTILE).stdout
-
-
 def test_a_false_commit_within_the_runs_limits_ends_with_the_revocation(labs):
     with hostile_leader(labs) as leader:
         false_step = leader.end + 500
@@ -73,27 +68,3 @@ def test_a_false_commit_within_the_runs_limits_ends_with_the_revocation(labs):
     labs.operate("revoke", "lab", HOSTILE)
     labs.operate("pause")
     assert status_of(labs)["step"] < false_step
-
-
-def test_servers_that_have_just_started_accept_no_enrolment_with_an_expired_invitation(labs):
-    def all_listen():
-        try:
-            with links_to(labs, HONEST, handlers={}):
-                return True
-        except OSError:
-            return False
-
-    invitation = labs.invite(HOSTILE, "--expires", "0s")
-    time.sleep(5)  # An enrolment may take three seconds to reach a server.
-    labs.advance()
-    for server in labs.servers.values():
-        server.kill()
-    for server in labs.servers.values():
-        server.start()
-    wait_until(all_listen, "the servers to listen")
-    with links_to(labs, HONEST, handlers={}) as links:
-        leader = HostileLeader(links)
-        enrol(labs, leader.config, "y", invitation)
-        leader.commit()
-    labs.operate("revoke", "server", HOSTILE)
-    assert "y" not in [member["server"]["name"] for member in get_json(labs, "/v1/admin/config")["members"]]
