@@ -87,11 +87,8 @@ class MetadataLog {
     bool incomplete = false;
     std::shared_ptr<const pb::ClusterConfig> committed = config;
     pb::Floor floor;
-<<<<<<< HEAD
     Epoch history_epoch;
-=======
     int64_t up_to_date_on = 0;
->>>>>>> round
   };
 
  private:
