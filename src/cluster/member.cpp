@@ -182,6 +182,7 @@ void Member::tick() {
     if (session_) session_->tick(was_paused);
     if (leader_) leader_->tick(was_paused);
     report_dead_voters();
+    report_slow_link();
     call_roll();
     seek_leader();
   }
@@ -235,6 +236,16 @@ void Member::report_dead_voters() {
     report.set_voter_died(seat.id);
     session_->complain(std::move(report));
   }
+}
+
+void Member::report_slow_link() {
+  const bool is_due = congestion_watch_.observe(context_.net.overlay.is_congested(), context_.now(),
+                                                step_pace_.usual().value_or(Duration{}), context_.suspicion_timeout);
+  if (!is_due || !in_open_epoch()) return;
+  pb::Datagram datagram;
+  datagram.mutable_delays()->set_epoch(session_->epoch().value);
+  datagram.mutable_delays()->set_own_link_is_slow(true);
+  context_.notify(session_->leader(), datagram);
 }
 
 // Absent members may have been restored together, and lead a pool of their own. They would never ask for this one.
@@ -592,7 +603,10 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
   }
   // A server that returns to a pool with a leader may ask again and again. It gets the commits when it joins.
   const bool turned_away = question.kind() == pb::Poll::PRE_VOTE && own.has_leader();
-  if (!turned_away) metadata_.add_commits_after(question.history_ends(), *answers.mutable_commits());
+  if (!turned_away) {
+    metadata_.add_commits_after(question.history_ends(), *answers.mutable_commits());
+    answers.set_history_epoch(metadata_.history_epoch().value);
+  }
   if (!willing || question.kind() == pb::Poll::PRE_VOTE) return reply(std::move(answers));
   if (question.cpu_probes()) reply = after_cpu_probe(context_, std::move(reply));
   // A promise counts only once it is on the disk.
