@@ -138,14 +138,12 @@ void hide(pb::ClusterConfig& config, pb::Run& run) {
   alerts.erase(std::remove_if(alerts.begin(), alerts.end(), is_about_it), alerts.end());
 }
 
-// The submission stopped the old run. If the operator has set its state since, the old run is still wanted. A step
-// that was under way when the operator asked for none does not count, as the other servers cannot tell it from a lie.
+// A step that was under way when the operator asked for none does not count, as the other servers cannot tell it from a
+// lie.
 bool has_replaced(const pb::ClusterConfig& config, const pb::Run& run, const Histories& histories) {
   if (run.replaces() == 0 || !has_advanced(run, history_of(histories, run.id()))) return false;
   if (run.has_last_step() && run.last_step() <= run.first_step()) return false;
-  const pb::Run* old = find_run(config, run.replaces());
-  return !old || old->hidden() || !old->has_state_order() ||
-         old->state_order().authorization() == run.submission().authorization();
+  return !is_replacement_withdrawn(config, run);
 }
 
 // What is left to remove of the deleted runs that are no longer active.
@@ -209,14 +207,16 @@ RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& hist
 }
 
 // The one that can finish soonest, or 0. A blocked one comes last. Those that restore lost steps and those of clients
-// have the turns alternately, since either kind could otherwise hold back the other for ever.
-RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked) {
+// have the turns alternately, since either kind could otherwise hold back the other for ever. For the same reason, the
+// time that a restoring replay still needs is measured against its age ("highest response ratio next").
+RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked, uint64_t clock_ms) {
   std::optional<std::tuple<bool, bool, double, uint64_t, RunId>> best;
   for (const pb::Run& run : config.runs()) {
     if (!run.has_replay() || !can_work(config, histories, run)) continue;
     const bool has_had_its_turn = is_restoring(run) == config.turn().last_replay_restored();
-    const std::tuple rank(run.id() == blocked, has_had_its_turn, seconds_left(run, histories),
-                          steps_left(run, histories), run.id());
+    const uint64_t waited_ms = is_restoring(run) ? clock_ms - std::min(clock_ms, run.replay().stage_began_ms()) : 0;
+    const double need = seconds_left(run, histories) / static_cast<double>(waited_ms + 1);
+    const std::tuple rank(run.id() == blocked, has_had_its_turn, need, steps_left(run, histories), run.id());
     if (!best || rank < *best) best = rank;
   }
   return best ? std::get<4>(*best) : 0;
@@ -288,7 +288,9 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id(); });
   if (const pb::Run* parent = find_run(config, run.parent())) {
     run.set_parent_name(parent->name());
-    *run.mutable_joined_after() = parent->joined_after();
+    // Whenever a server joined the parent, it may work on all of the branch's own steps.
+    for (const auto& joined : parent->joined_after())
+      (*run.mutable_joined_after())[joined.first] = std::min(joined.second, run.first_step());
     if (parent->has_doubt() && parent->doubt().first_step() <= run.first_step()) {
       add_doubt(run, {parent->doubt().first_step()}, {std::min(parent->doubt().last_step(), run.first_step())});
     }
@@ -324,6 +326,13 @@ pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunI
   (*config.mutable_deletions())[id] = order;
   hide(config, *run);
   return accept(fmt::format("Run {} is deleted, {}", run->name(), describe_deletion(config, histories, *run)));
+}
+
+// The submission stopped the old run. If the operator has set its state since, the old run is still wanted.
+bool is_replacement_withdrawn(const pb::ClusterConfig& config, const pb::Run& run) {
+  const pb::Run* old = find_run(config, run.replaces());
+  return old && !old->hidden() && old->has_state_order() &&
+         old->state_order().authorization() != run.submission().authorization();
 }
 
 std::string describe_failed_replacement(const pb::ClusterConfig& config, const pb::Run& failed) {
@@ -371,7 +380,7 @@ RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bo
   const pb::Turn& turn = config.turn();
   const RunId ordinary = turn.interrupted() != 0 ? choose_ordinary_run(config, histories, turn.interrupted(), false)
                                                  : choose_ordinary_run(config, histories, active.id(), blocked);
-  const RunId replay = choose_replay(config, histories, blocked ? active.id() : 0);
+  const RunId replay = choose_replay(config, histories, blocked ? active.id() : 0, clock_ms);
   if (ordinary == 0 && replay == 0) return active.hidden() ? 0 : active.id();
 
   // A turn lasts for at least one step, however long it takes to change from one run to another.
