@@ -157,19 +157,31 @@ shows the true digest in three routes and reads the step, also after a restart, 
 
 `test_leaving_the_grid_stops_the_run_at_its_last_commit` has one particle at 5e14 beside kicks of 1e-4. No 64-bit grid holds both, so version 6 refuses the input, as it must.
 Like its twin for `evolve`, the test now runs the same input under version 5, and under the newest version with a larger G. No assertion changed.
+An independent review found this justified. The old input still runs, with the same assertions, under the version that accepts it, and the newest version is tested as well.
 
 ## With the owed steps
-
-These changes wait for their review.
 
 | Test | What changed | Why |
 |---|---|---|
 | `test_a_step_that_a_status_shows_stays_on_small_disks` | It asks again after a 503, and now also checks the step's digest and that the run goes on | How long the replay takes depends on the machine's load. A 410 still fails it |
 | `Latest.TakesNoRoomThatTheRunNeeds` | It is deleted, with the field `spare_served_steps` that it and three assertions of `RetentionPolicyTest` used | It required the standstill that 69db9eb brought. `LatestKeepsItsPaceWithRoomForTwoSteps` requires that `latest` moves on within its room |
 | `DiskPlannerTest.OneDiskThatTheRunFillsEndsTheWindowOfRecentSteps` | One tight disk must not end the recent steps, and three must | It required [a bug](bug-one-disk-ends-the-recent-steps.md) |
-An independent review found this justified. The old input still runs, with the same assertions, under the version that accepts it, and the newest version is tested as well.
+
+An independent review found the last two justified, since each required a bug. **The first is weaker than it was while it was expected to fail,** as it now waits out a 503. What it no longer
+requires, an answer within the 30 s, is still a known issue, with a test of its own.
 
 ## Memory while a server leaves
 
 The test of [that bug](bug-memory-while-a-server-leaves.md) has become a part of `test_memory_after_a_departure.py`, with the same limit of 5,000 particles a server. Its run now has `--balance fixed`.
 The adaptive balancer fills a fast server nearly to its limit, and the count then drifts up to 3% beyond it, from the first step on and with no departure. That is within the estimate of memory, and is not what the test is about.
+An independent review found this justified: the limit and the departure are the same, and the test now also requires that the run waits.
+
+## Slow links, starting pools and a second founding
+
+An independent review found these three justified.
+
+| Test | What changed | Why |
+|---|---|---|
+| The fixture of `HealthMonitorTest` | Its servers report that they have caught up | Stalls from before that are no longer held against a lab. A new test covers that case |
+| `test_slow_link.py`, which is expected to fail | The link has 20 Mbit/s in place of 10 | The case with 10 is fixed, and is now an ordinary test |
+| The reviewers' script for [a second founding](bug-note-of-another-founding.md) | It gives the second pool `trust-disks`, and lets the true pool wait for its absent member | Otherwise the case cannot be staged under the rule about old disks. It now also requires that the true pool goes on after the cure, and it still fails on 951aeee |
