@@ -199,8 +199,8 @@ void Leader::spare_slow_links(WorkerSet& worker_set) const {
     labs.insert(server.lab);
   }
   if (machines.size() < worker_set.copies || labs.size() < std::min<size_t>(all_labs.size(), 2)) return;
-  const pb::Run& run = active_run(config());
-  if (run.id() == 0 || !lack_of_memory(run, parts_.metadata.history(), rest).empty()) return;
+  if (active_run(config()).id() == 0 || !lack_of_memory(leader_epoch_->recovery_point.particles, rest, {}).empty())
+    return;
   for (ServerTraits& server : worker_set.servers) server.draining |= spared.contains(server.id);
 }
 
