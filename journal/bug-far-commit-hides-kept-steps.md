@@ -13,6 +13,9 @@ for each second since the server last heard from a leader. `/v1/record` skips wh
 its last step can still get false commits within those limits, and a server with an empty or damaged disk cannot apply the second.
 A restarted one goes by [the date in its journal](bug-expired-invitation-enrols.md).
 
+Refusing every gap would not cure that, since a leader can as well invent each commit in turn. Only taking such commits back at the revocation would. But a step that no honest server stores looks the same
+whether it was invented or its copies are lost, and in the second case clients have seen a true step. So the pool recomputes it, and the operator branches from an earlier step.
+
 **Test.** `tests/cluster/test_runs_outlast_a_hostile_leader.py`, and `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on`.
 The case that is left is in `tests/known_issues/test_harm_that_outlasts_a_revocation.py`.
 

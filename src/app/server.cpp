@@ -14,6 +14,7 @@
 #include "api/metrics.h"
 #include "app/founding.h"
 #include "app/server_folder.h"
+#include "cluster/state/config_check.h"
 #include "platform/etcd/etcd_consensus.h"
 #include "platform/etcd/grpc_setup.h"
 #include "platform/event_loop.h"
@@ -38,7 +39,8 @@ using std::chrono::system_clock;
 
 constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does not try again.
 constexpr Duration kLongestHandover = 2min;
-constexpr Duration kLeaderless = 5s;  // After this long with no leader, a server stops hoping for one's word.
+constexpr Duration kLeaderless = 5s;         // After this long with no leader, a server stops hoping for one's word.
+constexpr Duration kClocksAgreeWithin = 3s;  // Members give their dates in whole seconds, and some time ago.
 constexpr Duration kPassOnRecordsWithin = 20s;
 // A packed particle takes about a tenth of the memory that computing it does, so any honest packet fits in this.
 constexpr uint64_t kPacketShareOfMemory = 4;
@@ -228,10 +230,20 @@ class Server {
     if (signatures_.has_unsigned_past()) {
       credentials_.access().take_unsigned_revocations(*view->config, /*is_final=*/view->caught_up);
     }
+    const Duration error = view->leader == view->self ? lead_over_most_clocks() : Duration{};
+    peer_authorizer_.set_clock_error(error);
+    signatures_.set_clock_error(error);
     peer_authorizer_.update(*view);
     queries_.update(view);
     certificate_renewer_.update(*view);
     references_.update(view);
+  }
+
+  // A leader whose clock is fast would turn away every newcomer. The others still check each deadline by their own.
+  Duration lead_over_most_clocks() const {
+    const std::optional<int64_t> median = node_->median_date();
+    const Duration lead = std::chrono::seconds(median ? system_clock::to_time_t(system_clock::now()) - *median : 0);
+    return lead > kClocksAgreeWithin ? lead : Duration{};
   }
 
   // A record may have come straight from the operator while there was no leader, or a leader may have dropped it. The
@@ -296,6 +308,8 @@ class Server {
   // A hostile member can cause both, so a server that has caught up also needs the signed record of its revocation.
   void heed_refusal(const std::string& why) {
     if (why.ends_with(kUnknownForNow)) return;
+    // One of the two clocks is wrong, and may yet be set.
+    if (why.ends_with(kInvitationExpired) && system_clock::now() <= credentials_.identity().join_by) return;
     loop_.after(kLeaderless, [this, why] {
       const AccessList& access = credentials_.access();
       const bool is_revoked = access.is_revoked(pb::AccessRecord::SERVER, config_.name) ||

@@ -440,6 +440,9 @@ void Member::take_decommission(const pb::Decommission& order) {
   const auto& is_signed = context_.options.is_signed;
   if (order.refused()) {
     require_sender(!publisher_.draft().caught_up);
+    // One of the two clocks is wrong, and may yet be set.
+    if (order.why() == kInvitationExpired && !context_.signatures.had_expired(enrolment().lab_certificate(), {}))
+      return;
   } else if (!asked_to_leave_ && !(names_this_server && (!is_signed || is_signed(command)))) {
     if (std::exchange(has_declined_to_leave_, true)) return;
     return spdlog::warn("This server was told to leave, but stays: no operator has signed that since it started");

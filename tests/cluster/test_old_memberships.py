@@ -9,7 +9,7 @@ import pytest
 
 from support.consortium import Consortium
 from support.program import driftwell, wait_until
-from support.restores import IC, kill, send, status_of, wait_for_step
+from support.restores import IC, kill, send, start, status_of, wait_for_step
 
 
 @pytest.fixture
@@ -54,3 +54,16 @@ def test_it_rejoins_when_the_leader_calls_it(labs):
     time.sleep(3)
     labs.servers["c"].start()
     wait_until(lambda: status_of(labs, "c").get("step") == 20, "c to rejoin", 60)
+
+
+def test_a_pool_restarts_by_itself_after_a_majority_with_a_seed_was_revoked(tmp_path):
+    with Consortium(tmp_path, "abc") as labs:
+        north, south = labs.invite("north"), labs.invite("south")
+        for name in "abcde":
+            labs.start(name, north if name in "ab" else south, *(["--found"] if name == "a" else []))
+        labs.wait_for_members(*"abcde")
+        labs.operate("revoke", "lab", "south", "--force")
+        labs.wait_for_members(*"ab")
+        kill(labs, "ab")
+        start(labs, "ab")
+        wait_until(lambda: labs.request_succeeds("a", "/v1/runs?current=1"), "the pool to go on", 60)

@@ -107,3 +107,26 @@ def test_a_removed_server_whose_clock_is_fast_stays_out_and_exits_when_it_is_rig
     labs.clocks.set("d", 0)
     wait_until(lambda: not labs.servers["d"].alive() or "d" in labs.states(), "d to exit")
     assert "d" not in labs.states() and labs.servers["d"].wait() == 0
+
+
+def test_a_leader_whose_clock_is_fast_takes_in_a_newcomer(tmp_path):
+    with ConsortiumWithClocks(tmp_path, "abc") as labs:
+        labs.form("abcd")
+        labs.clocks.set(labs.status()["leader"], 10 * DAY)
+        newcomer = labs.start("e", labs.invite("e"))
+        wait_until(lambda: not newcomer.alive() or labs.request_succeeds("e", "/v1/admin/config"), "e to join or to exit")
+        assert newcomer.alive()
+
+
+def test_a_newcomer_outlasts_the_refusal_of_a_seed_whose_clock_is_fast(tmp_path):
+    with ConsortiumWithClocks(tmp_path, "a") as labs:
+        labs.form("a")
+        labs.clocks.set("a", 10 * DAY)  # The invitation has expired by then, and the newcomer's certificate has not.
+        labs.restart("a")
+        wait_until(lambda: labs.status().get("leader"), "a to lead")
+        newcomer = labs.start("b", labs.invite("b"))
+        wait_until(lambda: "its invitation has expired" in labs.log("b").read_text(), "the refusal")
+        time.sleep(7)
+        assert newcomer.alive()
+        labs.clocks.set("a", 0)
+        labs.wait_for_members(*"ab")

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/common/context.h"
+#include "cluster/state/config_check.h"
 
 namespace driftwell {
 namespace {
@@ -102,7 +103,8 @@ std::string doubt_about(const pb::ClusterConfig& config, const pb::NodeStatus& s
 }
 
 bool is_listed_or_removed(const pb::ClusterConfig& config, const std::string& name) {
-  return find_member(config, server_id(name)) || config.removals().contains(name);
+  return find_member(config, server_id(name)) || config.removals().contains(name) ||
+         config.notes().contains(dropped_member_note(name));
 }
 
 }  // namespace driftwell

@@ -328,6 +328,9 @@ void MetadataLog::forget_revoked_majority() {
                config->members().size() - others.size(), config->members_size());
   auto& members = *config->mutable_members();
   const auto is_revoked = [&](const pb::MemberEntry& member) { return !others.contains(id_of(member.server())); };
+  for (const pb::MemberEntry& member : members) {
+    if (is_revoked(member)) (*config->mutable_notes())[dropped_member_note(member.server().name())] = "";
+  }
   members.erase(std::remove_if(members.begin(), members.end(), is_revoked), members.end());
   drop_unused_certificates(*config);
   state_.config = std::move(config);

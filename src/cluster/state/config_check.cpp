@@ -544,8 +544,8 @@ std::string check_enrolment(const Config& config, const pb::Server& server, cons
     const Rules rules(Config::default_instance(), signatures);
     rules.check_enrolment(server, enrolment, enrolment.lab_certificate(), earlier);
     rules.check_not_removed(config, server, enrolment);
-    require(has_key_of(config, server) || !signatures.had_expired(enrolment.lab_certificate(), {}),
-            "its invitation has expired");
+    require(has_key_of(config, server) || !signatures.had_expired(enrolment.lab_certificate(), {}), "{}",
+            kInvitationExpired);
   });
 }
 

@@ -32,6 +32,9 @@ int64_t last_removal_of(const pb::ClusterConfig& config, const std::string& name
 
 // ---- For the leader, which must make no change that others would refuse. ----
 
+// The one refusal that depends on the clock of whoever gives it.
+constexpr std::string_view kInvitationExpired = "its invitation has expired";
+
 // Whether `enrol` may be called. The enrolment has its certificate with it.
 std::string check_enrolment(const pb::ClusterConfig& config, const pb::Server& server, const pb::Enrolment& enrolment,
                             Signatures& signatures);
@@ -43,6 +46,9 @@ bool is_enrolled_as(const pb::ClusterConfig& config, const pb::Server& server);
 // Whether the order may be used to remove this member now.
 std::string check_removal(const pb::ClusterConfig& config, const std::string& name,
                           const pb::Command::SignedRequest& order, Signatures& signatures);
+
+// The key of an empty note, which says that this member was dropped as part of a revoked majority, with no removal.
+inline std::string dropped_member_note(const std::string& name) { return "dropped/" + name; }
 
 // The members whose own name or whose lab the configuration's notes revoke.
 std::vector<const pb::MemberEntry*> revoked_members(const pb::ClusterConfig& config, Signatures& signatures);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/state/config_check.h"
 #include "platform/trust/references.h"
 
 namespace driftwell {
@@ -56,8 +57,8 @@ std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* me
       !current && has_read_disk_ && (config.members().empty() || (!member && seeds_.contains(peer.name)));
   const bool known =
       (member && member->credential() == peer.fingerprint) || vouched_.contains(peer.fingerprint) || may_be_missing;
-  if (!known && std::chrono::system_clock::now() > peer.join_by && !is_referred(peer, current)) {
-    return current ? "its invitation has expired" : std::string(kUnknownForNow);
+  if (!known && std::chrono::system_clock::now() - clock_error_.load() > peer.join_by && !is_referred(peer, current)) {
+    return std::string(current ? kInvitationExpired : kUnknownForNow);
   }
   if (current && exceeds_quota(peer, config)) {
     return fmt::format("the lab {} already has the {} servers that its invitation allows", peer.lab,

@@ -2,6 +2,7 @@
 // key with which they enrolled. All methods may be called from any thread.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -23,6 +24,8 @@ class PeerAuthorizer {
       : access_(access), seeds_(std::move(seeds)) {}
 
   void update(const PoolView& view);
+  // From now on, deadlines are judged as if this server's clock were that much earlier.
+  void set_clock_error(Duration error) { clock_error_ = error; }
   // A peer that is welcome says that these keys are members'. That counts until a leader has sent the configuration.
   void vouch_for(std::set<Bytes> fingerprints);
 
@@ -40,6 +43,7 @@ class PeerAuthorizer {
 
   const AccessList& access_;
   const std::set<std::string> seeds_;
+  std::atomic<Duration> clock_error_{};
   mutable std::mutex mutex_;
   std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<const pb::ClusterConfig>();
   std::unordered_map<ServerId, const pb::Server*> members_;  // Into `config_`.

@@ -111,7 +111,7 @@ pb::Enrolment PoolSignatures::sign_enrolment(const pb::Server& self, int64_t las
 }
 
 bool PoolSignatures::had_expired(const std::string& lab_certificate, Duration ago) {
-  return read_lab(lab_certificate).join_by < system_clock::now() - ago;
+  return read_lab(lab_certificate).join_by < system_clock::now() - clock_error_ - ago;
 }
 
 }  // namespace driftwell

@@ -31,6 +31,8 @@ class PoolSignatures final : public Signatures {
 
   // How many signatures and certificates it has had to verify.
   uint64_t verifications() const { return verifications_; }
+  // From now on, `had_expired` goes by a clock that is that much earlier than this server's.
+  void set_clock_error(Duration error) { clock_error_ = error; }
 
  private:
   template <class Value>
@@ -44,6 +46,7 @@ class PoolSignatures final : public Signatures {
   const pb::Invitation invitation_;
   const AccessList& access_;
   const bool has_unsigned_past_;
+  Duration clock_error_{};
   pb::Enrolment own_enrolment_;
 
   Memo<Order> orders_;
