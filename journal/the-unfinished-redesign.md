@@ -25,7 +25,7 @@ An independent review read the whole of its journal and the parts of its code th
 | Servers count the age of recent steps only in memory, so frequent restarts let the disks fill | [Fixed](bug-restarts-keep-recent-steps.md) |
 | One disk that is over 60% full ends the 45 s of recent steps for the whole pool | [Fixed](bug-one-disk-ends-the-recent-steps.md) |
 | Readers are refused when the fullest disks are about 60% full, because the reserve for `latest` is subtracted twice | [Fixed](bug-one-disk-ends-the-recent-steps.md) |
-| etcd cannot start on a full file system, so if it must start anew while all are full, even `delete` fails | [Fixed](bug-etcd-on-full-file-systems.md) |
+| etcd cannot start on a full file system, so if it must start anew while all are full, even `delete` fails | Not a bug of this code, in which a command needs no etcd. `test_a_run_can_be_deleted_when_etcd_must_start_anew_on_full_file_systems` shows that, and also passes on 951aeee |
 | A pin on a recent step that was already lost was never confirmed, and the step was never recomputed | [Fixed](bug-lost-step-that-a-client-wants.md) |
 | After two lost disks a run was recomputed from step 0, although a near step was whole | [Fixed](bug-recomputation-holds-the-pool.md) |
 | A resumed run waited for a replay's whole turn or a whole stretch of lost steps, and restoring replays shut out clients' replays | [Fixed](bug-turns-starve-a-run.md) |

@@ -5,9 +5,11 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -157,13 +159,19 @@ def test_a_run_can_be_deleted_when_etcd_must_start_anew_on_full_file_systems(tmp
     with pool_on_own_disks(tmp_path) as labs:
         labs.operate("submit", "--ic", "plummer:n=2000", "--name", "old")
         labs.advance()
+        # The servers stand still until the other program has also taken the room that the old etcd had.
+        for server in labs.servers.values():
+            server.signal(signal.SIGSTOP)
+            for pid, program in group_members(server.pid).items():
+                if program == "etcd":
+                    os.kill(pid, signal.SIGKILL)
+            wait_until(lambda: "etcd" not in group_members(server.pid).values(), "etcd to end")
+            for folder in Path(f"/proc/{server.pid}/root{server.dir}/etcd").glob("*/data"):
+                shutil.rmtree(folder)
+        fill_disks(labs)
         with repeating(lambda: fill_disks(labs), pause_s=0.02):
-            wait_until(lambda: any("full" in alert for alert in status_of(labs)["alerts"]), "an alert", 60)
             for server in labs.servers.values():
-                for pid, program in group_members(server.pid).items():
-                    with contextlib.suppress(ProcessLookupError):
-                        if program == "etcd":
-                            os.kill(pid, signal.SIGKILL)
+                server.signal(signal.SIGCONT)
             labs.operate("delete", "old")
         free_disks(labs)
         labs.operate("submit", "--ic", "plummer:n=2000", "--name", "new", "--steps", 3)

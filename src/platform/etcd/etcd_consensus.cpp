@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "env/own_files.h"
 #include "platform/etcd/grpc_setup.h"
 #include "proto/etcd.pb.h"
 
@@ -115,7 +116,10 @@ class EtcdConsensus::Seat {
 
 EtcdConsensus::EtcdConsensus(Clock& clock, EtcdConfig config) : clock_(clock), config_(std::move(config)) {
   find_etcd();
-  remove_etcd_folders(config_);
+  std::error_code ignored;
+  // With `--dir /var/lib`, the owner's own etcd has its data in this folder too.
+  for (const auto& earlier : entries_named(config_.folder, "[0-9a-f]{16}"))
+    std::filesystem::remove_all(earlier, ignored);
 }
 
 EtcdConsensus::~EtcdConsensus() = default;

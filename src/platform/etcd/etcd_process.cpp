@@ -13,8 +13,6 @@
 #include <csignal>
 #include <sstream>
 
-#include "env/own_files.h"
-
 namespace driftwell {
 namespace {
 
@@ -22,36 +20,6 @@ namespace fs = std::filesystem;
 
 // etcd takes only "host:port", even for a socket, which it then makes in its working folder.
 constexpr const char* kSocket = "client:0";
-
-// A new etcd writes under a megabyte, but it first sets 128 MB aside unless it is kept from that.
-constexpr uint64_t kFreeBytesToStart = 32 << 20;
-constexpr uint64_t kFreeBytesToSetAside = 256 << 20;
-constexpr const char* kMemoryFolder = "/dev/shm";
-
-uint64_t free_bytes_at(fs::path folder) {
-  std::error_code error;
-  while (!fs::exists(folder, error) && folder.has_relative_path()) folder = folder.parent_path();
-  return fs::space(folder, error).available;  // The largest number, if it is unknown.
-}
-
-// It is the same after a restart, and no other server has it.
-std::string prefix_in_memory(const EtcdConfig& config) {
-  const size_t folder = std::hash<std::string>()(fs::absolute(config.folder).string());
-  return fmt::format("driftwell-etcd-{:08x}-{:016x}-", config.self, folder);
-}
-
-// Without etcd no command works, not even the one that would make room. A voter never restarts from its folder, so on a
-// full file system the folder can just as well be in memory.
-fs::path choose_folder(const EtcdConfig& config, const EtcdCluster& etcd_cluster) {
-  if (free_bytes_at(fs::absolute(config.folder)) < kFreeBytesToStart) {
-    std::string in_memory = fmt::format("{}/{}XXXXXX", kMemoryFolder, prefix_in_memory(config));
-    if (free_bytes_at(kMemoryFolder) >= kFreeBytesToStart && ::mkdtemp(in_memory.data()) != nullptr) {
-      spdlog::warn("the disk has no room for etcd, so its files are kept in {}", in_memory);
-      return in_memory;
-    }
-  }
-  return config.folder / fmt::format("{:016x}", etcd_cluster.id);
-}
 
 std::string voter_url(ServerId voter) { return "unix://" + voter_socket(voter); }
 
@@ -132,16 +100,8 @@ Duration head_start_to_give(const EtcdConfig& config, const EtcdCluster& etcd_cl
   return first == etcd_cluster.voters.end() || first->server == config.self ? Duration::zero() : kHeadStart;
 }
 
-void remove_etcd_folders(const EtcdConfig& config) {
-  std::error_code ignored;
-  // With `--dir /var/lib`, the owner's own etcd has its data in this folder too.
-  for (const auto& earlier : entries_named(config.folder, "[0-9a-f]{16}")) fs::remove_all(earlier, ignored);
-  const std::string in_memory = prefix_in_memory(config) + "[0-9A-Za-z]{6}";
-  for (const auto& earlier : entries_named(kMemoryFolder, in_memory.c_str())) fs::remove_all(earlier, ignored);
-}
-
 EtcdProcess::EtcdProcess(const Clock& clock, const EtcdConfig& config, const EtcdCluster& etcd_cluster)
-    : folder_(choose_folder(config, etcd_cluster)) {
+    : folder_(config.folder / fmt::format("{:016x}", etcd_cluster.id)) {
   std::error_code error;
   fs::create_directories(folder_, error);
   fs::permissions(folder_, fs::perms::owner_all, error);
@@ -152,9 +112,7 @@ EtcdProcess::EtcdProcess(const Clock& clock, const EtcdConfig& config, const Etc
   std::vector<std::string> arguments = etcd_arguments(config, etcd_cluster);
   // Nothing is inherited: etcd would obey any ETCD_* variable, and any proxy.
   std::vector<std::string> environment = {"GOMAXPROCS=1"};
-  const bool may_set_room_aside = config.may_set_room_aside && folder_.parent_path() != kMemoryFolder &&
-                                  free_bytes_at(folder_) >= kFreeBytesToSetAside;
-  pid_ = spawn(pointers(arguments).data(), pointers(environment).data(), directory_.get(), may_set_room_aside);
+  pid_ = spawn(pointers(arguments).data(), pointers(environment).data(), directory_.get(), config.may_set_room_aside);
   if (pid_ < 0) throw Error("cannot start etcd: {}", std::strerror(errno));
 }
 

@@ -17,9 +17,6 @@ std::filesystem::path find_etcd();
 // How long this voter should wait before it starts, for the etcd cluster to form soonest.
 Duration head_start_to_give(const EtcdConfig& config, const EtcdCluster& etcd_cluster);
 
-// Removes the folders that an earlier process of this server has left behind.
-void remove_etcd_folders(const EtcdConfig& config);
-
 class EtcdProcess {
  public:
   // The process is in this one's group, and dies with the calling thread. Throws Error.
