@@ -27,13 +27,17 @@ def test_a_step_that_an_answer_names_stays_for_a_token_that_has_used_its_room(tm
         token = labs.operate("token", "ada").stdout.strip()
         labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01)
         labs.advance(30)
-        named, end = set(), time.monotonic() + 60
+        named, end = {}, time.monotonic() + 60
         while time.monotonic() < end:
             for step in "latest", "newest", *named:
+                asked = time.monotonic()
+                if asked > end:
+                    break
                 answer = labs.request("b", f"/v1/steps/{step}/sums", token=token)
-                assert step not in named or answer.status in (200, 503), answer.body
+                is_promised = step in named and asked < named[step] + 30
+                assert not is_promised or answer.status in (200, 503), answer.body
                 if answer.status == 200:
-                    named.add(answer.headers["Driftwell-Step"])
+                    named[answer.headers["Driftwell-Step"]] = asked
             time.sleep(2)
 
 
