@@ -166,6 +166,7 @@ These changes wait for their review.
 |---|---|---|
 | `test_a_step_that_a_status_shows_stays_on_small_disks` | It asks again after a 503, and now also checks the step's digest and that the run goes on | How long the replay takes depends on the machine's load. A 410 still fails it |
 | `test_a_step_that_an_answer_names_stays_for_a_token_that_has_used_its_room` | A step must be answered for 30 s after it was last named, and not for ever. The test ends after its 60 s | A request may now wait 20 s for a replay, so on a busy machine the client can leave another step alone for longer than the promise lasts |
+| `ReplayListTest.OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore` | Two replays may compute at once, of four steps that are asked for | A short replay is meant to pass a long one. With turns of a second, a step that waits recedes until its replay is long |
 | `Latest.TakesNoRoomThatTheRunNeeds` | It is deleted, with the field `spare_served_steps` that it and three assertions of `RetentionPolicyTest` used | It required the standstill that 69db9eb brought. `LatestKeepsItsPaceWithRoomForTwoSteps` requires that `latest` moves on within its room |
 | `DiskPlannerTest.OneDiskThatTheRunFillsEndsTheWindowOfRecentSteps` | One tight disk must not end the recent steps, and three must | It required [a bug](bug-one-disk-ends-the-recent-steps.md) |
 An independent review found this justified. The old input still runs, with the same assertions, under the version that accepts it, and the newest version is tested as well.

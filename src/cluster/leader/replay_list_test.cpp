@@ -134,7 +134,7 @@ TEST_F(ReplayListTest, OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore
   pass_seconds(100);
   const uint64_t newest = histories[kSecond].newest().step();
   const auto is_back = [&](uint64_t step) { return run_storing(config, config.runs(1), {step}).has_replay(); };
-  std::set<uint64_t> wanted{newest - 4, newest - 8, newest - 12};
+  std::set<uint64_t> wanted{newest - 4, newest - 8, newest - 12, newest - 16};
   steps.clear();
   int seconds = 0;
   for (; !wanted.empty() && seconds < 300; ++seconds) {
@@ -144,7 +144,7 @@ TEST_F(ReplayListTest, OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore
     const auto is_computing = [](const pb::Run& run) {
       return run.has_replay() && run.replay().stage() == pb::Replay::COMPUTING;
     };
-    ASSERT_LE(std::ranges::count_if(config.runs(), is_computing), 1);
+    ASSERT_LE(std::ranges::count_if(config.runs(), is_computing), 2) << "a short one may pass a long one";
   }
   EXPECT_TRUE(wanted.empty());
   EXPECT_GE(steps[kSecond], seconds / 2);
