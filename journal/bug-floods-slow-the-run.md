@@ -7,7 +7,8 @@
 **Cause.** The meter can make a request wait, but a connection has been accepted before the meter sees it, and that costs CPU time.
 
 **Fix.** While 384 connections of one address are waiting, a socket filter has the kernel drop that address's attempts to connect. They used to be accepted and closed. The filter needs no privilege, and leaves open
-connections and other addresses alone.
+connections and other addresses alone. In one run of `bench/floods.py`'s hang-ups on a crowded machine, the thread that serves connections took 36% of a core before, and 4% now. That client
+waits when its connection is dropped, and one that does not wait still costs the kernel something. The pace was not measured again.
 
 **What is left.** Each address has its own account, so a flood from many addresses is accepted as before, and the filter holds only 32. One account for all strangers would let such a flood shut out the operator, who is a
 stranger too until the first request has been read. The floods of requests that left 77% were not measured again, and their cause is not known.
