@@ -209,6 +209,7 @@ class Server {
       return was_signed_since(credentials_.access(), command, system_clock::now() - (loop_.now() - started_));
     };
     node.date = [] { return system_clock::to_time_t(system_clock::now()); };
+    node.lacks_digests = [this] { return queries_.lacks_digests(); };
     node.on_member_keys = [this](const pb::MemberKeys& keys) {
       peer_authorizer_.vouch_for({keys.fingerprints().begin(), keys.fingerprints().end()});
     };

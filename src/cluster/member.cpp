@@ -575,6 +575,7 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
   if (!willing && leader() != 0) *own.mutable_leader() = promise_.leader;
   if (willing) list_slices(context_.store, question, own);
   if (question.kind() == pb::Poll::INVENTORY) {
+    own.set_lacks_digests(context_.options.lacks_digests());
     own.set_lists_holdings(is_known_peer(question.origin().server()));
     if (own.lists_holdings()) list_holdings(context_.store, question.holds(), own);
     for (const pb::Run& run : metadata_.config()->runs()) {

@@ -78,6 +78,8 @@ struct NodeOptions {
   std::function<bool(const pb::Command&)> is_signed;
   // The seconds since 1970 by this server's wall clock, which may be wrong.
   std::function<int64_t()> date = [] { return 0; };
+  // Whether this server has yet to fetch the digests of old steps from the others.
+  std::function<bool()> lacks_digests = [] { return false; };
   // Signs with this server's own key, and checks another server's signature. Both are called from any thread.
   std::function<Bytes(ByteView text)> sign = [](ByteView) { return Bytes(); };
   std::function<bool(const pb::Server& signer, ByteView text, ByteView signature)> verify = [](auto&&...) {

@@ -159,6 +159,8 @@ void QueryService::require_current() { parts_->commands.require_current(); }
 
 void QueryService::forget_digests() { parts_->digests.start_afresh(); }
 
+bool QueryService::lacks_digests() const { return parts_->digests.is_behind(); }
+
 void QueryService::stop() { parts_->watch.stop(); }
 
 std::vector<Route> QueryService::routes() {

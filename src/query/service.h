@@ -57,6 +57,9 @@ class QueryService {
   // Drops the digests that this server has stored, which it then fetches again.
   void forget_digests();
 
+  // Whether this server has yet to fetch the digests of old steps from the others. Any thread.
+  bool lacks_digests() const;
+
   // Makes every handler return soon, so that the HTTP server can stop.
   void stop();
 

@@ -27,7 +27,8 @@ endforeach()
 # The operator's commands get through, and no one server holds up the pool.
 foreach(situation IN ITEMS drain-during-removals epochs-during-a-removal forced-removal hangs-again hangs-in-a-storm
                            hung-queue leader-without-etcd long-writes many-kept-steps-lost pause-while-recomputing
-                           probation-with-a-long-timeout promise-at-the-ceiling removed-leader repeated-removal)
+                           probation-with-a-long-timeout promise-at-the-ceiling removal-before-digests
+                           removed-leader repeated-removal)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
 endforeach()
 foreach(situation IN ITEMS old-disks-in-two-labs restored-founders restored-membership trusted-at-once

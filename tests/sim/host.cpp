@@ -109,6 +109,7 @@ NodeOptions Host::config() {
   config.reach_margin = world_.scenario.reach_margin;
   config.particle_weight = world_.scenario.particle_weight;
   if (world_.on_plan) config.on_plan = std::bind_front(world_.on_plan, std::ref(*this));
+  config.lacks_digests = [this] { return world_.are_digests_being_fetched; };
   config.seen_config = notes.seen_config;
   config.on_event = [this, &timeline](const char* event) {
     timeline.count(name(), event);

@@ -34,7 +34,8 @@ struct World {
   StandInSignatures signatures;
   std::deque<Host> hosts;
   QueryEngineOptions query_options;
-  bool serves_requests = false;  // Whether the hosts run the whole QueryService. Set it before any starts.
+  bool serves_requests = false;            // Whether the hosts run the whole QueryService. Set it before any starts.
+  bool are_digests_being_fetched = false;  // Every server says that it lacks some.
 
   std::function<void(Host&)> on_start;
   std::function<void(Host&)> on_exit;  // A while after the pool dismissed it.

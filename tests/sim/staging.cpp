@@ -194,6 +194,18 @@ class Stage : Actors {
     }
   }
 
+  // The servers that stay have not fetched the old digests yet, and the one that leaves may have the only copy.
+  void remove_before_digests_are_fetched() {
+    advance(run_, 12);
+    world.are_digests_being_fetched = true;
+    Host& leaver = *followers(1).front();
+    admin.remove(leaver);
+    const auto has_gone = [&] { return !referee.is_member(leaver); };
+    require(!world.timeline.run(60s, has_gone), "a server is removed before the others have its digests");
+    world.are_digests_being_fetched = false;
+    await("remove the server", has_gone);
+  }
+
   // Both holders of a slice are gone, and one is removed by force. That must not wait for the long recomputation.
   void force_removal_during_recomputation() {
     for (int i = 0; i < 3; ++i) advance(run_, 20);
@@ -810,6 +822,7 @@ const std::map<std::string, Situation>& situations() {
       {"removed-leader", {&Stage::remove_leader, keep_only_recent_steps}},
       {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
       {"epochs-during-a-removal", {&Stage::open_epochs_during_removal, keep_only_recent_steps}},
+      {"removal-before-digests", {&Stage::remove_before_digests_are_fetched, keep_only_recent_steps}},
       {"forced-removal", {&Stage::force_removal_during_recomputation, keep_no_checkpoint}},
       {"hung-queue", {&Stage::hang_for_good, keep_true_time}},
       {"hangs-again", {&Stage::hang_again_and_again, keep_true_time}},

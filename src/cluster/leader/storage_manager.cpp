@@ -306,6 +306,17 @@ void StorageManager::take_inventory() {
 }
 
 void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answers) {
+  // A server that leaves for good may have the only digests of old steps, until two that stay have fetched them.
+  size_t staying = 0;
+  size_t with_digests = 0;
+  for (const pb::NodeStatus& status : answers.servers()) {
+    const ServerId id = id_of(status.server());
+    if (leaving_.contains(id) || parts_.disks.full_servers().contains(id)) continue;
+    ++staying;
+    if (!status.lacks_digests()) ++with_digests;
+  }
+  const bool are_digests_safe = with_digests >= std::min<size_t>(staying, 2);
+
   Inventory inventory;
   for (pb::NodeStatus& status : *answers.mutable_servers()) {
     const ServerId id = id_of(status.server());
@@ -313,6 +324,7 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
     if (const auto leaving = leaving_.find(id); leaving != leaving_.end()) {
       std::optional<Unrepaired>& unrepaired = leaving->second.unrepaired;
       if (unrepaired && stores_any_from(status, *unrepaired)) unrepaired.reset();
+      if (leaving->second.state.for_good && !are_digests_safe) unrepaired.reset();
     }
     auto& holdings = *status.mutable_holdings();
     // A server cannot pass for another lab's copy by naming that lab in its answer.

@@ -19,14 +19,18 @@ constexpr Duration kWriteEvery = 1s;
 constexpr Duration kAskingTime = 5s;
 constexpr Duration kCheckAgainAfter = 60s;
 constexpr size_t kServersAskedFirst = 3;
+constexpr size_t kServersAskedNext = 16;  // In a larger pool, no removal takes the last copy.
+constexpr uint64_t kCommitsSurelyKept = 2048;
 
 // Stands for a digest on which the servers disagree. It is not believed, so that one member cannot falsify the record.
 constexpr Digest kDisputed{UINT64_MAX, UINT64_MAX};
 
-// An unknown digest travels as zeros.
+// An unknown digest travels as zeros, and those at the end are left out.
 void encode(const Digests& digests, pb::DigestRange& range) {
   range.clear_words();
-  for (const std::optional<Digest>& digest : digests) {
+  const auto last_known =
+      std::find_if(digests.rbegin(), digests.rend(), std::mem_fn(&std::optional<Digest>::has_value));
+  for (const std::optional<Digest>& digest : std::span(digests.begin(), last_known.base())) {
     range.add_words(digest ? digest->low : 0);
     range.add_words(digest ? digest->high : 0);
   }
@@ -69,12 +73,11 @@ std::optional<Step> first_taken_back(const History& before, const History& now) 
   return std::nullopt;
 }
 
-net::TreeTargets a_few_others(const PoolView& view) {
+net::TreeTargets a_few_others(const PoolView& view, size_t count = kServersAskedFirst) {
   net::TreeTargets working = targets_of(view, Audience::working);
   working.erase(view.self);
   net::TreeTargets chosen;
-  std::ranges::sample(working, std::inserter(chosen, chosen.end()), kServersAskedFirst,
-                      std::mt19937(std::random_device()()));
+  std::ranges::sample(working, std::inserter(chosen, chosen.end()), count, std::mt19937(std::random_device()()));
   return chosen;
 }
 
@@ -112,6 +115,8 @@ void DigestLog::keep_up() {
       watch_.sleep(kWriteEvery);
       if (is_distrusted_) {
         for (const auto& entry : std::exchange(progress_, {})) DigestFile(folder_, entry.first).cut_off_at({});
+        const std::lock_guard lock(mutex_);
+        fetched_ends_.clear();
         is_distrusted_ = false;
       }
       const ViewPtr view = watch_.view();
@@ -151,23 +156,59 @@ void DigestLog::fill_gaps(const PoolView& view, const pb::Run& run, Progress& pr
   if (progress.check_again && *progress.check_again < watch_.now() && is_at_end) {
     progress.check_again.reset();
     progress.checked_end = {};
+    progress.is_in_doubt = false;
   }
-  const Step first = std::max(progress.checked_end, Step{run.first_step()});
-  if (first >= progress.written_end) return;
-  const size_t count = std::min<uint64_t>(progress.written_end.value - first.value, kMaxDigestsAtOnce);
+  const Instant end_of_turn = watch_.now() + kWriteEvery;
   const DigestFile file(folder_, run.id());
-  if (Digests digests = file.read(first, count); !is_complete(digests)) {
-    fill_in(digests, stored_digests({}, history_of(view.histories, run.id()), run.id(), first, count));
-    if (!is_complete(digests)) ask(a_few_others(view), run.id(), first, digests);
-    if (!file.write(first, digests) || !is_complete(digests)) progress.check_again = watch_.now() + kCheckAgainAfter;
-  }
-  progress.checked_end = first + count;
+  do {
+    const Step first = std::max(progress.checked_end, Step{run.first_step()});
+    if (first >= progress.written_end) return;
+    const size_t count = std::min<uint64_t>(progress.written_end.value - first.value, kMaxDigestsAtOnce);
+    if (Digests digests = file.read(first, count); !is_complete(digests)) {
+      fill_in(digests, stored_digests({}, history_of(view.histories, run.id()), run.id(), first, count));
+      if (!is_complete(digests)) ask(a_few_others(view), run.id(), first, digests);
+      if (!is_complete(digests) && first + count > fetched_end(run.id())) {
+        const net::TreeTargets others = a_few_others(view, kServersAskedNext);
+        const bool have_all_answered = ask(others, run.id(), first, digests) == others.size() && !others.empty();
+        progress.is_in_doubt |= !have_all_answered && !is_complete(digests);
+      }
+      progress.is_in_doubt |= !file.write(first, digests);
+      if (progress.is_in_doubt || !is_complete(digests)) {
+        progress.check_again = watch_.now() + (progress.is_in_doubt ? kAskingTime : kCheckAgainAfter);
+      }
+    }
+    progress.checked_end = first + count;
+    if (!progress.is_in_doubt) advance_fetched_end(run.id(), progress.checked_end);
+  } while (watch_.now() < end_of_turn && !watch_.stopped());
+}
+
+Step DigestLog::fetched_end(RunId run) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = fetched_ends_.find(run);
+  return found == fetched_ends_.end() ? Step{} : found->second;
+}
+
+void DigestLog::advance_fetched_end(RunId run, Step end) {
+  const std::lock_guard lock(mutex_);
+  fetched_ends_[run] = std::max(fetched_ends_[run], end);
+}
+
+bool DigestLog::is_behind() const {
+  const ViewPtr view = watch_.view();
+  return !view->caught_up || std::ranges::any_of(view->config->runs(), [&](const pb::Run& run) {
+    const Step fetched = std::max(fetched_end(run.id()), Step{run.first_step()});
+    return !run.has_replay() && fetched + kCommitsSurelyKept < history_of(view->histories, run.id()).end();
+  });
 }
 
 void DigestLog::remove_deleted_runs(const PoolView& view) {
   const auto is_deleted = [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; };
   const bool has_just_started = progress_.empty();
   if (std::erase_if(progress_, is_deleted) == 0 && !has_just_started) return;
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(fetched_ends_, is_deleted);
+  }
   std::set<fs::path> needed;
   for (const pb::Run& run : view.config->runs()) needed.insert(DigestFile(folder_, run.id()).path());
   std::error_code ignored;

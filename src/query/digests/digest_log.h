@@ -6,6 +6,7 @@
 #include <atomic>
 #include <future>
 #include <list>
+#include <mutex>
 
 #include "query/answers/engine_client.h"
 #include "query/digests/digest_file.h"
@@ -32,17 +33,23 @@ class DigestLog {
   // Has the files written again, from the present commits and from what other servers say. Any thread.
   void start_afresh() { is_distrusted_ = true; }
 
+  // Whether others may have digests of thinned commits that this server has not fetched yet. Any thread.
+  bool is_behind() const;
+
  private:
   struct Progress {
     History history;                     // As it was last seen.
     Step written_end;                    // The commits before it have been copied to the file.
     Step checked_end;                    // The file has been searched for gaps up to here.
     std::optional<Instant> check_again;  // When to look again for digests that nobody who was asked had.
+    bool is_in_doubt = false;            // Since the search began, a server has not answered or a write has failed.
   };
 
   void keep_up();
   void write_new_commits(const PoolView& view, const pb::Run& run, Progress& progress) const;
   void fill_gaps(const PoolView& view, const pb::Run& run, Progress& progress);
+  Step fetched_end(RunId run) const;
+  void advance_fetched_end(RunId run, Step end);
   void remove_deleted_runs(const PoolView& view);
   size_t ask(const net::TreeTargets& targets, RunId run, Step first, Digests& digests);
   void answer(const net::TreeTask& request, const net::Responder& responder);
@@ -53,6 +60,8 @@ class DigestLog {
   std::list<std::future<void>> answering_;  // Each reads the disk on a thread of its own. Used on the loop.
   std::map<RunId, Progress> progress_;      // Used by `thread_` alone.
   std::atomic<bool> is_distrusted_ = false;
+  mutable std::mutex mutex_;
+  std::map<RunId, Step> fetched_ends_;  // Before this step, the file has had all that the others could give.
   Threads::Handle thread_;
 };
 
