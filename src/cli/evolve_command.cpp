@@ -140,6 +140,9 @@ void evolve(const EvolveOptions& options) {
   const SnapshotOptions last_snapshot = describe_snapshot(options, initial, last_step);
   if (writes) {
     const SnapshotWriter trial(options.out, last_snapshot);  // A bad path is refused before the work, not after it.
+    const uint64_t each = options.particles_per_file;
+    for (uint64_t part = 1; each > 0 && part * each < initial.count; ++part)
+      require_replaceable_part(options.out, part);
   }
   if (options.snapshot_every > 0) require_free_series(options, last_step);
 

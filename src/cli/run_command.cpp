@@ -205,10 +205,15 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
     printing.first_energy = one->kinetic() + one->potential();
   RunWatch watch(folder, servers, *feed, log, printing);
   watch_to_the_end(watch, options);
-  const std::vector<std::string> skipped_before = skipped_snapshot_alerts(started.record.config);
+  // Other runs' snapshots count only if they were skipped under this command.
+  pb::ClusterConfig before = started.record.config;
+  forget_skipped_snapshots(before, run.id());
+  const std::vector<std::string> of_other_runs = skipped_snapshot_alerts(before);
   for (const std::string& alert : watch.skipped_snapshots()) {
-    if (std::ranges::count(skipped_before, alert) == 0)
-      throw Error("not every snapshot was written: see the alerts above");
+    if (std::ranges::count(of_other_runs, alert) > 0) continue;
+    throw Error(
+        "not every snapshot was written: see the alerts above. `driftwell export` can still get those steps, and "
+        "another --snapshot-every ends the alert");
   }
 }
 

@@ -155,8 +155,10 @@ double distance(const Vector& a, const Vector& b) {
   return std::sqrt(squared(0) + squared(1) + squared(2));
 }
 
-// Rough sizes of the first kicks of some particles, rising. Those on which nothing pulls are left out.
-std::vector<double> estimate_kicks(const InputExtent& extent, const Scales& scales, const Physics& physics) {
+// Rough sizes of the first kicks of some particles, rising. Those on which nothing pulls are left out. A relative
+// kick also counts the pull of the particle on the others, so it is the change of its velocity with respect to them.
+enum class Kick { own, relative };
+std::vector<double> estimate_kicks(const InputExtent& extent, const Scales& scales, const Physics& physics, Kick kind) {
   const std::vector<InputExtent::Body>& sample = extent.sample;
   std::vector<double> kicks;
   for (const InputExtent::Body& body : sample) {
@@ -164,7 +166,8 @@ std::vector<double> estimate_kicks(const InputExtent& extent, const Scales& scal
     for (size_t i = 0; i < sample.size(); ++i) {
       const double stands_for =
           i == 0 ? 1 : static_cast<double>(extent.count - 1) / static_cast<double>(sample.size() - 1);
-      pull += scales.pull(physics.G * sample[i].mass * stands_for, distance(body.position, sample[i].position));
+      const double mass = sample[i].mass + (kind == Kick::relative ? body.mass : 0);
+      pull += scales.pull(physics.G * mass * stands_for, distance(body.position, sample[i].position));
     }
     kicks.push_back(pull * scales.step);
   }
@@ -187,7 +190,7 @@ double choose_velocity_unit(const InputExtent& extent, const Scales& scales, con
   if (!(range.deepest_fall > 0)) return power_of_two_above(position_unit / scales.step);
   const double fineness = std::min(1.0, physics.accuracy / kUsualAccuracy);
   const double wanted = unit_for_first_kicks(extent, scales, physics.G) * fineness / kRoomToSpread;
-  const std::vector<double> kicks = estimate_kicks(extent, scales, physics);
+  const std::vector<double> kicks = estimate_kicks(extent, scales, physics, Kick::own);
   if (kicks.empty()) return power_of_two_above(std::max(wanted, range.hardest_fling / kVelocityRoom));
 
   const auto room_for = [&](double speed, double kick_to_resolve) {
@@ -203,12 +206,15 @@ double choose_velocity_unit(const InputExtent& extent, const Scales& scales, con
   const double unit =
       power_of_two_above(std::max({wanted, room_for(range.hardest_fling, kicks.front()),
                                    room_for(range.deepest_fall, promised_kick), least_range / kVelocityRoom}));
-  if (std::isfinite(unit) && promised_kick < least_kick_in_units(physics) * unit) {
+  // The recoil of a star from a speck of dust may be lost, since no orbit depends on it. The steps then warn of that.
+  const double needed_kick =
+      each_counts ? estimate_kicks(extent, scales, physics, Kick::relative).front() : promised_kick;
+  if (std::isfinite(unit) && needed_kick < least_kick_in_units(physics) * unit) {
     throw InputError(
         "no 64-bit grid can hold speeds of {:.2g} and resolve kicks of {:.2g} to --accuracy {:g}: use a longer --dt, "
         "or "
         "remove the fastest or the farthest particles",
-        least_range, promised_kick, physics.accuracy);
+        least_range, needed_kick, physics.accuracy);
   }
   return unit;
 }

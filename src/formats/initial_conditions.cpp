@@ -173,6 +173,9 @@ bool keep_grid(const Physics& before, const PhysicsChoices& choices, Physics& ph
   const auto near = [](double x, double y) { return x <= y * kGridKeptWithinFactor && y <= x * kGridKeptWithinFactor; };
   const GridBasis chosen_for = before.grid_basis.value_or(basis_of(before));
   if (choices.new_grid || !std::ranges::equal(chosen_for, basis_of(physics), near)) return false;
+  const double unit = before.grid.position_unit;  // It may have been chosen to resolve a heap, with no margin.
+  const bool gets_unresolved = smallest_softening(physics) < unit && unit <= smallest_softening(before);
+  if (gets_unresolved && physics.version >= kFirstVersionThatResolvesHeaps) return false;
   physics.grid = before.grid;
   if (chosen_for != basis_of(physics)) physics.grid_basis = chosen_for;
   return true;

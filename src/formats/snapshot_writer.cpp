@@ -1,6 +1,9 @@
 #include "formats/snapshot_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <optional>
+#include <utility>
 
 #include "formats/destination.h"
 #include "formats/snapshot_file.h"
@@ -61,6 +64,20 @@ fs::path part_of_snapshot(fs::path path, uint64_t number) {
   return path.replace_extension(fmt::format(".{}{}", number, path.extension().string()));
 }
 
+void require_replaceable_part(const fs::path& path, uint64_t number) {
+  const fs::path part = part_of_snapshot(path, number);
+  std::error_code ignored;
+  if (number == 0 || !fs::exists(part, ignored)) return;
+  try {
+    const std::unique_ptr<SnapshotFile> file = open_gadget_hdf5(part);
+    if (file && file->header().provenance && std::cmp_less(number, file->header().files)) return;
+  } catch (const DataError& error) {
+    spdlog::debug("{}: {}", part.string(), error.what());
+  }
+  throw InputError("--particles-per-file would replace {}, which is no part of a split snapshot: choose another --out",
+                   part.string());
+}
+
 // Throws DataError.
 class SnapshotWriter::Files {
  public:
@@ -114,6 +131,7 @@ class SnapshotWriter::Files {
   void start_file() {
     if (path_) {
       const bool is_split = options_.particles_per_file > 0;
+      if (is_split) require_replaceable_part(*path_, drafts_.size());
       drafts_.push_back(std::make_unique<Draft>(is_split ? part_of_snapshot(*path_, drafts_.size()) : *path_));
     }
     file_ = path_ ? hdf5::create_file(drafts_.back()->path()) : hdf5::create_file_in_memory();

@@ -103,6 +103,22 @@ def test_an_input_that_no_grid_can_serve_is_refused(rng, driftwell, tmp_path):
         assert done.returncode == 2 and "resolve kicks" in done.stderr
 
 
+@pytest.mark.parametrize("constant, masses, radius, softening", [(6.674e-11, [5.972e24, 1000], 7e6, 1),
+                                                                 (4 * np.pi**2, [1, 1e-12], 2.77, 1e-4)])
+def test_a_light_body_round_a_heavy_one(constant, masses, radius, softening, evolve):
+    speed = np.sqrt(constant * masses[0] / radius)
+    pair = Snapshot.of([[0, 0, 0], [radius, 0, 0]], [[0, 0, 0], [0, speed, 0]], masses)
+    end = evolve(Workload(pair, softening, 2 * np.pi * radius / speed / 1000, constant), 1000).snapshot()
+    assert end.position[1] == pytest.approx([radius, 0, 0], abs=1e-3 * radius)
+
+
+def test_a_heap_after_a_restart_with_a_smaller_softening(rng, evolve):
+    heap = Snapshot.of(rng.normal(size=(500, 3)), 0, 0.2) + Snapshot.of(np.full((2, 3), 3.0), 0, 0.02)
+    start = evolve(Workload(heap, 1e-12, 1e-5), 2)
+    end = evolve(start.path, 0, "--softening", 1e-13, "--forces").snapshot()
+    assert end.potential[-1] == pytest.approx(-G * 0.02 / 1e-13, rel=1e-3)
+
+
 def test_far_outliers_draw_the_warning_only_if_they_are_over_a_thousandth(rng, evolve):
     workload = workloads.outliers(rng, 5000)
     workload.snapshot.position[-100:] = on_spheres(rng, np.full(100, 1e12))

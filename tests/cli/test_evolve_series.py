@@ -58,3 +58,13 @@ def test_contradictions_are_refused(flags, words, evolve_with, tmp_path):
     done = evolve_with(MODEL, *flags, check=False)
     assert done.returncode == 2 and words in done.stderr, done.stderr
     assert not list(tmp_path.iterdir())
+
+
+def test_a_split_output_replaces_only_the_parts_of_an_earlier_one(driftwell, tmp_path):
+    split = "evolve", "--ic", "plummer:n=300", "--steps", 0, "--out", tmp_path / "sphere.hdf5", "--particles-per-file", 100
+    driftwell(*split)
+    driftwell(*split)
+    whole = tmp_path / "sphere.1.hdf5"
+    driftwell("evolve", "--ic", "plummer:n=300", "--steps", 1, "--out", whole)
+    before = whole.read_bytes()
+    assert driftwell(*split, check=False).returncode == 2 and whole.read_bytes() == before

@@ -91,3 +91,7 @@ def test_a_run_whose_snapshots_were_skipped_fails_and_says_why(tmp_path):
     done = driftwell("run", "--dir", folder, "--threads", 1, "--steps", 2, "--snapshot-every", 2, check=False)
     assert done.returncode == 1 and "have been skipped" in done.stderr
     assert "have been skipped" in driftwell("status", "--from", folder).stdout
+    (tmp_path / "unmounted/snapshots").mkdir(parents=True)
+    again = driftwell("run", "--dir", folder, "--threads", 1, "--steps", 2, "--snapshot-every", 2, check=False)
+    assert again.returncode == 1 and "have been skipped" in again.stderr
+    driftwell("run", "--dir", folder, "--threads", 1, "--steps", 3, "--snapshot-every", 3)

@@ -242,7 +242,15 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config) {
   return alerts;
 }
 
-void begin_new_snapshot_period(const pb::ClusterConfig& config, pb::Run& run) {
+void forget_skipped_snapshots(pb::ClusterConfig& config, RunId run) {
+  std::map<RunId, std::string> alerts = alerts_by_run(config, kSkippedNote);
+  if (alerts.erase(run) == 0) return;
+  std::string& note = (*config.mutable_notes())[kSkippedNote] = "";
+  for (const auto& [id, alert] : alerts) note += fmt::format("{} {}\n", id, alert);
+}
+
+void begin_new_snapshot_period(pb::ClusterConfig& config, pb::Run& run) {
+  forget_skipped_snapshots(config, run.id());
   (*run.mutable_labels())[kPeriodBeginsLabel] = std::to_string(noted_end(config, run));
 }
 

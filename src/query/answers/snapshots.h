@@ -27,7 +27,8 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config);
 std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config);
 
 // For a run whose period has just been changed. No step that was dealt with before is owed a snapshot by the new one.
-void begin_new_snapshot_period(const pb::ClusterConfig& config, pb::Run& run);
+void begin_new_snapshot_period(pb::ClusterConfig& config, pb::Run& run);
+void forget_skipped_snapshots(pb::ClusterConfig& config, RunId run);
 
 // Any thread.
 class Snapshots {
