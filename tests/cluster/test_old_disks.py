@@ -8,6 +8,7 @@ import time
 import pytest
 
 from support.clocks import DAY, ConsortiumWithClocks
+from support.consortium import Consortium
 from support.program import wait_until
 from support.restores import (IC, ask, backup_of, kill, restored_founders, send, start, status_of, wait_for_alert, wait_for_step,
                               wait_for_words)
@@ -134,3 +135,19 @@ def test_a_pool_that_has_long_been_without_a_leader_names_the_absent_and_takes_t
             wait_for_words(labs, name, "wait for e,")
         labs.operate("trust-disks")
         wait_for_step(labs, "abcd", 10)
+
+
+def test_after_the_forced_revocation_of_a_majority_the_rest_restart_by_themselves(tmp_path):
+    with Consortium(tmp_path, list("abc")) as labs:
+        good, bad = labs.invite("good"), labs.invite("bad")
+        for name in "abcde":
+            labs.start(name, good if name in "ab" else bad, *(["--found"] if name == "a" else []))
+        labs.wait_for_members(*"abcde")
+        labs.operate("submit", "--ic", IC)
+        wait_for_step(labs, "abcde", 10)
+        labs.operate("revoke", "lab", "bad", "--force")
+        labs.wait_for_members(*"ab")
+        labs.advance(20)
+        kill(labs, "abcde")
+        start(labs, "ab")
+        wait_until(lambda: status_of(labs, "a").get("step"), "the pool to go on", 60)

@@ -61,6 +61,7 @@ void CertificateRenewer::update(const PoolView& view) {
   if (std::exchange(access_version_, access_version) != access_version) {
     in_background([this] { credentials_.save_access(); });
   }
+  std::erase_if(awaited_seeds_, [&](const Seed& seed) { return is_listed_or_removed(*view.config, seed.name()); });
   if (!view.caught_up) return;
   if (std::exchange(config_, view.config) != view.config) note_membership(*config_);
   if (clock_.now() >= next_seeds_) {
@@ -82,8 +83,11 @@ CertificateRenewer::Seen CertificateRenewer::seen_config() const {
 void CertificateRenewer::note_membership(const pb::ClusterConfig& config) {
   std::vector<std::string> members;
   for (const pb::MemberEntry& member : config.members()) members.push_back(member.server().name());
-  if (std::exchange(members_, members) == members) return;
-  std::erase_if(awaited_seeds_, [&](const Seed& seed) { return is_listed_or_removed(config, seed.name()); });
+  if (members == members_) return;
+  // A revoked majority goes without a removal. As seeds, they would make this membership look old after a restart.
+  const auto has_vanished = [&](const std::string& name) { return !is_listed_or_removed(config, name); };
+  if (std::ranges::any_of(members_, has_vanished)) next_seeds_ = clock_.now();
+  members_ = std::move(members);
   in_background([this, note = fmt::format("{} {} {}\n", config.epoch(), config.revision(), config.founding())] {
     write_secret(credentials_.config_version_file(), note);
   });
